@@ -9,6 +9,8 @@ Each gateway follows the log in a graph, and ends the holds that a change alters
 simpler, but would remove every slow meter at each tap change. Treating all switches as closed needs no state, but cannot see what
 is re-energized.
 
-Test: `test_switching_ends_the_hold_of_a_flow_but_not_of_another_load` and `SwitchingGraphTest`. Cost: three graph searches per
-snapshot with a change, if a point has a hold. The log is polled every 100 ms instead of 500 ms. A frame that leaves before the
+That rule missed cases, and [another](bug-held-flow-after-tap.md) has replaced it.
+
+Test: `test_switching_ends_the_hold_of_a_flow_but_not_of_another_load` and `SwitchingGraphTest`. Cost: two graph searches per
+poll with a change, if a point has a hold. The log is polled every 100 ms instead of 500 ms. A frame that leaves before the
 gateway knows the change still has the old value.

@@ -30,9 +30,7 @@ Collector::Collector(const TelemetryModel& model, Timing timing, std::int64_t ti
       substitutes_(model, timing.period),
       assembler_(model, substitutes_, statuses_, timing, time_ms, handlers_.on_frame) {
   for (const SourceConfig& source : model.config.sources) statuses_.emplace_back(source.name);
-  for (const Point& point : model.map.points)
-    max_hold_ = std::max(max_hold_, point.hold.value_or(HoldRule()).age_limit);
-  if (max_hold_.count() > 0) graph_.emplace(model.network, model.map);
+  if (model.max_hold.count() > 0) graph_.emplace(model.network, model.map);
 }
 
 void Collector::handle_message(Index source, const Message& message, std::int64_t arrival_time_ms) {
@@ -119,23 +117,16 @@ void Collector::handle_peer_range(Index source, TimeRange range) {
 
 void Collector::handle_changes(const std::vector<LoggedChange>& changes, std::int64_t time_ms) {
   if (!graph_) return;
-  const auto get_snapshot_id = [this](const LoggedChange& change) {
-    return timing_.get_next_snapshot_id(change.effective_time_ms - 1);
-  };
-  std::int64_t switching_time_ms = 0;
-  for (auto change = changes.begin(); change != changes.end(); ++change) {
-    graph_->apply_change(change->elements);
-    switching_time_ms = std::max(switching_time_ms, change->effective_time_ms);
-    // The changes for one snapshot are evaluated together.
-    if (change + 1 != changes.end() && get_snapshot_id(change[1]) == get_snapshot_id(*change)) continue;
-    if (Milliseconds(time_ms - switching_time_ms) > max_hold_ + timing_.period) graph_->discard_changes();
-    for (const Index point : graph_->take_affected_points()) substitutes_.record_switching(point, switching_time_ms);
-    switching_time_ms = 0;
-  }
+  for (const LoggedChange& change : changes) graph_->apply_change(change.elements, change.effective_time_ms);
+  end_holds(graph_->take_affected_points(time_ms - (model_.max_hold + timing_.period).count()));
 }
 
-void Collector::handle_network(const IndexedNetwork& network) {
-  if (graph_) graph_.emplace(network, model_.map);
+void Collector::handle_network(const IndexedNetwork& network, std::int64_t activation_time_ms) {
+  if (graph_) end_holds(graph_->replace_network({network, model_.map}, activation_time_ms));
+}
+
+void Collector::end_holds(const SwitchingGraph::AffectedPoints& affected) {
+  for (const Index point : affected.points) substitutes_.record_switching(point, affected.time);
 }
 
 void Collector::report_refused_taps() {

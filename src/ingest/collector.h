@@ -71,8 +71,10 @@ class Collector {
   void handle_progress(Index source, std::int64_t time_ms);
   // Ends the holds that `changes` make obsolete. Call it for all changes of the topology log, in order.
   void handle_changes(const std::vector<LoggedChange>& changes, std::int64_t time_ms);
-  // Call it after a model activation, with the current states.
-  void handle_network(const IndexedNetwork& network);
+  // Call it between the changes before and after a model activation, with the states at that activation.
+  void handle_network(const IndexedNetwork& network, std::int64_t activation_time_ms);
+  // Set it while changes of the topology log may be missing.
+  void set_holds_suspended(bool is_suspended) { substitutes_.set_holds_suspended(is_suspended); }
   // Call it after rebind_points. Passes on the newest reports that the previous tap ranges excluded.
   void report_refused_taps();
   // Another gateway has received all of the source's messages in `range`. If that covers an outage of this gateway, the
@@ -150,6 +152,7 @@ class Collector {
   // Passes on the reports that have settled by `time_ms`, and the source's progress.
   void report_progress(Index source, std::int64_t time_ms);
   void confirm_unchanged_values(const Arrival& arrival);
+  void end_holds(const SwitchingGraph::AffectedPoints& affected);
 
   const TelemetryModel& model_;
   Timing timing_;
@@ -162,7 +165,6 @@ class Collector {
   std::vector<boost::unordered_flat_map<Index, SwitchReport>> live_reports_;
   std::map<Index, SwitchReport> refused_taps_;  // outside the range, which a model activation may extend
   std::set<Index> undeclared_status_points_;
-  Milliseconds max_hold_{};
   std::optional<SwitchingGraph> graph_;  // if a point has a hold
   DeliveryMonitor monitor_;
   Substitutes substitutes_;

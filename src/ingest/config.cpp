@@ -56,15 +56,16 @@ net::Address parse_source_address(std::string_view key, const std::string& text,
   });
 }
 
-// The default is the device's IP address, or else a loopback address on which the gateway itself listens.
+// The default is the device's IP address, or else a loopback address on which the gateway itself listens. The list is
+// empty if the device has a host name, which the client resolves.
 std::vector<std::string> take_senders(toml::table& table, const c37118::ClientOptions& options) {
   std::vector<std::string> senders = take_list<std::string>(table, "senders", "a string");
   if (options.listen_addresses.empty()) {
     if (!senders.empty()) throw InputError("senders is set, but listen is missing");
     return senders;
   }
-  if (senders.empty() && options.address && net::is_ip_address(options.address->host)) {
-    senders = {options.address->host};
+  if (senders.empty() && options.address) {
+    if (net::is_ip_address(options.address->host)) senders = {options.address->host};
   } else if (senders.empty()) {
     for (const net::Address& address : options.listen_addresses) {
       if (!net::is_loopback_host(address.host)) {
@@ -149,8 +150,15 @@ std::vector<SourceConfig> parse_sources(toml::table& tables, const fs::path& dir
   std::vector<SourceConfig> sources;
   while (!tables.empty()) {
     const std::string name(tables.begin()->first.str());
-    sources.push_back(
-        *take_optional_table(tables, name, [&](toml::table& table) { return parse_source(name, table, directory); }));
+    const bool is_phasor_unit = tables[name]["protocol"] == "c37.118";
+    try {
+      sources.push_back(
+          *take_optional_table(tables, name, [&](toml::table& table) { return parse_source(name, table, directory); }));
+    } catch (const InputError& error) {
+      tables.erase(name);
+      sources.push_back({.name = name, .error = fmt::format("sources: {}", error.what())});
+      if (!is_phasor_unit) sources.back().options = mqtt::ClientOptions();
+    }
   }
   return sources;
 }

@@ -16,6 +16,7 @@ inline constexpr std::chrono::minutes kMaxUtcOffset = std::chrono::hours(14);
 struct SourceConfig {
   std::string name;
   std::variant<c37118::ClientOptions, mqtt::ClientOptions> options;
+  std::string error;  // why its table is invalid. It then has the default options, and is never connected
 };
 
 struct TelemetryConfig {
@@ -31,7 +32,7 @@ struct TelemetryConfig {
   [[nodiscard]] Milliseconds get_wait(Milliseconds input_cutoff) const { return wait.value_or(input_cutoff * 24 / 25); }
 };
 
-// Resolves paths against the file's directory. Throws InputError.
+// Resolves paths against the file's directory. Throws InputError, except for an error in a source's table.
 TelemetryConfig load_telemetry_config(const std::filesystem::path& path);
 
 // Copies a valid configuration, and the files that it names, into `output_directory`. Returns the path of the copy.

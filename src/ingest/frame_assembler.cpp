@@ -73,6 +73,7 @@ FrameAssembler::FrameAssembler(const TelemetryModel& model, const Substitutes& s
       entries_(model.map.points.size()),
       source_states_(model.config.sources.size()),
       first_open_snapshot_id_(timing.get_next_snapshot_id(time_ms)) {
+  for (const Index stream : model.map.incomplete_streams) streams_[stream].has_skipped_sensor = true;
   for (Index index = 0; index < model.map.points.size(); ++index) {
     const Point& point = model.map.points[index];
     if (!point.is_measurement()) continue;
@@ -109,7 +110,8 @@ FrameAssembler::Outcome FrameAssembler::add_value(Index point, std::int64_t snap
   target = {.has_arrived = true, .distance = std::chrono::abs(offset), .value = value};
   // A value from before the snapshot's time can be followed by a nearer one until as long after it.
   if (offset.count() < 0) frame.settled_time_ms = std::max(frame.settled_time_ms, arrival_time_ms - 2 * offset.count());
-  if (frame.arrived_count == awaited_count && arrival_time_ms >= frame.settled_time_ms) {
+  if (frame.arrived_count == awaited_count && arrival_time_ms >= frame.settled_time_ms &&
+      !streams_[stream].has_skipped_sensor) {
     release_frame(snapshot_id, stream, frame);
   }
   return Outcome::kAccepted;
@@ -182,6 +184,7 @@ FrameAssembler::PendingFrame& FrameAssembler::get_pending_frame(std::int64_t sna
 
 bool FrameAssembler::is_due(std::int64_t snapshot_id, Milliseconds age, const Stream& stream,
                             const PendingFrame& frame) const {
+  if (stream.has_skipped_sensor) return age >= timing_.get_last_release_delay();
   if (stream.awaited_count == 0) return true;
   if (snapshot_id + age.count() < frame.settled_time_ms && age < timing_.wait) return false;
   if (frame.arrived_count == stream.awaited_count || age >= timing_.get_last_release_delay()) return true;

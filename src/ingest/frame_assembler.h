@@ -9,7 +9,8 @@
 // A point that has missed three of its intervals is not expected, and the wait ends when the expected points have
 // arrived. An outage of this gateway says nothing about a point, since the other gateway may have received it. So the
 // snapshots of an outage have the last rank, and a point's missed intervals count from its end. So does a frame
-// that lacks a point of which the other gateway may hold a value from the outage.
+// that lacks a point of which the other gateway may hold a value from the outage, or a sensor whose row is invalid in
+// this gateway's map.
 
 #include "grid/frame.h"
 #include "ingest/substitutes.h"
@@ -72,6 +73,7 @@ class FrameAssembler {
     std::vector<Index> points;      // ascending, so a sensor's points are adjacent
     std::size_t awaited_count = 0;  // of the points with an address
     std::set<Index> sources;
+    bool has_skipped_sensor = false;
   };
   struct Slot {
     bool is_expected = false;

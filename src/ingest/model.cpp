@@ -43,29 +43,35 @@ void check_mqtt_point(const Point& point) {
   }
 }
 
-void bind_point(Index point_index, const std::map<std::string, Index>& source_indices, TelemetryModel& model) {
-  Point& point = model.map.points[point_index];
-  if (point.pseudo && !point.pseudo->profile.empty() && !model.config.profiles.contains(point.pseudo->profile)) {
+// Returns the index of the point's source.
+std::optional<Index> check_point(const Point& point, const TelemetryConfig& config, const IndexedNetwork& network) {
+  if (point.pseudo && !point.pseudo->profile.empty() && !config.profiles.contains(point.pseudo->profile)) {
     throw InputError("profile: the configuration has no profile {:?}", point.pseudo->profile);
   }
-  if (!point.address) return;
-  const auto entry = source_indices.find(point.address->source);
-  if (entry == source_indices.end())
+  if (!point.address) return std::nullopt;
+  const auto source = std::ranges::find(config.sources, point.address->source, &SourceConfig::name);
+  if (source == config.sources.end())
     throw InputError("address: the configuration has no source {:?}", point.address->source);
-  const Index source = entry->second;
-  PointGroup& group = model.groups[source][point.address->group];
-  if (const auto* options = std::get_if<mqtt::ClientOptions>(&model.config.sources[source].options)) {
-    check_mqtt_point(point);
+  std::holds_alternative<mqtt::ClientOptions>(source->options) ? check_mqtt_point(point)
+                                                               : check_c37118_point(point, network);
+  return source - config.sources.begin();
+}
+
+void bind_point(Index point_index, TelemetryModel& model) {
+  Point& point = model.map.points[point_index];
+  const std::optional<Index> source = check_point(point, model.config, model.network);
+  if (!source) return;
+  PointGroup& group = model.groups[*source][point.address->group];
+  if (const auto* options = std::get_if<mqtt::ClientOptions>(&model.config.sources[*source].options)) {
     for (std::string key = point.address->key; !key.empty();) {
       key = get_container_key(key);
       group.points_by_container[key].push_back(point_index);
     }
     point.status_encoding = options->status_encoding;
-  } else {
-    check_c37118_point(point, model.network);
   }
   model.point_sources[point_index] = source;
   group.points_by_key.emplace(point.address->key, point_index);
+  if (point.hold) model.max_hold = std::max(model.max_hold, point.hold->age_limit);
   if (point.hold && point.hold->is_reported_on_change) group.on_change_points.push_back(point_index);
 }
 
@@ -88,12 +94,10 @@ TelemetryModel::TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork 
       map(std::move(point_map)),
       groups(config.sources.size()),
       point_sources(map.points.size()) {
-  std::map<std::string, Index> source_indices;
-  for (const SourceConfig& source : config.sources) source_indices.emplace(source.name, source_indices.size());
   grid::ViolationList violations;
   for (Index point = 0; point < map.points.size(); ++point) {
     try {
-      bind_point(point, source_indices, *this);
+      bind_point(point, *this);
     } catch (const InputError& error) {
       add_row_violation(violations, map.points[point].row_number, error.what());
     }
@@ -108,8 +112,13 @@ TelemetryModel::TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork 
 TelemetryModel load_telemetry_model(const std::filesystem::path& config_path, grid::Network network,
                                     UnknownElements unknown_elements) {
   const TelemetryConfig config = load_telemetry_config(config_path);
+  for (const SourceConfig& source : config.sources) {
+    if (source.error.empty() || unknown_elements == UnknownElements::kSkipInvalid) continue;
+    throw InputError("{}: {}", config_path.string(), source.error);
+  }
   IndexedNetwork indexed_network(std::move(network));
-  PointMap map = load_point_map(config.point_map_path, indexed_network, unknown_elements);
+  PointMap map = load_point_map(config.point_map_path, indexed_network, unknown_elements,
+                                [&](const Point& point) { check_point(point, config, indexed_network); });
   return call_with_error_context(config.point_map_path.string(),
                                  [&] { return TelemetryModel(config, std::move(indexed_network), std::move(map)); });
 }

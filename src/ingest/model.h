@@ -32,9 +32,10 @@ struct TelemetryModel {
   PointMap map;
   std::vector<std::map<std::string, PointGroup>> groups;  // by source index, then by name
   std::vector<std::optional<Index>> point_sources;        // by point index
+  Milliseconds max_hold{};
 };
 
-// Throws InputError.
+// Throws InputError. With kSkipInvalid it accepts invalid sources too.
 TelemetryModel load_telemetry_model(const std::filesystem::path& config_path, grid::Network network,
                                     UnknownElements unknown_elements = UnknownElements::kRefuse);
 

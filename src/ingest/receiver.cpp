@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
+#include "common/input_error.h"
 #include "ingest/c37118/client.h"
 #include "ingest/mqtt/subscriber.h"
 
@@ -13,24 +14,35 @@ Receiver::Receiver(net::EventLoop& loop, const TelemetryModel& model, Timing tim
       collector_(model, timing, get_time_ms_(), add_source_handlers(std::move(handlers))),
       timer_(loop) {
   for (Index source = 0; source < model.config.sources.size(); ++source) {
-    const auto& options = model.config.sources[source].options;
-    SourceStatus& status = collector_.get_statuses()[source];
-    const auto on_message = [this, source](const Message& message) {
-      collector_.handle_message(source, message,
-                                message.read_time ? convert_time_ms(*message.read_time) : get_time_ms_());
-    };
-    if (const auto* phasor_options = std::get_if<c37118::ClientOptions>(&options)) {
-      sources_.push_back(c37118::make_source(loop, *phasor_options, gateway_index, timing.period, status, on_message));
-    } else {
-      mqtt::ClientOptions broker_options = std::get<mqtt::ClientOptions>(options);
-      boost::replace_all(broker_options.client_id, mqtt::kGatewayPlaceholder, gateway_name);
-      const auto on_progress = [this, source](std::chrono::steady_clock::time_point time) {
-        collector_.handle_progress(source, convert_time_ms(time));
-      };
-      sources_.push_back(mqtt::make_source(loop, broker_options, status, on_message, on_progress));
+    try {
+      sources_.push_back(
+          make_source(loop, source, model.config.sources[source], timing.period, gateway_index, gateway_name));
+    } catch (const InputError& error) {
+      sources_.push_back(std::make_unique<Source>());
+      collector_.get_statuses()[source].mark_disconnected(error.what());
     }
   }
   release_due_frames();
+}
+
+std::unique_ptr<Source> Receiver::make_source(net::EventLoop& loop, Index source, const SourceConfig& config,
+                                              Milliseconds period, std::size_t gateway_index,
+                                              std::string_view gateway_name) {
+  if (!config.error.empty()) throw InputError("{}", config.error);
+  SourceStatus& status = collector_.get_statuses()[source];
+  const auto on_message = [this, source](const Message& message) {
+    collector_.handle_message(source, message,
+                              message.read_time ? convert_time_ms(*message.read_time) : get_time_ms_());
+  };
+  if (const auto* phasor_options = std::get_if<c37118::ClientOptions>(&config.options)) {
+    return c37118::make_source(loop, *phasor_options, gateway_index, period, status, on_message);
+  }
+  mqtt::ClientOptions broker_options = std::get<mqtt::ClientOptions>(config.options);
+  boost::replace_all(broker_options.client_id, mqtt::kGatewayPlaceholder, gateway_name);
+  const auto on_progress = [this, source](std::chrono::steady_clock::time_point time) {
+    collector_.handle_progress(source, convert_time_ms(time));
+  };
+  return mqtt::make_source(loop, broker_options, status, on_message, on_progress);
 }
 
 std::int64_t Receiver::convert_time_ms(std::chrono::steady_clock::time_point time) const {

@@ -56,10 +56,10 @@ void Substitutes::discard_interrupted_values(Index point, std::int64_t time_ms, 
   }
 }
 
-void Substitutes::record_switching(Index point, std::int64_t time_ms) {
-  auto& times_ms = histories_[point].switching_times_ms;
-  times_ms.front() = std::max(times_ms.front(), time_ms);
-  std::ranges::sort(times_ms);
+void Substitutes::record_switching(Index point, TimeRange time) {
+  History& history = histories_[point];
+  history.earlier_switching_time_ms = std::max(history.earlier_switching_time_ms, history.last_switching.latest_ms);
+  history.last_switching = time;
 }
 
 bool Substitutes::may_lack_value(Index point, std::int64_t snapshot_id, std::uint32_t interruption_count,
@@ -90,13 +90,16 @@ std::optional<LabelledValue> Substitutes::find_pseudo_value(Index point, std::in
 
 std::optional<LabelledValue> Substitutes::find_held_value(Index point_index, std::int64_t snapshot_id) const {
   const auto entry = histories_.find(point_index);
-  if (entry == histories_.end()) return std::nullopt;
-  const auto& records = entry->second.records;
+  if (entry == histories_.end() || are_holds_suspended_) return std::nullopt;
+  const History& history = entry->second;
+  const auto& records = history.records;
   const auto later_record = std::ranges::upper_bound(records, snapshot_id, {}, &Record::time_ms);
   if (later_record == records.begin()) return std::nullopt;
   const Record& record = *std::prev(later_record);
-  for (const std::int64_t time_ms : entry->second.switching_times_ms) {
-    if (record.confirmation_time_ms < time_ms && time_ms <= snapshot_id) return std::nullopt;
+  const auto [switching_start_ms, switching_end_ms] = history.last_switching;
+  if (record.confirmation_time_ms < history.earlier_switching_time_ms ||
+      (record.confirmation_time_ms < switching_end_ms && switching_start_ms <= snapshot_id)) {
+    return std::nullopt;
   }
   const Point& point = model_.map.points[point_index];
   const std::int64_t age_ms = snapshot_id - record.confirmation_time_ms;

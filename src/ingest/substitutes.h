@@ -40,8 +40,10 @@ class Substitutes {
   void record_undated_value(Index point, std::optional<double> value);
   // Discards the point's values if the newest is from `time_ms` or later, and its source was interrupted since.
   void discard_interrupted_values(Index point, std::int64_t time_ms, std::uint32_t interruption_count);
-  // From `time_ms` on, the point's values from before that time are not held.
-  void record_switching(Index point, std::int64_t time_ms);
+  // The topology changed during `time`. From its start on, the point's values from before its end are not held.
+  void record_switching(Index point, TimeRange time);
+  // While it is set, no value is held, and values are still recorded.
+  void set_holds_suspended(bool is_suspended) { are_holds_suspended_ = is_suspended; }
 
   // Whether a gateway without this one's outages, the last of which ended at `outage_time_ms`, may hold a newer value.
   [[nodiscard]] bool may_lack_value(Index point, std::int64_t snapshot_id, std::uint32_t interruption_count,
@@ -64,8 +66,9 @@ class Substitutes {
     // Ascending by time; the newest of each period that ends with a snapshot.
     boost::container::small_vector<Record, kRecordCount> records;
     std::int64_t heartbeat_time_ms = 0;  // of the newest message that would have confirmed a value
-    // Ascending. The newest may be announced a period ahead, when the one before it still decides a snapshot.
-    std::array<std::int64_t, 2> switching_times_ms{};
+    // The last one recorded. It may be announced ahead, so it does not apply to the snapshots before it.
+    TimeRange last_switching;
+    std::int64_t earlier_switching_time_ms = 0;  // the latest end of all others, which applies to every snapshot
   };
 
   [[nodiscard]] std::optional<LabelledValue> find_held_value(Index point_index, std::int64_t snapshot_id) const;
@@ -74,6 +77,7 @@ class Substitutes {
   const TelemetryModel& model_;
   Milliseconds period_;
   boost::unordered_flat_map<Index, History> histories_;
+  bool are_holds_suspended_ = false;
 };
 
 }  // namespace gridse::ingest

@@ -12,20 +12,23 @@ using protocol::TopologyRecord;
 // held value or sigma.
 constexpr Milliseconds kPollInterval{100};
 constexpr Milliseconds kRetryDelay{500};
+// A cluster without an etcd leader records no change, but one from which this gateway is cut off does.
+constexpr Milliseconds kMaxUnreadableDuration{5000};
 // Leaves most of the gateway's pending changes to operators.
 constexpr std::size_t kConcurrentRequestLimit = 512;
 
 }  // namespace
 
 SwitchPublisher::SwitchPublisher(net::EventLoop& loop, const TelemetryModel& model, protocol::Ingest& ingest,
-                                 protocol::Reader& reader, Handlers handlers)
+                                 protocol::Reader& reader, Options options, Handlers handlers)
     : ingest_(ingest),
       reader_(reader),
       reconciler_(model),
       handlers_(std::move(handlers)),
+      history_duration_(model.max_hold + options.period),
       timer_(loop),
       recorded_version_(protocol::kInitialTopologyVersion),
-      model_version_(protocol::kInitialTopologyVersion) {
+      model_version_(options.has_initial_model ? protocol::kInitialTopologyVersion : 0) {
   schedule_poll({});
 }
 
@@ -49,28 +52,47 @@ void SwitchPublisher::read_log() {
         schedule_poll(kRetryDelay);
         try {
           if (has_reached_head.get_value()) {
+            record_read_result(/*is_successful=*/true);
             report_unapplied_points();
             submit_requests();
           } else {
             read_log();
           }
         } catch (const std::exception& error) {
+          record_read_result(/*is_successful=*/false);
           if (reconciler_.has_differences()) status_.record_error("failed_reads", error.what());
         }
       });
 }
 
+void SwitchPublisher::record_read_result(bool is_successful) {
+  const auto time = std::chrono::steady_clock::now();
+  if (is_successful) head_time_ = time;
+  const bool is_current = is_successful || (is_log_current_ && time - head_time_ < kMaxUnreadableDuration);
+  if (std::exchange(is_log_current_, is_current) != is_current) handlers_.on_log_state(is_current);
+}
+
 protocol::Future<bool> SwitchPublisher::read_page(const TopologyRecord& head) {
-  return reader_.log.read_topologies(recorded_version_ + 1, head.version())
-      .then([this, head](const std::vector<TopologyRecord>& records) {
+  if (model_version_ >= head.model_version()) return read_changes(head.version());
+  const std::int64_t oldest_time_ms =
+      ingest_.get_cluster_time_ms().value_or(get_wall_time_ms()) - history_duration_.count();
+  return reader_.networks.read_activations(std::numeric_limits<std::size_t>::max(), oldest_time_ms)
+      .then([this](std::vector<TopologyRecord> activations) {
+        std::erase_if(activations, [this](const TopologyRecord& record) { return record.version() <= model_version_; });
+        const TopologyRecord& next = activations.at(activations.size() - 1);
+        return recorded_version_ < next.version() ? read_changes(next.version())
+                                                  : read_network(next, /*is_newest=*/activations.size() == 1);
+      })
+      .then([](bool /*has_reached_activation*/) { return false; });
+}
+
+protocol::Future<bool> SwitchPublisher::read_changes(std::int64_t last_version) {
+  return reader_.log.read_topologies(recorded_version_ + 1, last_version)
+      .then([this, last_version](const std::vector<TopologyRecord>& records) {
         std::vector<LoggedChange> changes;
         for (const TopologyRecord& record : records) {
           const std::int64_t time_ms =
               record.has_effective_time_ms() ? record.effective_time_ms() : record.recorded_time_ms();
-          if (record.version() == record.model_version()) {
-            activation_time_ms_ = record.recorded_time_ms();
-            activation_snapshot_id_ = record.effective_snapshot_id();
-          }
           changes.push_back({record.version(), time_ms, parse_logged_update(record.update_json()),
                              record.recorded_time_ms(),
                              reconciler_.is_reported_change(record.request_id(), record.author()),
@@ -79,22 +101,21 @@ protocol::Future<bool> SwitchPublisher::read_page(const TopologyRecord& head) {
           recorded_version_ = record.version();
         }
         if (!changes.empty()) handlers_.on_changes(std::move(changes));
-        const bool has_reached_head = recorded_version_ >= head.version();
-        return has_reached_head && model_version_ < head.model_version() ? read_network(head)
-                                                                         : protocol::Future(has_reached_head);
+        return recorded_version_ >= last_version;
       });
 }
 
-protocol::Future<bool> SwitchPublisher::read_network(const TopologyRecord& head) {
-  return reader_.networks.load_sources(head)
+protocol::Future<bool> SwitchPublisher::read_network(const TopologyRecord& activation, bool is_newest) {
+  return reader_.networks.load_sources(activation)
       .then([this](const protocol::NetworkSources& sources) {
         return reader_.bulk_tasks.run_task(
             [sources] { return std::make_shared<const IndexedNetwork>(sources.build_network()); });
       })
-      .then([this, model_version = head.model_version()](const std::shared_ptr<const IndexedNetwork>& network) {
-        reconciler_.record_network(*network, model_version, activation_time_ms_);
-        handlers_.on_network(network, activation_snapshot_id_);
-        model_version_ = model_version;
+      .then([this, activation, is_newest](const std::shared_ptr<const IndexedNetwork>& network) {
+        model_version_ = activation.version();
+        if (is_newest) reconciler_.record_network(*network, model_version_, activation.recorded_time_ms());
+        handlers_.on_activation(
+            {network, activation.recorded_time_ms(), activation.effective_snapshot_id(), is_newest});
         return true;
       });
 }

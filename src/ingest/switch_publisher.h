@@ -2,7 +2,7 @@
 
 // Runs a SwitchReconciler against the cluster, on the gateway's main thread. It reads the topology log through a
 // barrier, submits all differences at once, and repeats that when all are answered. It also passes on the log's changes
-// and model activations.
+// and model activations, in order. It omits the models that were replaced before the oldest value that can be held.
 
 #include "ingest/switch_reconciler.h"
 #include "net/event_loop.h"
@@ -18,26 +18,41 @@ namespace gridse::ingest {
 
 class SwitchPublisher {
  public:
+  struct Activation {
+    std::shared_ptr<const IndexedNetwork> network;  // with the states at the activation
+    std::int64_t time_ms = 0;
+    std::int64_t first_snapshot_id = 0;
+    bool is_newest = false;
+  };
+  struct Options {
+    Milliseconds period{};
+    bool has_initial_model = true;  // the TelemetryModel's network is the cluster's first one
+  };
   struct Handlers {
     // Takes the result of SwitchReconciler::list_unapplied_points whenever it changes.
     std::function<void(const std::set<Index>&)> on_unapplied_points;
     std::function<void(std::vector<LoggedChange>)> on_changes;
-    // Takes the active model with the states of all changes so far, and the first snapshot that it applies to.
-    std::function<void(std::shared_ptr<const IndexedNetwork>, std::int64_t snapshot_id)> on_network;
+    std::function<void(Activation)> on_activation;
+    // Takes true when the head of the log is reached, which it is not at the start, and false once the log has been
+    // unreadable for longer than an election takes.
+    std::function<void(bool is_current)> on_log_state;
   };
 
   // All references must outlive this object, and `loop` must not run after its destruction.
   SwitchPublisher(net::EventLoop& loop, const TelemetryModel& model, protocol::Ingest& ingest, protocol::Reader& reader,
-                  Handlers handlers);
+                  Options options, Handlers handlers);
 
   void add_reports(const std::vector<SwitchReport>& reports);
   void record_progress(const SourceProgress& progress);
 
  private:
   void read_log();
-  // Both return whether the reconciler has reached `head`.
+  // Returns whether the reconciler has reached `head`.
   protocol::Future<bool> read_page(const protocol::TopologyRecord& head);
-  protocol::Future<bool> read_network(const protocol::TopologyRecord& head);
+  // Returns whether it has reached `last_version`.
+  protocol::Future<bool> read_changes(std::int64_t last_version);
+  protocol::Future<bool> read_network(const protocol::TopologyRecord& activation, bool is_newest);
+  void record_read_result(bool is_successful);
   void submit_requests();
   void report_unapplied_points();
   void schedule_poll(Milliseconds delay);
@@ -46,13 +61,14 @@ class SwitchPublisher {
   protocol::Reader& reader_;
   SwitchReconciler reconciler_;
   Handlers handlers_;
+  Milliseconds history_duration_;  // for which a change can affect a held value
   std::set<Index> unapplied_points_;
   SourceStatus status_{"switch states"};
   net::Timer timer_;
   std::int64_t recorded_version_;
   std::int64_t model_version_;
-  std::int64_t activation_time_ms_ = 0;
-  std::int64_t activation_snapshot_id_ = 0;
+  std::chrono::steady_clock::time_point head_time_;  // when the head was last reached
+  bool is_log_current_ = false;
   bool is_busy_ = false;
 };
 

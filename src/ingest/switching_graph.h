@@ -1,72 +1,91 @@
 #pragma once
 
-// Follows the switch states of a network, and finds the held values that a topology change makes obsolete:
+// Follows the switch states of a network, and finds the held values that its changes may make obsolete.
 //
-//   - every value at a node that is energized or de-energized, or at a switched element
-//   - the flows between a switched element and its sources, and those of the meshes on that path
-//   - the voltages behind the transformer that supplies a switched element or whose tap changes, except at a source
+// A change can alter every value of its island, so only those survive that the loads and generators alone determine:
+// the powers of a passive part that stayed energized. A part is passive if one terminal supplies it, and it has no
+// changed element, source, shunt or transformer in a loop. The test holds for every intermediate state, because it
+// takes a switched element as closed to find the parts, and as open to find what stayed energized.
 //
 // A vertex is a node or an element, and an edge is an element's terminal. Every source is also joined to a root.
 
-#include "ingest/model.h"
+#include "ingest/substitutes.h"
 
 namespace gridse::ingest {
 
 class SwitchingGraph {
  public:
+  struct AffectedPoints {
+    std::vector<Index> points;  // those with a hold, ascending
+    TimeRange time;             // of the changes
+  };
+
   // `network` has the current states, and may be of another model than `map`. Neither is used afterwards.
   SwitchingGraph(const IndexedNetwork& network, const PointMap& map);
 
   // Ignores the elements that the network lacks.
-  void apply_change(const grid::TopologyChange& change);
-  // Returns the points with a hold that the changes since the previous call affect. Takes linear time if there are any.
-  std::vector<Index> take_affected_points();
-  void discard_changes();
+  void apply_change(const grid::TopologyChange& change, std::int64_t time_ms);
+  // Evaluates the changes since the previous call, in linear time if there are any. Ignores those before
+  // `oldest_time_ms`.
+  AffectedPoints take_affected_points(std::int64_t oldest_time_ms);
+  // Becomes `next`, and evaluates the differences in connections, states and sensors as a change at `time_ms`.
+  AffectedPoints replace_network(SwitchingGraph next, std::int64_t time_ms);
 
  private:
   struct Edge {
     Index element = 0;
     Index node = 0;
     bool is_closed = true;
-    bool was_closed = is_closed;
-    bool was_ever_closed = is_closed;  // since the previous evaluation
   };
   struct Vertex {
+    Id id = 0;
+    grid::Component component = grid::Component::kNode;
     std::vector<Index> edges;  // an element's are in the order of its statuses
     std::optional<int> tap;    // of a transformer
-    bool has_source = false;
+
+    [[nodiscard]] bool has_ratio() const { return tap || component == grid::Component::kGenericBranch; }
   };
   struct HeldPoint {
     Index point = 0;
+    bool is_power = false;
+    // What it measures. Empty if the network lacks the sensor.
+    std::optional<std::tuple<grid::Component, Id, grid::TerminalType, grid::AngleType>> sensor;
     Index node = 0;
     std::optional<Index> edge;  // unless it measures a node
-    bool is_voltage = false;
   };
-  // A depth-first search from the root.
+  // The newest of each element, by its ID.
+  struct ChangeTimes {
+    std::map<Id, std::int64_t> switching_ms;
+    std::map<Id, std::int64_t> tap_ms;
+  };
+  // A depth-first search from the root. The subtree of each child of the root is an island.
   struct Tree {
     std::vector<Index> order;
     std::vector<Index> parents;          // kUnreached for the other vertices
     std::vector<bool> is_behind_bridge;  // the edge to its parent is in no cycle
   };
-  // By vertex. A flow is that of the edge to its parent.
-  struct Effects {
-    std::vector<bool> has_new_flow;
-    std::vector<bool> has_new_voltage;
-    std::vector<bool> has_switched_neighbor;
+  // By vertex.
+  struct Regions {
+    std::vector<bool> is_in_changed_island;
+    std::vector<bool> is_passive;
   };
 
-  void add_held_points(const IndexedNetwork& network, const PointMap& map);
-  [[nodiscard]] Effects compute_effects(const Tree& tree) const;
-  Index add_vertex(Id id);
+  Index add_vertex(Id id, grid::Component component);
   void add_edge(Index element, Index node, bool is_closed);
-  [[nodiscard]] Tree search_tree(bool Edge::* is_usable) const;
+  void add_held_points(const IndexedNetwork& network, const PointMap& map);
+  void record_change(std::map<Id, std::int64_t>& times_ms, Id id, std::int64_t time_ms);
+  void record_differences(const SwitchingGraph& first, const SwitchingGraph& second, std::int64_t time_ms);
+  [[nodiscard]] std::vector<std::pair<Id, bool>> list_terminals(Index element) const;
+  [[nodiscard]] std::vector<Index> find_affected_points(const ChangeTimes& changes, TimeRange& time) const;
+  [[nodiscard]] Tree search_tree(const std::vector<bool>& is_switched, bool is_switched_closed) const;
+  [[nodiscard]] Regions find_regions(const Tree& tree, const std::vector<bool>& is_changed) const;
 
   std::vector<Vertex> vertices_{1};
   std::vector<Edge> edges_;
   boost::unordered_flat_map<Id, Index> vertex_indices_;
   std::vector<HeldPoint> held_points_;
-  std::set<Index> switched_elements_;
-  std::set<Index> tapped_elements_;
+  ChangeTimes changes_;
+  std::optional<std::int64_t> pending_time_ms_;  // of the earliest change that is not evaluated
 };
 
 }  // namespace gridse::ingest

@@ -30,16 +30,37 @@ std::vector<std::string> select_gateways(const TelemetryConfig& config, const pr
     if (std::ranges::count(names, name) == 0) throw InputError("gateways: the cluster has no gateway {:?}", name);
   }
   names.resize(std::min(names.size(), kDefaultGatewayCount));
-  if (!config.gateways.empty()) names = config.gateways;
-  for (const SourceConfig& source : config.sources) {
+  return config.gateways.empty() ? names : config.gateways;
+}
+
+void mark_shared_client_ids(TelemetryConfig& config, const protocol::ClusterDescription& cluster) {
+  if (select_gateways(config, cluster).size() < 2) return;
+  for (SourceConfig& source : config.sources) {
     const auto* options = std::get_if<mqtt::ClientOptions>(&source.options);
-    if (names.size() > 1 && options != nullptr && !options->client_id.empty() &&
+    if (options != nullptr && !options->client_id.empty() &&
         options->client_id.find(mqtt::kGatewayPlaceholder) == std::string::npos) {
-      throw InputError("sources: {}: client_id {:?} must contain {}, because a broker accepts one connection per ID",
-                       source.name, options->client_id, mqtt::kGatewayPlaceholder);
+      source.error =
+          fmt::format("sources: {}: client_id {:?} must contain {}, because a broker accepts one connection per ID",
+                      source.name, options->client_id, mqtt::kGatewayPlaceholder);
     }
   }
-  return names;
+}
+
+// Returns an empty string if all sources are valid.
+std::string find_source_error(const TelemetryConfig& config) {
+  const auto source =
+      std::ranges::find_if(config.sources, [](const SourceConfig& entry) { return !entry.error.empty(); });
+  return source == config.sources.end() ? "" : source->error;
+}
+
+// Only an activation explains a row whose element the model lacks.
+std::string find_file_error(const TelemetryModel& model, bool is_model_activated) {
+  std::string error = find_source_error(model.config);
+  if (error.empty()) error = model.map.invalid_row_error;
+  if (error.empty() && !is_model_activated && !model.map.skipped_row_errors.empty()) {
+    error = model.map.skipped_row_errors.front();
+  }
+  return remove_invalid_utf8(error);
 }
 
 Timing select_timing(const TelemetryConfig& config, const protocol::ClusterDescription& cluster) {
@@ -55,9 +76,10 @@ Timing select_timing(const TelemetryConfig& config, const protocol::ClusterDescr
 
 void check_telemetry(const std::filesystem::path& config_path, std::string_view network_json,
                      const protocol::ClusterDescription& cluster) {
-  const TelemetryModel model = load_telemetry_model(config_path, grid::parse_network(network_json));
+  TelemetryModel model = load_telemetry_model(config_path, grid::parse_network(network_json));
   call_with_error_context(config_path.string(), [&] {
-    select_gateways(model.config, cluster);
+    mark_shared_client_ids(model.config, cluster);
+    if (const std::string error = find_source_error(model.config); !error.empty()) throw InputError("{}", error);
     select_timing(model.config, cluster);
   });
   print_ignored_columns(model.map);
@@ -149,16 +171,18 @@ class Telemetry::Implementation {
   }
 
   void start_receiver(std::string_view network_json, bool is_model_activated) {
-    model_ = load_telemetry_model(options_.config_path, grid::parse_network(network_json),
-                                  is_model_activated ? UnknownElements::kSkipInvalid : UnknownElements::kSkip);
-    binding_error_ = remove_invalid_utf8(model_->map.invalid_row_error);
+    model_ =
+        load_telemetry_model(options_.config_path, grid::parse_network(network_json), UnknownElements::kSkipInvalid);
+    mark_shared_client_ids(model_->config, cluster_);
+    binding_error_ = file_error_ = find_file_error(*model_, is_model_activated);
     timing_ = select_timing(model_->config, cluster_);
     for (const std::string& error : model_->map.skipped_row_errors) status_.record_error("skipped_rows", error);
-    main_loop_.post([this] {
-      switch_publisher_.emplace(main_loop_, *model_, ingest_, reader_,
+    main_loop_.post([this, options = SwitchPublisher::Options{timing_.period, !is_model_activated}] {
+      switch_publisher_.emplace(main_loop_, *model_, ingest_, reader_, options,
                                 SwitchPublisher::Handlers{std::bind_front(&Implementation::post_unapplied_points, this),
                                                           std::bind_front(&Implementation::post_changes, this),
-                                                          std::bind_front(&Implementation::post_network, this)});
+                                                          std::bind_front(&Implementation::post_activation, this),
+                                                          std::bind_front(&Implementation::post_log_state, this)});
     });
     const auto post_reports = [this](std::vector<SwitchReport> reports) {
       main_loop_.post([this, reports = std::move(reports)] { switch_publisher_->add_reports(reports); });
@@ -170,6 +194,7 @@ class Telemetry::Implementation {
         loop_, *model_, timing_, gateway_index_, options_.gateway_name,
         std::bind_front(&Implementation::get_time_ms, this),
         Collector::Handlers{std::bind_front(&Implementation::post_frame, this), post_reports, {}, post_progress});
+    receiver_->get_collector().set_holds_suspended(true);
     post_report();
     post_start_completion();
   }
@@ -186,24 +211,34 @@ class Telemetry::Implementation {
     });
   }
 
-  void post_network(std::shared_ptr<const IndexedNetwork> network, std::int64_t snapshot_id) {
-    loop_.post([this, network = std::move(network), snapshot_id] {
+  void post_log_state(bool is_current) {
+    loop_.post([this, is_current] {
+      if (receiver_) receiver_->get_collector().set_holds_suspended(!is_current);
+    });
+  }
+
+  void post_activation(SwitchPublisher::Activation activation) {
+    loop_.post([this, activation = std::move(activation)] {
       if (!receiver_) return;
-      receiver_->get_collector().handle_network(*network);
+      receiver_->get_collector().handle_network(*activation.network, activation.time_ms);
+      if (!activation.is_newest) return;
       // The frames of the previous snapshot belong to the previous model.
-      const Milliseconds delay =
-          Milliseconds(snapshot_id - get_time_ms()) - timing_.period + timing_.get_last_release_delay();
-      loop_.post_after(std::max(delay, Milliseconds(0)), [this, network] { bind_network(*network); });
+      const Milliseconds delay = Milliseconds(activation.first_snapshot_id - get_time_ms()) - timing_.period +
+                                 timing_.get_last_release_delay();
+      loop_.post_after(std::max(delay, Milliseconds(0)),
+                       [this, network = activation.network] { bind_network(*network); });
     });
   }
 
   void bind_network(const IndexedNetwork& network) {
     rebind_points(network, model_->map);
     receiver_->get_collector().report_refused_taps();
-    binding_error_ = remove_invalid_utf8(model_->map.invalid_row_error);
+    binding_error_ = file_error_;
     if (const std::optional<std::size_t> row_number = find_unbound_row(network, model_->map)) {
       binding_error_ = fmt::format(
-          "row {} is not followed, because its element is new in the active model; restart the gateway", *row_number);
+          "row {} is not followed, because the active model has added or changed its element or stream; restart the "
+          "gateway",
+          *row_number);
     }
   }
 
@@ -282,6 +317,7 @@ class Telemetry::Implementation {
   SourceStatus status_{options_.gateway_name};
   std::size_t gateway_index_ = 0;
   Timing timing_;
+  std::string file_error_;
   std::string binding_error_;
   std::optional<Receiver> receiver_;
   std::jthread thread_;  // last, so that it is joined first

@@ -6,6 +6,7 @@
 #include "common/input_error.h"
 #include "ingest/c37118/session.h"
 #include "net/callback_connection.h"
+#include "net/name_lookup.h"
 #include "net/udp_socket.h"
 
 namespace gridse::ingest::c37118 {
@@ -58,16 +59,17 @@ class Client final : public Source {
       handle_bytes(splitter, datagram, /*is_end_of_input=*/true);
     };
     const auto filter_datagram = [this, on_datagram](std::string_view datagram, const net::Address& sender) {
-      if (std::ranges::count(options_.senders, convert_ip_address(sender.host), convert_ip_address) > 0) {
+      if (std::ranges::count(senders_, convert_ip_address(sender.host), convert_ip_address) > 0) {
         on_datagram(datagram, sender);
       } else {
         status_.record_error("datagrams_of_other_senders", fmt::format("a datagram came from {}, but senders are {}",
-                                                                       sender.host, fmt::join(options_.senders, ", ")));
+                                                                       sender.host, fmt::join(senders_, ", ")));
       }
     };
     if (const auto& addresses = options_.listen_addresses; !addresses.empty()) {
       data_socket_.emplace(loop_, net::UdpSocket::Mode::kListen, addresses[gateway_index_ % addresses.size()],
                            filter_datagram);
+      if (options_.senders.empty()) resolve_senders();
     }
     if (!options_.address) return;
     if (options_.uses_udp) {
@@ -80,6 +82,15 @@ class Client final : public Source {
     connection_ = std::make_shared<net::CallbackConnection>(
         loop_, net::CallbackConnection::Callbacks{on_data, std::bind_front(&Client::schedule_reconnect, this)});
     connection_->connect(*options_.address, nullptr, options_.timeout);
+  }
+
+  // A failure keeps the previous addresses, and also fails the connection to the same name, which is then repeated.
+  void resolve_senders() {
+    sender_lookup_.emplace(loop_, options_.address.value().host, [this](auto error, const auto& addresses) {
+      if (error) return;
+      senders_.clear();
+      for (const boost::asio::ip::address& address : addresses) senders_.push_back(address.to_string());
+    });
   }
 
   void close_sockets() {
@@ -138,6 +149,8 @@ class Client final : public Source {
   std::optional<net::UdpSocket> command_socket_;
   std::optional<net::UdpSocket> data_socket_;
   std::optional<Session> session_;
+  std::vector<std::string> senders_ = options_.senders;
+  std::optional<net::NameLookup> sender_lookup_;
 };
 
 }  // namespace

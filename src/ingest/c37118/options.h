@@ -12,7 +12,8 @@ struct ClientOptions {
   bool uses_udp = false;                // for `address`
   // The local UDP addresses that the device sends to: none, one for all gateways, or one per gateway.
   std::vector<net::Address> listen_addresses;
-  std::vector<std::string> senders;  // the IP addresses whose datagrams to listen_addresses are used
+  // The IP addresses whose datagrams to listen_addresses are used. Empty for those of the host name in `address`.
+  std::vector<std::string> senders;
   bool prefers_configuration_3 = false;
   Milliseconds timeout{5000};  // without a decodable data frame, after which the client reconnects
   QualityOptions quality;

@@ -24,7 +24,6 @@ struct ParsedRows {
   CsvRow current_row{1};
   int previous_terminator = 0;
   bool is_between_rows = true;
-  std::optional<std::size_t> unclosed_row_number;  // of the first row with a quoted cell that is not closed
 };
 
 void handle_cell(void* bytes, std::size_t size, void* context) {
@@ -41,40 +40,61 @@ void handle_row_end(int terminator, void* context) {
   if (!row.cells.empty()) parsed.rows.push_back(std::move(row));
 }
 
-bool is_strictly_quoted(std::string_view text, char delimiter) {
+std::size_t find_line_end(std::string_view text, std::size_t offset) {
+  return std::min(text.find_first_of("\r\n", offset), text.size() - 1) + 1;
+}
+
+// Returns the size of the first row of `text`, or nothing if that row is not quoted correctly.
+std::optional<std::size_t> measure_quoted_row(std::string_view text, char delimiter) {
   csv_parser parser{};
-  csv_init(&parser, CSV_STRICT);
+  csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI);
   csv_set_delim(&parser, delimiter);
-  const bool is_valid = csv_parse(&parser, text.data(), text.size(), nullptr, nullptr, nullptr) == text.size();
+  const auto on_row_end = [](int /*terminator*/, void* is_complete) { *static_cast<bool*>(is_complete) = true; };
+  bool is_complete = false;
+  bool is_valid = true;
+  std::size_t size = 0;
+  while (is_valid && !is_complete && size < text.size()) {
+    const std::string_view line = text.substr(size, find_line_end(text, size) - size);
+    is_valid = csv_parse(&parser, line.data(), line.size(), nullptr, on_row_end, &is_complete) == line.size();
+    size += line.size();
+  }
+  is_valid = is_valid && csv_fini(&parser, nullptr, nullptr, nullptr) == 0;
   csv_free(&parser);
-  return is_valid;
+  return is_valid ? std::optional(size) : std::nullopt;
+}
+
+// Ends a row at the end of the text, or inside a quoted cell, which is an error.
+void finish_row(csv_parser& parser, char last_character, ParsedRows& parsed) {
+  csv_set_opts(&parser, CSV_STRICT | CSV_STRICT_FINI);
+  const bool is_closed = csv_fini(&parser, handle_cell, handle_row_end, &parsed) == 0;
+  csv_set_opts(&parser, CSV_REPALL_NL);
+  if (is_closed) return;
+  parsed.current_row.error = "a quoted cell has no closing quote at its end";
+  csv_fini(&parser, handle_cell, handle_row_end, &parsed);
+  parsed.previous_terminator = static_cast<unsigned char>(last_character);
 }
 
 // libcsv stays inside a quoted cell if text follows the closing quote, and so would swallow the next lines. Hence a
-// comment's quotes are ordinary characters, and a row of several lines must be quoted correctly.
+// comment's quotes are ordinary characters, and a row that is not quoted correctly ends with its first line.
 ParsedRows parse_rows(std::string_view text, char delimiter) {
   csv_parser parser{};
   csv_init(&parser, CSV_REPALL_NL);
   csv_set_delim(&parser, delimiter);
   ParsedRows parsed;
-  for (std::size_t offset = 0, row_offset = 0; offset < text.size();) {
-    const std::size_t end = std::min(text.find_first_of("\r\n", offset), text.size() - 1) + 1;
-    const std::string_view line = text.substr(offset, end - offset);
-    const std::size_t row_number = parsed.current_row.number;
-    if (std::exchange(parsed.is_between_rows, false)) {
-      row_offset = offset;
-      csv_set_quote(&parser, trim_text(line).starts_with('#') ? '\0' : '"');
+  while (!text.empty()) {
+    const std::size_t line_size = find_line_end(text, 0);
+    const bool is_comment = trim_text(text.substr(0, line_size)).starts_with('#');
+    csv_set_quote(&parser, is_comment ? '\0' : '"');
+    parsed.is_between_rows = false;
+    csv_parse(&parser, text.data(), line_size, handle_cell, handle_row_end, &parsed);
+    std::size_t size = line_size;
+    if (!parsed.is_between_rows) {
+      const std::optional<std::size_t> row_size = measure_quoted_row(text, delimiter);
+      size = row_size.value_or(line_size);
+      csv_parse(&parser, text.data() + line_size, size - line_size, handle_cell, handle_row_end, &parsed);
+      if (!parsed.is_between_rows) finish_row(parser, text[size - 1], parsed);
     }
-    csv_parse(&parser, line.data(), line.size(), handle_cell, handle_row_end, &parsed);
-    if (row_offset != offset && (parsed.is_between_rows || end == text.size()) && !parsed.unclosed_row_number &&
-        !is_strictly_quoted(text.substr(row_offset, end - row_offset), delimiter)) {
-      parsed.unclosed_row_number = row_number;
-    }
-    offset = end;
-  }
-  csv_set_opts(&parser, CSV_STRICT | CSV_STRICT_FINI);
-  if (csv_fini(&parser, handle_cell, handle_row_end, &parsed) != 0 && !parsed.unclosed_row_number) {
-    parsed.unclosed_row_number = parsed.current_row.number;
+    text.remove_prefix(size);
   }
   csv_free(&parser);
   return parsed;
@@ -109,12 +129,9 @@ CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns, co
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   CsvRow header;
   std::tie(delimiter_, header) = find_header(text, columns);
+  if (!header.error.empty()) throw InputError("row {}: {}", header.number, header.error);
   read_header(header, columns);
-  ParsedRows parsed = parse_rows(text, delimiter_);
-  if (parsed.unclosed_row_number) {
-    throw InputError("row {}: a quoted cell has no closing quote at its end", *parsed.unclosed_row_number);
-  }
-  rows_ = std::move(parsed.rows);
+  rows_ = parse_rows(text, delimiter_).rows;
   const std::string first_column = normalize_keyword(header.cells.front());
   std::erase_if(rows_, [&](const CsvRow& row) {
     const std::string& cell = row.cells.front();
@@ -124,10 +141,10 @@ CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns, co
   const auto first_row = std::ranges::upper_bound(rows_, header.number, {}, &CsvRow::number);
   title_rows_.assign(rows_.begin(), first_row);
   rows_.erase(rows_.begin(), first_row);
-  for (const CsvRow& row : rows_) {
-    if (row.cells.size() <= header.cells.size()) continue;
-    throw InputError("row {} has {} cells, but the header has {}; quote a cell that contains {:?}", row.number,
-                     row.cells.size(), header.cells.size(), delimiter_);
+  for (CsvRow& row : rows_) {
+    if (row.cells.size() <= header.cells.size() || !row.error.empty()) continue;
+    row.error = fmt::format("it has {} cells, but the header has {}; quote a cell that contains {:?}", row.cells.size(),
+                            header.cells.size(), delimiter_);
   }
   detect_decimal_separator(columns);
 }
@@ -164,6 +181,7 @@ void CsvTable::detect_decimal_separator(std::span<const CsvColumn> columns) {
   for (const CsvColumn& column : columns) {
     if (!column.is_numeric || !column_indices_.contains(column.name)) continue;
     for (const CsvRow& row : rows_) {
+      if (!row.error.empty()) continue;
       const std::string_view cell = get_text(row, column.name);
       const std::string_view text = trim_text(cell.substr(0, cell.find('%')));
       const bool permits_point = parse_localized_number(text, '.').has_value();

@@ -21,6 +21,7 @@ struct CsvColumn {
 struct CsvRow {
   std::size_t number = 0;  // from 1, as a spreadsheet shows it
   std::vector<std::string> cells;
+  std::string error;  // why `cells` may be wrong
 };
 
 class CsvTable {
@@ -28,7 +29,7 @@ class CsvTable {
   // Returns whether the first cell of a row is a value of its column although it starts with '#'.
   using ValuePredicate = std::function<bool(std::string_view column, std::string_view cell)>;
 
-  // The header is the first row that has every required column. Throws InputError.
+  // The header is the first row that has every required column. Throws InputError, except for an error in one row.
   CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value);
 
   // Excludes empty rows, repeated headers and comments, which start with '#'.

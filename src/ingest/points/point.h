@@ -76,14 +76,18 @@ struct Point {
   std::shared_ptr<const PointEncoding> encoding;                 // null for the default, which nearly all rows have
   double scale = 1;                                              // positive
   double angle_offset = 0;
-  double sigma = 0;        // 0 for a status, a tap and a voltage angle
-  double angle_sigma = 0;  // the network's, for a current phasor
+  double sigma = 0;           // 0 for a status, a tap and a voltage angle
+  double angle_sigma = 0;     // the network's, for a current phasor
+  double relative_sigma = 0;  // if the row gives the accuracy as a share of the rated voltage
   bool has_network_sigma = false;
   bool is_replaced = false;                         // see is_element_replaced
   std::shared_ptr<const std::string> element_name;  // if the row has it instead of the ID
   std::optional<HoldRule> hold;
   std::optional<PseudoRule> pseudo;
   std::vector<SwitchAttribute> attributes;  // those that a status or a tap sets
+  // Both are those of its sensor, when the row was read.
+  std::string stream;
+  grid::AngleType angle_type = grid::AngleType::kLocal;
 
   [[nodiscard]] const PointEncoding& get_encoding() const;
   [[nodiscard]] bool has_status_values() const { return !get_encoding().open_values.is_empty(); }

@@ -10,14 +10,49 @@
 namespace gridse::ingest {
 namespace {
 
-void check_addresses(const std::vector<Point>& points, grid::ViolationList& violations) {
-  boost::unordered_flat_map<std::string, std::size_t> row_numbers(points.size());
+// Refuses invalid rows, or records them in a map and removes their elements from it.
+class RowErrors {
+ public:
+  RowErrors(UnknownElements unknown_elements, const IndexedNetwork& network, PointMap& map)
+      : is_refusing_(unknown_elements == UnknownElements::kRefuse), network_(network), map_(map) {}
+
+  void add_unknown_element(std::size_t row_number, const std::string& message) {
+    if (is_refusing_) add_row_violation(violations_, row_number, message);
+    map_.skipped_row_errors.push_back(fmt::format("row {}: {}", row_number, message));
+  }
+
+  void add_error(std::size_t row_number, const std::string& message, std::set<Id> element_ids) {
+    add_unknown_element(row_number, message);
+    if (map_.invalid_row_error.empty()) map_.invalid_row_error = map_.skipped_row_errors.back();
+    invalid_ids_.merge(element_ids);
+  }
+
+  // All rows of an element go, because the remaining ones could be part of a sum.
+  void remove_invalid_elements() {
+    violations_.throw_if_any();
+    std::erase_if(map_.points, [this](const Point& point) { return invalid_ids_.contains(point.element_id); });
+    for (const Id id : std::exchange(invalid_ids_, {})) {
+      if (network_.catalog.find_sensor(id)) map_.incomplete_streams.insert(network_.get_sensor(id).stream);
+    }
+  }
+
+ private:
+  bool is_refusing_;
+  const IndexedNetwork& network_;
+  PointMap& map_;
+  grid::ViolationList violations_;
+  std::set<Id> invalid_ids_;
+};
+
+void check_addresses(const std::vector<Point>& points, RowErrors& errors) {
+  boost::unordered_flat_map<std::string, const Point*> first_points(points.size());
   for (const Point& point : points) {
     if (!point.address) continue;
-    const auto [entry, is_new] = row_numbers.emplace(format_point_address(*point.address), point.row_number);
+    const auto [entry, is_new] = first_points.emplace(format_point_address(*point.address), &point);
     if (is_new) continue;
-    add_row_violation(violations, point.row_number,
-                      fmt::format("address: {:?} is also in row {}", entry->first, entry->second));
+    errors.add_error(point.row_number,
+                     fmt::format("address: {:?} is also in row {}", entry->first, entry->second->row_number),
+                     {point.element_id, entry->second->element_id});
   }
 }
 
@@ -42,14 +77,15 @@ std::vector<Target> list_targets(const Point& point) {
 
 using TargetPoints = boost::unordered_flat_map<Target, const Point*>;
 
-void check_sensor_complete(const Point& point, const TargetPoints& targets, grid::ViolationList& violations) {
+void check_sensor_complete(const Point& point, const TargetPoints& targets, RowErrors& errors) {
   const bool is_asymmetric = grid::is_asymmetric_sensor(point.component);
   for (std::size_t phase = 0; phase < (is_asymmetric ? grid::kPhaseCount : 1); ++phase) {
     if (targets.contains({point.element_id, phase, point.is_power() ? point.get_part() : 0})) continue;
-    add_row_violation(
-        violations, point.row_number,
+    errors.add_error(
+        point.row_number,
         fmt::format("sensor: {} needs a row for {}{}", point.element_id,
-                    point.is_power() ? "this power" : "its magnitude", is_asymmetric ? " in each phase" : ""));
+                    point.is_power() ? "this power" : "its magnitude", is_asymmetric ? " in each phase" : ""),
+        {point.element_id});
     return;
   }
 }
@@ -58,63 +94,96 @@ bool can_be_added(const Point& first, const Point& second) {
   return first.is_power() && first.address && second.address && first.pseudo.has_value() == second.pseudo.has_value();
 }
 
-void check_targets(const std::vector<Point>& points, grid::ViolationList& violations) {
+void check_targets(const std::vector<Point>& points, RowErrors& errors) {
   TargetPoints targets(points.size());
   for (const Point& point : points) {
     for (const Target& target : list_targets(point)) {
       const auto [entry, is_new] = targets.emplace(target, &point);
       if (is_new || can_be_added(*entry->second, point)) continue;
-      add_row_violation(
-          violations, point.row_number,
+      errors.add_error(
+          point.row_number,
           fmt::format("sensor: row {} already maps this quantity of {}{}", entry->second->row_number, point.element_id,
-                      point.is_power() ? "; rows that add up need an address each, and pseudo in all or none" : ""));
+                      point.is_power() ? "; rows that add up need an address each, and pseudo in all or none" : ""),
+          {point.element_id});
       break;
     }
   }
   for (const Point& point : points) {
-    if (point.is_measurement()) check_sensor_complete(point, targets, violations);
+    if (point.is_measurement()) check_sensor_complete(point, targets, errors);
+  }
+}
+
+// Returns the topic or PMU of a value with a key, and otherwise the parent of its topic.
+std::string get_device(const PointAddress& address) {
+  const std::string path = format_point_address(address);
+  return path.substr(0, address.key.empty() ? path.rfind('/') : path.find('#'));
+}
+
+// A power row without a sensor may be a mistyped half of a sum of import and export. The other half is then the
+// device's previous or next row of that power, whose sensor has only the opposite sign.
+void check_unmatched_powers(const std::vector<Point>& unmatched, const std::vector<Point>& points, RowErrors& errors) {
+  if (unmatched.empty()) return;
+  std::map<std::pair<std::string, PointKind>, std::map<std::size_t, const Point*>> rows_by_device;
+  std::set<std::tuple<Id, PointKind, std::uint8_t, bool>> terms;
+  for (const Point& point : points) {
+    if (!point.is_power() || !point.address) continue;
+    rows_by_device[{get_device(*point.address), point.kind}][point.row_number] = &point;
+    terms.emplace(point.element_id, point.kind, point.phase, point.is_inverted);
+  }
+  for (const Point& point : unmatched) {
+    const auto check_neighbor = [&](const Point& neighbor) {
+      if (terms.contains({neighbor.element_id, point.kind, neighbor.phase, point.is_inverted})) return;
+      errors.add_error(neighbor.row_number,
+                       fmt::format("sensor: {} may lack a term, because row {} has the opposite sign and no sensor",
+                                   neighbor.element_id, point.row_number),
+                       {neighbor.element_id});
+    };
+    const auto& rows = rows_by_device[{get_device(*point.address), point.kind}];
+    const auto next = rows.upper_bound(point.row_number);
+    if (next != rows.end()) check_neighbor(*next->second);
+    if (next != rows.begin()) check_neighbor(*std::prev(next)->second);
   }
 }
 
 }  // namespace
 
-PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, UnknownElements unknown_elements) {
+PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, UnknownElements unknown_elements,
+                         const PointCheck& check_point) {
   const CsvTable table(csv, get_point_columns(), [&network](std::string_view column, std::string_view cell) {
     return column == "sensor" && network.used_names.contains(cell);
   });
   RowParser parser(table, network);
   PointMap map{.ignored_columns = table.get_unknown_columns()};
   map.points.reserve(table.get_rows().size());
-  grid::ViolationList violations;
+  RowErrors errors(unknown_elements, network, map);
   for (const CsvRow& row : table.get_title_rows()) {
-    if (is_valid_row(parser, row)) add_row_violation(violations, row.number, "it is a point, but above the header");
+    if (is_valid_row(parser, row))
+      errors.add_error(row.number, "it is a point, but above the header", parser.find_elements());
   }
-  std::set<Id> invalid_ids;
+  std::vector<Point> unmatched_powers;
   for (const CsvRow& row : table.get_rows()) {
     try {
-      map.points.push_back(parser.parse_row(row));
+      Point point = parser.parse_row(row);
+      if (check_point) check_point(point);
+      map.points.push_back(std::move(point));
     } catch (const InputError& error) {
-      if (unknown_elements == UnknownElements::kRefuse ||
-          (unknown_elements == UnknownElements::kSkip && !parser.find_elements().empty())) {
-        add_row_violation(violations, row.number, error.what());
+      if (const std::optional<Point> point = parser.read_unmatched_point(); point && point->is_power()) {
+        unmatched_powers.push_back(*point);
+      }
+      if (const std::set<Id> ids = parser.find_elements(); !ids.empty() || !row.error.empty()) {
+        errors.add_error(row.number, error.what(), ids);
         continue;
       }
-      map.skipped_row_errors.push_back(fmt::format("row {}: {}", row.number, error.what()));
-      if (parser.find_elements().empty()) {
-        map.skipped_names.emplace(table.get_text(row, "sensor"), row.number);
-        if (const std::optional<Id> id = parser.read_id()) map.skipped_ids.emplace(*id, row.number);
-      } else if (invalid_ids.empty()) {
-        map.invalid_row_error = map.skipped_row_errors.back();
-      }
-      invalid_ids.merge(parser.find_elements());
+      errors.add_unknown_element(row.number, error.what());
+      map.skipped_names.emplace(table.get_text(row, "sensor"), row.number);
+      if (const std::optional<Id> id = parser.find_id()) map.skipped_ids.emplace(*id, row.number);
     }
   }
-  // The remaining rows of such an element could be part of a sum.
-  std::erase_if(map.points, [&invalid_ids](const Point& point) { return invalid_ids.contains(point.element_id); });
-  violations.throw_if_any();
-  check_addresses(map.points, violations);
-  check_targets(map.points, violations);
-  violations.throw_if_any();
+  if (unknown_elements != UnknownElements::kRefuse) check_unmatched_powers(unmatched_powers, map.points, errors);
+  errors.remove_invalid_elements();
+  check_addresses(map.points, errors);
+  check_targets(map.points, errors);
+  errors.remove_invalid_elements();
   std::ranges::sort(map.points, {}, [](const Point& point) {
     return std::tuple(point.element_id, point.phase, point.kind, point.row_number);
   });
@@ -122,14 +191,22 @@ PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, Un
 }
 
 PointMap load_point_map(const std::filesystem::path& path, const IndexedNetwork& network,
-                        UnknownElements unknown_elements) {
+                        UnknownElements unknown_elements, const PointCheck& check_point) {
   const std::string csv = read_file(path);
-  return call_with_error_context(path.string(), [&] { return parse_point_map(csv, network, unknown_elements); });
+  return call_with_error_context(path.string(),
+                                 [&] { return parse_point_map(csv, network, unknown_elements, check_point); });
 }
 
 bool is_element_replaced(const IndexedNetwork& network, const Point& point) {
   const std::optional<grid::ElementLocation> location = network.index.find_element(point.element_id);
   if (location && location->component != point.component) return true;
+  if (location && point.is_measurement()) {
+    const grid::SensorCatalog::Entry& entry = network.get_sensor(point.element_id);
+    if (network.catalog.get_stream_names()[entry.stream] != point.stream ||
+        entry.sensor.angle_measurement_type != point.angle_type) {
+      return true;
+    }
+  }
   if (!point.element_name) return false;
   const auto entry = network.network.names.find(point.element_id);
   const bool has_name = entry != network.network.names.end() && entry->second == *point.element_name;

@@ -31,23 +31,30 @@ struct PointMap {
   std::vector<Point> points;
   std::vector<std::string> ignored_columns;
   std::vector<std::string> skipped_row_errors;
-  std::string invalid_row_error;  // of the first row that was skipped although its element exists
+  std::string invalid_row_error;       // of the first row whose error an element that the model lacks does not explain
+  std::set<Index> incomplete_streams;  // those with a sensor that was skipped for an invalid row
   // The row numbers of the skipped rows, by the name and by the ID that their sensor cell can be.
   std::map<std::string, std::size_t> skipped_names;
   std::map<Id, std::size_t> skipped_ids;
 };
 
-// A gateway skips the rows of elements that the active model lacks, so that a rollback does not invalidate its map.
-// After an activation it also skips each element that has an invalid row, since the new model may be the cause.
-enum class UnknownElements : std::uint8_t { kRefuse, kSkip, kSkipInvalid };
+// A gateway skips the rows of elements that the active model lacks, so that a rollback does not invalidate its map. It
+// also skips each element that has an invalid row, because one error must not stop the other points.
+enum class UnknownElements : std::uint8_t { kRefuse, kSkipInvalid };
+
+// Throws InputError to make the point's row invalid.
+using PointCheck = std::function<void(const Point&)>;
 
 // Both throw an InputError that names the row, the column and the value of up to 20 errors.
 PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network,
-                         UnknownElements unknown_elements = UnknownElements::kRefuse);
+                         UnknownElements unknown_elements = UnknownElements::kRefuse,
+                         const PointCheck& check_point = {});
 PointMap load_point_map(const std::filesystem::path& path, const IndexedNetwork& network,
-                        UnknownElements unknown_elements = UnknownElements::kRefuse);
+                        UnknownElements unknown_elements = UnknownElements::kRefuse,
+                        const PointCheck& check_point = {});
 
-// Whether the point's ID stands for something else in `network`: it has another component, or the row's name has moved.
+// Whether the point's ID stands for something else in `network`: it has another component, stream or angle type, or
+// the row's name has moved.
 bool is_element_replaced(const IndexedNetwork& network, const Point& point);
 
 // Returns the number of a row that `network` needs to have read again: it was skipped and its element exists, or its

@@ -80,6 +80,17 @@ std::optional<double> find_network_sigma(const grid::Sensor& sensor, const Point
   return first.sigma ? std::optional(*first.sigma / std::numbers::sqrt2) : std::nullopt;
 }
 
+double get_rated_voltage(const grid::SensorCatalog::Entry& entry) {
+  return entry.u_rated / (grid::is_asymmetric_sensor(entry.sensor.component) ? std::numbers::sqrt3 : 1);
+}
+
+std::vector<SwitchAttribute> select_attributes(const Unit& unit, std::vector<SwitchAttribute> attributes) {
+  std::erase_if(attributes, [&unit](const SwitchAttribute& attribute) {
+    return unit.attribute ? attribute.index != *unit.attribute : attribute.index == kTapAttribute;
+  });
+  return attributes;
+}
+
 }  // namespace
 
 std::span<const CsvColumn> get_point_columns() { return kColumns; }
@@ -107,8 +118,9 @@ void rebind_points(const IndexedNetwork& network, PointMap& map) {
     const grid::Sensor& sensor = network.get_sensor(point.element_id).sensor;
     if (sensor.component != point.component) continue;
     point.angle_sigma = sensor.phases.front().component_sigma[1].value_or(point.angle_sigma);
-    if (!point.has_network_sigma) continue;
-    point.sigma = find_network_sigma(sensor, point).value_or(point.sigma);
+    if (point.has_network_sigma) point.sigma = find_network_sigma(sensor, point).value_or(point.sigma);
+    if (point.relative_sigma > 0)
+      point.sigma = point.relative_sigma * get_rated_voltage(network.get_sensor(point.element_id));
     if (point.hold && point.hold->has_default_drift) point.hold->drift = kDefaultDriftInSigmas * point.sigma;
   }
 }
@@ -119,6 +131,7 @@ RowParser::RowParser(const CsvTable& table, const IndexedNetwork& network) : tab
 
 Point RowParser::parse_row(const CsvRow& row) {
   row_ = &row;
+  if (!row.error.empty()) throw InputError("{}", row.error);
   Point point{.row_number = row.number};
   if (!get_text("address").empty() || get_text("pseudo").empty()) {
     point.address = call_with_error_context("address", [this] { return parse_point_address(get_text("address")); });
@@ -187,17 +200,44 @@ std::optional<Id> RowParser::read_id() const {
   return static_cast<Id>(*number);
 }
 
+std::optional<Id> RowParser::find_id() const try { return read_id(); } catch (const InputError&) {
+  return std::nullopt;
+}
+
 std::set<Id> RowParser::find_elements() const {
   std::set<Id> ids;
   for (auto [entry, end] = ids_by_name_.equal_range(get_text("sensor")); entry != end; ++entry) {
     ids.insert(entry->second);
   }
-  if (const std::optional<Id> id = read_id(); id && network_.index.find_element(*id)) ids.insert(*id);
-  return ids;
+  if (const std::optional<Id> id = find_id(); id && network_.index.find_element(*id)) ids.insert(*id);
+  if (ids.size() < 2) return ids;
+  std::set<Id> applicable_ids = ids;
+  std::erase_if(applicable_ids, [this](Id id) { return !is_unit_applicable(id); });
+  return applicable_ids.empty() ? ids : applicable_ids;
+}
+
+bool RowParser::is_unit_applicable(Id id) const try {
+  const Unit& unit = parse_unit(get_text("unit"));
+  const grid::Component component = network_.index.get_element(id).component;
+  if (unit.kind < PointKind::kStatus) return grid::is_sensor(component) && has_quantity(component, unit.kind);
+  return !select_attributes(unit, list_switch_attributes(network_, id, component)).empty();
+} catch (const InputError&) {
+  return false;
+}
+
+std::optional<Point> RowParser::read_unmatched_point() const try {
+  if (std::ranges::any_of(find_elements(), [this](Id id) { return is_unit_applicable(id); })) return std::nullopt;
+  return Point{.row_number = row_->number,
+               .address = parse_point_address(get_text("address")),
+               .kind = parse_unit(get_text("unit")).kind,
+               .is_inverted = read_inversion()};
+} catch (const InputError&) {
+  return std::nullopt;
 }
 
 Id RowParser::read_element_id() const {
   const std::string_view text = get_text("sensor");
+  std::ignore = read_id();  // throws for an ambiguous number
   const std::set<Id> ids = find_elements();
   if (ids.empty()) throw InputError("the network has no element with the ID or name {:?}", text);
   if (ids.size() > 1) {
@@ -266,14 +306,13 @@ void RowParser::read_switch(const Unit& unit, Point& point) const {
                 "for a status or a tap");
   if (point.kind == PointKind::kStatus && point.scale != 1)
     throw InputError("ratio: expected 1 for a status, got {}", point.scale);
-  point.attributes = list_switch_attributes(network_, point.element_id, point.component);
-  std::erase_if(point.attributes, [&unit](const SwitchAttribute& attribute) {
-    return unit.attribute ? attribute.index != *unit.attribute : attribute.index == kTapAttribute;
-  });
+  point.attributes = select_attributes(unit, list_switch_attributes(network_, point.element_id, point.component));
 }
 
 void RowParser::read_measurement(const Unit& unit, Point& point) const {
   const grid::SensorCatalog::Entry& entry = network_.get_sensor(point.element_id);
+  point.stream = network_.catalog.get_stream_names()[entry.stream];
+  point.angle_type = entry.sensor.angle_measurement_type;
   const bool is_asymmetric = grid::is_asymmetric_sensor(point.component);
   if (is_asymmetric) {
     point.phase = read_phase();
@@ -295,7 +334,7 @@ void RowParser::read_measurement(const Unit& unit, Point& point) const {
   } else if (quantity == Quantity::kVoltage && point.kind == PointKind::kAngle) {
     require_empty({"accuracy"}, "for a voltage angle, whose accuracy follows from that of the magnitude");
   } else {
-    point.sigma = read_sigma(point, entry, unit_factor);
+    read_sigma(entry, unit_factor, point);
     point.angle_sigma = entry.sensor.phases.front().component_sigma[1].value_or(0);
     point.has_network_sigma = get_text("accuracy").empty();
   }
@@ -303,19 +342,21 @@ void RowParser::read_measurement(const Unit& unit, Point& point) const {
   point.pseudo = read_pseudo_rule(point, unit_factor);
 }
 
-double RowParser::read_sigma(const Point& point, const grid::SensorCatalog::Entry& entry, double unit_factor) const {
+void RowParser::read_sigma(const grid::SensorCatalog::Entry& entry, double unit_factor, Point& point) const {
   if (get_text("accuracy").ends_with('%')) {
     if (point.kind != PointKind::kVoltage) {
       throw InputError("accuracy: only a voltage takes a percentage; give {:?} in the row's unit",
                        get_text("accuracy"));
     }
-    const double rated_voltage =
-        entry.u_rated / (grid::is_asymmetric_sensor(point.component) ? std::numbers::sqrt3 : 1);
-    return *read_positive_number("accuracy", "%") / 100 * rated_voltage;
+    point.relative_sigma = *read_positive_number("accuracy", "%") / 100;
+    point.sigma = point.relative_sigma * get_rated_voltage(entry);
+  } else if (const std::optional<double> accuracy = read_positive_number("accuracy")) {
+    point.sigma = *accuracy * unit_factor;
+  } else if (const std::optional<double> sigma = find_network_sigma(entry.sensor, point)) {
+    point.sigma = *sigma;
+  } else {
+    throw InputError("accuracy: required, because the network gives sensor {} no sigma", point.element_id);
   }
-  if (const std::optional<double> accuracy = read_positive_number("accuracy")) return *accuracy * unit_factor;
-  if (const std::optional<double> sigma = find_network_sigma(entry.sensor, point)) return *sigma;
-  throw InputError("accuracy: required, because the network gives sensor {} no sigma", point.element_id);
 }
 
 std::optional<HoldRule> RowParser::read_hold_rule(const Point& point, double unit_factor) const {

@@ -13,7 +13,8 @@ std::span<const CsvColumn> get_point_columns();
 // The statuses and the tap of an element. Empty if the network lacks it, or has it as another component.
 std::vector<SwitchAttribute> list_switch_attributes(const IndexedNetwork& network, Id id, grid::Component component);
 
-// Takes the sigmas and the tap ranges that the rows leave to the network from `network`, where it has them.
+// Takes the sigmas, the rated voltages and the tap ranges that the rows leave to the network from `network`, where it
+// has them.
 void rebind_points(const IndexedNetwork& network, PointMap& map);
 
 class RowParser {
@@ -23,10 +24,13 @@ class RowParser {
 
   // Throws an InputError that names the column.
   Point parse_row(const CsvRow& row);
-  // Returns the elements that the sensor cell of the last parsed row can mean.
+  // Returns the elements that the sensor cell of the last parsed row can mean. If its unit applies to any of them,
+  // the others do not count.
   [[nodiscard]] std::set<Id> find_elements() const;
   // Returns the sensor cell of the last parsed row, if it has the form of an ID.
-  [[nodiscard]] std::optional<Id> read_id() const;
+  [[nodiscard]] std::optional<Id> find_id() const;
+  // Returns the address, kind and sign of the last parsed row, if they are valid and no element fits its unit.
+  [[nodiscard]] std::optional<Point> read_unmatched_point() const;
 
  private:
   [[nodiscard]] std::string_view get_text(std::string_view column) const { return table_.get_text(*row_, column); }
@@ -36,6 +40,8 @@ class RowParser {
   // Throws unless the cells of `columns` are empty.
   void require_empty(std::initializer_list<std::string_view> columns, std::string_view reason) const;
 
+  [[nodiscard]] std::optional<Id> read_id() const;
+  [[nodiscard]] bool is_unit_applicable(Id id) const;
   [[nodiscard]] Id read_element_id() const;
   [[nodiscard]] bool read_inversion() const;
   [[nodiscard]] std::uint8_t read_phase() const;
@@ -43,8 +49,7 @@ class RowParser {
   [[nodiscard]] std::shared_ptr<const PointEncoding> read_encoding(const Point& point) const;
   void read_switch(const Unit& unit, Point& point) const;
   void read_measurement(const Unit& unit, Point& point) const;
-  [[nodiscard]] double read_sigma(const Point& point, const grid::SensorCatalog::Entry& entry,
-                                  double unit_factor) const;
+  void read_sigma(const grid::SensorCatalog::Entry& entry, double unit_factor, Point& point) const;
   [[nodiscard]] std::optional<HoldRule> read_hold_rule(const Point& point, double unit_factor) const;
   [[nodiscard]] std::optional<PseudoRule> read_pseudo_rule(const Point& point, double unit_factor) const;
 

@@ -1,13 +1,14 @@
 """Telemetry across refused messages, topology changes and model activations."""
 
 import copy
+import json
 
 import pytest
 
 from small_networks import find_element
 
 from .harness import wait_until
-from .telemetry_site import get_time_ms
+from .telemetry_site import GATEWAY_INDICES, get_time_ms
 
 
 def test_refused_message_ends_the_hold_and_the_known_state(telemetry_site, broker):
@@ -29,6 +30,116 @@ def test_switching_ends_the_hold_of_a_flow_but_not_of_another_load(telemetry_sit
     site.enter_status(0)
     site.wait_for_power(site.head_meter, None)
     site.wait_for_power(site.meters[0], 300)
+
+
+def wait_for_problem(site, text):
+    def has_problem():
+        return any(text in problem for problem in site.cluster.send_request("GET", "/v1/status").json()["problems"])
+
+    wait_until(has_problem, f"the status has the problem {text!r}")
+
+
+def start_with_retained_powers(site):
+    site.start_gateways([f"meters/a#head,{site.head_meter},kW,900", f"meters/a#load,{site.meters[0]},kW,900"])
+    site.broker.publish_json("a", {"head": 600, "load": 300, "time_ms": get_time_ms() - 1000}, retain=True)
+    site.wait_for_power(site.head_meter, 600)
+
+
+def assert_restarted_gateways_hold_only_the_load(site):
+    for index in GATEWAY_INDICES:
+        site.restart_gateway(index)
+    site.wait_for_power(site.meters[0], 300)
+    assert all(site.head_meter not in site.read_next_readings() for _ in range(3))
+
+
+@pytest.mark.parametrize("is_activation_first", [True, False])
+def test_restart_after_an_activation_revives_no_ended_hold(telemetry_site, is_activation_first):
+    site = telemetry_site
+    start_with_retained_powers(site)
+    revision = copy.deepcopy(site.dataset)
+    find_element(revision, site.breaker)["from_status"] = 0
+    if is_activation_first:
+        site.activate_model(revision)
+        site.wait_for_power(site.head_meter, 600, count=2)
+    site.enter_status(0)
+    if not is_activation_first:
+        site.activate_model(revision)
+    site.wait_for_power(site.head_meter, None)
+    assert_restarted_gateways_hold_only_the_load(site)
+
+
+def test_activation_that_adds_a_load_ends_the_hold_of_its_feeder(telemetry_site):
+    site = telemetry_site
+    start_with_retained_powers(site)
+    site.add_load(site.nodes[2])
+    site.activate_model(site.dataset)
+    site.wait_for_power(site.head_meter, None)
+    assert_restarted_gateways_hold_only_the_load(site)
+
+
+def test_status_asks_for_a_restart_after_a_sensor_has_changed_its_stream(telemetry_site):
+    site = telemetry_site
+    start_with_retained_powers(site)
+    document = json.loads((site.directory / "network.json").read_text())
+    document.setdefault("gridse", {})["streams"] = {"loads": [site.meters[0]]}
+    site.cluster.exchange_json("POST", "/v1/models?request_id=move", json=document)
+    wait_for_problem(site, "row 4 is not followed")
+    site.restart_gateway(1)
+    site.wait_for_power(site.meters[0], 300)
+
+
+def restart_with_additions(site, rows, sources=""):
+    for name, text in (("points.csv", "\n".join(rows)), ("telemetry.toml", sources)):
+        path = next(site.cluster.directory.rglob(name))
+        path.write_text(f"{path.read_text()}\n{text}\n")
+    for index in GATEWAY_INDICES:
+        site.restart_gateway(index)
+
+
+def test_invalid_sources_stop_no_other_source(telemetry_site, base_port):
+    site = telemetry_site
+    start_with_retained_powers(site)
+    broker = f'protocol = "mqtt"\naddress = "127.0.0.1:{site.broker.port}"'
+    sources = {
+        "unsolicited": (f'protocol = "c37.118"\nstream_id = 1\nlisten = ["0.0.0.0:{base_port + 36}"]', "senders"),
+        "shared": (f'{broker}\nclient_id = "one"', "client_id"),
+        "secure": (f'{broker}\nauthority = "absent.pem"', "TLS files"),
+        "mistyped": (f"{broker}\ntolerance = 5", "unknown key"),
+    }
+    tables = "\n".join(f"[sources.{name}]\n{table}" for name, (table, _) in sources.items())
+    restart_with_additions(site, [f"unsolicited/1#P,{site.meters[1]},kW"], tables)
+    site.wait_for_power(site.meters[0], 300)
+    for name, (_, cause) in sources.items():
+        wait_for_problem(site, f"source {name} is disconnected")
+        assert cause in site.read_source(0, name)["last_error"]
+
+
+def test_row_that_does_not_fit_its_source_stops_no_other_row(telemetry_site, base_port):
+    site = telemetry_site
+    current_sensor = site.add_current_sensor(site.lines[0])
+    start_with_retained_powers(site)
+    source = f'[sources.unit]\nprotocol = "c37.118"\nstream_id = 1\naddress = "127.0.0.1:{base_port + 36}"'
+    restart_with_additions(site, [f"unit/1#I,{current_sensor},A"], source)
+    wait_for_problem(site, "local angle_measurement_type")
+    site.wait_for_power(site.meters[0], 300)
+
+
+@pytest.mark.xfail(strict=True, reason="only its sensor cell ties a row on another topic to a sum")
+def test_mistyped_term_on_another_topic_leaves_no_partial_sum(telemetry_site):
+    site = telemetry_site
+    start_with_retained_powers(site)
+    path = next(site.cluster.directory.rglob("points.csv"))
+    path.write_text(path.read_text().replace("pseudo", "sign"))
+    restart_with_additions(site, [f"meters/b#export,{site.meters[0]}000,kW,900,,-1"])
+    site.wait_for_power(site.head_meter, 600)
+    assert site.meters[0] not in site.read_next_readings()
+
+
+def test_row_of_an_element_that_no_model_had_is_a_problem(telemetry_site):
+    site = telemetry_site
+    site.start_gateways([])
+    restart_with_additions(site, ["meters/bay#s,99999,from_status"])
+    wait_for_problem(site, "no element with the ID or name")
 
 
 def test_points_follow_an_activation_and_a_rollback(telemetry_site, broker):
@@ -67,13 +178,10 @@ def test_activation_that_changes_an_element_stops_only_its_rows(telemetry_site, 
     revision["asym_power_sensor"] = [meter | {"p_sigma": [1e3] * 3, "q_sigma": [1e3] * 3}]
     site.activate_model(revision)
 
-    def wait_for_problem(text):
-        wait_until(lambda: text in site.cluster.send_request("GET", "/v1/status").text, f"the status has {text!r}")
-
-    wait_for_problem("row 3 is not followed")
+    wait_for_problem(site, "row 3 is not followed")
     site.wait_for_power(site.meters[0], None)
     site.restart_gateway(1)
-    wait_for_problem("row 3: phase")
+    wait_for_problem(site, "row 3: phase")
 
 
 @pytest.mark.xfail(

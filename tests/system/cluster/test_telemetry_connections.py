@@ -49,6 +49,12 @@ def test_listen_address_accepts_only_the_configured_device(gridse_binary, base_p
     assert ("datagrams_of_other_senders" in output) != is_accepted
 
 
+def test_listen_address_accepts_the_device_that_a_host_name_stands_for(gridse_binary, base_port, tmp_path):
+    with socket.create_server(("127.0.0.1", base_port + 1)), socket.socket(type=socket.SOCK_DGRAM) as sender:
+        write_phasor_files(tmp_path, f'listen = ["0.0.0.0:{base_port}"]', f'address = "localhost:{base_port + 1}"')
+        assert "1 points, 0 silent" in send_stream(gridse_binary, tmp_path, sender, base_port)
+
+
 def test_public_listen_address_requires_senders(run_gridse, base_port, tmp_path):
     write_phasor_files(tmp_path, f'listen = ["0.0.0.0:{base_port}"]')
     arguments = (tmp_path / "network.json", "--telemetry", tmp_path / "telemetry.toml", "--snapshots", 0)

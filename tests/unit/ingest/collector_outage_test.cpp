@@ -53,6 +53,39 @@ TEST_F(CollectorTest, SwitchingEndsAHoldFromItsTimeUntilTheNextValue) {
   EXPECT_THAT(frames_, ElementsAre(Key(0), Key(4000)));
 }
 
+TEST_F(CollectorTest, LaterChangesDoNotReviveAnEndedHold) {
+  start_collector("hold_s", "mq/t,23,A,60");
+  publish_payload(-1000, "1");
+  bool status = true;
+  for (const std::int64_t time_ms : {-500, 100, 250}) {
+    status = !status;
+    collector_->handle_changes({{2, kSnapshotId + time_ms, {{.id = 13, .statuses = {status}}}}}, kSnapshotId - 400);
+  }
+  advance_time(3000);
+  EXPECT_TRUE(frames_.empty());
+}
+
+TEST_F(CollectorTest, NoValueIsHeldWhileChangesMayBeMissing) {
+  start_collector("hold_s", "mq/t,23,A,60");
+  collector_->set_holds_suspended(true);
+  publish_payload(-1000, "1");
+  advance_time(1000);
+  collector_->set_holds_suspended(false);
+  advance_time(3000);
+  EXPECT_THAT(frames_, ElementsAre(Key(2000)));
+}
+
+TEST_F(CollectorTest, FrameWithoutASkippedSensorHasTheLastRank) {
+  start_collector("", "mq/t,20,V");
+  model_->map.incomplete_streams = {0};
+  const auto on_frame = [this](const StreamFrame&) { release_times_.push_back(time_ms_); };
+  collector_.emplace(*model_, timing_, kSnapshotId + time_ms_, Collector::Handlers{on_frame});
+  collector_->get_statuses()[kBroker].mark_connected();
+  publish_payload(0, "1");
+  advance_time(1000);
+  EXPECT_THAT(release_times_, ElementsAre(350));
+}
+
 TEST_F(CollectorTest, RepeatedOldReportIsNotPassedOn) {
   start_collector("", "mq/t#s,10,status");
   publish_status(R"({"s": 1, "ts": 1799999990})");

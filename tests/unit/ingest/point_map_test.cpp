@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "common/input_error.h"
+#include "ingest/points/row_parser.h"
 #include "unit/ingest/sample_model.h"
 
 namespace gridse::ingest {
@@ -67,7 +68,7 @@ TEST(PointMapTest, RejectsInvalidRows) {
       {"phase,accuracy", "mq/a,21,V,a,1", "in each phase"},
       {"Unit", "", "the column unit occurs twice"},
       {"ratio", "mq/a,20,V,\"1,732\"", "may mean 1732 or 1.732"},
-      {"ratio", "mq/a,20,V,1,5", "row 2 has 5 cells"},
+      {"ratio", "mq/a,20,V,1,5", "row 2: it has 5 cells"},
       {"ratio", "mq/a,20,V,0", "ratio: expected a positive number"},
       {"ratio", "mq/a,20,V,nan", "ratio: expected a number"},
       {"sign", "mq/a,20,V,2", "sign: expected 1 or -1"},
@@ -131,18 +132,74 @@ TEST(PointMapTest, SkipsEveryRowOfAnElementWithAnInvalidOneOnRequest) {
 
 TEST(PointMapTest, RowIsUnboundIfItsNameMovesOrItsSkippedElementAppears) {
   const PointMap map = parse_point_map("address,sensor,unit\nmq/a,Bay,status\nmq/b,Tie,status",
-                                       make_named_network(10, "Bay"), UnknownElements::kSkip);
+                                       make_named_network(10, "Bay"), UnknownElements::kSkipInvalid);
   EXPECT_EQ(find_unbound_row(make_named_network(10, "Renamed"), map), std::nullopt);
   EXPECT_EQ(find_unbound_row(make_named_network(13, "Bay"), map), 2);
   EXPECT_EQ(find_unbound_row(make_named_network(13, "Tie"), map), 3);
 }
 
-TEST(PointMapTest, SkipsOnlyTheRowsOfUnknownElementsOnRequest) {
-  const IndexedNetwork network = make_sample_network();
-  const PointMap map = parse_point_map("address,sensor,unit\nmq/a,99,V\nmq/b,11,tap", network, UnknownElements::kSkip);
+PointMap parse_as_gateway(const std::string& rows, const IndexedNetwork& network = make_sample_network()) {
+  return parse_point_map("address,sensor,unit,sign,accuracy\n" + rows, network, UnknownElements::kSkipInvalid);
+}
+
+TEST(PointMapTest, RowOfAnUnknownElementIsSkippedAndIsNoError) {
+  const PointMap map = parse_as_gateway("mq/a,99,V\nmq/b,11,tap");
   EXPECT_EQ(map.points.size(), 1);
   EXPECT_THAT(map.skipped_row_errors, testing::ElementsAre(testing::HasSubstr("row 2")));
-  EXPECT_THROW(parse_point_map("address,sensor,unit\nmq/a,11,V", network, UnknownElements::kSkip), InputError);
+  EXPECT_EQ(map.invalid_row_error, "");
+}
+
+TEST(PointMapTest, NoInvalidRowStopsAnUnrelatedElementOnAGateway) {
+  for (const std::string rows :
+       {"mq/a,10,V", "mq/a,20,V\nmq/b,20,V", "mq/a,20,V\nmq/a,10,status", "mq/a,23,rad", "mq/a,20,V,1,1,5",
+        "mq/a,20,V,1,\"5", "mq/a,20,V,1,\"5\" V", "mq/a,1022,W\nmq/b,1022,W,2"}) {
+    for (const std::string line_end : {"\n", "\r\n"}) {
+      const PointMap map = parse_as_gateway(rows + line_end + "mq/tap,11,tap");
+      ASSERT_THAT(map.points, testing::ElementsAre(testing::Field(&Point::element_id, 11))) << rows;
+      EXPECT_EQ(map.points[0].row_number, std::ranges::count(rows, '\n') + 3) << rows;
+      EXPECT_NE(map.invalid_row_error, "") << rows;
+    }
+  }
+  EXPECT_THAT(parse_as_gateway("mq/a,20,V,2").incomplete_streams, testing::ElementsAre(0));
+  EXPECT_EQ(parse_as_gateway("mq/a,\"1,011\",V\nmq/tap,11,tap").points.size(), 1);
+}
+
+TEST(PointMapTest, NameOfAnElementThatTheUnitDoesNotFitIsNoAmbiguity) {
+  for (const Id named_id : {1, 10, 20}) {
+    const PointMap map = parse_point_map("address,sensor,unit\nmq/a,1022,kW", make_named_network(named_id, "1022"));
+    EXPECT_EQ(map.points.at(0).element_id, 1022);
+  }
+}
+
+TEST(PointMapTest, MistypedSensorLeavesNoPartialSum) {
+  for (const std::string rows : {"mq/a#in,1022,kW\nmq/a#out,1202,kW,-1", "mq/a/in,10,kW\nmq/a/out,1022,kW,-1"}) {
+    const PointMap map = parse_as_gateway(rows);
+    EXPECT_TRUE(map.points.empty()) << rows;
+    EXPECT_NE(map.invalid_row_error, "") << rows;
+  }
+  // These are the rows of a removed sensor.
+  for (const std::string rows : {"mq/b#p,99,kW,-1", "mq/a#other,99,kW", "mq/a#out,1022,kW,-1\nmq/a#other,99,kW,-1"}) {
+    EXPECT_EQ(parse_as_gateway("mq/a#in,1022,kW\n" + rows).invalid_row_error, "") << rows;
+  }
+}
+
+TEST(PointMapTest, RowIsUnboundIfItsSensorHasAnotherStreamOrAngleType) {
+  const PointMap map = parse_as_gateway("mq/a,20,V\nmq/b,23,A");
+  grid::Network network = make_sample_network().network;
+  network.streams["other"] = {1022};
+  EXPECT_EQ(find_unbound_row(IndexedNetwork(network), map), std::nullopt);
+  network.sensors.back().angle_measurement_type = grid::AngleType::kLocal;
+  EXPECT_EQ(find_unbound_row(IndexedNetwork(network), map), 3);
+  network.streams["other"] = {20};
+  EXPECT_EQ(find_unbound_row(IndexedNetwork(network), map), 2);
+}
+
+TEST(PointMapTest, PercentageFollowsTheRatedVoltageOfAMovedSensor) {
+  PointMap map = parse_as_gateway("mq/a,20,V,1,1%");
+  grid::Network network = make_sample_network().network;
+  network.sensors.front().measured_object = 3;
+  rebind_points(IndexedNetwork(network), map);
+  EXPECT_DOUBLE_EQ(map.points.at(0).sigma, 4);
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ using testing::IsEmpty;
 class SwitchingGraphTest : public testing::Test {
  protected:
   SwitchingGraphTest() {
-    grid::Network network;
+    grid::Network& network = network_;
     for (Id node = 1; node <= 5; ++node) network.nodes.push_back({node, 10'000});
     network.sources = {{9, 1}};
     network.transformers = {{10, 1, 2}};
@@ -37,32 +37,78 @@ class SwitchingGraphTest : public testing::Test {
   }
 
   // Returns the IDs of the affected sensors' elements.
-  std::vector<Id> apply_change(const grid::ElementChange& change) {
-    graph_->apply_change({change});
+  std::vector<Id> list_elements(const SwitchingGraph::AffectedPoints& affected) const {
     std::vector<Id> ids;
-    for (const Index point : graph_->take_affected_points()) ids.push_back(map_.points[point].element_id - 100);
+    ids.reserve(affected.points.size());
+    for (const Index point : affected.points) ids.push_back(map_.points[point].element_id - 100);
     return ids;
   }
+  std::vector<Id> apply_change(const grid::ElementChange& change) {
+    graph_->apply_change({change}, ++time_ms_);
+    return list_elements(graph_->take_affected_points(0));
+  }
+  std::vector<Id> activate_network() {
+    return list_elements(graph_->replace_network({IndexedNetwork(network_), map_}, ++time_ms_));
+  }
 
+  grid::Network network_;
+  std::int64_t time_ms_ = 1000;
   PointMap map_;
   std::optional<SwitchingGraph> graph_;
 };
 
 TEST_F(SwitchingGraphTest, SwitchAffectsThePathToTheSourceAndWhatItDisconnects) {
-  EXPECT_THAT(apply_change({.id = 12, .statuses = {false}}), ElementsAre(5, 10, 11, 12, 24));
+  EXPECT_THAT(apply_change({.id = 12, .statuses = {false}}), ElementsAre(1, 5, 10, 11, 12, 24));
   EXPECT_THAT(apply_change({.id = 12, .statuses = {false}}), IsEmpty());
-  EXPECT_THAT(apply_change({.id = 12, .statuses = {true}}), ElementsAre(5, 10, 11, 12, 24));
-  EXPECT_THAT(apply_change({.id = 25, .statuses = {false}}), ElementsAre(5, 10, 13, 25));
+  EXPECT_THAT(apply_change({.id = 12, .statuses = {true}}), ElementsAre(1, 5, 10, 11, 12, 24));
+  EXPECT_THAT(apply_change({.id = 25, .statuses = {false}}), ElementsAre(1, 5, 10, 13, 25));
 }
 
 TEST_F(SwitchingGraphTest, TieAffectsItsRingButNoLoad) {
-  EXPECT_THAT(apply_change({.id = 14, .statuses = {true}}), ElementsAre(5, 10, 11, 12, 13));
-  EXPECT_THAT(apply_change({.id = 23, .statuses = {false}}), ElementsAre(5, 10, 11, 12, 13, 23));
+  EXPECT_THAT(apply_change({.id = 14, .statuses = {true}}), ElementsAre(1, 5, 10, 11, 12, 13));
+  EXPECT_THAT(apply_change({.id = 23, .statuses = {false}}), ElementsAre(1, 5, 10, 11, 12, 13, 23));
 }
 
-TEST_F(SwitchingGraphTest, TapAffectsOnlyTheVoltagesBehindIt) {
-  EXPECT_THAT(apply_change({.id = 10, .tap_pos = 1}), ElementsAre(5));
+TEST_F(SwitchingGraphTest, TapAffectsTheVoltagesAndItsOwnFlow) {
+  EXPECT_THAT(apply_change({.id = 10, .tap_pos = 1}), ElementsAre(1, 5, 10));
   EXPECT_THAT(apply_change({.id = 99, .tap_pos = 1}), IsEmpty());
+}
+
+TEST_F(SwitchingGraphTest, TapAffectsTheFlowOfAParallelTransformer) {
+  network_.transformers.push_back({15, 1, 2});
+  activate_network();
+  EXPECT_THAT(apply_change({.id = 15, .tap_pos = 1}), ElementsAre(1, 5, 10));
+}
+
+TEST_F(SwitchingGraphTest, OpeningATransformerAffectsTheVoltagesOfItsSupplySide) {
+  network_.nodes.push_back({6, 690});
+  network_.transformers.push_back({15, 5, 6});
+  activate_network();
+  EXPECT_THAT(apply_change({.id = 15, .statuses = {false}}), ElementsAre(1, 5, 10, 13));
+}
+
+TEST_F(SwitchingGraphTest, ChangeInAnotherIslandAffectsNothing) {
+  network_.nodes.push_back({6, 10'000});
+  network_.sources.push_back({8, 6});
+  EXPECT_THAT(activate_network(), IsEmpty());
+  EXPECT_THAT(apply_change({.id = 8, .statuses = {false}}), IsEmpty());
+}
+
+TEST_F(SwitchingGraphTest, ActivationAffectsWhatItMovesButNotWhatItCorrects) {
+  network_.lines[0].r1 = 2;
+  EXPECT_THAT(activate_network(), IsEmpty());
+  network_.sym_loads[1].node = 3;
+  EXPECT_THAT(activate_network(), ElementsAre(1, 5, 10, 11, 12, 24));
+  network_.sensors.back().measured_object = 23;
+  EXPECT_THAT(activate_network(), ElementsAre(25));
+}
+
+TEST_F(SwitchingGraphTest, LateReportIsEvaluatedWithTheChangesThatFollowedIt) {
+  apply_change({.id = 14, .statuses = {true}});
+  graph_->apply_change({{.id = 12, .statuses = {false}}}, 500);
+  const SwitchingGraph::AffectedPoints affected = graph_->take_affected_points(0);
+  EXPECT_THAT(list_elements(affected), testing::Contains(24));
+  EXPECT_THAT(affected.time, testing::FieldsAre(500, time_ms_));
 }
 
 }  // namespace
