@@ -14,3 +14,4 @@ single gateway off from etcd.
 
 Cost: a starting gateway parses each model of the last `hold_s`. It evaluates a page of the log as one change, which ends more holds than a running
 gateway does, and replaces three searches per switched snapshot with two per page. Changes that follow an activation wait for its model to load.
+In one run, pausing each etcd member for 6 s cost no held value. After all three had been paused for 12 s, the first estimate had none.
