@@ -5,7 +5,7 @@ Found by a review of the tests, K67 and K53. Each change was examined for whethe
 | Change | Verdict | Now |
 |---|---|---|
 | Invalid frames ended with the faults (4f3f3c0) | The old limit was wrong: a refused frame is documented to be awaited. But the workload was right | Invalid frames continue. Only a snapshot in which one was really refused has the deadline as its limit, and it must still be a hit |
-| A gateway could refuse an added stream in the activation's whole first snapshot (f2dfede) | The old rule used the instant of etcd's commit, which no client knows. The new one was wider than needed | A refusal is excused only until the activation is acknowledged |
+| A gateway could refuse an added stream in the activation's whole first snapshot (f2dfede) | The old rule used the instant of etcd's commit, which no client knows. The new one was wider than needed | A refusal is excused only in that snapshot, and until the activation is acknowledged |
 | Late or jittering streams had 1.5 s instead of 750 ms | 750 ms from the snapshot's time cannot hold for a frame at 900 ms | 750 ms from the last frame, and never more than before |
 | A newly dead stream has 1.5 s, and a silent stream's first frames may be left out | Nothing can tell a dead stream from a late one before the cutoff | Unchanged. That a silent stream's punctual frame can be left out is open |
 | The store outage spares an activation (c244b2c) | The old fault was wrong: it deleted an acknowledged blob from two disks at once, and no write had missed them | Unchanged |

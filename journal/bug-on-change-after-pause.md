@@ -9,5 +9,5 @@ The gap is now detected ([bug-broker-drops-unnoticed.md](bug-broker-drops-unnoti
 holds when the broker is down, so the value ages out, or yields to the other gateway
 ([bug-outdated-held-value-wins.md](bug-outdated-held-value-wins.md)).
 
-Test: `LinkMonitorTest.LargeBacklogIsAGapOnlyInAStall` and `CollectorTest.TopicConfirmsAnOnChangeValueUntilAMessageMayBeLost`.
+Test: `LinkMonitorTest.LargeBacklogIsAGapOnlyAfterASilence` and `CollectorTest.TopicConfirmsAnOnChangeValueUntilAMessageMayBeLost`.
 Cost: none.

@@ -17,7 +17,7 @@ from gridse_check.reference.calibration import parse_calibration
 from gridse_check.reference.dataset import apply_update, remove_elements
 from gridse_check.reference.error_model import PLAIN_WLS
 from gridse_check.reference.estimator import compute_reference_estimate
-from gridse_check.reference.weights import NO_WEIGHT, parse_weights
+from gridse_check.reference.weights import BUS_LEG, NO_WEIGHT, parse_weights
 from gridse_check.simulation import PowerFlow
 from small_networks import Feeder, MeteredFeeder, find_element
 
@@ -253,3 +253,18 @@ def test_weights_of_shunts_and_node_sensors_are_checked(case, element):
     weights = estimate.report["weights"]
     weights["mean_1"][weights["id"].index(element_ids[element])] += 0.002
     assert "listed mean" in estimate.find_disagreements(network)
+
+
+def test_listed_limit_of_a_sigma_requires_a_contradicted_reading(case):
+    feeder = MeteredFeeder()
+    network = apply_update(feeder.dataset, PowerFlow(feeder.dataset).simulate_readings())
+    estimate = case.estimate_network(network, "--weights")
+    assert estimate.find_disagreements(network) == {}
+
+    node = find_element(estimate.output, feeder.nodes[-1])
+    node["u_sigma_pu"] *= 3
+    entry = {"id": node["id"], "leg": BUS_LEG, "variance_0": node["u_sigma_pu"] ** 2}
+    for name, column in estimate.report["weights"].items():
+        column.append(entry.get(name, 0))
+
+    assert "widened bus" in estimate.find_disagreements(network)

@@ -181,7 +181,9 @@ def test_tap_on_side_1_of_a_three_winding_transformer_is_one_fault(case, positio
     assert np.abs(get_node_column(estimate.output, "u_pu") - abs(flow.node_voltages)).max() < 2e-3
 
 
-@pytest.mark.xfail(strict=True, reason="three loads that read 0 are more likely idle than without supply")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="three loads that read 0 are more likely idle than without supply"
+)
 def test_outage_of_three_metered_loads_without_a_voltage_sensor_is_suspect(case):
     feeder = Feeder(12)
     feeder.add_voltage_sensor(feeder.nodes[0])

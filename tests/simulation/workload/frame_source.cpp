@@ -92,8 +92,11 @@ void FrameSource::schedule_frame(SnapshotId snapshot_id, const std::string& stre
 }
 
 bool FrameSource::is_premature_frame(SnapshotId snapshot_id, const std::string& stream) const {
-  return !context_.models[history_.get_model_index(snapshot_id)].catalog.find_stream(stream) ||
-         (!context_.models.front().catalog.find_stream(stream) && !history_.is_model_acknowledged(snapshot_id));
+  const auto lacks_stream = [&](SnapshotId id) {
+    return !context_.models[history_.get_model_index(id)].catalog.find_stream(stream);
+  };
+  return lacks_stream(snapshot_id) || (lacks_stream(snapshot_id - context_.scenario.cluster.period.count()) &&
+                                       !history_.is_model_acknowledged(snapshot_id));
 }
 
 void FrameSource::record_reply(SnapshotId snapshot_id, const std::string& stream, bool is_premature, int status) {

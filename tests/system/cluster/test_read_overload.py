@@ -125,7 +125,7 @@ def test_every_route_at_its_quota(start_cluster, run_gridse, tmp_path, kind):
     add_reader_token(cluster)
     load_id = json.loads((tmp_path / "network/input.json").read_text())["data"]["sym_load"][0][0]
     for index in range(VERSION_COUNT):
-        switch_load(cluster, load_id, index)
+        cluster.exchange_json("POST", "/v1/topology/changes", json=make_change(load_id, index))
 
     with replay_snapshots(cluster), contextlib.ExitStack() as stack:
         cluster.wait_for_next_estimate()

@@ -1,4 +1,4 @@
-"""Switch reports that arrive in another order than they were made: replayed, retained, or after a clock was set back."""
+"""Switch reports that arrive out of order: replayed, retained, or after a clock was set back."""
 
 import time
 
@@ -77,8 +77,13 @@ def test_retained_state_that_changed_in_an_outage_is_applied(site, broker):
 
 def test_entry_that_the_device_confirmed_does_not_block_a_later_retained_state(site, broker):
     site.enter_status(0)
-    time.sleep(0.5)
-    broker.publish_json("bay", {"s": "open"}, retain=True)
+
+    def is_confirmed():
+        """A report that may have waited since before the entry does not confirm it, so the device repeats it."""
+        broker.publish_json("bay", {"s": "open"}, retain=True)
+        return len(site.read_logged_statuses()) > 1
+
+    wait_until(is_confirmed, "the device's confirmation is logged")
     site.restart_gateway(0)
     site.read_next_readings()
     with site.stop_gateways():

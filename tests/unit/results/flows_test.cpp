@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
+#include <set>
+
 #include "common/input_error.h"
 #include "grid/planning/planner.h"
 #include "results/residuals.h"
@@ -217,20 +220,56 @@ estimation::ZoneResult make_result(const grid::ZonePlan& zone) {
   return result;
 }
 
-// Returns the active power of every reported element, at its last terminal. That of a link or a node is NaN if unknown.
+// Returns the nodes with a connected load, generator or source, of each energized bus that has several such nodes.
+// Without readings, only their injections are undetermined.
+std::set<Id> find_undetermined_nodes(const grid::ZonePlan& zone) {
+  std::map<Index, std::set<Id>> nodes_by_bus;
+  for (const grid::PlanAppliance& appliance : zone.appliances) {
+    const grid::PlanNode& node = zone.nodes[appliance.node];
+    if (appliance.kind != grid::ApplianceKind::kShunt && appliance.is_connected && zone.buses[node.bus].is_energized) {
+      nodes_by_bus[node.bus].insert(node.id);
+    }
+  }
+  std::set<Id> node_ids;
+  for (const auto& [bus, ids] : nodes_by_bus) {
+    if (ids.size() > 1) {
+      node_ids.insert(ids.begin(), ids.end());
+    }
+  }
+  return node_ids;
+}
+
+// Returns the merged links of the buses that have one of `node_ids`.
+std::set<Id> find_bus_links(const grid::ZonePlan& zone, const std::set<Id>& node_ids) {
+  std::set<Id> link_ids;
+  for (const grid::MergedLink& link : zone.merged_links) {
+    if (std::ranges::any_of(zone.nodes, [&](const grid::PlanNode& node) {
+          return node.bus == zone.nodes[link.nodes[0]].bus && node_ids.contains(node.id);
+        })) {
+      link_ids.insert(link.id);
+    }
+  }
+  return link_ids;
+}
+
+// Returns the active power of every reported element, at its last terminal. It is NaN for an undetermined node, and may
+// be NaN for a link of that node's bus.
 std::multimap<Id, double> collect_powers(const grid::Network& network, Index zone_size) {
   std::multimap<Id, double> powers;
   for (const auto& feeder : plan_network(network, {zone_size}).get_feeder_plans()) {
     for (const grid::ZonePlan& zone : feeder->zones) {
       const ZoneFlows flows = compute_flows(zone, make_result(zone), std::vector<grid::Reading>(zone.sensors.size()));
+      const std::set<Id> undetermined_node_ids = find_undetermined_nodes(zone);
+      const std::set<Id> optional_link_ids = find_bus_links(zone, undetermined_node_ids);
       for (const BranchFlow& branch : flows.branches) {
-        const bool is_unknown = branch.kind == grid::BranchKind::kLink && !branch.ends[1];
+        const bool is_unknown = optional_link_ids.contains(branch.id) && !branch.ends[1];
         powers.emplace(branch.id, is_unknown ? NAN : branch.ends[1].value().p);
       }
       for (const ThreeWindingFlow& transformer : flows.three_winding_transformers) {
         powers.emplace(transformer.id, transformer.sides[2].value().p);
       }
       for (const NodeInjection& node : flows.nodes) {
+        EXPECT_NE(node.power.has_value(), undetermined_node_ids.contains(node.id)) << "node " << node.id;
         powers.emplace(node.id, node.power.value_or(NAN).real());
       }
       for (const AppliancePower& appliance : flows.appliances) {

@@ -266,6 +266,17 @@ TEST_F(LostEntriesTest, LogThatEndsBeforeTheRecordedProgressIsCorrupt) {
   EXPECT_EQ(disk_.summarize_log().condition(), LogSummary::CORRUPT);
 }
 
+TEST_F(LostEntriesTest, TornEndThatWasNeverAppliedIsReadable) {
+  write_history(0);
+  const std::uint64_t last_index = disk_.summarize_log().last_index();
+  zero_log_from_marked_value(marked_value_.size());
+  fs::remove(disk_.get_etcd_directory() / "member/snap/db");
+  fs::remove(progress_path_);
+  const LogSummary summary = disk_.summarize_log();
+  EXPECT_EQ(summary.condition(), LogSummary::READABLE);
+  EXPECT_EQ(summary.last_index(), last_index - 1);
+}
+
 TEST_F(SingleMemberTest, LogOfTheFirstReleaseIsRefusedWithFourMembers) {
   write_keys(1);
   const fs::path directory = cluster_.get_data_directory(0);
