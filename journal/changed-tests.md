@@ -6,9 +6,9 @@ in `tests/`, `tools/gridse_check/`, `benchmarks/` and `docs/promises.md`. Change
 | Change | Verdict |
 |---|---|
 | The reference takes a listed lower limit of a bus's sigma | **Weaker.** The widening is [deliberate](bug-lone-meter-behind-sag.md), but nothing checks its size or its buses. One contradicted reading permits it in a feeder, and one in a substation permits it everywhere. Too small a sigma still fails. The check had no test; it has one now |
-| Promises: corruption beneath the file system shows only after a read or the scrub | **Weaker wording.** A healthy status no longer claims that the disks are intact. The [product detects more](bug-healthy-before-scrub.md) than before |
-| Promises: promise 7 and `continue-without` depend on clocks, and clocks that were ahead stop publication | **Weaker wording.** 0.2.0 said that only promise 8 did. The stop has an expected failure; promise 7 under a wrong clock has none |
-| Promises: a long election can cost a snapshot | **Weaker wording**, of a limit that 0.2.0 gave only in `performance.md`. No expected failure |
+| Promises: corruption beneath the file system shows only after a read or the scrub | **Weaker wording.** A healthy status no longer claims that the disks are intact. The [product detects more](bug-healthy-before-scrub.md) than before. The README lists it, with an expected failure |
+| Promises: promise 7 and `continue-without` depend on clocks, and clocks that were ahead stop publication | **Weaker wording.** 0.2.0 said that only promise 8 did. The README lists both, each with an expected failure |
+| Promises: a long election can cost a snapshot | **Weaker wording**, of a limit that 0.2.0 gave only in `performance.md`. The README lists it, with an expected failure |
 | Promises: no audit of an estimate of 0.2.0 | [Justified](bug-audit-of-another-release.md): the condition was always the same release |
 | `EveryElementIsReportedOnce…` let any node and link be unknown | Was wider than [its cause](bug-undetermined-link-flow.md). Now exactly the undetermined nodes are, and only their buses' links may be |
 | The torn log was read without `MemberDisk` | [Justified](bug-zeroed-log-block.md), but no test had a torn log there. `TornEndThatWasNeverAppliedIsReadable` now does |
@@ -35,4 +35,4 @@ Every test that a bug's entry names exists, apart from two outdated names that w
 | `test_entry_that_the_device_confirmed…` | Slept 0.5 s before a report that had to be the newer one. It now waits for the logged confirmation |
 | `test_every_route_at_its_quota` | Its 120 preparatory changes now survive an election. The two writes under load still fail on one 503, which is its subject |
 | `test_telemetry_connections.py` | A dry run listens for 1.5 or 3 s, so a longer stall of the machine fails it |
-| The expected failures in `test_telemetry_changes.py` | A timeout also counts as the expected failure |
+| The expected failures in `test_telemetry_changes.py` | A timeout also counted as the expected failure. It no longer does |

@@ -124,7 +124,9 @@ def test_row_that_does_not_fit_its_source_stops_no_other_row(telemetry_site, bas
     site.wait_for_power(site.meters[0], 300)
 
 
-@pytest.mark.xfail(strict=True, reason="only its sensor cell ties a row on another topic to a sum")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only its sensor cell ties a row on another topic to a sum"
+)
 def test_mistyped_term_on_another_topic_leaves_no_partial_sum(telemetry_site):
     site = telemetry_site
     start_with_retained_powers(site)
@@ -132,7 +134,8 @@ def test_mistyped_term_on_another_topic_leaves_no_partial_sum(telemetry_site):
     path.write_text(path.read_text().replace("pseudo", "sign"))
     restart_with_additions(site, [f"meters/b#export,{site.meters[0]}000,kW,900,,-1"])
     site.wait_for_power(site.head_meter, 600)
-    assert site.meters[0] not in site.read_next_readings()
+    if site.meters[0] in site.read_next_readings():
+        pytest.fail("the partial sum is used")
 
 
 def test_row_of_an_element_that_no_model_had_is_a_problem(telemetry_site):
@@ -185,7 +188,9 @@ def test_activation_that_changes_an_element_stops_only_its_rows(telemetry_site, 
 
 
 @pytest.mark.xfail(
-    strict=True, reason="1 is the same message for an open double-point and a closed single-point switch"
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="1 is the same message for an open double-point and a closed single-point switch",
 )
 def test_double_point_breaker_of_a_single_point_source_is_not_read_as_closed(telemetry_site, broker):
     site = telemetry_site
@@ -193,11 +198,14 @@ def test_double_point_breaker_of_a_single_point_source_is_not_read_as_closed(tel
     broker.publish_json("bay", {"s": 1}, retain=True)
     site.start_gateways([f"meters/bay#s,{site.breaker},from_status"], 'status_encoding = "single_point"')
     wait_until(lambda: site.read_logged_statuses() or "invalid_values" in site.read_source(0)["counters"], "it is read")
-    assert site.read_logged_statuses() == []
+    if site.read_logged_statuses():
+        pytest.fail("the breaker is logged as closed")
 
 
 @pytest.mark.xfail(
-    strict=True, reason="a bridge's repetition of a retained message looks like the meter's next message"
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a bridge's repetition of a retained message looks like the meter's next message",
 )
 def test_retained_value_that_a_bridge_repeats_is_not_used(telemetry_site, broker, tmp_path, base_port):
     site = telemetry_site
@@ -217,4 +225,5 @@ def test_retained_value_that_a_bridge_repeats_is_not_used(telemetry_site, broker
         return "retained_values_without_time" in site.read_source(0)["counters"]
 
     wait_until(lambda: is_ignored() or "meters/load#p" not in site.read_source(0)["missing_points"], "it arrives")
-    assert is_ignored()
+    if not is_ignored():
+        pytest.fail("the repeated value is used")

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "protocol/log_keys.h"
 #include "protocol/placement.h"
 #include "protocol/scheduling.h"
@@ -427,6 +429,20 @@ TEST_F(FaultToleranceTest, DecidesEverySnapshotAfterAnEtcdOutage) {
   simulation.get_fault_model() = {};
   expect_complete_estimate(run_snapshot());
   EXPECT_LT(read_commit_log().size(), 25);
+}
+
+// A known issue of the README, so the check is expected to fail.
+TEST_F(FaultToleranceTest, LongElectionCostsNoSnapshot) {
+  start_cluster();
+  const SnapshotId snapshot_id = begin_snapshot();
+  simulation.get_fault_model().get_transaction_delays = [](auto&&...) {
+    return FaultModel::TransactionDelays{.request = std::nullopt};
+  };
+  send_frames(snapshot_id);
+  simulation.run_for(cluster.period);
+  simulation.get_fault_model() = {};
+  const bool has_estimate = is_published(wait_for_outcome(snapshot_id).record);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_estimate), "has_estimate");
 }
 
 TEST_F(FaultToleranceTest, CoordinatorStopsIfEtcdLosesARecord) {

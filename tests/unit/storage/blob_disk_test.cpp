@@ -2,6 +2,7 @@
 
 #include <SQLiteCpp/SQLiteCpp.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
@@ -339,6 +340,17 @@ TEST_F(IntegrityTest, CorruptBlobThatNoOtherStoreEverHadIsNoLoss) {
   ASSERT_EQ(disk_->get_integrity_status().missing_blob_count, 1);
   run_repair({blobs_.begin() + 1, blobs_.end()});
   EXPECT_THAT(disk_->get_integrity_status(), testing::FieldsAre(0, 0));
+}
+
+// A known issue of the README, so the check is expected to fail.
+TEST_F(IntegrityTest, CorruptionBeneathTheFileSystemIsReportedAtTheStart) {
+  Blob blob = make_blobs(kSnapshotId + 1, 1).front();
+  blob.set_content("what the device returns instead");
+  write_blobs(*disk_, {blob});
+  reopen_disk();
+  const auto [unchecked_count, missing_count] = disk_->get_integrity_status();
+  const bool is_reported = unchecked_count > 0 || missing_count > 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reported), "is_reported");
 }
 
 TEST_F(IntegrityTest, ScrubResumesAfterARestart) {
