@@ -26,6 +26,7 @@ by one snapshot, so it became twice.
 | 0.2.0 | 13 | 3 | 4% | 4 of 4 |
 | Fixed | 7 | 1 | 19% | 4 of 4 |
 
-Cost: after a failed recovery, a cluster with large fixed costs can shed for several snapshots beyond the overload, at most 30.
+Cost: after a failed recovery, a cluster with large fixed costs can shed for several snapshots beyond the overload, at most 30. In the model with a fixed 55 ms, that
+was 7. Growth that accelerates would make it 4, but gave 27 skips in 100 instead of 10.
 
 Test: `LoadSheddingTest.FailedRecoveryIsNotRepeatedUnderTheSameLoad`.

@@ -5,6 +5,7 @@ import subprocess
 import pytest
 
 REASONS = {
+    "EstimateThatNoSheddingMakesTimelyIsSkipped": "shedding does not reduce a gateway's fixed costs",
     "FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream": "the cutoffs adapt only to earlier attempts",
     "SilentStreamThatReturnsBeforeTheInputCutoffIsUsed": "a silent stream is not awaited",
     "HintsStopGrowingWhileAStoreIsDown": "hints have no size limit",

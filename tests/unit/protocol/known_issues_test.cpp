@@ -11,6 +11,18 @@ using namespace std::chrono_literals;
 
 using KnownIssuesTest = ClusterTest;
 
+TEST_F(KnownIssuesTest, DISABLED_EstimateThatNoSheddingMakesTimelyIsSkipped) {
+  start_cluster();
+  simulation.get_fault_model().get_message_delays = [](auto&&, auto&&, const Envelope& message) {
+    return std::vector{message.has_proposed_publication() ? 1700ms : 1ms};
+  };
+  int late_count = 0;
+  for (int count = 0; count < 20; ++count) {
+    late_count += is_published(run_snapshot().record) ? 1 : 0;
+  }
+  EXPECT_LE(late_count, 3);
+}
+
 TEST_F(KnownIssuesTest, DISABLED_FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream) {
   start_cluster();
   simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
