@@ -18,6 +18,6 @@
 | Write the version's `zones` and `feeders` | A file's own partitions follow other rules than drawn ones |
 | Add the key to `/v1/topology/{version}/network` | It would change the responses for stored versions |
 
-**Tests.** `CaseExportTest.HasTheClustersZonesAfterATransferAndAnActivation` and `KeepsTheSwitchedStatesAndTheSilentPowerSensors`.
+**Tests.** `CaseExportTest.HasTheClustersZonesAfterATransferAndAnActivation` and `KeepsTheSwitchedStatesAndTheSilentSensors`.
 
 **Cost.** An export downloads the network twice.

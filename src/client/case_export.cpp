@@ -62,8 +62,9 @@ bool has_reading(const std::unordered_map<Id, grid::Reading>& readings, Id senso
   return reading != readings.end() && (reading->second.is_usable(0) || reading->second.is_usable(1));
 }
 
-// PGM would use the network file's values of a sensor without a reading. A power sensor stays, with an infinite sigma
-// that PGM ignores, because its presence determines the prior of its appliance and whether a link is merged.
+// PGM would use the network file's values of a sensor without a reading. A power or voltage sensor stays, with an
+// infinite sigma that PGM ignores, because its presence affects priors, merged links and the rows that a pass defers.
+// Such a current sensor would make PGM's results NaN.
 void apply_readings(const std::unordered_map<Id, grid::Reading>& readings, grid::Network& network) {
   const grid::SensorCatalog catalog(network);
   network.sensors.clear();
@@ -71,10 +72,12 @@ void apply_readings(const std::unordered_map<Id, grid::Reading>& readings, grid:
   for (const grid::SensorCatalog::Entry& entry : catalog.get_entries()) {
     if (has_reading(readings, entry.sensor.id)) {
       network.sensors.push_back(restore_sensor(entry.sensor, readings.at(entry.sensor.id), entry.u_rated));
-    } else if (grid::get_quantity(entry.sensor.component) == grid::Quantity::kPower) {
+    } else if (const auto quantity = grid::get_quantity(entry.sensor.component); quantity != grid::Quantity::kCurrent) {
+      const bool is_power = quantity == grid::Quantity::kPower;
       grid::Sensor& sensor = network.sensors.emplace_back(entry.sensor);
-      sensor.component = Component::kSymPowerSensor;
-      sensor.phases = {{.measured = {0, 0}, .sigma = std::numeric_limits<double>::infinity()}};
+      sensor.component = is_power ? Component::kSymPowerSensor : Component::kSymVoltageSensor;
+      sensor.phases = {
+          {.measured = {is_power ? 0 : entry.u_rated, 0}, .sigma = std::numeric_limits<double>::infinity()}};
     } else {
       network.excluded_sensors.erase(entry.sensor.id);
       network.names.erase(entry.sensor.id);

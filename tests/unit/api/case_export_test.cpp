@@ -18,7 +18,7 @@ TEST_F(CaseExportTest, HasTheClustersZonesAfterATransferAndAnActivation) {
   expect_reproducible_case(*this, publish_snapshots(1), 0);
 }
 
-TEST_F(CaseExportTest, KeepsTheSwitchedStatesAndTheSilentPowerSensors) {
+TEST_F(CaseExportTest, KeepsTheSwitchedStatesAndTheSilentSensors) {
   for (int position = 1; position < kBusesPerFeeder; ++position) {
     silent_sensor_ids.insert({get_meter_id(2, 0, position), get_meter_id(2, 0, position) - 1});
   }
@@ -31,6 +31,8 @@ TEST_F(CaseExportTest, KeepsTheSwitchedStatesAndTheSilentPowerSensors) {
   EXPECT_TRUE(exported.links.at(0).from_status);
   EXPECT_EQ(std::ranges::count(exported.sensors, grid::Component::kSymPowerSensor, &grid::Sensor::component),
             exported.sym_loads.size());
+  EXPECT_EQ(std::ranges::count(exported.sensors, grid::Component::kSymVoltageSensor, &grid::Sensor::component),
+            exported.nodes.size());
 }
 
 TEST_F(CaseExportTest, RemovesTheCalibrationOfAnEarlierExport) {
