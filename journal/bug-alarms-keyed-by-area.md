@@ -26,8 +26,7 @@ were raised again under new IDs. After a shrink, 30 were not listed at all. A lo
 | Always read all areas' alarms | Simpler, but the traffic would grow with the square of the number of areas |
 | **Keep the key, and follow the elements** | Chosen. The state of 0.2.0 needs no migration |
 
-**Upgrade.** Alarms that 0.2.0 had hidden under a removed area are listed again. They clear once their elements have recovered. Until then the alarm that 0.2.0
-raised in their place is active too: removing either would clear an alarm without evidence.
+**Upgrade.** Alarms that 0.2.0 had hidden under a removed area are listed again, [unless it raised them anew](bug-upgrade-revives-hidden-alarms.md). They clear once their elements have recovered.
 
 **Tests.** `MovingAlarmsTest`, with and without a delay.
 

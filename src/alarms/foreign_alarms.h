@@ -3,6 +3,7 @@
 // The open alarms of the other areas. Switching and model activations move feeders and elements between areas, while
 // an alarm stays with the area that raised it. So an area must leave their violations to that alarm.
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <unordered_map>
@@ -39,6 +40,11 @@ class ForeignAlarms {
   }
   [[nodiscard]] bool has_element(Kind kind, Id element_id, const Rank& own) const {
     return has_precedence(elements_.at(kind), element_id, own);
+  }
+  // Whether an active alarm has the feeder or an element of `alarm`.
+  [[nodiscard]] bool has_active_overlap(const Alarm& alarm) const {
+    return has_feeder(alarm.kind(), alarm.feeder_id(), {}) ||
+           std::ranges::any_of(alarm.element_ids(), [&](Id id) { return has_element(alarm.kind(), id, {}); });
   }
 
  private:

@@ -66,10 +66,7 @@ bool is_claimed(const AlarmState& own, const AreaStates& claims, protocol::Snaps
       }
     }
   }
-  return std::ranges::any_of(own.open_alarms(), [&claimed](const Alarm& alarm) {
-    return claimed.has_feeder(alarm.kind(), alarm.feeder_id(), {}) ||
-           std::ranges::any_of(alarm.element_ids(), [&](Id id) { return claimed.has_element(alarm.kind(), id, {}); });
-  });
+  return std::ranges::any_of(own.open_alarms(), std::bind_front(&ForeignAlarms::has_active_overlap, &claimed));
 }
 
 // An area that is not evaluated beyond `stalled_id` would never raise its pending alarms, so those are omitted.
@@ -167,10 +164,32 @@ Future<bool> Monitor::synchronize_area(Id area) {
         if (!should_evaluate(stored, progress)) {
           return Future(false);
         }
-        return evaluate_with_other_areas(area, is_unchanged ? progress.current_state : stored.state,
-                                         stored.decided_snapshot_id)
+        return remove_replaced_alarms(area, is_unchanged ? progress.current_state : stored.state)
+            .then([this, area, decided_id = stored.decided_snapshot_id](const AlarmState& initial) {
+              return evaluate_with_other_areas(area, initial, decided_id);
+            })
             .then(store_state);
       });
+}
+
+Future<AlarmState> Monitor::remove_replaced_alarms(Id area, const AlarmState& state) {
+  const int area_count = reader_.plans.get_area_count();
+  const auto is_of_earlier_release = [](const Alarm& alarm) { return alarm.element_sigmas().empty(); };
+  if (area < area_count || std::ranges::none_of(state.open_alarms(), is_of_earlier_release)) {
+    return Future(state);
+  }
+  return store_.read_areas(0, Consistency::kLinearizable).then([=](AreaStates states) {
+    states.erase(states.lower_bound(area_count), states.end());
+    const std::shared_ptr<const ForeignAlarms> listed = index_foreign_alarms(states, area, 0);
+    AlarmState remaining = state;
+    remaining.clear_open_alarms();
+    for (const Alarm& alarm : state.open_alarms()) {
+      if (!listed->has_active_overlap(alarm)) {
+        *remaining.add_open_alarms() = alarm;
+      }
+    }
+    return remaining;
+  });
 }
 
 bool Monitor::should_evaluate(const StoredState& stored, AreaProgress& progress) const {

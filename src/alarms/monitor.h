@@ -39,6 +39,9 @@ class Monitor {
   // or has gained an element.
   Future<bool> evaluate_without_etcd(Id area);
   Future<bool> synchronize_area(Id area);
+  // Releases up to 0.2.0 hid the alarms of a removed area, and raised them again in another. Returns `state` without
+  // those.
+  Future<AlarmState> remove_replaced_alarms(Id area, const AlarmState& state);
   // Like evaluate_backlog, but with the current alarms of the other areas if the result may depend on them.
   // Returns `initial` if another area has claimed a part of the result.
   Future<AlarmState> evaluate_with_other_areas(Id area, const AlarmState& initial, protocol::SnapshotId decided_id);

@@ -1,5 +1,7 @@
 // Alarms whose feeders and elements move between areas.
 
+#include "alarms/alarm_store.h"
+#include "protocol/record_codec.h"
 #include "unit/api/substation_cluster.h"
 
 namespace gridse::api {
@@ -140,6 +142,23 @@ TEST_P(MovingAlarmsTest, AreEvaluatedWhileEachEvaluationMeetsAnAcknowledgement) 
   for (const Json& alarm : list.at("alarms")) {
     EXPECT_EQ(alarm.at("acknowledged"), true) << alarm;
   }
+}
+
+TEST_P(MovingAlarmsTest, ThatAnEarlierReleaseHidAndRaisedAgainStayHidden) {
+  start_with_acknowledged_alarms({2, 3});
+  const AlarmStates expected = read_states();
+  // Release 0.2.0 left the key of a removed area, whose alarms lack element_sigmas.
+  protocol::MemoryKeyValueStore& store = simulation.get_key_value_store();
+  const auto read = store.apply_transaction({.on_success = {protocol::RangeOperation{alarms::get_area_key(1)}}});
+  auto hidden = protocol::decode_record<alarms::AlarmState>(read.ranges.at(0).at(0).value);
+  hidden.set_last_alarm_id(hidden.last_alarm_id() + alarms::kAlarmIdsPerArea);
+  for (alarms::Alarm& alarm : *hidden.mutable_open_alarms()) {
+    alarm.set_id(alarm.id() + alarms::kAlarmIdsPerArea);
+    alarm.clear_element_sigmas();
+  }
+  store.apply_transaction(
+      {.on_success = {protocol::PutOperation{alarms::get_area_key(2), protocol::encode_record(hidden)}}});
+  EXPECT_EQ(read_states(), expected);
 }
 
 TEST_P(MovingAlarmsTest, OfATieBetweenAreasClearsWhenItIsOpened) {
