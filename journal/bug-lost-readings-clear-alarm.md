@@ -16,6 +16,8 @@ doubled since then counts as missing data. Alarms of 0.2.0 use their one `sigma`
 | Require the full significance | The prior was 7 standard deviations from the truth. A slightly higher one would still clear |
 | Hold the alarm while a stream of the feeder is missing | Misses silent sensors in a live stream, and one stream that is dead for good would hold every alarm |
 
+[Pseudo values and a gradual loss](bug-substitutes-clear-alarm.md) later widened this rule.
+
 **Test.** `EvaluationTest.ValueThatFallsBackToItsPriorsCountsAsMissing`. `UncertainValueDoesNotClear` had expected a prior to clear a measured violation; it now starts from an inferred one.
 
 **Cost.** Four more bytes per element in etcd. If the readings never return, the alarm stays active with `data_missing`, like that of an unobservable bus.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -13,8 +14,8 @@
 namespace gridse::alarms {
 namespace {
 
-// An inferred value whose standard deviation has grown by more than this factor since its violation has lost the
-// readings that showed the violation.
+// A value that rests on priors or substitutes, and whose standard deviation has grown by more than this factor since
+// its violation, has lost the readings that showed the violation.
 constexpr double kLostReadingSigmaFactor = 2;
 
 // One known value of a bus or branch, and the limit of one kind of alarm.
@@ -26,7 +27,8 @@ struct Observation {
   double limit = 0;
   bool is_energized = true;
   bool is_suspect = false;
-  bool is_inferred = false;
+  // It may rest on priors, or on held or pseudo values.
+  bool is_indirect = false;
 
   // Positive beyond the limit.
   [[nodiscard]] double get_excess() const { return kind == UNDERVOLTAGE ? limit - value : value - limit; }
@@ -85,6 +87,38 @@ std::unordered_set<Id> list_inferred_branches(const grid::ZonePlan& plan, const 
   return ids;
 }
 
+// Returns the feeders that have held or pseudo values, and those that own one of their buses or hold one that they own.
+std::unordered_set<Id> list_feeders_with_substitutes(const protocol::Estimate& estimate) {
+  const auto visit_zones = [&estimate](const auto& visit_zone) {
+    for (const protocol::FeederEstimate& feeder : estimate.feeders) {
+      for (std::size_t index = 0; index < feeder.plan->zones.size(); ++index) {
+        visit_zone(feeder.plan->zones[index], feeder.shard->result.zones.at(index));
+      }
+    }
+  };
+  std::unordered_set<Id> feeder_ids;
+  visit_zones([&feeder_ids](const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
+    if (result.held_share + result.pseudo_share > 0) {
+      feeder_ids.insert(plan.feeder_id);
+    }
+  });
+  // The ID of each of their buses, and whether the zone owns it.
+  std::set<std::pair<Id, bool>> buses;
+  visit_zones([&](const grid::ZonePlan& plan, const estimation::ZoneResult& /*result*/) {
+    for (Index index = 0; index < plan.buses.size() && feeder_ids.contains(plan.feeder_id); ++index) {
+      buses.emplace(plan.buses[index].id, index < plan.owned_bus_count);
+    }
+  });
+  visit_zones([&](const grid::ZonePlan& plan, const estimation::ZoneResult& /*result*/) {
+    for (Index index = 0; index < plan.buses.size() && !feeder_ids.contains(plan.feeder_id); ++index) {
+      if (buses.contains({plan.buses[index].id, index >= plan.owned_bus_count})) {
+        feeder_ids.insert(plan.feeder_id);
+      }
+    }
+  });
+  return feeder_ids;
+}
+
 class Evaluation {
  public:
   Evaluation(std::int64_t snapshot_id, Index area, AlarmState& state, const ForeignAlarms& foreign)
@@ -99,18 +133,19 @@ class Evaluation {
     state.clear_foreign_element_count();
   }
 
-  void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& result, Index area) {
+  void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& result, Index area,
+                    bool has_substitutes) {
     const bool is_suspect = result.suspicion.has_value();
     const auto observe_value = std::bind_front(&Evaluation::observe_element, this, plan.feeder_id, area);
     for (const grid::PlanNode& node : plan.nodes) {
       const estimation::BusEstimate& bus = result.buses.at(node.bus);
       if (node.bus < plan.owned_bus_count && results::has_magnitude(bus)) {
         const bool is_energized = bus.status != estimation::BusStatus::kDeenergized;
-        const bool is_inferred = bus.status == estimation::BusStatus::kInferred;
+        const bool is_indirect = has_substitutes || bus.status == estimation::BusStatus::kInferred;
         const VoltageLevel& level = get_voltage_level(settings_, node.u_rated);
         for (const auto& [kind, limit] : {std::pair(UNDERVOLTAGE, level.low_pu()), {OVERVOLTAGE, level.high_pu()}}) {
           observe_value(
-              Observation{kind, node.id, bus.u_pu, bus.u_sigma_pu, limit, is_energized, is_suspect, is_inferred});
+              Observation{kind, node.id, bus.u_pu, bus.u_sigma_pu, limit, is_energized, is_suspect, is_indirect});
         }
       }
     }
@@ -118,7 +153,7 @@ class Evaluation {
       if (flow.loading) {
         observe_value(Observation{OVERLOAD, flow.id, *flow.loading, flow.loading_sigma.value_or(0),
                                   settings_.loading_limit(), flow.is_energized, is_suspect,
-                                  inferred_ids.contains(flow.id)});
+                                  has_substitutes || inferred_ids.contains(flow.id)});
       }
     };
     const results::ZoneFlows flows = results::compute_branch_flows(plan, result);
@@ -196,7 +231,9 @@ class Evaluation {
       return;
     }
     if (is_violation) {
-      tracker->elements[observation.element_id] = static_cast<float>(observation.sigma);
+      const auto sigma = static_cast<float>(observation.sigma);
+      float& smallest = tracker->elements.try_emplace(observation.element_id, sigma).first->second;
+      smallest = tracker->alarm.element_sigmas().empty() ? sigma : std::min(smallest, sigma);
     }
     ++tracker->observed_count;
     if (!tracker->worst || compute_significant_excess(observation) > compute_significant_excess(*tracker->worst)) {
@@ -204,10 +241,10 @@ class Evaluation {
     }
   }
 
-  // Such a value has fallen back to its priors, which say nothing about the violation. It counts as missing.
+  // Such a value has fallen back to priors or substitutes, which say nothing about the violation. It counts as missing.
   static bool has_lost_readings(const Tracker& tracker, const Observation& observation) {
     const auto element = tracker.elements.find(observation.element_id);
-    return observation.is_inferred && observation.is_energized && element != tracker.elements.end() &&
+    return observation.is_indirect && observation.is_energized && element != tracker.elements.end() &&
            observation.sigma > kLostReadingSigmaFactor * element->second;
   }
 
@@ -294,11 +331,13 @@ class Evaluation {
 void evaluate_estimate(const protocol::Estimate& estimate, Index area, AlarmState& state,
                        const ForeignAlarms& foreign) {
   Evaluation evaluation(estimate.manifest->snapshot_id(), area, state, foreign);
+  const std::unordered_set<Id> substituted_ids = list_feeders_with_substitutes(estimate);
   for (const protocol::FeederEstimate& feeder : estimate.feeders) {
     for (std::size_t index = 0; index < feeder.plan->zones.size(); ++index) {
       const estimation::ZoneResult& result = feeder.shard->result.zones.at(index);
       if (result.status != estimation::ZoneStatus::kStale) {
-        evaluation.observe_zone(feeder.plan->zones[index], result, feeder.area);
+        evaluation.observe_zone(feeder.plan->zones[index], result, feeder.area,
+                                substituted_ids.contains(feeder.plan->zones[index].feeder_id));
       }
     }
   }

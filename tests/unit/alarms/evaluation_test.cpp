@@ -23,6 +23,10 @@ struct Bus {
   double u_rated = 10e3;
   bool is_suspect = false;
   double u_sigma_pu = 0;
+  double pseudo_share = 0;
+  double held_share = 0;
+  // Of a bus that the zone holds, but does not own.
+  std::optional<Id> border_id;
 };
 
 protocol::FeederEstimate make_feeder(Id feeder_id, grid::ZonePlan plan, const estimation::ZoneResult& result) {
@@ -33,7 +37,7 @@ protocol::FeederEstimate make_feeder(Id feeder_id, grid::ZonePlan plan, const es
 }
 
 protocol::FeederEstimate convert_bus(const Bus& bus) {
-  estimation::ZoneResult result{.id = bus.id};
+  estimation::ZoneResult result{.id = bus.id, .held_share = bus.held_share, .pseudo_share = bus.pseudo_share};
   if (bus.status != BusStatus::kStale) {
     result.status = ZoneStatus::kFresh;
     result.buses = {{.status = bus.status, .u_pu = bus.u_pu, .u_sigma_pu = bus.u_sigma_pu}};
@@ -41,12 +45,15 @@ protocol::FeederEstimate convert_bus(const Bus& bus) {
   if (bus.is_suspect) {
     result.suspicion.emplace();
   }
-  return make_feeder(bus.feeder_id,
-                     {.id = bus.id,
+  grid::ZonePlan plan{.id = bus.id,
                       .buses = {{.id = bus.id, .is_energized = bus.status != BusStatus::kDeenergized}},
                       .owned_bus_count = 1,
-                      .nodes = {{bus.id, 0, bus.u_rated}}},
-                     result);
+                      .nodes = {{bus.id, 0, bus.u_rated}}};
+  if (bus.border_id) {
+    plan.buses.push_back({.id = *bus.border_id, .is_energized = true});
+    result.buses.emplace_back();
+  }
+  return make_feeder(bus.feeder_id, plan, result);
 }
 
 class EvaluationTest : public testing::Test {
@@ -158,6 +165,32 @@ TEST_F(EvaluationTest, ValueThatFallsBackToItsPriorsCountsAsMissing) {
     EXPECT_TRUE(state.open_alarms(0).data_missing());
   }
   EXPECT_EQ(evaluate_buses({{.u_sigma_pu = 0.01}, {.id = 2, .status = BusStatus::kInferred, .u_sigma_pu = 0.003}}), 0);
+}
+
+TEST_F(EvaluationTest, ValueThatFallsBackToSubstitutesCountsAsMissing) {
+  evaluate_buses({{.u_pu = 0.9, .u_sigma_pu = 0.001}});
+  const Bus uncertain{.u_sigma_pu = 0.01};
+  const Bus with_border{.u_sigma_pu = 0.01, .border_id = 2};
+  const Bus other_feeder{.id = 2, .feeder_id = 200, .pseudo_share = 0.5};
+  const Bus supplied_feeder{.id = 2, .feeder_id = 200, .pseudo_share = 0.5, .border_id = 1};
+  for (const std::vector<Bus>& buses : std::vector<std::vector<Bus>>{{{.u_sigma_pu = 0.01, .pseudo_share = 0.5}},
+                                                                     {{.u_sigma_pu = 0.01, .held_share = 0.5}},
+                                                                     {uncertain, {.id = 2, .pseudo_share = 0.5}},
+                                                                     {uncertain, supplied_feeder},
+                                                                     {with_border, other_feeder}}) {
+    ASSERT_EQ(evaluate_buses(buses), 1);
+    EXPECT_TRUE(state.open_alarms(0).data_missing());
+  }
+  EXPECT_EQ(evaluate_buses({uncertain, other_feeder}), 0);
+  evaluate_buses({{.u_pu = 0.9, .u_sigma_pu = 0.01, .pseudo_share = 0.5}});
+  EXPECT_EQ(evaluate_buses({{.u_sigma_pu = 0.01, .pseudo_share = 0.5}}), 0) << "its substitutes showed the violation";
+}
+
+TEST_F(EvaluationTest, GradualLossOfReadingsDoesNotClear) {
+  for (const double sigma : {0.001, 0.0018, 0.003, 0.005}) {
+    evaluate_buses({{.u_pu = 0.9, .status = BusStatus::kInferred, .u_sigma_pu = sigma}});
+  }
+  EXPECT_EQ(evaluate_buses({{.status = BusStatus::kInferred, .u_sigma_pu = 0.009}}), 1);
 }
 
 TEST_F(EvaluationTest, NormalValueInASuspectZoneRestartsTheDelay) {
