@@ -268,3 +268,17 @@ def test_listed_limit_of_a_sigma_requires_a_contradicted_reading(case):
         column.append(entry.get(name, 0))
 
     assert "widened bus" in estimate.find_disagreements(network)
+
+
+def test_listed_limit_of_a_sigma_is_bounded_by_the_error_of_the_rejected_reading(case):
+    feeder = MeteredFeeder()
+    network = apply_update(feeder.dataset, PowerFlow(feeder.dataset).simulate_readings())
+    find_element(network, feeder.voltage_sensors[-1])["u_measured"] *= 0.97
+    estimate = case.estimate_network(network, "--weights")
+    assert estimate.rejected_sensor_ids == {feeder.voltage_sensors[-1]}
+    assert estimate.find_disagreements(network) == {}
+
+    weights = estimate.report["weights"]
+    weights["variance_0"][weights["leg"].index(BUS_LEG)] *= 3**2
+
+    assert "widened bus" in estimate.find_disagreements(network)

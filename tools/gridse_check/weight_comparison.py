@@ -23,10 +23,13 @@ from gridse_check.reference.problem import Problem
 from gridse_check.reference.readings import ABSENT, ComplexReading, Scalar, convert_power_sensor
 from gridse_check.reference.rows import Origin, Quantity, RowBuilder, group_power_sensors
 from gridse_check.reference.weights import BUS_LEG, NO_WEIGHT
+from gridse_check.shift_limits import compute_shift_limits
 
 MEAN_TOLERANCE_SIGMAS = 0.01
 VARIANCE_TOLERANCE = 0.02
 BRANCH_SIGMA_TOLERANCE = 0.1
+# A zone takes the errors from its own pass, and the impedances from its own tree.
+SHIFT_TOLERANCE_FACTOR = 2
 PROBABILITY_RESOLUTION = 2**-24
 SUPPORTING_CHI_SQUARE = 4
 CONTRADICTING_CHI_SQUARE = 9
@@ -36,6 +39,7 @@ MAX_UNSUPPORTED_SHARE = 0.1
 # From docs/estimator.md.
 SUSPECT_CHI_SQUARE = 40
 IGNORED_PROBABILITY = 0.05
+SHIFT_SIGMA_COUNT = 4.5
 
 
 class _Expectation(NamedTuple):
@@ -234,23 +238,25 @@ class WeightComparison:
         return _summarize_margins("fault probability", margins, "faulty or pseudo readings have the wrong probability")
 
     def _check_widened_buses(self) -> Deviation:
-        """A limit of a bus's sigma needs a reading of its feeder or a substation that is rejected or contradicted."""
-        feeder_by_node, bus_by_node = self._model.feeder_by_node, self._network.bus_by_node
-        rejected_buses = {
-            row.bus
-            for row in self._documented.rows
-            if row.sensor_id is not None and self._weights.get((row.sensor_id, 0), NO_WEIGHT).fault_probability > 0.5
-        }
-        buses = rejected_buses | self._contradicted_buses
-        feeder_ids = {feeder_by_node.get(node) for node, bus in bus_by_node.items() if bus in buses}
-        has_substation = not feeder_ids.isdisjoint(bus_by_node)
-        margins = {
-            node: 2.0
-            * (not has_substation and feeder_by_node.get(node) not in feeder_ids | self._incomplete_feeder_ids)
-            for node, leg in self._weights
+        """A lower limit of a sigma is at most what the errors of its feeder's readings explain."""
+        bus_by_node = self._network.bus_by_node
+        sigmas = {
+            node: math.sqrt(weight.reading.real.variance)
+            for (node, leg), weight in self._weights.items()
             if leg == BUS_LEG and node in bus_by_node and self._is_checked[bus_by_node[node]]
+            if self._model.feeder_by_node.get(node) not in self._incomplete_feeder_ids
         }
-        return _summarize_margins("widened bus", margins, "buses have a wider sigma, but no reading is contradicted")
+        rejected_ids = {key for (key, _), weight in self._weights.items() if weight.fault_probability > 0.5}
+        limits = compute_shift_limits(
+            self._documented, self._model, self._state, rejected_ids, self._contradicted_buses
+        )
+        margins = {
+            node: SHIFT_SIGMA_COUNT * sigma / (SHIFT_TOLERANCE_FACTOR * limit)
+            if (limit := limits[bus_by_node[node]])
+            else math.inf
+            for node, sigma in sigmas.items()
+        }
+        return _summarize_margins("widened bus", margins, "buses have a wider sigma than any reading's error explains")
 
     def _compare_branches(self) -> Deviation:
         problem, ratios = self._documented, {}
