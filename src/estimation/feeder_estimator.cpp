@@ -77,7 +77,7 @@ bool is_representable(const BorderFactor& factor) {
 // A factor holds only near its linearization point. A zone in a heavily loaded mesh may not have found that by itself.
 void combine_zones(const FeederModel& model, FeederPass& pass, bool must_stack_rows) {
   Problem problem = solve_borders(pass, model.feeder_partitions);
-  const auto is_distant = [&](const Child& child) { return compute_distortion(problem, child) > 2 * kLinearStep; };
+  const auto is_distant = [&](const Child& child) { return compute_distortion(problem, child) > kLinearStep; };
   if (must_stack_rows || std::ranges::any_of(problem.children, is_distant)) {
     for (const Level& zone : pass.zones) pass.stacked_zones.push_back(defer_all_rows(zone.get_problem()));
     problem = solve_borders(pass, model.feeder_partitions);

@@ -206,3 +206,21 @@ def test_faulty_meter_near_its_prior_is_rejected_by_the_flows_of_other_zones(cas
 
     assert 351008311 in estimate.rejected_sensor_ids
     assert estimate.suspect_zones == []
+
+
+@pytest.mark.parametrize("seed", [18, 21])
+def test_chance_does_not_remove_a_tolerance_of_a_small_inexact_network(case, seed):
+    case.generate_files("--scale=0.01", "--snapshots=8", f"--seed={seed}", "--conditions=field")
+
+    for estimate in case.estimate_files():
+        assert estimate.report["tolerances"]["impedance"] > 0.036
+        assert estimate.report["tolerances"]["ratio"] > 0.0009
+        assert estimate.report["tolerances"]["sensor_fault"] > 1e-4
+
+
+def test_chance_leaves_no_tolerance_in_an_exact_model(case):
+    case.generate_files("--scale=0.2", "--snapshots=1", "--seed=1208")
+
+    tolerances = case.estimate_files()[0].report["tolerances"]
+
+    assert [tolerances[name] for name in ("resistance", "impedance", "ratio", "instrument")] == [0] * 4

@@ -79,6 +79,36 @@ def test_heavily_loaded_mesh_within_its_tolerance_is_not_suspect(case, seed):
     assert not case.estimate_network(network, "--zone-size=10").suspect_zones
 
 
+@pytest.mark.parametrize(
+    "side",
+    [16, pytest.param(20, marks=pytest.mark.xfail(strict=True, reason="its feeders start too far from the solution"))],
+)
+def test_scattered_faults_do_not_make_a_heavily_loaded_mesh_suspect(case, side):
+    """The charging currents make the feeder coordinator take all rows of its zones."""
+    builder = build_network(list_lattice_edges(side))
+    for line in builder.dataset["line"]:
+        line["c1"] = 2e-6
+    network = apply_update(builder.dataset, PowerFlow(builder.dataset).simulate_readings(np.random.default_rng(1)))
+    faulty_sensors = network["sym_voltage_sensor"][20::40]
+    for sensor in faulty_sensors:
+        sensor["u_measured"] *= 1.2
+    case.tolerances = {"sensor_fault": 0.01}
+
+    estimate = case.estimate_network(network, "--zone-size=10")
+
+    assert estimate.rejected_sensor_ids == {sensor["id"] for sensor in faulty_sensors}
+    assert estimate.suspect_zones == []
+
+
+def test_zones_of_a_mesh_are_linearized_near_the_solution(case):
+    case.generate_files(
+        "--scale=0.02", "--snapshots=6", "--seed=103", "--conditions=field", "--switch-every=2", "--meshing=urban"
+    )
+    *_, snapshot = case.iterate_generated_snapshots()
+
+    assert case.estimate_files("--weights")[-1].find_disagreements(snapshot.dataset) == {}
+
+
 @pytest.mark.parametrize("seed", [1, 5])
 def test_impedance_tolerance_of_a_mesh_settles(case, seed):
     random, builder = np.random.default_rng(seed), build_network(list_lattice_edges(12))

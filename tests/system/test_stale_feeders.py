@@ -82,3 +82,14 @@ def test_tap_without_a_phasor_beyond_its_transformer_is_confirmed(case):
     network, _ = generate_last_snapshot(case, "--scale=0.005", "--snapshots=1")
 
     assert assert_matches_dense_solve(case, network, [183086676, 269458336]) > 100
+
+
+def test_second_tie_to_a_stale_bus_has_an_uncertain_flow(case):
+    case.generate_files("--scale=0.005", "--snapshots=1", "--seed=1403", "--meshing=dense")
+    (snapshot,) = case.iterate_generated_snapshots()
+    case.tolerances = NO_FAULTS._replace(impedance=0.12)._asdict()
+    options = [f"--stale-feeder={feeder_id}" for feeder_id in (303349684, 35980987, 498289414, 979085136)]
+
+    comparison = case.estimate_network(snapshot.dataset, *options).compare_with_reference(snapshot.dataset)
+
+    assert np.nanmax(abs(comparison.sigma_ratios - 1)) < MAX_RELATIVE_ERROR

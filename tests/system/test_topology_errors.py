@@ -177,3 +177,13 @@ def test_disputed_flow_that_the_other_side_confirms_is_suspect(case):
     case.generate_files("--seed=224", "--scale=0.02", "--snapshots=5", "--conditions=field", *switching)
 
     assert case.estimate_files()[-1].suspect_zones != []
+
+
+def test_substation_beside_contradicted_branches_is_suspect_where_faults_are_common(case):
+    feeder = MeteredFeeder()
+    tie = feeder.add_line(feeder.nodes[1], feeder.nodes[10], to_status=0)
+    network = feeder.simulate_network()
+    find_element(network, tie)["to_status"] = 1
+    case.tolerances = {"sensor_fault": 0.01}
+
+    assert_inaccurate_nodes_are_suspect(case.estimate_network(network, "--zone-size=4"), feeder)

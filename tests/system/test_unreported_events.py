@@ -1,5 +1,7 @@
 """Outages, overloads, sags and wrong taps that a reading shows are never published as a confident wrong value."""
 
+import copy
+
 import numpy as np
 import pytest
 
@@ -194,3 +196,68 @@ def test_outage_of_three_metered_loads_without_a_voltage_sensor_is_suspect(case)
     estimate = case.estimate_network(apply_update(feeder.dataset, remove_elements(snapshot, feeder.lines)))
 
     assert feeder.nodes[-1] in estimate.suspect_node_ids
+
+
+def test_wrong_tap_of_a_substation_leaves_its_sensor_accepted_where_faults_are_common(case):
+    scenario = create_scenario(Metering.DENSE)
+    scenario.change_truth(scenario.grid.substations[0].transformers[0], tap_pos=6)
+    case.tolerances = {"sensor_fault": 0.01}
+
+    assert scenario.estimate_and_compare(case).estimate.rejected_sensor_ids == set()
+
+
+def test_flow_that_another_rejection_has_absorbed_refutes_no_overload(case):
+    """The meters of the overloaded village are frozen, and a good meter elsewhere in its feeder is rejected."""
+    case.tolerances = {"impedance": 0, "ratio": 0, "instrument": 0, "sensor_fault": 1e-5}
+
+    assert EventScenario.draw(12893).estimate_and_compare(case).misleading == {}
+
+
+def test_faulty_flows_at_different_buses_are_no_open_loop(case):
+    grid = EventGrid(Metering.DENSE)
+    network = apply_update(grid.dataset, PowerFlow(grid.dataset).simulate_readings(np.random.default_rng(1)))
+    line_sensor, transformer_sensor = network["sym_power_sensor"][:2]
+    line_sensor.update(p_measured=0, q_measured=0)
+    transformer_sensor["p_measured"] *= -1
+    case.tolerances = {"sensor_fault": 0.01}
+
+    assert case.estimate_network(network).suspect_zones == []
+
+
+def test_light_load_without_meters_is_no_outage(case):
+    feeder = Feeder(9)
+    feeder.add_voltage_sensor(feeder.nodes[0])
+    feeder.add_power_sensor(feeder.lines[0], 1e4)
+    feeder.add_current_sensor(feeder.lines[3], 1.5)
+    truth = copy.deepcopy(feeder.dataset)
+    for line in (*truth["line"], *feeder.dataset["line"]):
+        line["c1"] = 0
+    for load in truth["sym_load"]:
+        load.update(p_specified=3e4, q_specified=1e4)
+    readings = PowerFlow(truth).simulate_readings()
+    del readings["sym_current_sensor"][0]["i_angle_measured"]
+
+    assert case.estimate_network(apply_update(feeder.dataset, readings)).suspect_zones == []
+
+
+def test_lone_sensor_above_a_wrong_tap_is_covered_and_not_listed(case):
+    builder = NetworkBuilder()
+    high_node, busbar = builder.add_node(110e3), builder.add_node()
+    builder.add_source(high_node)
+    transformer = builder.add_transformer(high_node, busbar, 40e6, uk=0.12, tap_min=-9, tap_max=9, tap_size=1375)
+    ends = [builder.add_node() for _ in range(3)]
+    for node in ends:
+        builder.add_line(busbar, node)
+        builder.add_power_sensor(builder.add_load(node))
+    for node in (high_node, busbar, *ends):
+        builder.add_voltage_sensor(node)
+    truth = copy.deepcopy(builder.dataset)
+    find_element(truth, transformer)["tap_pos"] = 5
+    flow, rng = PowerFlow(truth), np.random.default_rng(1)
+    case.write_files(builder.dataset, [flow.simulate_readings(rng) for _ in range(20)])
+
+    findings = case.calibrate_files()["findings"]
+    estimate = case.estimate_files("--calibration=calibration.json")[-1]
+
+    assert [finding for finding in findings if finding["kind"] == "faulty_sensor"] == []
+    assert estimate.suspect_zones or estimate.compute_normalized_errors(abs(flow.node_voltages)).max() < 6

@@ -32,7 +32,14 @@ constexpr double kRarestFault = 1e-5;
 constexpr double kSuspectMajority = 4;
 // The systematic sigmas then settle at the other half of the variance of the voltage level.
 constexpr double kCalibratedInstrumentShare = std::numbers::sqrt2 / 2;
+// A real grid has both of these errors, and an exact model has neither.
 constexpr std::array kBranchTolerances{grid::Tolerance::kImpedance, grid::Tolerance::kRatio};
+// The log likelihood ratio that decides for an exact model. Biased instruments subtract at most as much.
+constexpr double kDecisiveLogRatio = 4;
+// That of two standard deviations, at which a tolerance is not set to 0.
+constexpr double kDoubtfulLogRatio = 2;
+// That by which each tolerance must then exclude its starting value: odds of 20.
+constexpr double kExcludingLogRatio = 3;
 
 enum Sum : std::size_t { kObserved, kExpected, kInformation, kObservedSquares, kProducts, kExpectedSquares };
 using Sums = std::span<const double, Evidence::kSumsPerTolerance>;
@@ -44,6 +51,7 @@ Sums get_sums(const Evidence& evidence, grid::Tolerance tolerance) {
 struct NewtonStep {
   double optimum;
   double margin;  // kVisibleSigmaCount standard deviations of `optimum`
+  double information = 0;
 };
 
 NewtonStep compute_newton_step(Sums sums, double variance) {
@@ -53,16 +61,73 @@ NewtonStep compute_newton_step(Sums sums, double variance) {
       ((sums[kObservedSquares] / square(ratio)) - (2 * sums[kProducts] / ratio) + sums[kExpectedSquares]) / 2;
   const double information = std::max(sums[kInformation], std::min(scatter, sums[kExpected] / variance));
   return {variance + ((sums[kObserved] - sums[kExpected]) / information),
-          kVisibleSigmaCount * std::sqrt(2 / information)};
+          kVisibleSigmaCount * std::sqrt(2 / information), information};
 }
 
-// Whether the readings confirm a tolerance of the branches that is significantly above 0.
-bool refutes_exact_model(const Evidence& evidence, const grid::Tolerances& used) {
-  return std::ranges::any_of(kBranchTolerances, [&](grid::Tolerance tolerance) {
-    const double variance = square(used[tolerance]);
-    const auto [optimum, margin] = compute_newton_step(get_sums(evidence, tolerance), variance);
-    return optimum > std::max(margin, variance / 2);
-  });
+// Log likelihood ratios of an exact model.
+struct ExactnessEvidence {
+  double support = 0;        // over the present tolerances
+  double contradiction = 0;  // of the best tolerances over it
+};
+
+// The sums are those of n equal normal errors, of whose variance `noise_share` remains without the tolerance.
+ExactnessEvidence compute_exactness_evidence(const Evidence& mean, const grid::Tolerances& used,
+                                             grid::Tolerance tolerance) {
+  const Sums sums = get_sums(mean, tolerance);
+  const double variance = square(used[tolerance]);
+  ExactnessEvidence evidence;
+  const double information = compute_newton_step(sums, variance).information;
+  if (information == 0) return evidence;
+  const double ratio = std::max(sums[kObserved] / sums[kExpected], kLeverageError);
+  const double noise_share = std::max(1 - (variance * sums[kInformation] / sums[kExpected]), kLeverageError);
+  if (const double excess = ratio / noise_share; excess > 1)
+    evidence.contradiction = square(sums[kExpected]) / information * (excess - 1 - std::log(excess)) / 2;
+  // The rows' own information gives an upper bound of that share. Smaller residuals show the true one.
+  const double share = std::min(noise_share, ratio);
+  if (share < 1)
+    evidence.support = -variance * sums[kExpected] * ((std::log(share) / (1 - share)) + (ratio / share)) / 2;
+  return evidence;
+}
+
+// Returns the log likelihood ratio of 0 over `starting_variance`, for the same model of the sums.
+double compute_start_log_ratio(Sums sums, double variance, double starting_variance) {
+  if (!(sums[kInformation] > 0 && sums[kExpected] > 0)) return 0;
+  const double total = sums[kExpected] / sums[kInformation];
+  const double noise = std::max(total - variance, kLeverageError * variance);
+  // Residuals below the noise are chance, or the stated sigmas are too large.
+  const double mean_square = std::max(sums[kObserved] / sums[kInformation], noise);
+  const double gain = starting_variance / noise;
+  return sums[kExpected] * total * (std::log1p(gain) - (mean_square / noise * gain / (1 + gain))) / 2;
+}
+
+// Returns the optimum plus its standard deviation, which a chance result cannot bring near 0.
+double compute_upper_variance(Sums sums, double variance) {
+  const auto [optimum, margin, information] = compute_newton_step(sums, variance);
+  if (information == 0) return margin;
+  const double positive_optimum = std::max(optimum, 0.0);
+  const double scale = std::max(1 + ((positive_optimum - variance) * information / sums[kExpected]), 0.0);
+  return positive_optimum + (scale * margin / kVisibleSigmaCount);
+}
+
+// Returns the next value of a tolerance of the branches, unless it is learned like any other. A large tolerance absorbs
+// the residuals of the rows that could judge it best. So a small one is tried first, and withdrawn unless it decides.
+std::optional<double> test_absence(const Evidence& mean, const grid::Tolerances& used, grid::Tolerance tolerance,
+                                   bool may_be_exact, bool may_explore, bool& has_failed) {
+  if (used[tolerance] == 0) return may_be_exact ? std::optional(0.0) : std::nullopt;
+  const double starting_value = grid::kToleranceDefinitions[static_cast<std::size_t>(tolerance)].starting_value;
+  const double trial_value = starting_value / std::sqrt(kLargestChange);
+  const Sums sums = get_sums(mean, tolerance);
+  const auto [support, contradiction] = compute_exactness_evidence(mean, used, tolerance);
+  if (may_be_exact && may_explore && contradiction < kDoubtfulLogRatio) {
+    // The rows of a mesh or a chain may share a few residuals, which their own information does not show.
+    if (support > square(kVisibleSigmaCount) / 2 ||
+        compute_start_log_ratio(sums, square(used[tolerance]), square(starting_value)) > kExcludingLogRatio)
+      return 0;
+    if (support > 0 && used[tolerance] > trial_value && !has_failed) return trial_value;
+  }
+  if (used[tolerance] != trial_value) return std::nullopt;
+  has_failed = true;
+  return std::min(std::sqrt(compute_upper_variance(sums, square(trial_value))), starting_value);
 }
 
 // The rows of a mesh have more information than their own traces show. With its upper bound, no step overshoots. Where
@@ -77,14 +142,14 @@ double compute_safe_factor(Sums sums, bool may_explore) {
 struct VarianceHistory {
   bool has_overshot = false;
   bool is_zero_refuted = false;
-  // Another tolerance shows that this one is not 0.
+  // The model is not exact, and so has this error.
   bool is_present = false;
 };
 
 double learn_variance(Sums sums, double variance, double starting_variance, VarianceHistory history, bool may_explore) {
   const auto [has_overshot, is_zero_refuted, is_present] = history;
-  const auto [optimum, margin] = compute_newton_step(sums, variance);
-  // The readings exclude the starting value and cannot tell the present one from zero, so the model may be exact.
+  const auto [optimum, margin, information] = compute_newton_step(sums, variance);
+  // The readings exclude the starting value and cannot tell the present one from zero, so the error may be absent.
   const bool may_be_exact = may_explore && !is_present && !has_overshot && variance > 0 && variance < margin &&
                             variance + margin < starting_variance;
   if (may_be_exact && optimum < (is_zero_refuted ? -variance : margin / 2)) return 0;
@@ -93,7 +158,12 @@ double learn_variance(Sums sums, double variance, double starting_variance, Vari
   if (may_be_exact && optimum < variance / 2) return std::max(optimum, variance / 4);
   if (std::abs(optimum - variance) < (variance > 0 ? margin / 2 : margin)) return variance;
   if (optimum * kSmallestChange > variance && optimum < variance * kSmallestChange) return variance;
-  const double target = has_overshot && variance > 0 ? variance * compute_safe_factor(sums, may_explore) : optimum;
+  double target = has_overshot && variance > 0 ? variance * compute_safe_factor(sums, may_explore) : optimum;
+  if (is_present && target < variance) {
+    // In a mesh the information is too low, and so is the optimum.
+    target = std::max({target, compute_upper_variance(sums, variance), variance / 4});
+    if (target * kSmallestChange > variance * (1 + kLeverageError)) return variance;
+  }
   // One wrong switch state must not pass for a tolerance. So beyond the starting value, it takes many measurable
   // errors.
   const bool may_exceed_start =
@@ -158,6 +228,56 @@ double ToleranceLearner::learn_resistance(bool seems_exact, double smallest_sigm
   return next_mean;
 }
 
+bool ToleranceLearner::may_model_be_exact(bool may_explore) {
+  ExactnessEvidence branches;
+  bool is_start_excluded = false;
+  for (const grid::Tolerance tolerance : kBranchTolerances) {
+    const auto index = static_cast<std::size_t>(tolerance);
+    if (fixed_[index].value_or(0) > 0) return false;
+    if (fixed_[index]) continue;
+    const auto [support, contradiction] = compute_exactness_evidence(mean_evidence_, used_, tolerance);
+    branches = {branches.support + support, branches.contradiction + contradiction};
+    is_start_excluded |= 2 * used_[tolerance] < grid::kToleranceDefinitions[index].starting_value;
+  }
+  if (std::ranges::any_of(kBranchTolerances, [&](grid::Tolerance tolerance) { return used_[tolerance] == 0; })) {
+    // The mean of several snapshots has less noise, unless their readings repeat.
+    const bool is_refuted = branches.contradiction * std::sqrt(snapshot_count_) > square(kVisibleSigmaCount) / 2;
+    is_exactness_refuted_ |= is_refuted;
+    return !is_refuted;
+  }
+  // Stated sigmas may include the errors of the instruments, so those alone must not decide for the branches.
+  const double instrument_support =
+      compute_exactness_evidence(mean_evidence_, used_, grid::Tolerance::kInstrument).support;
+  const double support =
+      branches.support + std::clamp(instrument_support, -kDecisiveLogRatio, std::max(branches.support, 0.0));
+  if (!may_explore || support <= (is_start_excluded ? 0 : kDecisiveLogRatio)) return false;
+  return is_exactness_refuted_ ? snapshot_count_ == kPooledSnapshotCount && branches.contradiction == 0
+                               : branches.contradiction < kDoubtfulLogRatio;
+}
+
+double ToleranceLearner::learn_sigma(grid::Tolerance tolerance, bool is_present, bool may_explore) {
+  const auto index = static_cast<std::size_t>(tolerance);
+  const Sums sums = get_sums(mean_evidence_, tolerance);
+  const double starting_variance = square(grid::kToleranceDefinitions[index].starting_value);
+  const double value =
+      std::sqrt(is_present && used_[tolerance] == 0
+                    ? std::min(compute_upper_variance(sums, 0), starting_variance)
+                    : learn_variance(sums, square(used_[tolerance]), starting_variance,
+                                     {has_overshot_[index], is_zero_refuted_[index], is_present}, may_explore));
+  const double step = used_[tolerance] > 0 ? value - used_[tolerance] : 0;
+  has_overshot_[index] |= step * std::exchange(last_steps_[index], step) < 0;
+  is_zero_refuted_[index] |= used_[tolerance] == 0 && value > 0;
+  return value;
+}
+
+double ToleranceLearner::learn_instrument(bool may_be_exact, bool may_explore) {
+  constexpr grid::Tolerance kTolerance = grid::Tolerance::kInstrument;
+  const auto [support, contradiction] = compute_exactness_evidence(mean_evidence_, used_, kTolerance);
+  const bool is_absent = may_be_exact && may_explore && !is_zero_refuted_[static_cast<std::size_t>(kTolerance)] &&
+                         support > 0 && contradiction < kDoubtfulLogRatio;
+  return is_absent ? 0 : learn_sigma(kTolerance, !may_be_exact, may_explore);
+}
+
 std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Tolerances& used, const Evidence& evidence) {
   snapshot_count_ = used == used_ ? std::min(snapshot_count_ + 1, kPooledSnapshotCount) : 1;
   used_ = used;
@@ -167,38 +287,40 @@ std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Toler
   const double smallest_sigma_count =
       round_count_ < kRoundLimit ? 0.5 : kVisibleSigmaCount / std::sqrt(snapshot_count_);
   round_count_ = std::min(round_count_ + 1, kRoundLimit);
-  const bool is_inexact = refutes_exact_model(mean_evidence_, used);
-  const bool seems_exact = !is_inexact && std::ranges::any_of(kBranchTolerances, [&](grid::Tolerance tolerance) {
-    return used[tolerance] == 0;
-  });
+  const bool may_be_exact = may_model_be_exact(may_explore);
   grid::Tolerances proposal;
+  const auto get_proposed = [&](grid::Tolerance tolerance) -> double& {
+    return proposal.values[static_cast<std::size_t>(tolerance)];
+  };
+  for (const grid::Tolerance tolerance : kBranchTolerances) {
+    const std::optional<double> value = test_absence(mean_evidence_, used, tolerance, may_be_exact, may_explore,
+                                                     is_zero_refuted_[static_cast<std::size_t>(tolerance)]);
+    get_proposed(tolerance) = value ? *value : learn_sigma(tolerance, /*is_present=*/true, may_explore);
+  }
+  // A network may have too few transformers to judge their ratios.
+  const bool is_exact =
+      may_be_exact && grid::apply_fixed_tolerances(fixed_, proposal)[grid::Tolerance::kImpedance] == 0;
   for (std::size_t index = 0; const grid::ToleranceDefinition& definition : grid::kToleranceDefinitions) {
     const auto tolerance = static_cast<grid::Tolerance>(index);
-    const Sums sums = get_sums(mean_evidence_, tolerance);
-    double value = used[tolerance];
+    double& value = get_proposed(tolerance);
     if (tolerance == grid::Tolerance::kResistance) {
-      value = learn_resistance(seems_exact, smallest_sigma_count);
-    } else if (!grid::is_probability(tolerance)) {
-      const bool is_present = is_inexact && std::ranges::count(kBranchTolerances, tolerance) > 0;
-      const double starting_variance = square(definition.starting_value);
-      value = std::sqrt(is_present && value == 0
-                            ? std::clamp(compute_newton_step(sums, 0).optimum, 0.0, starting_variance)
-                            : learn_variance(sums, square(value), starting_variance,
-                                             {has_overshot_[index], is_zero_refuted_[index], is_present}, may_explore));
-      const double step = used[tolerance] > 0 ? value - used[tolerance] : 0;
-      has_overshot_[index] |= step * std::exchange(last_steps_[index], step) < 0;
-      is_zero_refuted_[index] |= used[tolerance] == 0 && value > 0;
-    } else {
-      // Few taps may be testable. Unless the model seems exact, those must outweigh one fault at the starting rate.
-      const bool has_strong_prior = tolerance == grid::Tolerance::kTapFault && !seems_exact;
-      value = learn_probability(sums, value, definition.starting_value,
-                                has_strong_prior ? 1 / definition.starting_value : 1);
+      value = learn_resistance(is_exact, smallest_sigma_count);
+    } else if (grid::is_probability(tolerance)) {
+      // Few rows may be testable. Unless the model is exact, those must outweigh one fault at the starting rate.
+      value = learn_probability(get_sums(mean_evidence_, tolerance), used[tolerance], definition.starting_value,
+                                is_exact ? 1 : 1 / definition.starting_value);
+    } else if (tolerance == grid::Tolerance::kInstrument) {
+      value = learn_instrument(may_be_exact, may_explore);
+    } else if (std::ranges::count(kBranchTolerances, tolerance) == 0) {
+      // In a mesh, a calibration corrects the impedances only for the mean flows.
+      value = learn_sigma(tolerance, tolerance == grid::Tolerance::kCalibratedImpedance && !is_exact, may_explore);
     }
-    proposal.values[index++] = std::clamp(value, definition.minimum, definition.maximum);
+    value = std::clamp(value, definition.minimum, definition.maximum);
+    ++index;
   }
   // The biases were fitted to the same sensors, so no residual shows the error that they still share. Without it, the
   // calibrated sensors would confirm the voltage level that they were calibrated to.
-  double& calibrated = proposal.values[static_cast<std::size_t>(grid::Tolerance::kCalibratedInstrument)];
+  double& calibrated = get_proposed(grid::Tolerance::kCalibratedInstrument);
   calibrated = std::max(calibrated, kCalibratedInstrumentShare *
                                         grid::apply_fixed_tolerances(fixed_, proposal)[grid::Tolerance::kInstrument]);
   proposal = grid::apply_fixed_tolerances(fixed_, proposal);

@@ -37,6 +37,11 @@ class ToleranceLearner {
   std::optional<grid::Tolerances> add_snapshot(const grid::Tolerances& used, const Evidence& evidence);
 
  private:
+  // Judges the tolerances of the branches together.
+  bool may_model_be_exact(bool may_explore);
+  // With `is_present`, the result is not 0.
+  double learn_sigma(grid::Tolerance tolerance, bool is_present, bool may_explore);
+  double learn_instrument(bool may_be_exact, bool may_explore);
   // A step of less than `smallest_sigma_count` standard deviations is not taken.
   double learn_resistance(bool seems_exact, double smallest_sigma_count);
 
@@ -53,6 +58,7 @@ class ToleranceLearner {
   std::array<bool, grid::kToleranceCount> has_overshot_{};
   // By tolerance: whether zero has been tried and found wrong.
   std::array<bool, grid::kToleranceCount> is_zero_refuted_{};
+  bool is_exactness_refuted_ = false;
 };
 
 }  // namespace gridse::estimation

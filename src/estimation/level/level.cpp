@@ -1,5 +1,7 @@
 #include "estimation/level/level.h"
 
+#include <boost/container/flat_map.hpp>
+
 #include "estimation/error_model/faults.h"
 #include "estimation/error_model/significance.h"
 #include "estimation/level/frame_alignment.h"
@@ -9,6 +11,8 @@ namespace {
 
 // Direct evidence of a wrong switch state counts as this many contradicted rows, which are a cluster.
 constexpr int kSwitchContradictionCount = 4;
+// No sensor's fault explains a contradicted drop. Its cause is about as rare as two of those.
+constexpr Index kDropContradictionCount = 2;
 
 double compute_trace(const Matrix2& matrix) { return sum_entries(matrix.get_diagonal()); }
 
@@ -105,21 +109,30 @@ bool is_overruled(const Row& row, const Verdict& verdict) {
   return sum_entries(row.suspected_error_squares) > square(kVisibleSigmaCount * kVisibleFlow * row.capacity);
 }
 
+// A child can be a whole area, so only flows at one bus count together.
+bool has_open_parallel_branch(const Problem& problem, const Child& child, std::span<const Verdict> verdicts) {
+  boost::container::small_flat_map<Index, OpenLoopEvidence, 16> evidence_by_voltage;
+  return std::ranges::any_of(child.rows, [&](Index index) {
+    if (index == kNoIndex || problem.rows[index].is_deferred || !problem.rows[index].is_flow()) return false;
+    OpenLoopEvidence& evidence = evidence_by_voltage[problem.get_terms(problem.rows[index])[0].variable];
+    evidence.add_flow(problem.rows[index], verdicts[index]);
+    return evidence.is_significant();
+  });
+}
+
 void count_contradictions(const Problem& problem, std::span<const Index> border, LevelSolution& solution) {
   const auto is_contradicted = [&](Index index) {
     if (index == kNoIndex || problem.rows[index].is_deferred || problem.rows[index].is_balance()) return false;
     const Verdict& verdict = solution.verdicts[index];
+    // As in the count of a zone's factor.
+    if (problem.rows[index].is_stacked && problem.rows[index].kind == RowKind::kVoltage) return false;
     return problem.rows[index].is_observation() ? verdict.is_rejected
                                                 : verdict.remaining_chi_square > kSuspectChiSquare;
   };
   for (const Child& child : problem.children) {
-    OpenLoopEvidence open_loop;
-    for (const Index index : child.rows) {
-      if (index != kNoIndex && !problem.rows[index].is_deferred)
-        open_loop.add_flow(problem.rows[index], solution.verdicts[index]);
-    }
-    const auto own_count = std::ranges::count_if(child.rows, is_contradicted) +
-                           (open_loop.is_significant() ? kSwitchContradictionCount : 0);
+    const auto own_count =
+        std::ranges::count_if(child.rows, is_contradicted) +
+        (has_open_parallel_branch(problem, child, solution.verdicts) ? kSwitchContradictionCount : 0);
     for (const Index variable : child.variables) {
       Index& count = solution.variables[variable].contradiction_count;
       count += child.factor->contradiction_count;
@@ -191,11 +204,11 @@ Level::Level(Problem problem, std::shared_ptr<const Partition> partition)
   factor_.generic_matrix = observability_.get_border_rows(*partition);
   system_.eliminate(problem_, std::move(partition));
   factor_.matrix = system_.get_border_rows();
-  factor_.contradiction_count =
-      problem_.contradicted_drop_count + std::ranges::count_if(problem_.rows, [&](const Row& row) {
-        return row.is_rejected() && !row.is_deferred &&
-               (problem_.children.empty() ? row.is_flow() : row.is_observation());
-      });
+  factor_.contradiction_count = (kDropContradictionCount * problem_.contradicted_drop_count) +
+                                std::ranges::count_if(problem_.rows, [&](const Row& row) {
+                                  return row.is_rejected() && !row.is_deferred && !row.is_stacked &&
+                                         (problem_.children.empty() ? row.is_flow() : row.is_observation());
+                                });
 }
 
 LevelSolution Level::solve(const Correction& correction) const {

@@ -230,6 +230,7 @@ BorderFactor extract_border(const Problem& problem, std::span<const Index> varia
     if (!row.is_deferred) continue;
     Row& copy = factor.rows.emplace_back(row);
     copy.first_term = factor.terms.size();
+    copy.is_stacked = false;
     if (row.is_observation() && row.is_rejected()) copy.fault_variance += row.suspected_error_squares;
     for (const Term& term : problem.get_terms(row)) factor.terms.emplace_back(term).variable = positions[term.variable];
   }
@@ -240,11 +241,15 @@ BorderFactor extract_border(const Problem& problem, std::span<const Index> varia
 }
 
 BorderFactor defer_all_rows(Problem problem) {
-  for (Row& row : problem.rows) row.is_deferred = true;
+  std::vector<bool> was_deferred;
+  was_deferred.reserve(problem.rows.size());
+  for (Row& row : problem.rows) was_deferred.push_back(std::exchange(row.is_deferred, true));
   for (Fragment& fragment : problem.fragments) fragment.has_frame = fragment.has_level = false;
   std::vector<Index> variables(problem.variables.size());
   std::iota(variables.begin(), variables.end(), 0);
-  return extract_border(problem, variables);
+  BorderFactor factor = extract_border(problem, variables);
+  for (std::size_t index = 0; Row & row : factor.rows) row.is_stacked = !was_deferred[index++];
+  return factor;
 }
 
 }  // namespace gridse::estimation

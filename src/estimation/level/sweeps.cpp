@@ -98,6 +98,20 @@ bool is_checkable_above(const Problem& problem, const Row& row, const Partition&
                                     : row.predicted_variance > large_square;
 }
 
+// A coordinator tests a tap anew, and a lone voltage reading at its bus then loses against it. If the tap goes up, the
+// next level may still find it wrong, and must be able to accept that reading.
+void defer_voltages_at_taps(Problem& problem) {
+  boost::container::small_vector<Index, 16> voltages;
+  for (const Row& row : problem.rows) {
+    if (row.kind == RowKind::kDrop && row.is_deferred && !row.is_checked && row.prior_odds > 0)
+      voltages.insert(voltages.end(), {problem.get_terms(row)[0].variable, problem.get_terms(row)[1].variable});
+  }
+  for (Row& row : problem.rows) {
+    if (row.kind == RowKind::kVoltage && row.is_rejected() && row.prior_odds < kInfinity && !row.is_stacked)
+      row.is_deferred |= std::ranges::count(voltages, problem.get_terms(row)[0].variable) > 0;
+  }
+}
+
 // In a mesh, the priors of the boundaries leave most flows unchecked. Deferring all of them would make a factor grow
 // with the mesh's area instead of its perimeter, so only those with the largest expected squared error are deferred.
 void limit_deferred_flows(std::vector<Row*> rows, std::size_t limit) {
@@ -201,6 +215,7 @@ void defer_rows(Problem& problem, PartitionCache& cache, std::size_t flow_limit)
     row->is_deferred = is_checkable_above(problem, *row, *partition, boundaries[problem.get_fragment(*row)]);
   }
   limit_deferred_flows(std::move(candidates), flow_limit);
+  if (!problem.children.empty()) defer_voltages_at_taps(problem);
   mark_frames(problem);
   for (Row& row : problem.rows) {
     if (row.kind == RowKind::kGlobalCurrent || row.is_phasor())

@@ -11,12 +11,16 @@ constexpr double kNegligibleShift = 0.005;
 struct Subtree {
   // It has a precise voltage reading that is used, or leads to a feeder with a voltage reading.
   bool is_confirmed = false;
+  // The same without what lies beyond a tap changer.
+  bool is_confirmed_before_taps = false;
   bool has_neighbor = false;
   bool has_tie = false;
   // The largest error of its rejected voltage readings, if it is not confirmed.
   double voltage_error = 0;
   // The sum of the specified powers of its appliances that have no measured reading.
   double unmeasured_power = 0;
+  // The sum of the errors of its rejected injection readings.
+  double rejected_power = 0;
   // Of the branch above it: the current, and the smallest error that a used reading of its flow would show.
   double current = 0;
   double visible_flow_error = kInfinity;
@@ -32,6 +36,11 @@ struct Rejection {
 // A voltage reading that keeps its weight may still be far from the estimate.
 bool is_outvoted(const Row& row, const Verdict& verdict) {
   return verdict.is_used && square((row.value[0] - verdict.estimate[0]) / kVisibleSigmaCount) > row.variance[0];
+}
+
+double compute_power_error(const Row& row, const Verdict& verdict) {
+  const Vector2 difference = row.value - Vector2{verdict.estimate[0], verdict.estimate[1]};
+  return compute_magnitude(to_complex(row.variance < kInfinity ? difference : Vector2{}));
 }
 
 class AlternativeFinder {
@@ -73,15 +82,14 @@ class AlternativeFinder {
       const RowSource& source = zone.circuit->rows[index];
       const Row& row = zone.rows[index];
       if (!verdict.is_rejected && !(row.kind == RowKind::kVoltage && is_outvoted(row, verdict))) continue;
-      const Vector2 difference = row.value - Vector2{verdict.estimate[0], verdict.estimate[1]};
-      Rejection rejection{zone.plan->sensors[source.sensor].id, vertices[source.bus], std::abs(difference[0]),
-                          source.is_faulty};
+      Rejection rejection{zone.plan->sensors[source.sensor].id, vertices[source.bus],
+                          std::abs(row.value[0] - verdict.estimate[0]), source.is_faulty};
       if (row.kind == RowKind::kVoltage) {
         if (rejection.error < kLargestModelError) voltages_.push_back(rejection);
       } else if (source.branch != kNoIndex &&
                  compute_magnitude(to_complex(row.value)) < kHighestLoading * row.capacity) {
         rejection.vertex = tree_.branch_vertices[zone.zone][source.branch];
-        rejection.error = compute_magnitude(to_complex(row.variance < kInfinity ? difference : Vector2{}));
+        rejection.error = compute_power_error(row, verdict);
         if (rejection.vertex != kNoIndex && std::isfinite(rejection.error)) flows_.push_back(rejection);
       }
     }
@@ -111,6 +119,7 @@ class AlternativeFinder {
         subtree.is_confirmed |=
             verdict.is_used && can_confirm_voltage(zone.rows[index]) && !is_outvoted(zone.rows[index], verdict);
       } else if (source.appliance_kind && source.appliance_kind != grid::ApplianceKind::kShunt) {
+        if (verdict.is_rejected) subtree.rejected_power += compute_power_error(zone.rows[index], verdict);
         if (!verdict.is_used || zone.readings[source.sensor].origin != grid::Origin::kMeasured)
           subtree.unmeasured_power +=
               source.has_specified_power ? compute_magnitude(source.specified_power) : source.capacity;
@@ -139,20 +148,35 @@ class AlternativeFinder {
   }
 
   void sum_subtrees() {
+    for (Subtree& subtree : subtrees_) subtree.is_confirmed_before_taps = subtree.is_confirmed;
     for (std::size_t index = subtrees_.size(); index-- > 0;) {
       if (tree_.vertices[index].parent == kNoIndex) continue;
       Subtree& parent = subtrees_[tree_.vertices[index].parent];
       parent.is_confirmed |= subtrees_[index].is_confirmed;
+      parent.is_confirmed_before_taps |= subtrees_[index].is_confirmed_before_taps && !is_behind_tap(index);
       parent.has_neighbor |= subtrees_[index].has_neighbor;
       parent.has_tie |= subtrees_[index].has_tie;
+      parent.rejected_power += subtrees_[index].rejected_power;
       parent.unmeasured_power += subtrees_[index].unmeasured_power;
     }
   }
 
-  // A wrong impedance or ratio could move the largest subtree around the sensor that has no other voltage reading.
+  // Whether the branch to the parent of `vertex` has a tap changer.
+  [[nodiscard]] bool is_behind_tap(std::size_t vertex) const { return tree_.vertices[vertex].branch->tap_step != 0; }
+
+  // Returns the root above `vertex` if only readings beyond a tap changer confirm both, and else kNoIndex.
+  [[nodiscard]] Index find_unconfirmed_root(Index vertex) const {
+    while (tree_.vertices[vertex].parent != kNoIndex && !is_behind_tap(vertex)) vertex = tree_.vertices[vertex].parent;
+    const bool is_own_root = tree_.vertices[vertex].parent == kNoIndex && tree_.vertices[vertex].is_owned;
+    return is_own_root && !subtrees_[vertex].is_confirmed_before_taps ? vertex : kNoIndex;
+  }
+
+  // A wrong impedance or ratio could move the largest subtree around the sensor that has no other voltage reading. A
+  // wrong tap could move all that supplies it.
   void add_voltage_alternative(const Rejection& voltage) {
-    if (subtrees_[voltage.vertex].is_confirmed) return;
-    Index top = voltage.vertex;
+    Index top = find_unconfirmed_root(voltage.vertex);
+    if (top == kNoIndex && subtrees_[voltage.vertex].is_confirmed) return;
+    if (top == kNoIndex) top = voltage.vertex;
     while (tree_.vertices[top].parent != kNoIndex && !subtrees_[tree_.vertices[top].parent].is_confirmed)
       top = tree_.vertices[top].parent;
     subtrees_[top].voltage_error = std::max(subtrees_[top].voltage_error, voltage.error);
@@ -162,7 +186,9 @@ class AlternativeFinder {
   // The injections beyond the sensor could all be wrong, unless another flow on their path would show that.
   void add_flow_alternative(const Rejection& flow) {
     for (Index vertex = flow.vertex; vertex != kNoIndex; vertex = tree_.vertices[vertex].parent) {
-      if (subtrees_[vertex].visible_flow_error < flow.error) return;
+      // A reading that was rejected in between may have absorbed the error instead.
+      const double absorbed_error = subtrees_[vertex].rejected_power - subtrees_[flow.vertex].rejected_power;
+      if (subtrees_[vertex].visible_flow_error + absorbed_error < flow.error) return;
     }
     const Subtree& subtree = subtrees_[flow.vertex];
     const FeederTree::Vertex& vertex = tree_.vertices[flow.vertex];
@@ -184,6 +210,9 @@ class AlternativeFinder {
       const double share = std::fmin(subtrees_[index].current / subtrees_[vertex.parent].current, 1);
       current_shift = std::max(current_shift, share * result_.current_shifts[vertex.parent]);
       voltage_shift += result_.voltage_shifts[vertex.parent] + (compute_magnitude(vertex.impedance) * current_shift);
+      const double root_error = subtrees_[vertex.root].voltage_error;
+      if (root_error > 0 && subtrees_[index].is_confirmed && find_unconfirmed_root(vertex.parent) != kNoIndex)
+        voltage_shift = std::max(voltage_shift - root_error, 0.0);
     }
   }
 

@@ -119,14 +119,36 @@ void sum_subtrees(const FeederTree& tree, std::span<SupplyEvidence> subtrees) {
   }
 }
 
-// A flow is compared with the loads beyond it, and not with other flows, which an outage changes too.
-void compare_flow(const FeederTree& tree, Index vertex, const Row& row, std::span<SupplyEvidence> subtrees) {
+bool is_near_zero(const Row& flow) { return sum_entries(flow.value * flow.value / flow.variance) <= kSuspectChiSquare; }
+
+// Returns by vertex the factor, at most 1, by which the nearest measured flow above it is below the expected one.
+std::vector<double> compute_load_levels(const FeederTree& tree, std::span<const std::pair<Index, const Row*>> flows,
+                                        std::span<const SupplyEvidence> subtrees) {
+  std::vector<double> levels(subtrees.size());
+  for (const auto& [vertex, row] : flows) {
+    if (is_near_zero(*row)) continue;
+    const double level = compute_magnitude(to_complex(row->value)) / compute_magnitude(subtrees[vertex].expected_power);
+    levels[vertex] = std::max(levels[vertex], std::min(level, 1.0));
+  }
+  for (std::size_t index = 0; index < levels.size(); ++index) {
+    const Index parent = tree.vertices[index].parent;
+    if (levels[index] == 0) levels[index] = parent == kNoIndex ? 1 : levels[parent];
+  }
+  return levels;
+}
+
+// A flow is compared with the loads beyond it, and not with other flows, which an outage changes too. Those only show
+// a low `load_level`, which all loads share.
+void compare_flow(const FeederTree& tree, Index vertex, const Row& row, double load_level,
+                  std::span<SupplyEvidence> subtrees) {
   SupplyEvidence& evidence = subtrees[vertex];
-  if (evidence.has_supply() || sum_entries(row.value * row.value / row.variance) > kSuspectChiSquare) return;
+  if (evidence.has_supply() || !is_near_zero(row)) return;
+  const Complex expected = load_level * evidence.expected_power;
   const Vector2 error = row.is_delivered(1) || row.kind == RowKind::kCurrentMagnitude
-                            ? Vector2{compute_magnitude(evidence.expected_power), 0}
-                            : to_vector(evidence.expected_power);
-  evidence.flow_likelihood_ratio = compute_likelihood_ratio(row, error, row.variance + evidence.expected_variance);
+                            ? Vector2{compute_magnitude(expected) - compute_magnitude(to_complex(row.value)), 0}
+                            : Vector2{std::abs(expected.real()) - std::abs(row.value[0]), 0};
+  evidence.flow_likelihood_ratio =
+      compute_likelihood_ratio(row, error, row.variance + (square(load_level) * evidence.expected_variance));
   if (evidence.compute_outage_odds() <= kNegligibleFaultOdds) return;
   for (; vertex != kNoIndex; vertex = tree.vertices[vertex].parent) ++subtrees[vertex].idle_flow_count;
 }
@@ -236,7 +258,8 @@ std::vector<SupplyEvidence> collect_supply_evidence(const FeederModel& model, st
     add_injections(model, zone, zone_readings, problems[zone], subtrees, flows);
   }
   sum_subtrees(tree, subtrees);
-  for (const auto& [vertex, row] : flows) compare_flow(tree, vertex, *row, subtrees);
+  const std::vector<double> load_levels = compute_load_levels(tree, flows, subtrees);
+  for (const auto& [vertex, row] : flows) compare_flow(tree, vertex, *row, load_levels[vertex], subtrees);
 
   const std::vector<bool> is_unconfirmed = find_unconfirmed_vertices(tree, subtrees);
   for (const FeederBorder& border : model.borders) {

@@ -95,6 +95,8 @@ struct Row {
   // A flow at a boundary that this level has rejected. The factor then says nothing about that current, so that the
   // other side judges the sensor independently, and a wrong switch state here cannot spread.
   bool is_disputed = false;
+  // Its zone would have eliminated it, but the feeder coordinator has taken all rows of its zones.
+  bool is_stacked = false;
 
   [[nodiscard]] bool is_balance() const { return kind == RowKind::kInjection || kind == RowKind::kBoundary; }
   // Unlike a balance or a drop, it may be left out without leaving a variable undetermined.

@@ -31,6 +31,10 @@ void visit_rows(const FeederModel& model, std::span<Problem> problems, const Vis
   }
 }
 
+bool measures_branch_power(const RowSource& source) {
+  return (source.kind == RowKind::kPower || source.kind == RowKind::kLocalCurrent) && source.branch != kNoIndex;
+}
+
 void collect_powers(const FeederModel& model, std::span<Problem> problems, std::span<VertexState> states) {
   visit_rows(model, problems, [&](const Row& row, const RowSource& source, std::size_t zone) {
     if (source.kind == RowKind::kInjection) {
@@ -38,7 +42,7 @@ void collect_powers(const FeederModel& model, std::span<Problem> problems, std::
       state.inner.mean += to_complex(row.get_target()) - std::conj(problems[zone].get_terms(row)[0].coefficient);
       state.inner.variance += sum_entries(row.total_variance) / 2;
       state.injection = state.inner;
-    } else if ((source.kind == RowKind::kPower || source.kind == RowKind::kLocalCurrent) && source.branch != kNoIndex) {
+    } else if (measures_branch_power(source)) {
       const Index vertex = model.tree.branch_vertices[zone][source.branch];
       const double variance = sum_entries(row.total_variance) / 2;
       if (vertex == kNoIndex || variance >= states[vertex].reading.variance) return;
@@ -141,6 +145,23 @@ void add_flow_uncertainty(const Problem& problem, double flow_variance, Row& row
   row.total_variance += variance;
 }
 
+bool is_feeder_border(const FeederModel& model, std::size_t zone, Index branch) {
+  return std::ranges::any_of(model.plan->zones[zone].branches[branch].ends, [&](const grid::BranchEnd& end) {
+    return !model.tree.vertices[model.tree.bus_vertices[zone][*end.bus]].is_owned;
+  });
+}
+
+// Returns the variance of the best reading of the flow in `branch`, or infinity.
+double find_reading_variance(const Circuit& circuit, const Problem& problem, Index branch) {
+  double variance = kInfinity;
+  for (const Row* row = problem.rows.data(); const RowSource& source : circuit.rows) {
+    if (measures_branch_power(source) && source.branch == branch)
+      variance = std::min(variance, sum_entries(row->total_variance) / 2);
+    ++row;
+  }
+  return variance;
+}
+
 void set_zone_values(const FeederModel& model, std::size_t zone, std::span<const VertexState> states,
                      Problem& problem) {
   const Circuit& circuit = model.circuits[zone];
@@ -168,7 +189,12 @@ void set_start_point(const FeederModel& model, std::span<Problem> problems) {
     if (source.kind < RowKind::kBoundary || source.branch == kNoIndex) return;
     const Index vertex = model.tree.branch_vertices[zone][source.branch];
     if (source.kind == RowKind::kDrop) {
-      if (vertex != kNoIndex) add_flow_uncertainty(problems[zone], states[vertex].power.variance, row);
+      if (vertex != kNoIndex) {
+        add_flow_uncertainty(problems[zone], states[vertex].power.variance, row);
+      } else if (is_feeder_border(model, zone, source.branch)) {
+        add_flow_uncertainty(problems[zone], find_reading_variance(model.circuits[zone], problems[zone], source.branch),
+                             row);
+      }
       return;
     }
     // What supplies the zone follows from its own rows, so a prior there would count them twice.

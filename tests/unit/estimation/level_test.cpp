@@ -241,6 +241,31 @@ TEST(ToleranceLearner, KeepsTheStartingValueUnderWeakEvidenceAndAFixedValueUnder
   EXPECT_EQ(learn_ratio(0, 700, fixed), 0.01);
 }
 
+TEST(ToleranceLearner, RecognizesALargeExactModelInOneSnapshot) {
+  Evidence evidence = simulate_evidence({}, 0, 700);
+  const double precision = 1 / (1e-5 + square(grid::Tolerances()[grid::Tolerance::kInstrument]));
+  for (int zone = 0; zone < 700; ++zone)
+    evidence.add_zone(grid::Tolerance::kInstrument, 1e-5 * square(precision), precision, square(precision));
+
+  const grid::Tolerances tolerances = ToleranceLearner({}).add_snapshot({}, evidence).value_or(grid::Tolerances());
+
+  EXPECT_EQ(tolerances[grid::Tolerance::kRatio], 0);
+  EXPECT_EQ(tolerances[grid::Tolerance::kInstrument], 0);
+}
+
+TEST(ToleranceLearner, KeepsAToleranceForTheCalibratedImpedancesOfAnInexactModel) {
+  ToleranceLearner learner({});
+  grid::Tolerances tolerances;
+  for (int round = 0; round < 30; ++round) {
+    Evidence evidence = simulate_evidence(tolerances, 0.003, 700);
+    const double precision = 1 / (1e-3 + square(tolerances[grid::Tolerance::kCalibratedImpedance]));
+    for (int zone = 0; zone < 50; ++zone)
+      evidence.add_zone(grid::Tolerance::kCalibratedImpedance, 1e-3 * square(precision), precision, square(precision));
+    tolerances = learner.add_snapshot(tolerances, evidence).value_or(tolerances);
+    EXPECT_GT(tolerances[grid::Tolerance::kCalibratedImpedance], 0) << "round " << round;
+  }
+}
+
 TEST(Median, MatchesSortingWithAndWithoutTies) {
   for (unsigned count = 1; count < 300; ++count) {
     std::mt19937 random(count);

@@ -1,0 +1,78 @@
+"""Inputs on which the estimator is known to miss a limit of its manual."""
+
+import subprocess
+import sys
+
+import pytest
+
+from gridse_check.event_grid import EventGrid, Metering
+from gridse_check.events import EventScenario
+from gridse_check.reference.dataset import apply_update
+from gridse_check.simulation import PowerFlow
+from small_networks import Feeder
+
+
+def mark_known_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        pytest.param(
+            "checker_limits.py --scale=0.02 --first-seed=107 --generate-option=--meshing=urban",
+            marks=mark_known_failure("the substation coordinator moves a meshed feeder too far for one linearization"),
+        ),
+        pytest.param(
+            "random_networks.py --first-seed=1317",
+            marks=mark_known_failure("--keep-bad-data misses the optimum where a flow is barely determined"),
+        ),
+    ],
+)
+def test_benchmark_meets_its_limits_on_a_difficult_network(pytestconfig, gridse_binary, command):
+    script_name, *options = command.split()
+    script = pytestconfig.rootpath / "benchmarks/accuracy" / script_name
+    options += [f"--gridse={gridse_binary}", "--networks=1", "--jobs=1"]
+
+    process = subprocess.run([sys.executable, script, *options], capture_output=True, text=True)
+
+    assert "FAILED" not in process.stdout
+
+
+@mark_known_failure("frozen meters that are not labelled held outvote the one flow that shows their outage")
+def test_outage_behind_frozen_meters_is_suspect(case):
+    scenario = EventScenario(EventGrid(Metering.SPARSE), seed=1)
+    village = scenario.grid.villages[0]
+    scenario.frozen_ids.update(village.meters)
+    scenario.change_truth(village.branches[0], from_status=0)
+    case.tolerances = {"sensor_fault": 0.01}
+
+    assert scenario.estimate_and_compare(case).list_wrong_nodes(village.nodes) == []
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(
+            10516, marks=mark_known_failure("a zero flow into three loads is more likely idle than an outage")
+        ),
+        pytest.param(11230, marks=mark_known_failure("a lone meter over 0.3 pu from the model counts as faulty")),
+    ],
+)
+def test_combined_events_leave_no_misleading_value(case, seed):
+    assert EventScenario.draw(seed).estimate_and_compare(case).misleading == {}
+
+
+@mark_known_failure("without redundant readings the starting tolerances stay, and push the sigmas above the limit")
+def test_heavily_loaded_exact_network_with_one_voltage_sensor_has_all_values(case):
+    feeder = Feeder(3)
+    feeder.add_voltage_sensor(feeder.nodes[0])
+    for line in feeder.lines:
+        feeder.elements[line].update(r1=1, x1=1)
+    feeder.elements[feeder.lines[0]].update(r1=122, x1=30)
+    for load in feeder.loads.values():
+        feeder.add_power_sensor(load)
+
+    estimate = case.estimate_network(apply_update(feeder.dataset, PowerFlow(feeder.dataset).simulate_readings()))
+
+    assert estimate.has_magnitude.all()
