@@ -89,15 +89,18 @@ ExactnessEvidence compute_exactness_evidence(const Evidence& mean, const grid::T
   return evidence;
 }
 
-// Returns the log likelihood ratio of 0 over `starting_variance`, for the same model of the sums.
-double compute_start_log_ratio(Sums sums, double variance, double starting_variance) {
+// Returns the log likelihood ratio of 0 over `starting_variance`, for the same model of the sums with `observed`.
+double compute_start_log_ratio(Sums sums, double observed, double snapshot_count, double variance,
+                               double starting_variance) {
   if (!(sums[kInformation] > 0 && sums[kExpected] > 0)) return 0;
   const double total = sums[kExpected] / sums[kInformation];
   const double noise = std::max(total - variance, kLeverageError * variance);
   // Residuals below the noise are chance, or the stated sigmas are too large.
-  const double mean_square = std::max(sums[kObserved] / sums[kInformation], noise);
-  const double gain = starting_variance / noise;
-  return sums[kExpected] * total * (std::log1p(gain) - (mean_square / noise * gain / (1 + gain))) / 2;
+  const double excess = std::max((observed / sums[kInformation]) - noise, 0.0);
+  // The errors persist, while the noise of their mean square falls.
+  const double mean_noise = noise / std::sqrt(snapshot_count);
+  const double gain = starting_variance / mean_noise;
+  return sums[kExpected] * total * (std::log1p(gain) - ((1 + (excess / mean_noise)) * gain / (1 + gain))) / 2;
 }
 
 // Returns the optimum plus its standard deviation, which a chance result cannot bring near 0.
@@ -109,24 +112,37 @@ double compute_upper_variance(Sums sums, double variance) {
   return positive_optimum + (scale * margin / kVisibleSigmaCount);
 }
 
+struct AbsenceTest {
+  bool may_be_exact = false;
+  bool may_explore = false;
+  double snapshot_count = 0;  // of the evidence
+};
+
 // Returns the next value of a tolerance of the branches, unless it is learned like any other. A large tolerance absorbs
 // the residuals of the rows that could judge it best. So a small one is tried first, and withdrawn unless it decides.
 std::optional<double> test_absence(const Evidence& mean, const grid::Tolerances& used, grid::Tolerance tolerance,
-                                   bool may_be_exact, bool may_explore, bool& has_failed) {
-  if (used[tolerance] == 0) return may_be_exact ? std::optional(0.0) : std::nullopt;
+                                   AbsenceTest test, bool& has_failed) {
+  if (used[tolerance] == 0) return test.may_be_exact ? std::optional(0.0) : std::nullopt;
   const double starting_value = grid::kToleranceDefinitions[static_cast<std::size_t>(tolerance)].starting_value;
   const double trial_value = starting_value / std::sqrt(kLargestChange);
   const Sums sums = get_sums(mean, tolerance);
+  const auto excludes_start = [&](double observed, double snapshot_count) {
+    return compute_start_log_ratio(sums, observed, snapshot_count, square(used[tolerance]), square(starting_value)) >
+           kExcludingLogRatio;
+  };
   const auto [support, contradiction] = compute_exactness_evidence(mean, used, tolerance);
-  if (may_be_exact && may_explore && contradiction < kDoubtfulLogRatio) {
+  if (test.may_be_exact && test.may_explore && contradiction < kDoubtfulLogRatio) {
     // The rows of a mesh or a chain may share a few residuals, which their own information does not show.
-    if (support > square(kVisibleSigmaCount) / 2 ||
-        compute_start_log_ratio(sums, square(used[tolerance]), square(starting_value)) > kExcludingLogRatio)
-      return 0;
+    if (support > square(kVisibleSigmaCount) / 2 || excludes_start(sums[kObserved], test.snapshot_count)) return 0;
     if (support > 0 && used[tolerance] > trial_value && !has_failed) return trial_value;
   }
   if (used[tolerance] != trial_value) return std::nullopt;
-  has_failed = true;
+  // The noise of one snapshot must not end a trial that can succeed.
+  const bool can_succeed = excludes_start(0, kPooledSnapshotCount);
+  if (can_succeed && test.may_be_exact && test.snapshot_count < kPooledSnapshotCount &&
+      contradiction < 2 * kDoubtfulLogRatio)
+    return trial_value;
+  has_failed = !can_succeed || contradiction >= kDoubtfulLogRatio;
   return std::min(std::sqrt(compute_upper_variance(sums, square(trial_value))), starting_value);
 }
 
@@ -293,8 +309,9 @@ std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Toler
     return proposal.values[static_cast<std::size_t>(tolerance)];
   };
   for (const grid::Tolerance tolerance : kBranchTolerances) {
-    const std::optional<double> value = test_absence(mean_evidence_, used, tolerance, may_be_exact, may_explore,
-                                                     is_zero_refuted_[static_cast<std::size_t>(tolerance)]);
+    const std::optional<double> value =
+        test_absence(mean_evidence_, used, tolerance, {may_be_exact, may_explore, snapshot_count_},
+                     is_zero_refuted_[static_cast<std::size_t>(tolerance)]);
     get_proposed(tolerance) = value ? *value : learn_sigma(tolerance, /*is_present=*/true, may_explore);
   }
   // A network may have too few transformers to judge their ratios.
