@@ -78,11 +78,27 @@ bool has_impossible_tap(const ZoneSolution& zone) {
   return false;
 }
 
+// Priors widen until they explain any flow. One that no equipment carries needs other rows that show an overload.
+bool has_unconfirmed_extreme_flow(const ZoneSolution& zone) {
+  for (std::size_t index = 0; index < zone.rows.size() && zone.rows[index].is_observation(); ++index) {
+    const Row& row = zone.rows[index];
+    const Verdict& verdict = zone.verdicts[index];
+    if (!row.is_flow() || !verdict.is_used || zone.circuit->rows[index].branch == kNoIndex) continue;
+    const double flow = compute_magnitude(to_complex(row.value));
+    if (flow < kHighestLoading * row.capacity) continue;
+    const double doubt = compute_magnitude({verdict.error[0], verdict.error[1]}) +
+                         (kVisibleSigmaCount * std::sqrt(double{verdict.error_variance}));
+    if (!(verdict.error_variance > 0 && flow - doubt > row.capacity)) return true;
+  }
+  return false;
+}
+
 std::optional<Suspicion> find_contradiction(const FeederTree& tree, std::span<const ZoneSolution> zones,
                                             double fault_probability) {
   std::optional<Suspicion> suspicion;
   if (has_rejection_cluster(zones, fault_probability) || has_rejected_subtree(tree, zones, fault_probability) ||
-      has_open_loop(tree, zones) || std::ranges::any_of(zones, has_impossible_tap))
+      has_open_loop(tree, zones) || std::ranges::any_of(zones, has_impossible_tap) ||
+      std::ranges::any_of(zones, has_unconfirmed_extreme_flow))
     suspicion = {SuspectReason::kResiduals};
   for (const ZoneSolution& zone : zones) {
     if (!(zone.linearization_distance < kNonlinearStep)) return Suspicion{SuspectReason::kLinearization};
