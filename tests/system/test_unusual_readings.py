@@ -1,7 +1,5 @@
 """Correct readings at unusual positions or with unusual sigmas, and the values derived from an estimate."""
 
-import itertools
-
 import numpy as np
 import pytest
 
@@ -150,31 +148,3 @@ def test_estimate_that_does_not_converge_says_so(case, run_gridse):
         reasons = {zone["suspect_reason"] for zone in estimate.suspect_zones}
         assert reasons or f"scenario {index}:" not in process.stderr
     assert "--converge reached its pass limit" in process.stderr
-
-
-def test_flow_far_above_its_rating_does_not_widen_the_priors_beyond_it(case):
-    """A zone widens the priors, and the feeder coordinator then tests the flow anew."""
-    builder = NetworkBuilder()
-    high_node, *nodes = builder.add_node(), *(builder.add_node(400) for _ in range(12))
-    builder.add_source(source_node := builder.add_node())
-    builder.add_voltage_sensor(source_node)
-    builder.add_line(source_node, high_node)
-    builder.add_load(high_node)
-    sensor = builder.add_power_sensor(builder.add_transformer(high_node, nodes[0], 160e3, uk=0.04), 2e3, branch_end=1)
-    for parent, node in itertools.pairwise(nodes):
-        builder.add_line(parent, node, 0.01)
-        builder.add_load(node, 5e3 + 1e3j)
-    flow = PowerFlow(builder.dataset)
-    network = apply_update(builder.dataset, flow.simulate_readings())
-    find_element(network, sensor)["p_measured"] = -1e6
-
-    estimate = case.estimate_network(network, "--zone-size=4")
-
-    assert estimate.compute_normalized_errors(abs(flow.node_voltages)).max() < 6
-
-
-def test_flow_far_above_its_rating_stands_if_the_meters_confirm_it(case):
-    feeder = MeteredFeeder()
-    feeder.elements[feeder.lines[0]]["i_n"] = 10
-
-    assert case.estimate_network(feeder.simulate_network()).rejected_sensor_ids == set()

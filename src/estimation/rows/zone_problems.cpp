@@ -306,9 +306,6 @@ class ProblemBuilder {
     if (row.term_count == 1 && !settings_.is_plain) return;
     if (row.kind != RowKind::kPower && std::isnan(reading.value[1])) row.kind = RowKind::kCurrentMagnitude;
     row.fault_variance += set_power_reading(source, reading, row);
-    // Priors widen to fit any flow. The rating may be wrong too, so other readings can still confirm it.
-    if (row.prior_odds > 0 && sum_entries(row.value * row.value) > square(kHighestLoading * row.capacity))
-      row.prior_odds = std::max(row.prior_odds, kHighestPriorOdds);
     if (reading.origin == Origin::kHeld)
       add_tolerance(1, Tolerance::kHeldPower, sum_entries(row.value * row.value), row);
     reset_row(row);
