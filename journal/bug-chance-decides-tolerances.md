@@ -4,7 +4,7 @@
 
 **How it showed.** A `field` network of 800 buses learned `impedance` 0, `resistance` 0 and `tap_fault` 0.002. Its calibration then blamed the sensor of one of two parallel transformers for their
 unequal impedances. Of 30 such networks of 400 buses, four had `impedance` or `ratio` at a quarter of the truth or less, with a coverage down to 82%. A network without a rejected sensor learned a `sensor_fault` of 2e-5.
-In the other direction, exact networks kept a `ratio`, and had up to 2.5 times the error of WLS.
+In the other direction, exact networks kept a `ratio`, and had up to 2.5 times the error of WLS. With voltage sensors only at the sources (K20) it was 1.0e-3 pu for 1.2e-4, and is now 1.5e-4.
 
 **Cause.** Each tolerance was judged alone, by a normal approximation of a variance's estimate. A result 2 σ low divided the variance by 16, from where the next step was 0. Evidence for an inexact model
 needed 4 σ in one tolerance, although a variance that explains residuals of five times the noise has only 3 σ by that measure. A probability's starting value counted as one row.
@@ -25,7 +25,7 @@ probability counts as one fault.
 With a trial of one snapshot, 5 of 30 starts of one exact network of 800 buses failed it by chance, and never reached 0.
 The scatter between zones as the information was the first attempt. It reaches its upper bound by chance, and then refuted the exact model of 8,000 sparsely metered buses.
 
-**Tests.** `test_chance_does_not_remove_a_tolerance_of_a_small_inexact_network` and `test_chance_leaves_no_tolerance_in_an_exact_model` in `test_error_model.py`, and `ToleranceLearner.RecognizesALargeExactModelInOneSnapshot`.
+**Tests.** `test_chance_does_not_remove_a_tolerance_of_a_small_inexact_network`, `test_chance_leaves_no_tolerance_in_an_exact_model` and `test_exact_model_with_voltage_sensors_only_at_its_sources_is_recognized` in `test_error_model.py`, and `ToleranceLearner.RecognizesALargeExactModelInOneSnapshot`.
 
 **Cost.** A tolerance far below its starting value takes one more step. If only the lines are wrong, `mv-oberrhein` passes for exact more often: its coverage is 78%, and was 86%.
 

@@ -224,3 +224,15 @@ def test_chance_leaves_no_tolerance_in_an_exact_model(case):
     tolerances = case.estimate_files()[0].report["tolerances"]
 
     assert [tolerances[name] for name in ("resistance", "impedance", "ratio", "instrument")] == [0] * 4
+
+
+def test_exact_model_with_voltage_sensors_only_at_its_sources_is_recognized(case):
+    case.generate_files("--scale=0.05", "--snapshots=1", "--seed=7301")
+    ((network, true_voltages, _),) = case.iterate_generated_snapshots()
+    source_nodes = {source["node"] for source in network["source"]}
+    sensors = [sensor for sensor in network["sym_voltage_sensor"] if sensor["measured_object"] in source_nodes]
+
+    estimate = case.estimate_network(network | {"sym_voltage_sensor": sensors})
+
+    errors, _ = get_errors_and_sigmas(estimate, abs(true_voltages))
+    assert np.sqrt(np.nanmean(errors**2)) < 3e-4

@@ -3,8 +3,11 @@
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 
+from gridse_check.case import EXACT_MODEL
+from gridse_check.estimate import get_node_column
 from gridse_check.event_grid import EventGrid, Metering
 from gridse_check.events import EventScenario
 from gridse_check.reference.dataset import apply_update
@@ -22,6 +25,10 @@ def mark_known_failure(reason):
         pytest.param(
             "checker_limits.py --scale=0.02 --first-seed=107 --generate-option=--meshing=urban",
             marks=mark_known_failure("the substation coordinator moves a meshed feeder too far for one linearization"),
+        ),
+        pytest.param(
+            "calibration.py --scale=0.1 --first-seed=3203 --tests=findings",
+            marks=mark_known_failure("the calibration finds nothing in a feeder that is always suspect"),
         ),
         pytest.param(
             "random_networks.py --first-seed=1317",
@@ -76,3 +83,23 @@ def test_heavily_loaded_exact_network_with_one_voltage_sensor_has_all_values(cas
     estimate = case.estimate_network(apply_update(feeder.dataset, PowerFlow(feeder.dataset).simulate_readings()))
 
     assert estimate.has_magnitude.all()
+
+
+@mark_known_failure("the readings favor the exact model too weakly to drop the tolerances")
+def test_small_exact_network_with_sparse_metering_has_the_accuracy_of_least_squares(case):
+    feeder, rng = Feeder(20), np.random.default_rng(1)
+    for node, sigma in zip(feeder.nodes[::9], (1e-3, 4e-3, 4e-3), strict=True):
+        feeder.add_voltage_sensor(node, sigma)
+    for load in feeder.loads.values():
+        feeder.add_power_sensor(load)
+    flow = PowerFlow(feeder.dataset)
+    case.write_files(feeder.dataset, [flow.simulate_readings(rng) for _ in range(50)])
+
+    def compute_error():
+        magnitudes = [get_node_column(estimate.output, "u_pu") for estimate in case.estimate_files()]
+        return np.sqrt(np.nanmean(np.subtract(magnitudes, abs(flow.node_voltages)) ** 2))
+
+    learned_error = compute_error()
+    case.tolerances = EXACT_MODEL
+
+    assert learned_error < 1.1 * compute_error()
