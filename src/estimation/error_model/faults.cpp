@@ -49,6 +49,12 @@ bool apply_outcome(const TestOutcome<double>& outcome, Row& row) {
 struct DoubtedTap {
   const Row* row = nullptr;
   double squared_error = 0;
+
+  // Whether its variance is so large that the test of a voltage reading cannot see that error.
+  [[nodiscard]] bool hides_large_error() const {
+    return row->large_error_count > 0 &&
+           square(kVisibleSigmaCount) * (row->total_variance[0] - row->variance[0]) > squared_error;
+  }
 };
 
 // The fault of a tap is one step, but it can be anywhere in its range. A larger error could as well be that of one
@@ -187,11 +193,20 @@ void release_from_current(Problem& problem, const DoubtedTap& tap) {
 
 // A voltage reading that only a doubted tap could have checked may be faulty in its place. So it keeps a part of their
 // disagreement as its variance. If it is rejected, the next level may have the readings to decide.
-void share_tap_doubt(Row& voltage, const Prediction& prediction, double squared_tap_error) {
-  const double doubt = std::min(square(prediction.error[0]), squared_tap_error) / square(kAlternativeSigmaCount);
-  if (square(prediction.error[0]) > 4 * squared_tap_error || prediction.covariance(0, 0) < 0.8 * doubt) return;
+void share_tap_doubt(Row& voltage, const Prediction& prediction, double squared_tap_error, bool is_hidden) {
+  // Once the tap has lost its weight, the prediction is noisy and may be near the reading by chance.
+  constexpr double kNoiseSigmaCount = 3;
+  const double squared_error = square(prediction.error[0]);
+  const double squared_disagreement =
+      std::min(squared_error + (square(kNoiseSigmaCount) * prediction.covariance(0, 0)), squared_tap_error);
+  const double doubt = squared_disagreement / square(kAlternativeSigmaCount);
+  if (squared_error > 4 * squared_tap_error || prediction.covariance(0, 0) < 0.8 * doubt) return;
   voltage.total_variance[0] = std::max(voltage.total_variance[0], doubt);
   if (voltage.is_rejected()) voltage.is_checked = false;
+  if (!is_hidden || squared_disagreement < squared_tap_error) return;
+  // The tap lost its weight in a sweep that did not test the reading. That test would have put both in doubt.
+  voltage.total_variance[0] = std::max(voltage.total_variance[0], squared_tap_error);
+  voltage.suspected_error_squares[0] = std::max(voltage.suspected_error_squares[0], squared_tap_error);
 }
 
 bool has_fixed_weight(const Row& row) {
@@ -281,12 +296,14 @@ bool reweight_rows(Problem& problem, const Posterior& posterior) {
       has_changed |= test_readings<kLaneCount>(problem, kKinds[kind], readings[kind], posterior);
   });
   double squared_tap_error = 0;
+  bool is_hidden = false;
   for (const DoubtedTap& tap : doubted_taps) {
     share_tap_doubt(problem, *tap.row, readings[1]);
     squared_tap_error = std::fmax(squared_tap_error, tap.squared_error);
+    is_hidden |= tap.hides_large_error();
   }
   for (std::size_t index = 0; index < voltage_predictions.size(); ++index)
-    share_tap_doubt(problem.rows[readings[0][index]], voltage_predictions[index], squared_tap_error);
+    share_tap_doubt(problem.rows[readings[0][index]], voltage_predictions[index], squared_tap_error, is_hidden);
   return has_changed;
 }
 

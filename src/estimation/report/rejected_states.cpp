@@ -7,17 +7,16 @@ namespace {
 
 enum class LevelEvidence : std::uint8_t { kNone, kUnconfirmed, kConfirmed };
 
-// A voltage reading is confirmed if the other rows predict it to within half of `step`. A rejected tap predicts
-// nothing.
+// A voltage reading is confirmed if the other rows predict it with a standard deviation below `sigma_limit`.
 LevelEvidence find_level_evidence(const FeederTree& tree, std::span<const ZoneSolution> zones, Index section,
-                                  double step) {
+                                  double sigma_limit) {
   LevelEvidence evidence = LevelEvidence::kNone;
   for (const ZoneSolution& zone : zones) {
     for (std::size_t row = 0; row < zone.rows.size() && zone.rows[row].kind == RowKind::kVoltage; ++row) {
       const Verdict& verdict = zone.verdicts[row];
       const Index vertex = tree.bus_vertices[zone.zone][zone.circuit->rows[row].bus];
       if (!verdict.is_used || tree.vertices[vertex].section != section) continue;
-      if (verdict.error_variance - zone.rows[row].variance[0] < square(step / 2)) return LevelEvidence::kConfirmed;
+      if (verdict.error_variance - zone.rows[row].variance[0] < square(sigma_limit)) return LevelEvidence::kConfirmed;
       evidence = LevelEvidence::kUnconfirmed;
     }
   }
@@ -33,8 +32,10 @@ std::optional<RejectedState> judge_tap(const FeederTree& tree, std::span<const Z
   const double sigma_count = std::abs(error) / std::sqrt(verdict.error_variance);
   if (!std::isfinite(step_count + sigma_count) || std::abs(step_count) < 0.5 || sigma_count < kVisibleSigmaCount)
     return std::nullopt;
+  // A rejected tap still predicts a lone sensor to about half of the error, which must not count as confirmation.
+  const double sigma_limit = std::abs(error) / std::clamp(2 * std::abs(step_count), 2.0, kVisibleSigmaCount);
   const auto find_evidence = [&](const grid::BranchEnd& end) {
-    return find_level_evidence(tree, zones, tree.vertices[tree.bus_vertices[zone.zone][*end.bus]].section, error);
+    return find_level_evidence(tree, zones, tree.vertices[tree.bus_vertices[zone.zone][*end.bus]].section, sigma_limit);
   };
   const auto [weaker, stronger] = std::minmax({find_evidence(branch.ends[0]), find_evidence(branch.ends[1])});
   if (weaker == LevelEvidence::kUnconfirmed || stronger != LevelEvidence::kConfirmed) return std::nullopt;
