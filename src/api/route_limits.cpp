@@ -37,9 +37,11 @@ Route::Handler queue_reads(const std::shared_ptr<ReadQueue>& queue, Route::Handl
     if (!is_new) {
       return response;
     }
-    const auto end_wait = [waiting_reads, entry = entry, is_waiting = std::make_shared<bool>(true)] {
-      if (std::exchange(*is_waiting, false)) {
-        waiting_reads->erase(entry);
+    // The map owns the response, and so this function.
+    const auto end_wait = [weak_reads = std::weak_ptr(waiting_reads), entry = entry,
+                           is_waiting = std::make_shared<bool>(true)] {
+      if (const auto reads = weak_reads.lock(); reads && std::exchange(*is_waiting, false)) {
+        reads->erase(entry);
       }
     };
     response.on_ready([end_wait](const Response&) { end_wait(); });

@@ -25,11 +25,10 @@ class ReadQueue {
   template <typename Read>
   auto run_read(Read read, const std::string& client_name = {}) {
     const Future<std::monostate> start;
-    auto result = start.then([read = std::move(read)](std::monostate) { return read(); });
-    result.on_ready([this, start](const auto&) {
-      if (!start.get_error()) {
-        release_slot();
-      }
+    auto result = start.then([this, read = std::move(read)](std::monostate) {
+      auto running_read = Future(std::monostate()).then([&read](std::monostate) { return read(); });
+      running_read.on_ready([this](const auto&) { release_slot(); });
+      return running_read;
     });
     add_read(start, client_name);
     return result;
