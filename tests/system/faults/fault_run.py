@@ -36,6 +36,7 @@ MACHINE_FAULTS = (
     "clock behind",
 )
 CLOCK_OFFSETS_S = 2, 60, 86_400
+CALIBRATION_TIMEOUT_PERIODS = 600
 
 
 class FaultInjector:
@@ -126,6 +127,23 @@ class FaultInjector:
         return True
 
 
+def replay_until_calibrated(deployment, generator_options, period_ms):
+    """A calibration needs minutes without an activation and with a running coordinator, which the rounds never give."""
+    options = [option for option in generator_options if not option.startswith(("--snapshots", "--switch-"))]
+    command = [deployment.binary, "replay", "--cluster", deployment.cluster_file, *options]
+    deadline = time.monotonic() + CALIBRATION_TIMEOUT_PERIODS * period_ms / 1000
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as replay:
+        try:
+            while not deployment.is_calibrated():
+                assert replay.poll() is None, f"gridse replay exited with {replay.returncode}"
+                assert time.monotonic() < deadline, f"no calibration after {CALIBRATION_TIMEOUT_PERIODS} periods"
+                time.sleep(1)
+        finally:
+            replay.kill()
+    # The replayer may have sent frames ahead, and the record must have every frame of its snapshots.
+    time.sleep(3 * period_ms / 1000)
+
+
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("output_directory", type=Path, help="a new directory for the workload, the logs and the record")
@@ -136,6 +154,7 @@ def parse_arguments():
     parser.add_argument("--period-ms", type=int, default=PERIOD_MS)
     parser.add_argument("--area-size", type=int, default=40_000)
     parser.add_argument("--activate-every", type=int, default=20, metavar="N")
+    parser.add_argument("--calibrate", action="store_true", help="first replay until the cluster has a calibration")
     parser.add_argument("--solve-every", type=int, default=1, metavar="N")
     parser.add_argument("--skip-contradicted", action="store_true", help="as for the checker")
     parser.add_argument("--jobs", type=int, help="processes that check estimates (default: one per core)")
@@ -165,6 +184,8 @@ def main():
         create_machine=LocalMachine,
     ) as deployment:
         deployment.has_stream_outages = "--conditions" in options
+        if arguments.calibrate:
+            replay_until_calibrated(deployment, generator_options, arguments.period_ms)
         injector = FaultInjector(deployment, arguments.seed, arguments.period_ms)
         with deployment.run_workload(arguments.seed, arguments.activate_every):
             has_recovered = injector.run_rounds(arguments.rounds)
