@@ -153,11 +153,25 @@ class Telemetry::Implementation {
     }
   }
 
+  // The cluster's own activations, at an upgrade, keep the network file and do not count.
+  protocol::Future<bool> read_has_activation(protocol::TopologyVersion model_version) {
+    if (model_version <= protocol::kInitialTopologyVersion) return protocol::Future(false);
+    return reader_.log.read_topology(model_version).then([this](const protocol::TopologyRecord& activation) {
+      if (activation.author() != "gridse") return protocol::Future(true);
+      return reader_.log.read_topology(activation.version() - 1).then([this](const protocol::TopologyRecord& previous) {
+        return read_has_activation(previous.model_version());
+      });
+    });
+  }
+
   void load_active_model() {
     reader_.log.read_topology(std::nullopt)
         .then([this](const protocol::TopologyRecord& record) {
-          is_model_activated_ = record.model_version() > protocol::kInitialTopologyVersion;
-          return reader_.networks.load_model(record);
+          return read_has_activation(record.model_version()).then([this, record](bool has_activation) {
+            is_model_activated_ = has_activation;
+            has_initial_model_ = record.model_version() == protocol::kInitialTopologyVersion;
+            return reader_.networks.load_model(record);
+          });
         })
         .on_ready([this](const auto& model_json) {
           if (model_json.get_error()) {
@@ -177,8 +191,9 @@ class Telemetry::Implementation {
     binding_error_ = file_error_ = find_file_error(*model_, is_model_activated);
     timing_ = select_timing(model_->config, cluster_);
     for (const std::string& error : model_->map.skipped_row_errors) status_.record_error("skipped_rows", error);
-    main_loop_.post([this, options = SwitchPublisher::Options{timing_.period, !is_model_activated}] {
-      switch_publisher_.emplace(main_loop_, *model_, ingest_, reader_, options,
+    main_loop_.post([this, period = timing_.period] {
+      switch_publisher_.emplace(main_loop_, *model_, ingest_, reader_,
+                                SwitchPublisher::Options{period, has_initial_model_},
                                 SwitchPublisher::Handlers{std::bind_front(&Implementation::post_unapplied_points, this),
                                                           std::bind_front(&Implementation::post_changes, this),
                                                           std::bind_front(&Implementation::post_activation, this),
@@ -311,6 +326,7 @@ class Telemetry::Implementation {
   protocol::TelemetryReport report_;
   bool is_starting_ = true;
   bool is_model_activated_ = false;
+  bool has_initial_model_ = true;
 
   // Used on thread_.
   net::EventLoop loop_;

@@ -83,7 +83,7 @@ std::vector<std::string> list_uncopied_token_warnings(const std::filesystem::pat
   std::vector<std::string> warnings;
   for (const nlohmann::ordered_json& member : status.at("nodes")) {
     if (member.contains("token_fingerprints") && list_fingerprints(member.at("token_fingerprints")) != fingerprints) {
-      warnings.push_back(fmt::format("{} has other access tokens than {}; copy that file to its machine",
+      warnings.push_back(fmt::format("{} has other access tokens than {}; make that file current, and then copy it",
                                      member.at("name").get<std::string>(), (site / kConfigFileName).string()));
     }
   }

@@ -157,7 +157,7 @@ class Coordinator final : public Role {
           lead / std::chrono::seconds(1));
     }
     if (model_upgrader_.is_upgrading()) {
-      return "the coordinator is upgrading the network model of release 0.1.0";
+      return "the coordinator is upgrading the network model of an earlier release";
     }
     if (!topology_writer_.has_model()) {
       return "the coordinator is loading the network model";

@@ -25,7 +25,9 @@ void ModelUpgrader::advance_upgrader() {
   is_upgrading_ = true;
   if (request_) {
     writer_.add_own_request(*request_);
-  } else if (model_version_ == 0) {
+  } else if (!has_attempt_ || unwritable_stores_ != context_.store_monitor.get_unwritable_stores()) {
+    unwritable_stores_ = context_.store_monitor.get_unwritable_stores();
+    has_attempt_ = true;
     model_version_ = head->record.model_version();
     read_blobs({head->record.model()},
                [this](const auto& contents) { read_network(decode_record<Model>(contents.front())); });
@@ -39,7 +41,7 @@ void ModelUpgrader::read_blobs(std::vector<BlobReference> references,
                              std::vector<std::string> contents;
                              for (std::optional<std::string>& content : results) {
                                if (!content) {
-                                 model_version_ = 0;
+                                 has_attempt_ = false;
                                  return;
                                }
                                contents.push_back(*std::move(content));
@@ -54,10 +56,11 @@ void ModelUpgrader::read_network(const Model& model) {
     return;
   }
   using BlobsOrError = std::variant<std::vector<Blob>, std::string>;
-  const auto compile_chunks = [options = grid::PlannerOptions{model.target_zone_size(), model.target_area_size()},
-                               stores = context_.stores](const std::vector<std::string>& chunks) -> BlobsOrError {
+  const auto compile_chunks =
+      [options = grid::PlannerOptions{model.target_zone_size(), model.target_area_size()}, stores = context_.stores,
+       unwritable_stores = unwritable_stores_](const std::vector<std::string>& chunks) -> BlobsOrError {
     try {
-      return make_model_blobs(compile_model(join_network_chunks(chunks), options), stores);
+      return make_model_blobs(compile_model(join_network_chunks(chunks), options), stores, unwritable_stores);
     } catch (const InputError& error) {
       return error.what();
     }
@@ -84,7 +87,7 @@ void ModelUpgrader::store_model(std::vector<Blob> blobs) {
     if (is_durable) {
       request_ = request;
     } else {
-      model_version_ = 0;
+      has_attempt_ = false;
     }
     context_.trigger.schedule_run();
   });

@@ -24,8 +24,12 @@ class ModelUpgrader {
 
   CoordinatorContext& context_;
   TopologyWriter& writer_;
-  // Of the model that is being replaced; 0 before the start and after a timeout.
+  // Of the model that is being replaced.
   TopologyVersion model_version_ = 0;
+  // False before the start and after a timeout.
+  bool has_attempt_ = false;
+  // Those that the newest attempt avoids. A change starts another attempt, which need not wait for the timeout.
+  std::set<std::string> unwritable_stores_;
   // Its model is durable.
   std::optional<TopologyRequest> request_;
   bool is_cancelled_ = false;

@@ -1,10 +1,14 @@
 """The data of every release reads back identically."""
 
+import contextlib
 import json
 import tarfile
 
 import pytest
+import requests
 
+from .broker import write_broker_config
+from .harness import reserve_ports, wait_until
 from .link_fixture import publish_readings
 from .release_fixture import CHANGE_COUNT, FIXTURE_DIRECTORY, PRESET, compute_response_digest, run_cluster
 from .test_watch_and_export import check_case
@@ -43,6 +47,23 @@ def test_model_of_the_second_release_is_compiled_again(gridse_binary, tmp_path):
         cluster.start_process()
         cluster.wait_until_ready()
         assert cluster.exchange_json("GET", "/v1/models")["models"] == models
+
+
+def test_upgrade_does_not_excuse_a_row_of_an_unknown_element(gridse_binary, tmp_path):
+    with tarfile.open(FIXTURE_DIRECTORY / "links/0.2.0.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    (tmp_path / "points.csv").write_text("address,sensor,unit\nmeters/bay#s,99999,from_status\n")
+    with reserve_ports() as port, run_cluster(gridse_binary, tmp_path) as cluster:
+        telemetry_file = write_broker_config(tmp_path, port)
+        config = tmp_path / "cluster.toml"
+        config.write_text(f'telemetry = "{telemetry_file.name}"\n' + config.read_text())
+        cluster.kill_node("gateway-0")
+
+        def read_problems():
+            with contextlib.suppress(requests.ConnectionError):
+                return cluster.exchange_json("GET", "/v1/status")["problems"]
+
+        wait_until(lambda: "no element with the ID or name" in str(read_problems()), "the row is a problem")
 
 
 def test_audit_of_an_estimate_of_the_second_release_names_that_release(gridse_binary, tmp_path):

@@ -1,7 +1,10 @@
 // Two of several stores are down.
 
 #include "protocol/areas.h"
+#include "protocol/compiled_model.h"
+#include "protocol/log_keys.h"
 #include "protocol/placement.h"
+#include "protocol/record_codec.h"
 #include "unit/protocol/cluster_fixture.h"
 
 namespace gridse::protocol {
@@ -44,6 +47,27 @@ TEST_F(UnwritableStoresTest, SwitchInTheirFeederStopsNoPublication) {
   const SnapshotOutcome outcome = run_snapshot();
   ASSERT_TRUE(is_published(outcome.record)) << outcome.record.skip_reason();
   EXPECT_EQ(outcome.manifest.topology_version(), kInitialTopologyVersion + 1);
+}
+
+TEST_F(UnwritableStoresTest, ModelOfAnEarlierReleaseIsCompiledAgain) {
+  start_cluster();
+  TopologyRecord record = read_topology(kInitialTopologyVersion);
+  record.clear_compiler_version();
+  for (const NodeDescription& node : cluster.nodes) {
+    simulation.get_node(node.name).kill();
+  }
+  simulation.run_for(2s);
+  MemoryKeyValueStore& etcd = simulation.get_key_value_store();
+  etcd = {};
+  etcd.apply_transaction(
+      {.on_success = {PutOperation{kTopologyLog.get_record_key(kInitialTopologyVersion), encode_record(record)},
+                      PutOperation{kTopologyLog.get_head_key(), encode_record(record)}}});
+  start_all_nodes();
+  simulation.get_node(record.model().stores(0)).kill();
+  simulation.get_node(record.model().stores(1)).kill();
+  simulation.run_for(20s);
+  ASSERT_EQ(gateways.at("gateway-0")->find_unready_reason(), std::nullopt);
+  EXPECT_EQ(read_topology(kInitialTopologyVersion + 1).compiler_version(), kCompilerVersion);
 }
 
 TEST_F(UnwritableStoresTest, LateFramesCostOnlyTheirFeeder) {
