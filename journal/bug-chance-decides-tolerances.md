@@ -20,14 +20,15 @@ probability counts as one fault.
 | A trial at a quarter, then 4 σ below the starting value | 70 | 4 of 16 above 1.1 |
 | A trial at a quarter, then odds of 20 over the starting value | 0 | 2 of 16 above 1.1 |
 | The same with odds of 55 | 0 | 10 of 16 above 1.1 |
-| Odds of 20, and a trial of up to eight snapshots, whose noise averages out (chosen) | 19 | 2 of 16 above 1.1 |
+| Odds of 20, and a trial of up to eight snapshots, whose noise averages out | 19, and 104 below 0.05 | 2 of 16 above 1.1 |
+| The same, with the odds times the number of snapshots (chosen) | 16, and 57 below 0.05; 35 were before | 2 of 16 above 1.1 |
 
 With a trial of one snapshot, 5 of 30 starts of one exact network of 800 buses failed it by chance, and never reached 0.
 The scatter between zones as the information was the first attempt. It reaches its upper bound by chance, and then refuted the exact model of 8,000 sparsely metered buses.
 
 **Tests.** `test_chance_does_not_remove_a_tolerance_of_a_small_inexact_network`, `test_chance_leaves_no_tolerance_in_an_exact_model` and `test_exact_model_with_voltage_sensors_only_at_its_sources_is_recognized` in `test_error_model.py`, and `ToleranceLearner.RecognizesALargeExactModelInOneSnapshot`.
 
-**Cost.** A tolerance far below its starting value takes one more step. If only the lines are wrong, `mv-oberrhein` passes for exact more often: its coverage is 78%, and was 86%.
+**Cost.** A tolerance far below its starting value takes one more step. If only the lines are wrong, `mv-oberrhein` passes for exact more often: its coverage is 79%, and was 86%. Two of 3,000 event scenarios have a misleading value that they did not have before.
 
 **Left.** A rural network of 800 buses with 15 to 60 voltage sensors favors its exact model by only `e²` to `e⁴`. It keeps tolerances, and has 1.1 to 2 times the error of WLS, within its error bars.
 A lower threshold would declare real grids of that kind exact. The same holds for a heavily loaded network with one voltage sensor: the rows of `case118` give 0.01 degrees of freedom on `impedance`.

@@ -127,8 +127,9 @@ std::optional<double> test_absence(const Evidence& mean, const grid::Tolerances&
   const double trial_value = starting_value / std::sqrt(kLargestChange);
   const Sums sums = get_sums(mean, tolerance);
   const auto excludes_start = [&](double observed, double snapshot_count) {
+    // Each further snapshot is a further chance of a false result.
     return compute_start_log_ratio(sums, observed, snapshot_count, square(used[tolerance]), square(starting_value)) >
-           kExcludingLogRatio;
+           kExcludingLogRatio + std::log(snapshot_count);
   };
   const auto [support, contradiction] = compute_exactness_evidence(mean, used, tolerance);
   if (test.may_be_exact && test.may_explore && contradiction < kDoubtfulLogRatio) {
