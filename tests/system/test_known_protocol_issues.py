@@ -1,4 +1,4 @@
-"""Runs the disabled simulator tests of tests/unit/protocol/known_issues_test.cpp, each of which shows an open bug."""
+"""Runs the disabled simulator tests of tests/unit/protocol, each of which shows an open bug."""
 
 import subprocess
 
@@ -9,6 +9,7 @@ REASONS = {
     "FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream": "the cutoffs adapt only to earlier attempts",
     "SilentStreamThatReturnsBeforeTheInputCutoffIsUsed": "a silent stream is not awaited",
     "HintsStopGrowingWhileAStoreIsDown": "hints have no size limit",
+    "OverloadedCoordinatorsShedFeeders": "shedding does not relieve a coordinator's main thread",
 }
 
 
@@ -23,7 +24,7 @@ def test_known_issue(gridse_binary, name):
     executable = gridse_binary.with_name("protocol_test")
     if not executable.exists():
         pytest.skip(f"{executable} does not exist")
-    command = [executable, "--gtest_also_run_disabled_tests", f"--gtest_filter=KnownIssuesTest.DISABLED_{name}"]
+    command = [executable, "--gtest_also_run_disabled_tests", f"--gtest_filter=*.DISABLED_{name}"]
     process = subprocess.run(command, capture_output=True, text=True)
     if "1 test from 1 test suite ran" not in process.stdout:
         raise RuntimeError(f"the test did not run to its end: {process.stdout}{process.stderr}")

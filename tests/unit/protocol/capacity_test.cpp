@@ -30,6 +30,12 @@ class CapacityTest : public ClusterTest {
     };
     simulation.get_fault_model().get_message_delays = [this](const auto&, const auto& receiver,
                                                              const Envelope& message) {
+      if (receiver.starts_with("coordinator")) {
+        ++received_message_counts[receiver];
+        if (coordinator_message_ms > 0) {
+          return std::vector{reserve_node(receiver, coordinator_message_ms)};
+        }
+      }
       if (!message.store().has_put_request()) {
         return std::vector{Duration(1)};
       }
@@ -73,6 +79,10 @@ class CapacityTest : public ClusterTest {
   double store_ms_per_megabyte = 1;
   // By store.
   std::map<std::string, double> written_megabytes;
+  // The main thread's time per received message. At 0, messages do not queue.
+  double coordinator_message_ms = 0;
+  // By coordinator.
+  std::map<std::string, int> received_message_counts;
 
  private:
   static constexpr int kWorkerCount = 5;
@@ -122,7 +132,7 @@ TEST_F(CapacityTest, BackupsOmitTheirPassesUntilThePrimaryFailsAfterItsFactors) 
   EXPECT_LT(outcome.wait, normal_wait + Duration(50));
 }
 
-// In both tests a complete snapshot would take about 7 s, which is five times the commit cutoff.
+// In the following tests a complete snapshot would take about 7 s, which is five times the commit cutoff.
 TEST_F(CapacityTest, OverloadedStoresShedFeeders) {
   start_cluster();
   run_generated_snapshot();
@@ -134,6 +144,15 @@ TEST_F(CapacityTest, OverloadedStoresShedFeeders) {
 TEST_F(CapacityTest, OverloadedGatewaysShedFeeders) {
   start_cluster();
   expect_partial_estimates_and_recovery(gateway_task_ms, 64);
+}
+
+// An open bug. tests/system/test_known_protocol_issues.py expects this test to fail.
+TEST_F(CapacityTest, DISABLED_OverloadedCoordinatorsShedFeeders) {
+  start_cluster();
+  run_generated_snapshot();
+  received_message_counts.clear();
+  ASSERT_TRUE(is_complete(run_generated_snapshot()));
+  expect_partial_estimates_and_recovery(coordinator_message_ms, 7000.0 / received_message_counts.at("coordinator-0"));
 }
 
 }  // namespace
