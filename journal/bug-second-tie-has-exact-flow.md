@@ -8,3 +8,6 @@ The first guess was the zones' own currents in the weights, but `--converge` had
 **Fix.** A branch between two feeders has the variance of its best flow reading, or else that of a tie, also outside the tree.
 
 **Test.** `test_second_tie_to_a_stale_bus_has_an_uncertain_flow`. **Cost.** None.
+
+**Left.** Of seeds 1400 to 1404, the dense mesh of 1404 still misses the limit, also with no feeder stale. One tap has a fault probability of 0.06 by its zone's readings, and the sigmas behind it are up to 2.2 times the reference's.
+That is the safe direction, and is the same without this fix. It is an expected failure in `test_estimator_limits.py`.

@@ -103,3 +103,14 @@ def test_small_exact_network_with_sparse_metering_has_the_accuracy_of_least_squa
     case.tolerances = EXACT_MODEL
 
     assert learned_error < 1.1 * compute_error()
+
+
+@mark_known_failure("a zone doubts a tap that all readings together confirm")
+def test_sigmas_of_a_dense_mesh_are_no_wider_than_those_of_the_reference(case):
+    case.generate_files("--scale=0.005", "--snapshots=1", "--seed=1404", "--meshing=dense")
+    (snapshot,) = case.iterate_generated_snapshots()
+    case.tolerances = EXACT_MODEL | {"impedance": 0.03, "sensor_fault": 0.002, "tap_fault": 0.03}
+
+    comparison = case.estimate_network(snapshot.dataset).compare_with_reference(snapshot.dataset)
+
+    assert np.nanmax(comparison.sigma_ratios) < 1.1
