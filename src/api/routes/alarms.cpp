@@ -146,12 +146,14 @@ Future<net::HttpResponse> put_settings(Services& services, const std::shared_ptr
       throw HttpError(409, fmt::format("version: expected the current version, {}, got {}", state.settings().version(),
                                        settings.version()));
     }
-    if (state.settings().version() == version) {
-      return;
-    }
     // A time in the future is from before a step of the clocks.
     const std::int64_t time_ms = state.settings_time_ms();
     const bool is_overtaken = arrival_time_ms < time_ms && time_ms <= pauses->read_time_ms();
+    if (state.settings().version() == version) {
+      // A request that changes nothing also overtakes earlier ones.
+      state.set_settings_time_ms(is_overtaken ? time_ms : arrival_time_ms);
+      return;
+    }
     if (!settings.has_version() && (is_overtaken || pauses->is_in_last_pause(time_ms))) {
       throw HttpError(503,
                       "the settings were changed while this gateway was paused or waited for etcd, so the request may "

@@ -101,6 +101,20 @@ TEST_F(AlarmsTest, RequestThatWaitedForEtcdDoesNotRestoreOlderSettings) {
   EXPECT_EQ(get_json("/v1/alarms/settings").at("delay_ms"), 2);
 }
 
+TEST_F(AlarmsTest, RequestThatChangesNothingOvertakesAnEarlierOne) {
+  set_high_limit(1.1, 2);
+  simulation.get_fault_model().get_transaction_delays = [](const std::string& sender, const auto&) {
+    return protocol::FaultModel::TransactionDelays{Duration(sender == "gateway-1" ? 400 : 1)};
+  };
+  const Exchange& delayed =
+      start_request({"PUT", "/v1/alarms/settings", {}, net::share_bytes(R"({"delay_ms": 1})")}, 1);
+  simulation.run_for(Duration(100));
+  set_high_limit(1.1, 2);
+  simulation.run_for(cluster.period);
+  EXPECT_EQ(delayed.status, 503);
+  EXPECT_EQ(get_json("/v1/alarms/settings").at("delay_ms"), 2);
+}
+
 TEST_F(AlarmsTest, ConcurrentSettingsOnOneGatewayApplyInOrder) {
   const Exchange& first = start_request({"PUT", "/v1/alarms/settings", {}, net::share_bytes(R"({"delay_ms": 1})")}, 0);
   set_high_limit(1.1, 2);
