@@ -7,7 +7,7 @@
 **Cause.** Any value two standard deviations inside the limit counted as a recovery. A prior describes usual loads, and a violation is evidence that these are not usual.
 
 **Fix.** An alarm stores each element's standard deviation at its last significant violation. An `inferred` value whose standard deviation has more than
-doubled since then counts as missing data. Alarms of 0.2.0 use their one `sigma` until the next violation.
+doubled since then counts as missing data.
 
 | Option | Verdict |
 |---|---|

@@ -17,4 +17,4 @@ standard deviation of the violation.
 
 **Tests.** `EvaluationTest.ValueThatFallsBackToSubstitutesCountsAsMissing` and `GradualLossOfReadingsDoesNotClear`.
 
-**Cost.** Where substitutes are permanent, an alarm stays active with `data_missing` while its standard deviation is doubled for any reason.
+**Cost.** Where substitutes were permanent, an alarm stayed active while its standard deviation was doubled for any reason. [A later fix](bug-permanent-substitutes-hold-alarm.md) narrowed the rule.

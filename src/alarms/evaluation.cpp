@@ -1,6 +1,7 @@
 #include "alarms/evaluation.h"
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <set>
 #include <unordered_map>
@@ -14,9 +15,8 @@
 namespace gridse::alarms {
 namespace {
 
-// A value that rests on priors or substitutes, and whose standard deviation has grown by more than this factor since
-// its violation, has lost the readings that showed the violation.
-constexpr double kLostReadingSigmaFactor = 2;
+// The growth of a standard deviation, or of a share of substitutes, since a violation that indicates lost readings.
+constexpr double kLostReadingFactor = 2;
 
 // One known value of a bus or branch, and the limit of one kind of alarm.
 struct Observation {
@@ -27,8 +27,9 @@ struct Observation {
   double limit = 0;
   bool is_energized = true;
   bool is_suspect = false;
-  // It may rest on priors, or on held or pseudo values.
-  bool is_indirect = false;
+  bool is_inferred = false;
+  // Of its feeder; see sum_substitute_shares.
+  double substitute_share = 0;
 
   // Positive beyond the limit.
   [[nodiscard]] double get_excess() const { return kind == UNDERVOLTAGE ? limit - value : value - limit; }
@@ -87,8 +88,9 @@ std::unordered_set<Id> list_inferred_branches(const grid::ZonePlan& plan, const 
   return ids;
 }
 
-// Returns the feeders that have held or pseudo values, and those that own one of their buses or hold one that they own.
-std::unordered_set<Id> list_feeders_with_substitutes(const protocol::Estimate& estimate) {
+// Returns, by feeder ID, the sum of the held and pseudo shares of its zones and of those of the adjacent feeders, which
+// own one of its buses or hold one that it owns.
+std::unordered_map<Id, double> sum_substitute_shares(const protocol::Estimate& estimate) {
   const auto visit_zones = [&estimate](const auto& visit_zone) {
     for (const protocol::FeederEstimate& feeder : estimate.feeders) {
       for (std::size_t index = 0; index < feeder.plan->zones.size(); ++index) {
@@ -96,27 +98,29 @@ std::unordered_set<Id> list_feeders_with_substitutes(const protocol::Estimate& e
       }
     }
   };
-  std::unordered_set<Id> feeder_ids;
-  visit_zones([&feeder_ids](const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
-    if (result.held_share + result.pseudo_share > 0) {
-      feeder_ids.insert(plan.feeder_id);
+  std::unordered_map<Id, double> own_shares;
+  std::unordered_multimap<Id, Id> holder_ids;  // feeder IDs by border bus ID
+  visit_zones([&](const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
+    own_shares[plan.feeder_id] += result.held_share + result.pseudo_share;
+    for (Index index = plan.owned_bus_count; index < plan.buses.size(); ++index) {
+      holder_ids.emplace(plan.buses[index].id, plan.feeder_id);
     }
   });
-  // The ID of each of their buses, and whether the zone owns it.
-  std::set<std::pair<Id, bool>> buses;
+  std::set<std::pair<Id, Id>> adjacent_ids;
   visit_zones([&](const grid::ZonePlan& plan, const estimation::ZoneResult& /*result*/) {
-    for (Index index = 0; index < plan.buses.size() && feeder_ids.contains(plan.feeder_id); ++index) {
-      buses.emplace(plan.buses[index].id, index < plan.owned_bus_count);
-    }
-  });
-  visit_zones([&](const grid::ZonePlan& plan, const estimation::ZoneResult& /*result*/) {
-    for (Index index = 0; index < plan.buses.size() && !feeder_ids.contains(plan.feeder_id); ++index) {
-      if (buses.contains({plan.buses[index].id, index >= plan.owned_bus_count})) {
-        feeder_ids.insert(plan.feeder_id);
+    adjacent_ids.emplace(plan.feeder_id, plan.feeder_id);
+    for (Index index = 0; index < plan.owned_bus_count; ++index) {
+      for (auto [holder, end] = holder_ids.equal_range(plan.buses[index].id); holder != end; ++holder) {
+        adjacent_ids.emplace(plan.feeder_id, holder->second);
+        adjacent_ids.emplace(holder->second, plan.feeder_id);
       }
     }
   });
-  return feeder_ids;
+  std::unordered_map<Id, double> shares;
+  for (const auto& [feeder_id, adjacent_id] : adjacent_ids) {
+    shares[feeder_id] += own_shares.at(adjacent_id);
+  }
+  return shares;
 }
 
 class Evaluation {
@@ -134,18 +138,18 @@ class Evaluation {
   }
 
   void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& result, Index area,
-                    bool has_substitutes) {
+                    double substitute_share) {
     const bool is_suspect = result.suspicion.has_value();
     const auto observe_value = std::bind_front(&Evaluation::observe_element, this, plan.feeder_id, area);
     for (const grid::PlanNode& node : plan.nodes) {
       const estimation::BusEstimate& bus = result.buses.at(node.bus);
       if (node.bus < plan.owned_bus_count && results::has_magnitude(bus)) {
         const bool is_energized = bus.status != estimation::BusStatus::kDeenergized;
-        const bool is_indirect = has_substitutes || bus.status == estimation::BusStatus::kInferred;
+        const bool is_inferred = bus.status == estimation::BusStatus::kInferred;
         const VoltageLevel& level = get_voltage_level(settings_, node.u_rated);
         for (const auto& [kind, limit] : {std::pair(UNDERVOLTAGE, level.low_pu()), {OVERVOLTAGE, level.high_pu()}}) {
-          observe_value(
-              Observation{kind, node.id, bus.u_pu, bus.u_sigma_pu, limit, is_energized, is_suspect, is_indirect});
+          observe_value(Observation{kind, node.id, bus.u_pu, bus.u_sigma_pu, limit, is_energized, is_suspect,
+                                    is_inferred, substitute_share});
         }
       }
     }
@@ -153,7 +157,7 @@ class Evaluation {
       if (flow.loading) {
         observe_value(Observation{OVERLOAD, flow.id, *flow.loading, flow.loading_sigma.value_or(0),
                                   settings_.loading_limit(), flow.is_energized, is_suspect,
-                                  has_substitutes || inferred_ids.contains(flow.id)});
+                                  inferred_ids.contains(flow.id), substitute_share});
       }
     };
     const results::ZoneFlows flows = results::compute_branch_flows(plan, result);
@@ -201,7 +205,7 @@ class Evaluation {
       const Id element_id = alarm.element_ids(index);
       if (alarm.has_id() || !foreign_.has_element(alarm.kind(), element_id, get_rank(alarm))) {
         tracker.elements[element_id] =
-            index < alarm.element_sigmas_size() ? alarm.element_sigmas(index) : static_cast<float>(alarm.sigma());
+            index < alarm.element_sigmas_size() ? alarm.element_sigmas(index) : std::numeric_limits<float>::infinity();
       }
     }
     if (tracker.elements.empty()) {
@@ -231,9 +235,7 @@ class Evaluation {
       return;
     }
     if (is_violation) {
-      const auto sigma = static_cast<float>(observation.sigma);
-      float& smallest = tracker->elements.try_emplace(observation.element_id, sigma).first->second;
-      smallest = tracker->alarm.element_sigmas().empty() ? sigma : std::min(smallest, sigma);
+      record_accuracy(observation, *tracker);
     }
     ++tracker->observed_count;
     if (!tracker->worst || compute_significant_excess(observation) > compute_significant_excess(*tracker->worst)) {
@@ -241,11 +243,26 @@ class Evaluation {
     }
   }
 
+  // Keeps the element's most accurate violation as the reference for has_lost_readings.
+  static void record_accuracy(const Observation& violation, Tracker& tracker) {
+    const auto sigma = static_cast<float>(violation.sigma);
+    float& smallest = tracker.elements.try_emplace(violation.element_id, sigma).first->second;
+    if (sigma <= smallest) {
+      smallest = sigma;
+      if (!tracker.alarm.has_substitute_share() || violation.substitute_share < tracker.alarm.substitute_share()) {
+        tracker.alarm.set_substitute_share(violation.substitute_share);
+      }
+    }
+  }
+
   // Such a value has fallen back to priors or substitutes, which say nothing about the violation. It counts as missing.
+  // The standard deviation alone does not show that, since it also grows with the load.
   static bool has_lost_readings(const Tracker& tracker, const Observation& observation) {
     const auto element = tracker.elements.find(observation.element_id);
-    return observation.is_indirect && observation.is_energized && element != tracker.elements.end() &&
-           observation.sigma > kLostReadingSigmaFactor * element->second;
+    const bool has_new_substitutes =
+        observation.substitute_share > kLostReadingFactor * tracker.alarm.substitute_share();
+    return (observation.is_inferred || has_new_substitutes) && observation.is_energized &&
+           element != tracker.elements.end() && observation.sigma > kLostReadingFactor * element->second;
   }
 
   [[nodiscard]] double compute_significant_excess(const Observation& observation) const {
@@ -331,13 +348,13 @@ class Evaluation {
 void evaluate_estimate(const protocol::Estimate& estimate, Index area, AlarmState& state,
                        const ForeignAlarms& foreign) {
   Evaluation evaluation(estimate.manifest->snapshot_id(), area, state, foreign);
-  const std::unordered_set<Id> substituted_ids = list_feeders_with_substitutes(estimate);
+  const std::unordered_map<Id, double> substitute_shares = sum_substitute_shares(estimate);
   for (const protocol::FeederEstimate& feeder : estimate.feeders) {
     for (std::size_t index = 0; index < feeder.plan->zones.size(); ++index) {
       const estimation::ZoneResult& result = feeder.shard->result.zones.at(index);
       if (result.status != estimation::ZoneStatus::kStale) {
         evaluation.observe_zone(feeder.plan->zones[index], result, feeder.area,
-                                substituted_ids.contains(feeder.plan->zones[index].feeder_id));
+                                substitute_shares.at(feeder.plan->zones[index].feeder_id));
       }
     }
   }

@@ -186,6 +186,29 @@ TEST_F(EvaluationTest, ValueThatFallsBackToSubstitutesCountsAsMissing) {
   EXPECT_EQ(evaluate_buses({{.u_sigma_pu = 0.01, .pseudo_share = 0.5}}), 0) << "its substitutes showed the violation";
 }
 
+TEST_F(EvaluationTest, SubstitutesThatTheViolationHadTooDoNotHideARecovery) {
+  const Bus violation{.u_pu = 1.07, .u_sigma_pu = 0.004, .pseudo_share = 0.1};
+  const Bus recovery{.u_pu = 0.96, .u_sigma_pu = 0.011, .pseudo_share = 0.12};
+  ASSERT_EQ(evaluate_buses({violation}), 1);
+  EXPECT_EQ(evaluate_buses({{.u_sigma_pu = 0.011, .pseudo_share = 0.5}}), 1) << "more readings were replaced";
+  EXPECT_EQ(evaluate_buses({recovery}), 0);
+  state.mutable_settings()->set_delay_ms(2 * kPeriodMs);
+  for (const Bus& bus : {violation, recovery, violation}) {
+    EXPECT_EQ(evaluate_buses({bus}), 0) << "the recovery restarts the delay";
+  }
+}
+
+TEST_F(EvaluationTest, AlarmWithoutElementSigmasClearsAfterARecovery) {
+  ASSERT_EQ(evaluate_buses({{.u_pu = 1.11, .u_sigma_pu = 0.003}, {.id = 2, .u_pu = 1.11, .u_sigma_pu = 0.008}}), 1);
+  // As release 0.2.0 stored it.
+  state.mutable_open_alarms(0)->clear_element_sigmas();
+  state.mutable_open_alarms(0)->clear_substitute_share();
+  ASSERT_EQ(evaluate_buses({{.status = BusStatus::kStale}, {.id = 2, .status = BusStatus::kStale}}), 1);
+  EXPECT_EQ(evaluate_buses({{.u_sigma_pu = 0.003, .pseudo_share = 0.1},
+                            {.id = 2, .status = BusStatus::kInferred, .u_sigma_pu = 0.008}}),
+            0);
+}
+
 TEST_F(EvaluationTest, GradualLossOfReadingsDoesNotClear) {
   for (const double sigma : {0.001, 0.0018, 0.003, 0.005}) {
     evaluate_buses({{.u_pu = 0.9, .status = BusStatus::kInferred, .u_sigma_pu = sigma}});
