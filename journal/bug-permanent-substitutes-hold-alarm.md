@@ -16,5 +16,6 @@
 
 **Test.** `EvaluationTest.SubstitutesThatTheViolationHadTooDoNotHideARecovery`.
 
-**Cost.** If the surroundings had many substitutes during the violation, further ones may not double the sum, and can clear the alarm, as in 0.2.0.
+**Cost.** If the surroundings had many substitutes during the violation, further ones may not double the sum, and can clear the alarm, as in 0.2.0
+(`LossOfReadingsAmongManySubstitutesDoesNotClear`, an expected failure).
 An `inferred` element is still judged by its standard deviation alone.

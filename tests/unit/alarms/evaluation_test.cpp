@@ -1,6 +1,7 @@
 #include "alarms/evaluation.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "alarms/settings.h"
@@ -196,6 +197,13 @@ TEST_F(EvaluationTest, SubstitutesThatTheViolationHadTooDoNotHideARecovery) {
   for (const Bus& bus : {violation, recovery, violation}) {
     EXPECT_EQ(evaluate_buses({bus}), 0) << "the recovery restarts the delay";
   }
+}
+
+// Expected failure: the share does not double (journal/bug-permanent-substitutes-hold-alarm.md).
+TEST_F(EvaluationTest, LossOfReadingsAmongManySubstitutesDoesNotClear) {
+  ASSERT_EQ(evaluate_buses({{.u_pu = 0.9, .u_sigma_pu = 0.001, .pseudo_share = 0.6}}), 1);
+  const bool is_active = evaluate_buses({{.u_sigma_pu = 0.01, .pseudo_share = 1}}) == 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_active), "is_active");
 }
 
 TEST_F(EvaluationTest, AlarmWithoutElementSigmasClearsAfterARecovery) {
