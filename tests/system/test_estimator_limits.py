@@ -63,6 +63,8 @@ def test_outage_behind_frozen_meters_is_suspect(case):
         pytest.param(
             10516, marks=mark_known_failure("a zero flow into three loads is more likely idle than an outage")
         ),
+        pytest.param(20537, marks=mark_known_failure("frozen meters hide a bad joint")),
+        pytest.param(21860, marks=mark_known_failure("a small grid whose only error is in its lines passes for exact")),
         pytest.param(11230, marks=mark_known_failure("a lone meter over 0.3 pu from the model counts as faulty")),
     ],
 )
