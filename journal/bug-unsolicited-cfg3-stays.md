@@ -9,5 +9,6 @@ That key now decides for an unsolicited stream too. With 2, every CFG-2 applies,
 in use, so a device that sends only CFG-3 still works. Letting the last frame win, as 0.2.0 did, alternates the scales of a device that
 sends both.
 
-Test: `SessionTest.UnsolicitedStreamUsesConfiguration3OnlyUntilThePreferredConfiguration2Arrives`. Cost: a stream that sends both and
-relies on the scales of CFG-3 needs `configuration = 3`.
+That rule broke other streams, and now holds only for an explicit 2: [bug-unsolicited-scales-guessed.md](bug-unsolicited-scales-guessed.md).
+
+Test: `UnsolicitedStreamTest.NeverAlternatesBetweenScales`.

@@ -164,30 +164,42 @@ void Collector::add_switch_report(Arrival& arrival, const Match& match) {
                       statuses_[arrival.source].get_interruption_count()};
   report.is_effective_on_arrival =
       arrival.message.is_unsynchronized && Milliseconds(arrival.time_ms - report.time_ms) > timing_.period;
-  const bool is_current = !is_superseded(arrival, report.point);
   if (const SwitchAttribute& attribute = model_.map.points[report.point].attributes.front();
       !attribute.contains(report.value)) {
     record_unknown_state(arrival, report.point);
-    if (is_current) refused_taps_[report.point] = report;
+    if (!is_superseded(arrival, report.point)) refused_taps_[report.point] = report;
     record_point_error(report.point, fmt::format("expected an integer from {} to {}, got {}", attribute.minimum,
                                                  attribute.maximum, report.value));
     return;
   }
-  auto& [newest, recent_reports, passed_value, has_untimed_reports] = switch_histories_[report.point];
-  const bool is_older = report.has_device_time && report.time_ms < newest.time_ms;
+  order_switch_report(arrival, report);
+}
+
+void Collector::order_switch_report(Arrival& arrival, SwitchReport report) {
+  const bool is_current = !is_superseded(arrival, report.point);
+  auto& [newest, recent_reports, passed_value, retained_value, has_untimed_reports] = switch_histories_[report.point];
+  report.is_out_of_order = report.has_device_time && report.time_ms < newest.time_ms;
+  const bool is_replay = report.is_out_of_order && recent_reports.contains(report.time_ms, report.value);
   const bool has_changed = passed_value.value_or(report.value) != report.value;
   has_untimed_reports = has_untimed_reports || !report.has_device_time;
-  if (!report.is_retained) {
-    track_live_report(arrival.source, report,
-                      report.has_device_time && !(is_older && recent_reports.contains(report.time_ms, report.value)));
-    if (has_changed && has_untimed_reports) arrival.needs_retained_message = true;
+  if (report.is_retained) {
+    retained_value = report.value;
+  } else {
+    // A C37.118 connection has no probes, so an ordered report that seems old may only be delayed.
+    const bool may_have_slow_clock = arrival.metadata || report.is_out_of_order || arrival.message.is_unsynchronized;
+    track_live_report(arrival.source, report, report.has_device_time && may_have_slow_clock && !is_replay);
+    if (report.is_out_of_order && !is_replay) arrival.reports.push_back(report);
+    if (has_untimed_reports && (has_changed || retained_value.value_or(report.value) != report.value)) {
+      arrival.needs_retained_message = true;
+      retained_value.reset();
+    }
   }
   if (arrival.metadata && report.has_device_time) recent_reports.add_report(report.time_ms, report.value);
   if (is_current) {
     refused_taps_.erase(report.point);
     monitor_.record_switch_state(report.point, arrival.time_ms);
   }
-  if (!is_older) {
+  if (!report.is_out_of_order) {
     if (report.has_device_time) newest = report;
     if (is_current) passed_value = report.value;
     arrival.reports.push_back(report);
@@ -233,8 +245,8 @@ void Collector::set_unapplied_points(const std::set<Index>& points) {
   for (const Index point : points) {
     if (monitor_.is_unapplied(point)) continue;
     record_point_error(point,
-                       "the reported state differs from the topology, but is older than the element's last change or "
-                       "outside the active model's range; check the state and the device's clock");
+                       "the reported state may be older than the element's last change, or is outside the active "
+                       "model's range; check the state and the device's clock");
   }
   monitor_.set_unapplied_points(points);
 }

@@ -26,6 +26,8 @@ struct SwitchReport {
   bool is_settled = false;
   // The device is unsynchronized and its time is over a period old, so that time only orders its reports.
   bool is_effective_on_arrival = false;
+  // Its time is before that of an earlier report. Until it has settled, it only puts that report in doubt.
+  bool is_out_of_order = false;
 };
 
 // Each message that a source sent before `time_ms` has been delivered, or counted as an interruption.
@@ -38,8 +40,9 @@ struct SourceProgress {
 // What a gateway knew about the report behind a change. The log keeps it for gateways that start later.
 enum class ReportKind : std::uint8_t {
   kOrdinary,
-  kOlder,       // its device's time was not later than the state that it replaced
+  kOlder,       // its device's time was not later than the state that it replaced, or than an earlier report
   kUnretained,  // the broker retained another state without a time, which is older
+  kUndated,     // it was retained without a time, and may be an older state that the broker has restored from its disk
 };
 
 struct LoggedChange {
@@ -131,7 +134,8 @@ class Collector {
   struct SwitchHistory {
     SwitchReport newest;  // by the device's time
     RecentReports recent_reports;
-    std::optional<int> passed_value;  // of the last report that was passed on
+    std::optional<int> passed_value;    // of the last report that was passed on
+    std::optional<int> retained_value;  // unless the retained message has been requested again
     bool has_untimed_reports = false;
   };
 
@@ -148,6 +152,8 @@ class Collector {
   [[nodiscard]] bool is_superseded(const Arrival& arrival, Index point) const;
   void record_unknown_state(const Arrival& arrival, Index point);
   void add_switch_report(Arrival& arrival, const Match& match);
+  // Compares a valid report with the point's earlier ones.
+  void order_switch_report(Arrival& arrival, SwitchReport report);
   void track_live_report(Index source, const SwitchReport& report, bool can_settle);
   // Passes on the reports that have settled by `time_ms`, and the source's progress.
   void report_progress(Index source, std::int64_t time_ms);

@@ -92,7 +92,10 @@ c37118::ClientOptions parse_c37118_source(toml::table& table) {
     options.address = parse_source_address("address", take_string(table, "address"), options.uses_udp);
   }
   options.senders = take_senders(table, options);
-  options.prefers_configuration_3 = table.contains("configuration") && take_integer(table, "configuration", 2, 3) == 3;
+  if (table.contains("configuration")) {
+    options.prefers_configuration_3 = take_integer(table, "configuration", 2, 3) == 3;
+    options.prefers_configuration_2 = !options.prefers_configuration_3;
+  }
   options.timeout = take_duration(table, "timeout_ms", 1500).value_or(options.timeout);
   options.quality = {take_flag(table, "accept_arrival_time"), take_flag(table, "accept_modified_data"),
                      take_flag(table, "ignore_digital_masks")};

@@ -19,7 +19,7 @@ constexpr std::size_t kRequestDigestSize = 12;
 constexpr std::string_view kRequestIdPrefix = "telemetry-";
 
 std::string format_request_prefix(ReportKind kind) {
-  constexpr std::array<std::string_view, 3> kKindNames = {"", "older-", "unretained-"};
+  constexpr std::array<std::string_view, 4> kKindNames = {"", "older-", "unretained-", "undated-"};
   return fmt::format("{}{}", kRequestIdPrefix, kKindNames.at(static_cast<std::size_t>(kind)));
 }
 
@@ -48,7 +48,7 @@ grid::TopologyChange parse_logged_update(std::string_view update_json) {
 }
 
 ReportKind parse_report_kind(std::string_view request_id) {
-  for (const ReportKind kind : {ReportKind::kOlder, ReportKind::kUnretained}) {
+  for (const ReportKind kind : {ReportKind::kOlder, ReportKind::kUnretained, ReportKind::kUndated}) {
     if (request_id.starts_with(format_request_prefix(kind))) return kind;
   }
   return ReportKind::kOrdinary;
@@ -74,6 +74,10 @@ SwitchReconciler::ReportState SwitchReconciler::make_report_state(const SwitchRe
     state.last_time_ms = std::max(report.time_ms, previous->last_time_ms + (has_changed ? 1 : 0));
   }
   state.first_time_ms = report.is_effective_on_arrival ? report.arrival.latest_ms : state.last_time_ms;
+  if (report.is_out_of_order) {
+    // Another gateway may still have the previous report as its newest.
+    state.first_time_ms = std::max(report.arrival.latest_ms, previous ? previous->last_time_ms + 1 : 0);
+  }
   if (report.has_device_time) {
     // The device's clock may be fast, and a repeated report was made before its first arrival.
     if (!has_changed && report.time_ms == previous->last.time_ms) state.last.arrival = previous->last.arrival;
@@ -88,7 +92,9 @@ SwitchReconciler::ReportState SwitchReconciler::make_report_state(const SwitchRe
   if (!has_changed) {
     state.first_time_ms = previous->first_time_ms;
     state.settled = previous->settled;
-    state.has_older_retained_state = previous->has_older_retained_state && !report.is_retained;
+  }
+  if (report.is_retained || (!has_changed && previous->retained_value == report.value)) {
+    state.retained_value = report.value;
   }
   return state;
 }
@@ -99,14 +105,19 @@ void SwitchReconciler::apply_report(const SwitchReport& report, State& state) {
   if (report.is_settled) {
     if (has_changed) previous = make_report_state(report, previous);
     previous->settled = report;
+    previous->is_contradicted = false;
     previous->gap_time_ms.reset();
+    return;
+  }
+  if (report.is_out_of_order) {
+    if (previous) previous->is_contradicted = has_changed;
     return;
   }
   if (is_undated(report)) {
     const bool may_be_older = std::exchange(state.retainable_values, {report.value}).contains(report.value);
     if (previous && !previous->last.is_retained && !previous->gap_time_ms) {
       // A newer state would have arrived live.
-      previous->has_older_retained_state = has_changed;
+      previous->retained_value = report.value;
       return;
     }
     if (has_changed && may_be_older) {
@@ -252,15 +263,18 @@ SwitchReconciler::Order SwitchReconciler::compare_with_log(const State& state) c
         is_logged ? std::min(reported.earliest_time_ms, own.recorded_time_ms) : reported.earliest_time_ms;
     return time_ms > logged.effective_time_ms ? Order::kLater : Order::kNotLater;
   }
+  if (reported.is_contradicted) return Order::kNotLater;
   std::int64_t arrival_time_ms = reported.last_time_ms;
   if (report.has_device_time) {
     if (reported.last_time_ms > logged.effective_time_ms) return Order::kLater;
     if (!reported.settled) return Order::kNotLater;
-    // A report that the log has is a replay. It only undoes an older report, which was then part of that replay.
-    if (logged.kind != ReportKind::kOlder && state.logged_reports.contains(reported.settled->time_ms, reported.value)) {
+    arrival_time_ms = reported.settled->arrival.latest_ms;
+    // A report that the log has, and had replaced before it arrived, is a replay. It only undoes an older report,
+    // which was then part of that replay.
+    if (logged.kind != ReportKind::kOlder && arrival_time_ms > logged.recorded_time_ms &&
+        state.logged_reports.contains(reported.settled->time_ms, reported.value)) {
       return Order::kNotLater;
     }
-    arrival_time_ms = reported.settled->arrival.latest_ms;
   } else if (report.is_retained && logged.kind == ReportKind::kUnretained) {
     arrival_time_ms = reported.earliest_time_ms;
   }
@@ -275,13 +289,30 @@ std::optional<ReportKind> SwitchReconciler::find_repetition_kind(const State& st
   const LogState& logged = state.logged;
   const ReportState& reported = *state.reported;
   if (logged.is_reset || reported.gap_time_ms) return std::nullopt;
-  if (reported.has_older_retained_state) {
+  if (reported.has_older_retained_state()) {
     if (logged.is_reported && logged.kind != ReportKind::kUnretained) return ReportKind::kUnretained;
-  } else if (!logged.is_reported && !reported.last.has_device_time &&
-             reported.last.arrival.earliest_ms > std::max(logged.effective_time_ms, logged.recorded_time_ms)) {
+    return std::nullopt;
+  }
+  if (logged.kind == ReportKind::kUnretained && reported.retained_value) return ReportKind::kOrdinary;
+  if ((!logged.is_reported || (logged.kind == ReportKind::kUndated && !reported.last.is_retained)) &&
+      !reported.last.has_device_time &&
+      reported.last.arrival.earliest_ms > std::max(logged.effective_time_ms, logged.recorded_time_ms)) {
     return ReportKind::kOrdinary;
   }
   return std::nullopt;
+}
+
+void SwitchReconciler::update_repetition(const Key& key, const State& state) {
+  const LogState& logged = state.logged;
+  const std::optional<ReportKind> kind = find_repetition_kind(state);
+  if (!kind) return;
+  // The gateway that has logged the state may know a newer retained message.
+  if ((kind == ReportKind::kUnretained || logged.kind == ReportKind::kUnretained) &&
+      progress_[*model_.point_sources[state.point]].time_ms <= logged.recorded_time_ms) {
+    undecided_keys_.insert(key);
+  } else {
+    differences_[key] = {std::max(state.reported->last_time_ms, logged.effective_time_ms), *kind};
+  }
 }
 
 void SwitchReconciler::update_difference(const Key& key, const State& state) {
@@ -293,13 +324,11 @@ void SwitchReconciler::update_difference(const Key& key, const State& state) {
   if (state.is_replaced || is_contested) unapplied_keys_.insert(key);
   if (!state.attribute || !state.reported) return;
   const ReportState& reported = *state.reported;
-  const std::int64_t logged_time_ms = state.logged.effective_time_ms;
-  if (reported.ambiguous_value == state.logged.value && logged_time_ms > reported.last_time_ms) return;
+  if (reported.ambiguous_value == state.logged.value && state.logged.effective_time_ms > reported.last_time_ms) return;
   if (reported.ambiguous_value) unapplied_keys_.insert(key);
   if (reported.value == state.logged.value) {
-    if (const std::optional<ReportKind> kind = find_repetition_kind(state)) {
-      differences_[key] = {std::max(reported.last_time_ms, logged_time_ms), *kind};
-    }
+    if (state.logged.kind == ReportKind::kUndated && is_undated(reported.last)) unapplied_keys_.insert(key);
+    update_repetition(key, state);
     return;
   }
   const bool is_in_range = state.attribute->contains(reported.value);
@@ -307,8 +336,16 @@ void SwitchReconciler::update_difference(const Key& key, const State& state) {
     (order == Order::kUndecided ? undecided_keys_ : unapplied_keys_).insert(key);
     return;
   }
-  Difference& difference = differences_[key];
-  if (reported.has_older_retained_state) difference.kind = ReportKind::kUnretained;
+  differences_[key] = make_difference(state);
+}
+
+SwitchReconciler::Difference SwitchReconciler::make_difference(const State& state) {
+  const ReportState& reported = *state.reported;
+  const std::int64_t logged_time_ms = state.logged.effective_time_ms;
+  Difference difference;
+  if (reported.has_older_retained_state()) difference.kind = ReportKind::kUnretained;
+  if (reported.last.is_out_of_order) difference.kind = ReportKind::kOlder;
+  if (is_undated(reported.last) && state.logged.is_reported) difference.kind = ReportKind::kUndated;
   if (reported.first_time_ms > logged_time_ms) {
     difference.effective_time_ms = reported.first_time_ms;
   } else if (reported.last_time_ms > logged_time_ms) {
@@ -320,6 +357,7 @@ void SwitchReconciler::update_difference(const Key& key, const State& state) {
         std::max(logged_time_ms + 1, reported.settled.value_or(reported.last).arrival.latest_ms);
     if (reported.last.has_device_time) difference.kind = ReportKind::kOlder;
   }
+  return difference;
 }
 
 }  // namespace gridse::ingest

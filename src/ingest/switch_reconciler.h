@@ -8,11 +8,12 @@
 //
 // A report overrides an operator's entry only if it is certainly later. It overrides a change that another report
 // caused if the device's times say so. If it has no time or has settled, it also does if it arrived later and the
-// source has delivered no newer one since.
+// source has delivered no newer one since. It never does while the device has since sent another state with an older
+// time, because a gateway that has started later may know only that one.
 //
 // A retained state without a time has no age, so a gateway that starts can only judge it by the log. An unchanged state
-// is therefore logged again in two cases: a device confirms an operator's entry, which a retained state may then
-// override, or the broker turns out to retain an older state, which must then not override it.
+// is therefore logged again if a device confirms an operator's entry or a change of the kind kUndated, or
+// the broker starts or ceases to retain an older state, which must not override it.
 
 #include "ingest/collector.h"
 
@@ -47,7 +48,7 @@ class SwitchReconciler {
   // Returns one request for the differences of each time and topic, the earliest first. No two of them set the same
   // attribute.
   [[nodiscard]] std::vector<SwitchRequest> list_requests(std::size_t count_limit) const;
-  // Returns the points whose newest report differs from the log and is not requested.
+  // Returns the points whose newest report differs from the log and is not requested, or may be obsolete.
   [[nodiscard]] std::set<Index> list_unapplied_points() const;
 
  private:
@@ -71,8 +72,11 @@ class SwitchReconciler {
     SwitchReport last;
     std::optional<std::int64_t> gap_time_ms;  // from which a newer report may have been lost
     std::optional<SwitchReport> settled;
-    bool has_older_retained_state = false;
+    bool is_contradicted = false;        // by an out-of-order report that has not settled
+    std::optional<int> retained_value;   // unless a live report may have replaced it
     std::optional<int> ambiguous_value;  // retained without a time, and either older or newer
+
+    [[nodiscard]] bool has_older_retained_state() const { return retained_value.value_or(value) != value; }
   };
   struct State {
     Index point = 0;
@@ -97,6 +101,8 @@ class SwitchReconciler {
   static void apply_report(const SwitchReport& report, State& state);
   // Returns the kind with which a reported state that equals the logged one must be logged again, if it must.
   static std::optional<ReportKind> find_repetition_kind(const State& state);
+  static Difference make_difference(const State& state);
+  void update_repetition(const Key& key, const State& state);
   void record_interruption_count(Index source, std::uint32_t interruption_count);
   [[nodiscard]] Order compare_with_log(const State& state) const;
   // `keys` are ascending.

@@ -14,6 +14,7 @@ struct ClientOptions {
   std::vector<net::Address> listen_addresses;
   // The IP addresses whose datagrams to listen_addresses are used. Empty for those of the host name in `address`.
   std::vector<std::string> senders;
+  bool prefers_configuration_2 = false;  // explicitly, which matters only for an unsolicited stream
   bool prefers_configuration_3 = false;
   Milliseconds timeout{5000};  // without a decodable data frame, after which the client reconnects
   QualityOptions quality;

@@ -24,6 +24,25 @@ bool has_same_change_counts(const Configuration& first, const Configuration& sec
   });
 }
 
+// Returns the PMU IDs and sample indices of the channels whose scale or offset a CFG-2 cannot express.
+std::set<std::pair<std::uint16_t, std::size_t>> list_scaled_channels(const Configuration& configuration) {
+  std::set<std::pair<std::uint16_t, std::size_t>> channels;
+  for (const PmuConfiguration& pmu : configuration.pmus) {
+    std::size_t index = 0;
+    for (const PhasorChannel& phasor : pmu.phasors) {
+      if (phasor.angle_offset != 0 || (pmu.has_format(kFloatPhasors) && phasor.scale != 1)) {
+        channels.emplace(pmu.id, index);
+      }
+      ++index;
+    }
+    for (const AnalogChannel& analog : pmu.analogs) {
+      if (analog.scale != 1 || analog.offset != 0) channels.emplace(pmu.id, index);
+      ++index;
+    }
+  }
+  return channels;
+}
+
 std::vector<Sample> list_measurements(const PmuConfiguration& pmu, const PmuData& block, const BlockQuality& quality) {
   const double angle_sigma = 2 * std::numbers::pi * pmu.nominal_frequency_hz * quality.time_error_s;
   std::vector<Sample> samples;
@@ -129,11 +148,11 @@ void Session::handle_configuration(const Frame& frame, Configuration configurati
     if (!has_invalid_frame_) silence_ = {};
   }
   if (frame.type == FrameType::kConfiguration3) {
-    // The point map's ratios may be those for CFG-2. A CFG-3 then answers another client, or else it is all that an
-    // unsolicited stream has sent for its current configuration.
+    // The point map's ratios may be those for CFG-2. A CFG-3 then answers another client, or is unsolicited.
     if (options_.prefers_configuration_3) {
       has_configuration_3_ = true;
-    } else if (options_.address || (uses_configuration_2_ && has_same_change_counts(*configuration_, configuration))) {
+    } else if (options_.address || (options_.prefers_configuration_2 && has_configuration_2_ &&
+                                    has_same_change_counts(*configuration_, configuration))) {
       return;
     }
   } else if (has_configuration_3_) {
@@ -153,9 +172,27 @@ void Session::handle_configuration(const Frame& frame, Configuration configurati
     if (options_.address && unanswered_request_count_ <= kConfiguration3AttemptCount) return;
     status_.record_error("configuration_fallbacks", "the device sends no CFG-3, so only the scales of CFG-2 apply");
   }
+  if (!options_.address && !options_.prefers_configuration_3) update_expected_type(frame, configuration);
   configuration_time_us_ = get_second_us(frame);
-  uses_configuration_2_ = frame.type != FrameType::kConfiguration3;
+  configuration_type_ = frame.type;
   apply_configuration(std::move(configuration));
+}
+
+void Session::update_expected_type(const Frame& frame, const Configuration& configuration) {
+  if (frame.type == FrameType::kConfiguration3) {
+    scaled_channels_ = list_scaled_channels(configuration);
+  } else {
+    has_configuration_2_ = true;
+  }
+  // Two frames that are sent together can have consecutive seconds.
+  const bool ends_pair =
+      frame.type != configuration_type_ &&
+      std::chrono::microseconds(std::abs(get_second_us(frame) - configuration_time_us_)) <= std::chrono::seconds(1);
+  if (!configuration_ || (options_.prefers_configuration_2 && has_configuration_2_)) {
+    expected_type_ = FrameType::kConfiguration2;
+  } else if (ends_pair || !has_configuration_2_) {
+    expected_type_ = frame.type;
+  }
 }
 
 void Session::apply_configuration(Configuration configuration) {
@@ -234,6 +271,13 @@ void Session::deliver_block(const PmuConfiguration& pmu, const PmuData& block, c
   }
   Message message{.group = std::to_string(pmu.id), .time_ms = time_ms, .is_unsynchronized = quality.is_unsynchronized};
   if (is_aligned) message.samples = list_measurements(pmu, block, quality);
+  if (expected_type_ && expected_type_ != configuration_type_) {
+    for (std::size_t index = 0; index < message.samples.size(); ++index) {
+      if (!scaled_channels_.contains({pmu.id, index})) continue;
+      message.samples[index].error =
+          "CFG-2 and CFG-3 scale the channel differently; set configuration to the type that the row's ratio assumes";
+    }
+  }
   for (std::size_t bit = 0; bit < pmu.digitals.size(); ++bit) {
     const std::uint16_t word = block.digital_words[bit / kBitsPerDigitalWord];
     Sample& sample = message.samples.emplace_back(Sample{.key = pmu.digitals[bit].name, .kind = SampleKind::kBoolean});

@@ -7,7 +7,11 @@
 //
 // A changed configuration may keep the frame size, so a PMU's blocks are withheld until the next configuration arrives:
 // from either edge of its configuration change bit, and after that bit was not observable for longer than the timeout.
-// CFG-2 lacks scales that CFG-3 has, so it never replaces one if the options prefer CFG-3.
+// CFG-2 lacks scales that CFG-3 has, so it never replaces one if the options prefer CFG-3. If they do not, the point
+// map of an unsolicited stream may be meant for either type. The channels that CFG-3 scales are then invalid while a
+// frame of the unexpected type is in use.
+
+#include <set>
 
 #include "ingest/c37118/data.h"
 #include "ingest/c37118/options.h"
@@ -44,6 +48,8 @@ class Session {
   void request_configuration();
   [[nodiscard]] Milliseconds get_frame_interval() const;
   void handle_configuration(const Frame& frame, Configuration configuration);
+  // Call it before an unsolicited configuration is applied.
+  void update_expected_type(const Frame& frame, const Configuration& configuration);
   void apply_configuration(Configuration configuration);
   void handle_data(const Frame& frame);
   // Returns false while the PMU's blocks are withheld.
@@ -63,8 +69,11 @@ class Session {
   bool needs_configuration_ = true;
   bool has_invalid_frame_ = false;  // since the last valid data frame
   bool has_configuration_3_;
-  bool uses_configuration_2_ = false;
-  bool has_answered_ = false;  // with a CFG-2, since CFG-3 was requested
+  FrameType configuration_type_ = FrameType::kConfiguration2;
+  std::optional<FrameType> expected_type_;  // of an unsolicited stream, unless the options prefer CFG-3
+  bool has_configuration_2_ = false;
+  std::set<std::pair<std::uint16_t, std::size_t>> scaled_channels_;  // of the last CFG-3, by PMU ID and sample index
+  bool has_answered_ = false;                                        // with a CFG-2, since CFG-3 was requested
   // Both are the device's times, in whole seconds for a frame that cannot be decoded.
   std::int64_t configuration_time_us_ = 0;
   std::int64_t data_time_us_ = 0;

@@ -44,7 +44,8 @@ Recording record_sources(const TelemetryModel& model, Timing timing, int snapsho
     std::ranges::move(frame.updates, std::back_inserter(recording.snapshots[frame.snapshot_id].updates));
   };
   const auto on_reports = [&](const std::vector<SwitchReport>& batch) {
-    std::ranges::copy(batch, std::back_inserter(reports));
+    std::ranges::copy_if(batch, std::back_inserter(reports),
+                         [](const SwitchReport& report) { return !report.is_out_of_order; });
   };
   const auto on_unmapped_sample = [&](Index source, const std::string& group, const Sample& sample) {
     if (recording.unmapped_samples.size() >= kUnmappedAddressLimit) return;

@@ -1,5 +1,7 @@
 """Switch reports that arrive out of order: replayed, retained, or after a clock was set back."""
 
+import contextlib
+import signal
 import time
 
 import pytest
@@ -44,6 +46,49 @@ def test_state_after_a_clock_reset_is_applied_and_a_replay_restores_the_newer_on
     site.wait_for_state(ADDRESS, is_known=True)
 
 
+def test_gateway_that_remembers_the_time_before_a_clock_reset_does_not_revert_a_change(site, broker):
+    for offset_ms in (0, -60_000):
+        broker.publish_json("bay", {"s": "closed", "time_ms": get_time_ms() + offset_ms}, retain=True)
+        site.wait_for_state(ADDRESS, is_known=True)
+    site.restart_gateway(1)
+    broker.publish_json("bay", {"s": "open", "time_ms": get_time_ms() - 60_000}, retain=True)
+    time.sleep(SETTLING_TIME_S)
+    wait_until(lambda: site.read_logged_statuses()[-1:] == [0], "the line is open")
+
+
+def restore_older_retained_state(site, broker):
+    """Crash a broker that has saved `closed` and then received `open`."""
+    settings = ("persistence true", f"persistence_location {site.directory}/")
+    broker.stop_process()
+    broker.start_process(*settings)
+    broker.publish_json("bay", {"s": "closed"}, retain=True)
+    site.wait_for_state(ADDRESS, is_known=True)
+    broker.process.send_signal(signal.SIGUSR1)
+    wait_until((site.directory / "mosquitto.db").exists, "the broker has saved its messages")
+    broker.publish_json("bay", {"s": "open"}, retain=True)
+    wait_until(site.read_logged_statuses, "the line is open")
+    site.read_next_readings()
+    broker.stop_process()
+    broker.start_process(*settings)
+    time.sleep(SETTLING_TIME_S)
+    site.wait_until_connected()
+
+
+def test_state_that_a_broker_restores_is_unknown_until_the_device_reports(site, broker):
+    restore_older_retained_state(site, broker)
+    site.wait_for_state(ADDRESS, is_known=False)
+    broker.publish_json("bay", {"s": "open"}, retain=True)
+    site.wait_for_state(ADDRESS, is_known=True)
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="a change during the outage is the same retained message")
+def test_state_that_a_broker_restores_is_not_applied(site, broker):
+    restore_older_retained_state(site, broker)
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: 1 in site.read_logged_statuses(), "the line is closed")
+        raise LookupError("the older state is logged")
+
+
 def test_older_retained_state_does_not_replace_a_live_one(site, broker):
     broker.publish_json("bay", {"s": "closed"}, retain=True)
     link = site.insert_link(1)
@@ -59,6 +104,21 @@ def test_older_retained_state_does_not_replace_a_live_one(site, broker):
     site.read_next_readings()
     site.wait_for_state(ADDRESS, is_known=False)
     assert 1 not in site.read_logged_statuses()
+
+
+def test_event_that_is_retained_later_does_not_block_the_next_retained_state(site, broker):
+    broker.publish_json("bay", {"s": "closed"}, retain=True)
+    site.wait_for_state(ADDRESS, is_known=True)
+    broker.publish_json("bay", {"s": "open"})
+    wait_until(site.read_logged_statuses, "the line is open")
+    site.read_next_readings()
+    change_count = len(site.read_logged_statuses())
+    broker.publish_json("bay", {"s": "open"}, retain=True)
+    wait_until(lambda: len(site.read_logged_statuses()) > change_count, "the retained state is logged")
+    site.read_next_readings()
+    with site.stop_gateways():
+        broker.publish_json("bay", {"s": "closed"}, retain=True)
+    wait_until(lambda: site.read_logged_statuses()[-1] == 1, "the line is closed")
 
 
 def test_retained_state_that_changed_in_an_outage_is_applied(site, broker):

@@ -33,23 +33,55 @@ TEST_F(SessionTest, LateConfiguration2DoesNotReplaceConfiguration3) {
   EXPECT_THAT(send_data(make_integer_body()), IsEmpty());
 }
 
-TEST_F(SessionTest, UnsolicitedStreamUsesConfiguration3OnlyUntilThePreferredConfiguration2Arrives) {
-  options_.address.reset();
-  start_session();
-  const auto read_analog = [this] {
-    send_data(make_integer_body());
-    return messages_.at(0).samples.at(1).value;
-  };
-  session_->handle_frame(make_configuration_3());
-  EXPECT_EQ(read_analog(), 11);
-  send_configuration(make_unscaled_configuration());
-  EXPECT_EQ(read_analog(), 5);
-  session_->handle_frame(make_configuration_3());
-  EXPECT_EQ(read_analog(), 5);
-  send_configuration(make_unscaled_configuration(4));
-  EXPECT_EQ(read_analog(), 5);
-  session_->handle_frame(make_configuration_3());
-  EXPECT_EQ(read_analog(), 11);
+class UnsolicitedStreamTest : public SessionTest {
+ protected:
+  // In `schedule`, 2 and 3 are configuration frames, and a space is 10 s. Returns the type whose scale the analog has
+  // before each space and at the end, or ? if it is invalid.
+  std::string run_schedule(const std::string& schedule) {
+    options_.address.reset();
+    options_.timeout = std::chrono::minutes(1);
+    start_session();
+    std::string types;
+    for (const char step : schedule + " ") {
+      if (step == ' ') {
+        send_data(make_integer_body());
+        const std::vector<Sample>& samples = messages_.at(0).samples;
+        EXPECT_EQ(samples.at(0).error, "") << "both types scale the phasor alike";
+        const std::map<double, char> types_by_value = {{5, '2'}, {11, '3'}};
+        types += samples.at(1).error.empty() ? types_by_value.at(samples.at(1).value.value()) : '?';
+        elapsed_seconds_ += 10;
+        continue;
+      }
+      Frame frame = step == '3'
+                        ? make_configuration_3()
+                        : make_frame(FrameType::kConfiguration2, encode_configuration(make_unscaled_configuration()));
+      frame.second += elapsed_seconds_;
+      session_->handle_frame(frame);
+    }
+    return types;
+  }
+};
+
+TEST_F(UnsolicitedStreamTest, UsesTheSecondOfTwoConfigurationsThatAreSentTogether) {
+  EXPECT_EQ(run_schedule("23 23 23"), "333");
+  EXPECT_EQ(run_schedule("32 32 32"), "222");
+  EXPECT_EQ(run_schedule("3 23 2 23 3"), "?3?33") << "with lost frames";
+  EXPECT_EQ(run_schedule("2 32 3 32 2"), "22?22") << "with lost frames";
+}
+
+TEST_F(UnsolicitedStreamTest, OneConfiguration2DoesNotEndTheUseOfConfiguration3) {
+  EXPECT_EQ(run_schedule("3 3 3 2 3"), "?33?3");
+}
+
+TEST_F(UnsolicitedStreamTest, NeverAlternatesBetweenScales) {
+  EXPECT_EQ(run_schedule("3 2 3 3 2"), "?2??2");
+  EXPECT_EQ(run_schedule("2 3 2"), "2?2");
+}
+
+TEST_F(UnsolicitedStreamTest, ExplicitConfiguration2YieldsOnlyToAStreamWithoutOne) {
+  options_.prefers_configuration_2 = true;
+  EXPECT_EQ(run_schedule("3 2 3 23 32"), "?2222");
+  EXPECT_EQ(run_schedule("3 3 2 3"), "?322");
 }
 
 TEST_F(SessionTest, UnsolicitedStreamWaitsForThePreferredConfiguration3UntilItsSecondConfiguration2) {

@@ -66,7 +66,7 @@ class CollectorTest : public testing::Test {
   std::optional<int> publish_status(std::string_view payload) {
     reports_.clear();
     publish_payload(time_ms_ + 1, payload);
-    return reports_.empty() ? std::nullopt : std::optional(reports_[0].value);
+    return reports_.empty() || reports_[0].is_out_of_order ? std::nullopt : std::optional(reports_[0].value);
   }
 
   // Returns whether a payload that arrives at the next snapshot's time yields a frame.

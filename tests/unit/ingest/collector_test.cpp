@@ -209,7 +209,8 @@ TEST_F(CollectorTest, SourcesStatusEncodingAppliesOnlyToNumbersOfRowsWithoutValu
 TEST_F(CollectorTest, AnalogChannelIsNoStatusWithoutValuesButADigitalBitIs) {
   start_collector("", "pdc/1#A,10,status\npdc/1#D,13,status");
   send_phasors(0, {{"A", 1}, {.key = "D", .value = 1, .kind = SampleKind::kBoolean}});
-  EXPECT_THAT(reports_, ElementsAre(testing::FieldsAre(1, 1, kSnapshotId, true, false, testing::_, 0, false, false)));
+  EXPECT_THAT(reports_,
+              ElementsAre(testing::FieldsAre(1, 1, kSnapshotId, true, false, testing::_, 0, false, false, false)));
 }
 
 TEST_F(CollectorTest, OlderStatusIsPassedOnOnlyIfItStaysTheLast) {
@@ -233,6 +234,7 @@ TEST_F(CollectorTest, OlderStatusIsPassedOnOnlyIfItStaysTheLast) {
   collector_->get_statuses()[kBroker].mark_interrupted();
   EXPECT_EQ(take_settled_value(), std::nullopt) << "its successor may be lost";
   publish_payload(28'000, R"({"s": 0})", -200);
+  EXPECT_TRUE(reports_.at(0).is_out_of_order);
   EXPECT_EQ(take_settled_value(), 0);
   publish_payload(35'000, R"({"s": 1})", -100);
   EXPECT_EQ(get_delivery().unknown_switch_count, 1);
@@ -263,6 +265,21 @@ TEST_F(CollectorTest, BreakerOfAPhasorUnitIsFollowedAfterItsClockIsSetBack) {
   for (const int time_ms : {10'000, 16'000}) send_bit(time_ms, 0, -3'600'000);
   without_history.add_report(reports_.at(0));
   EXPECT_EQ(without_history.list_requests(1).at(0).effective_time_ms, kSnapshotId + 10'020);
+}
+
+TEST_F(CollectorTest, DelayedStreamOfASynchronizedPhasorUnitDoesNotRevertANewerChange) {
+  start_collector("", "pdc/1#D,10,to_status");
+  SwitchReconciler reconciler(*model_);
+  const std::int64_t opening_time_ms = kSnapshotId + 10'000;
+  reconciler.record_change(
+      {2, opening_time_ms, parse_logged_update(R"({"line":[{"id":10,"to_status":0}]})"), opening_time_ms, true});
+  for (std::int64_t time_ms = kSnapshotId; time_ms < opening_time_ms; time_ms += 2000) {
+    const Message message{"1", time_ms, false, {{.key = "D", .value = 1, .kind = SampleKind::kBoolean}}};
+    collector_->handle_message(kPhasorSource, message, time_ms + 12'000);
+    reconciler.add_report(reports_.at(0));
+    reconciler.record_progress(progress_);
+    EXPECT_FALSE(reconciler.has_differences());
+  }
 }
 
 TEST_F(CollectorTest, RetainedMessageDoesNotUndoALiveOneOfTheSameConnection) {

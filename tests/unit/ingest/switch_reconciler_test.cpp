@@ -192,6 +192,55 @@ TEST_F(SwitchReconcilerTest, SettledReportDoesNotRevertAChangeAfterItsArrival) {
   EXPECT_FALSE(reconciler_.has_differences());
 }
 
+TEST_F(SwitchReconcilerTest, OutOfOrderReportIsLoggedAfterTheReportThatItReplaces) {
+  reconciler_.add_report({kLinePoint, 1, 90'000});
+  SwitchReconciler other = reconciler_;
+  SwitchReport report = make_settled_report(0, 31'000, 91'000);
+  report.is_out_of_order = true;
+  reconciler_.add_report(report);
+  const SwitchRequest request = get_request();
+  EXPECT_EQ(request.effective_time_ms, 91'000);
+  EXPECT_EQ(parse_report_kind(request.request_id), ReportKind::kOlder);
+  other.record_change({2, request.effective_time_ms, parse_logged_update(kOpenLine), 97'000, true});
+  other.record_progress({1, 98'000, 0});
+  EXPECT_FALSE(other.has_differences());
+}
+
+TEST_F(SwitchReconcilerTest, ContradictedReportDoesNotRevertAnotherGatewaysChange) {
+  reconciler_.add_report({kLinePoint, 1, 90'000});
+  reconciler_.add_report({.point = kLinePoint, .value = 0, .time_ms = 31'000, .is_out_of_order = true});
+  record_version(2, 31'000, kOpenLine, /*is_reported=*/true);
+  EXPECT_FALSE(reconciler_.has_differences());
+  reconciler_.add_report({kLinePoint, 1, 90'000});
+  EXPECT_EQ(get_request().update_json, kCloseLine) << "the end of a replay";
+}
+
+TEST_F(SwitchReconcilerTest, SettledReportRestoresItsChangeThatADelayedGatewayHasReverted) {
+  reconciler_.record_change({2, 31'000, parse_logged_update(kOpenLine), 91'010, true});
+  reconciler_.record_change({3, 90'000, parse_logged_update(kCloseLine), 91'100, true});
+  reconciler_.record_progress({1, 97'000, 0});
+  reconciler_.add_report(make_settled_report(0, 31'000, 91'000));
+  EXPECT_EQ(get_request().update_json, kOpenLine);
+  EXPECT_EQ(get_request().effective_time_ms, 91'000);
+}
+
+TEST_F(SwitchReconcilerTest, RetainedStateThatReplacesAReportedOneIsUnknownUntilItIsConfirmed) {
+  record_version(2, 200, kOpenLine, /*is_reported=*/true);
+  reconciler_.record_progress({1, 1000, 0});
+  reconciler_.add_report(make_undated_report(1, 1000));
+  EXPECT_EQ(log_request().update_json, kCloseLine);
+  reconciler_.add_report(make_undated_report(1, 2000));
+  EXPECT_FALSE(reconciler_.has_differences());
+  EXPECT_EQ(reconciler_.list_unapplied_points(), std::set{kLinePoint});
+  SwitchReconciler entered = reconciler_;
+  entered.record_change({4, 3000, parse_logged_update(kCloseLine)});
+  EXPECT_TRUE(entered.list_unapplied_points().empty());
+  reconciler_.add_report(make_untimed_report(1, {3000, 3000}));
+  EXPECT_EQ(log_request().update_json, kCloseLine);
+  reconciler_.add_report(make_undated_report(1, 4000, 1));
+  EXPECT_TRUE(reconciler_.list_unapplied_points().empty());
+}
+
 TEST_F(SwitchReconcilerTest, RetainedStateThatMayBeOlderThanALiveOneIsUnknown) {
   reconciler_.add_report(make_undated_report(1, 100));
   reconciler_.add_report(make_untimed_report(0, {200, 200}));
@@ -214,6 +263,7 @@ TEST_F(SwitchReconcilerTest, LogTellsARestartedGatewayThatTheRetainedStateIsOlde
   reconciler_.add_report(make_untimed_report(0, {200, 200}));
   log_request();
   reconciler_.add_report(make_undated_report(1, 210));
+  reconciler_.record_progress({1, 210, 0});
   EXPECT_TRUE(reconciler_.list_unapplied_points().empty());
   const SwitchRequest request = log_request();
   EXPECT_EQ(request.update_json, kOpenLine);
@@ -223,6 +273,25 @@ TEST_F(SwitchReconcilerTest, LogTellsARestartedGatewayThatTheRetainedStateIsOlde
   restarted.record_progress({1, 5050, 0});
   EXPECT_FALSE(restarted.has_differences());
   EXPECT_EQ(restarted.list_unapplied_points(), std::set{kLinePoint});
+}
+
+TEST_F(SwitchReconcilerTest, LogsOnceThatTheBrokerNoLongerRetainsAnOlderState) {
+  reconciler_.add_report(make_untimed_report(0, {200, 200}));
+  reconciler_.add_report(make_undated_report(1, 200));
+  reconciler_.record_progress({1, 250, 0});
+  SwitchReconciler delayed = reconciler_;
+  EXPECT_EQ(parse_report_kind(log_request().request_id), ReportKind::kUnretained);
+  reconciler_.add_report(make_untimed_report(0, {700, 700}));
+  EXPECT_FALSE(reconciler_.has_differences());
+  reconciler_.add_report(make_undated_report(0, 710));
+  EXPECT_EQ(parse_report_kind(log_request().request_id), ReportKind::kOrdinary);
+  reconciler_.record_progress({1, 800, 0});
+  EXPECT_FALSE(reconciler_.has_differences());
+  delayed.record_change({3, 700, parse_logged_update(kOpenLine), 720, true});
+  EXPECT_FALSE(delayed.has_differences());
+  delayed.add_report(make_untimed_report(0, {700, 900}));
+  delayed.record_progress({1, 800, 0});
+  EXPECT_FALSE(delayed.has_differences());
 }
 
 TEST_F(SwitchReconcilerTest, LogsOnceThatADeviceWithoutTimesConfirmsAnEntry) {
