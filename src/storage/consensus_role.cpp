@@ -88,6 +88,7 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     }
     if (report.has_tls()) {
       report.mutable_tls()->set_authority_digest(is_voting() ? run_authority_digest_ : Digest());
+      report.mutable_tls()->set_certificate_digest(certificate_digest_);
     }
   }
 
@@ -133,6 +134,7 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
   void handle_tick() {
     tick_timer_.start(protocol::Duration(MemberSupervisor::kTickIntervalMs), [this] { handle_tick(); });
     // etcd reads its certificate for each connection, but its authorities only when it starts.
+    certificate_digest_ = tls_ ? tls_->load_files().certificate_digest : Digest();
     supervisor_->handle_tick(/*needs_restart=*/load_authority_digest() != run_authority_digest_);
     publish_exclusion_effect();
     if (is_voting()) {
@@ -237,6 +239,7 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
   std::optional<ValueScrub> admission_scrub_;
   std::optional<net::TlsLoader> tls_;
   Digest run_authority_digest_;
+  Digest certificate_digest_;         // Of etcd's copy, which follows the machine's file with a delay.
   bool has_exclusion_effect_ = true;  // An earlier process may have left the file.
   std::int64_t wait_tick_count_ = 0;  // Since the member last voted.
 };

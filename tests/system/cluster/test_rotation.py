@@ -1,5 +1,6 @@
 """`gridse rotate` on three machines with TLS."""
 
+import hashlib
 import re
 import shutil
 import socket
@@ -144,3 +145,20 @@ def test_machine_certificate_is_valid_for_at_most_825_days(deployment):
         start_s, end_s = (ssl.cert_time_to_seconds(connection.getpeercert()[key]) for key in ("notBefore", "notAfter"))
     assert time.time() + 730 * SECONDS_PER_DAY < end_s < start_s + 825 * SECONDS_PER_DAY
     assert "a certificate expires" not in deployment[0].send_request("GET", "/v1/status").text
+
+
+def test_consensus_node_reports_the_certificate_that_its_etcd_presents(deployment, run_gridse):
+    client, machines = deployment
+    site = client.directory
+
+    def read_certificate_digests():
+        nodes = client.exchange_json("GET", "/v1/status")["nodes"]
+        return [node.get("tls", {}).get("certificate_sha256") for node in nodes]
+
+    for _ in range(3):
+        run_gridse("rotate", "certificates", site)
+        files = site.glob("machines/*/machine.crt")
+        expected_digests = {hashlib.sha256(path.read_bytes()).hexdigest() for path in files}
+        copy_site(site, machines)
+        wait_until(lambda expected=expected_digests: set(read_certificate_digests()) == expected, "all nodes report")
+        assert_servers_use_site_certificates(site)
