@@ -1,0 +1,27 @@
+# What the fixes of 0.3.0 cost
+
+Each bug's entry has its own cost. The question here is whether all of them together endanger the deadline of 1.5 s at 40,000 buses. They do not.
+
+Release 0.2.0 (22e56d9) and 7d01771 ran alternately, three times each, on an idle VM with 32 AMD EPYC vCPUs. The tables have every run.
+
+    python3 benchmarks/latency.py --period-ms 250 --deadline-ms 1500 --snapshots N OPTIONS
+
+| Field conditions with switching, 300 snapshots | 22e56d9 | 7d01771 |
+|---|---|---|
+| Hits | 300, 300, 300 | 300, 300, 300 |
+| Wait: p50, ms | 56.0, 60.6, 63.4 | 58.7, 60.7, 62.9 |
+| p99, ms | 244.8, 92.0, 96.6 | 77.7, 116.5, 79.0 |
+| Maximum, ms | 291, 290, 288 | 293, 292, 301 |
+| CPU ms per snapshot | 619, 660, 694 | 681, 705, 724 |
+| Memory, MB | 1,542, 1,497, 1,518 | 1,578, 1,592, 1,591 |
+| RMS error, pu | 5.4e-4 | 5.5e-4 |
+
+| Clean input, 60 snapshots | 22e56d9 | 7d01771 |
+|---|---|---|
+| Hits | 60, 60, 60 | 60, 60, 60 |
+| Wait: p50, ms | 51.2, 54.3, 61.5 | 56.0, 53.7, 56.7 |
+| CPU ms per snapshot | 575, 593, 666 | 639, 625, 644 |
+| RMS error, pu | 1.21e-4 | 1.15e-4 |
+
+The waits differ by less than the runs of one commit do. The median CPU time is 7 to 8% higher, and the memory 5%. Under field conditions the consensus
+nodes take 132 to 143 ms of that time instead of 111 to 125. Their [mutual TLS](bug-unauthenticated-etcd.md) is the likely cause, but was not timed alone.
