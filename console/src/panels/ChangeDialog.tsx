@@ -5,7 +5,7 @@ import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { describeError, isRefusal, postJson } from "../api/client";
 import type { Attributes, TopologyChange, Update } from "../api/types";
 import { formatTime } from "../format";
-import { type Element, getBusName, getElementName } from "../grid/network";
+import { type Element, getBusName, getElementName, getStatusKeys } from "../grid/network";
 import { type Resource, settleResource } from "../state/resource";
 import { pausedId } from "../state/selection";
 import { type Model, readOnlyReason } from "../state/session";
@@ -17,8 +17,12 @@ interface Proposal {
   effect: string;
   /** Another model may give the element's ID to another element. */
   proposedModelVersion: number;
-  /** A retry repeats the request_id, so the change is applied once. */
-  request: { request_id: string; update: Update };
+  /** A retry repeats it, so the change is applied once. */
+  requestId: string;
+  element: Element;
+  attributes: Attributes;
+  /** The ends whose status is among `attributes`. Each can have its own breaker. */
+  ends: { statusKey: string; busName: string }[];
 }
 
 const proposal = signal<Proposal | undefined>(undefined);
@@ -34,15 +38,18 @@ interface ChangeButtonProps {
 /** Opens the dialog for setting `attributes` of `element`. */
 export function ChangeButton({ model, element, action, attributes, effect }: ChangeButtonProps) {
   const proposeChange = () => {
+    const busNames = element.buses.map((bus) => getBusName(model, bus));
     proposal.value = {
       title: `${action}: ${getElementName(model, element.id)}`,
-      location: element.buses.map((bus) => getBusName(model, bus)).join(" – "),
+      location: busNames.join(" – "),
       effect,
       proposedModelVersion: model.version,
-      request: {
-        request_id: `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`,
-        update: { [element.component]: [{ id: element.id, ...attributes }] },
-      },
+      requestId: `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`,
+      element,
+      attributes,
+      ends: busNames
+        .map((busName, index) => ({ statusKey: getStatusKeys(element)[index], busName }))
+        .filter(({ statusKey }) => statusKey in attributes),
     };
   };
   const disabledReason =
@@ -54,9 +61,9 @@ export function ChangeButton({ model, element, action, attributes, effect }: Cha
   );
 }
 
-async function submitChange(request: Proposal["request"]): Promise<Resource<TopologyChange>> {
+async function submitChange(requestId: string, update: Update): Promise<Resource<TopologyChange>> {
   try {
-    const change = await postJson<TopologyChange>("topology/changes", request);
+    const change = await postJson<TopologyChange>("topology/changes", { request_id: requestId, update });
     // The change is durable even if this read fails; the next poll repeats the read.
     await settleResource(loadChangesUpTo(change.topology_version));
     return { value: change };
@@ -66,23 +73,29 @@ async function submitChange(request: Proposal["request"]): Promise<Resource<Topo
   }
 }
 
-function ProposalDialog({ title, location, effect, proposedModelVersion, request }: Proposal) {
+function ProposalDialog(props: Proposal) {
+  const { title, location, effect, proposedModelVersion, requestId, element, attributes, ends } = props;
   const dialog = useRef<HTMLDialogElement>(null);
   const [isPending, setPending] = useState(false);
   const [{ value: change, error }, setResult] = useState<Resource<TopologyChange>>({});
+  const [selectedKeys, setSelectedKeys] = useState(Object.keys(attributes));
   useLayoutEffect(() => dialog.current?.showModal(), []);
 
   const confirmChange = async () => {
     setPending(true);
-    setResult(await submitChange(request));
+    const selectedAttributes = Object.fromEntries(selectedKeys.map((key) => [key, attributes[key]]));
+    setResult(await submitChange(requestId, { [element.component]: [{ id: element.id, ...selectedAttributes }] }));
     setPending(false);
   };
+  const toggleKey = (key: string) =>
+    setSelectedKeys((keys) => (keys.includes(key) ? keys.filter((other) => other !== key) : [...keys, key]));
   // A browser closes a dialog on Escape, and does not always let the page prevent that.
   const closeDialog = () => {
     if (isPending) dialog.current?.showModal();
     else proposal.value = undefined;
   };
   const isOutdated = !change && (isModelOutdated.value || modelVersion.value !== proposedModelVersion);
+  const canConfirm = !isPending && !isOutdated && selectedKeys.length > 0;
   return (
     <dialog ref={dialog} aria-label={title} onClose={closeDialog}>
       <h2>{title}</h2>
@@ -92,6 +105,22 @@ function ProposalDialog({ title, location, effect, proposedModelVersion, request
           ? `Saved as topology version ${change.topology_version}, effective from ${formatTime(change.effective_snapshot_id)}.`
           : effect}
       </p>
+      {!change && ends.length > 1 && (
+        <>
+          <p>Select only the ends whose breakers have this state. Telemetry changes only the ends that it reports.</p>
+          {ends.map(({ statusKey, busName }) => (
+            <label key={statusKey}>
+              <input
+                type="checkbox"
+                checked={selectedKeys.includes(statusKey)}
+                disabled={isPending || error !== undefined}
+                onChange={() => toggleKey(statusKey)}
+              />
+              {busName} ({statusKey})
+            </label>
+          ))}
+        </>
+      )}
       {error && <p class="error">{error}</p>}
       {isOutdated && <p class="error">Another network model was activated. Select the element again.</p>}
       <footer>
@@ -99,7 +128,7 @@ function ProposalDialog({ title, location, effect, proposedModelVersion, request
           {change || error ? "Done" : "Cancel"}
         </button>
         {!change && (
-          <button type="button" class="primary" disabled={isPending || isOutdated} onClick={confirmChange}>
+          <button type="button" class="primary" disabled={!canConfirm} onClick={confirmChange}>
             Confirm
           </button>
         )}
@@ -109,5 +138,5 @@ function ProposalDialog({ title, location, effect, proposedModelVersion, request
 }
 
 export function ChangeDialog() {
-  return proposal.value ? <ProposalDialog key={proposal.value.request.request_id} {...proposal.value} /> : null;
+  return proposal.value ? <ProposalDialog key={proposal.value.requestId} {...proposal.value} /> : null;
 }

@@ -180,6 +180,26 @@ def test_escape_does_not_close_the_dialog_of_a_pending_change(console):
     expect(console.dialog).to_be_hidden()
 
 
+def test_entry_for_one_breaker_ends_with_that_breakers_next_report(console, cluster):
+    line = NETWORK.lines[1]
+    console.search_element(str(line))
+    state = get_switch_row(console, line).locator("td").nth(1)
+    get_switch_row(console, line).get_by_role("button", name="Set open").click()
+    from_end, to_end = (
+        console.dialog.get_by_role("checkbox", name=f"bus {NETWORK.elements[line][f'{end}_node']} ({end}_status)")
+        for end in ("from", "to")
+    )
+    from_end.uncheck()
+    to_end.uncheck()
+    expect(console.dialog.get_by_role("button", name="Confirm")).to_be_disabled()
+    from_end.check()
+    console.click_button("Confirm")
+    console.click_button("Done")
+    expect(state).to_have_text("Partly open")
+    post_change(cluster, {"line": [{"id": line, "from_status": 1}]})
+    expect(state).to_have_text("Closed")
+
+
 def test_findings_follow_the_paused_snapshot_and_give_a_tap_as_an_offset(console, cluster):
     paused_id = publish_estimate(cluster)
     wait_until(lambda: console.get_snapshot_id() == paused_id, "the estimate is displayed")
