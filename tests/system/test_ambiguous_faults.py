@@ -1,0 +1,76 @@
+"""Faults that the readings cannot tell from another explanation."""
+
+import numpy as np
+import pytest
+
+from gridse_check.reference.dataset import apply_update
+from gridse_check.simulation import PowerFlow
+from small_networks import Feeder, MeteredFeeder, find_element
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tap that nothing else measures absorbs the error")
+def test_error_bar_covers_a_lone_meter_with_a_small_gain_error_at_an_unmetered_load(case):
+    feeder = Feeder(4)
+    feeder.add_voltage_sensor(feeder.nodes[0], 0.002)
+    low_node = feeder.add_node(400)
+    feeder.add_transformer(feeder.nodes[-1], low_node, 4e5, uk=0.04)
+    feeder.add_load(low_node, 2e5 + 6e4j)
+    sensor = feeder.add_voltage_sensor(low_node, 0.004)
+    flow = PowerFlow(feeder.dataset)
+    readings = flow.simulate_readings()
+    find_element(readings, sensor)["u_measured"] *= 0.97
+
+    estimate = case.estimate_network(apply_update(feeder.dataset, readings))
+
+    assert estimate.suspect_zones or estimate.compute_normalized_errors(abs(flow.node_voltages)).max() < 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both shunts stay in doubt and share the error")
+def test_equal_shunts_with_one_wrong_status_get_no_impossible_power(case):
+    feeder, rated_power = MeteredFeeder(), 1e6
+    shunts = [
+        feeder.add_element("shunt", node=feeder.nodes[3], status=1, g1=0, b1=rated_power / 20e3**2) for _ in range(2)
+    ]
+    true_network = apply_update(feeder.dataset, {"shunt": [{"id": shunts[0], "status": 0}]})
+
+    estimate = case.estimate_network(apply_update(feeder.dataset, PowerFlow(true_network).simulate_readings()))
+
+    powers = np.array([estimate.elements[shunt].get("q", np.nan) for shunt in shunts])
+    assert estimate.suspect_zones or not any(abs(powers / rated_power + 0.5) < 0.3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any large flow contradicts an open branch")
+@pytest.mark.parametrize("sentinel", [2**31 - 1, -3.4e38])
+def test_sentinel_on_an_open_branch_makes_no_zone_suspect(case, sentinel):
+    feeder = MeteredFeeder()
+    sensor = feeder.add_power_sensor(feeder.add_line(feeder.nodes[2], feeder.nodes[-1], to_status=0))
+    network = feeder.simulate_network()
+    find_element(network, sensor)["p_measured"] = sentinel
+
+    assert case.estimate_network(network).suspect_zones == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the flow takes the whole doubt, each meter a part of it")
+def test_good_flow_keeps_its_influence_against_faulty_load_meters(case):
+    flow_sensor = 597914733
+    case.generate_files("--seed=1", "--scale=0.1", "--snapshots=1", "--conditions=field")
+    (snapshot,) = case.iterate_generated_snapshots()
+    if flow_sensor in snapshot.bad_sensor_ids:
+        pytest.fail(f"the generator made sensor {flow_sensor} faulty")
+
+    (estimate,) = case.estimate_files()
+
+    sigma = find_element(snapshot.dataset, flow_sensor)["power_sigma"]
+    assert abs(estimate.elements[flow_sensor]["p_residual"]) < 6 * sigma
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few readings raise a tolerance above its start")
+def test_intervals_cover_a_sparsely_metered_network_with_three_times_the_usual_errors(case):
+    case.generate_files(
+        "--seed=1400", "--scale=0.05", "--snapshots=1", "--conditions=field", "--metering=sparse", "--severity=3"
+    )
+    (snapshot,) = case.iterate_generated_snapshots()
+
+    (estimate,) = case.estimate_files()
+
+    assert np.mean(estimate.compute_normalized_errors(abs(snapshot.true_voltages)) < 1.96) > 0.9
