@@ -94,6 +94,11 @@ std::string ClusterClient::send_request(net::HttpRequest request, net::Duration 
   if (response->status == 410) {
     throw ExpiredError(describe_problem(*response));
   }
+  if (response->status == 401) {
+    // Each gateway reads the tokens from its own machine's cluster.toml, so another may accept this one.
+    throw api::HttpError(401,
+                         fmt::format("{}: {}", access_.gateway_urls[preferred_gateway_], describe_problem(*response)));
+  }
   if (response->status != 200) {
     throw api::HttpError(response->status, describe_problem(*response));
   }

@@ -1,5 +1,6 @@
 """Changes of the access tokens in cluster.toml take effect, and what prevents that is reported without a secret."""
 
+import json
 import os
 import tomllib
 
@@ -49,6 +50,14 @@ def test_revocation_applies_although_the_modification_time_is_unchanged(cluster)
     replace_keeping_time(path, text)
     wait_for_status_code(cluster, 401)
     assert read_token_warnings(cluster) == []
+
+
+def test_command_names_the_gateway_that_refuses_its_token(cluster, run_gridse, tmp_path):
+    access = cluster.read_cluster_file() | {"token": SECRET}
+    (tmp_path / "access.json").write_text(json.dumps(access))
+    process = run_gridse("backup", "create", tmp_path / "backup", "--cluster", tmp_path / "access.json", check=False)
+    assert any(f"{url}: " in process.stderr for url in access["gateways"])
+    assert "(status 401)" in process.stderr
 
 
 def test_status_names_gateways_whose_tokens_differ(deployment):
