@@ -670,6 +670,11 @@ paths:
       operationId: restoreBlobs
       summary: Store the blobs of a Protobuf PutRequest in a cluster without a log
       security: [token: [admin]]
+      parameters:
+        - name: checkpoint_digest
+          in: query
+          description: The hexadecimal SHA-256 digest of the Checkpoint. A cluster that was restored from it accepts blobs too
+          schema: {type: string}
       requestBody: *protobuf_body
       responses: &restore_responses
         "200":

@@ -31,28 +31,29 @@ std::vector<Blob> BackupClient::read_blobs(const std::vector<BlobReference>& ref
 }
 
 TransferSummary BackupClient::restore_backup(const BackupDirectory& backup, bool allows_missing_blobs) {
-  TransferSummary summary;
-  try {
-    summary = backup.read_all_blobs(std::bind_front(&BackupClient::upload_blobs, this));
-  } catch (const api::HttpError& error) {
-    // The cluster has a log. The last request succeeds if that is this backup's, and changes nothing.
-    if (error.status != 409) {
-      throw;
-    }
-  }
+  const Checkpoint checkpoint = backup.load_checkpoint();
+  const TransferSummary summary =
+      backup.read_all_blobs(std::bind_front(&BackupClient::upload_blobs, this, compute_checkpoint_digest(checkpoint)));
   if (summary.missing_blobs.blob_count > 0 && !allows_missing_blobs) {
     throw MissingBlobError(summary.missing_blobs, "Restore another copy of the backup, or pass --allow-missing");
   }
-  post_message("/v1/restore/checkpoint", backup.load_checkpoint());
+  post_message("/v1/restore/checkpoint", checkpoint);
+  if (summary.missing_blobs.permanent_count > 0) {
+    throw MissingBlobError(
+        summary.missing_blobs,
+        "Everything else is restored, but without a permanent blob the cluster may be unable to publish or to accept "
+        "topology changes. Restore an intact copy of this backup into it. Otherwise, `gridse model activate` with the "
+        "backup's network.json replaces the current model and its plans");
+  }
   return summary;
 }
 
-void BackupClient::upload_blobs(std::vector<Blob> blobs) {
+void BackupClient::upload_blobs(const std::string& checkpoint_digest, std::vector<Blob> blobs) {
   protocol::PutRequest request;
   for (Blob& blob : blobs) {
     request.add_blobs()->Swap(&blob);
     if (request.ByteSizeLong() >= kUploadBytes || &blob == &blobs.back()) {
-      post_message("/v1/restore/blobs", std::exchange(request, {}));
+      post_message("/v1/restore/blobs?checkpoint_digest=" + checkpoint_digest, std::exchange(request, {}));
     }
   }
 }

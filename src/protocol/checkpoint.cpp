@@ -14,6 +14,7 @@ constexpr std::array kKeyPrefixes = {"gridse/alarms", kCalibrationKey, "gridse/c
 // Below etcd's limits of 128 operations and 1.5 MB.
 constexpr std::size_t kMaxBatchOperations = 100;
 constexpr std::size_t kMaxBatchBytes = std::size_t{256} << 10;
+constexpr std::size_t kHexDigestLength = 64;
 
 template <typename RangeType>
 std::vector<Operation> make_prefix_operations() {
@@ -57,9 +58,7 @@ std::vector<std::vector<Operation>> make_batches(const Checkpoint& checkpoint) {
 class Restore : public std::enable_shared_from_this<Restore> {
  public:
   Restore(Environment& environment, const Checkpoint& checkpoint)
-      : environment_(environment),
-        batches_(make_batches(checkpoint)),
-        digest_(encode_hex(compute_digest(checkpoint.SerializeAsString()))) {}
+      : environment_(environment), batches_(make_batches(checkpoint)), digest_(compute_checkpoint_digest(checkpoint)) {}
 
   Future<bool> run_step(Transaction transaction) {
     transaction.on_failure = {RangeOperation{kRestoreKey}, RangeOperation{kTopologyLog.get_head_key()}};
@@ -111,6 +110,20 @@ Future<Checkpoint> read_checkpoint(Environment& environment) {
 
 Future<bool> restore_checkpoint(Environment& environment, const Checkpoint& checkpoint) {
   return std::make_shared<Restore>(environment, checkpoint)->run_step({.on_success = {PutOperation{kBarrierKey}}});
+}
+
+std::string compute_checkpoint_digest(const Checkpoint& checkpoint) {
+  return encode_hex(compute_digest(checkpoint.SerializeAsString()));
+}
+
+Future<bool> check_restorable(Environment& environment, const std::optional<std::string>& checkpoint_digest) {
+  const Transaction transaction{.on_success = {RangeOperation{kRestoreKey}, RangeOperation{kTopologyLog.get_head_key()},
+                                               PutOperation{kBarrierKey}}};
+  return run_transaction(environment, transaction).then([checkpoint_digest](const TransactionResult& result) {
+    const std::vector<KeyValue>& progress = result.ranges.at(0);
+    return result.ranges.at(1).empty() ||
+           (!progress.empty() && progress.front().value.substr(0, kHexDigestLength) == checkpoint_digest);
+  });
 }
 
 CommitEntry get_commit_head(const Checkpoint& checkpoint) {

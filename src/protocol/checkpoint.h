@@ -16,6 +16,12 @@ Future<Checkpoint> read_checkpoint(Environment& environment);
 // resumes. The result is false if the cluster has a log of another origin. Throws InputError for an invalid key.
 Future<bool> restore_checkpoint(Environment& environment, const Checkpoint& checkpoint);
 
+// The result is hexadecimal.
+std::string compute_checkpoint_digest(const Checkpoint& checkpoint);
+
+// The result is true if the cluster has no log, or one that was restored from the checkpoint with `checkpoint_digest`.
+Future<bool> check_restorable(Environment& environment, const std::optional<std::string>& checkpoint_digest);
+
 // Both throw InputError if the head is absent or malformed.
 CommitEntry get_commit_head(const Checkpoint& checkpoint);
 TopologyEntry get_topology_head(const Checkpoint& checkpoint);

@@ -89,9 +89,9 @@ Future<net::HttpResponse> restore_blobs(Services& services, const Request& reque
     check_reference(blob.reference());
     blobs.push_back(std::move(blob));
   }
-  return services.reader.log.read_heads()
-      .then([&services, blobs = std::move(blobs)](const protocol::LogHeads& heads) mutable {
-        if (heads.topology) {
+  return protocol::check_restorable(services.reader.environment, request.find_text("checkpoint_digest"))
+      .then([&services, blobs = std::move(blobs)](bool is_restorable) mutable {
+        if (!is_restorable) {
           throw make_existing_log_error();
         }
         Future<bool> result;
@@ -132,7 +132,7 @@ void add_backup_routes(Router& router, Services& services) {
   constexpr AccessRole kRole = AccessRole::kAdmin;
   router.add_route({"GET", "/v1/backup/checkpoint", kRole, {"base_snapshot_id", "base_digest"}, bind(get_checkpoint)});
   router.add_route({"POST", "/v1/backup/blobs", kRole, {}, bind(read_blobs), kMaxReferenceListBytes});
-  router.add_route({"POST", "/v1/restore/blobs", kRole, {}, bind(restore_blobs), kMaxUploadBytes});
+  router.add_route({"POST", "/v1/restore/blobs", kRole, {"checkpoint_digest"}, bind(restore_blobs), kMaxUploadBytes});
   router.add_route({"POST", "/v1/restore/checkpoint", kRole, {}, bind(restore_checkpoint), kMaxUploadBytes});
 }
 

@@ -31,6 +31,17 @@ void set_activated_model(const TopologyRecord& proposal, TopologyRecord& record)
   record.clear_checkpoint_version();
 }
 
+// Returns nullptr while the layout is loading. An activation of the current network reuses no blob, so it replaces the
+// plans and layouts that every store has lost.
+std::shared_ptr<const NetworkLayout> find_reusable_layout(ClusterView& view, const TopologyRequest& activation,
+                                                          const TopologyRecord& head) {
+  if (activation.network_digest() == head.network_digest()) {
+    return std::make_shared<const NetworkLayout>();
+  }
+  const std::optional<Topology> topology = view.find_newest_topology();
+  return topology ? topology->network : nullptr;
+}
+
 }  // namespace
 
 void TopologyWriter::add_own_request(TopologyRequest request) {
@@ -297,8 +308,8 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
 void TopologyWriter::plan_activation(const TopologyRequest& request, const TopologyRecord& head) {
   PlannerDriver& driver = planners_.at(head.model_version());
   const std::shared_ptr<const ModelActivation> previous_activation = context_.view.find_activation(head);
-  const std::optional<Topology> topology = context_.view.find_newest_topology();
-  if (!previous_activation || !topology || !driver.is_ready(head.version())) {
+  const std::shared_ptr<const NetworkLayout> layout = find_reusable_layout(context_.view, request, head);
+  if (!previous_activation || !layout || !driver.is_ready(head.version())) {
     return;
   }
   std::shared_ptr<TopologyPlanner> planner;
@@ -319,7 +330,7 @@ void TopologyWriter::plan_activation(const TopologyRequest& request, const Topol
   *proposal.mutable_tolerances() = planner->get_model().tolerances();
   is_step_in_flight_ = true;
   driver.run_planner_task(
-      [planner, previous_activation, restored_json = request.restored_update_json(), layout = topology->network,
+      [planner, previous_activation, restored_json = request.restored_update_json(), layout,
        options = LayoutOptions{.stores = context_.stores,
                                .unwritable_stores = context_.store_monitor.get_unwritable_stores()}](
           TopologyPlanner& previous) {

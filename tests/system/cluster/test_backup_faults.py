@@ -1,10 +1,19 @@
 """Backups of a cluster that has lost a blob, and restores that are repeated or use the hosts of the lost cluster."""
 
+import contextlib
+import hashlib
+import json
 import re
 import shutil
+import sqlite3
+
+import pytest
 
 from .conftest import HOSTS
 from .harness import ClusterClient, wait_until
+from .release_fixture import CHANGE_COUNT
+
+PERMANENT_SEGMENT = "store/blobs-v3/0.blobs"
 
 
 def publish_estimates(cluster, count):
@@ -24,6 +33,39 @@ def corrupt_blobs(cluster, snapshot_id):
     for path in cluster.directory.glob("data/store-*/blobs-v3/[1-9]*.blobs"):
         pattern = b"(?s)(?<=" + re.escape(reference_end) + b")."
         path.write_bytes(re.sub(pattern, b"?", path.read_bytes()))
+
+
+def read_segment(path):
+    """Return the content of each blob by its digest."""
+    log = path.read_bytes()
+    with contextlib.closing(sqlite3.connect(f"{path}-index")) as index:
+        rows = index.execute("SELECT digest, content_offset, content_size FROM blobs").fetchall()
+    return {digest: log[offset : offset + size] for digest, offset, size in rows}
+
+
+def corrupt_content(path, content):
+    path.write_bytes(path.read_bytes().replace(content, bytes(len(content))))
+
+
+def find_path_to_plan(backup):
+    """Return the contents of the blobs from the first LayoutIndex down to one feeder's Plan."""
+    blobs = read_segment(backup / PERMANENT_SEGMENT)
+    network_digest = hashlib.sha256((backup / "network.json").read_bytes()).digest()
+    (model,) = (content for content in blobs.values() if network_digest in content)
+    model_digests = {digest for digest in blobs if digest in model}
+    # Only a LayoutIndex shares a reference with the Model: that of the Directory.
+    (index,) = (content for content in blobs.values() if content != model and any(d in content for d in model_digests))
+    path = [index]
+    while child_digests := [digest for digest in blobs.keys() - model_digests if digest in path[-1]]:
+        path.append(blobs[min(child_digests)])
+    return path
+
+
+def back_up_and_replace(cluster, start_cluster, run_gridse, backup):
+    """Stop `cluster` after its backup, and return one that awaits a restore."""
+    run_gridse("backup", "create", backup, "--cluster", cluster.cluster_file)
+    cluster.stop_process()
+    return start_cluster("--await-restore", "--workers", 2, network=backup / "network.json", name="restored")
 
 
 def test_lost_blob_does_not_prevent_the_backup_and_restore_of_the_rest(start_cluster, run_gridse, tmp_path):
@@ -54,12 +96,63 @@ def test_restore_can_be_repeated_after_it_has_succeeded(start_cluster, run_grids
     backup = tmp_path / "backup"
     original = start_cluster("--workers", 2)
     publish_estimates(original, 1)
-    run_gridse("backup", "create", backup, "--cluster", original.cluster_file)
-    original.stop_process()
-    restored = start_cluster("--await-restore", "--workers", 2, network=backup / "network.json", name="restored")
+    restored = back_up_and_replace(original, start_cluster, run_gridse, backup)
     for _ in range(2):
         run_gridse("backup", "restore", backup, "--cluster", restored.cluster_file)
         restored.wait_until_ready()
+
+
+def test_restore_of_an_intact_copy_adds_the_missing_blobs(start_cluster, run_gridse, tmp_path):
+    backup = tmp_path / "backup"
+    original = start_cluster("--workers", 2)
+    estimates = publish_estimates(original, 2)
+    restored = back_up_and_replace(original, start_cluster, run_gridse, backup)
+    incomplete = shutil.copytree(backup, tmp_path / "incomplete", ignore=shutil.ignore_patterns("[1-9]*.blobs*"))
+    command = ("backup", "restore", "--cluster", restored.cluster_file)
+    assert "missing or corrupt" in run_gridse(*command, incomplete, "--allow-missing").stderr
+    restored.wait_until_ready()
+    assert "missing or corrupt" in run_gridse(*command, incomplete, check=False).stderr
+    run_gridse(*command, backup)
+    assert {snapshot_id: restored.read_estimate(snapshot_id).content for snapshot_id in estimates} == estimates
+
+
+@pytest.mark.parametrize("depth", [0, -1], ids=["layout_index", "plan"])
+def test_activation_of_the_current_model_replaces_a_lost_blob(depth, start_cluster, run_gridse, tmp_path):
+    backup = tmp_path / "backup"
+    original = start_cluster("--workers", 2)
+    restored = back_up_and_replace(original, start_cluster, run_gridse, backup)
+    corrupt_content(backup / PERMANENT_SEGMENT, find_path_to_plan(backup)[depth])
+    access = ("--cluster", restored.cluster_file)
+    restore = run_gridse("backup", "restore", backup, "--allow-missing", *access, check=False)
+    run_gridse("model", "activate", backup / "network.json", *access)
+    restored.wait_until_ready()
+    publish_estimates(restored, 1)
+    assert restore.returncode == 1
+    assert "gridse model activate" in restore.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the request IDs in that archive are unknown")
+def test_changes_are_accepted_without_a_recent_archive_of_the_log(start_cluster, run_gridse, network_file, tmp_path):
+    backup = tmp_path / "backup"
+    load_id = json.loads(network_file.read_text())["data"]["sym_load"][0][0]
+    update = {"sym_load": [{"id": load_id, "status": 0}]}
+    original = start_cluster("--workers", 2)
+    for index in range(CHANGE_COUNT):
+        original.exchange_json("POST", "/v1/topology/changes", json={"request_id": str(index), "update": update})
+
+    def copy_archives():
+        run_gridse("backup", "create", backup, "--cluster", original.cluster_file)
+        return [blob for blob in read_segment(backup / PERMANENT_SEGMENT).values() if b"TopologyRecord" in blob]
+
+    archive, *_ = wait_until(copy_archives, "the backup has an archive of the topology log")
+    restored = back_up_and_replace(original, start_cluster, run_gridse, backup)
+    corrupt_content(backup / PERMANENT_SEGMENT, archive)
+    command = ("backup", "restore", backup, "--allow-missing", "--cluster", restored.cluster_file)
+    assert "to accept topology changes" in run_gridse(*command, check=False).stderr
+    restored.wait_until_ready()
+    response = restored.send_request("POST", "/v1/topology/changes", json={"request_id": "new", "update": update})
+    if not response.ok:
+        pytest.fail(response.text)
 
 
 def test_data_of_another_cluster_is_refused_or_moved_aside_for_a_restore(
