@@ -114,11 +114,9 @@ void Committer::advance_committer() {
   pending_skips_.erase(pending_skips_.begin(), pending_skips_.upper_bound(decided_id));
   while (!rounds_.empty() && context_.check_time_reached(get_expiry_time_ms(rounds_.begin()->first))) {
     const auto round = rounds_.extract(rounds_.begin());
-    add_pending_skip(round.key(),
-                     deliveries_.has_backlog()
-                         ? SkipReason{DELIVERY_BACKLOG, "the gateways were still encoding an earlier estimate"}
-                         : round.mapped().describe_failure());
-    expired_round_load_ = round.mapped().measure_load();
+    add_pending_skip(round.key(), describe_skip(round.key(), round.mapped()));
+    expired_round_load_ =
+        model_upgrader_.uses_outdated_model(round.key()) ? SnapshotLoad() : round.mapped().measure_load();
   }
   if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit;
       head && head->record.has_last_publication()) {
@@ -135,6 +133,16 @@ void Committer::advance_committer() {
       context_.trigger.schedule_run(kRetryDelay);
     });
   }
+}
+
+SkipReason Committer::describe_skip(SnapshotId snapshot_id, const SnapshotRound& round) const {
+  if (model_upgrader_.uses_outdated_model(snapshot_id)) {
+    return {NO_FACTORS, "the network model of an earlier release was still being upgraded"};
+  }
+  if (deliveries_.has_backlog()) {
+    return {DELIVERY_BACKLOG, "the gateways were still encoding an earlier estimate"};
+  }
+  return round.describe_failure();
 }
 
 void Committer::add_pending_skip(SnapshotId snapshot_id, const SkipReason& reason) {
@@ -214,7 +222,8 @@ std::optional<CommitRecord> Committer::prepare_early_skip(SnapshotId snapshot_id
 // A switch that precedes the snapshot and is about to be appended would make the estimate wrong, so it goes first.
 // Another estimate would only lengthen the gateways' backlog, so it waits for that too, and may be skipped.
 std::optional<Publication> Committer::prepare_publication(SnapshotId snapshot_id) {
-  if (!rounds_.contains(snapshot_id) || (snapshot_id != appended_publication_id_ && deliveries_.has_backlog()) ||
+  if (!rounds_.contains(snapshot_id) || model_upgrader_.uses_outdated_model(snapshot_id) ||
+      (snapshot_id != appended_publication_id_ && deliveries_.has_backlog()) ||
       (topology_writer_.has_pending_change(snapshot_id) &&
        !context_.check_time_reached(snapshot_id + context_.cluster.cutoffs.get_freeze_cutoff().count()))) {
     return std::nullopt;

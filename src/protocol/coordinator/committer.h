@@ -6,6 +6,7 @@
 #include <map>
 
 #include "protocol/coordinator/delivery_monitor.h"
+#include "protocol/coordinator/model_upgrader.h"
 #include "protocol/coordinator/snapshot_round.h"
 #include "protocol/coordinator/topology_writer.h"
 
@@ -13,8 +14,11 @@ namespace gridse::protocol {
 
 class Committer {
  public:
-  Committer(CoordinatorContext& context, TopologyWriter& topology_writer)
-      : context_(context), topology_writer_(topology_writer), tolerance_updater_(context, topology_writer) {}
+  Committer(CoordinatorContext& context, TopologyWriter& topology_writer, const ModelUpgrader& model_upgrader)
+      : context_(context),
+        topology_writer_(topology_writer),
+        model_upgrader_(model_upgrader),
+        tolerance_updater_(context, topology_writer) {}
 
   // Records frame notices, factors, shards and the twins' notices, and ignores other messages.
   void record_message(const std::string& sender, const Envelope& message);
@@ -30,6 +34,7 @@ class Committer {
   // Returns nullptr for an expired snapshot.
   SnapshotRound* find_or_add_round(SnapshotId snapshot_id);
   [[nodiscard]] std::int64_t get_expiry_time_ms(SnapshotId snapshot_id) const;
+  [[nodiscard]] SkipReason describe_skip(SnapshotId snapshot_id, const SnapshotRound& round) const;
   void add_pending_skip(SnapshotId snapshot_id, const SkipReason& reason);
   void add_load_feedback(CommitRecord& record) const;
   void add_delivery(const CommitRecord& head, const CommitRecord& record, SnapshotLoad& load) const;
@@ -40,6 +45,7 @@ class Committer {
 
   CoordinatorContext& context_;
   const TopologyWriter& topology_writer_;
+  const ModelUpgrader& model_upgrader_;
   ToleranceUpdater tolerance_updater_;
   std::map<SnapshotId, SnapshotRound> rounds_;
   // The rounds that passed their commit cutoff, as disjoint ranges with a reason, by their last snapshot ID.

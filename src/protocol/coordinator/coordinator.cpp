@@ -24,7 +24,7 @@ class Coordinator final : public Role {
       : context_(environment, cluster, options.node_name, [this] { advance_parts(); }),
         archive_record_count_(options.archive_record_count),
         topology_writer_(context_, std::move(options)),
-        committer_(context_, topology_writer_),
+        committer_(context_, topology_writer_, model_upgrader_),
         progress_relay_(context_),
         worker_pool_(context_) {}
 

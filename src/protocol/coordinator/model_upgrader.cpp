@@ -34,6 +34,11 @@ void ModelUpgrader::advance_upgrader() {
   }
 }
 
+bool ModelUpgrader::uses_outdated_model(SnapshotId undecided_snapshot_id) const {
+  const TopologyRecord* record = context_.view.find_topology_record(undecided_snapshot_id);
+  return !is_cancelled_ && record != nullptr && record->compiler_version() != kCompilerVersion;
+}
+
 void ModelUpgrader::read_blobs(std::vector<BlobReference> references,
                                std::function<void(std::vector<std::string>)> callback) {
   context_.blobs.get_blobs(std::move(references), kModelTransferTimeout,

@@ -14,6 +14,8 @@ class ModelUpgrader {
   void advance_upgrader();
   // Whether a snapshot with the current time would use a model that is being replaced.
   [[nodiscard]] bool is_upgrading() const { return is_upgrading_; }
+  // Whether the snapshot's model is one that this class replaces. False until its topology record is loaded.
+  [[nodiscard]] bool uses_outdated_model(SnapshotId undecided_snapshot_id) const;
 
  private:
   // After a timeout, the next call of advance_upgrader starts again.

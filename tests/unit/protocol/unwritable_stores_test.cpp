@@ -5,6 +5,7 @@
 #include "protocol/log_keys.h"
 #include "protocol/placement.h"
 #include "protocol/record_codec.h"
+#include "protocol/timeouts.h"
 #include "unit/protocol/cluster_fixture.h"
 
 namespace gridse::protocol {
@@ -35,6 +36,24 @@ class UnwritableStoresTest : public ClusterTest {
     }
     throw std::logic_error("every feeder shares two stores with the manifests");
   }
+
+  // Returns the initial topology record, without waiting for readiness.
+  TopologyRecord start_with_model_of_earlier_release() {
+    start_cluster();
+    TopologyRecord record = read_topology(kInitialTopologyVersion);
+    record.clear_compiler_version();
+    for (const NodeDescription& node : cluster.nodes) {
+      simulation.get_node(node.name).kill();
+    }
+    simulation.run_for(2s);
+    MemoryKeyValueStore& etcd = simulation.get_key_value_store();
+    etcd = {};
+    etcd.apply_transaction(
+        {.on_success = {PutOperation{kTopologyLog.get_record_key(kInitialTopologyVersion), encode_record(record)},
+                        PutOperation{kTopologyLog.get_head_key(), encode_record(record)}}});
+    start_all_nodes();
+    return record;
+  }
 };
 
 TEST_F(UnwritableStoresTest, SwitchInTheirFeederStopsNoPublication) {
@@ -50,24 +69,29 @@ TEST_F(UnwritableStoresTest, SwitchInTheirFeederStopsNoPublication) {
 }
 
 TEST_F(UnwritableStoresTest, ModelOfAnEarlierReleaseIsCompiledAgain) {
-  start_cluster();
-  TopologyRecord record = read_topology(kInitialTopologyVersion);
-  record.clear_compiler_version();
-  for (const NodeDescription& node : cluster.nodes) {
-    simulation.get_node(node.name).kill();
-  }
-  simulation.run_for(2s);
-  MemoryKeyValueStore& etcd = simulation.get_key_value_store();
-  etcd = {};
-  etcd.apply_transaction(
-      {.on_success = {PutOperation{kTopologyLog.get_record_key(kInitialTopologyVersion), encode_record(record)},
-                      PutOperation{kTopologyLog.get_head_key(), encode_record(record)}}});
-  start_all_nodes();
+  const TopologyRecord record = start_with_model_of_earlier_release();
   simulation.get_node(record.model().stores(0)).kill();
   simulation.get_node(record.model().stores(1)).kill();
   simulation.run_for(20s);
   ASSERT_EQ(gateways.at("gateway-0")->find_unready_reason(), std::nullopt);
   EXPECT_EQ(read_topology(kInitialTopologyVersion + 1).compiler_version(), kCompilerVersion);
+}
+
+TEST_F(UnwritableStoresTest, NoEstimateUsesThePlansOfAnEarlierRelease) {
+  const TopologyRecord record = start_with_model_of_earlier_release();
+  simulation.get_node(record.model().stores(0)).kill();
+  const BlobReference chunk = decode_record<Model>(read_blob(record.model())).network_chunks(0);
+  drop_messages([&](const std::string&, const std::string&, const Envelope& message) {
+    return message.has_store() && message.store().SerializeAsString().find(chunk.digest()) != std::string::npos;
+  });
+  simulation.run_for(3s);
+  EXPECT_THAT(run_snapshot().record.skip_reason(), testing::HasSubstr("earlier release"));
+
+  drop_messages([](const std::string&, const std::string&, const Envelope&) { return false; });
+  simulation.run_for(2 * kModelTransferTimeout);
+  const SnapshotOutcome outcome = run_snapshot();
+  ASSERT_TRUE(is_published(outcome.record)) << outcome.record.skip_reason();
+  EXPECT_EQ(outcome.manifest.topology_version(), kInitialTopologyVersion + 1);
 }
 
 TEST_F(UnwritableStoresTest, LateFramesCostOnlyTheirFeeder) {
