@@ -7,4 +7,4 @@ The reading's own value was not subtracted from the expected one either.
 
 **Fix.** The nearest measured flow above scales the expected power and its spread down. An outage lowers that flow too, but the spread is relative, so a zero stays as significant unless the sensor's noise hides it.
 
-**Test.** `test_light_load_without_meters_is_no_outage`. **Cost.** None measured. A head flow has no flow above it, so one within 6 σ of zero can still be suspect.
+**Test.** `test_light_load_without_meters_is_no_outage`. **Cost.** It [hid large outages](bug-large-outage-lowers-load-level.md). A head flow has no flow above it, so one within 6 σ of zero can still be suspect.

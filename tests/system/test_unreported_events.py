@@ -186,8 +186,11 @@ def test_tap_on_side_1_of_a_three_winding_transformer_is_one_fault(case, positio
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="three loads that read 0 are more likely idle than without supply"
 )
-def test_outage_of_three_metered_loads_without_a_voltage_sensor_is_suspect(case):
+@pytest.mark.parametrize("has_flow_sensor", [False, True])
+def test_outage_of_three_metered_loads_without_a_voltage_sensor_is_suspect(case, has_flow_sensor):
     feeder = Feeder(12)
+    if has_flow_sensor:
+        feeder.add_power_sensor(feeder.lines[-3], 5e4)
     feeder.add_voltage_sensor(feeder.nodes[0])
     for load in feeder.loads.values():
         feeder.add_power_sensor(load)
@@ -238,6 +241,20 @@ def test_light_load_without_meters_is_no_outage(case):
     del readings["sym_current_sensor"][0]["i_angle_measured"]
 
     assert case.estimate_network(apply_update(feeder.dataset, readings)).suspect_zones == []
+
+
+def test_large_outage_does_not_pass_for_light_load(case):
+    feeder = Feeder(21)
+    feeder.add_voltage_sensor(feeder.nodes[0])
+    feeder.add_power_sensor(feeder.lines[0], 1e4)
+    feeder.add_current_sensor(feeder.lines[1], 3)
+    for line in feeder.dataset["line"]:
+        line["c1"] = 0
+    truth = apply_update(feeder.dataset, {"line": [{"id": feeder.lines[1], "from_status": 0}]})
+    readings = PowerFlow(truth).simulate_readings()
+    readings["sym_current_sensor"][0].pop("i_angle_measured", None)
+
+    assert feeder.nodes[-1] in case.estimate_network(apply_update(feeder.dataset, readings)).suspect_node_ids
 
 
 def test_lone_sensor_above_a_wrong_tap_is_covered_and_not_listed(case):

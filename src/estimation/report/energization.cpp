@@ -1,5 +1,7 @@
 #include "estimation/report/energization.h"
 
+#include <numbers>
+
 #include "estimation/error_model/faults.h"
 #include "estimation/error_model/significance.h"
 
@@ -12,6 +14,8 @@ using grid::SensorKind;
 constexpr int kDeadToLiveRatio = 4;
 // Another feeder is taken to have enough loads that they are never all idle.
 constexpr int kNeighborLoadCount = 5;
+// The density of a load level that is far from 1, over the density at 1.
+constexpr double kUnusualLevelDensity = 1e-3;
 
 bool is_measured(const grid::Reading& reading) {
   return reading.is_usable(0) && reading.origin == grid::Origin::kMeasured;
@@ -121,33 +125,57 @@ void sum_subtrees(const FeederTree& tree, std::span<SupplyEvidence> subtrees) {
 
 bool is_near_zero(const Row& flow) { return sum_entries(flow.value * flow.value / flow.variance) <= kSuspectChiSquare; }
 
-// Returns by vertex the factor, at most 1, by which the nearest measured flow above it is below the expected one.
-std::vector<double> compute_load_levels(const FeederTree& tree, std::span<const std::pair<Index, const Row*>> flows,
-                                        std::span<const SupplyEvidence> subtrees) {
-  std::vector<double> levels(subtrees.size());
+// A measured flow that is not zero, and what the injections beyond it are expected to be.
+struct UpstreamFlow {
+  double magnitude = 0;
+  Complex expected_power;
+
+  // Returns the factor on the expected injections that gives this flow, if `lost_power` of them has no supply.
+  [[nodiscard]] double compute_load_level(Complex lost_power = {}) const {
+    return magnitude == 0 ? 1 : magnitude / compute_magnitude(expected_power - lost_power);
+  }
+};
+
+// Returns by vertex the nearest one at or above it.
+std::vector<UpstreamFlow> find_upstream_flows(const FeederTree& tree,
+                                              std::span<const std::pair<Index, const Row*>> flows,
+                                              std::span<const SupplyEvidence> subtrees) {
+  std::vector<UpstreamFlow> nearest(subtrees.size());
   for (const auto& [vertex, row] : flows) {
     if (is_near_zero(*row)) continue;
-    const double level = compute_magnitude(to_complex(row->value)) / compute_magnitude(subtrees[vertex].expected_power);
-    levels[vertex] = std::max(levels[vertex], std::min(level, 1.0));
+    nearest[vertex] = {std::max(nearest[vertex].magnitude, compute_magnitude(to_complex(row->value))),
+                       subtrees[vertex].expected_power};
   }
-  for (std::size_t index = 0; index < levels.size(); ++index) {
+  for (std::size_t index = 0; index < nearest.size(); ++index) {
     const Index parent = tree.vertices[index].parent;
-    if (levels[index] == 0) levels[index] = parent == kNoIndex ? 1 : levels[parent];
+    if (nearest[index].magnitude == 0 && parent != kNoIndex) nearest[index] = nearest[parent];
   }
-  return levels;
+  return nearest;
 }
 
-// A flow is compared with the loads beyond it, and not with other flows, which an outage changes too. Those only show
-// a low `load_level`, which all loads share.
-void compare_flow(const FeederTree& tree, Index vertex, const Row& row, double load_level,
+// The prior of a load level is about log-normal, with a factor of 2 as its standard deviation, and has flat tails.
+double compute_level_density(double level) {
+  // This approximates log2(level) with the same bits on every CPU.
+  const double root = std::sqrt(std::sqrt(level));
+  const double deviation = 2 * std::numbers::log2e * (root - (1 / root));
+  return approximate_exponential(-square(deviation) / 2) + kUnusualLevelDensity;
+}
+
+// A flow is compared with the loads beyond it, and not with other flows, which an outage changes too. `upstream` only
+// shows a low level, which all loads share. That is evidence too, if an outage would leave the others at a usual level.
+void compare_flow(const FeederTree& tree, Index vertex, const Row& row, const UpstreamFlow& upstream,
                   std::span<SupplyEvidence> subtrees) {
   SupplyEvidence& evidence = subtrees[vertex];
   if (evidence.has_supply() || !is_near_zero(row)) return;
+  const double load_level = std::min(upstream.compute_load_level(), 1.0);
+  const double level_ratio =
+      compute_level_density(upstream.compute_load_level(evidence.expected_power)) / compute_level_density(load_level);
   const Complex expected = load_level * evidence.expected_power;
   const Vector2 error = row.is_delivered(1) || row.kind == RowKind::kCurrentMagnitude
                             ? Vector2{compute_magnitude(expected) - compute_magnitude(to_complex(row.value)), 0}
                             : Vector2{std::abs(expected.real()) - std::abs(row.value[0]), 0};
   evidence.flow_likelihood_ratio =
+      std::max(level_ratio, 1.0) *
       compute_likelihood_ratio(row, error, row.variance + (square(load_level) * evidence.expected_variance));
   if (evidence.compute_outage_odds() <= kNegligibleFaultOdds) return;
   for (; vertex != kNoIndex; vertex = tree.vertices[vertex].parent) ++subtrees[vertex].idle_flow_count;
@@ -258,8 +286,8 @@ std::vector<SupplyEvidence> collect_supply_evidence(const FeederModel& model, st
     add_injections(model, zone, zone_readings, problems[zone], subtrees, flows);
   }
   sum_subtrees(tree, subtrees);
-  const std::vector<double> load_levels = compute_load_levels(tree, flows, subtrees);
-  for (const auto& [vertex, row] : flows) compare_flow(tree, vertex, *row, load_levels[vertex], subtrees);
+  const std::vector<UpstreamFlow> upstream_flows = find_upstream_flows(tree, flows, subtrees);
+  for (const auto& [vertex, row] : flows) compare_flow(tree, vertex, *row, upstream_flows[vertex], subtrees);
 
   const std::vector<bool> is_unconfirmed = find_unconfirmed_vertices(tree, subtrees);
   for (const FeederBorder& border : model.borders) {
