@@ -18,4 +18,4 @@
 
 **Cost.** If the surroundings had many substitutes during the violation, further ones may not double the sum, and can clear the alarm, as in 0.2.0
 (`LossOfReadingsAmongManySubstitutesDoesNotClear`, an expected failure).
-An `inferred` element is still judged by its standard deviation alone.
+An `inferred` element is still judged by its standard deviation alone. [A later fix](bug-lost-readings-judged-by-feeder.md) removed both costs for radial feeders.

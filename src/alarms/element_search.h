@@ -28,7 +28,7 @@ class AbsentElements {
 
 // Returns the feeders of `area`, and those of other areas that have an open alarm of `state` or one of its elements.
 // `host_feeder_ids` caches the latter between calls, because a search reads the plans of one area after another. It
-// must outlive the result.
+// must outlive the result. The feeders with such an element have their `inputs`, and so do the owners of their borders.
 protocol::Future<protocol::Estimate> load_alarm_estimate(protocol::Reader& reader,
                                                          const protocol::Publication& publication, Id area,
                                                          const AlarmState& state, std::set<Id>& host_feeder_ids);

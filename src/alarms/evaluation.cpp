@@ -8,6 +8,7 @@
 #include <unordered_set>
 
 #include "alarms/element_search.h"
+#include "alarms/exposure.h"
 #include "alarms/settings.h"
 #include "results/bus_values.h"
 #include "results/flows.h"
@@ -30,16 +31,22 @@ struct Observation {
   bool is_inferred = false;
   // Of its feeder; see sum_substitute_shares.
   double substitute_share = 0;
+  double exposure = kUnboundedExposure;
 
   // Positive beyond the limit.
   [[nodiscard]] double get_excess() const { return kind == UNDERVOLTAGE ? limit - value : value - limit; }
 };
 
+// One entry of Alarm.element_sigmas and of Alarm.element_exposures.
+struct Accuracy {
+  float sigma = std::numeric_limits<float>::infinity();
+  std::uint8_t exposure_code = encode_exposure(kUnboundedExposure);
+};
+
 // An open alarm, and what the current estimate says about its elements.
 struct Tracker {
   Alarm alarm;
-  // As Alarm.element_sigmas, by element ID.
-  std::map<Id, float> elements;
+  std::map<Id, Accuracy> elements;
   std::size_t observed_count = 0;
   std::optional<Observation> worst;
 };
@@ -125,8 +132,9 @@ std::unordered_map<Id, double> sum_substitute_shares(const protocol::Estimate& e
 
 class Evaluation {
  public:
-  Evaluation(std::int64_t snapshot_id, Index area, AlarmState& state, const ForeignAlarms& foreign)
-      : snapshot_id_(snapshot_id),
+  Evaluation(const protocol::Estimate& estimate, Index area, AlarmState& state, const ForeignAlarms& foreign)
+      : snapshot_id_(estimate.manifest->snapshot_id()),
+        exposures_(compute_exposures(estimate)),
         area_(area),
         settings_(complete_settings(state.settings())),
         state_(state),
@@ -170,7 +178,7 @@ class Evaluation {
     AbsentElements absent;
     for (const auto& [key, tracker] : trackers_) {
       if (tracker.observed_count < tracker.elements.size()) {
-        for (const auto& [element_id, sigma] : tracker.elements) {
+        for (const auto& [element_id, accuracy] : tracker.elements) {
           absent.add_element(tracker.alarm.kind(), element_id);
         }
       }
@@ -204,21 +212,29 @@ class Evaluation {
     for (int index = 0; index < alarm.element_ids_size(); ++index) {
       const Id element_id = alarm.element_ids(index);
       if (alarm.has_id() || !foreign_.has_element(alarm.kind(), element_id, get_rank(alarm))) {
-        tracker.elements[element_id] =
-            index < alarm.element_sigmas_size() ? alarm.element_sigmas(index) : std::numeric_limits<float>::infinity();
+        Accuracy& accuracy = tracker.elements[element_id];
+        if (index < alarm.element_sigmas_size()) {
+          accuracy.sigma = alarm.element_sigmas(index);
+        }
+        if (index < std::ssize(alarm.element_exposures())) {
+          accuracy.exposure_code = static_cast<std::uint8_t>(alarm.element_exposures()[index]);
+        }
       }
     }
     if (tracker.elements.empty()) {
       return;
     }
     Tracker& stored = trackers_[{alarm.feeder_id(), alarm.kind()}] = std::move(tracker);
-    for (const auto& [element_id, sigma] : stored.elements) {
+    for (const auto& [element_id, accuracy] : stored.elements) {
       trackers_by_element_.at(alarm.kind())[element_id] = &stored;
     }
     element_count_ += stored.elements.size();
   }
 
-  void observe_element(Id feeder_id, Index area, const Observation& observation) {
+  void observe_element(Id feeder_id, Index area, Observation observation) {
+    if (const auto exposure = exposures_.find(observation.element_id); exposure != exposures_.end()) {
+      observation.exposure = exposure->second;
+    }
     const bool is_violation = observation.is_energized && compute_significant_excess(observation) > 0;
     const auto& tracked = trackers_by_element_[observation.kind];
     Tracker* tracker = nullptr;
@@ -237,6 +253,9 @@ class Evaluation {
     if (is_violation) {
       record_accuracy(observation, *tracker);
     }
+    // The estimate of an element's first violation may lack the inputs.
+    std::uint8_t& exposure_code = tracker->elements[observation.element_id].exposure_code;
+    exposure_code = std::min(exposure_code, encode_exposure(observation.exposure));
     ++tracker->observed_count;
     if (!tracker->worst || compute_significant_excess(observation) > compute_significant_excess(*tracker->worst)) {
       tracker->worst = observation;
@@ -246,7 +265,7 @@ class Evaluation {
   // Keeps the element's most accurate violation as the reference for has_lost_readings.
   static void record_accuracy(const Observation& violation, Tracker& tracker) {
     const auto sigma = static_cast<float>(violation.sigma);
-    float& smallest = tracker.elements.try_emplace(violation.element_id, sigma).first->second;
+    float& smallest = tracker.elements[violation.element_id].sigma;
     if (sigma <= smallest) {
       smallest = sigma;
       if (!tracker.alarm.has_substitute_share() || violation.substitute_share < tracker.alarm.substitute_share()) {
@@ -259,10 +278,17 @@ class Evaluation {
   // The standard deviation alone does not show that, since it also grows with the load.
   static bool has_lost_readings(const Tracker& tracker, const Observation& observation) {
     const auto element = tracker.elements.find(observation.element_id);
-    const bool has_new_substitutes =
-        observation.substitute_share > kLostReadingFactor * tracker.alarm.substitute_share();
-    return (observation.is_inferred || has_new_substitutes) && observation.is_energized &&
-           element != tracker.elements.end() && observation.sigma > kLostReadingFactor * element->second;
+    if (!observation.is_energized || element == tracker.elements.end() ||
+        observation.sigma <= kLostReadingFactor * element->second.sigma) {
+      return false;
+    }
+    const double earlier_exposure = decode_exposure(element->second.exposure_code);
+    if (earlier_exposure == kUnboundedExposure) {
+      return observation.is_inferred ||
+             observation.substitute_share > kLostReadingFactor * tracker.alarm.substitute_share();
+    }
+    return (observation.is_inferred || observation.substitute_share > 0) &&
+           observation.exposure - earlier_exposure > observation.sigma - element->second.sigma;
   }
 
   [[nodiscard]] double compute_significant_excess(const Observation& observation) const {
@@ -310,9 +336,11 @@ class Evaluation {
     Alarm& alarm = tracker.alarm;
     alarm.clear_element_ids();
     alarm.clear_element_sigmas();
-    for (const auto& [element_id, sigma] : tracker.elements) {
+    alarm.clear_element_exposures();
+    for (const auto& [element_id, accuracy] : tracker.elements) {
       alarm.add_element_ids(element_id);
-      alarm.add_element_sigmas(sigma);
+      alarm.add_element_sigmas(accuracy.sigma);
+      alarm.mutable_element_exposures()->push_back(static_cast<char>(accuracy.exposure_code));
     }
     alarm.set_data_missing(tracker.observed_count < tracker.elements.size());
     if (tracker.worst) {
@@ -333,6 +361,7 @@ class Evaluation {
   }
 
   std::int64_t snapshot_id_;
+  std::unordered_map<Id, double> exposures_;
   Index area_;
   Settings settings_;
   AlarmState& state_;
@@ -347,7 +376,7 @@ class Evaluation {
 
 void evaluate_estimate(const protocol::Estimate& estimate, Index area, AlarmState& state,
                        const ForeignAlarms& foreign) {
-  Evaluation evaluation(estimate.manifest->snapshot_id(), area, state, foreign);
+  Evaluation evaluation(estimate, area, state, foreign);
   const std::unordered_map<Id, double> substitute_shares = sum_substitute_shares(estimate);
   for (const protocol::FeederEstimate& feeder : estimate.feeders) {
     for (std::size_t index = 0; index < feeder.plan->zones.size(); ++index) {

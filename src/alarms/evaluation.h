@@ -11,7 +11,7 @@
 
 namespace gridse::alarms {
 
-// These keep an AlarmState below 1.4 MB; etcd's default request limit is 1.5 MiB.
+// These keep an AlarmState below etcd's default request limit of 1.5 MiB.
 inline constexpr std::size_t kOpenAlarmLimit = 2500;
 inline constexpr std::size_t kTrackedElementLimit = 120'000;
 inline constexpr int kClearedAlarmLimit = 200;

@@ -6,6 +6,7 @@
 
 #include "alarms/settings.h"
 #include "common/input_error.h"
+#include "protocol/coded_readings.h"
 
 namespace gridse::alarms {
 namespace {
@@ -199,7 +200,8 @@ TEST_F(EvaluationTest, SubstitutesThatTheViolationHadTooDoNotHideARecovery) {
   }
 }
 
-// Expected failure: the share does not double (journal/bug-permanent-substitutes-hold-alarm.md).
+// Expected failure: the exposure is unbounded, as in a loop, and the share does not double
+// (journal/bug-lost-readings-judged-by-feeder.md).
 TEST_F(EvaluationTest, LossOfReadingsAmongManySubstitutesDoesNotClear) {
   ASSERT_EQ(evaluate_buses({{.u_pu = 0.9, .u_sigma_pu = 0.001, .pseudo_share = 0.6}}), 1);
   const bool is_active = evaluate_buses({{.u_sigma_pu = 0.01, .pseudo_share = 1}}) == 1;
@@ -210,6 +212,7 @@ TEST_F(EvaluationTest, AlarmWithoutElementSigmasClearsAfterARecovery) {
   ASSERT_EQ(evaluate_buses({{.u_pu = 1.11, .u_sigma_pu = 0.003}, {.id = 2, .u_pu = 1.11, .u_sigma_pu = 0.008}}), 1);
   // As release 0.2.0 stored it.
   state.mutable_open_alarms(0)->clear_element_sigmas();
+  state.mutable_open_alarms(0)->clear_element_exposures();
   state.mutable_open_alarms(0)->clear_substitute_share();
   ASSERT_EQ(evaluate_buses({{.status = BusStatus::kStale}, {.id = 2, .status = BusStatus::kStale}}), 1);
   EXPECT_EQ(evaluate_buses({{.u_sigma_pu = 0.003, .pseudo_share = 0.1},
@@ -281,6 +284,119 @@ TEST_F(EvaluationTest, BoundsTheStateAndCountsTheExcess) {
   std::ranges::for_each(buses, [](Bus& bus) { bus.u_pu = 1; });
   evaluate_buses(buses);
   EXPECT_EQ(state.dropped_alarm_count(), kOpenAlarmLimit + 1 - kClearedAlarmLimit);
+}
+
+// A line from bus 0 to bus 1, and one from there to bus 2. Bus 0 has a voltage sensor, bus 1 two small loads, and bus 2
+// a large one.
+class LostReadingTest : public EvaluationTest {
+ public:
+  enum Sensor : std::uint8_t { kVoltage, kFirstSmallLoad, kSecondSmallLoad, kLargeLoad, kHeadFlow };
+  // The readings that are not measured. An empty origin means that the sensor delivered nothing.
+  using Origins = std::map<Sensor, std::optional<grid::Origin>>;
+  static constexpr grid::Origin kPseudo = grid::Origin::kPseudo;
+
+  LostReadingTest() {
+    for (Index bus = 0; bus < 3; ++bus) {
+      const auto id = static_cast<Id>(bus);
+      plan.buses.push_back({.id = id, .is_energized = true, .is_angle_reference = bus == 0});
+      plan.nodes.push_back({id, bus, 10e3});
+      plan.appliances.push_back({.id = 10 + id,
+                                 .node = std::max<Index>(bus, 1),
+                                 .is_connected = true,
+                                 .specified_power = Complex(bus == 2 ? 1 : 0.001)});
+      plan.sensors.push_back({20 + id, grid::SensorKind::kAppliancePower, bus});
+      if (bus > 0) {
+        plan.branches.push_back({.id = 30 + id,
+                                 .ends = {{{bus - 1, id - 1, true, 10e3}, {bus, id, true, 10e3}}},
+                                 .admittance = {{{100, -100}, {-100, 100}}},
+                                 .rating = 50});
+      }
+    }
+    plan.sensors.push_back({41, grid::SensorKind::kBranchPower, 0});
+  }
+
+  // Evaluates an overvoltage and an overload, or normal values with tripled standard deviations. Returns the number of
+  // open alarms.
+  int evaluate_readings(bool is_violation, const Origins& origins) {
+    estimation::ZoneResult result{.status = ZoneStatus::kFresh};
+    BusStatus status = BusStatus::kEstimated;
+    std::vector<grid::Reading> readings(plan.sensors.size(), {{0, 0}, {1, 1}});
+    for (const auto& [sensor, origin] : origins) {
+      readings[sensor] = origin ? grid::Reading{{0, 0}, {1, 1}, *origin} : grid::Reading{};
+      result.pseudo_share += origin ? 0.2 : 0;
+      status = origin || sensor == kHeadFlow ? status : BusStatus::kInferred;
+    }
+    const float sigma = is_violation ? 0.001F : 0.003F;
+    for (Index bus = 0; bus < 3; ++bus) {
+      result.buses.push_back({.status = status, .u_pu = is_violation ? 1.03 + (0.014 * bus) : 1, .u_sigma_pu = sigma});
+    }
+    result.branch_errors.resize(2, {.current_sigma = 10 * sigma});
+    protocol::FeederEstimate feeder = make_feeder(100, plan, result);
+    feeder.inputs = encode_inputs(readings);
+    evaluate_feeders({feeder});
+    return state.open_alarms_size();
+  }
+
+  [[nodiscard]] std::shared_ptr<protocol::FeederInputs> encode_inputs(std::span<const grid::Reading> readings) const {
+    auto inputs = std::make_shared<protocol::FeederInputs>();
+    for (Index index = 0; index < readings.size(); ++index) {
+      if (readings[index].is_usable(0)) {
+        const protocol::ReadingModel model = protocol::make_reading_model(plan, plan.sensors[index]);
+        protocol::Slice& slice = *inputs->add_slices();
+        slice.set_reading_count(1);
+        slice.set_coded_readings(
+            protocol::encode_readings(std::array{protocol::IndexedReading{index, &readings[index], &model}}));
+      }
+    }
+    return inputs;
+  }
+
+  grid::ZonePlan plan{.owned_bus_count = 3, .sensors = {{40, grid::SensorKind::kVoltage, 0}}};
+};
+
+TEST_F(LostReadingTest, LoadThatNeverHadAMeterDoesNotHideARecovery) {
+  for (const Sensor sensor : {kFirstSmallLoad, kLargeLoad}) {
+    const Origins origins{{sensor, std::nullopt}, {kHeadFlow, std::nullopt}};
+    ASSERT_EQ(evaluate_readings(true, origins), 2);
+    EXPECT_EQ(evaluate_readings(false, origins), 0);
+  }
+}
+
+TEST_F(LostReadingTest, LossOfANegligibleReadingDoesNotHideARecovery) {
+  for (const auto& origin : {std::optional(kPseudo), std::optional<grid::Origin>()}) {
+    ASSERT_EQ(evaluate_readings(true, {{kHeadFlow, std::nullopt}}), 2);
+    EXPECT_EQ(evaluate_readings(false, {{kHeadFlow, std::nullopt}, {kFirstSmallLoad, origin}}), 0);
+  }
+}
+
+TEST_F(LostReadingTest, LossOfTheDecisiveReadingAmongSubstitutesDoesNotClear) {
+  for (const auto& [lost_sensor, absent_sensor] : {std::pair(kLargeLoad, kHeadFlow), {kHeadFlow, kLargeLoad}}) {
+    Origins origins{{kFirstSmallLoad, kPseudo}, {kSecondSmallLoad, kPseudo}, {absent_sensor, std::nullopt}};
+    ASSERT_EQ(evaluate_readings(true, origins), 2);
+    for (const auto& origin : {std::optional(kPseudo), {grid::Origin::kHeld}, {}}) {
+      origins[lost_sensor] = origin;
+      ASSERT_EQ(evaluate_readings(false, origins), 2);
+      EXPECT_TRUE(state.open_alarms(0).data_missing());
+    }
+    origins.erase(lost_sensor);
+    EXPECT_EQ(evaluate_readings(false, origins), 0);
+  }
+}
+
+TEST_F(LostReadingTest, LossOfTheVoltageReadingKeepsOnlyTheVoltageAlarm) {
+  ASSERT_EQ(evaluate_readings(true, {}), 2);
+  ASSERT_EQ(evaluate_readings(false, {{kVoltage, kPseudo}}), 1);
+  EXPECT_EQ(state.open_alarms(0).kind(), OVERVOLTAGE);
+}
+
+// Expected failure: a loop has no bounded exposure (journal/bug-lost-readings-judged-by-feeder.md).
+TEST_F(LostReadingTest, InferredLoopClearsAfterARecovery) {
+  plan.branches[0].ends[1] = plan.branches[1].ends[1];
+  plan.branches[1].ends[0] = plan.branches[0].ends[0];
+  const Origins origins{{kLargeLoad, std::nullopt}};
+  ASSERT_EQ(evaluate_readings(true, origins), 2);
+  const bool has_cleared = evaluate_readings(false, origins) == 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_cleared), "has_cleared");
 }
 
 TEST(SettingsTest, NamesTheInvalidField) {
