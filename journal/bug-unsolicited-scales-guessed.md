@@ -10,6 +10,8 @@ Without the key, every frame applies again, as in 0.2.0. The session also tracks
 the later of two that are sent together, CFG-3 if two arrive and no CFG-2, else CFG-2. While the other type is in use, the channels that only
 CFG-3 scales are invalid, with an error that names the key. So a channel has the value that 0.2.0 gave it, or none. An explicit key decides.
 
+The rule for frames that are sent together was [deleted later](bug-unsolicited-type-from-timing.md).
+
 Options: withholding the whole stream also stops phasors and breakers that both types describe alike. Requiring the key of every stream with
 both types is simpler, but stops working installations. Waiting for a second frame of every stream delays the common one with only CFG-2.
 

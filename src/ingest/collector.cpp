@@ -67,7 +67,7 @@ void Collector::handle_match(Arrival& arrival, const Match& match) {
     if (!is_measurement) record_unknown_state(arrival, match.point);
     if (model_.map.points[match.point].hold) substitutes_.end_confirmation(match.point);
   } else if (is_measurement && (match.time_ms || !message.is_retained)) {
-    add_measurement(arrival, match);
+    if (!is_superseded(arrival, match.point)) add_measurement(arrival, match);
   } else if (is_measurement) {
     status.increment_counter("retained_values_without_time");
     if (model_.map.points[match.point].hold && !is_superseded(arrival, match.point)) {
@@ -162,8 +162,10 @@ void Collector::add_switch_report(Arrival& arrival, const Match& match) {
                       arrival.message.is_retained,
                       arrival.get_time_range(std::nullopt),
                       statuses_[arrival.source].get_interruption_count()};
-  report.is_effective_on_arrival =
-      arrival.message.is_unsynchronized && Milliseconds(arrival.time_ms - report.time_ms) > timing_.period;
+  bool& is_clock_behind = switch_histories_[report.point].is_clock_behind;
+  const bool is_old = Milliseconds(arrival.time_ms - report.time_ms) > timing_.period;
+  is_clock_behind = is_clock_behind && is_old;
+  report.is_effective_on_arrival = is_clock_behind || (arrival.message.is_unsynchronized && is_old);
   if (const SwitchAttribute& attribute = model_.map.points[report.point].attributes.front();
       !attribute.contains(report.value)) {
     record_unknown_state(arrival, report.point);
@@ -177,24 +179,25 @@ void Collector::add_switch_report(Arrival& arrival, const Match& match) {
 
 void Collector::order_switch_report(Arrival& arrival, SwitchReport report) {
   const bool is_current = !is_superseded(arrival, report.point);
-  auto& [newest, recent_reports, passed_value, retained_value, has_untimed_reports] = switch_histories_[report.point];
+  auto& [newest, recent_reports, passed_value, retained_value, has_untimed_reports, is_clock_behind] =
+      switch_histories_[report.point];
   report.is_out_of_order = report.has_device_time && report.time_ms < newest.time_ms;
-  const bool is_replay = report.is_out_of_order && recent_reports.contains(report.time_ms, report.value);
+  const bool is_replay = report.is_out_of_order && recent_reports.find_known_time_ms(report.time_ms, report.value);
   const bool has_changed = passed_value.value_or(report.value) != report.value;
   has_untimed_reports = has_untimed_reports || !report.has_device_time;
   if (report.is_retained) {
     retained_value = report.value;
   } else {
-    // A C37.118 connection has no probes, so an ordered report that seems old may only be delayed.
-    const bool may_have_slow_clock = arrival.metadata || report.is_out_of_order || arrival.message.is_unsynchronized;
-    track_live_report(arrival.source, report, report.has_device_time && may_have_slow_clock && !is_replay);
+    track_live_report(arrival, report, report.has_device_time && !is_replay);
     if (report.is_out_of_order && !is_replay) arrival.reports.push_back(report);
     if (has_untimed_reports && (has_changed || retained_value.value_or(report.value) != report.value)) {
       arrival.needs_retained_message = true;
       retained_value.reset();
     }
   }
-  if (arrival.metadata && report.has_device_time) recent_reports.add_report(report.time_ms, report.value);
+  if (arrival.metadata && report.has_device_time) {
+    recent_reports.add_report(report.time_ms, report.value, arrival.time_ms);
+  }
   if (is_current) {
     refused_taps_.erase(report.point);
     monitor_.record_switch_state(report.point, arrival.time_ms);
@@ -212,8 +215,14 @@ void Collector::order_switch_report(Arrival& arrival, SwitchReport report) {
   }
 }
 
-void Collector::track_live_report(Index source, const SwitchReport& report, bool can_settle) {
-  auto& reports = live_reports_[source];
+void Collector::track_live_report(const Arrival& arrival, const SwitchReport& report, bool can_settle) {
+  auto& reports = live_reports_[arrival.source];
+  // A C37.118 connection has no probes, so an ordered report that seems old may only be delayed.
+  if (!arrival.metadata && !report.is_out_of_order && !arrival.message.is_unsynchronized &&
+      !report.is_effective_on_arrival) {
+    reports.erase(report.point);
+    return;
+  }
   if (const auto entry = reports.find(report.point); entry != reports.end()) {
     if (entry->second.value == report.value && entry->second.interruption_count == report.interruption_count) return;
     reports.erase(entry);
@@ -234,6 +243,7 @@ void Collector::report_progress(Index source, std::int64_t time_ms) {
     reports.push_back(report);
     SwitchHistory& history = switch_histories_[point];
     history.passed_value = report.value;
+    if (!is_broker && report.is_out_of_order) history.is_clock_behind = true;
     // A phasor unit's next report does this.
     if (is_broker && report.value == history.newest.value) monitor_.record_switch_state(point, time_ms);
   }

@@ -137,6 +137,8 @@ class Collector {
     std::optional<int> passed_value;    // of the last report that was passed on
     std::optional<int> retained_value;  // unless the retained message has been requested again
     bool has_untimed_reports = false;
+    // A phasor unit's out-of-order report has settled, and all later ones were over a period old.
+    bool is_clock_behind = false;
   };
 
   // Returns one entry per point that the message gives a value or invalidates.
@@ -154,7 +156,7 @@ class Collector {
   void add_switch_report(Arrival& arrival, const Match& match);
   // Compares a valid report with the point's earlier ones.
   void order_switch_report(Arrival& arrival, SwitchReport report);
-  void track_live_report(Index source, const SwitchReport& report, bool can_settle);
+  void track_live_report(const Arrival& arrival, const SwitchReport& report, bool can_settle);
   // Passes on the reports that have settled by `time_ms`, and the source's progress.
   void report_progress(Index source, std::int64_t time_ms);
   void confirm_unchanged_values(const Arrival& arrival);

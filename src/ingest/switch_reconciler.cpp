@@ -127,7 +127,11 @@ void SwitchReconciler::apply_report(const SwitchReport& report, State& state) {
   } else if (!report.is_retained) {
     state.retainable_values.insert(report.value);
   }
-  if (!previous || !is_older(report, previous->last)) previous = make_report_state(report, previous);
+  if (!previous || !is_older(report, previous->last)) {
+    previous = make_report_state(report, previous);
+  } else if (report.is_retained) {
+    previous->retained_value = has_changed ? std::nullopt : std::optional(report.value);
+  }
 }
 
 void SwitchReconciler::add_report(const SwitchReport& report) {
@@ -136,6 +140,7 @@ void SwitchReconciler::add_report(const SwitchReport& report) {
   for (const SwitchAttribute& attribute : point.attributes) {
     const Key key(point.element_id, attribute.index);
     State& state = states_.at(key);
+    state.arrival_time_ms = std::max(state.arrival_time_ms, report.arrival.latest_ms);
     apply_report(report, state);
     update_difference(key, state);
   }
@@ -168,6 +173,9 @@ void SwitchReconciler::record_change(const LoggedChange& change) {
       const bool is_overtaking = change.is_reported && !previous.is_reported && !previous.is_reset &&
                                  *value != previous.value && change.effective_time_ms <= previous.effective_time_ms;
       state.overtaken_time_ms = is_overtaking ? std::optional(previous.effective_time_ms) : std::nullopt;
+      if (change.is_reported && *value == previous.value) {
+        state.repetition_times_ms[change.kind] = change.recorded_time_ms;
+      }
       state.logged = {*value,
                       change.version,
                       change.effective_time_ms,
@@ -177,7 +185,7 @@ void SwitchReconciler::record_change(const LoggedChange& change) {
                       change.kind};
       if (change.is_reported) {
         state.logged_report = state.logged;
-        state.logged_reports.add_report(change.effective_time_ms, *value);
+        state.logged_reports.add_report(change.effective_time_ms, *value, change.recorded_time_ms);
       }
       update_difference(entry->first, state);
     }
@@ -263,16 +271,16 @@ SwitchReconciler::Order SwitchReconciler::compare_with_log(const State& state) c
         is_logged ? std::min(reported.earliest_time_ms, own.recorded_time_ms) : reported.earliest_time_ms;
     return time_ms > logged.effective_time_ms ? Order::kLater : Order::kNotLater;
   }
-  if (reported.is_contradicted) return Order::kNotLater;
+  if (reported.is_contradicted && logged.recorded_time_ms >= reported.earliest_time_ms) return Order::kNotLater;
   std::int64_t arrival_time_ms = reported.last_time_ms;
   if (report.has_device_time) {
     if (reported.last_time_ms > logged.effective_time_ms) return Order::kLater;
     if (!reported.settled) return Order::kNotLater;
     arrival_time_ms = reported.settled->arrival.latest_ms;
-    // A report that the log has, and had replaced before it arrived, is a replay. It only undoes an older report,
-    // which was then part of that replay.
-    if (logged.kind != ReportKind::kOlder && arrival_time_ms > logged.recorded_time_ms &&
-        state.logged_reports.contains(reported.settled->time_ms, reported.value)) {
+    // A report that the log had before it arrived is a replay. It only undoes an older report, which was then part of
+    // that replay.
+    const auto recorded_time_ms = state.logged_reports.find_known_time_ms(reported.settled->time_ms, reported.value);
+    if (logged.kind != ReportKind::kOlder && recorded_time_ms && *recorded_time_ms < arrival_time_ms) {
       return Order::kNotLater;
     }
   } else if (report.is_retained && logged.kind == ReportKind::kUnretained) {
@@ -306,6 +314,8 @@ void SwitchReconciler::update_repetition(const Key& key, const State& state) {
   const LogState& logged = state.logged;
   const std::optional<ReportKind> kind = find_repetition_kind(state);
   if (!kind) return;
+  const auto repetition = state.repetition_times_ms.find(*kind);
+  if (repetition != state.repetition_times_ms.end() && repetition->second >= state.arrival_time_ms) return;
   // The gateway that has logged the state may know a newer retained message.
   if ((kind == ReportKind::kUnretained || logged.kind == ReportKind::kUnretained) &&
       progress_[*model_.point_sources[state.point]].time_ms <= logged.recorded_time_ms) {
@@ -345,7 +355,7 @@ SwitchReconciler::Difference SwitchReconciler::make_difference(const State& stat
   Difference difference;
   if (reported.has_older_retained_state()) difference.kind = ReportKind::kUnretained;
   if (reported.last.is_out_of_order) difference.kind = ReportKind::kOlder;
-  if (is_undated(reported.last) && state.logged.is_reported) difference.kind = ReportKind::kUndated;
+  if (is_undated(reported.last) && !state.logged.is_reset) difference.kind = ReportKind::kUndated;
   if (reported.first_time_ms > logged_time_ms) {
     difference.effective_time_ms = reported.first_time_ms;
   } else if (reported.last_time_ms > logged_time_ms) {

@@ -8,12 +8,15 @@
 //
 // A report overrides an operator's entry only if it is certainly later. It overrides a change that another report
 // caused if the device's times say so. If it has no time or has settled, it also does if it arrived later and the
-// source has delivered no newer one since. It never does while the device has since sent another state with an older
-// time, because a gateway that has started later may know only that one.
+// source has delivered no newer one since. While the device has since sent another state with an older time, it
+// overrides no change that was recorded after it, because a gateway that has started later may know only that state.
 //
 // A retained state without a time has no age, so a gateway that starts can only judge it by the log. An unchanged state
 // is therefore logged again if a device confirms an operator's entry or a change of the kind kUndated, or
 // the broker starts or ceases to retain an older state, which must not override it.
+//
+// Gateways that disagree cannot log in a loop. Each change of a value has a later time than the one that it replaces,
+// and a report's times are fixed. Each kind of repetition needs a report that has arrived since the last of that kind.
 
 #include "ingest/collector.h"
 
@@ -84,6 +87,8 @@ class SwitchReconciler {
     LogState logged;
     LogState logged_report;  // the newest that is_reported
     RecentReports logged_reports;
+    std::map<ReportKind, std::int64_t> repetition_times_ms;  // when a gateway last logged an unchanged value
+    std::int64_t arrival_time_ms = 0;                        // of the newest report, even if it was not applied
     std::optional<ReportState> reported;
     // What the broker may have retained when the source last delivered: the last fetched value and those since.
     std::set<int> retainable_values;

@@ -1,4 +1,4 @@
-"""Runs the disabled simulator tests of tests/unit/protocol, each of which shows an open bug."""
+"""Runs the disabled tests of tests/unit/protocol and tests/unit/ingest, each of which shows an open bug."""
 
 import subprocess
 
@@ -11,17 +11,21 @@ REASONS = {
     "HintsStopGrowingWhileAStoreIsDown": "hints have no size limit",
     "OverloadedCoordinatorsShedFeeders": "shedding does not relieve a coordinator's main thread",
 }
+INGEST_REASONS = {
+    "LostFirstConfiguration2DoesNotSelectConfiguration3": "a stream with only CFG-3 starts with the same frames",
+    "DelayedUnsynchronizedStreamDoesNotSettle": "a slow clock produces the same frames",
+}
 
 
 @pytest.mark.parametrize(
     "name",
     [
         pytest.param(name, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-        for name, reason in REASONS.items()
+        for name, reason in (REASONS | INGEST_REASONS).items()
     ],
 )
 def test_known_issue(gridse_binary, name):
-    executable = gridse_binary.with_name("protocol_test")
+    executable = gridse_binary.with_name("ingest_test" if name in INGEST_REASONS else "protocol_test")
     if not executable.exists():
         pytest.skip(f"{executable} does not exist")
     command = [executable, "--gtest_also_run_disabled_tests", f"--gtest_filter=*.DISABLED_{name}"]

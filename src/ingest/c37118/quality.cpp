@@ -9,6 +9,9 @@ namespace {
 // By the code in FRACSEC and by the code in STAT. Higher codes leave no usable angle: 10 us are 0.2 degrees.
 constexpr std::array kClockErrorsS = {0.0, 1e-9, 1e-8, 1e-7, 1e-6, 1e-5};
 constexpr std::array kBlockErrorsS = {0.0, 1e-7, 1e-6, 1e-5};
+// The codes for 10 ms, which is the largest bound in STAT. Such an error does not affect the order of switch reports.
+constexpr std::size_t kMaxOrderedClockCode = 8;
+constexpr std::size_t kMaxOrderedBlockCode = 6;
 
 }  // namespace
 
@@ -19,9 +22,10 @@ BlockQuality assess_block(std::uint16_t status, std::uint8_t time_quality, const
   const std::size_t clock_code = time_quality & 0xF;
   const std::size_t block_code = (status & kTimeError) >> 6;
   const bool is_unlocked_without_bound = (status & kUnlockedTime) != 0 && block_code == 0;
-  if ((status & kSynchronizationLost) != 0 || is_unlocked_without_bound || clock_code >= kClockErrorsS.size() ||
-      block_code >= kBlockErrorsS.size()) {
-    return {.problem = "unsynchronized_blocks", .has_values = true, .is_unsynchronized = true};
+  const bool is_unsynchronized = (status & kSynchronizationLost) != 0 || is_unlocked_without_bound ||
+                                 clock_code > kMaxOrderedClockCode || block_code > kMaxOrderedBlockCode;
+  if (is_unsynchronized || clock_code >= kClockErrorsS.size() || block_code >= kBlockErrorsS.size()) {
+    return {.problem = "unsynchronized_blocks", .has_values = true, .is_unsynchronized = is_unsynchronized};
   }
   return {.has_values = true,
           .has_angles = true,

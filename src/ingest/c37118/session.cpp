@@ -151,7 +151,7 @@ void Session::handle_configuration(const Frame& frame, Configuration configurati
     // The point map's ratios may be those for CFG-2. A CFG-3 then answers another client, or is unsolicited.
     if (options_.prefers_configuration_3) {
       has_configuration_3_ = true;
-    } else if (options_.address || (options_.prefers_configuration_2 && has_configuration_2_ &&
+    } else if (options_.address || (options_.prefers_configuration_2 && configuration_ && has_expected_scales_ &&
                                     has_same_change_counts(*configuration_, configuration))) {
       return;
     }
@@ -170,28 +170,24 @@ void Session::handle_configuration(const Frame& frame, Configuration configurati
       return;
     }
     if (options_.address && unanswered_request_count_ <= kConfiguration3AttemptCount) return;
-    status_.record_error("configuration_fallbacks", "the device sends no CFG-3, so only the scales of CFG-2 apply");
+    status_.record_error("configuration_fallbacks", "the device sends no CFG-3, so its scales are unknown");
   }
-  if (!options_.address && !options_.prefers_configuration_3) update_expected_type(frame, configuration);
+  if (!options_.address) check_scales(frame.type, configuration);
   configuration_time_us_ = get_second_us(frame);
   configuration_type_ = frame.type;
   apply_configuration(std::move(configuration));
 }
 
-void Session::update_expected_type(const Frame& frame, const Configuration& configuration) {
-  if (frame.type == FrameType::kConfiguration3) {
-    scaled_channels_ = list_scaled_channels(configuration);
+void Session::check_scales(FrameType type, const Configuration& configuration) {
+  const bool is_configuration_3 = type == FrameType::kConfiguration3;
+  if (is_configuration_3) scaled_channels_ = list_scaled_channels(configuration);
+  if (options_.prefers_configuration_2 || options_.prefers_configuration_3) {
+    has_expected_scales_ = is_configuration_3 == options_.prefers_configuration_3;
+  } else if (is_configuration_3 && configuration_type_ != type) {
+    has_expected_scales_ = false;  // The stream may send both types, and the default is CFG-2.
   } else {
-    has_configuration_2_ = true;
-  }
-  // Two frames that are sent together can have consecutive seconds.
-  const bool ends_pair =
-      frame.type != configuration_type_ &&
-      std::chrono::microseconds(std::abs(get_second_us(frame) - configuration_time_us_)) <= std::chrono::seconds(1);
-  if (!configuration_ || (options_.prefers_configuration_2 && has_configuration_2_)) {
-    expected_type_ = FrameType::kConfiguration2;
-  } else if (ends_pair || !has_configuration_2_) {
-    expected_type_ = frame.type;
+    inferred_type_ = inferred_type_.value_or(type);
+    has_expected_scales_ = inferred_type_ == type;
   }
 }
 
@@ -271,11 +267,13 @@ void Session::deliver_block(const PmuConfiguration& pmu, const PmuData& block, c
   }
   Message message{.group = std::to_string(pmu.id), .time_ms = time_ms, .is_unsynchronized = quality.is_unsynchronized};
   if (is_aligned) message.samples = list_measurements(pmu, block, quality);
-  if (expected_type_ && expected_type_ != configuration_type_) {
+  if (!has_expected_scales_) {
     for (std::size_t index = 0; index < message.samples.size(); ++index) {
-      if (!scaled_channels_.contains({pmu.id, index})) continue;
+      // A preferred CFG-3 has not arrived yet, and may scale any channel.
+      if (!options_.prefers_configuration_3 && !scaled_channels_.contains({pmu.id, index})) continue;
       message.samples[index].error =
-          "CFG-2 and CFG-3 scale the channel differently; set configuration to the type that the row's ratio assumes";
+          "CFG-2 and CFG-3 may scale the channel differently; set configuration to the type that the device sends and "
+          "the row's ratio assumes";
     }
   }
   for (std::size_t bit = 0; bit < pmu.digitals.size(); ++bit) {

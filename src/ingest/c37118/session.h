@@ -7,9 +7,9 @@
 //
 // A changed configuration may keep the frame size, so a PMU's blocks are withheld until the next configuration arrives:
 // from either edge of its configuration change bit, and after that bit was not observable for longer than the timeout.
-// CFG-2 lacks scales that CFG-3 has, so it never replaces one if the options prefer CFG-3. If they do not, the point
-// map of an unsolicited stream may be meant for either type. The channels that CFG-3 scales are then invalid while a
-// frame of the unexpected type is in use.
+// CFG-2 lacks scales that CFG-3 has, so it never replaces one if the options prefer CFG-3. An unsolicited stream is
+// read with the scales of one type for the whole session. While a frame of the other type is in use, the channels that
+// CFG-3 may scale are invalid.
 
 #include <set>
 
@@ -49,7 +49,7 @@ class Session {
   [[nodiscard]] Milliseconds get_frame_interval() const;
   void handle_configuration(const Frame& frame, Configuration configuration);
   // Call it before an unsolicited configuration is applied.
-  void update_expected_type(const Frame& frame, const Configuration& configuration);
+  void check_scales(FrameType type, const Configuration& configuration);
   void apply_configuration(Configuration configuration);
   void handle_data(const Frame& frame);
   // Returns false while the PMU's blocks are withheld.
@@ -70,8 +70,8 @@ class Session {
   bool has_invalid_frame_ = false;  // since the last valid data frame
   bool has_configuration_3_;
   FrameType configuration_type_ = FrameType::kConfiguration2;
-  std::optional<FrameType> expected_type_;  // of an unsolicited stream, unless the options prefer CFG-3
-  bool has_configuration_2_ = false;
+  std::optional<FrameType> inferred_type_;  // of an unsolicited stream whose options name none; set once
+  bool has_expected_scales_ = true;
   std::set<std::pair<std::uint16_t, std::size_t>> scaled_channels_;  // of the last CFG-3, by PMU ID and sample index
   bool has_answered_ = false;                                        // with a CFG-2, since CFG-3 was requested
   // Both are the device's times, in whole seconds for a frame that cannot be decoded.

@@ -53,7 +53,7 @@ std::optional<std::int64_t> MessageMetadata::find_time_ms(const Point& point, st
   for (const Sample* sample : find_enclosing_samples(point.address->key, kTimeNames)) {
     if (message_.time_ms && sample->key.find('.') == std::string::npos) break;
     const std::optional<Timestamp> timestamp = parse_timestamp(*sample);
-    if (!timestamp && starts_with_date_and_time(sample->text)) return require_unix_time_ms(*sample, options_);
+    if (!timestamp && is_date_and_time(*sample)) return require_unix_time_ms(*sample, options_);
     if (!timestamp) continue;  // It may be an uptime or a temperature.
     if (const std::optional<std::int64_t> time_ms = find_unix_time_ms(*timestamp, options_)) return time_ms;
     if (Milliseconds(std::abs(timestamp->time_ms - arrival_time_ms)) > kMaxUtcOffset) {

@@ -1,5 +1,7 @@
 #include "ingest/mqtt/timestamp.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <cmath>
@@ -59,9 +61,21 @@ std::optional<Timestamp> parse_timestamp(const Sample& sample) {
   return sample.value ? convert_unix_time(*sample.value) : parse_iso_time(sample.text);
 }
 
-bool starts_with_date_and_time(const std::string& text) {
-  static const std::regex pattern(R"(^\d{4}[-/.W\d]{3,6}[Tt _]\d)");
-  return std::regex_search(text, pattern);
+bool is_date_and_time(const Sample& sample) {
+  if (sample.value) {
+    constexpr double kMinCompactTime = 2000'01'01'00'00;
+    static const std::regex compact_time(R"(20\d\d(0[1-9]|1[0-2])[0-3]\d[0-2]\d[0-5]\d([0-5]\d(\d{3})?)?)");
+    return *sample.value >= kMinCompactTime &&
+           std::regex_match(fmt::format("{:.0f}", std::floor(*sample.value)), compact_time);
+  }
+  static const std::regex year_first(R"(^\d{4}[-/.W\d]{3,6}[Tt _]\d|^/Date\()");
+  // Three fields with one separator, a year that is no part of a time, or an English month.
+  static const std::regex date(R"(\d([-/.]) ?(\d\d?|[a-z]{3})\1 ?\d|(^|[^\d:.])(19|20)\d\d($|[^\d:])|)"
+                               R"(\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec))",
+                               std::regex::icase);
+  static const std::regex time_of_day(R"(\d[:h]\d| \d\d?[-.]?\d\d)");
+  return std::regex_search(sample.text, year_first) ||
+         (std::regex_search(sample.text, time_of_day) && std::regex_search(sample.text, date));
 }
 
 }  // namespace gridse::ingest::mqtt

@@ -12,7 +12,7 @@ struct Timestamp {
 // Reads an ISO 8601 date and time, or Unix time after the year 2001 in s, ms, us or ns.
 std::optional<Timestamp> parse_timestamp(const Sample& sample);
 
-// Whether `text` starts with a year and goes on to a time of day, so that it can be no uptime or other quantity.
-bool starts_with_date_and_time(const std::string& text);
+// Whether the sample has the form of a date and time in any common format, and so is no uptime or other quantity.
+bool is_date_and_time(const Sample& sample);
 
 }  // namespace gridse::ingest::mqtt

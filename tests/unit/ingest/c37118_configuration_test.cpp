@@ -35,8 +35,8 @@ TEST_F(SessionTest, LateConfiguration2DoesNotReplaceConfiguration3) {
 
 class UnsolicitedStreamTest : public SessionTest {
  protected:
-  // In `schedule`, 2 and 3 are configuration frames, and a space is 10 s. Returns the type whose scale the analog has
-  // before each space and at the end, or ? if it is invalid.
+  // In `schedule`, 2 and 3 are configuration frames, c is a CFG-2 with another change count, and a space is 10 s.
+  // Returns the type whose scale the analog has before each space and at the end, or ? if it is invalid.
   std::string run_schedule(const std::string& schedule) {
     options_.address.reset();
     options_.timeout = std::chrono::minutes(1);
@@ -52,9 +52,8 @@ class UnsolicitedStreamTest : public SessionTest {
         elapsed_seconds_ += 10;
         continue;
       }
-      Frame frame = step == '3'
-                        ? make_configuration_3()
-                        : make_frame(FrameType::kConfiguration2, encode_configuration(make_unscaled_configuration()));
+      const std::string body = encode_configuration(make_unscaled_configuration(step == 'c' ? 4 : 3));
+      Frame frame = step == '3' ? make_configuration_3() : make_frame(FrameType::kConfiguration2, body);
       frame.second += elapsed_seconds_;
       session_->handle_frame(frame);
     }
@@ -62,26 +61,48 @@ class UnsolicitedStreamTest : public SessionTest {
   }
 };
 
-TEST_F(UnsolicitedStreamTest, UsesTheSecondOfTwoConfigurationsThatAreSentTogether) {
-  EXPECT_EQ(run_schedule("23 23 23"), "333");
+TEST_F(UnsolicitedStreamTest, TimingOfTheFramesDoesNotSelectConfiguration3) {
+  EXPECT_EQ(run_schedule("23 23 23"), "???");
   EXPECT_EQ(run_schedule("32 32 32"), "222");
-  EXPECT_EQ(run_schedule("3 23 2 23 3"), "?3?33") << "with lost frames";
+  EXPECT_EQ(run_schedule("3 23 2 23 3"), "??2??") << "with lost frames";
   EXPECT_EQ(run_schedule("2 32 3 32 2"), "22?22") << "with lost frames";
 }
 
-TEST_F(UnsolicitedStreamTest, OneConfiguration2DoesNotEndTheUseOfConfiguration3) {
-  EXPECT_EQ(run_schedule("3 3 3 2 3"), "?33?3");
+TEST_F(UnsolicitedStreamTest, OneFrameOfTheOtherTypeHasNoLastingEffect) {
+  EXPECT_EQ(run_schedule("3 3 3 2 3 3"), "?33??3");
+  EXPECT_EQ(run_schedule("3 3 32 3 3"), "?3??3");
+  EXPECT_EQ(run_schedule("2 23 2"), "2?2");
 }
 
 TEST_F(UnsolicitedStreamTest, NeverAlternatesBetweenScales) {
   EXPECT_EQ(run_schedule("3 2 3 3 2"), "?2??2");
   EXPECT_EQ(run_schedule("2 3 2"), "2?2");
+  EXPECT_EQ(run_schedule("3 3 2 3 2 3"), "?3????");
 }
 
-TEST_F(UnsolicitedStreamTest, ExplicitConfiguration2YieldsOnlyToAStreamWithoutOne) {
+TEST_F(UnsolicitedStreamTest, DISABLED_LostFirstConfiguration2DoesNotSelectConfiguration3) {
+  EXPECT_EQ(run_schedule("3 3 2"), "??2");
+}
+
+TEST_F(UnsolicitedStreamTest, ExplicitConfiguration2NeverUsesTheScalesOfConfiguration3) {
   options_.prefers_configuration_2 = true;
   EXPECT_EQ(run_schedule("3 2 3 23 32"), "?2222");
-  EXPECT_EQ(run_schedule("3 3 2 3"), "?322");
+  EXPECT_EQ(run_schedule("3 3 2 3"), "??22");
+}
+
+TEST_F(UnsolicitedStreamTest, ExplicitConfiguration3NeverUsesTheScalesOfConfiguration2) {
+  options_.address.reset();
+  options_.prefers_configuration_3 = true;
+  send_configuration(make_unscaled_configuration());
+  send_configuration(make_unscaled_configuration());
+  send_data(make_integer_body());
+  EXPECT_THAT(messages_.at(0).samples.at(1).error, testing::HasSubstr("set configuration"));
+  EXPECT_EQ(run_schedule("223 2 3"), "333");
+}
+
+TEST_F(UnsolicitedStreamTest, Configuration3ReplacesAConfiguration2WithOtherContents) {
+  options_.prefers_configuration_2 = true;
+  EXPECT_EQ(run_schedule("2 3 c 3 2"), "222?2");
 }
 
 TEST_F(SessionTest, UnsolicitedStreamWaitsForThePreferredConfiguration3UntilItsSecondConfiguration2) {

@@ -135,5 +135,16 @@ TEST_F(SessionTest, DigitalBitWithoutItsMaskHasNoValue) {
   EXPECT_EQ(messages_[0].samples.back().value, 0);
 }
 
+TEST(BlockQualityTest, SmallTimeErrorDropsAnglesButStillOrdersSwitchReports) {
+  for (const BlockQuality& quality : {assess_block(0x0180, 0, {}), assess_block(0, 8, {})}) {
+    EXPECT_FALSE(quality.has_angles);
+    EXPECT_FALSE(quality.is_unsynchronized);
+  }
+  for (const std::uint16_t status : {0x2000, 0x01C0, 0x0010}) {
+    EXPECT_TRUE(assess_block(status, 0, {}).is_unsynchronized);
+  }
+  EXPECT_TRUE(assess_block(0, 9, {}).is_unsynchronized);
+}
+
 }  // namespace
 }  // namespace gridse::ingest::c37118

@@ -90,7 +90,8 @@ TEST_F(CollectorTest, RepeatedOldReportIsNotPassedOn) {
   start_collector("", "mq/t#s,10,status");
   publish_status(R"({"s": 1, "ts": 1799999990})");
   publish_status(R"({"s": 0, "ts": 1799999991})");
-  EXPECT_EQ(publish_status(R"({"s": 1, "ts": 1799999990})"), std::nullopt);
+  publish_status(R"({"s": 1, "ts": 1799999990})");
+  EXPECT_TRUE(reports_.empty());
   EXPECT_EQ(get_delivery().unknown_switch_count, 1);
 }
 

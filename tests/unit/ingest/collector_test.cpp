@@ -267,6 +267,43 @@ TEST_F(CollectorTest, BreakerOfAPhasorUnitIsFollowedAfterItsClockIsSetBack) {
   EXPECT_EQ(without_history.list_requests(1).at(0).effective_time_ms, kSnapshotId + 10'020);
 }
 
+class PhasorBreakerTest : public CollectorTest {
+ protected:
+  PhasorBreakerTest() { start_collector("", "pdc/1#D,10,to_status"); }
+
+  // Returns whether a report has settled.
+  bool send_bit(std::int64_t time_ms, int value, std::int64_t age_ms, bool is_unsynchronized = false) {
+    reports_.clear();
+    const Message message{.group = "1",
+                          .time_ms = kSnapshotId + time_ms - age_ms,
+                          .samples = {{.key = "D", .value = value, .kind = SampleKind::kBoolean}},
+                          .is_unsynchronized = is_unsynchronized};
+    collector_->handle_message(kPhasorSource, message, kSnapshotId + time_ms);
+    return std::ranges::any_of(reports_, &SwitchReport::is_settled);
+  }
+};
+
+TEST_F(PhasorBreakerTest, OneUnsynchronizedBlockOfADelayedStreamDoesNotSettle) {
+  send_bit(0, 1, 12'000, /*is_unsynchronized=*/true);
+  for (int time_ms = 2000; time_ms <= 10'000; time_ms += 2000) EXPECT_FALSE(send_bit(time_ms, 1, 12'000));
+}
+
+TEST_F(PhasorBreakerTest, DISABLED_DelayedUnsynchronizedStreamDoesNotSettle) {
+  send_bit(0, 1, 12'000, /*is_unsynchronized=*/true);
+  EXPECT_FALSE(send_bit(6000, 1, 12'000, /*is_unsynchronized=*/true));
+}
+
+TEST_F(PhasorBreakerTest, ClockThatWasSetBackIsUnsynchronizedUntilItsTimeIsCurrent) {
+  send_bit(0, 1, 0);
+  send_bit(2000, 1, 10'000);
+  EXPECT_TRUE(send_bit(8000, 1, 10'000));
+  send_bit(12'000, 0, 10'000);
+  EXPECT_TRUE(send_bit(18'000, 0, 10'000));
+  send_bit(20'000, 0, 0);
+  send_bit(32'000, 1, 10'000);
+  EXPECT_FALSE(send_bit(38'000, 1, 10'000)) << "a delay";
+}
+
 TEST_F(CollectorTest, DelayedStreamOfASynchronizedPhasorUnitDoesNotRevertANewerChange) {
   start_collector("", "pdc/1#D,10,to_status");
   SwitchReconciler reconciler(*model_);

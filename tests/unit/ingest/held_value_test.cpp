@@ -104,6 +104,15 @@ TEST_F(CollectorTest, RepeatedOnChangeValueKeepsItsConfirmations) {
   EXPECT_THAT(frames_, ElementsAre(testing::Key(0), testing::Key(2000)));
 }
 
+TEST_F(CollectorTest, FetchedOlderValueDoesNotEndAConfirmation) {
+  start_collector("hold_s,on_change", "mq/t#u,20,V,2,yes");
+  publish_payload(-1000, R"({"u": 1})", -1000);
+  publish_payload(-900, R"({"u": 2})", -60'000, /*is_retained=*/true);
+  publish_payload(1500, "{}", 1500);
+  advance_time(3000);
+  EXPECT_EQ(get_values(2000).measured[0], 1);
+}
+
 TEST_F(CollectorTest, PhasorUnitsSwitchStateExpiresWithItsChannel) {
   start_collector("", "pdc/1#D,13,status");
   const auto count_unknown = [this] {

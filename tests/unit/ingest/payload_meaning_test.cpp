@@ -76,5 +76,19 @@ TEST_F(CollectorTest, DateIsReadOrRefusedButNotIgnored) {
   }
 }
 
+TEST_F(CollectorTest, DateInAnyFormatIsRefusedAndAnUptimeIsIgnored) {
+  start_collector("", "mq/t#u,20,V");
+  for (const char* time :
+       {"08.01.2027 07:47:01", "01/08/2027 07:47:03 AM", "Fri, 08 Jan 2027 07:47:05 GMT", "20270108074707",
+        "202701080747", "20270108074707123", "8/1/27, 7.47", "07:47 08-01-27", "8. 1. 27 7:47", "8 mars 2027 07h47",
+        "08-OKT-26 07:47", "Jan  8 07:47:05", "/Date(1799394425000)/"}) {
+    EXPECT_FALSE(is_payload_used(fmt::format(R"({{"u": 1, "time": "{}"}})", time))) << time;
+  }
+  for (const char* time : {"12T01:02:03", "3 days, 01:02:03.2027", "1.02:03:04.500", "2027:01:02.5", "P1DT2H3M4S",
+                           "21.5 C", "86400", "20279908074707"}) {
+    EXPECT_TRUE(is_payload_used(fmt::format(R"({{"u": 1, "time": "{}"}})", time))) << time;
+  }
+}
+
 }  // namespace
 }  // namespace gridse::ingest

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "unit/ingest/sample_model.h"
 
 namespace gridse::ingest {
@@ -209,7 +211,7 @@ TEST_F(SwitchReconcilerTest, OutOfOrderReportIsLoggedAfterTheReportThatItReplace
 TEST_F(SwitchReconcilerTest, ContradictedReportDoesNotRevertAnotherGatewaysChange) {
   reconciler_.add_report({kLinePoint, 1, 90'000});
   reconciler_.add_report({.point = kLinePoint, .value = 0, .time_ms = 31'000, .is_out_of_order = true});
-  record_version(2, 31'000, kOpenLine, /*is_reported=*/true);
+  reconciler_.record_change({2, 31'000, parse_logged_update(kOpenLine), 91'010, true});
   EXPECT_FALSE(reconciler_.has_differences());
   reconciler_.add_report({kLinePoint, 1, 90'000});
   EXPECT_EQ(get_request().update_json, kCloseLine) << "the end of a replay";
@@ -292,6 +294,68 @@ TEST_F(SwitchReconcilerTest, LogsOnceThatTheBrokerNoLongerRetainsAnOlderState) {
   delayed.add_report(make_untimed_report(0, {700, 900}));
   delayed.record_progress({1, 800, 0});
   EXPECT_FALSE(delayed.has_differences());
+}
+
+TEST_F(SwitchReconcilerTest, RetainedStateWithTheTimeOfAnUntimedEventReplacesTheOlderOne) {
+  reconciler_.add_report(make_untimed_report(0, {200, 200}));
+  reconciler_.add_report(make_undated_report(1, 200));
+  reconciler_.record_progress({1, 250, 0});
+  EXPECT_EQ(parse_report_kind(log_request().request_id), ReportKind::kUnretained);
+  reconciler_.add_report({kLinePoint, 0, 180, true, /*is_retained=*/true, {700, 700}});
+  EXPECT_EQ(parse_report_kind(log_request().request_id), ReportKind::kOrdinary);
+}
+
+TEST_F(SwitchReconcilerTest, GatewaysWithAnyReportsStopLoggingAfterTheLastOne) {
+  for (unsigned seed = 0; seed < 5000; ++seed) {
+    std::mt19937 generator(seed);
+    const auto draw_number = [&](unsigned limit) { return static_cast<int>(generator() % limit); };
+    std::vector<SwitchReconciler> gateways(3, reconciler_);
+    std::int64_t version = 1;
+    for (std::int64_t time_ms = 1000; time_ms < 4000; time_ms += 20) {
+      SwitchReconciler& gateway = gateways[draw_number(3)];
+      if (time_ms < 1300) {
+        SwitchReport report = make_untimed_report(draw_number(2), {time_ms, time_ms}, draw_number(2) == 0);
+        report.has_device_time = draw_number(3) == 0;
+        if (report.has_device_time) {
+          report.time_ms += 200 - draw_number(1000);
+          report.is_settled = draw_number(3) == 0;
+          report.is_out_of_order = draw_number(3) == 0;
+        }
+        gateway.add_report(report);
+      }
+      gateway.record_progress({1, time_ms, 0});
+      for (const SwitchRequest& request : gateway.list_requests(1)) {
+        const LoggedChange change{++version,   request.effective_time_ms, parse_logged_update(request.update_json),
+                                  time_ms + 5, /*is_reported=*/true,      parse_report_kind(request.request_id)};
+        for (SwitchReconciler& reader : gateways) reader.record_change(change);
+        ASSERT_LT(time_ms, 3000) << "seed " << seed;
+      }
+    }
+  }
+}
+
+TEST_F(SwitchReconcilerTest, DuplicateThatArrivesBeforeTheNextChangeIsRecordedIsAReplay) {
+  record_version(2, 100, kOpenLine, /*is_reported=*/true);
+  reconciler_.record_change({3, 5000, parse_logged_update(kCloseLine), 5060, true});
+  reconciler_.record_progress({1, 12'000, 0});
+  reconciler_.add_report(make_settled_report(0, 100, 5050));
+  EXPECT_FALSE(reconciler_.has_differences());
+}
+
+TEST_F(SwitchReconcilerTest, LateReportDoesNotDelayTheChangeBeforeIt) {
+  record_version(2, 100, kCloseLine, /*is_reported=*/true);
+  reconciler_.add_report({kLinePoint, 0, 5000});
+  reconciler_.add_report({.point = kLinePoint, .value = 1, .time_ms = 4970, .is_out_of_order = true});
+  EXPECT_EQ(get_request().effective_time_ms, 5000);
+}
+
+TEST_F(SwitchReconcilerTest, RetainedStateThatReplacesAnEntryIsUnknown) {
+  reconciler_.add_report(make_undated_report(0, 100));
+  record_version(2, 500, kOpenLine);
+  reconciler_.record_progress({1, 1000, 0});
+  reconciler_.add_report(make_undated_report(1, 2000, 1));
+  EXPECT_EQ(log_request().update_json, kCloseLine);
+  EXPECT_EQ(reconciler_.list_unapplied_points(), std::set{kLinePoint});
 }
 
 TEST_F(SwitchReconcilerTest, LogsOnceThatADeviceWithoutTimesConfirmsAnEntry) {
