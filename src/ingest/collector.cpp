@@ -162,10 +162,10 @@ void Collector::add_switch_report(Arrival& arrival, const Match& match) {
                       arrival.message.is_retained,
                       arrival.get_time_range(std::nullopt),
                       statuses_[arrival.source].get_interruption_count()};
-  bool& is_clock_behind = switch_histories_[report.point].is_clock_behind;
+  SwitchHistory& history = switch_histories_[report.point];
   const bool is_old = Milliseconds(arrival.time_ms - report.time_ms) > timing_.period;
-  is_clock_behind = is_clock_behind && is_old;
-  report.is_effective_on_arrival = is_clock_behind || (arrival.message.is_unsynchronized && is_old);
+  history.is_clock_behind = history.is_clock_behind && is_old;
+  report.is_effective_on_arrival = history.is_clock_behind || (arrival.message.is_unsynchronized && is_old);
   if (const SwitchAttribute& attribute = model_.map.points[report.point].attributes.front();
       !attribute.contains(report.value)) {
     record_unknown_state(arrival, report.point);
@@ -174,17 +174,26 @@ void Collector::add_switch_report(Arrival& arrival, const Match& match) {
                                                  attribute.maximum, report.value));
     return;
   }
+  if (report.is_retained && history.last_value != report.value &&
+      history.recent_reports.find_known_time_ms(report.time_ms, report.value)) {
+    history.retained_value = report.value;
+    if (is_superseded(arrival, report.point)) return;
+    record_unknown_state(arrival, report.point);
+    record_point_error(report.point, "the device has sent another state since the retained one; retain every report");
+    return;
+  }
   order_switch_report(arrival, report);
 }
 
 void Collector::order_switch_report(Arrival& arrival, SwitchReport report) {
   const bool is_current = !is_superseded(arrival, report.point);
-  auto& [newest, recent_reports, passed_value, retained_value, has_untimed_reports, is_clock_behind] =
+  auto& [newest, recent_reports, passed_value, retained_value, last_value, has_untimed_reports, is_clock_behind] =
       switch_histories_[report.point];
   report.is_out_of_order = report.has_device_time && report.time_ms < newest.time_ms;
   const bool is_replay = report.is_out_of_order && recent_reports.find_known_time_ms(report.time_ms, report.value);
+  if (is_current && !is_replay) last_value = report.value;
   const bool has_changed = passed_value.value_or(report.value) != report.value;
-  has_untimed_reports = has_untimed_reports || !report.has_device_time;
+  has_untimed_reports |= !report.has_device_time;
   if (report.is_retained) {
     retained_value = report.value;
   } else {

@@ -136,6 +136,7 @@ class Collector {
     RecentReports recent_reports;
     std::optional<int> passed_value;    // of the last report that was passed on
     std::optional<int> retained_value;  // unless the retained message has been requested again
+    std::optional<int> last_value;      // of the last report to arrive that was no replay
     bool has_untimed_reports = false;
     // A phasor unit's out-of-order report has settled, and all later ones were over a period old.
     bool is_clock_behind = false;

@@ -95,5 +95,41 @@ TEST_F(CollectorTest, RepeatedOldReportIsNotPassedOn) {
   EXPECT_EQ(get_delivery().unknown_switch_count, 1);
 }
 
+class FetchedStateTest : public CollectorTest {
+ protected:
+  static constexpr std::string_view kClosed = R"({"s": 1, "ts": 1799999990})";
+
+  FetchedStateTest() { start_collector("", "mq/t#s,10,status"); }
+
+  // Returns whether the retained `payload` is passed on after a gap, which must then make the state known.
+  bool fetch_after_gap(std::string_view payload) {
+    collector_->get_statuses()[kBroker].mark_interrupted();
+    reports_.clear();
+    publish_payload(time_ms_ + 1, payload, std::nullopt, /*is_retained=*/true);
+    EXPECT_EQ(get_delivery().unknown_switch_count, reports_.empty() ? 1 : 0);
+    return !reports_.empty();
+  }
+};
+
+TEST_F(FetchedStateTest, DoesNotRevertAnEventOfTheSameSecond) {
+  publish_status(kClosed);
+  EXPECT_TRUE(fetch_after_gap(kClosed));
+  publish_status(R"({"s": 0, "ts": 1799999990})");
+  EXPECT_FALSE(fetch_after_gap(kClosed));
+  for (int count = 0; count < 2; ++count) EXPECT_TRUE(fetch_after_gap(R"({"s": 1, "ts": 1799999991})"));
+}
+
+TEST_F(FetchedStateTest, DoesNotRefuteAnEventWithAnOlderTime) {
+  publish_status(kClosed);
+  publish_status(R"({"s": 0, "ts": 1799999989})");
+  EXPECT_FALSE(fetch_after_gap(kClosed));
+}
+
+TEST_F(FetchedStateTest, IsKnownAfterAReplay) {
+  constexpr std::string_view kOpen = R"({"s": 0, "ts": 1799999989})";
+  for (const std::string_view payload : {kOpen, kClosed, kOpen}) publish_status(payload);
+  EXPECT_TRUE(fetch_after_gap(kClosed));
+}
+
 }  // namespace
 }  // namespace gridse::ingest
