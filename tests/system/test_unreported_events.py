@@ -278,3 +278,19 @@ def test_lone_sensor_above_a_wrong_tap_is_covered_and_not_listed(case):
 
     assert [finding for finding in findings if finding["kind"] == "faulty_sensor"] == []
     assert estimate.suspect_zones or estimate.compute_normalized_errors(abs(flow.node_voltages)).max() < 6
+
+
+def test_node_behind_a_breaker_that_is_wrongly_reported_open_is_suspect(case):
+    grid = EventGrid(Metering.DENSE)
+    bay_node = grid.add_node()
+    breaker = grid.add_branch("link", grid.substations[0].busbar, bay_node)
+    grid.elements[grid.feeders[0].branches[0]]["from_node"] = bay_node
+    switching = {"link": [{"id": breaker, "from_status": 0}]}
+    truths = grid.dataset, apply_update(grid.dataset, switching)
+    case.write_files(grid.dataset, [PowerFlow(truth).simulate_readings() | switching for truth in truths])
+
+    wrong_state, right_state = case.estimate_files()
+
+    assert {bay_node, grid.feeders[0].nodes[0]} <= wrong_state.suspect_node_ids
+    assert grid.substations[0].busbar not in wrong_state.suspect_node_ids
+    assert right_state.suspect_zones == []

@@ -53,6 +53,20 @@ std::optional<Id> find_open_branch(const FeederTree& tree, std::span<const ZoneS
   return std::nullopt;
 }
 
+void count_flow(const FeederModel& model, Index zone, const grid::PlanBranch& branch,
+                std::span<SupplyEvidence> subtrees, std::vector<Id>& loaded_open_branch_ids) {
+  const std::vector<Index>& vertices = model.tree.bus_vertices[zone];
+  if (branch.is_closed()) {
+    for (const grid::BranchEnd& end : branch.ends) ++subtrees[vertices[*end.bus]].flow_count;
+  }
+  const auto is_deenergized_border = [&](const grid::BranchEnd& end) {
+    return !model.plan->zones[zone].buses[*end.bus].is_energized && !model.tree.vertices[vertices[*end.bus]].is_owned;
+  };
+  // Like an open branch, a de-energized border has no variable that could tell the other feeder.
+  if (!branch.is_closed() || std::ranges::any_of(branch.ends, is_deenergized_border))
+    loaded_open_branch_ids.push_back(branch.id);
+}
+
 void count_readings(const FeederModel& model, Index zone, std::span<const grid::Reading> readings,
                     std::span<SupplyEvidence> subtrees, std::vector<Id>& loaded_open_branch_ids) {
   const grid::ZonePlan& plan = model.plan->zones[zone];
@@ -71,11 +85,7 @@ void count_readings(const FeederModel& model, Index zone, std::span<const grid::
       const grid::PlanAppliance& appliance = plan.appliances[sensor.object];
       get_evidence(plan.nodes[appliance.node].bus).add_appliance(appliance, reading);
     } else if (const grid::PlanBranch& branch = plan.branches[sensor.object]; shows_flow(branch, sensor, reading)) {
-      if (branch.is_closed()) {
-        for (const grid::BranchEnd& end : branch.ends) ++get_evidence(*end.bus).flow_count;
-      } else {
-        loaded_open_branch_ids.push_back(branch.id);
-      }
+      count_flow(model, zone, branch, subtrees, loaded_open_branch_ids);
     }
   }
 }
@@ -235,6 +245,22 @@ std::optional<Suspicion> judge_open_branches(const FeederTree& tree, std::span<c
   return suspicion;
 }
 
+// Marks the de-energized sections with a flow into another feeder, which may have the only sensor.
+void mark_loaded_sections(const FeederTree& tree, std::span<const SupplyEvidence> subtrees,
+                          std::span<const Id> loaded_branch_ids, std::vector<bool>& is_unconfirmed) {
+  if (loaded_branch_ids.empty()) return;
+  std::vector<bool> is_loaded(subtrees.size());  // by root
+  for (const FeederTree::Vertex& vertex : tree.vertices) {
+    const SupplyEvidence& section = subtrees[vertex.root];
+    if (!section.is_energized && section.dead_count <= section.live_count && vertex.branch != nullptr &&
+        std::ranges::binary_search(loaded_branch_ids, vertex.branch->id))
+      is_loaded[vertex.root] = true;
+  }
+  for (std::size_t index = 0; index < subtrees.size(); ++index) {
+    if (is_loaded[tree.vertices[index].root]) is_unconfirmed[index] = true;
+  }
+}
+
 }  // namespace
 
 void SupplyEvidence::add_appliance(const grid::PlanAppliance& appliance, const grid::Reading& reading) {
@@ -314,6 +340,7 @@ EnergizationCheck check_energization(const FeederModel& model, std::span<const Z
   }
   EnergizationCheck check{judge_open_branches(tree, zones, subtrees, loaded_open_branch_ids),
                           find_unconfirmed_vertices(tree, subtrees)};
+  mark_loaded_sections(tree, subtrees, loaded_open_branch_ids, check.is_unconfirmed);
   for (std::size_t index = 0; index < subtrees.size() && !check.suspicion; ++index)
     check.suspicion = judge_subtree(tree, zones, tree.vertices[index], subtrees[index], fault_probability);
   return check;

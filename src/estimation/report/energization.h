@@ -47,7 +47,8 @@ std::vector<SupplyEvidence> collect_supply_evidence(const FeederModel& model, st
 struct EnergizationCheck {
   // Set if a wrong switch state is the best explanation.
   std::optional<Suspicion> suspicion;
-  // By vertex: it is in a section that some readings show as de-energized and none as energized.
+  // By vertex: it is in a section that some readings show as de-energized and none as energized, or in a
+  // de-energized one with a flow into another feeder.
   std::vector<bool> is_unconfirmed;
 };
 
