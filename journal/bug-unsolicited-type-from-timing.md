@@ -15,3 +15,5 @@ must drop it. Until then the affected channels are invalid, with an error that n
 
 Open: without the key, a stream with both types whose first CFG-2 is lost starts like one with only CFG-3, which 0.2.0 reads.
 `DISABLED_LostFirstConfiguration2DoesNotSelectConfiguration3` shows it.
+Conversely, a device that sends a single CFG-3 needs `configuration = 3` (`DISABLED_OnlyConfiguration3IsUsedAtOnce`). Using that frame at once
+is connectors5-2, a wrong value. The frames do not tell these streams apart, so no rule passes both tests.

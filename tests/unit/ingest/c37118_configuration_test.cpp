@@ -80,6 +80,8 @@ TEST_F(UnsolicitedStreamTest, NeverAlternatesBetweenScales) {
   EXPECT_EQ(run_schedule("3 3 2 3 2 3"), "?3????");
 }
 
+TEST_F(UnsolicitedStreamTest, DISABLED_OnlyConfiguration3IsUsedAtOnce) { EXPECT_EQ(run_schedule("3 "), "33"); }
+
 TEST_F(UnsolicitedStreamTest, DISABLED_LostFirstConfiguration2DoesNotSelectConfiguration3) {
   EXPECT_EQ(run_schedule("3 3 2"), "??2");
 }
@@ -97,6 +99,7 @@ TEST_F(UnsolicitedStreamTest, ExplicitConfiguration3NeverUsesTheScalesOfConfigur
   send_configuration(make_unscaled_configuration());
   send_data(make_integer_body());
   EXPECT_THAT(messages_.at(0).samples.at(1).error, testing::HasSubstr("set configuration"));
+  EXPECT_EQ(run_schedule("3 "), "33");
   EXPECT_EQ(run_schedule("223 2 3"), "333");
 }
 
