@@ -25,18 +25,30 @@ def test_error_bar_covers_a_lone_meter_with_a_small_gain_error_at_an_unmetered_l
     assert estimate.suspect_zones or estimate.compute_normalized_errors(abs(flow.node_voltages)).max() < 6
 
 
+def estimate_equal_shunts(case, shunt_count, wrong_count):
+    """Returns the estimate, and each shunt's share of its rated power. All are reported on; `wrong_count` are off."""
+    feeder, rated_power = MeteredFeeder(), 1e6
+    attributes = {"node": feeder.nodes[3], "status": 1, "g1": 0, "b1": rated_power / 20e3**2}
+    shunts = [feeder.add_element("shunt", **attributes) for _ in range(shunt_count)]
+    true_states = {"shunt": [{"id": shunt, "status": 0} for shunt in shunts[:wrong_count]]}
+    readings = PowerFlow(apply_update(feeder.dataset, true_states)).simulate_readings()
+    estimate = case.estimate_network(apply_update(feeder.dataset, readings))
+    return estimate, np.array([estimate.elements[shunt].get("q", np.nan) for shunt in shunts]) / -rated_power
+
+
+@pytest.mark.parametrize(("shunt_count", "wrong_count"), [(2, 1), (2, 2), (3, 1), (3, 2)])
+def test_equal_shunts_with_wrong_statuses_reject_no_good_sensor(case, shunt_count, wrong_count):
+    estimate, shares = estimate_equal_shunts(case, shunt_count, wrong_count)
+
+    assert estimate.rejected_sensor_ids == set()
+    assert shares.sum() == pytest.approx(shunt_count - wrong_count, abs=0.1)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="both shunts stay in doubt and share the error")
 def test_equal_shunts_with_one_wrong_status_get_no_impossible_power(case):
-    feeder, rated_power = MeteredFeeder(), 1e6
-    shunts = [
-        feeder.add_element("shunt", node=feeder.nodes[3], status=1, g1=0, b1=rated_power / 20e3**2) for _ in range(2)
-    ]
-    true_network = apply_update(feeder.dataset, {"shunt": [{"id": shunts[0], "status": 0}]})
+    estimate, shares = estimate_equal_shunts(case, shunt_count=2, wrong_count=1)
 
-    estimate = case.estimate_network(apply_update(feeder.dataset, PowerFlow(true_network).simulate_readings()))
-
-    powers = np.array([estimate.elements[shunt].get("q", np.nan) for shunt in shunts])
-    assert estimate.suspect_zones or not any(abs(powers / rated_power + 0.5) < 0.3)
+    assert estimate.suspect_zones or not any(abs(shares - 0.5) < 0.3)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="any large flow contradicts an open branch")
@@ -74,3 +86,12 @@ def test_intervals_cover_a_sparsely_metered_network_with_three_times_the_usual_e
     (estimate,) = case.estimate_files()
 
     assert np.mean(estimate.compute_normalized_errors(abs(snapshot.true_voltages)) < 1.96) > 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="priors of silent loads widen far beyond their size")
+def test_village_with_good_meters_and_a_few_silent_ones_has_values(case):
+    case.generate_files("--seed=16", "--scale=0.4", "--snapshots=1", "--conditions=field", "--metering=sparse")
+
+    (estimate,) = case.estimate_files()
+
+    assert [node["id"] for node in estimate.output["node"] if node.get("reason") == "sigma_above_limit"] == []

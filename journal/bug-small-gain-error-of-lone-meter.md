@@ -1,0 +1,12 @@
+# A lone voltage sensor that is 3% off is believed beside unmetered loads
+
+**Found by** a developer, with the random sensor faults of the tester estimator2. **Open.**
+
+**How it shows.** The only voltage sensor behind a transformer reads 3% off. Its buses are 0.02 to 0.03 pu off, at 6.5 to 8 σ, and not suspect. Release 0.2.0 has that too.
+
+**Cause.** The priors of the unmetered loads predict the voltage too vaguely to contradict the reading. Its fault probability stays at 0.005 to 0.02, so it keeps its whole weight.
+
+**Tried.** Each unchecked voltage reading kept a standard deviation of 1/4.5 of its distance from the prediction, with that distance limited to 0.05 pu. The test below passed.
+But good readings lost their weight too: in `test_rejected_load_falls_back_to_its_prior`, a value with the limit 0.005 became 0.011. The change was dropped.
+
+**Test.** `test_error_bar_covers_a_lone_meter_with_a_small_gain_error_at_an_unmetered_load` in `test_ambiguous_faults.py`, an expected failure.
