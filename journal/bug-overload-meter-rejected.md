@@ -28,4 +28,4 @@ With 0.5 as the higher limit, a thousandfold reading could stay in a stalemate w
 
 ## Cost
 
-A lone meter that is faulty by such an amount is believed, with a standard deviation of 0.22 of its distance from the prior. The same margin means that an overload which only one meter shows is significant from about 160%.
+A lone meter that is faulty by such an amount is believed, with a standard deviation of 0.22 of its distance from the prior. That margin [suppressed the overload's alarm](bug-metered-overload-raises-no-alarm.md).

@@ -84,6 +84,8 @@ inline constexpr double kNonlinearStep = 0.25;
 
 // With a larger standard deviation, the 95% interval is wider than the usual voltage band of ±10%.
 inline constexpr double kSigmaLimit = 0.05;
+// Below this fraction of a branch's capacity, the standard deviation of its current includes every meter's fault.
+inline constexpr double kHighLoading = 0.5;
 // A good row exceeds this leave-one-out chi-square once in 500 million tests.
 inline constexpr double kSuspectChiSquare = 40;
 

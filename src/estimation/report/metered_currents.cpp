@@ -1,0 +1,121 @@
+#include "estimation/report/metered_currents.h"
+
+#include "estimation/error_model/fault_test.h"
+
+namespace gridse::estimation {
+namespace {
+
+// The current that a subtree injects. Each Vector2 has its active and its reactive component.
+struct InjectionSum {
+  // False for a bus of a stale zone or of another feeder.
+  bool has_balance = false;
+  bool has_unknown_injection = false;
+  Vector2 residual{};
+  Vector2 variance{};  // without `omitted_variance`
+  Vector2 omitted_variance{};
+  double voltage_sigma = 0;  // of the current, from the standard deviations of the voltages
+
+  [[nodiscard]] bool is_complete() const { return has_balance && !has_unknown_injection; }
+
+  // Adds `scale` times the current of `other`. Only the larger `omitted_variance` stays omitted.
+  void add_scaled(const InjectionSum& other, double scale) {
+    Vector2 included_variance = square(scale) * other.omitted_variance;
+    if (sum_entries(included_variance) > sum_entries(omitted_variance)) std::swap(included_variance, omitted_variance);
+    variance += (square(scale) * other.variance) + included_variance;
+    residual += scale * other.residual;
+    voltage_sigma += scale * other.voltage_sigma;
+  }
+};
+
+// Whether `row` is a used reading above its prior or its capacity that counts as evidence of an overload.
+bool shows_high_power(const RowSource& source, const Row& row, const Verdict& verdict) {
+  if (source.sensor == kNoIndex || source.is_faulty || !verdict.is_used) return false;
+  const auto compute_squared_power = [&](Vector2 power) {
+    return sum_entries(row.variance < kInfinity ? power * power : Vector2{});
+  };
+  const double squared_power = compute_squared_power(row.value);
+  const bool is_plausible =
+      row.prior_odds <= kPlausibleOdds || !source.has_specified_power ||
+      squared_power <= square(kLargestLoadRatio) * compute_squared_magnitude(source.specified_power);
+  return is_plausible && squared_power > std::min<double>(compute_squared_power(row.fallback), square(row.capacity));
+}
+
+Vector2 compute_variance(const Row& row, double fault_probability) {
+  const TestedRow<double> tested{to_pair(row.value), to_pair(row.variance), to_pair(row.fallback),
+                                 to_pair(row.fault_variance)};
+  return Vector2{FaultTest<double>::compute_injection_variance(tested, fault_probability, 0),
+                 FaultTest<double>::compute_injection_variance(tested, fault_probability, 1)};
+}
+
+void add_injections(const FeederTree& tree, const Alternatives& alternatives, const ZoneSolution& zone,
+                    std::span<InjectionSum> sums) {
+  for (std::size_t index = 0; index < zone.rows.size(); ++index) {
+    const Row& row = zone.rows[index];
+    if (row.kind != RowKind::kInjection) continue;
+    const RowSource& source = zone.circuit->rows[index];
+    const Verdict& verdict = zone.verdicts[index];
+    const Index vertex = tree.bus_vertices[zone.zone][source.bus];
+    const VariableSolution& voltage = zone.variables[zone.circuit->bus_variables[source.bus]];
+    const double scale = 1 / compute_magnitude(voltage.value);
+    const Vector2 estimate{verdict.estimate[0], verdict.estimate[1]};
+    const Vector2 reading = row.variance < kInfinity ? row.value : row.fallback;
+    InjectionSum power{.residual = (verdict.is_rejected ? row.fallback : reading) - estimate,
+                       .variance = compute_variance(row, verdict.fault_probability),
+                       .voltage_sigma = compute_magnitude(to_complex(estimate)) * voltage.magnitude_sigma * scale};
+    const bool has_alternative = !alternatives.voltage_shifts.empty() && alternatives.voltage_shifts[vertex] > 0;
+    if (!has_alternative && shows_high_power(source, row, verdict)) {
+      // The fault probability that other rows have added to the prior one still counts.
+      const double prior_probability = row.prior_odds / (1 + row.prior_odds);
+      const Vector2 variance = compute_variance(row, std::max(verdict.fault_probability - prior_probability, 0.0));
+      power.omitted_variance = std::exchange(power.variance, variance) - variance;
+    } else {
+      power.variance = power.variance < row.total_variance ? row.total_variance : power.variance;
+    }
+    sums[vertex].has_balance = true;
+    sums[vertex].add_scaled(power, scale);
+  }
+}
+
+// Returns the root of the second moment of `sum` about the estimate, along `current`. It is NaN if `current` is 0.
+double compute_current_sigma(const FeederTree::Vertex& vertex, const InjectionSum& sum, Complex current,
+                             const VariableSolution& voltage) {
+  const Vector2 power = to_vector(voltage.value * std::conj(current / vertex.current_factor));
+  const double squared_power = sum_entries(power * power);
+  const double variance = sum_entries(power * power * (sum.variance + (sum.residual * sum.residual))) / squared_power;
+  // The injections do not include the charging currents, which depend on the voltages too.
+  const double branch_variance =
+      squared_power * square(voltage.magnitude_sigma / compute_squared_magnitude(voltage.value));
+  return std::sqrt(compute_squared_magnitude(vertex.current_factor) *
+                   (variance + std::max(square(sum.voltage_sigma), branch_variance)));
+}
+
+}  // namespace
+
+void limit_current_sigmas(const FeederTree& tree, const Alternatives& alternatives, std::span<ZoneSolution> zones) {
+  std::vector<InjectionSum> sums(tree.vertices.size());
+  for (const ZoneSolution& zone : zones) add_injections(tree, alternatives, zone, sums);
+  for (std::size_t index = sums.size(); index-- > 0;) {
+    const FeederTree::Vertex& vertex = tree.vertices[index];
+    if (vertex.parent == kNoIndex) continue;
+    sums[vertex.parent].has_unknown_injection |= !sums[index].is_complete();
+    sums[vertex.parent].add_scaled(sums[index], compute_magnitude(vertex.ratio));
+  }
+  for (ZoneSolution& zone : zones) {
+    for (std::size_t branch = 0; branch < zone.plan->branches.size(); ++branch) {
+      const Index index = tree.branch_vertices[zone.zone][branch];
+      if (index == kNoIndex || !sums[index].is_complete() || !(sum_entries(sums[index].omitted_variance) > 0)) continue;
+      const FeederTree::Vertex& vertex = tree.vertices[index];
+      // Both feeders that hold a branch must round its current alike.
+      if (vertex.is_in_loop || !tree.vertices[vertex.parent].is_owned) continue;
+      const auto& [from, to] = zone.plan->branches[branch].ends;
+      const Index bus = tree.bus_vertices[zone.zone][*to.bus] == index ? *to.bus : *from.bus;
+      VariableSolution& current = zone.variables[zone.circuit->branch_variables[branch]];
+      if (compute_magnitude(current.value) < kHighLoading * compute_capacity(*vertex.branch)) continue;
+      const double sigma =
+          compute_current_sigma(vertex, sums[index], current.value, zone.variables[zone.circuit->bus_variables[bus]]);
+      current.magnitude_sigma = std::min(current.magnitude_sigma, sigma);
+    }
+  }
+}
+
+}  // namespace gridse::estimation

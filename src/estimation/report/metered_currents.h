@@ -1,0 +1,14 @@
+#pragma once
+
+// The variance of an injection reading includes the prior probability of a fault times its squared distance from the
+// prior. That term grows with an overload, which would therefore never be significant if only one meter showed it.
+
+#include "estimation/report/alternatives.h"
+
+namespace gridse::estimation {
+
+// Limits the standard deviation of each radial branch's current above kHighLoading to that of the sum of the injections
+// beyond it, without the largest such term. The standard deviations of the voltages stay unchanged.
+void limit_current_sigmas(const FeederTree& tree, const Alternatives& alternatives, std::span<ZoneSolution> zones);
+
+}  // namespace gridse::estimation

@@ -1,0 +1,101 @@
+"""An overload that only one meter shows exceeds the loading limit by the alarms' default `significance_sigmas`."""
+
+import copy
+
+import numpy as np
+import pytest
+
+from gridse_check.reference.dataset import apply_update
+from gridse_check.simulation import PowerFlow
+from small_networks import Feeder, find_element
+
+RATING = 4e5
+SIGNIFICANCE_SIGMAS = 4
+
+
+class CustomerFeeder(Feeder):
+    """Metered loads without a flow sensor. Transformers with a total of RATING supply one of them."""
+
+    def __init__(self, component="sym_load", specified_loading=1, transformer_count=1):
+        super().__init__(node_count=25)
+        self.add_voltage_sensor(self.nodes[0])
+        for load in self.loads.values():
+            self.elements[load].update(p_specified=2e4, q_specified=6e3)
+            self.add_power_sensor(load, 400)
+        self.secondary = self.add_node(400)
+        for _ in range(transformer_count):
+            self.transformer = self.add_transformer(self.nodes[-1], self.secondary, RATING / transformer_count)
+        self.appliance = self.add_load(self.secondary, specified_loading * RATING * (0.96 + 0.28j), component)
+        self.meter = self.add_power_sensor(self.appliance, 0.01 * RATING)
+
+    def simulate_loading(self, loading):
+        truth = copy.deepcopy(self.dataset)
+        power = loading * RATING
+        find_element(truth, self.appliance).update(p_specified=0.96 * power, q_specified=0.28 * power)
+        return apply_update(self.dataset, PowerFlow(truth).simulate_readings(np.random.default_rng(1)))
+
+    def estimate_loading(self, case, network):
+        case.tolerances = {"sensor_fault": 0.01}
+        transformer = case.estimate_network(network).elements[self.transformer]
+        return transformer["loading"], transformer["loading_sigma"]
+
+
+def assert_overload_is_significant(case, feeder, true_loading):
+    loading, sigma = feeder.estimate_loading(case, feeder.simulate_loading(true_loading))
+
+    assert loading - SIGNIFICANCE_SIGMAS * sigma > 1
+    assert sigma > 0.0099  # the meter's own
+
+
+@pytest.mark.parametrize("component", ["sym_load", "sym_gen"])
+@pytest.mark.parametrize("true_loading", [1.1, 1.4, 1.9, 2.6])
+def test_overload_that_one_meter_shows_is_significant(case, component, true_loading):
+    assert_overload_is_significant(case, CustomerFeeder(component), true_loading)
+
+
+def test_overload_below_the_specified_power_is_significant(case):
+    assert_overload_is_significant(case, CustomerFeeder(specified_loading=3), 1.3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the injections do not bound the current in a loop")
+def test_overload_of_parallel_transformers_that_one_meter_shows_is_significant(case):
+    assert_overload_is_significant(case, CustomerFeeder(transformer_count=2), 2.6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the substation publishes the loading of a head branch")
+def test_overload_of_a_head_branch_that_one_meter_shows_is_significant(case):
+    feeder = CustomerFeeder()
+    feeder.elements[feeder.lines[0]]["i_n"] = 30
+    case.tolerances = {"sensor_fault": 0.01}
+
+    head = case.estimate_network(feeder.simulate_loading(2.6), "--zone-size=10").elements[feeder.lines[0]]
+
+    assert head["loading"] - SIGNIFICANCE_SIGMAS * head["loading_sigma"] > 1
+
+
+def test_loading_sigma_includes_the_fault_of_a_meter_that_reads_zero(case):
+    feeder = CustomerFeeder()
+
+    _, sigma = feeder.estimate_loading(case, feeder.simulate_loading(0))
+
+    assert sigma > 0.1
+
+
+def test_loading_sigma_of_a_lightly_loaded_branch_includes_the_fault_of_a_high_reading(case):
+    feeder = CustomerFeeder(specified_loading=0.1)
+
+    loading, sigma = feeder.estimate_loading(case, feeder.simulate_loading(0.4))
+
+    assert loading - 5 * sigma < 0.1
+
+
+@pytest.mark.parametrize("voltage_sigma_pu", [1e-3, 1e-2])
+def test_high_reading_that_a_voltage_contradicts_is_no_significant_overload(case, voltage_sigma_pu):
+    feeder = CustomerFeeder()
+    feeder.add_voltage_sensor(feeder.secondary, voltage_sigma_pu)
+    network = feeder.simulate_loading(0.6)
+    find_element(network, feeder.meter).update(p_measured=1.8 * 0.96 * RATING, q_measured=1.8 * 0.28 * RATING)
+
+    loading, sigma = feeder.estimate_loading(case, network)
+
+    assert loading is None or loading - SIGNIFICANCE_SIGMAS * sigma < 1
