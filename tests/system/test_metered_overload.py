@@ -43,6 +43,7 @@ class CustomerFeeder(Feeder):
 def assert_overload_is_significant(case, feeder, true_loading):
     loading, sigma = feeder.estimate_loading(case, feeder.simulate_loading(true_loading))
 
+    assert loading is not None
     assert loading - SIGNIFICANCE_SIGMAS * sigma > 1
     assert sigma > 0.0099  # the meter's own
 
@@ -71,6 +72,11 @@ def test_overload_of_a_head_branch_that_one_meter_shows_is_significant(case):
     head = case.estimate_network(feeder.simulate_loading(2.6), "--zone-size=10").elements[feeder.lines[0]]
 
     assert head["loading"] - SIGNIFICANCE_SIGMAS * head["loading_sigma"] > 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the prior widens the voltages or rejects the meter")
+def test_fourfold_overload_that_one_meter_shows_is_significant(case):
+    assert_overload_is_significant(case, CustomerFeeder(), 4)
 
 
 def test_loading_sigma_includes_the_fault_of_a_meter_that_reads_zero(case):

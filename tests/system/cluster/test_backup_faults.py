@@ -61,11 +61,11 @@ def find_path_to_plan(backup):
     return path
 
 
-def back_up_and_replace(cluster, start_cluster, run_gridse, backup):
+def back_up_and_replace(cluster, start_cluster, run_gridse, backup, *options):
     """Stop `cluster` after its backup, and return one that awaits a restore."""
     run_gridse("backup", "create", backup, "--cluster", cluster.cluster_file)
     cluster.stop_process()
-    return start_cluster("--await-restore", "--workers", 2, network=backup / "network.json", name="restored")
+    return start_cluster("--await-restore", "--workers", 2, *options, network=backup / "network.json", name="restored")
 
 
 def test_lost_blob_does_not_prevent_the_backup_and_restore_of_the_rest(start_cluster, run_gridse, tmp_path):
@@ -136,7 +136,8 @@ def test_changes_are_accepted_without_a_recent_archive_of_the_log(start_cluster,
     backup = tmp_path / "backup"
     load_id = json.loads(network_file.read_text())["data"]["sym_load"][0][0]
     update = {"sym_load": [{"id": load_id, "status": 0}]}
-    original = start_cluster("--workers", 2)
+    period_option = "--period-ms=250"  # Coordinators check every 64 periods whether there is something to archive.
+    original = start_cluster("--workers", 2, period_option)
     for index in range(CHANGE_COUNT):
         original.exchange_json("POST", "/v1/topology/changes", json={"request_id": str(index), "update": update})
 
@@ -145,7 +146,7 @@ def test_changes_are_accepted_without_a_recent_archive_of_the_log(start_cluster,
         return [blob for blob in read_segment(backup / PERMANENT_SEGMENT).values() if b"TopologyRecord" in blob]
 
     archive, *_ = wait_until(copy_archives, "the backup has an archive of the topology log")
-    restored = back_up_and_replace(original, start_cluster, run_gridse, backup)
+    restored = back_up_and_replace(original, start_cluster, run_gridse, backup, period_option)
     corrupt_content(backup / PERMANENT_SEGMENT, archive)
     command = ("backup", "restore", backup, "--allow-missing", "--cluster", restored.cluster_file)
     assert "to accept topology changes" in run_gridse(*command, check=False).stderr
