@@ -37,7 +37,7 @@ class CustomerFeeder(Feeder):
     def estimate_loading(self, case, network):
         case.tolerances = {"sensor_fault": 0.01}
         transformer = case.estimate_network(network).elements[self.transformer]
-        return transformer["loading"], transformer["loading_sigma"]
+        return transformer.get("loading"), transformer.get("loading_sigma")
 
 
 def assert_overload_is_significant(case, feeder, true_loading):
