@@ -26,6 +26,28 @@ in `tests/`, `tools/gridse_check/`, `benchmarks/` and `docs/promises.md`. Change
 | The console waits for a version instead of a reload | [Justified](bug-console-activation-reload.md) |
 | The backup tests' corrupt blob, and `MissingBlobError` after a failed run | As strict; [justified](bug-lost-blob-stops-backups.md) |
 
+## Later changes
+
+A tester read the changes from e070f19 to edbae52. The last two rows are later ones, read by a developer who did not write them.
+
+| Change | Verdict |
+|---|---|
+| `CollectorTest::publish_status` returns nothing for a report with `is_out_of_order` | **Weaker.** It is [justified](bug-gateway-reverts-older-report.md) for `ConflictingStatusWithAnEarlierTime…`. But a replay has that flag too, so `RepeatedOldReportIsNotPassedOn` now passes even if the replay is passed on, as without `&& !is_replay` in `collector.cpp:191`. It has since been repaired, and expects that `reports_` is empty |
+| Promises: the deadline "needs a cluster that is sized for its network" | **Weaker wording** than the brief, although the page did not name the deadline before. The README lists overloaded coordinators and gateways, with expected failures |
+| The reference's check of widened sigmas | Stricter: it bounds their size, at twice the explained shift, and a substation's reading permits them only in the feeders at its bus. Too small a sigma still fails |
+| `UnsolicitedStreamUsesConfiguration3OnlyUntil…` is replaced by `UnsolicitedStreamTest` | [Justified](bug-unsolicited-scales-guessed.md), with more orders of frames. Its last case has no replacement there: after a CFG-2 with other contents, the next CFG-3 applies again. That case has since been restored |
+| `SwitchingGraphTest` expects more affected sensors | As strict, since the lists are exact. Justified: [trip](bug-held-voltage-after-trip.md), [tap](bug-held-flow-after-tap.md) |
+| `SkipsOnlyTheRowsOfUnknownElementsOnRequest` no longer expects an exception | [Justified](bug-one-error-stops-all-telemetry.md). `NoInvalidRowStopsAnUnrelatedElementOnAGateway` checks that such rows are dropped and reported |
+| The simulator excuses a refused stream only in an activation's first snapshot | Stricter in later snapshots. It now asks whether the previous snapshot's model lacks the stream, instead of the first model |
+| `collect_powers` in `flows_test.cpp` | Stricter: exactly the undetermined nodes are unknown |
+| `test_entry_that_the_device_confirmed…` repeats the report until it is logged | As strict for its subject, and it now requires the confirmation. It no longer shows that one report suffices |
+| `test_every_route_at_its_quota` repeats its preparatory changes after 503 | As strict: the writes under load are unchanged |
+| `raises=` on three expected failures | Stricter: other exceptions now fail |
+| `test_known_issue` selects `*.DISABLED_NAME` | As strict: exactly one test must still run |
+| The text `row 2: it has 5 cells`; a tenth field of `SwitchReport`; `Link` omits a sleep of 0 s | As strict |
+| `UnsolicitedStreamTest` expects invalid channels where it expected the scales of CFG-3 | **Fewer values**, with exact expectations as before. It follows the [deleted timing rule](bug-unsolicited-type-from-timing.md), and the changelog has the upgrade step |
+| `ContradictedReportDoesNotRevertAnotherGatewaysChange` records the change at 91,010 instead of 31,000 | [Justified](bug-late-report-delays-change.md): another gateway cannot log a report before it arrives. The checks are unchanged |
+
 ## New tests
 
 Every test that a bug's entry names exists, apart from two outdated names that were corrected or reported. No new test lacks an assertion.
