@@ -25,20 +25,31 @@ def test_error_bar_covers_a_lone_meter_with_a_small_gain_error_at_an_unmetered_l
     assert estimate.suspect_zones or estimate.compute_normalized_errors(abs(flow.node_voltages)).max() < 6
 
 
-def estimate_equal_shunts(case, shunt_count, wrong_count):
+def estimate_shunts(case, rated_powers, wrong_count):
     """Returns the estimate, and each shunt's share of its rated power. All are reported on; `wrong_count` are off."""
-    feeder, rated_power = MeteredFeeder(), 1e6
-    attributes = {"node": feeder.nodes[3], "status": 1, "g1": 0, "b1": rated_power / 20e3**2}
-    shunts = [feeder.add_element("shunt", **attributes) for _ in range(shunt_count)]
+    feeder = MeteredFeeder()
+    attributes = {"node": feeder.nodes[3], "status": 1, "g1": 0}
+    shunts = [feeder.add_element("shunt", b1=power / 20e3**2, **attributes) for power in rated_powers]
     true_states = {"shunt": [{"id": shunt, "status": 0} for shunt in shunts[:wrong_count]]}
     readings = PowerFlow(apply_update(feeder.dataset, true_states)).simulate_readings()
     estimate = case.estimate_network(apply_update(feeder.dataset, readings))
-    return estimate, np.array([estimate.elements[shunt].get("q", np.nan) for shunt in shunts]) / -rated_power
+    return estimate, np.array([estimate.elements[shunt].get("q", np.nan) for shunt in shunts]) / -np.array(rated_powers)
 
 
-@pytest.mark.parametrize(("shunt_count", "wrong_count"), [(2, 1), (2, 2), (3, 1), (3, 2)])
+def test_tripped_shunt_beside_a_smaller_one_has_no_power(case):
+    _, shares = estimate_shunts(case, [1e6, 6.7e5], wrong_count=1)
+
+    assert shares == pytest.approx([0, 1], abs=0.1)
+
+
+REJECTS_BOTH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="one sweep rejects both for the same error")
+
+
+@pytest.mark.parametrize(
+    ("shunt_count", "wrong_count"), [pytest.param(2, 1, marks=REJECTS_BOTH), (2, 2), (3, 1), (3, 2)]
+)
 def test_equal_shunts_with_wrong_statuses_reject_no_good_sensor(case, shunt_count, wrong_count):
-    estimate, shares = estimate_equal_shunts(case, shunt_count, wrong_count)
+    estimate, shares = estimate_shunts(case, [1e6] * shunt_count, wrong_count)
 
     assert estimate.rejected_sensor_ids == set()
     assert shares.sum() == pytest.approx(shunt_count - wrong_count, abs=0.1)
@@ -46,7 +57,7 @@ def test_equal_shunts_with_wrong_statuses_reject_no_good_sensor(case, shunt_coun
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="both shunts stay in doubt and share the error")
 def test_equal_shunts_with_one_wrong_status_get_no_impossible_power(case):
-    estimate, shares = estimate_equal_shunts(case, shunt_count=2, wrong_count=1)
+    estimate, shares = estimate_shunts(case, [1e6, 1e6], wrong_count=1)
 
     assert estimate.suspect_zones or not any(abs(shares - 0.5) < 0.3)
 

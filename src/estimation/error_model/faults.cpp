@@ -209,15 +209,6 @@ void share_tap_doubt(Row& voltage, const Prediction& prediction, double squared_
   voltage.suspected_error_squares[0] = std::max(voltage.suspected_error_squares[0], squared_tap_error);
 }
 
-// Each test assumes that the other rows are right, so shunts that one sweep rejects together may each explain the same
-// error. Their sum would then contradict the readings again. They stay in doubt until the next sweep has tested them.
-void share_shunt_doubt(std::vector<Row*> previously_accepted_shunts) {
-  std::erase_if(previously_accepted_shunts, [](const Row* row) { return !row->is_rejected(); });
-  if (previously_accepted_shunts.size() < 2) return;
-  for (Row* const row : previously_accepted_shunts)
-    row->total_variance += (row->value - row->fallback) * (row->value - row->fallback);
-}
-
 bool has_fixed_weight(const Row& row) {
   return row.prior_odds == 0 ? !row.has_soft_prior : row.prior_odds == kInfinity || row.is_weightless();
 }
@@ -300,16 +291,10 @@ bool reweight_rows(Problem& problem, const Posterior& posterior) {
   for (const Index index : ammeters) has_changed |= test_ammeter(problem, problem.rows[index], posterior.rows[index]);
   std::vector<Prediction> voltage_predictions;
   if (!doubted_taps.empty()) std::ranges::transform(readings[0], std::back_inserter(voltage_predictions), predict);
-  std::vector<Row*> accepted_shunts;
-  for (const Index index : readings[2]) {
-    Row& row = problem.rows[index];
-    if (row.fault_class == grid::Tolerance::kShuntFault && !row.is_rejected()) accepted_shunts.push_back(&row);
-  }
   run_vectorized([&]<std::size_t kLaneCount>() {
     for (std::size_t kind = 0; kind < kKinds.size(); ++kind)
       has_changed |= test_readings<kLaneCount>(problem, kKinds[kind], readings[kind], posterior);
   });
-  share_shunt_doubt(std::move(accepted_shunts));
   double squared_tap_error = 0;
   bool is_hidden = false;
   for (const DoubtedTap& tap : doubted_taps) {
