@@ -170,7 +170,7 @@ void Session::handle_configuration(const Frame& frame, Configuration configurati
       return;
     }
     if (options_.address && unanswered_request_count_ <= kConfiguration3AttemptCount) return;
-    status_.record_error("configuration_fallbacks", "the device sends no CFG-3, so its scales are unknown");
+    status_.record_error("configuration_fallbacks", "configuration is 3, but the device sends no CFG-3");
   }
   if (!options_.address) check_scales(frame.type, configuration);
   configuration_time_us_ = get_second_us(frame);

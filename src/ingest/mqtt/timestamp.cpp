@@ -69,8 +69,8 @@ bool is_date_and_time(const Sample& sample) {
            std::regex_match(fmt::format("{:.0f}", std::floor(*sample.value)), compact_time);
   }
   static const std::regex year_first(R"(^\d{4}[-/.W\d]{3,6}[Tt _]\d|^/Date\()");
-  // Three fields with one separator, a year that is no part of a time, or an English month.
-  static const std::regex date(R"(\d([-/.]) ?(\d\d?|[a-z]{3})\1 ?\d|(^|[^\d:.])(19|20)\d\d($|[^\d:])|)"
+  // Three fields with one separator, a year that is no part of a time or a duration, or an English month.
+  static const std::regex date(R"(\d([-/.]) ?(\d\d?|[a-z]{3})\1 ?\d|(^|[^\d:.])(19|20)\d\d(?![\d:hd]| days)|)"
                                R"(\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec))",
                                std::regex::icase);
   static const std::regex time_of_day(R"(\d[:h]\d| \d\d?[-.]?\d\d)");

@@ -85,7 +85,7 @@ TEST_F(CollectorTest, DateInAnyFormatIsRefusedAndAnUptimeIsIgnored) {
     EXPECT_FALSE(is_payload_used(fmt::format(R"({{"u": 1, "time": "{}"}})", time))) << time;
   }
   for (const char* time : {"12T01:02:03", "3 days, 01:02:03.2027", "1.02:03:04.500", "2027:01:02.5", "P1DT2H3M4S",
-                           "21.5 C", "86400", "20279908074707"}) {
+                           "21.5 C", "86400", "20279908074707", "1950h12m3s", "1950d 4h12m", "2027 days, 01:02:03"}) {
     EXPECT_TRUE(is_payload_used(fmt::format(R"({{"u": 1, "time": "{}"}})", time))) << time;
   }
 }
