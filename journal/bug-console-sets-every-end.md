@@ -6,6 +6,7 @@ runbook says. When the device reported `closed` again, the live bus stayed de-en
 The button set every end of the branch without saying so, and nothing reports `to_status`. The console had no way to enter the state of one breaker.
 
 The dialog now lists the ends with their buses, and sends only the selected ones. The selection is locked after an error, since a retry repeats the `request_id`.
+A partly open branch has both buttons. With one, as another tester noticed, opening its second end needed a false closing first.
 
 All ends are selected at first, which is the button's documented meaning. The tester's script confirms that selection, so it still ends with an
 open `to_status`, as entered. Two alternatives were rejected. If a report closed the other end too, it would undo the entry of a real disconnector.

@@ -61,23 +61,24 @@ function SwitchTable({ model, elements, rowCount }: { model: Model; elements: El
       <TapControl model={model} element={element} />
     </>
   );
-  const renderButton = (element: Element) => {
-    const isClosed = topology.isInService(element);
-    const attributes = Object.fromEntries(getStatusKeys(element).map((key) => [key, Number(!isClosed)]));
-    return (
-      <ChangeButton
-        model={model}
-        element={element}
-        action={isClosed ? "Set open" : "Set closed"}
-        attributes={attributes}
-        effect={EFFECT}
-      />
-    );
-  };
+  const renderButtons = (element: Element) =>
+    [false, true]
+      .filter((isClosed) => getStatuses(element).some((status) => Boolean(status) !== isClosed))
+      .map((isClosed) => (
+        <div key={isClosed}>
+          <ChangeButton
+            model={model}
+            element={element}
+            action={isClosed ? "Set closed" : "Set open"}
+            attributes={Object.fromEntries(getStatusKeys(element).map((key) => [key, Number(isClosed)]))}
+            effect={EFFECT}
+          />
+        </div>
+      ));
   const columns: Column<Element>[] = [
     { title: "Element", renderCell: renderName },
     { title: "State", isRightAligned: true, renderCell: (element) => describeStatuses(getStatuses(element)) },
-    { title: "", isRightAligned: true, renderCell: renderButton },
+    { title: "", isRightAligned: true, renderCell: renderButtons },
   ];
   return <Table rows={elements} columns={columns} getKey={({ id }) => id} initialRowCount={rowCount} />;
 }

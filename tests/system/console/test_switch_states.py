@@ -196,6 +196,7 @@ def test_entry_for_one_breaker_ends_with_that_breakers_next_report(console, clus
     console.click_button("Confirm")
     console.click_button("Done")
     expect(state).to_have_text("Partly open")
+    expect(get_switch_row(console, line).get_by_role("button", name="Set ")).to_have_text(["Set open", "Set closed"])
     post_change(cluster, {"line": [{"id": line, "from_status": 1}]})
     expect(state).to_have_text("Closed")
 
