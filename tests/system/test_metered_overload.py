@@ -79,6 +79,21 @@ def test_fourfold_overload_that_one_meter_shows_is_significant(case):
     assert_overload_is_significant(case, CustomerFeeder(), 4)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sigma omits the possible fault of only one meter")
+def test_small_overload_that_two_meters_show_is_significant(case):
+    feeder = CustomerFeeder(specified_loading=0.25)
+    feeder.add_line(feeder.secondary, node := feeder.add_node(400), 0.01)
+    second_load = feeder.add_load(node, 0.25 * RATING * (0.96 + 0.28j))
+    feeder.add_power_sensor(second_load, 0.01 * RATING)
+    true_power = {"p_specified": 0.55 * 0.96 * RATING, "q_specified": 0.55 * 0.28 * RATING}
+    true_loads = {"sym_load": [{"id": load} | true_power for load in (feeder.appliance, second_load)]}
+    readings = PowerFlow(apply_update(feeder.dataset, true_loads)).simulate_readings()
+
+    loading, sigma = feeder.estimate_loading(case, apply_update(feeder.dataset, readings))
+
+    assert loading - SIGNIFICANCE_SIGMAS * sigma > 1
+
+
 def test_loading_sigma_includes_the_fault_of_a_meter_that_reads_zero(case):
     feeder = CustomerFeeder()
 
