@@ -31,7 +31,7 @@ struct Observation {
   bool is_inferred = false;
   // Of its feeder; see sum_substitute_shares.
   double substitute_share = 0;
-  double exposure = kUnboundedExposure;
+  Exposure exposure;
 
   // Positive beyond the limit.
   [[nodiscard]] double get_excess() const { return kind == UNDERVOLTAGE ? limit - value : value - limit; }
@@ -254,11 +254,19 @@ class Evaluation {
       record_accuracy(observation, *tracker);
     }
     // The estimate of an element's first violation may lack the inputs.
-    std::uint8_t& exposure_code = tracker->elements[observation.element_id].exposure_code;
-    exposure_code = std::min(exposure_code, encode_exposure(observation.exposure));
+    record_exposure(observation, *tracker);
     ++tracker->observed_count;
     if (!tracker->worst || compute_significant_excess(observation) > compute_significant_excess(*tracker->worst)) {
       tracker->worst = observation;
+    }
+  }
+
+  static void record_exposure(const Observation& observation, Tracker& tracker) {
+    std::uint8_t& code = tracker.elements[observation.element_id].exposure_code;
+    code = std::min(code, encode_exposure(observation.exposure.value));
+    if (const std::uint32_t hash = observation.exposure.topology_hash; hash != 0) {
+      Alarm& alarm = tracker.alarm;
+      alarm.set_topology_hash(!alarm.has_topology_hash() || alarm.topology_hash() == hash ? hash : 0);
     }
   }
 
@@ -283,12 +291,15 @@ class Evaluation {
       return false;
     }
     const double earlier_exposure = decode_exposure(element->second.exposure_code);
-    if (earlier_exposure == kUnboundedExposure) {
-      return observation.is_inferred ||
-             observation.substitute_share > kLostReadingFactor * tracker.alarm.substitute_share();
+    const bool was_bounded = earlier_exposure != kUnboundedExposure;
+    if (was_bounded && observation.exposure.value - earlier_exposure <= observation.sigma - element->second.sigma) {
+      return false;
     }
-    return (observation.is_inferred || observation.substitute_share > 0) &&
-           observation.exposure - earlier_exposure > observation.sigma - element->second.sigma;
+    // A larger exposure proves a loss only in the same topology.
+    const std::uint32_t hash = observation.exposure.topology_hash;
+    const bool is_proven = was_bounded && hash != 0 && hash == tracker.alarm.topology_hash();
+    return observation.is_inferred ||
+           observation.substitute_share > (is_proven ? 0 : kLostReadingFactor * tracker.alarm.substitute_share());
   }
 
   [[nodiscard]] double compute_significant_excess(const Observation& observation) const {
@@ -339,8 +350,11 @@ class Evaluation {
     alarm.clear_element_exposures();
     for (const auto& [element_id, accuracy] : tracker.elements) {
       alarm.add_element_ids(element_id);
-      alarm.add_element_sigmas(accuracy.sigma);
-      alarm.mutable_element_exposures()->push_back(static_cast<char>(accuracy.exposure_code));
+      // Releases up to 0.2.0 had a higher limit, at which only the IDs fit into an etcd request.
+      if (element_count_ <= kTrackedElementLimit) {
+        alarm.add_element_sigmas(accuracy.sigma);
+        alarm.mutable_element_exposures()->push_back(static_cast<char>(accuracy.exposure_code));
+      }
     }
     alarm.set_data_missing(tracker.observed_count < tracker.elements.size());
     if (tracker.worst) {
@@ -361,7 +375,7 @@ class Evaluation {
   }
 
   std::int64_t snapshot_id_;
-  std::unordered_map<Id, double> exposures_;
+  std::unordered_map<Id, Exposure> exposures_;
   Index area_;
   Settings settings_;
   AlarmState& state_;

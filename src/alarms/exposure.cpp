@@ -1,5 +1,7 @@
 #include "alarms/exposure.h"
 
+#include <fmt/format.h>
+
 #include <unordered_set>
 
 #include "estimation/error_model/constants.h"
@@ -81,23 +83,25 @@ class FeederExposure {
     compute_voltage_exposures();
   }
 
-  void insert_exposures(std::unordered_map<Id, double>& exposures) const {
+  void insert_exposures(std::unordered_map<Id, Exposure>& exposures) const {
     // Arbitrary specified powers bound nothing.
     if (measured_power_ > estimation::kArbitraryLoadRatio * metered_power_) {
       return;
     }
+    const std::uint32_t topology_hash = compute_topology_hash();
     for (std::size_t index = 0; index < plan_.zones.size(); ++index) {
       const grid::ZonePlan& zone = plan_.zones[index];
       for (const grid::PlanNode& node : zone.get_owned_nodes()) {
-        exposures[node.id] = vertices_[tree_.bus_vertices[index][node.bus]].voltage_exposure;
+        exposures[node.id] = {vertices_[tree_.bus_vertices[index][node.bus]].voltage_exposure, topology_hash};
       }
       for (std::size_t branch_index = 0; const grid::PlanBranch& branch : zone.branches) {
         const Index vertex = tree_.branch_vertices[index][branch_index++];
         if (branch.rating && branch.is_closed() && results::reports_loading(zone, branch)) {
           const double base =
               branch.kind == grid::BranchKind::kLine ? grid::compute_base_current(branch.ends[1].u_rated) : kBasePower;
+          Exposure& exposure = exposures.try_emplace(branch.id, Exposure{0, topology_hash}).first->second;
           // The legs of a three-winding transformer share one ID.
-          exposures[branch.id] +=
+          exposure.value +=
               vertex == kNoIndex ? kUnboundedExposure : vertices_[vertex].flow_exposure * base / *branch.rating;
         }
       }
@@ -116,6 +120,16 @@ class FeederExposure {
     double flow_exposure = 0;
     double voltage_exposure = kUnboundedExposure;
   };
+
+  [[nodiscard]] std::uint32_t compute_topology_hash() const {
+    std::string text;
+    for (std::size_t index = 0; const FeederTree::Vertex& vertex : tree_.vertices) {
+      fmt::format_to(std::back_inserter(text), "{} {} {:d}{:d} {};", vertex.parent,
+                     vertex.branch == nullptr ? 0 : vertex.branch->id, vertex.is_owned, vertex.is_in_loop,
+                     vertices_[index++].specified_power);
+    }
+    return static_cast<std::uint32_t>(std::hash<std::string>()(text)) | 1U;
+  }
 
   void add_sensors(std::size_t zone, const MeasuredElements& measured) {
     const grid::ZonePlan& plan = plan_.zones[zone];
@@ -178,9 +192,10 @@ class FeederExposure {
         vertex.section_power = power;
       } else if (const Index parent = tree_.vertices[index].parent; parent != kNoIndex) {
         vertex.section_power = vertices_[parent].section_power;
-        // A measured flow above determines this one, unless unmeasured appliances lie between them.
+        // A measured flow above constrains this one, unless unmeasured appliances lie between them. Its sigma may
+        // exceed this branch's rating, so it removes at most half: the loss of either reading raises the exposure.
         if (power > 0 && std::isfinite(vertex.section_power)) {
-          power *= 1 - (power / vertex.section_power);
+          power *= 1 - (power / vertex.section_power / 2);
         }
         vertex.flow_exposure = tree_.vertices[index].is_in_loop
                                    ? kUnboundedExposure
@@ -226,9 +241,9 @@ class FeederExposure {
 
 }  // namespace
 
-std::unordered_map<Id, double> compute_exposures(const protocol::Estimate& estimate) {
+std::unordered_map<Id, Exposure> compute_exposures(const protocol::Estimate& estimate) {
   const MeasuredElements measured = find_measured_elements(estimate);
-  std::unordered_map<Id, double> exposures;
+  std::unordered_map<Id, Exposure> exposures;
   for (const protocol::FeederEstimate& feeder : estimate.feeders) {
     if (feeder.inputs) {
       for (const auto& member : feeder.plan->members) {

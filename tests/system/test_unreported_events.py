@@ -243,18 +243,44 @@ def test_light_load_without_meters_is_no_outage(case):
     assert case.estimate_network(apply_update(feeder.dataset, readings)).suspect_zones == []
 
 
-def test_large_outage_does_not_pass_for_light_load(case):
+def create_feeder_with_ammeter(line_index=1):
     feeder = Feeder(21)
     feeder.add_voltage_sensor(feeder.nodes[0])
     feeder.add_power_sensor(feeder.lines[0], 1e4)
-    feeder.add_current_sensor(feeder.lines[1], 3)
+    feeder.add_current_sensor(feeder.lines[line_index], 3)
     for line in feeder.dataset["line"]:
         line["c1"] = 0
-    truth = apply_update(feeder.dataset, {"line": [{"id": feeder.lines[1], "from_status": 0}]})
-    readings = PowerFlow(truth).simulate_readings()
-    readings["sym_current_sensor"][0].pop("i_angle_measured", None)
+    return feeder
 
-    assert feeder.nodes[-1] in case.estimate_network(apply_update(feeder.dataset, readings)).suspect_node_ids
+
+def estimate_unreported_update(case, feeder, update):
+    readings = PowerFlow(apply_update(feeder.dataset, update)).simulate_readings()
+    readings["sym_current_sensor"][0].pop("i_angle_measured", None)
+    return case.estimate_network(apply_update(feeder.dataset, readings))
+
+
+AMBIGUOUS_OUTAGE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an outage and generation read alike")
+
+
+@pytest.mark.parametrize("generator_power", [0, 5e4, pytest.param(2e6, marks=AMBIGUOUS_OUTAGE)])
+def test_large_outage_does_not_pass_for_light_load(case, generator_power):
+    feeder = create_feeder_with_ammeter()
+    if generator_power:
+        feeder.add_load(feeder.nodes[10], generator_power, "sym_gen")
+
+    estimate = estimate_unreported_update(case, feeder, {"line": [{"id": feeder.lines[1], "from_status": 0}]})
+
+    assert feeder.nodes[-1] in estimate.suspect_node_ids
+
+
+@pytest.mark.parametrize(("line_index", "generator_power"), [(1, 2e6), pytest.param(5, 6e6, marks=AMBIGUOUS_OUTAGE)])
+def test_unmetered_generator_that_balances_a_section_is_no_outage(case, line_index, generator_power):
+    feeder = create_feeder_with_ammeter(line_index)
+    generator = feeder.add_load(feeder.nodes[10], generator_power, "sym_gen")
+    load_count = len(feeder.lines) - line_index
+    update = {"sym_gen": [{"id": generator, "p_specified": load_count * 3e5, "q_specified": load_count * 1e5}]}
+
+    assert estimate_unreported_update(case, feeder, update).suspect_zones == []
 
 
 def test_lone_sensor_above_a_wrong_tap_is_covered_and_not_listed(case):

@@ -90,6 +90,11 @@ void count_readings(const FeederModel& model, Index zone, std::span<const grid::
   }
 }
 
+double compute_generation_limit(const RowSource& source) {
+  if (source.appliance_kind != grid::ApplianceKind::kGenerator) return 0;
+  return source.has_specified_power ? kArbitraryLoadRatio * compute_magnitude(source.specified_power) : kInfinity;
+}
+
 // Compares each measured load with its prior, and sums what the other injections are expected to be. Appends the
 // measured flows of the tree's branches to `flows`, each with the vertex below it.
 void add_injections(const FeederModel& model, Index zone, std::span<const grid::Reading> readings,
@@ -112,6 +117,7 @@ void add_injections(const FeederModel& model, Index zone, std::span<const grid::
     const double limit =
         is_load && source.has_specified_power ? compute_squared_magnitude(source.specified_power) / 8 : kInfinity;
     evidence.expected_variance += std::min(sum_entries(row.total_variance) / 2, limit);
+    if (!has_measurement) evidence.generation_limit += compute_generation_limit(source);
     if (!is_load) continue;
     evidence.load_count += static_cast<int>(source.has_specified_power || !has_measurement);
     // A zero reading is no evidence if the prior does not expect any power.
@@ -178,8 +184,11 @@ void compare_flow(const FeederTree& tree, Index vertex, const Row& row, const Up
   SupplyEvidence& evidence = subtrees[vertex];
   if (evidence.has_supply() || !is_near_zero(row)) return;
   const double load_level = std::min(upstream.compute_load_level(), 1.0);
+  const double remaining_level = upstream.compute_load_level(evidence.expected_power);
+  // Generation that balances the subtree's loads leaves the same upstream flow as an outage.
+  const bool can_balance = evidence.generation_limit > remaining_level * compute_magnitude(evidence.expected_power);
   const double level_ratio =
-      compute_level_density(upstream.compute_load_level(evidence.expected_power)) / compute_level_density(load_level);
+      can_balance ? 1 : compute_level_density(remaining_level) / compute_level_density(load_level);
   const Complex expected = load_level * evidence.expected_power;
   const Vector2 error = row.is_delivered(1) || row.kind == RowKind::kCurrentMagnitude
                             ? Vector2{compute_magnitude(expected) - compute_magnitude(to_complex(row.value)), 0}
@@ -285,6 +294,7 @@ void SupplyEvidence::add_evidence(const SupplyEvidence& other) {
   power_sum += other.power_sum;
   expected_power += other.expected_power;
   expected_variance += other.expected_variance;
+  generation_limit += other.generation_limit;
   load_likelihood_ratio *= other.load_likelihood_ratio;
   is_energized = is_energized && other.is_energized;
   has_voltage_reading = has_voltage_reading || other.has_voltage_reading;

@@ -25,6 +25,8 @@ struct SupplyEvidence {
   // What its injections are expected to be with supply.
   Complex expected_power;
   double expected_variance = 0;
+  // The most that its generators without a measured reading can produce.
+  double generation_limit = 0;
   // How much more likely the loads' readings are without supply than with it.
   double load_likelihood_ratio = 1;
   // The same for the readings of the flow into it, if no load could be idle.

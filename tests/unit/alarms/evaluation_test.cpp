@@ -1,6 +1,7 @@
 #include "alarms/evaluation.h"
 
 #include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -286,6 +287,68 @@ TEST_F(EvaluationTest, BoundsTheStateAndCountsTheExcess) {
   EXPECT_EQ(state.dropped_alarm_count(), kOpenAlarmLimit + 1 - kClearedAlarmLimit);
 }
 
+// Gives each singular field the value with the longest encoding. Only the int32 fields, which are IDs, can be negative.
+void maximize_scalar_fields(google::protobuf::Message& message) {
+  using Field = google::protobuf::FieldDescriptor;
+  const std::map<Field::CppType, std::string> values = {
+      {Field::CPPTYPE_INT32, "-1"},
+      {Field::CPPTYPE_INT64, std::to_string(INT64_MAX)},
+      {Field::CPPTYPE_UINT32, std::to_string(UINT32_MAX)},
+      {Field::CPPTYPE_UINT64, std::to_string(UINT64_MAX)},
+      {Field::CPPTYPE_DOUBLE, "1"},
+      {Field::CPPTYPE_BOOL, "true"},
+      {Field::CPPTYPE_ENUM, "1"},
+      {Field::CPPTYPE_STRING, '"' + std::string(64, 'a') + '"'},  // the longest token name
+  };
+  for (int index = 0; index < message.GetDescriptor()->field_count(); ++index) {
+    const Field* field = message.GetDescriptor()->field(index);
+    if (!field->is_repeated() && field->type() != Field::TYPE_MESSAGE && field->type() != Field::TYPE_BYTES) {
+      ASSERT_TRUE(
+          google::protobuf::TextFormat::ParseFieldValueFromString(values.at(field->cpp_type()), field, &message));
+    }
+  }
+}
+
+class StateSizeTest : public EvaluationTest, public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(StateSizeTest, LargestStateFitsIntoAnEtcdRequest) {
+  constexpr std::size_t kRequestLimit = 1'572'864;
+  // For the keys, the settings and the rest of the transaction.
+  constexpr std::size_t kReservedSize = 65'536;
+  const std::size_t elements_per_alarm = GetParam() / kOpenAlarmLimit;
+  ASSERT_EQ(GetParam() % kOpenAlarmLimit, 0);
+  std::vector<protocol::FeederEstimate> feeders;
+  for (Id id = -1; feeders.size() < kOpenAlarmLimit;) {
+    Alarm& alarm = *state.add_open_alarms();
+    alarm.set_id(-id);
+    alarm.set_feeder_id(id);
+    grid::ZonePlan plan;
+    estimation::ZoneResult result{.status = ZoneStatus::kFresh};
+    for (; plan.owned_bus_count < elements_per_alarm; --id) {
+      alarm.add_element_ids(id);
+      plan.buses.push_back({.id = id, .is_energized = true});
+      plan.nodes.push_back({id, plan.owned_bus_count++, 10e3});
+      result.buses.push_back({.status = BusStatus::kEstimated, .u_pu = 0.9, .u_sigma_pu = 0.001});
+    }
+    feeders.push_back(make_feeder(alarm.feeder_id(), plan, result));
+  }
+  evaluate_feeders(std::move(feeders));
+  ASSERT_EQ(state.open_alarms_size(), kOpenAlarmLimit);
+  for (Alarm& alarm : *state.mutable_open_alarms()) {
+    ASSERT_EQ(alarm.element_ids_size(), elements_per_alarm);
+    maximize_scalar_fields(alarm);
+  }
+  while (state.cleared_alarms_size() < kClearedAlarmLimit) {
+    maximize_scalar_fields(*state.add_cleared_alarms());
+  }
+  maximize_scalar_fields(state);
+  // An uneven distribution can add one byte to the length prefix of each alarm's element_exposures.
+  EXPECT_LE(state.SerializeAsString().size() + kOpenAlarmLimit + kReservedSize, kRequestLimit);
+}
+
+// The second element count is the limit of releases 0.1.0 and 0.2.0.
+INSTANTIATE_TEST_SUITE_P(ElementCounts, StateSizeTest, testing::Values(kTrackedElementLimit, 120'000));
+
 // A line from bus 0 to bus 1, and one from there to bus 2. Bus 0 has a voltage sensor, bus 1 two small loads, and bus 2
 // a large one.
 class LostReadingTest : public EvaluationTest {
@@ -330,7 +393,7 @@ class LostReadingTest : public EvaluationTest {
     for (Index bus = 0; bus < 3; ++bus) {
       result.buses.push_back({.status = status, .u_pu = is_violation ? 1.03 + (0.014 * bus) : 1, .u_sigma_pu = sigma});
     }
-    result.branch_errors.resize(2, {.current_sigma = 10 * sigma});
+    result.branch_errors.resize(plan.branches.size(), {.current_sigma = 10 * sigma});
     protocol::FeederEstimate feeder = make_feeder(100, plan, result);
     feeder.inputs = encode_inputs(readings);
     evaluate_feeders({feeder});
@@ -387,6 +450,47 @@ TEST_F(LostReadingTest, LossOfTheVoltageReadingKeepsOnlyTheVoltageAlarm) {
   ASSERT_EQ(evaluate_readings(true, {}), 2);
   ASSERT_EQ(evaluate_readings(false, {{kVoltage, kPseudo}}), 1);
   EXPECT_EQ(state.open_alarms(0).kind(), OVERVOLTAGE);
+}
+
+TEST_F(LostReadingTest, BranchBetweenAHeadSensorAndAMeterStaysAfterTheLossOfEither) {
+  for (const auto& [before, after] :
+       {std::pair(Origins{}, Origins{{kLargeLoad, kPseudo}}),
+        {Origins{{kLargeLoad, kPseudo}}, Origins{{kLargeLoad, kPseudo}, {kHeadFlow, std::nullopt}}}}) {
+    ASSERT_EQ(evaluate_readings(true, before), 2);
+    ASSERT_GT(evaluate_readings(false, after), 0);
+    EXPECT_THAT(state.open_alarms().rbegin()->element_ids(), testing::Contains(plan.branches[1].id));
+    ASSERT_EQ(evaluate_readings(false, before), 0);
+  }
+}
+
+TEST_F(LostReadingTest, ClosingAParallelLineDoesNotHideARecovery) {
+  const Origins origins{{kFirstSmallLoad, kPseudo}};
+  ASSERT_EQ(evaluate_readings(true, origins), 2);
+  plan.branches.push_back(plan.branches[1]);
+  plan.branches.back().id = 33;
+  EXPECT_EQ(evaluate_readings(false, origins), 0);
+}
+
+TEST_F(LostReadingTest, ConnectingALoadDoesNotHideARecovery) {
+  const Origins origins{{kFirstSmallLoad, kPseudo}};
+  for (const bool was_connected : {false, true}) {
+    for (const bool is_connected : {was_connected, false}) {
+      plan.appliances[2].is_connected = is_connected;
+      ASSERT_EQ(evaluate_readings(true, origins), 2);
+    }
+    plan.appliances[2].is_connected = true;
+    EXPECT_EQ(evaluate_readings(false, origins), 0);
+  }
+}
+
+// Expected failure: exposures of different topologies prove no loss (journal/bug-switching-holds-alarm.md).
+TEST_F(LostReadingTest, LossAmongSubstitutesAfterSwitchingDoesNotClear) {
+  Origins origins{{kFirstSmallLoad, kPseudo}, {kSecondSmallLoad, kPseudo}, {kHeadFlow, std::nullopt}};
+  ASSERT_EQ(evaluate_readings(true, origins), 2);
+  plan.appliances[0].is_connected = false;
+  origins[kLargeLoad] = kPseudo;
+  const bool is_active = evaluate_readings(false, origins) == 2;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_active), "is_active");
 }
 
 // Expected failure: a loop has no bounded exposure (journal/bug-lost-readings-judged-by-feeder.md).
