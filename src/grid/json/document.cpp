@@ -1,9 +1,11 @@
 #include "grid/json/document.h"
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "common/input_error.h"
+#include "grid/attributes.h"
 #include "grid/json/msgpack.h"
 #include "grid/violation.h"
 
@@ -92,6 +94,11 @@ void JsonDocument::parse_text(std::string_view json, bool is_padded) {
     default:
       throw InputError("invalid JSON{}", locate_syntax_error(json));
   }
+}
+
+std::optional<Id> get_as_id(JsonValue value) {
+  const auto id = get_as<double>(value);
+  return id && kNodeId.contains(*id) && std::trunc(*id) == *id ? std::optional(static_cast<Id>(*id)) : std::nullopt;
 }
 
 std::optional<JsonValue> find_member(JsonValue object, std::string_view key) {

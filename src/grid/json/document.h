@@ -8,6 +8,7 @@
 #include <string>
 
 #include "common/input_error.h"
+#include "grid/types.h"
 
 namespace gridse::grid {
 
@@ -41,6 +42,9 @@ std::optional<Type> get_as(JsonValue value) {
   Type result{};
   return value.get(result) == simdjson::SUCCESS ? std::optional(result) : std::nullopt;
 }
+
+// Returns nothing unless `value` is a whole number, such as 5 or 5.0, in the range of Id.
+std::optional<Id> get_as_id(JsonValue value);
 
 // Returns nothing if `object` is not an object, or if the member is absent or null.
 std::optional<JsonValue> find_member(JsonValue object, std::string_view key);

@@ -2,10 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <cmath>
-
 #include "common/parse_number.h"
-#include "grid/attributes.h"
 #include "grid/json/tolerances.h"
 
 namespace gridse::grid {
@@ -50,11 +47,11 @@ bool parse_value(JsonValue value, std::vector<Id>& ids) {
     return false;
   }
   for (const JsonValue element : *array) {
-    const auto id = get_as<double>(element);
-    if (!id || !kNodeId.contains(*id) || std::trunc(*id) != *id) {
+    const auto id = get_as_id(element);
+    if (!id) {
       return false;
     }
-    ids.push_back(static_cast<Id>(*id));
+    ids.push_back(*id);
   }
   return true;
 }

@@ -17,9 +17,8 @@ OriginLabels read_origin_labels(JsonValue root) {
     }
     const std::string path = fmt::format("gridse.{}", get_origin_name(origin));
     for (const JsonValue element : require_type<JsonArray>(*list, path, "an array of sensor IDs")) {
-      const std::optional<double> id = get_as<double>(element);
-      if (!id || std::trunc(*id) != *id || *id < std::numeric_limits<Id>::min() ||
-          *id > std::numeric_limits<Id>::max() || !labels.emplace(static_cast<Id>(*id), origin).second) {
+      const std::optional<Id> id = get_as_id(element);
+      if (!id || !labels.emplace(*id, origin).second) {
         throw InputError("{}: {}", path, describe_mismatch("a sensor ID that is listed once", element));
       }
     }

@@ -141,10 +141,13 @@ def test_timeout_status_of_one_gateway_is_not_final(start_cluster, run_gridse, t
             assert len(client.list_models()) == 1
 
 
-@pytest.mark.parametrize(
+parametrize_rollbacks = pytest.mark.parametrize(
     ("command", "path", "key"),
     [("model", "/v1/models", "models"), ("calibration", "/v1/calibration/changes", "changes")],
 )
+
+
+@parametrize_rollbacks
 def test_repeated_rollback_command_does_not_undo_it(revised_cluster, run_gridse, tmp_path, command, path, key):
     cluster, _ = revised_cluster
     cluster.exchange_json("POST", "/v1/calibration/rollback?request_id=first&to=1")
@@ -162,10 +165,7 @@ def test_repeated_rollback_command_does_not_undo_it(revised_cluster, run_gridse,
     assert roll_back(gateways) == (0, count + 2)
 
 
-@pytest.mark.parametrize(
-    ("command", "path", "key"),
-    [("model", "/v1/models", "models"), ("calibration", "/v1/calibration/changes", "changes")],
-)
+@parametrize_rollbacks
 def test_third_rollback_command_does_not_undo_the_first(revised_cluster, run_gridse, tmp_path, command, path, key):
     cluster, _ = revised_cluster
     cluster.exchange_json("POST", "/v1/calibration/rollback?request_id=first&to=1")
