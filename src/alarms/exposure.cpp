@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
 #include <unordered_set>
 
+#include "common/digest.h"
 #include "estimation/error_model/constants.h"
 #include "estimation/rows/feeder_tree.h"
 #include "grid/planning/branch_model.h"
@@ -128,7 +130,9 @@ class FeederExposure {
                      vertex.branch == nullptr ? 0 : vertex.branch->id, vertex.is_owned, vertex.is_in_loop,
                      vertices_[index++].specified_power);
     }
-    return static_cast<std::uint32_t>(std::hash<std::string>()(text)) | 1U;
+    std::uint32_t hash = 0;
+    std::memcpy(&hash, compute_digest(text).data(), sizeof(hash));
+    return hash | 1U;
   }
 
   void add_sensors(std::size_t zone, const MeasuredElements& measured) {
