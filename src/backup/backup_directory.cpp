@@ -1,5 +1,6 @@
 #include "backup/backup_directory.h"
 
+#include <algorithm>
 #include <set>
 
 #include "backup/missing_blobs.pb.h"
@@ -208,7 +209,10 @@ void TransferSummary::add_blobs(const std::vector<Blob>& blobs) {
 }
 
 BackupDirectory::BackupDirectory(fs::path directory) : directory_(std::move(directory)) {
-  if (!fs::is_empty(directory_) && !fs::exists(directory_ / kBlobDirectoryName)) {
+  // The root of a new ext4 file system has this entry.
+  const auto is_content = [](const fs::directory_entry& entry) { return entry.path().filename() != "lost+found"; };
+  if (std::ranges::any_of(fs::directory_iterator(directory_), is_content) &&
+      !fs::exists(directory_ / kBlobDirectoryName)) {
     throw InputError("{} is neither empty nor a backup", directory_.string());
   }
   storage::check_data_format(directory_ / kBlobDirectoryName);

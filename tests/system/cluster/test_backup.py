@@ -48,6 +48,13 @@ def test_restored_cluster_reads_back_identically_and_continues(start_cluster, ru
     run_backup("create", restored)
 
 
+def test_backup_accepts_the_root_of_a_new_file_system(start_cluster, run_gridse, tmp_path):
+    (tmp_path / "disk/lost+found").mkdir(parents=True)
+    run_gridse("backup", "create", tmp_path / "disk", "--cluster", start_cluster("--workers", 2).cluster_file)
+    run_gridse("backup", "verify", tmp_path / "disk")
+    assert (tmp_path / "disk/lost+found").is_dir()
+
+
 def test_backup_does_not_write_into_an_unrelated_directory(run_gridse, tmp_path):
     (tmp_path / "network.json").write_text("{}")
     process = run_gridse("backup", "create", tmp_path, "--cluster", tmp_path / "cluster.json", check=False)
