@@ -7,6 +7,7 @@ import numpy as np
 
 from gridse_check.comparison import ONE_PASS_LIMITS, Comparison, Limits, PublishedNodes, describe_violations
 from gridse_check.reference.arrays import BoolArray, ComplexArray, FloatArray, StringArray
+from gridse_check.reference.branches import NODE_ATTRIBUTE_BY_TERMINAL
 from gridse_check.reference.calibration import NO_CALIBRATION, Calibration
 from gridse_check.reference.dataset import SENSORS, Dataset, Element, iterate_elements, remove_elements
 from gridse_check.reference.error_model import ErrorModel, Tolerances
@@ -16,8 +17,6 @@ from gridse_check.reference.observability import BusStatus
 from gridse_check.reference.readings import GLOBAL_ANGLE
 from gridse_check.reference.weights import parse_weights
 from gridse_check.weight_comparison import WeightComparison
-
-NODE_ATTRIBUTE_BY_TERMINAL = {0: "from_node", 1: "to_node", 6: "node_1", 7: "node_2", 8: "node_3"}
 
 
 def get_node_column(output: Dataset, attribute: str) -> FloatArray:

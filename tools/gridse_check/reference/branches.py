@@ -13,6 +13,7 @@ LINK_ADMITTANCE = 1e8 + 1e8j
 UNRATED_CAPACITY_A = 1e3
 MAX_CAPACITY_A = 30e3
 BRANCH_TERMINALS = 0, 1
+NODE_ATTRIBUTE_BY_TERMINAL = {0: "from_node", 1: "to_node", 6: "node_1", 7: "node_2", 8: "node_3"}
 
 
 class PiModel(NamedTuple):

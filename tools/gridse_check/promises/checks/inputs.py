@@ -10,12 +10,11 @@ from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.zones import get_bus_values
 from gridse_check.promises.grid import Grid
 from gridse_check.promises.record import Kind, Record
-from gridse_check.reference.branches import BASE_POWER, get_base_current
+from gridse_check.reference.branches import BASE_POWER, NODE_ATTRIBUTE_BY_TERMINAL, get_base_current
 from gridse_check.reference.dataset import SENSORS, Dataset, Element, iterate_elements, parse_origins
 
 UNIT_CONVERSION_TOLERANCE = 1e-12
 INPUT_COLUMNS = "id", "quantity", "value"
-TERMINAL_NODE_ATTRIBUTES = {0: "from_node", 1: "to_node", 6: "node_1", 7: "node_2", 8: "node_3"}
 
 FramesByStream = dict[str, list[Dataset]]
 
@@ -49,7 +48,7 @@ def _convert_input(grid: Grid, sensor_id: int, values: dict[str, float]) -> Elem
         return {"u_measured": values["u_pu"] * measured["u_rated"], **phase}
     if "angle_measurement_type" not in sensor:
         return {f"{name[0]}_measured": value * BASE_POWER for name, value in values.items()}
-    node = grid.elements[measured[TERMINAL_NODE_ATTRIBUTES[sensor["measured_terminal_type"]]]]
+    node = grid.elements[measured[NODE_ATTRIBUTE_BY_TERMINAL[sensor["measured_terminal_type"]]]]
     base_current = get_base_current(node["u_rated"])
     if "i_pu" in values:
         return {"i_measured": values["i_pu"] * base_current}
