@@ -64,7 +64,7 @@ void Collector::handle_match(Arrival& arrival, const Match& match) {
   // A switching operation may be announced as early as the topology log accepts it.
   if (Milliseconds(time_ms - arrival.time_ms) > (is_measurement ? timing_.wait : timing_.period)) {
     status.increment_counter("early_values");
-    if (!is_measurement) record_unknown_state(arrival, match.point);
+    if (!is_measurement) record_early_report(arrival, match);
     if (model_.map.points[match.point].hold) substitutes_.end_confirmation(match.point);
   } else if (is_measurement && (match.time_ms || !message.is_retained)) {
     if (!is_superseded(arrival, match.point)) add_measurement(arrival, match);
@@ -154,6 +154,13 @@ void Collector::record_unknown_state(const Arrival& arrival, Index point) {
   live_reports_[arrival.source].erase(point);
 }
 
+void Collector::record_early_report(const Arrival& arrival, const Match& match) {
+  record_unknown_state(arrival, match.point);
+  if (arrival.metadata && match.time_ms && match.value) {
+    early_reports_[match.point].add_report(*match.time_ms, static_cast<int>(match.value->value), arrival.time_ms);
+  }
+}
+
 void Collector::add_switch_report(Arrival& arrival, const Match& match) {
   SwitchReport report{match.point,
                       static_cast<int>(match.value->value),
@@ -162,6 +169,9 @@ void Collector::add_switch_report(Arrival& arrival, const Match& match) {
                       arrival.message.is_retained,
                       arrival.get_time_range(std::nullopt),
                       statuses_[arrival.source].get_interruption_count()};
+  if (const auto entry = early_reports_.find(report.point); entry != early_reports_.end()) {
+    report.early_arrival_time_ms = entry->second.find_known_time_ms(report.time_ms, report.value);
+  }
   SwitchHistory& history = switch_histories_[report.point];
   const bool is_old = Milliseconds(arrival.time_ms - report.time_ms) > timing_.period;
   history.is_clock_behind = history.is_clock_behind && is_old;

@@ -28,6 +28,8 @@ struct SwitchReport {
   bool is_effective_on_arrival = false;
   // Its time is before that of an earlier report. Until it has settled, it only puts that report in doubt.
   bool is_out_of_order = false;
+  // When the same report first arrived, if it was then refused because its time was over a period ahead.
+  std::optional<std::int64_t> early_arrival_time_ms;
 };
 
 // Each message that a source sent before `time_ms` has been delivered, or counted as an interruption.
@@ -154,6 +156,7 @@ class Collector {
   // Whether the message is retained and the point has had a live one since. Without an interruption, that is the newer.
   [[nodiscard]] bool is_superseded(const Arrival& arrival, Index point) const;
   void record_unknown_state(const Arrival& arrival, Index point);
+  void record_early_report(const Arrival& arrival, const Match& match);
   void add_switch_report(Arrival& arrival, const Match& match);
   // Compares a valid report with the point's earlier ones.
   void order_switch_report(Arrival& arrival, SwitchReport report);
@@ -170,6 +173,7 @@ class Collector {
   std::vector<Continuity> continuities_;  // by source index
   std::vector<PointState> point_states_;
   boost::unordered_flat_map<Index, SwitchHistory> switch_histories_;  // by point index
+  boost::unordered_flat_map<Index, RecentReports> early_reports_;     // by point index; those of MQTT sources
   // By source and point index: the first of its consecutive live reports with a time and its current value.
   std::vector<boost::unordered_flat_map<Index, SwitchReport>> live_reports_;
   std::map<Index, SwitchReport> refused_taps_;  // outside the range, which a model activation may extend

@@ -81,7 +81,8 @@ SwitchReconciler::ReportState SwitchReconciler::make_report_state(const SwitchRe
   if (report.has_device_time) {
     // The device's clock may be fast, and a repeated report was made before its first arrival.
     if (!has_changed && report.time_ms == previous->last.time_ms) state.last.arrival = previous->last.arrival;
-    state.earliest_time_ms = std::min(state.last_time_ms, state.last.arrival.latest_ms);
+    state.earliest_time_ms =
+        std::min(state.last_time_ms, report.early_arrival_time_ms.value_or(state.last.arrival.latest_ms));
   } else if (!is_undated(report)) {
     state.first_time_ms = state.earliest_time_ms = report.arrival.earliest_ms;
   } else if (previous) {

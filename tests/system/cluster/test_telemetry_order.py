@@ -7,7 +7,7 @@ import time
 import pytest
 
 from .harness import wait_until
-from .telemetry_site import PERIOD_MS, get_time_ms
+from .telemetry_site import GATEWAY_INDICES, PERIOD_MS, get_time_ms, sleep_until
 
 ADDRESS = "meters/bay#s"
 # Longer than the three periods for which an older report must remain its device's last.
@@ -149,3 +149,38 @@ def test_entry_that_the_device_confirmed_does_not_block_a_later_retained_state(s
     with site.stop_gateways():
         broker.publish_json("bay", {"s": "closed"}, retain=True)
     wait_until(lambda: site.read_logged_statuses()[-1] == 1, "the line is closed")
+
+
+def enter_status_after_early_report(site, broker):
+    """Enter `open` after both gateways have refused a retained `closed`. Return that message once its time is past."""
+    site.read_next_readings()
+    message = {"s": "closed", "time_ms": get_time_ms() + 15 * PERIOD_MS}
+    broker.publish_json("bay", message, retain=True)
+    wait_until(
+        lambda: all(site.read_source(index)["counters"].get("early_values") for index in GATEWAY_INDICES),
+        "both gateways have refused the report",
+    )
+    # Exceeds the difference between the gateways' clocks.
+    time.sleep(PERIOD_MS / 1000)
+    site.enter_status(0)
+    sleep_until(message["time_ms"])
+    return message
+
+
+def test_report_that_was_refused_as_early_does_not_override_a_later_entry(site, broker):
+    message = enter_status_after_early_report(site, broker)
+    broker.publish_json("bay", message, retain=True)
+    time.sleep(SETTLING_TIME_S)
+    assert site.read_logged_statuses() == [0]
+    site.wait_for_state(ADDRESS, is_known=False)
+    broker.publish_json("bay", message | {"time_ms": get_time_ms()}, retain=True)
+    site.wait_for_statuses([0, 1])
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="a retained message does not show when it was published")
+def test_restarted_gateway_does_not_override_an_entry_with_an_early_report(site, broker):
+    enter_status_after_early_report(site, broker)
+    site.restart_gateway(1)
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: 1 in site.read_logged_statuses(), "the line is closed")
+        raise LookupError("the early report is logged")

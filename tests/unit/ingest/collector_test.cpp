@@ -209,8 +209,8 @@ TEST_F(CollectorTest, SourcesStatusEncodingAppliesOnlyToNumbersOfRowsWithoutValu
 TEST_F(CollectorTest, AnalogChannelIsNoStatusWithoutValuesButADigitalBitIs) {
   start_collector("", "pdc/1#A,10,status\npdc/1#D,13,status");
   send_phasors(0, {{"A", 1}, {.key = "D", .value = 1, .kind = SampleKind::kBoolean}});
-  EXPECT_THAT(reports_,
-              ElementsAre(testing::FieldsAre(1, 1, kSnapshotId, true, false, testing::_, 0, false, false, false)));
+  EXPECT_THAT(reports_, ElementsAre(testing::FieldsAre(1, 1, kSnapshotId, true, false, testing::_, 0, false, false,
+                                                       false, std::nullopt)));
 }
 
 TEST_F(CollectorTest, OlderStatusIsPassedOnOnlyIfItStaysTheLast) {
