@@ -134,8 +134,9 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
   void handle_tick() {
     tick_timer_.start(protocol::Duration(MemberSupervisor::kTickIntervalMs), [this] { handle_tick(); });
     // etcd reads its certificate for each connection, but its authorities only when it starts.
-    certificate_digest_ = tls_ ? tls_->load_files().certificate_digest : Digest();
-    supervisor_->handle_tick(/*needs_restart=*/load_authority_digest() != run_authority_digest_);
+    const net::LoadedTlsFiles tls_files = load_tls_files();
+    certificate_digest_ = tls_files.certificate_digest;
+    supervisor_->handle_tick(/*needs_restart=*/tls_files.authority_digest != run_authority_digest_);
     publish_exclusion_effect();
     if (is_voting()) {
       wait_tick_count_ = 0;
@@ -160,7 +161,7 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     }
   }
 
-  Digest load_authority_digest() { return tls_ ? tls_->load_files().authority_digest : Digest(); }
+  net::LoadedTlsFiles load_tls_files() { return tls_ ? tls_->load_files() : net::LoadedTlsFiles(); }
 
   std::uint64_t generate_random_number() override { return environment_.generate_random_number(); }
 
@@ -197,7 +198,7 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
 
   void start_etcd(const StartOrder& order) override {
     spdlog::info("starting etcd {}", kStartDescriptions.at(static_cast<std::size_t>(order.kind)));
-    run_authority_digest_ = load_authority_digest();
+    run_authority_digest_ = load_tls_files().authority_digest;
     run_.emplace(loop_, options_, continuity_, *supervisor_, order);
   }
 
