@@ -16,6 +16,6 @@ only delay expiry. Merging always the oldest was rejected on paper: under steady
 duration grows without bound. So the gap is chosen whose duration times its distance to the next is smallest.
 
 Cost: up to about 110 bytes per commit record, and estimates that are older than the retention by the length of the outages.
-Gaps from before the upgrade are not known.
+Gaps from before the upgrade are [read from the log](bug-outage-before-upgrade.md).
 
 Tests: `ExpiryTest` in `tests/unit/protocol/retention_test.cpp`.

@@ -76,6 +76,19 @@ Retention compute_cluster_retention(const RetentionSettings& settings, const Clu
   return retention;
 }
 
+SnapshotId get_last_unscanned_id(const CommitRecord& record) {
+  return record.has_last_unscanned_snapshot_id() ? record.last_unscanned_snapshot_id() : record.snapshot_id();
+}
+
+void add_scanned_gaps(const CommitRecord& scanned, CommitRecord& record) {
+  Gaps gaps(scanned.publication_gaps().begin(), scanned.publication_gaps().end());
+  std::ranges::copy_if(record.publication_gaps(), std::back_inserter(gaps), [&](const PublicationGap& gap) {
+    return gap.next_snapshot_id() > get_last_unscanned_id(record);
+  });
+  record.mutable_publication_gaps()->Assign(gaps.begin(), gaps.end());
+  record.set_last_unscanned_snapshot_id(0);
+}
+
 void advance_expiry(const ClusterDescription& cluster, Retention retention, const CommitRecord& previous,
                     CommitRecord& record) {
   Gaps gaps(previous.publication_gaps().begin(), previous.publication_gaps().end());
@@ -94,10 +107,11 @@ void advance_expiry(const ClusterDescription& cluster, Retention retention, cons
         std::max(first_retained_id, compute_oldest_time_ms(record.last_publication().snapshot_id(), *retention, gaps)));
   }
   std::erase_if(gaps, [&](const PublicationGap& gap) { return gap.next_snapshot_id() <= first_retained_id; });
-  if (gaps.size() > kMaxGapCount) {
+  while (gaps.size() > kMaxGapCount) {
     merge_one_gap(gaps);
   }
   record.set_first_retained_snapshot_id(first_retained_id);
+  record.set_last_unscanned_snapshot_id(get_last_unscanned_id(previous));
   record.mutable_publication_gaps()->Assign(gaps.begin(), gaps.end());
 }
 

@@ -28,7 +28,13 @@ Retention get_coordinator_retention(const RetentionSettings& settings, const std
 // Returns the longest retention of any coordinator.
 Retention compute_cluster_retention(const RetentionSettings& settings, const ClusterDescription& cluster);
 
-// Sets the first_retained_snapshot_id and the publication_gaps of `record`, which follows `previous`.
+// Returns CommitRecord.last_unscanned_snapshot_id, also for a record of a release that did not write it.
+SnapshotId get_last_unscanned_id(const CommitRecord& record);
+// `scanned` lists the gaps up to get_last_unscanned_id(record).
+void add_scanned_gaps(const CommitRecord& scanned, CommitRecord& record);
+
+// Sets the first_retained_snapshot_id, publication_gaps and last_unscanned_snapshot_id of `record`, which follows
+// `previous`.
 void advance_expiry(const ClusterDescription& cluster, Retention retention, const CommitRecord& previous,
                     CommitRecord& record);
 

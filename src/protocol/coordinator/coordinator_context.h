@@ -11,6 +11,7 @@
 #include "protocol/cluster_clock.h"
 #include "protocol/cluster_view.h"
 #include "protocol/coordinator/freshness_tracker.h"
+#include "protocol/coordinator/gap_scanner.h"
 #include "protocol/coordinator/retention_tracker.h"
 #include "protocol/coordinator/store_monitor.h"
 #include "protocol/coordinator/stream_monitor.h"
@@ -49,6 +50,7 @@ struct CoordinatorContext {
   FreshnessTracker freshness;
   StreamMonitor streams{cluster};
   RetentionTracker retention{environment, cluster};
+  GapScanner gap_scanner{cluster, view.get_log_reader()};
 };
 
 }  // namespace gridse::protocol

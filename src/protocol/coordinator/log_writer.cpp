@@ -112,8 +112,10 @@ void append_commit(CoordinatorContext& context, CommitRecord record, Callback ca
     return;
   }
   const std::optional<CommitEntry>& head = context.view.get_heads().commit;
-  advance_expiry(context.cluster, context.retention.get_retention(),
-                 head ? head->record : CommitRecord::default_instance(), record);
+  CommitRecord previous = head ? head->record : CommitRecord();
+  const Retention retention = context.retention.get_retention();
+  const bool may_expire = retention && context.gap_scanner.complete_gaps(previous);
+  advance_expiry(context.cluster, may_expire ? retention : std::nullopt, previous, record);
   const std::optional<TopologyEntry>& topology = context.view.get_heads().topology;
   const bool compares_topology = !topology || topology->record.effective_snapshot_id() <= record.snapshot_id();
   append_records<CommitRecord>(context, {kCommitLog, &LogHeads::commit, &Envelope::mutable_commit_notice},

@@ -68,28 +68,50 @@ def test_upgrade_does_not_excuse_a_row_of_an_unknown_element(gridse_binary, tmp_
         wait_until(lambda: "no element with the ID or name" in str(read_problems()), "the row is a problem")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the commit records of 0.2.0 list no gaps")
+def list_published_ids(cluster):
+    """Return the published snapshot IDs, and the period in milliseconds."""
+    log = cluster.exchange_json("GET", "/v1/snapshots")
+    last_id = cluster.read_estimate("latest").json()["snapshot_id"]
+    snapshot_ids = range(log["first_snapshot_id"], last_id + 1, log["period_ms"])
+    return [i for i in snapshot_ids if "buses" in cluster.exchange_json("GET", f"/v1/estimates/{i}")], log["period_ms"]
+
+
+def read_first_retained_id(cluster):
+    return cluster.exchange_json("GET", "/v1/snapshots")["first_retained_snapshot_id"]
+
+
+def restart_with_retention(cluster, retention_s):
+    cluster.stop_process()
+    config = cluster.directory / "cluster.toml"
+    config.write_text(f'retention = "{retention_s}s"\n' + config.read_text())
+    cluster.start_process()
+    cluster.wait_until_ready()
+
+
 def test_outage_before_the_upgrade_does_not_count_toward_the_retention(gridse_binary, tmp_path):
     with tarfile.open(FIXTURE_DIRECTORY / "0.2.0.tar.xz") as archive:
         archive.extractall(tmp_path)
     with run_cluster(gridse_binary, tmp_path) as cluster:
-        before = cluster.exchange_json("GET", "/v1/snapshots")
-        last_id = cluster.read_estimate("latest").json()["snapshot_id"]
-        snapshot_ids = range(before["first_snapshot_id"], last_id + 1, before["period_ms"])
-        published_ids = [i for i in snapshot_ids if "buses" in cluster.exchange_json("GET", f"/v1/estimates/{i}")]
-        retention_s = math.ceil(len(published_ids) * before["period_ms"] / 1000)
-        cluster.stop_process()
-        config = tmp_path / "cluster.toml"
-        config.write_text(f'retention = "{retention_s}s"\n' + config.read_text())
-        cluster.start_process()
-        cluster.wait_until_ready()
+        published_ids, period_ms = list_published_ids(cluster)
+        retention_s = math.ceil(len(published_ids) * period_ms / 1000)
+        restart_with_retention(cluster, retention_s)
         start_time_ms = time.time() * 1000
         wait_until(
             lambda: cluster.exchange_json("GET", "/v1/snapshots")["last_snapshot_id"] > start_time_ms,
             "a skip has applied the retention",
         )
-        if cluster.exchange_json("GET", "/v1/snapshots")["first_retained_snapshot_id"] > published_ids[0]:
+        if read_first_retained_id(cluster) > published_ids[0]:
             pytest.fail(f"a retention of {retention_s} s has expired some of {len(published_ids)} estimates")
+
+
+def test_only_the_estimates_beyond_the_retention_expire_after_the_upgrade(gridse_binary, tmp_path):
+    with tarfile.open(FIXTURE_DIRECTORY / "0.2.0.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    with run_cluster(gridse_binary, tmp_path) as cluster:
+        published_ids, period_ms = list_published_ids(cluster)
+        restart_with_retention(cluster, retention_s=1)
+        wait_until(lambda: read_first_retained_id(cluster) > published_ids[0], "the oldest estimate has expired")
+        assert read_first_retained_id(cluster) == published_ids[-1 - 1000 // period_ms]
 
 
 def test_audit_of_an_estimate_of_the_second_release_names_that_release(gridse_binary, tmp_path):

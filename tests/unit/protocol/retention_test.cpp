@@ -186,5 +186,95 @@ TEST_F(RetentionTest, UpgradeKeepsAnUnchangedSetting) {
   EXPECT_TRUE(run_snapshots());
 }
 
+class UnlistedGapTest : public RetentionTest {
+ protected:
+  // Leaves more gaps than a record lists, and a head in the format of 0.2.0.
+  void SetUp() override {
+    coordinator_options.archive_record_count = 4;
+    start_cluster();
+    for (int index = 0; index < 12; ++index) {
+      simulation.run_for(3 * kDefaultPeriod);
+      publish_snapshot();
+      publish_snapshot();
+    }
+    stop_and_delete_settings();
+    const CommitEntry head = read_commit_log().back();
+    CommitRecord skip;
+    skip.set_snapshot_id(head.record.snapshot_id() + kDefaultPeriod.count());
+    skip.set_first_snapshot_id(skip.snapshot_id());
+    skip.set_skip_reason("no frames");
+    skip.set_previous_digest(head.digest);
+    *skip.mutable_last_publication() = head.record.last_publication();
+    write_key(kCommitLog.get_record_key(skip.snapshot_id()), encode_record(skip));
+    write_key(kCommitLog.get_head_key(), encode_record(skip));
+    simulation.run_for(2 * kDefaultPeriod);
+    ASSERT_GT(count_keys("gridse/commit/archive/"), 0);
+  }
+
+  void write_key(const std::string& key, const std::string& value) {
+    run_operations({PutOperation{key, value}, RangeOperation{key}});
+  }
+
+  // The archive precedes all others.
+  void add_lost_archive() {
+    ArchiveRecord archive;
+    archive.set_last_position(1);
+    *archive.mutable_archive() = make_blob("lost", 0, cluster.get_node_names(NodeRole::kStore)).reference();
+    write_key(kCommitLog.get_archive_key(1), encode_record(archive));
+  }
+
+  void restart_with_retention(int estimate_count) {
+    for (const int index : {0, 1}) {
+      restart_coordinator(index, (estimate_count - 1) * kDefaultPeriod);
+    }
+    simulation.run_for(3 * kDefaultPeriod);
+  }
+
+  // Returns the number of retained estimates.
+  std::ptrdiff_t publish_snapshot() {
+    const CommitRecord record = run_snapshot().record;
+    EXPECT_EQ(record.skip_reason(), "");
+    EXPECT_LE(record.publication_gaps_size(), 8);
+    published_ids_.push_back(record.snapshot_id());
+    return published_ids_.end() - std::ranges::lower_bound(published_ids_, record.first_retained_snapshot_id());
+  }
+
+  std::vector<SnapshotId> published_ids_;
+};
+
+TEST_F(UnlistedGapTest, HistoryGrowsToTheRetentionAndNoFurther) {
+  restart_with_retention(30);
+  for (int count = 25; count <= 30; ++count) {
+    ASSERT_EQ(publish_snapshot(), count);
+  }
+  restart_with_retention(30);
+  for (int index = 0; index < 30; ++index) {
+    // A merged gap delays the expiry of the estimates between its parts.
+    ASSERT_THAT(publish_snapshot(), testing::AllOf(testing::Ge(30), testing::Le(33)));
+  }
+  EXPECT_EQ(publish_snapshot(), 30);
+}
+
+TEST_F(UnlistedGapTest, RetentionThatIsSetLaterExcludesTheGapsOfBothReleases) {
+  restart_coordinators(std::nullopt, "");
+  publish_snapshot();
+  restart_with_retention(5);
+  EXPECT_EQ(publish_snapshot(), 5);
+}
+
+TEST_F(UnlistedGapTest, FailedReadsDelayExpiry) {
+  add_lost_archive();
+  restart_with_retention(30);
+  simulation.run_for(5 * kDefaultPeriod);
+  EXPECT_EQ(publish_snapshot(), 25);
+}
+
+TEST_F(UnlistedGapTest, LostArchiveDoesNotPreventExpiry) {
+  add_lost_archive();
+  restart_with_retention(2);
+  simulation.run_for(50 * kDefaultPeriod);
+  EXPECT_EQ(publish_snapshot(), 2);
+}
+
 }  // namespace
 }  // namespace gridse::protocol

@@ -1,0 +1,33 @@
+#pragma once
+
+// Finds the publication gaps among the retained commit records of releases before 0.3.0, which listed none. The next
+// commit record stores the result, so a cluster completes one scan (journal/bug-outage-before-upgrade.md).
+
+#include "protocol/log_reader.h"
+#include "protocol/retention.h"
+
+namespace gridse::protocol {
+
+class GapScanner {
+ public:
+  GapScanner(const ClusterDescription& cluster, LogReader& log) : cluster_(cluster), log_(log) {}
+
+  // Adds the unlisted gaps to `head` if the scan is complete, and otherwise starts or resumes it. Returns false if
+  // expiry must wait for the scan. It does not wait while reads keep failing: a lost archive would fill the stores.
+  bool complete_gaps(CommitRecord& head);
+
+ private:
+  void read_page(SnapshotId last_snapshot_id);
+
+  const ClusterDescription& cluster_;
+  LogReader& log_;
+  SnapshotId next_snapshot_id_ = 0;
+  // The last published record before that snapshot, with the gaps since the start of the scan.
+  CommitRecord last_published_record_;
+  bool is_read_in_flight_ = false;
+  // Consecutive. A read is retried once per head, so an outage of etcd counts once.
+  int failed_read_count_ = 0;
+  SnapshotId attempted_head_id_ = 0;
+};
+
+}  // namespace gridse::protocol
