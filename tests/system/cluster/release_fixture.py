@@ -25,6 +25,7 @@ ARCHIVE_INTERVAL_S = 7
 ARCHIVED_PATHS = ("input.json", "responses.json", "alarms.json", "backup", "data/store-0", "data/consensus-0/etcd-v2")
 
 # A single etcd member can move to other ports; the members of a larger cluster cannot.
+# A snapshot without frames delays the next until feeders + 3 * (feeders - frames), which must be well before commit.
 CONFIG = """\
 format_version = 1
 cluster_id = "fixture"
@@ -33,7 +34,7 @@ token = "public-token-of-the-fixture"
 period_ms = 100
 network = "input.json"
 data_directory = "data"
-cutoffs_ms = {frames = 2000, zones = 2750, feeders = 3500, shards = 4250, skip = 7000, commit = 7000}
+cutoffs_ms = {frames = 2000, zones = 2400, feeders = 2750, shards = 4250, skip = 7000, commit = 7000}
 """
 ROLE_PORTS = {
     "gateway": ("port", "http_port"),
