@@ -189,8 +189,8 @@ def test_model_machines_secrets_backup_and_restore(site, create_site, network_fi
         site.rotate_and_copy("token", "--name=desk-1", "--revoke-old")
         headers = {"Authorization": f"Bearer {VIEWER_SECRET}"}
         wait_until(
-            lambda: site.client.send_request("GET", "/v1/timings", 0, headers).status_code == 401,
-            "the leaked secret is refused",
+            lambda: all(site.client.send_request("GET", "/v1/timings", i, headers).status_code == 401 for i in (0, 1)),
+            "both gateways refuse the leaked secret",
         )
         for _ in range(3):
             site.rotate_and_copy("authority")
