@@ -201,7 +201,8 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
                       check_energization(*model_, solutions, pass.supply, correction.loaded_open_branch_ids,
                                          settings.tolerances[grid::Tolerance::kSensorFault]));
   const Alternatives alternatives = settings.is_plain ? Alternatives() : find_alternatives(*model_, solutions);
-  if (!settings.is_plain) limit_current_sigmas(model_->tree, alternatives, solutions);
+  if (!settings.is_plain)
+    limit_current_sigmas(model_->tree, alternatives, settings.tolerances[grid::Tolerance::kSensorFault], solutions);
   FeederResult result{.id = get_plan().id, .unproven_sensor_ids = alternatives.unproven_sensor_ids};
   result.zones.reserve(get_plan().zones.size());
   for (const grid::ZonePlan& zone : get_plan().zones) result.zones.push_back({zone.id, ZoneStatus::kStale});

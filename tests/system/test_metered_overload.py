@@ -79,19 +79,39 @@ def test_fourfold_overload_that_one_meter_shows_is_significant(case):
     assert_overload_is_significant(case, CustomerFeeder(), 4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sigma omits the possible fault of only one meter")
-def test_small_overload_that_two_meters_show_is_significant(case):
-    feeder = CustomerFeeder(specified_loading=0.25)
-    feeder.add_line(feeder.secondary, node := feeder.add_node(400), 0.01)
-    second_load = feeder.add_load(node, 0.25 * RATING * (0.96 + 0.28j))
-    feeder.add_power_sensor(second_load, 0.01 * RATING)
-    true_power = {"p_specified": 0.55 * 0.96 * RATING, "q_specified": 0.55 * 0.28 * RATING}
-    true_loads = {"sym_load": [{"id": load} | true_power for load in (feeder.appliance, second_load)]}
+def estimate_shared_overload(case, meter_count, total_load):
+    """Return the loading and its sigma for equal metered loads. `total_load` is per RATING, and 0.5 is specified."""
+    share = RATING * (0.96 + 0.28j) / meter_count
+    feeder = CustomerFeeder(specified_loading=0.5 / meter_count)
+    loads = [feeder.appliance]
+    for _ in range(meter_count - 1):
+        feeder.add_line(feeder.secondary, node := feeder.add_node(400), 0.01)
+        loads.append(feeder.add_load(node, 0.5 * share))
+        feeder.add_power_sensor(loads[-1], 0.01 * RATING)
+    true_power = {"p_specified": total_load * share.real, "q_specified": total_load * share.imag}
+    true_loads = {"sym_load": [{"id": load} | true_power for load in loads]}
     readings = PowerFlow(apply_update(feeder.dataset, true_loads)).simulate_readings()
+    return feeder.estimate_loading(case, apply_update(feeder.dataset, readings))
 
-    loading, sigma = feeder.estimate_loading(case, apply_update(feeder.dataset, readings))
+
+@pytest.mark.parametrize("meter_count", [2, 3, 6])
+def test_overload_that_several_meters_show_is_significant(case, meter_count):
+    loading, sigma = estimate_shared_overload(case, meter_count, total_load=1.15)
 
     assert loading - SIGNIFICANCE_SIGMAS * sigma > 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sigma omits the possible fault of only one meter")
+def test_small_overload_that_two_meters_show_is_significant(case):
+    loading, sigma = estimate_shared_overload(case, meter_count=2, total_load=1.1)
+
+    assert loading - SIGNIFICANCE_SIGMAS * sigma > 1
+
+
+def test_loading_sigma_includes_the_fault_rate_of_a_second_meter(case):
+    _, sigma = estimate_shared_overload(case, meter_count=2, total_load=1.1)
+
+    assert sigma**2 > 0.01 * (0.55 - 0.25) ** 2  # sensor_fault times the squared distance from the specified power
 
 
 def test_loading_sigma_includes_the_fault_of_a_meter_that_reads_zero(case):

@@ -48,7 +48,7 @@ Vector2 compute_variance(const Row& row, double fault_probability) {
 }
 
 void add_injections(const FeederTree& tree, const Alternatives& alternatives, const ZoneSolution& zone,
-                    std::span<InjectionSum> sums) {
+                    double fault_rate, std::span<InjectionSum> sums) {
   for (std::size_t index = 0; index < zone.rows.size(); ++index) {
     const Row& row = zone.rows[index];
     if (row.kind != RowKind::kInjection) continue;
@@ -60,16 +60,19 @@ void add_injections(const FeederTree& tree, const Alternatives& alternatives, co
     const Vector2 estimate{verdict.estimate[0], verdict.estimate[1]};
     const Vector2 reading = row.variance < kInfinity ? row.value : row.fallback;
     InjectionSum power{.residual = (verdict.is_rejected ? row.fallback : reading) - estimate,
-                       .variance = compute_variance(row, verdict.fault_probability),
                        .voltage_sigma = compute_magnitude(to_complex(estimate)) * voltage.magnitude_sigma * scale};
     const bool has_alternative = !alternatives.voltage_shifts.empty() && alternatives.voltage_shifts[vertex] > 0;
     if (!has_alternative && shows_high_power(source, row, verdict)) {
       // The fault probability that other rows have added to the prior one still counts.
       const double prior_probability = row.prior_odds / (1 + row.prior_odds);
-      const Vector2 variance = compute_variance(row, std::max(verdict.fault_probability - prior_probability, 0.0));
-      power.omitted_variance = std::exchange(power.variance, variance) - variance;
+      const double added_probability = std::max(verdict.fault_probability - prior_probability, 0.0);
+      power.variance = compute_variance(row, added_probability);
+      // If one high reading is good, the priors are too low. So the others are no more likely faulty than any sensor.
+      const double probability = std::min<double>(added_probability + fault_rate, verdict.fault_probability);
+      power.omitted_variance = compute_variance(row, probability) - power.variance;
     } else {
-      power.variance = power.variance < row.total_variance ? row.total_variance : power.variance;
+      const Vector2 variance = compute_variance(row, verdict.fault_probability);
+      power.variance = variance < row.total_variance ? row.total_variance : variance;
     }
     sums[vertex].has_balance = true;
     sums[vertex].add_scaled(power, scale);
@@ -91,9 +94,10 @@ double compute_current_sigma(const FeederTree::Vertex& vertex, const InjectionSu
 
 }  // namespace
 
-void limit_current_sigmas(const FeederTree& tree, const Alternatives& alternatives, std::span<ZoneSolution> zones) {
+void limit_current_sigmas(const FeederTree& tree, const Alternatives& alternatives, double fault_rate,
+                          std::span<ZoneSolution> zones) {
   std::vector<InjectionSum> sums(tree.vertices.size());
-  for (const ZoneSolution& zone : zones) add_injections(tree, alternatives, zone, sums);
+  for (const ZoneSolution& zone : zones) add_injections(tree, alternatives, zone, fault_rate, sums);
   for (std::size_t index = sums.size(); index-- > 0;) {
     const FeederTree::Vertex& vertex = tree.vertices[index];
     if (vertex.parent == kNoIndex) continue;

@@ -8,7 +8,9 @@
 namespace gridse::estimation {
 
 // Limits the standard deviation of each radial branch's current above kHighLoading to that of the sum of the injections
-// beyond it, without the largest such term. The standard deviations of the voltages stay unchanged.
-void limit_current_sigmas(const FeederTree& tree, const Alternatives& alternatives, std::span<ZoneSolution> zones);
+// beyond it, without the largest such term. The prior probability in the other terms is at most `fault_rate`. The
+// standard deviations of the voltages stay unchanged.
+void limit_current_sigmas(const FeederTree& tree, const Alternatives& alternatives, double fault_rate,
+                          std::span<ZoneSolution> zones);
 
 }  // namespace gridse::estimation
