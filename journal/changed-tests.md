@@ -28,7 +28,7 @@ in `tests/`, `tools/gridse_check/`, `benchmarks/` and `docs/promises.md`. Change
 
 ## Later changes
 
-A tester read the changes from e070f19 to edbae52. The last two rows are later ones, read by a developer who did not write them.
+A tester read the changes from e070f19 to edbae52. The last five rows are later ones, read by a developer who did not write them.
 
 | Change | Verdict |
 |---|---|
@@ -47,6 +47,9 @@ A tester read the changes from e070f19 to edbae52. The last two rows are later o
 | The text `row 2: it has 5 cells`; a tenth field of `SwitchReport`; `Link` omits a sleep of 0 s | As strict |
 | `UnsolicitedStreamTest` expects invalid channels where it expected the scales of CFG-3 | **Fewer values**, with exact expectations as before. It follows the [deleted timing rule](bug-unsolicited-type-from-timing.md), and the changelog has the upgrade step |
 | `ContradictedReportDoesNotRevertAnotherGatewaysChange` records the change at 91,010 instead of 31,000 | [Justified](bug-late-report-delays-change.md): another gateway cannot log a report before it arrives. The checks are unchanged |
+| The runbook test waits for both gateways' revocation | Stricter |
+| The release fixtures' factor cutoff is 2,750 ms instead of 3,500 | Less time for the workers, with the same commit cutoff, data and assertions. It avoids a [limit of the product](bug-fixture-cutoffs-leave-one-period.md) that is not the subject of these tests, and that has no test |
+| `count_pixels` accepts ±2 of 255 per channel | **Wider**, because the exact comparison was wrong: a profile that was drawn under its translucent band had no pixel of exactly its color. No two different colors of the theme are that close |
 
 ## New tests
 

@@ -83,8 +83,11 @@ class ConsolePage:
             const color = parseInt(getComputedStyle(canvas).getPropertyValue(`--${name}`).slice(1) + "ff", 16);
             const image = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
             const pixels = new DataView(image.data.buffer);
+            // A translucent fill of the same color over a pixel can change each channel by rounding.
+            const isMatch = (pixel) =>
+                [0, 8, 16, 24].every((shift) => Math.abs(((pixel >>> shift) & 255) - ((color >>> shift) & 255)) <= 2);
             let count = 0;
-            for (let offset = 0; offset < pixels.byteLength; offset += 4) count += pixels.getUint32(offset) === color;
+            for (let offset = 0; offset < pixels.byteLength; offset += 4) count += isMatch(pixels.getUint32(offset));
             return count;
         }"""
         return self.get_region(region_name).locator("canvas").evaluate(script, color_name)
