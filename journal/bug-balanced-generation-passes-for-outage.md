@@ -4,7 +4,7 @@
 
 **Cause.** The low head flow counted as evidence of an outage, although the generator gives the same flow.
 
-**Fix.** It is no evidence if the subtree's unmetered generators could balance it, at the level of the other loads, with `kArbitraryLoadRatio` times their specified power. So a small generator hides no outage. Now 0, 5, 0 and 21 are suspect, as before the earlier fix. 0.2.0 has none.
+**Fix.** It is no evidence if the subtree's unmetered generators could balance it, at the level of the other loads, with `kArbitraryLoadRatio` times their specified power. Small generators [can still hide an outage](bug-small-generator-hides-outage.md). Now 0, 5, 0 and 21 are suspect, as before the earlier fix. 0.2.0 has none.
 
 **Test.** `test_unmetered_generator_that_balances_a_section_is_no_outage`.
 

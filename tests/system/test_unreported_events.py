@@ -273,6 +273,19 @@ def test_large_outage_does_not_pass_for_light_load(case, generator_power):
     assert feeder.nodes[-1] in estimate.suspect_node_ids
 
 
+@pytest.mark.parametrize("has_rooftop_generators", [False, pytest.param(True, marks=AMBIGUOUS_OUTAGE)])
+def test_small_generators_hide_no_large_outage(case, has_rooftop_generators):
+    feeder = create_feeder_with_ammeter()
+    feeder.add_transformer(feeder.nodes[10], secondary := feeder.add_node(400), 5e4)
+    feeder.add_load(secondary, 0, "sym_gen")
+    for node in feeder.nodes[2:] if has_rooftop_generators else []:
+        feeder.add_load(node, 7e4, "sym_gen")
+
+    estimate = estimate_unreported_update(case, feeder, {"line": [{"id": feeder.lines[1], "from_status": 0}]})
+
+    assert feeder.nodes[10] in estimate.suspect_node_ids
+
+
 @pytest.mark.parametrize(("line_index", "generator_power"), [(1, 2e6), pytest.param(5, 6e6, marks=AMBIGUOUS_OUTAGE)])
 def test_unmetered_generator_that_balances_a_section_is_no_outage(case, line_index, generator_power):
     feeder = create_feeder_with_ammeter(line_index)

@@ -92,7 +92,7 @@ void count_readings(const FeederModel& model, Index zone, std::span<const grid::
 
 double compute_generation_limit(const RowSource& source) {
   if (source.appliance_kind != grid::ApplianceKind::kGenerator) return 0;
-  return source.has_specified_power ? kArbitraryLoadRatio * compute_magnitude(source.specified_power) : kInfinity;
+  return source.has_specified_power ? kArbitraryLoadRatio * compute_magnitude(source.specified_power) : source.capacity;
 }
 
 // Compares each measured load with its prior, and sums what the other injections are expected to be. Appends the

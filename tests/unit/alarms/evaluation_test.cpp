@@ -380,10 +380,11 @@ class LostReadingTest : public EvaluationTest {
 
   // Evaluates an overvoltage and an overload, or normal values with tripled standard deviations. Returns the number of
   // open alarms.
-  int evaluate_readings(bool is_violation, const Origins& origins) {
+  int evaluate_readings(bool is_violation, const Origins& origins, double head_variance = 1) {
     estimation::ZoneResult result{.status = ZoneStatus::kFresh};
     BusStatus status = BusStatus::kEstimated;
     std::vector<grid::Reading> readings(plan.sensors.size(), {{0, 0}, {1, 1}});
+    readings[kHeadFlow].variance.fill(head_variance);
     for (const auto& [sensor, origin] : origins) {
       readings[sensor] = origin ? grid::Reading{{0, 0}, {1, 1}, *origin} : grid::Reading{};
       result.pseudo_share += origin ? 0.2 : 0;
@@ -491,6 +492,22 @@ TEST_F(LostReadingTest, LossAmongSubstitutesAfterSwitchingDoesNotClear) {
   origins[kLargeLoad] = kPseudo;
   const bool is_active = evaluate_readings(false, origins) == 2;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_active), "is_active");
+}
+
+// Expected failure: any substitute doubles a share of 0 (journal/bug-loop-beside-substitute-holds-alarm.md).
+TEST_F(LostReadingTest, ClosingAParallelLineClearsAfterTheLossOfANegligibleReading) {
+  ASSERT_EQ(evaluate_readings(true, {}), 2);
+  plan.branches.push_back(plan.branches[1]);
+  plan.branches.back().id = 33;
+  const bool has_cleared = evaluate_readings(false, {{kFirstSmallLoad, kPseudo}}) == 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_cleared), "has_cleared");
+}
+
+// Expected failure: the exposure ignores the head sensor's sigma (journal/bug-head-sensor-does-not-clear-alarm.md).
+TEST_F(LostReadingTest, HeadSensorShowsARecoveryAfterTheLossOfAMeter) {
+  ASSERT_EQ(evaluate_readings(true, {}), 2);
+  const bool has_cleared = evaluate_readings(false, {{kLargeLoad, kPseudo}}, /*head_variance=*/1e-6) == 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_cleared), "has_cleared");
 }
 
 // Expected failure: a loop has no bounded exposure (journal/bug-lost-readings-judged-by-feeder.md).

@@ -90,5 +90,10 @@ TEST_F(CollectorTest, DateInAnyFormatIsRefusedAndAnUptimeIsIgnored) {
   }
 }
 
+TEST_F(CollectorTest, DISABLED_UptimeInWordsIsNoDate) {
+  start_collector("", "mq/t#u,20,V");
+  EXPECT_TRUE(is_payload_used(R"({"u": 1, "time": "up 1950 hours"})"));
+}
+
 }  // namespace
 }  // namespace gridse::ingest
