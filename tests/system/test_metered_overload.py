@@ -79,14 +79,14 @@ def test_fourfold_overload_that_one_meter_shows_is_significant(case):
     assert_overload_is_significant(case, CustomerFeeder(), 4)
 
 
-def estimate_shared_overload(case, meter_count, total_load):
-    """Return the loading and its sigma for equal metered loads. `total_load` is per RATING, and 0.5 is specified."""
+def estimate_shared_overload(case, meter_count, total_load, specified_load=0.5):
+    """Return the loading and its sigma for equal metered loads. Both totals are per RATING."""
     share = RATING * (0.96 + 0.28j) / meter_count
-    feeder = CustomerFeeder(specified_loading=0.5 / meter_count)
+    feeder = CustomerFeeder(specified_loading=specified_load / meter_count)
     loads = [feeder.appliance]
     for _ in range(meter_count - 1):
         feeder.add_line(feeder.secondary, node := feeder.add_node(400), 0.01)
-        loads.append(feeder.add_load(node, 0.5 * share))
+        loads.append(feeder.add_load(node, specified_load * share))
         feeder.add_power_sensor(loads[-1], 0.01 * RATING)
     true_power = {"p_specified": total_load * share.real, "q_specified": total_load * share.imag}
     true_loads = {"sym_load": [{"id": load} | true_power for load in loads]}
@@ -104,6 +104,13 @@ def test_overload_that_several_meters_show_is_significant(case, meter_count):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sigma omits the possible fault of only one meter")
 def test_small_overload_that_two_meters_show_is_significant(case):
     loading, sigma = estimate_shared_overload(case, meter_count=2, total_load=1.1)
+
+    assert loading - SIGNIFICANCE_SIGMAS * sigma > 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the meters' fault variances add up")
+def test_overload_behind_many_meters_with_low_specified_powers_is_significant(case):
+    loading, sigma = estimate_shared_overload(case, meter_count=24, total_load=1.6, specified_load=0.25)
 
     assert loading - SIGNIFICANCE_SIGMAS * sigma > 1
 

@@ -286,6 +286,17 @@ def test_small_generators_hide_no_large_outage(case, has_rooftop_generators):
     assert feeder.nodes[10] in estimate.suspect_node_ids
 
 
+@AMBIGUOUS_OUTAGE
+def test_generator_without_a_specified_power_at_a_strong_bus_hides_no_outage(case):
+    feeder = create_feeder_with_ammeter()
+    feeder.add_transformer(feeder.nodes[10], secondary := feeder.add_node(10e3), 1.2e7)
+    feeder.add_load(secondary, 0, "sym_gen")
+
+    estimate = estimate_unreported_update(case, feeder, {"line": [{"id": feeder.lines[1], "from_status": 0}]})
+
+    assert feeder.nodes[10] in estimate.suspect_node_ids
+
+
 @pytest.mark.parametrize(("line_index", "generator_power"), [(1, 2e6), pytest.param(5, 6e6, marks=AMBIGUOUS_OUTAGE)])
 def test_unmetered_generator_that_balances_a_section_is_no_outage(case, line_index, generator_power):
     feeder = create_feeder_with_ammeter(line_index)

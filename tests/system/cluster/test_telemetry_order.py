@@ -151,8 +151,8 @@ def test_entry_that_the_device_confirmed_does_not_block_a_later_retained_state(s
     wait_until(lambda: site.read_logged_statuses()[-1] == 1, "the line is closed")
 
 
-def enter_status_after_early_report(site, broker):
-    """Enter `open` after both gateways have refused a retained `closed`. Return that message once its time is past."""
+def publish_early_report(site, broker):
+    """Return a retained `closed` that both gateways have refused because its time is ahead."""
     site.read_next_readings()
     message = {"s": "closed", "time_ms": get_time_ms() + 15 * PERIOD_MS}
     broker.publish_json("bay", message, retain=True)
@@ -160,6 +160,12 @@ def enter_status_after_early_report(site, broker):
         lambda: all(site.read_source(index)["counters"].get("early_values") for index in GATEWAY_INDICES),
         "both gateways have refused the report",
     )
+    return message
+
+
+def enter_status_after_early_report(site, broker):
+    """Enter `open` after an early report. Return that message once its time is past."""
+    message = publish_early_report(site, broker)
     # Exceeds the difference between the gateways' clocks.
     time.sleep(PERIOD_MS / 1000)
     site.enter_status(0)
@@ -181,6 +187,18 @@ def test_report_that_was_refused_as_early_does_not_override_a_later_entry(site, 
 def test_restarted_gateway_does_not_override_an_entry_with_an_early_report(site, broker):
     enter_status_after_early_report(site, broker)
     site.restart_gateway(1)
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: 1 in site.read_logged_statuses(), "the line is closed")
+        raise LookupError("the early report is logged")
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="two reports are ordered by the device's times alone")
+def test_early_report_does_not_override_the_devices_later_report(site, broker):
+    message = publish_early_report(site, broker)
+    broker.publish_json("bay", {"s": "open", "time_ms": min(get_time_ms(), message["time_ms"] - 1)}, retain=True)
+    site.wait_for_statuses([0])
+    sleep_until(message["time_ms"])
+    broker.publish_json("bay", message, retain=True)
     with contextlib.suppress(AssertionError):
         wait_until(lambda: 1 in site.read_logged_statuses(), "the line is closed")
         raise LookupError("the early report is logged")
