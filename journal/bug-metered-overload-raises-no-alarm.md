@@ -20,5 +20,5 @@ fault probability of a high reading adds. What other readings add to that probab
 before and after, none false. The coverage of the loadings' 95% intervals stays at 95.8%. In 912 estimates of small grids with one faulty sensor each, two loadings are newly over 6 σ off, both behind a tenfold reading.
 The first version applied the limit at every loading. That gave 11 such loadings in 1,616 estimates, and a coverage of 95.3%.
 
-**Left.** A branch in a loop, and one that two feeders hold or that leads to another feeder, keeps the wide sigma. Parallel transformers and a head branch are expected failures in the same file.
+**Left.** A branch in a loop, and one that two feeders hold or that leads to another feeder, keeps the wide sigma. Parallel transformers and a head branch were [fixed later](bug-many-meters-hide-overload.md).
 The voltages behind such a meter keep their wide sigmas too. From about three times the capacity those exceed 0.05 pu, or the prior rejects the meter, and no loading is published.

@@ -23,5 +23,5 @@ had raised, to at most 0.05. But if one high reading is good, the priors are too
 
 The benchmark ran with `--loading-limit 0.8 --snapshots 40` and seeds 7301 to 7305. The faulty meters had gains of -1, 0, 1.2, 1.5, 2 or 10.
 
-**Left.** The tester's overload is significant in all snapshots from 118%, and in half of them at 114%. 0.2.0 reached half at 108 to 112%.
-Expected failure: `test_small_overload_that_two_meters_show_is_significant`, at 114%.
+**Left, and [fixed later](bug-many-meters-hide-overload.md).** The tester's overload is significant in all snapshots from 118%, and in half of them at 114%. 0.2.0 reached half at 108 to 112%.
+Test: `test_small_overload_that_two_meters_show_is_significant`, at 114%.

@@ -10,6 +10,7 @@
 #include "estimation/report/diagnosis.h"
 #include "estimation/report/disagreement.h"
 #include "estimation/report/metered_currents.h"
+#include "estimation/report/metered_overloads.h"
 #include "estimation/report/rejected_states.h"
 #include "estimation/report/row_weights.h"
 #include "estimation/rows/start_point.h"
@@ -83,6 +84,7 @@ void combine_zones(const FeederModel& model, FeederPass& pass, bool must_stack_r
     for (const Level& zone : pass.zones) pass.stacked_zones.push_back(defer_all_rows(zone.get_problem()));
     problem = solve_borders(pass, model.feeder_partitions);
   }
+  if (!problem.settings.is_plain) add_metered_head_power({&model, pass.zone_indices, pass.zones}, problem);
   pass.level = reduce_problem(std::move(problem), model.feeder_partitions, kDeferredFlowLimit);
   if (is_representable(pass.level->get_factor())) return;
   std::ranges::copy(std::exchange(pass.zone_indices, {}), std::back_inserter(pass.diverged_zone_indices));
@@ -201,8 +203,10 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
                       check_energization(*model_, solutions, pass.supply, correction.loaded_open_branch_ids,
                                          settings.tolerances[grid::Tolerance::kSensorFault]));
   const Alternatives alternatives = settings.is_plain ? Alternatives() : find_alternatives(*model_, solutions);
-  if (!settings.is_plain)
+  if (!settings.is_plain) {
     limit_current_sigmas(model_->tree, alternatives, settings.tolerances[grid::Tolerance::kSensorFault], solutions);
+    limit_overload_sigmas({model_.get(), pass.zone_indices, pass.zones}, alternatives, solutions);
+  }
   FeederResult result{.id = get_plan().id, .unproven_sensor_ids = alternatives.unproven_sensor_ids};
   result.zones.reserve(get_plan().zones.size());
   for (const grid::ZonePlan& zone : get_plan().zones) result.zones.push_back({zone.id, ZoneStatus::kStale});

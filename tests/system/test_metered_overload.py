@@ -58,12 +58,10 @@ def test_overload_below_the_specified_power_is_significant(case):
     assert_overload_is_significant(case, CustomerFeeder(specified_loading=3), 1.3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the injections do not bound the current in a loop")
 def test_overload_of_parallel_transformers_that_one_meter_shows_is_significant(case):
     assert_overload_is_significant(case, CustomerFeeder(transformer_count=2), 2.6)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the substation publishes the loading of a head branch")
 def test_overload_of_a_head_branch_that_one_meter_shows_is_significant(case):
     feeder = CustomerFeeder()
     feeder.elements[feeder.lines[0]]["i_n"] = 30
@@ -101,14 +99,12 @@ def test_overload_that_several_meters_show_is_significant(case, meter_count):
     assert loading - SIGNIFICANCE_SIGMAS * sigma > 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sigma omits the possible fault of only one meter")
 def test_small_overload_that_two_meters_show_is_significant(case):
     loading, sigma = estimate_shared_overload(case, meter_count=2, total_load=1.1)
 
     assert loading - SIGNIFICANCE_SIGMAS * sigma > 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the meters' fault variances add up")
 def test_overload_behind_many_meters_with_low_specified_powers_is_significant(case):
     loading, sigma = estimate_shared_overload(case, meter_count=24, total_load=1.6, specified_load=0.25)
 
@@ -116,9 +112,25 @@ def test_overload_behind_many_meters_with_low_specified_powers_is_significant(ca
 
 
 def test_loading_sigma_includes_the_fault_rate_of_a_second_meter(case):
-    _, sigma = estimate_shared_overload(case, meter_count=2, total_load=1.1)
+    _, sigma = estimate_shared_overload(case, meter_count=2, total_load=0.9)
 
-    assert sigma**2 > 0.01 * (0.55 - 0.25) ** 2  # sensor_fault times the squared distance from the specified power
+    assert sigma**2 > 0.01 * (0.45 - 0.25) ** 2  # sensor_fault times the squared distance from the specified power
+
+
+def test_loading_sigma_shrinks_only_until_the_overload_is_significant(case):
+    loading, sigma = estimate_shared_overload(case, meter_count=24, total_load=1.6, specified_load=0.25)
+
+    assert loading - 5 * sigma < 1
+
+
+def test_overload_that_depends_on_an_unmetered_load_is_not_significant(case):
+    feeder = CustomerFeeder(specified_loading=0.1, transformer_count=2)
+    feeder.add_load(feeder.secondary, 0.8 * RATING)
+    feeder.add_power_sensor(feeder.lines[-1], 0.3 * RATING)
+
+    loading, sigma = feeder.estimate_loading(case, feeder.simulate_loading(0.8))
+
+    assert 1 < loading < 1 + SIGNIFICANCE_SIGMAS * sigma
 
 
 def test_loading_sigma_includes_the_fault_of_a_meter_that_reads_zero(case):
@@ -138,8 +150,9 @@ def test_loading_sigma_of_a_lightly_loaded_branch_includes_the_fault_of_a_high_r
 
 
 @pytest.mark.parametrize("voltage_sigma_pu", [1e-3, 1e-2])
-def test_high_reading_that_a_voltage_contradicts_is_no_significant_overload(case, voltage_sigma_pu):
-    feeder = CustomerFeeder()
+@pytest.mark.parametrize("transformer_count", [1, 2])
+def test_high_reading_that_a_voltage_contradicts_is_no_significant_overload(case, voltage_sigma_pu, transformer_count):
+    feeder = CustomerFeeder(transformer_count=transformer_count)
     feeder.add_voltage_sensor(feeder.secondary, voltage_sigma_pu)
     network = feeder.simulate_loading(0.6)
     find_element(network, feeder.meter).update(p_measured=1.8 * 0.96 * RATING, q_measured=1.8 * 0.28 * RATING)

@@ -273,7 +273,7 @@ def test_large_outage_does_not_pass_for_light_load(case, generator_power):
     assert feeder.nodes[-1] in estimate.suspect_node_ids
 
 
-@pytest.mark.parametrize("has_rooftop_generators", [False, pytest.param(True, marks=AMBIGUOUS_OUTAGE)])
+@pytest.mark.parametrize("has_rooftop_generators", [False, True])
 def test_small_generators_hide_no_large_outage(case, has_rooftop_generators):
     feeder = create_feeder_with_ammeter()
     feeder.add_transformer(feeder.nodes[10], secondary := feeder.add_node(400), 5e4)
@@ -286,7 +286,6 @@ def test_small_generators_hide_no_large_outage(case, has_rooftop_generators):
     assert feeder.nodes[10] in estimate.suspect_node_ids
 
 
-@AMBIGUOUS_OUTAGE
 def test_generator_without_a_specified_power_at_a_strong_bus_hides_no_outage(case):
     feeder = create_feeder_with_ammeter()
     feeder.add_transformer(feeder.nodes[10], secondary := feeder.add_node(10e3), 1.2e7)

@@ -229,16 +229,18 @@ double compute_fault_odds(const Problem& problem, const Row& row, const Predicti
       .compute_odds(problem.settings.tolerances[grid::Tolerance::kSensorFault]);
 }
 
+Vector2 compute_injection_variance(const Row& row, double fault_probability) {
+  return Vector2{FaultTest<double>::compute_injection_variance(get_tested_row(row), fault_probability, 0),
+                 FaultTest<double>::compute_injection_variance(get_tested_row(row), fault_probability, 1)};
+}
+
 void reset_row(Row& row, Vector2 start_residual) {
   row.fault_probability = 1 - (1 / (1 + row.prior_odds));
   row.suspected_error_squares = Vector2{};
   row.is_checked = row.prior_odds == kInfinity;
   row.large_error_count = 0;
   if (row.kind == RowKind::kInjection) {
-    const auto compute_variance = [&](int part) {
-      return FaultTest<double>::compute_injection_variance(get_tested_row(row), row.fault_probability, part);
-    };
-    row.total_variance = Vector2{compute_variance(0), compute_variance(1)};
+    row.total_variance = compute_injection_variance(row, row.fault_probability);
   } else if (!row.is_observation()) {
     row.total_variance = row.variance + (row.fault_probability * row.fault_variance);
   } else if (row.prior_odds == kInfinity) {

@@ -22,6 +22,8 @@ double compute_chi_square(const Row& row, const Prediction& prediction);
 
 double compute_fault_odds(const Problem& problem, const Row& row, const Prediction& prediction);
 
+Vector2 compute_injection_variance(const Row& row, double fault_probability);
+
 // Gives a row the state that it has before any test. An observation is `start_residual` from the start point.
 void reset_row(Row& row, Vector2 start_residual = Vector2{});
 

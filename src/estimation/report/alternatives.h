@@ -16,6 +16,10 @@ struct Alternatives {
   std::vector<Id> unproven_sensor_ids;
   // The feeder has no voltage reading that could correct the level of its neighbor above, which is contradicted.
   bool has_contradicted_supply = false;
+
+  [[nodiscard]] bool shifts_voltage(Index vertex) const {
+    return !voltage_shifts.empty() && voltage_shifts[vertex] > 0;
+  }
 };
 
 Alternatives find_alternatives(const FeederModel& model, std::span<const ZoneSolution> zones);

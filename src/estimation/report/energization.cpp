@@ -91,7 +91,6 @@ void count_readings(const FeederModel& model, Index zone, std::span<const grid::
 }
 
 double compute_generation_limit(const RowSource& source) {
-  if (source.appliance_kind != grid::ApplianceKind::kGenerator) return 0;
   return source.has_specified_power ? kArbitraryLoadRatio * compute_magnitude(source.specified_power) : source.capacity;
 }
 
@@ -117,7 +116,11 @@ void add_injections(const FeederModel& model, Index zone, std::span<const grid::
     const double limit =
         is_load && source.has_specified_power ? compute_squared_magnitude(source.specified_power) / 8 : kInfinity;
     evidence.expected_variance += std::min(sum_entries(row.total_variance) / 2, limit);
-    if (!has_measurement) evidence.generation_limit += compute_generation_limit(source);
+    if (!has_measurement && source.appliance_kind == grid::ApplianceKind::kGenerator) {
+      evidence.generation_limit += compute_generation_limit(source);
+      evidence.generation += to_complex(row.get_target());
+      evidence.generation_variance += sum_entries(row.total_variance) / 2;
+    }
     if (!is_load) continue;
     evidence.load_count += static_cast<int>(source.has_specified_power || !has_measurement);
     // A zero reading is no evidence if the prior does not expect any power.
@@ -177,6 +180,23 @@ double compute_level_density(double level) {
   return approximate_exponential(-square(deviation) / 2) + kUnusualLevelDensity;
 }
 
+// Returns compute_likelihood_ratio for a flow whose value with supply is `expected`, with `variance` in each component.
+double compute_flow_likelihood_ratio(const Row& row, Complex expected, double variance) {
+  const Vector2 error = row.is_delivered(1) || row.kind == RowKind::kCurrentMagnitude
+                            ? Vector2{compute_magnitude(expected) - compute_magnitude(to_complex(row.value)), 0}
+                            : Vector2{std::abs(expected.real()) - std::abs(row.value[0]), 0};
+  return compute_likelihood_ratio(row, error, row.variance + variance);
+}
+
+// Whether unmeasured generators that balance the other injections, which are at `load_level`, are a more probable cause
+// of the zero flow `row` than an outage.
+bool is_balance_probable(const Row& row, const SupplyEvidence& evidence, double load_level) {
+  const Complex expected = evidence.generation + (load_level * (evidence.expected_power - evidence.generation));
+  const double variance = std::lerp(evidence.generation_variance, evidence.expected_variance, square(load_level));
+  return evidence.generation_limit > load_level * compute_magnitude(evidence.expected_power) &&
+         kSwitchFaultProbability * compute_flow_likelihood_ratio(row, expected, variance) < 1;
+}
+
 // A flow is compared with the loads beyond it, and not with other flows, which an outage changes too. `upstream` only
 // shows a low level, which all loads share. That is evidence too, if an outage would leave the others at a usual level.
 void compare_flow(const FeederTree& tree, Index vertex, const Row& row, const UpstreamFlow& upstream,
@@ -186,16 +206,12 @@ void compare_flow(const FeederTree& tree, Index vertex, const Row& row, const Up
   const double load_level = std::min(upstream.compute_load_level(), 1.0);
   const double remaining_level = upstream.compute_load_level(evidence.expected_power);
   // Generation that balances the subtree's loads leaves the same upstream flow as an outage.
-  const bool can_balance = evidence.generation_limit > remaining_level * compute_magnitude(evidence.expected_power);
-  const double level_ratio =
-      can_balance ? 1 : compute_level_density(remaining_level) / compute_level_density(load_level);
-  const Complex expected = load_level * evidence.expected_power;
-  const Vector2 error = row.is_delivered(1) || row.kind == RowKind::kCurrentMagnitude
-                            ? Vector2{compute_magnitude(expected) - compute_magnitude(to_complex(row.value)), 0}
-                            : Vector2{std::abs(expected.real()) - std::abs(row.value[0]), 0};
+  const double level_ratio = is_balance_probable(row, evidence, remaining_level)
+                                 ? 1
+                                 : compute_level_density(remaining_level) / compute_level_density(load_level);
   evidence.flow_likelihood_ratio =
-      std::max(level_ratio, 1.0) *
-      compute_likelihood_ratio(row, error, row.variance + (square(load_level) * evidence.expected_variance));
+      std::max(level_ratio, 1.0) * compute_flow_likelihood_ratio(row, load_level * evidence.expected_power,
+                                                                 square(load_level) * evidence.expected_variance);
   if (evidence.compute_outage_odds() <= kNegligibleFaultOdds) return;
   for (; vertex != kNoIndex; vertex = tree.vertices[vertex].parent) ++subtrees[vertex].idle_flow_count;
 }
@@ -295,6 +311,8 @@ void SupplyEvidence::add_evidence(const SupplyEvidence& other) {
   expected_power += other.expected_power;
   expected_variance += other.expected_variance;
   generation_limit += other.generation_limit;
+  generation += other.generation;
+  generation_variance += other.generation_variance;
   load_likelihood_ratio *= other.load_likelihood_ratio;
   is_energized = is_energized && other.is_energized;
   has_voltage_reading = has_voltage_reading || other.has_voltage_reading;

@@ -25,7 +25,9 @@ struct SupplyEvidence {
   // What its injections are expected to be with supply.
   Complex expected_power;
   double expected_variance = 0;
-  // The most that its generators without a measured reading can produce.
+  // The part of those that is from generators without a measured reading, and the most that they can produce.
+  Complex generation;
+  double generation_variance = 0;
   double generation_limit = 0;
   // How much more likely the loads' readings are without supply than with it.
   double load_likelihood_ratio = 1;

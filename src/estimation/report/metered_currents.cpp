@@ -1,6 +1,6 @@
 #include "estimation/report/metered_currents.h"
 
-#include "estimation/error_model/fault_test.h"
+#include "estimation/error_model/faults.h"
 
 namespace gridse::estimation {
 namespace {
@@ -27,24 +27,15 @@ struct InjectionSum {
   }
 };
 
-// Whether `row` is a used reading above its prior or its capacity that counts as evidence of an overload.
-bool shows_high_power(const RowSource& source, const Row& row, const Verdict& verdict) {
-  if (source.sensor == kNoIndex || source.is_faulty || !verdict.is_used) return false;
-  const auto compute_squared_power = [&](Vector2 power) {
-    return sum_entries(row.variance < kInfinity ? power * power : Vector2{});
-  };
-  const double squared_power = compute_squared_power(row.value);
-  const bool is_plausible =
-      row.prior_odds <= kPlausibleOdds || !source.has_specified_power ||
-      squared_power <= square(kLargestLoadRatio) * compute_squared_magnitude(source.specified_power);
-  return is_plausible && squared_power > std::min<double>(compute_squared_power(row.fallback), square(row.capacity));
+double compute_squared_power(const Row& row, Vector2 power) {
+  return sum_entries(row.variance < kInfinity ? power * power : Vector2{});
 }
 
-Vector2 compute_variance(const Row& row, double fault_probability) {
-  const TestedRow<double> tested{to_pair(row.value), to_pair(row.variance), to_pair(row.fallback),
-                                 to_pair(row.fault_variance)};
-  return Vector2{FaultTest<double>::compute_injection_variance(tested, fault_probability, 0),
-                 FaultTest<double>::compute_injection_variance(tested, fault_probability, 1)};
+// Whether `row` is a used reading above its prior or its capacity that counts as evidence of an overload.
+bool shows_high_power(const RowSource& source, const Row& row, const Verdict& verdict) {
+  return verdict.is_used && can_show_overload(source, row) &&
+         compute_squared_power(row, row.value) >
+             std::min<double>(compute_squared_power(row, row.fallback), square(row.capacity));
 }
 
 void add_injections(const FeederTree& tree, const Alternatives& alternatives, const ZoneSolution& zone,
@@ -61,17 +52,14 @@ void add_injections(const FeederTree& tree, const Alternatives& alternatives, co
     const Vector2 reading = row.variance < kInfinity ? row.value : row.fallback;
     InjectionSum power{.residual = (verdict.is_rejected ? row.fallback : reading) - estimate,
                        .voltage_sigma = compute_magnitude(to_complex(estimate)) * voltage.magnitude_sigma * scale};
-    const bool has_alternative = !alternatives.voltage_shifts.empty() && alternatives.voltage_shifts[vertex] > 0;
-    if (!has_alternative && shows_high_power(source, row, verdict)) {
-      // The fault probability that other rows have added to the prior one still counts.
-      const double prior_probability = row.prior_odds / (1 + row.prior_odds);
-      const double added_probability = std::max(verdict.fault_probability - prior_probability, 0.0);
-      power.variance = compute_variance(row, added_probability);
+    if (!alternatives.shifts_voltage(vertex) && shows_high_power(source, row, verdict)) {
+      const double added_probability = compute_added_probability(row, verdict.fault_probability);
+      power.variance = compute_injection_variance(row, added_probability);
       // If one high reading is good, the priors are too low. So the others are no more likely faulty than any sensor.
       const double probability = std::min<double>(added_probability + fault_rate, verdict.fault_probability);
-      power.omitted_variance = compute_variance(row, probability) - power.variance;
+      power.omitted_variance = compute_injection_variance(row, probability) - power.variance;
     } else {
-      const Vector2 variance = compute_variance(row, verdict.fault_probability);
+      const Vector2 variance = compute_injection_variance(row, verdict.fault_probability);
       power.variance = variance < row.total_variance ? row.total_variance : variance;
     }
     sums[vertex].has_balance = true;
@@ -93,6 +81,13 @@ double compute_current_sigma(const FeederTree::Vertex& vertex, const InjectionSu
 }
 
 }  // namespace
+
+bool can_show_overload(const RowSource& source, const Row& row) {
+  if (row.kind != RowKind::kInjection || source.sensor == kNoIndex || source.is_faulty) return false;
+  return row.prior_odds <= kPlausibleOdds || !source.has_specified_power ||
+         compute_squared_power(row, row.value) <=
+             square(kLargestLoadRatio) * compute_squared_magnitude(source.specified_power);
+}
 
 void limit_current_sigmas(const FeederTree& tree, const Alternatives& alternatives, double fault_rate,
                           std::span<ZoneSolution> zones) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 
 namespace gridse::estimation {
 
@@ -14,9 +15,18 @@ struct SideEvidence {
   bool has_voltage_reading = false;
 };
 
+// The apparent power of a branch if no meter is faulty that no other reading contradicts (report/metered_overloads.h).
+struct MeteredPower {
+  float sigma = std::numeric_limits<float>::infinity();
+  float magnitude = 0;
+
+  auto operator<=>(const MeteredPower&) const = default;
+};
+
 struct BorderEvidence {
-  // These two are for a branch's current. The first is by the end of the branch.
+  // These three are for a branch's current. The first is by the end of the branch.
   std::array<SideEvidence, 2> sides{};
+  MeteredPower metered_power;
   // On the way down: a feeder or group at one of its ends has a cluster of contradictions at any of its borders.
   bool has_contradicted_side = false;
   // These two are for a voltage: whether a precise reading of it is used, and the largest plausible one that is not.
@@ -29,6 +39,7 @@ struct BorderEvidence {
       sides[end].has_outage |= other.sides[end].has_outage;
       sides[end].has_voltage_reading |= other.sides[end].has_voltage_reading;
     }
+    metered_power = std::min(metered_power, other.metered_power);
     has_confirmed_voltage |= other.has_confirmed_voltage;
     rejected_voltage = std::max(rejected_voltage, other.rejected_voltage);
   }

@@ -1,5 +1,6 @@
 #include "estimation/rows/circuit.h"
 
+#include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 #include <numbers>
 
@@ -27,6 +28,8 @@ struct Bus {
   double u_rated = 0;
   double largest_capacity = 0;
   double total_capacity = 0;
+  float parallel_capacity = 0;
+  boost::container::small_flat_map<Index, float, 4> capacity_by_neighbor;
   Indices appliances;
   Indices power_sensors;
 };
@@ -134,6 +137,9 @@ class CircuitBuilder {
       entry.balance.push_back(terms[1]);
       entry.largest_capacity = std::max<double>(entry.largest_capacity, capacity);
       entry.total_capacity += capacity;
+      float& neighbor_capacity = entry.capacity_by_neighbor[*branch.ends[1 - end].bus];
+      neighbor_capacity += capacity;
+      entry.parallel_capacity = std::max(entry.parallel_capacity, neighbor_capacity);
       if (*bus >= plan_.owned_bus_count)
         add_row({.kind = RowKind::kBoundary, .capacity = capacity, .bus = *bus, .branch = index}, terms);
     }
@@ -181,6 +187,7 @@ class CircuitBuilder {
                          .has_instrument_transformer = is_source,
                          .appliance_kind = appliance.kind,
                          .capacity = get_bus_capacity(bus, is_source),
+                         .parallel_capacity = std::max(get_bus_capacity(bus, is_source), buses_[bus].parallel_capacity),
                          .bus = bus,
                          .appliance_id = appliance.id,
                          .specified_power = appliance.specified_power.value_or(0) * static_cast<double>(sign)}};

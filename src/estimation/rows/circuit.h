@@ -23,6 +23,8 @@ struct RowSource {
   bool is_calibrated = false;
   bool is_faulty = false;  // by a calibration
   float capacity = 0;
+  // For an appliance: its capacity if the branches between the same two buses count as one.
+  float parallel_capacity = 0;
   float tap_step = 0;
   float tap_range = 0;
   Index first_term = 0;

@@ -333,8 +333,8 @@ class ProblemBuilder {
     row.prior_odds *= square(1 + (sum_entries(distance * distance / (plausible_variance + row.variance)) / 8));
     if (!source.is_faulty) {
       const double squared_reading = sum_entries(row.value * row.value);
-      row.prior_odds =
-          std::min(row.prior_odds, get_odds_limit(squared_reading / squared_capacity, squared_reading / squared_size));
+      row.prior_odds = std::min(row.prior_odds, get_odds_limit(squared_reading / square(source.parallel_capacity),
+                                                               squared_reading / squared_size));
     }
     if (!is_load_or_generator(source) || (is_delivered(reading) && reading.origin == Origin::kMeasured)) return;
     if (reading.origin == Origin::kHeld) add_tolerance(0, Tolerance::kHeldPower, squared_size, row);
