@@ -91,9 +91,14 @@ void Connection::fetch_requested_topics() {
   // The next connection fetches every topic.
   if (!monitor_) return;
   for (const std::string& topic : topics) {
-    mosquitto_subscribe(client_.get(), nullptr, topic.c_str(), kQualityOfService);
-    if (!permanent_filters_.contains(topic)) mosquitto_unsubscribe(client_.get(), nullptr, topic.c_str());
+    audit_->record_request(topic);
+    fetch_topic(topic);
   }
+}
+
+void Connection::fetch_topic(const std::string& topic) {
+  mosquitto_subscribe(client_.get(), nullptr, topic.c_str(), kQualityOfService);
+  if (!permanent_filters_.contains(topic)) mosquitto_unsubscribe(client_.get(), nullptr, topic.c_str());
 }
 
 void Connection::set_credentials() {
@@ -198,7 +203,12 @@ void Connection::handle_message(const Publication& publication) {
   if (!monitor_) return;
   monitor_->record_message(publication.topic.size() + publication.payload.size());
   report_gap();
-  if (subscriptions_) subscriptions_->record_message(publication.topic, publication.is_retained);
+  // The audit needs a topic's retained message even if a live one has arrived.
+  if (subscriptions_ && (publication.is_retained || !audit_->contains_topic(publication.topic))) {
+    subscriptions_->record_message(publication.topic, publication.is_retained);
+  }
+  if (!audit_->record_message(publication.topic, publication.payload, publication.is_retained, publication.time))
+    return;
   Publication timed_publication = publication;
   timed_publication.max_delay = monitor_->get_max_delay(publication.time);
   if (!callbacks_.on_message(timed_publication)) monitor_->record_gap();
@@ -208,6 +218,7 @@ void Connection::handle_message(const Publication& publication) {
 void Connection::handle_acknowledgement(int request_id) {
   if (!monitor_) return;
   const std::optional<LinkMonitor::Time> probe_time = monitor_->record_acknowledgement(request_id, Clock::now());
+  if (probe_time && audit_->detect_gap(*probe_time)) monitor_->record_gap();
   report_gap();
   if (!probe_time) return;
   if (monitor_->has_gap()) {
@@ -217,6 +228,7 @@ void Connection::handle_acknowledgement(int request_id) {
     start_subscriptions();
   }
   callbacks_.on_progress(*probe_time);
+  for (const std::string& topic : audit_->take_due_topics(*probe_time, Clock::now())) fetch_topic(topic);
 }
 
 void Connection::report_gap() {
@@ -232,6 +244,7 @@ void Connection::handle_connect(int return_code) {
     callbacks_.on_connect();
   } else {
     monitor_.emplace(connect_time_);
+    audit_.emplace(options_.switch_topics);
     send_probe();
     start_subscriptions();
   }
@@ -239,8 +252,9 @@ void Connection::handle_connect(int return_code) {
 
 void Connection::start_subscriptions() {
   monitor_->begin_fetch();
+  audit_->begin_fetch();
   is_gap_reported_ = false;
-  subscriptions_.emplace(options_, is_subscribed_);
+  subscriptions_.emplace(options_, permanent_filters_, is_subscribed_);
   resend_delay_ = kMinResendDelay;
   start_next_batch();
 }
@@ -268,6 +282,7 @@ void Connection::start_next_batch() {
   if (batch_.empty()) {
     subscriptions_.reset();
     monitor_->end_fetch(Clock::now());
+    audit_->end_fetch(Clock::now());
     is_subscribed_ = true;
     callbacks_.on_connect();
   } else {

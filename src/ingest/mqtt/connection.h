@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "ingest/mqtt/link_monitor.h"
+#include "ingest/mqtt/retained_audit.h"
 #include "ingest/mqtt/subscription_queue.h"
 
 struct mosquitto;  // NOLINT(readability-identifier-naming)
@@ -77,15 +78,17 @@ class Connection {
   void start_next_batch();
   void send_batch();
   void fetch_requested_topics();
+  void fetch_topic(const std::string& topic);
 
   ClientOptions options_;
   // Any other subscription only fetches a retained message, and would duplicate a wildcard's messages if it stayed.
-  boost::unordered_flat_set<std::string_view> permanent_filters_;
+  TopicSet permanent_filters_;
   Callbacks callbacks_;
   std::string library_error_;                       // the first that libmosquitto logged in the current attempt
   std::optional<std::string> refusal_;              // of the current attempt's connection or subscription
   std::optional<SubscriptionQueue> subscriptions_;  // until all are acknowledged
   std::optional<LinkMonitor> monitor_;              // from the broker's acceptance of the connection
+  std::optional<RetainedAudit> audit_;              // valid while monitor_ is
   LinkMonitor::Time connect_time_;
   bool is_subscribed_ = false;
   bool is_gap_reported_ = false;

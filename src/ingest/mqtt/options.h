@@ -22,6 +22,7 @@ struct ClientOptions {
   // Two requests' retained messages must fit into the broker's queue, which holds 1000 in mosquitto.
   std::size_t topics_per_request = 400;
   std::vector<std::string> expected_topics;  // those whose retained messages must arrive
+  std::vector<std::string> switch_topics;    // the expected ones with a status or a tap
 };
 
 }  // namespace gridse::ingest::mqtt

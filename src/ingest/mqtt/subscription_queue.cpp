@@ -4,9 +4,9 @@
 
 namespace gridse::ingest::mqtt {
 
-SubscriptionQueue::SubscriptionQueue(const ClientOptions& options, bool is_subscribed)
+SubscriptionQueue::SubscriptionQueue(const ClientOptions& options, const TopicSet& filters, bool is_subscribed)
     : batch_size_(options.topics_per_request),
-      filters_(options.topic_filters.begin(), options.topic_filters.end()),
+      filters_(filters),
       missing_topics_(options.expected_topics.begin(), options.expected_topics.end()),
       needs_another_pass_(is_subscribed || options.topic_filters != options.expected_topics) {
   if (!is_subscribed) pending_filters_.assign(options.topic_filters.rbegin(), options.topic_filters.rend());

@@ -12,10 +12,13 @@
 
 namespace gridse::ingest::mqtt {
 
+using TopicSet = boost::unordered_flat_set<std::string_view>;
+
 class SubscriptionQueue {
  public:
-  // `options` must outlive the queue. If `is_subscribed`, it only requests the expected topics' retained messages.
-  SubscriptionQueue(const ClientOptions& options, bool is_subscribed);
+  // `options` and `filters`, the set of its topic_filters, must outlive the queue. If `is_subscribed`, it only requests
+  // the expected topics' retained messages.
+  SubscriptionQueue(const ClientOptions& options, const TopicSet& filters, bool is_subscribed);
 
   void record_message(std::string_view topic, bool is_retained);
   // Returns no topics at the end.
@@ -23,8 +26,8 @@ class SubscriptionQueue {
 
  private:
   std::size_t batch_size_;
-  boost::unordered_flat_set<std::string_view> filters_;
-  boost::unordered_flat_set<std::string_view> missing_topics_;
+  const TopicSet& filters_;
+  TopicSet missing_topics_;
   std::vector<std::string_view> pending_filters_;  // of the current pass
   bool needs_another_pass_;
 };

@@ -73,13 +73,15 @@ class TcpServer:
 class Link(TcpServer):
     """A TCP proxy. It holds the bytes back while `is_passing` is clear, and drops its connections unless `is_up`.
 
-    `bytes_per_s` limits the rate from the server to the client.
+    `bytes_per_s` limits the rate from the server to the client. In that direction, the next
+    occurrence of the short packet `packet_to_drop` is removed, and the attribute is then reset to None.
     """
 
     def __init__(self, server_port):
         self.server_port = server_port
         self.is_up = True
         self.bytes_per_s = math.inf
+        self.packet_to_drop = None
         self.is_passing = threading.Event()
         self.is_passing.set()
         super().__init__()
@@ -99,6 +101,8 @@ class Link(TcpServer):
                     self.is_passing.wait()
                     if not self.is_up or not (data := sender.recv(1 << 14)):
                         return
+                    if sender is server and (packet := self.packet_to_drop) and packet in data:
+                        data, self.packet_to_drop = data.replace(packet, b"", 1), None
                     receiver.sendall(data)
                     if sender is server and math.isfinite(self.bytes_per_s):
                         time.sleep(len(data) / self.bytes_per_s)

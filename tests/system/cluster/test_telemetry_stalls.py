@@ -1,7 +1,10 @@
 """One gateway is paused, or its link to the broker stalls or fails."""
 
+import json
 import signal
 import time
+
+import pytest
 
 from .harness import wait_until
 from .telemetry_site import PERIOD_MS, get_next_snapshot_id, get_time_ms, sleep_until
@@ -53,6 +56,27 @@ def test_state_that_the_broker_dropped_is_fetched_again(telemetry_site, broker):
     link.is_passing.set()
     # The previous state contradicts the log, and so is unknown.
     site.wait_for_state("meters/bay#s", is_known=True)
+
+
+@pytest.mark.parametrize(("has_time", "topics"), [(True, 'topics = ["#"]'), (False, "")], ids=["timed", "untimed"])
+def test_state_that_is_dropped_between_two_probes_is_fetched_again(telemetry_site, broker, has_time, topics):
+    def make_payload(state):
+        return {"s": state} | ({"time_ms": get_time_ms()} if has_time else {})
+
+    site = telemetry_site
+    broker.publish_json("bay", make_payload("closed"), retain=True)
+    site.start_gateways([f"meters/bay#s,{site.breaker},from_status"], topics)
+    link = site.insert_link(1)
+    site.insert_link(0).is_up = False
+    site.wait_for_state("meters/bay#s", is_known=True, gateway_indices=[1])
+    payload = make_payload("open")
+    # A PUBLISH with QoS 0 and without the retain flag, which only the answer to a SUBSCRIBE has.
+    body = b"\x00\x03bay" + json.dumps(payload).encode()
+    link.packet_to_drop = bytes([0x30, len(body)]) + body
+    broker.publish_json("bay", payload, retain=True)
+    wait_until(lambda: link.packet_to_drop is None, "the message is dropped")
+    site.wait_for_statuses([0])
+    assert site.count_gaps(1) > 0
 
 
 def test_burst_that_arrives_whole_is_no_gap(telemetry_site):

@@ -1,0 +1,90 @@
+#include "ingest/mqtt/retained_audit.h"
+
+#include <algorithm>
+
+namespace gridse::ingest::mqtt {
+namespace {
+
+// These limit the audit's traffic, so that it does not delay live messages.
+constexpr Milliseconds kMinRoundDuration{1000};
+constexpr std::size_t kBytesPerMillisecond = 20;
+constexpr std::size_t kBatchByteLimit = kBytesPerMillisecond * LinkMonitor::kProbeInterval.count();
+// A PUBLISH header, a SUBACK and an UNSUBACK.
+constexpr std::size_t kPacketOverhead = 16;
+
+}  // namespace
+
+bool RetainedAudit::History::contains_hash(PayloadHash hash) const {
+  return hash == retained_hash || hash == last_live_hash || live_hashes.contains(hash) ||
+         previous_live_hashes.contains(hash);
+}
+
+RetainedAudit::RetainedAudit(const std::vector<std::string>& topics) : topics_(topics) {
+  for (const std::string& topic : topics) histories_.try_emplace(topic);
+}
+
+void RetainedAudit::begin_fetch() {
+  fetch_end_time_ = Time::max();
+  mismatches_.clear();
+  for (auto& [topic, history] : histories_) history.has_arrived = false;
+}
+
+void RetainedAudit::record_request(std::string_view topic) {
+  if (const auto entry = histories_.find(topic); entry != histories_.end()) entry->second.is_requested = true;
+}
+
+bool RetainedAudit::record_message(std::string_view topic, std::string_view payload, bool is_retained, Time time) {
+  const auto entry = histories_.find(topic);
+  if (entry == histories_.end()) return true;
+  History& history = entry->second;
+  const PayloadHash hash = std::hash<std::string_view>{}(payload);
+  history.payload_size = payload.size();
+  if (!is_retained) {
+    if (const auto mismatch = mismatches_.find(topic); mismatch != mismatches_.end() && mismatch->second.hash == hash) {
+      mismatches_.erase(mismatch);
+    }
+    history.last_live_hash = hash;
+    history.live_hashes.insert(hash);
+    history.has_arrived = true;
+    return true;
+  }
+  if (!fetch_end_time_ && !history.contains_hash(hash)) {
+    mismatches_.try_emplace(entry->first, Mismatch{hash, time});
+    return false;
+  }
+  history.retained_hash = hash;
+  history.live_hashes.clear();
+  history.previous_live_hashes.clear();
+  const bool is_expected = fetch_end_time_ || history.is_requested || !history.has_arrived;
+  history.is_requested = false;
+  history.has_arrived = true;
+  return is_expected;
+}
+
+bool RetainedAudit::detect_gap(Time probe_time) {
+  if (fetch_end_time_ && probe_time > *fetch_end_time_) fetch_end_time_.reset();
+  return std::ranges::any_of(mismatches_, [&](const auto& entry) { return probe_time > entry.second.time; });
+}
+
+std::vector<std::string> RetainedAudit::take_due_topics(Time probe_time, Time time) {
+  if (fetch_end_time_ || probe_time <= request_time_ || time < next_request_time_) return {};
+  if (next_topic_index_ == 0) round_start_time_ = time;
+  std::vector<std::string> batch;
+  std::size_t byte_count = 0;
+  while (next_topic_index_ < topics_.size() && byte_count < kBatchByteLimit) {
+    const std::string& topic = batch.emplace_back(topics_[next_topic_index_++]);
+    History& history = histories_.at(topic);
+    history.previous_live_hashes.swap(history.live_hashes);
+    history.live_hashes.clear();
+    byte_count += topic.size() + history.payload_size + kPacketOverhead;
+  }
+  request_time_ = time;
+  next_request_time_ = time + Milliseconds(byte_count / kBytesPerMillisecond);
+  if (next_topic_index_ == topics_.size()) {
+    next_topic_index_ = 0;
+    next_request_time_ = std::max(next_request_time_, round_start_time_ + kMinRoundDuration);
+  }
+  return batch;
+}
+
+}  // namespace gridse::ingest::mqtt
