@@ -50,6 +50,7 @@ class _Expectation(NamedTuple):
     row: ComplexReading
     undoubted: ComplexReading
     chi_square: float
+    is_prior: bool = False
 
 
 def _expect_injection(key: int, bus: int, reading: ComplexReading, prior: Prior, probability: float) -> _Expectation:
@@ -69,7 +70,7 @@ def _expect_injection(key: int, bus: int, reading: ComplexReading, prior: Prior,
 
     row = compute_row(probability)
     undoubted = row if probability <= IGNORED_PROBABILITY else compute_row(IGNORED_PROBABILITY)
-    return _Expectation(key, bus, row, undoubted, sum(squares) / prior.variance)
+    return _Expectation(key, bus, row, undoubted, sum(squares) / prior.variance, reading == NO_WEIGHT.reading)
 
 
 def _expect_shunt_row(shunt: Shunt, probability: float) -> ComplexReading:
@@ -212,14 +213,29 @@ class WeightComparison:
             "kept reading", margins, "contradicted readings keep their weight in a zone that is not suspect"
         )
 
+    def _find_contradicted_priors(self, feeder_ids: dict[int, int]) -> set[int]:
+        """The widened priors of a feeder share one error, so the chi-squares of their buses count together."""
+        widened_buses = {
+            item.id: item.bus
+            for item in self._expectations
+            if item.is_prior and _has_larger_variance(self._weights.get((item.id, 0), NO_WEIGHT).reading, item.row)
+        }
+        buses, chi_squares = set(widened_buses.values()), defaultdict[int, float](float)
+        residuals = self._documented.compute_residuals(self._state).tolist()
+        for row, residual in zip(self._documented.rows, residuals, strict=True):
+            if row.origin == Origin.BUS and row.bus in buses:
+                chi_squares[feeder_ids[row.bus]] += residual**2 / row.total_variance
+        return {key for key, bus in widened_buses.items() if chi_squares[feeder_ids[bus]] > CONTRADICTING_CHI_SQUARE}
+
     def _check_doubted_readings(self) -> Deviation:
         """The injections behind one contradicted flow share its doubt, so each counts by its fault probability."""
         feeder_ids = {bus: self._model.feeder_by_node.get(node, 0) for node, bus in self._network.bus_by_node.items()}
         row_counts, unsupported_counts = Counter[int](), defaultdict[int, float](float)
-        for key, bus, row, undoubted, chi_square in self._expectations:
+        supported_ids = self._faulty_ids | self._find_contradicted_priors(feeder_ids)
+        for key, bus, row, undoubted, chi_square, _ in self._expectations:
             listed, _, probability = self._weights.get((key, 0), NO_WEIGHT)
             row_counts[feeder_ids[bus]] += 1
-            is_supported = chi_square >= SUPPORTING_CHI_SQUARE or key in self._faulty_ids
+            is_supported = chi_square >= SUPPORTING_CHI_SQUARE or key in supported_ids
             if _has_larger_variance(listed, undoubted) and not is_supported and self._is_trusted[bus]:
                 unsupported_counts[feeder_ids[bus]] += 1 if _has_larger_variance(listed, row) else probability
         margins = {
