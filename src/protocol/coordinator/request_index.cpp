@@ -11,9 +11,9 @@ void RequestIndex::require_version(TopologyVersion first_version) {
   }
 }
 
-void RequestIndex::add_record(const TopologyRecord& record) {
+void RequestIndex::add_record(const TopologyRecord& record, Duration monotonic_time) {
   if (record.version() == get_next_version()) {
-    entries_.push_back({record.recorded_time_ms(), get_first_recognized_version(record), record.request_id()});
+    entries_.push_back({monotonic_time, get_first_recognized_version(record), record.request_id()});
     versions_[record.request_id()] = record.version();
   }
 }
@@ -40,10 +40,10 @@ std::optional<TopologyVersion> RequestIndex::find_version(const TopologyRequest&
              : std::optional(entry->second);
 }
 
-TopologyVersion RequestIndex::compute_window_start(std::int64_t time_ms) const {
+TopologyVersion RequestIndex::compute_window_start(Duration monotonic_time) const {
   TopologyVersion version = entries_.back().first_recognized_version;
   while (version < get_next_version() - kIdempotencyVersionCount &&
-         entries_.at(version - first_version_).recorded_time_ms < time_ms - kIdempotencyWindow.count()) {
+         entries_.at(version - first_version_).indexed_time < monotonic_time - kIdempotencyWindow) {
     ++version;
   }
   return version;

@@ -20,18 +20,19 @@ class RequestIndex {
   // Returns the version that add_record needs next.
   [[nodiscard]] TopologyVersion get_next_version() const { return first_version_ + std::ssize(entries_); }
   // Ignores any version but the next.
-  void add_record(const TopologyRecord& record);
+  void add_record(const TopologyRecord& record, Duration monotonic_time);
   // Keeps the window of every arrival that is not outdated at `head`.
   void discard_old_versions(const TopologyRecord& head);
 
   // Returns the newest version with the request's ID in the window of its arrival.
   [[nodiscard]] std::optional<TopologyVersion> find_version(const TopologyRequest& request) const;
-  // Returns TopologyRecord.first_recognized_version for an append at `time_ms`. The index must have reached the head.
-  [[nodiscard]] TopologyVersion compute_window_start(std::int64_t time_ms) const;
+  // Returns TopologyRecord.first_recognized_version for an append at `monotonic_time`. The index must have reached the
+  // head. The cluster time can jump, so the age of a version counts from its add_record, which is a lower bound.
+  [[nodiscard]] TopologyVersion compute_window_start(Duration monotonic_time) const;
 
  private:
   struct Entry {
-    std::int64_t recorded_time_ms = 0;
+    Duration indexed_time{};
     TopologyVersion first_recognized_version = 0;
     std::string request_id;
   };

@@ -164,7 +164,7 @@ void TopologyWriter::index_new_versions(const TopologyRecord& head) {
     is_indexing_ = false;
     context_.trigger.schedule_run(records.empty() ? kRetryDelay : Duration(0));
     for (const TopologyRecord& record : records) {
-      index_.add_record(record);
+      index_.add_record(record, context_.environment.get_monotonic_time());
       new_byte_count_ += record.ByteSizeLong();
     }
     requests_.answer_requests(records);
@@ -212,7 +212,7 @@ void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitReco
     return;
   }
   const std::int64_t time_ms = context_.get_time_ms();
-  const TopologyVersion window_start = index_.compute_window_start(time_ms);
+  const TopologyVersion window_start = index_.compute_window_start(context_.environment.get_monotonic_time());
   std::vector<TopologyRecord> records;
   for (const TopologyRequest* request : requests) {
     TopologyRecord& record = records.emplace_back(

@@ -1,7 +1,5 @@
 // What the topology log records of repeated, delayed and differently written requests.
 
-#include <gtest/gtest-spi.h>
-
 #include "protocol/topology_record.h"
 #include "unit/api/service_fixture.h"
 
@@ -61,7 +59,6 @@ class ChangeRequestsTest : public ServiceTest {
   int request_count_ = 0;
 };
 
-// A known issue of the README, so the check is expected to fail.
 TEST_F(ChangeRequestsTest, RequestIdIsRememberedAcrossAForwardStepOfTheClocks) {
   ASSERT_EQ(send_request(make_line_change("open", 0)).status, 200);
   append_versions(protocol::kIdempotencyVersionCount + 1);
@@ -73,8 +70,7 @@ TEST_F(ChangeRequestsTest, RequestIdIsRememberedAcrossAForwardStepOfTheClocks) {
   simulation.run_for(10 * cluster.period);
   const std::int64_t version = get_version();
   ASSERT_EQ(send_request(make_line_change("open", 0)).status, 200);
-  const bool is_recognized = get_version() == version;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_recognized), "is_recognized");
+  EXPECT_EQ(get_version(), version);
 }
 
 TEST_F(ChangeRequestsTest, ResumedCoordinatorDoesNotAppendAnAcknowledgedChangeAgain) {
