@@ -21,3 +21,5 @@ doubled since then counts as missing data.
 **Test.** `EvaluationTest.ValueThatFallsBackToItsPriorsCountsAsMissing`. `UncertainValueDoesNotClear` had expected a prior to clear a measured violation; it now starts from an inferred one.
 
 **Cost.** Four more bytes per element in etcd. If the readings never return, the alarm stays active with `data_missing`, like that of an unobservable bus.
+
+**Later.** [One rule by sensitivity](alarm-exposure.md) replaced this fix, and `lost_readings_test.cpp` its tests.

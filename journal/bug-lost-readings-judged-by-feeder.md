@@ -23,3 +23,5 @@ Conversely, an overload of 135% cleared when a pseudo value replaced its only me
 
 **Left.** The exposure is computed on a feeder's spanning tree. Where it is unbounded, as in a loop, the earlier rule applies with both of its errors. The expected failures are
 `InferredLoopClearsAfterARecovery` and `LossOfReadingsAmongManySubstitutesDoesNotClear`. A substitute that does not double the standard deviation still counts as evidence.
+
+**Later.** [One rule by sensitivity](alarm-exposure.md) replaced this fix, and `lost_readings_test.cpp` its tests.

@@ -19,3 +19,5 @@
 **Cost.** If the surroundings had many substitutes during the violation, further ones may not double the sum, and can clear the alarm, as in 0.2.0
 (`LossOfReadingsAmongManySubstitutesDoesNotClear`, an expected failure).
 An `inferred` element is still judged by its standard deviation alone. [A later fix](bug-lost-readings-judged-by-feeder.md) removed both costs for radial feeders.
+
+**Later.** [One rule by sensitivity](alarm-exposure.md) replaced this fix, and `lost_readings_test.cpp` its tests.

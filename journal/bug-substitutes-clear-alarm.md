@@ -18,3 +18,5 @@ standard deviation of the violation.
 **Tests.** `EvaluationTest.ValueThatFallsBackToSubstitutesCountsAsMissing` and `GradualLossOfReadingsDoesNotClear`.
 
 **Cost.** Where substitutes were permanent, an alarm stayed active while its standard deviation was doubled for any reason. [A later fix](bug-permanent-substitutes-hold-alarm.md) narrowed the rule.
+
+**Later.** [One rule by sensitivity](alarm-exposure.md) replaced this fix, and `lost_readings_test.cpp` its tests.

@@ -11,3 +11,5 @@ The topology version would not do, since switching in any other feeder changes i
 **Tests.** `ClosingAParallelLineDoesNotHideARecovery`, `ConnectingALoadDoesNotHideARecovery`.
 
 **Left.** After switching, both errors of the earlier rule are possible until the alarm clears. `LossAmongSubstitutesAfterSwitchingDoesNotClear` is the expected failure.
+
+**Later.** [One rule by sensitivity](alarm-exposure.md) replaced this fix, and `lost_readings_test.cpp` its tests.

@@ -11,3 +11,5 @@
 **Test.** `EvaluationTest.AlarmWithoutElementSigmasClearsAfterARecovery`.
 
 **Cost.** Until that violation, an alarm of 0.2.0 clears by the rules of 0.2.0.
+
+**Later.** [One rule by sensitivity](alarm-exposure.md) replaced this fix, and `lost_readings_test.cpp` its tests.

@@ -10,6 +10,7 @@
 #include "grid/sensor_catalog.h"
 #include "offline/snapshot_estimator.h"
 #include "results/flows.h"
+#include "support/published_estimate.h"
 #include "synthetic/generator/region_generator.h"
 
 namespace gridse::alarms {
@@ -49,17 +50,6 @@ TrueValues compute_true_values(const grid::Network& network, const synthetic::Po
     add_loading(transformer.id, {grid::Component::kTransformer, index++}, transformer.sn);
   }
   return values;
-}
-
-protocol::Estimate convert_estimate(const offline::SnapshotEstimate& estimate, std::int64_t snapshot_id) {
-  const auto manifest = std::make_shared<protocol::Manifest>();
-  manifest->set_snapshot_id(snapshot_id);
-  protocol::Estimate converted{manifest};
-  for (auto result = estimate.results.begin(); const grid::PlannedFeeder& feeder : estimate.plan.feeders) {
-    converted.feeders.push_back({.plan = std::make_shared<protocol::GroupPlan>(protocol::MemberPlans{feeder.plan}),
-                                 .shard = std::make_shared<protocol::DecodedShard>(protocol::DecodedShard{*result++})});
-  }
-  return converted;
 }
 
 struct AlarmScore {
@@ -131,7 +121,7 @@ void run_benchmark(const Options& options) {
     for (const offline::ZoneEstimate& zone : estimate.list_zones()) {
       loadings.add_zone(zone, truth);
     }
-    for (const auto converted = convert_estimate(estimate, (snapshot_index + 1) * kPeriodMs);
+    for (const auto converted = protocol::convert_offline_estimate(estimate, (snapshot_index + 1) * kPeriodMs);
          AlarmScore & score : scores) {
       score.add_estimate(converted, truth);
     }

@@ -18,41 +18,27 @@ AbsentElements list_open_elements(const AlarmState& state) {
   return elements;
 }
 
-// Adds the inputs of the feeders that have one of `elements`, or own a border bus of such a feeder.
-Future<Estimate> add_host_inputs(protocol::Reader& reader, AbsentElements elements, const Estimate& estimate) {
-  std::set<std::size_t> indices;
+// Returns `indices`, which refer to estimate.feeders, and those of the owners of their border buses.
+std::set<std::size_t> add_border_owners(const Estimate& estimate, std::set<std::size_t> indices) {
   std::unordered_set<Id> border_bus_ids;
-  for (std::size_t index = 0; index < estimate.feeders.size(); ++index) {
-    if (elements.remove_elements_of(*estimate.feeders[index].plan)) {
-      indices.insert(index);
-      for (const grid::ZonePlan& zone : estimate.feeders[index].plan->zones) {
-        for (const grid::PlanBus& bus : std::span(zone.buses).subspan(zone.owned_bus_count)) {
-          border_bus_ids.insert(bus.id);
-        }
+  for (const std::size_t index : indices) {
+    for (const grid::ZonePlan& zone : estimate.feeders[index].plan->zones) {
+      for (const grid::PlanBus& bus : std::span(zone.buses).subspan(zone.owned_bus_count)) {
+        border_bus_ids.insert(bus.id);
       }
     }
-  }
-  if (indices.empty()) {
-    return Future(estimate);
   }
   const auto owns_border = [&](const grid::ZonePlan& zone) {
     return std::ranges::any_of(std::span(zone.buses).first(zone.owned_bus_count), [&](const grid::PlanBus& bus) {
       return bus.scope == grid::BusScope::kSubstation && border_bus_ids.contains(bus.id);
     });
   };
-  Estimate hosts{estimate.manifest};
-  for (std::size_t index = 0; index < estimate.feeders.size(); ++index) {
-    if (indices.contains(index) || std::ranges::any_of(estimate.feeders[index].plan->zones, owns_border)) {
+  for (std::size_t index = 0; index < estimate.feeders.size() && !border_bus_ids.empty(); ++index) {
+    if (std::ranges::any_of(estimate.feeders[index].plan->zones, owns_border)) {
       indices.insert(index);
-      hosts.feeders.push_back(estimate.feeders[index]);
     }
   }
-  return reader.estimates.add_inputs(hosts).then([result = estimate, indices](const Estimate& loaded) mutable {
-    for (auto feeder = loaded.feeders.begin(); const std::size_t index : indices) {
-      result.feeders[index] = *feeder++;
-    }
-    return result;
-  });
+  return indices;
 }
 
 class ElementSearch : public std::enable_shared_from_this<ElementSearch> {
@@ -163,12 +149,37 @@ bool AbsentElements::remove_elements_of(const protocol::GroupPlan& plan) {
   return node_ids_.size() + branch_ids_.size() < count;
 }
 
+Future<Estimate> add_host_inputs(protocol::Reader& reader, const AlarmState& state, const Estimate& estimate) {
+  AbsentElements elements = list_open_elements(state);
+  std::set<std::size_t> indices;
+  for (std::size_t index = 0; index < estimate.feeders.size(); ++index) {
+    if (elements.remove_elements_of(*estimate.feeders[index].plan)) {
+      indices.insert(index);
+    }
+  }
+  indices = add_border_owners(estimate, add_border_owners(estimate, indices));
+  std::erase_if(indices, [&](std::size_t index) { return estimate.feeders[index].inputs != nullptr; });
+  if (indices.empty()) {
+    return Future(estimate);
+  }
+  Estimate hosts{estimate.manifest};
+  for (const std::size_t index : indices) {
+    hosts.feeders.push_back(estimate.feeders[index]);
+  }
+  return reader.estimates.add_inputs(hosts).then([result = estimate, indices](const Estimate& loaded) mutable {
+    for (auto feeder = loaded.feeders.begin(); const std::size_t index : indices) {
+      result.feeders[index] = *feeder++;
+    }
+    return result;
+  });
+}
+
 Future<Estimate> load_alarm_estimate(protocol::Reader& reader, const protocol::Publication& publication, Id area,
                                      const AlarmState& state, std::set<Id>& host_feeder_ids) {
   const auto search = std::make_shared<ElementSearch>(reader, publication, area, state, host_feeder_ids);
   return reader.estimates.load_estimate(publication, {.allows_absent_ids = true, .area_ids = {area}})
       .then(std::bind_front(&ElementSearch::extend_estimate, search))
-      .then(std::bind_front(add_host_inputs, std::ref(reader), list_open_elements(state)));
+      .then(std::bind_front(add_host_inputs, std::ref(reader), state));
 }
 
 }  // namespace gridse::alarms

@@ -26,9 +26,13 @@ class AbsentElements {
   std::unordered_set<Id> branch_ids_;
 };
 
+// Adds the inputs of the feeders that have an element of an open alarm of `state`, and of those within two borders.
+protocol::Future<protocol::Estimate> add_host_inputs(protocol::Reader& reader, const AlarmState& state,
+                                                     const protocol::Estimate& estimate);
+
 // Returns the feeders of `area`, and those of other areas that have an open alarm of `state` or one of its elements.
 // `host_feeder_ids` caches the latter between calls, because a search reads the plans of one area after another. It
-// must outlive the result. The feeders with such an element have their `inputs`, and so do the owners of their borders.
+// must outlive the result. The result has the inputs of add_host_inputs.
 protocol::Future<protocol::Estimate> load_alarm_estimate(protocol::Reader& reader,
                                                          const protocol::Publication& publication, Id area,
                                                          const AlarmState& state, std::set<Id>& host_feeder_ids);

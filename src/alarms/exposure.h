@@ -1,8 +1,8 @@
 #pragma once
 
-// The exposure of a voltage or loading bounds the error that can result from what has no measured reading. It depends
-// on the plan and on which sensors delivered, but not on their values. So, unlike a standard deviation, it does not
-// grow with the load, and unlike a zone's pseudo_share, it does not grow with the loss of an unrelated reading.
+// The exposure of a voltage or loading is the error that results in it if priors, held values and pseudo values are
+// wrong (docs/alarms.md#lost-readings). It follows from the estimate's sensitivity to those rows, so it holds in any
+// topology. Unlike a standard deviation, it has no part from the errors of measured readings or of the model.
 
 #include <limits>
 #include <unordered_map>
@@ -11,22 +11,38 @@
 
 namespace gridse::alarms {
 
-// Of a value that depends on a loop, on another feeder, or on an appliance without a specified power.
-inline constexpr double kUnboundedExposure = std::numeric_limits<double>::infinity();
-
+// Both errors are in pu or a loading. The default is an unknown exposure.
 struct Exposure {
-  // In pu or as a loading.
-  double value = kUnboundedExposure;
-  // A nonzero hash of the feeder's spanning tree and specified powers, or 0 if unknown. Switching changes `value`
-  // without any loss of readings.
-  std::uint32_t topology_hash = 0;
+  // From the unmeasured loads and generators, at a load ratio of 1.
+  float load_error = std::numeric_limits<float>::quiet_NaN();
+  // From substituted voltages and flows, and from stale zones.
+  float other_error = std::numeric_limits<float>::quiet_NaN();
+  // The largest ratio of a load's or generator's power in the feeder to its specified power, or else to its capacity.
+  float load_ratio = 0;
+
+  // Returns NaN if the exposure is unknown.
+  [[nodiscard]] double compute_total(double ratio) const { return (ratio * load_error) + other_error; }
 };
 
-// Returns the exposures by node or branch ID. It omits the feeders without `inputs`.
-std::unordered_map<Id, Exposure> compute_exposures(const protocol::Estimate& estimate);
+// Computes the exposures of one estimate on demand.
+class ExposureSolver {
+ public:
+  explicit ExposureSolver(const protocol::Estimate& estimate);
+  ExposureSolver(const ExposureSolver&) = delete;
+  ExposureSolver& operator=(const ExposureSolver&) = delete;
+  ~ExposureSolver();
 
-// A logarithmic code of one byte. It rounds up, by at most 9%.
-std::uint8_t encode_exposure(double exposure);
-double decode_exposure(std::uint8_t code);
+  // `element_id` is a node or a branch of the feeder. The result is unknown if the feeder has no `inputs`. It uses
+  // those of the feeders within two borders too.
+  Exposure compute_exposure(Id feeder_id, Id element_id);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+// An entry of Alarm.element_exposures. It omits `load_ratio`.
+std::uint32_t encode_exposure(const Exposure& exposure);
+Exposure decode_exposure(std::uint32_t code);
 
 }  // namespace gridse::alarms

@@ -174,7 +174,7 @@ Future<bool> Monitor::synchronize_area(Id area) {
 
 Future<AlarmState> Monitor::remove_replaced_alarms(Id area, const AlarmState& state) {
   const int area_count = reader_.plans.get_area_count();
-  const auto is_of_earlier_release = [](const Alarm& alarm) { return alarm.element_sigmas().empty(); };
+  const auto is_of_earlier_release = [](const Alarm& alarm) { return alarm.element_exposures().empty(); };
   if (area < area_count || std::ranges::none_of(state.open_alarms(), is_of_earlier_release)) {
     return Future(state);
   }
@@ -266,13 +266,24 @@ Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& 
     return Future(std::move(state));
   }
   AreaProgress& progress = areas_[area];
+  const auto compute_next_state = [this, area, state, foreign = progress.foreign](const protocol::Estimate& estimate) {
+    return reader_.tasks.run_task([estimate, area, next_state = state, foreign]() mutable {
+      evaluate_estimate(estimate, area, next_state, *foreign);
+      next_state.set_is_retired(area >= estimate.manifest->areas_size() && next_state.open_alarms().empty());
+      return next_state;
+    });
+  };
+  // Only the evaluation finds a feeder's first violation, whose exposure needs that feeder's inputs.
+  const auto repeat_with_new_inputs = [=, this](const protocol::Estimate& estimate, const AlarmState& next_state) {
+    return add_host_inputs(reader_, next_state, estimate).then([=](const protocol::Estimate& extended) {
+      const auto inputs = &protocol::FeederEstimate::inputs;
+      return std::ranges::equal(estimate.feeders, extended.feeders, {}, inputs, inputs) ? Future(next_state)
+                                                                                        : compute_next_state(extended);
+    });
+  };
   return load_alarm_estimate(reader_, record.last_publication(), area, state, progress.host_feeder_ids)
-      .then([this, area, state, foreign = progress.foreign](const protocol::Estimate& estimate) {
-        return reader_.tasks.run_task([estimate, area, next_state = state, foreign]() mutable {
-          evaluate_estimate(estimate, area, next_state, *foreign);
-          next_state.set_is_retired(area >= estimate.manifest->areas_size() && next_state.open_alarms().empty());
-          return next_state;
-        });
+      .then([=](const protocol::Estimate& estimate) {
+        return compute_next_state(estimate).then(std::bind_front(repeat_with_new_inputs, estimate));
       });
 }
 

@@ -2,12 +2,10 @@
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "alarms/settings.h"
 #include "common/input_error.h"
-#include "protocol/coded_readings.h"
 
 namespace gridse::alarms {
 namespace {
@@ -26,10 +24,6 @@ struct Bus {
   double u_rated = 10e3;
   bool is_suspect = false;
   double u_sigma_pu = 0;
-  double pseudo_share = 0;
-  double held_share = 0;
-  // Of a bus that the zone holds, but does not own.
-  std::optional<Id> border_id;
 };
 
 protocol::FeederEstimate make_feeder(Id feeder_id, grid::ZonePlan plan, const estimation::ZoneResult& result) {
@@ -40,7 +34,7 @@ protocol::FeederEstimate make_feeder(Id feeder_id, grid::ZonePlan plan, const es
 }
 
 protocol::FeederEstimate convert_bus(const Bus& bus) {
-  estimation::ZoneResult result{.id = bus.id, .held_share = bus.held_share, .pseudo_share = bus.pseudo_share};
+  estimation::ZoneResult result{.id = bus.id};
   if (bus.status != BusStatus::kStale) {
     result.status = ZoneStatus::kFresh;
     result.buses = {{.status = bus.status, .u_pu = bus.u_pu, .u_sigma_pu = bus.u_sigma_pu}};
@@ -52,10 +46,6 @@ protocol::FeederEstimate convert_bus(const Bus& bus) {
                       .buses = {{.id = bus.id, .is_energized = bus.status != BusStatus::kDeenergized}},
                       .owned_bus_count = 1,
                       .nodes = {{bus.id, 0, bus.u_rated}}};
-  if (bus.border_id) {
-    plan.buses.push_back({.id = *bus.border_id, .is_energized = true});
-    result.buses.emplace_back();
-  }
   return make_feeder(bus.feeder_id, plan, result);
 }
 
@@ -157,77 +147,6 @@ TEST_F(EvaluationTest, UncertainValueDoesNotClear) {
   EXPECT_EQ(evaluate_buses({{.u_pu = 1, .status = BusStatus::kInferred, .u_sigma_pu = 0.015}}), 0);
 }
 
-TEST_F(EvaluationTest, ValueThatFallsBackToItsPriorsCountsAsMissing) {
-  const Bus always_inferred{.id = 2, .u_pu = 0.92, .status = BusStatus::kInferred, .u_sigma_pu = 0.003};
-  evaluate_buses({{.u_pu = 0.9, .u_sigma_pu = 0.001}, always_inferred});
-  for (const double u_pu : {0.93, 0.97, 1.0}) {
-    ASSERT_EQ(evaluate_buses({{.u_pu = u_pu, .status = BusStatus::kInferred, .u_sigma_pu = 0.01},
-                              {.id = 2, .u_pu = u_pu, .status = BusStatus::kInferred, .u_sigma_pu = 0.01}}),
-              1);
-    EXPECT_THAT(state.open_alarms(0).element_ids(), testing::ElementsAre(1, 2));
-    EXPECT_TRUE(state.open_alarms(0).data_missing());
-  }
-  EXPECT_EQ(evaluate_buses({{.u_sigma_pu = 0.01}, {.id = 2, .status = BusStatus::kInferred, .u_sigma_pu = 0.003}}), 0);
-}
-
-TEST_F(EvaluationTest, ValueThatFallsBackToSubstitutesCountsAsMissing) {
-  evaluate_buses({{.u_pu = 0.9, .u_sigma_pu = 0.001}});
-  const Bus uncertain{.u_sigma_pu = 0.01};
-  const Bus with_border{.u_sigma_pu = 0.01, .border_id = 2};
-  const Bus other_feeder{.id = 2, .feeder_id = 200, .pseudo_share = 0.5};
-  const Bus supplied_feeder{.id = 2, .feeder_id = 200, .pseudo_share = 0.5, .border_id = 1};
-  for (const std::vector<Bus>& buses : std::vector<std::vector<Bus>>{{{.u_sigma_pu = 0.01, .pseudo_share = 0.5}},
-                                                                     {{.u_sigma_pu = 0.01, .held_share = 0.5}},
-                                                                     {uncertain, {.id = 2, .pseudo_share = 0.5}},
-                                                                     {uncertain, supplied_feeder},
-                                                                     {with_border, other_feeder}}) {
-    ASSERT_EQ(evaluate_buses(buses), 1);
-    EXPECT_TRUE(state.open_alarms(0).data_missing());
-  }
-  EXPECT_EQ(evaluate_buses({uncertain, other_feeder}), 0);
-  evaluate_buses({{.u_pu = 0.9, .u_sigma_pu = 0.01, .pseudo_share = 0.5}});
-  EXPECT_EQ(evaluate_buses({{.u_sigma_pu = 0.01, .pseudo_share = 0.5}}), 0) << "its substitutes showed the violation";
-}
-
-TEST_F(EvaluationTest, SubstitutesThatTheViolationHadTooDoNotHideARecovery) {
-  const Bus violation{.u_pu = 1.07, .u_sigma_pu = 0.004, .pseudo_share = 0.1};
-  const Bus recovery{.u_pu = 0.96, .u_sigma_pu = 0.011, .pseudo_share = 0.12};
-  ASSERT_EQ(evaluate_buses({violation}), 1);
-  EXPECT_EQ(evaluate_buses({{.u_sigma_pu = 0.011, .pseudo_share = 0.5}}), 1) << "more readings were replaced";
-  EXPECT_EQ(evaluate_buses({recovery}), 0);
-  state.mutable_settings()->set_delay_ms(2 * kPeriodMs);
-  for (const Bus& bus : {violation, recovery, violation}) {
-    EXPECT_EQ(evaluate_buses({bus}), 0) << "the recovery restarts the delay";
-  }
-}
-
-// Expected failure: the exposure is unbounded, as in a loop, and the share does not double
-// (journal/bug-lost-readings-judged-by-feeder.md).
-TEST_F(EvaluationTest, LossOfReadingsAmongManySubstitutesDoesNotClear) {
-  ASSERT_EQ(evaluate_buses({{.u_pu = 0.9, .u_sigma_pu = 0.001, .pseudo_share = 0.6}}), 1);
-  const bool is_active = evaluate_buses({{.u_sigma_pu = 0.01, .pseudo_share = 1}}) == 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_active), "is_active");
-}
-
-TEST_F(EvaluationTest, AlarmWithoutElementSigmasClearsAfterARecovery) {
-  ASSERT_EQ(evaluate_buses({{.u_pu = 1.11, .u_sigma_pu = 0.003}, {.id = 2, .u_pu = 1.11, .u_sigma_pu = 0.008}}), 1);
-  // As release 0.2.0 stored it.
-  state.mutable_open_alarms(0)->clear_element_sigmas();
-  state.mutable_open_alarms(0)->clear_element_exposures();
-  state.mutable_open_alarms(0)->clear_substitute_share();
-  ASSERT_EQ(evaluate_buses({{.status = BusStatus::kStale}, {.id = 2, .status = BusStatus::kStale}}), 1);
-  EXPECT_EQ(evaluate_buses({{.u_sigma_pu = 0.003, .pseudo_share = 0.1},
-                            {.id = 2, .status = BusStatus::kInferred, .u_sigma_pu = 0.008}}),
-            0);
-}
-
-TEST_F(EvaluationTest, GradualLossOfReadingsDoesNotClear) {
-  for (const double sigma : {0.001, 0.0018, 0.003, 0.005}) {
-    evaluate_buses({{.u_pu = 0.9, .status = BusStatus::kInferred, .u_sigma_pu = sigma}});
-  }
-  EXPECT_EQ(evaluate_buses({{.status = BusStatus::kInferred, .u_sigma_pu = 0.009}}), 1);
-}
-
 TEST_F(EvaluationTest, NormalValueInASuspectZoneRestartsTheDelay) {
   state.mutable_settings()->set_delay_ms(2 * kPeriodMs);
   for (const double u_pu : {0.9, 1.0, 1.0, 0.9, 0.9}) {
@@ -296,6 +215,7 @@ void maximize_scalar_fields(google::protobuf::Message& message) {
       {Field::CPPTYPE_UINT32, std::to_string(UINT32_MAX)},
       {Field::CPPTYPE_UINT64, std::to_string(UINT64_MAX)},
       {Field::CPPTYPE_DOUBLE, "1"},
+      {Field::CPPTYPE_FLOAT, "1"},
       {Field::CPPTYPE_BOOL, "true"},
       {Field::CPPTYPE_ENUM, "1"},
       {Field::CPPTYPE_STRING, '"' + std::string(64, 'a') + '"'},  // the longest token name
@@ -348,177 +268,6 @@ TEST_P(StateSizeTest, LargestStateFitsIntoAnEtcdRequest) {
 
 // The second element count is the limit of releases 0.1.0 and 0.2.0.
 INSTANTIATE_TEST_SUITE_P(ElementCounts, StateSizeTest, testing::Values(kTrackedElementLimit, 120'000));
-
-// A line from bus 0 to bus 1, and one from there to bus 2. Bus 0 has a voltage sensor, bus 1 two small loads, and bus 2
-// a large one.
-class LostReadingTest : public EvaluationTest {
- public:
-  enum Sensor : std::uint8_t { kVoltage, kFirstSmallLoad, kSecondSmallLoad, kLargeLoad, kHeadFlow };
-  // The readings that are not measured. An empty origin means that the sensor delivered nothing.
-  using Origins = std::map<Sensor, std::optional<grid::Origin>>;
-  static constexpr grid::Origin kPseudo = grid::Origin::kPseudo;
-
-  LostReadingTest() {
-    for (Index bus = 0; bus < 3; ++bus) {
-      const auto id = static_cast<Id>(bus);
-      plan.buses.push_back({.id = id, .is_energized = true, .is_angle_reference = bus == 0});
-      plan.nodes.push_back({id, bus, 10e3});
-      plan.appliances.push_back({.id = 10 + id,
-                                 .node = std::max<Index>(bus, 1),
-                                 .is_connected = true,
-                                 .specified_power = Complex(bus == 2 ? 1 : 0.001)});
-      plan.sensors.push_back({20 + id, grid::SensorKind::kAppliancePower, bus});
-      if (bus > 0) {
-        plan.branches.push_back({.id = 30 + id,
-                                 .ends = {{{bus - 1, id - 1, true, 10e3}, {bus, id, true, 10e3}}},
-                                 .admittance = {{{100, -100}, {-100, 100}}},
-                                 .rating = 50});
-      }
-    }
-    plan.sensors.push_back({41, grid::SensorKind::kBranchPower, 0});
-  }
-
-  // Evaluates an overvoltage and an overload, or normal values with tripled standard deviations. Returns the number of
-  // open alarms.
-  int evaluate_readings(bool is_violation, const Origins& origins, double head_variance = 1) {
-    estimation::ZoneResult result{.status = ZoneStatus::kFresh};
-    BusStatus status = BusStatus::kEstimated;
-    std::vector<grid::Reading> readings(plan.sensors.size(), {{0, 0}, {1, 1}});
-    readings[kHeadFlow].variance.fill(head_variance);
-    for (const auto& [sensor, origin] : origins) {
-      readings[sensor] = origin ? grid::Reading{{0, 0}, {1, 1}, *origin} : grid::Reading{};
-      result.pseudo_share += origin ? 0.2 : 0;
-      status = origin || sensor == kHeadFlow ? status : BusStatus::kInferred;
-    }
-    const float sigma = is_violation ? 0.001F : 0.003F;
-    for (Index bus = 0; bus < 3; ++bus) {
-      result.buses.push_back({.status = status, .u_pu = is_violation ? 1.03 + (0.014 * bus) : 1, .u_sigma_pu = sigma});
-    }
-    result.branch_errors.resize(plan.branches.size(), {.current_sigma = 10 * sigma});
-    protocol::FeederEstimate feeder = make_feeder(100, plan, result);
-    feeder.inputs = encode_inputs(readings);
-    evaluate_feeders({feeder});
-    return state.open_alarms_size();
-  }
-
-  [[nodiscard]] std::shared_ptr<protocol::FeederInputs> encode_inputs(std::span<const grid::Reading> readings) const {
-    auto inputs = std::make_shared<protocol::FeederInputs>();
-    for (Index index = 0; index < readings.size(); ++index) {
-      if (readings[index].is_usable(0)) {
-        const protocol::ReadingModel model = protocol::make_reading_model(plan, plan.sensors[index]);
-        protocol::Slice& slice = *inputs->add_slices();
-        slice.set_reading_count(1);
-        slice.set_coded_readings(
-            protocol::encode_readings(std::array{protocol::IndexedReading{index, &readings[index], &model}}));
-      }
-    }
-    return inputs;
-  }
-
-  grid::ZonePlan plan{.owned_bus_count = 3, .sensors = {{40, grid::SensorKind::kVoltage, 0}}};
-};
-
-TEST_F(LostReadingTest, LoadThatNeverHadAMeterDoesNotHideARecovery) {
-  for (const Sensor sensor : {kFirstSmallLoad, kLargeLoad}) {
-    const Origins origins{{sensor, std::nullopt}, {kHeadFlow, std::nullopt}};
-    ASSERT_EQ(evaluate_readings(true, origins), 2);
-    EXPECT_EQ(evaluate_readings(false, origins), 0);
-  }
-}
-
-TEST_F(LostReadingTest, LossOfANegligibleReadingDoesNotHideARecovery) {
-  for (const auto& origin : {std::optional(kPseudo), std::optional<grid::Origin>()}) {
-    ASSERT_EQ(evaluate_readings(true, {{kHeadFlow, std::nullopt}}), 2);
-    EXPECT_EQ(evaluate_readings(false, {{kHeadFlow, std::nullopt}, {kFirstSmallLoad, origin}}), 0);
-  }
-}
-
-TEST_F(LostReadingTest, LossOfTheDecisiveReadingAmongSubstitutesDoesNotClear) {
-  for (const auto& [lost_sensor, absent_sensor] : {std::pair(kLargeLoad, kHeadFlow), {kHeadFlow, kLargeLoad}}) {
-    Origins origins{{kFirstSmallLoad, kPseudo}, {kSecondSmallLoad, kPseudo}, {absent_sensor, std::nullopt}};
-    ASSERT_EQ(evaluate_readings(true, origins), 2);
-    for (const auto& origin : {std::optional(kPseudo), {grid::Origin::kHeld}, {}}) {
-      origins[lost_sensor] = origin;
-      ASSERT_EQ(evaluate_readings(false, origins), 2);
-      EXPECT_TRUE(state.open_alarms(0).data_missing());
-    }
-    origins.erase(lost_sensor);
-    EXPECT_EQ(evaluate_readings(false, origins), 0);
-  }
-}
-
-TEST_F(LostReadingTest, LossOfTheVoltageReadingKeepsOnlyTheVoltageAlarm) {
-  ASSERT_EQ(evaluate_readings(true, {}), 2);
-  ASSERT_EQ(evaluate_readings(false, {{kVoltage, kPseudo}}), 1);
-  EXPECT_EQ(state.open_alarms(0).kind(), OVERVOLTAGE);
-}
-
-TEST_F(LostReadingTest, BranchBetweenAHeadSensorAndAMeterStaysAfterTheLossOfEither) {
-  for (const auto& [before, after] :
-       {std::pair(Origins{}, Origins{{kLargeLoad, kPseudo}}),
-        {Origins{{kLargeLoad, kPseudo}}, Origins{{kLargeLoad, kPseudo}, {kHeadFlow, std::nullopt}}}}) {
-    ASSERT_EQ(evaluate_readings(true, before), 2);
-    ASSERT_GT(evaluate_readings(false, after), 0);
-    EXPECT_THAT(state.open_alarms().rbegin()->element_ids(), testing::Contains(plan.branches[1].id));
-    ASSERT_EQ(evaluate_readings(false, before), 0);
-  }
-}
-
-TEST_F(LostReadingTest, ClosingAParallelLineDoesNotHideARecovery) {
-  const Origins origins{{kFirstSmallLoad, kPseudo}};
-  ASSERT_EQ(evaluate_readings(true, origins), 2);
-  plan.branches.push_back(plan.branches[1]);
-  plan.branches.back().id = 33;
-  EXPECT_EQ(evaluate_readings(false, origins), 0);
-}
-
-TEST_F(LostReadingTest, ConnectingALoadDoesNotHideARecovery) {
-  const Origins origins{{kFirstSmallLoad, kPseudo}};
-  for (const bool was_connected : {false, true}) {
-    for (const bool is_connected : {was_connected, false}) {
-      plan.appliances[2].is_connected = is_connected;
-      ASSERT_EQ(evaluate_readings(true, origins), 2);
-    }
-    plan.appliances[2].is_connected = true;
-    EXPECT_EQ(evaluate_readings(false, origins), 0);
-  }
-}
-
-// Expected failure: exposures of different topologies prove no loss (journal/bug-switching-holds-alarm.md).
-TEST_F(LostReadingTest, LossAmongSubstitutesAfterSwitchingDoesNotClear) {
-  Origins origins{{kFirstSmallLoad, kPseudo}, {kSecondSmallLoad, kPseudo}, {kHeadFlow, std::nullopt}};
-  ASSERT_EQ(evaluate_readings(true, origins), 2);
-  plan.appliances[0].is_connected = false;
-  origins[kLargeLoad] = kPseudo;
-  const bool is_active = evaluate_readings(false, origins) == 2;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_active), "is_active");
-}
-
-// Expected failure: any substitute doubles a share of 0 (journal/bug-loop-beside-substitute-holds-alarm.md).
-TEST_F(LostReadingTest, ClosingAParallelLineClearsAfterTheLossOfANegligibleReading) {
-  ASSERT_EQ(evaluate_readings(true, {}), 2);
-  plan.branches.push_back(plan.branches[1]);
-  plan.branches.back().id = 33;
-  const bool has_cleared = evaluate_readings(false, {{kFirstSmallLoad, kPseudo}}) == 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_cleared), "has_cleared");
-}
-
-// Expected failure: the exposure ignores the head sensor's sigma (journal/bug-head-sensor-does-not-clear-alarm.md).
-TEST_F(LostReadingTest, HeadSensorShowsARecoveryAfterTheLossOfAMeter) {
-  ASSERT_EQ(evaluate_readings(true, {}), 2);
-  const bool has_cleared = evaluate_readings(false, {{kLargeLoad, kPseudo}}, /*head_variance=*/1e-6) == 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_cleared), "has_cleared");
-}
-
-// Expected failure: a loop has no bounded exposure (journal/bug-lost-readings-judged-by-feeder.md).
-TEST_F(LostReadingTest, InferredLoopClearsAfterARecovery) {
-  plan.branches[0].ends[1] = plan.branches[1].ends[1];
-  plan.branches[1].ends[0] = plan.branches[0].ends[0];
-  const Origins origins{{kLargeLoad, std::nullopt}};
-  ASSERT_EQ(evaluate_readings(true, origins), 2);
-  const bool has_cleared = evaluate_readings(false, origins) == 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_cleared), "has_cleared");
-}
 
 TEST(SettingsTest, NamesTheInvalidField) {
   const std::map<std::string, std::string> fields_by_json = {

@@ -47,6 +47,30 @@ TEST_F(AlarmsTest, SurviveGatewayRestartsAndSkippedSnapshots) {
   }
 }
 
+TEST_F(AlarmsTest, StayIfPseudoValuesReplaceTheReadingsAfterTheFirstViolation) {
+  const auto set_voltages = [this](double voltage, grid::Origin origin) {
+    edit_frame = [=](std::vector<grid::SensorUpdate>& frame) {
+      for (grid::SensorUpdate& update : frame) {
+        if (update.component == grid::Component::kSymVoltageSensor) {
+          update.phases[0].measured[0] = voltage;
+          update.origin = origin;
+        }
+      }
+    };
+  };
+  set_high_limit(1.05);
+  set_voltages(10'800, grid::Origin::kMeasured);
+  publish_snapshot();
+  for (const grid::Origin origin : {grid::Origin::kPseudo, grid::Origin::kMeasured}) {
+    set_voltages(10'000, origin);
+    const Json alarms = wait_for_alarms(publish_snapshot());
+    ASSERT_EQ(alarms.size(), get_json("/v1/topology/1").at("feeders").size());
+    for (const Json& alarm : alarms) {
+      EXPECT_EQ(alarm.at("state"), origin == grid::Origin::kPseudo ? "active" : "cleared");
+    }
+  }
+}
+
 TEST_F(AlarmsTest, FailoverNeitherRestartsTheDelayNorOmitsSnapshots) {
   set_high_limit(0.99, 3 * cluster.period.count());
   const SnapshotId first_id = publish_snapshot();

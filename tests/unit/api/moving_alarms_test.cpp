@@ -147,14 +147,14 @@ TEST_P(MovingAlarmsTest, AreEvaluatedWhileEachEvaluationMeetsAnAcknowledgement) 
 TEST_P(MovingAlarmsTest, ThatAnEarlierReleaseHidAndRaisedAgainStayHidden) {
   start_with_acknowledged_alarms({2, 3});
   const AlarmStates expected = read_states();
-  // Release 0.2.0 left the key of a removed area, whose alarms lack element_sigmas.
+  // Release 0.2.0 left the key of a removed area, whose alarms lack element_exposures.
   protocol::MemoryKeyValueStore& store = simulation.get_key_value_store();
   const auto read = store.apply_transaction({.on_success = {protocol::RangeOperation{alarms::get_area_key(1)}}});
   auto hidden = protocol::decode_record<alarms::AlarmState>(read.ranges.at(0).at(0).value);
   hidden.set_last_alarm_id(hidden.last_alarm_id() + alarms::kAlarmIdsPerArea);
   for (alarms::Alarm& alarm : *hidden.mutable_open_alarms()) {
     alarm.set_id(alarm.id() + alarms::kAlarmIdsPerArea);
-    alarm.clear_element_sigmas();
+    alarm.clear_element_exposures();
   }
   store.apply_transaction(
       {.on_success = {protocol::PutOperation{alarms::get_area_key(2), protocol::encode_record(hidden)}}});

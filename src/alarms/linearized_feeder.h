@@ -1,0 +1,64 @@
+#pragma once
+
+// The estimator's rows of one feeder, linearized at its published estimate, with the errors that those without a
+// measured reading can have. exposure.cpp propagates these errors to the buses and branches.
+
+#include <Eigen/Core>
+#include <boost/container/small_vector.hpp>
+#include <memory>
+
+#include "estimation/result.h"
+#include "estimation/rows/row.h"
+#include "grid/plan.h"
+#include "grid/reading.h"
+
+namespace gridse::alarms {
+
+// Each column of an error matrix is one right side of the linearized problem. The first ones are samples of the errors
+// of the unmeasured loads and generators, at a load ratio of 1.
+inline constexpr int kSampleCount = 32;
+// The unknown powers of stale zones, and of sources whose sensor has no measured reading.
+inline constexpr int kUnknownFlowColumn = kSampleCount;
+// The residuals of the held and pseudo voltages and flows.
+inline constexpr int kSubstituteColumn = kSampleCount + 1;
+// A common error of all voltage magnitudes.
+inline constexpr int kVoltageLevelColumn = kSampleCount + 2;
+inline constexpr int kColumnCount = kSampleCount + 3;
+
+// The published value of a bus's voltage or of a current, per unit.
+struct LinearizedVariable {
+  estimation::Variable variable;
+  Complex value;
+};
+
+struct LinearizedRow {
+  struct Term {
+    Index variable = 0;  // index into LinearizedFeeder::variables
+    Eigen::Matrix2d derivative;
+  };
+
+  estimation::RowKind kind = estimation::RowKind::kVoltage;
+  // A held or pseudo voltage or flow.
+  bool is_substitute = false;
+  // The first is a voltage. The last of a drop or a boundary is its branch's current.
+  boost::container::small_vector<Term, 3> terms;
+  Eigen::Matrix2d weight;
+  // Has kColumnCount columns, or none for a measured reading and for the model.
+  Eigen::Matrix2Xd errors;
+};
+
+struct LinearizedFeeder {
+  // Of the zones that are not stale. Each zone has its own copy of a shared variable or drop.
+  std::vector<LinearizedVariable> variables;
+  std::vector<LinearizedRow> rows;
+  double measured_voltage_weight = 0;
+  // See Exposure::load_ratio.
+  double load_ratio = 0;
+};
+
+// `results` has one entry per zone of `plan`, and `readings` one per sensor.
+LinearizedFeeder linearize_feeder(const std::shared_ptr<const grid::FeederPlan>& plan,
+                                  std::span<const estimation::ZoneResult> results,
+                                  std::span<const grid::Reading> readings, const grid::Tolerances& tolerances);
+
+}  // namespace gridse::alarms

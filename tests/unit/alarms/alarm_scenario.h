@@ -1,0 +1,234 @@
+#pragma once
+
+// Two 20 kV feeders on one busbar, with a power flow as the truth, the estimator, and the alarm rules.
+
+#include <random>
+
+#include "alarms/evaluation.h"
+#include "support/published_estimate.h"
+#include "synthetic/generator/power_flow.h"
+
+namespace gridse::alarms {
+
+class AlarmScenario {
+ public:
+  struct Feeder {
+    std::vector<Id> node_ids;  // from the busbar on
+    std::vector<Id> line_ids;
+    std::vector<Id> load_ids;
+    std::vector<Id> meter_ids;
+    Id head_sensor_id = 0;
+    Id end_voltmeter_id = 0;
+    Id small_meter_id = 0;  // of a load of 5 kW above the cable
+  };
+
+  explicit AlarmScenario(unsigned seed = 1, double line_length_km = 0.1) : generator_(seed) {
+    std::ranges::copy(grid::Tolerances().values, network.tolerances.begin());
+    const Id busbar_id = add_node(20e3);
+    network.sources.push_back({.id = ++last_id_, .node = busbar_id, .u_ref = 1});
+    busbar_voltmeter_id = add_sensor(busbar_id, grid::TerminalType::kNode, 0.002);
+    own = add_feeder(busbar_id, 140e3, line_length_km);
+    other = add_feeder(busbar_id, 20e3, 0.1);
+    cable_id = own.line_ids[2];
+    get_line(cable_id).i_n = 100;
+    parallel_id = add_line(own.node_ids[2], own.node_ids[line_length_km > 1 ? 24 : 3], 0.1, false);
+    tie_id = add_line(own.node_ids.back(), other.node_ids[5], 0.05, false);
+  }
+
+  grid::Line& get_line(Id id) { return *std::ranges::find(network.lines, id, &grid::Line::id); }
+
+  // Returns the IDs of the load and of its meter.
+  std::pair<Id, Id> add_metered_load(Id node_id, double power) {
+    const Id id = ++last_id_;
+    network.sym_loads.push_back({.id = id, .node = node_id, .p_specified = power, .q_specified = 0.3 * power});
+    nominal_powers_[id] = {power, 0.3 * power};
+    levels_[id] = 1;
+    return {id, add_sensor(id, grid::TerminalType::kLoad, 0.02 * power / kBasePower)};
+  }
+
+  // Adds a transformer of 160 kVA to the own feeder, with one metered load.
+  std::pair<Id, Id> add_transformer_load(double specified_power) {
+    const Id node_id = add_node(400);
+    network.transformers.push_back({.id = ++last_id_,
+                                    .from_node = own.node_ids[10],
+                                    .to_node = node_id,
+                                    .u1 = 20e3,
+                                    .u2 = 400,
+                                    .sn = 160e3,
+                                    .uk = 0.04,
+                                    .pk = 1e3,
+                                    .winding_from = grid::Winding::kDelta,
+                                    .clock = 5});
+    return add_metered_load(node_id, specified_power);
+  }
+
+  void set_levels(const std::vector<Id>& load_ids, double level) {
+    std::ranges::for_each(load_ids, [&](Id id) { levels_[id] = level; });
+  }
+
+  // An empty `origin` means that the sensors deliver nothing.
+  void set_origins(const std::vector<Id>& sensor_ids, std::optional<grid::Origin> origin) {
+    std::ranges::for_each(sensor_ids, [&](Id id) { origins_[id] = origin; });
+  }
+
+  // Estimates and evaluates one snapshot. Returns whether an alarm of `kind` is active.
+  bool evaluate_snapshot(Kind kind = OVERLOAD) {
+    simulate_readings();
+    offline::SnapshotEstimator estimator(network, {.estimator = {.stale_feeder_ids = stale_feeder_ids}});
+    protocol::Estimate estimate =
+        protocol::convert_offline_estimate(estimator.estimate_snapshot(readings_), ++snapshot_id_);
+    state.mutable_settings()->set_delay_ms(delay_ms);
+    evaluate_estimate(estimate, 0, state);
+    std::ranges::for_each(estimate.feeders, [](protocol::FeederEstimate& feeder) { feeder.inputs = nullptr; });
+    state_without_exposures.mutable_settings()->set_delay_ms(delay_ms);
+    evaluate_estimate(estimate, 0, state_without_exposures);
+    return has_active_alarm(state, kind);
+  }
+
+  static bool has_active_alarm(const AlarmState& alarms, Kind kind) {
+    return std::ranges::any_of(alarms.open_alarms(),
+                               [=](const Alarm& alarm) { return alarm.has_id() && alarm.kind() == kind; });
+  }
+
+  grid::Network network;
+  Feeder own;
+  Feeder other;
+  Id busbar_voltmeter_id = 0;
+  // The own feeder's third line, which is overloaded at the specified powers.
+  Id cable_id = 0;
+  // Both are open.
+  Id parallel_id = 0;
+  Id tie_id = 0;
+  // Per unit, by sensor ID.
+  std::map<Id, double> sigmas;
+  // A load's pseudo value, as a fraction of its nominal power. By default it is the true value.
+  std::map<Id, double> pseudo_levels;
+  std::vector<Id> stale_feeder_ids;
+  // The period is 1 ms.
+  std::uint32_t delay_ms = 0;
+
+  AlarmState state;
+  AlarmState state_without_exposures;
+  // By kind: how far the worst element of the last snapshot truly is beyond its default limit.
+  std::array<double, Kind_ARRAYSIZE> true_excesses{};
+
+ private:
+  Id add_node(double u_rated) { return network.nodes.emplace_back(grid::Node{++last_id_, u_rated}).id; }
+
+  Id add_line(Id from_node, Id to_node, double length_km, bool is_closed = true) {
+    network.lines.push_back({.id = ++last_id_,
+                             .from_node = from_node,
+                             .to_node = to_node,
+                             .from_status = is_closed,
+                             .r1 = 0.2 * length_km,
+                             .x1 = 0.12 * length_km,
+                             .c1 = 1e-8 * length_km,
+                             .i_n = 350});
+    impedance_factors_[last_id_] = 1 + draw_noise(0.05);
+    return last_id_;
+  }
+
+  Id add_sensor(Id object_id, grid::TerminalType type, double sigma) {
+    const bool is_voltage = type == grid::TerminalType::kNode;
+    network.sensors.push_back({++last_id_,
+                               is_voltage ? grid::Component::kSymVoltageSensor : grid::Component::kSymPowerSensor,
+                               object_id, type});
+    sigmas[last_id_] = sigma;
+    origins_[last_id_] = grid::Origin::kMeasured;
+    readings_.emplace_back();
+    return last_id_;
+  }
+
+  Feeder add_feeder(Id busbar_id, double load_power, double line_length_km) {
+    Feeder feeder{.node_ids = {busbar_id}};
+    for (int index = 0; index < 34; ++index) {
+      feeder.node_ids.push_back(add_node(20e3));
+      feeder.line_ids.push_back(add_line(feeder.node_ids[index], feeder.node_ids.back(), line_length_km));
+      if (index >= 2) {
+        const auto [load_id, meter_id] = add_metered_load(feeder.node_ids.back(), load_power);
+        feeder.load_ids.push_back(load_id);
+        feeder.meter_ids.push_back(meter_id);
+      }
+    }
+    feeder.head_sensor_id = add_sensor(feeder.line_ids[0], grid::TerminalType::kBranchFrom, 0.05);
+    feeder.end_voltmeter_id = add_sensor(feeder.node_ids.back(), grid::TerminalType::kNode, 0.002);
+    feeder.small_meter_id = add_metered_load(feeder.node_ids[1], 5e3).second;
+    return feeder;
+  }
+
+  double draw_noise(double sigma) { return std::normal_distribution<double>(0, sigma)(generator_); }
+
+  // A pseudo voltage is 1 pu, and a flow has no pseudo value.
+  void update_reading(const grid::Sensor& sensor, Complex value, grid::Reading& reading) {
+    const std::optional<grid::Origin> origin = origins_.at(sensor.id);
+    const bool is_voltage = sensor.measured_terminal_type == grid::TerminalType::kNode;
+    double sigma = sigmas.at(sensor.id);
+    if (origin == grid::Origin::kHeld) {
+      reading.origin = grid::Origin::kHeld;
+      return;
+    }
+    if (origin == grid::Origin::kMeasured) {
+      value += Complex{draw_noise(sigma), draw_noise(sigma)};
+    } else if (!origin || sensor.measured_terminal_type == grid::TerminalType::kBranchFrom) {
+      reading = {};
+      return;
+    } else if (is_voltage) {
+      value = 1;
+      sigma = 0.02;
+    } else {
+      if (const auto level = pseudo_levels.find(sensor.id); level != pseudo_levels.end()) {
+        value = level->second * nominal_powers_.at(sensor.measured_object) / kBasePower;
+      }
+      sigma = 0.3 * std::abs(value);
+    }
+    reading = {{value.real(), is_voltage ? NAN : value.imag()},
+               {sigma * sigma, is_voltage ? INFINITY : sigma * sigma},
+               origin.value_or(grid::Origin::kMeasured)};
+  }
+
+  void simulate_readings() {
+    grid::Network actual = network;
+    for (grid::Line& line : actual.lines) {
+      line.r1 *= impedance_factors_.at(line.id);
+      line.x1 *= impedance_factors_.at(line.id);
+    }
+    synthetic::OperatingPoint point;
+    for (const grid::SymLoadOrGenerator& load : actual.sym_loads) {
+      point.load_powers.push_back(nominal_powers_.at(load.id) * levels_.at(load.id) * (1 + draw_noise(0.03)));
+    }
+    const grid::ElementIndex index(actual);
+    const synthetic::PowerFlow power_flow(actual, index);
+    const std::vector<Complex> voltages = power_flow.compute_voltages(point);
+    const auto compute_current = [&](Id id) {
+      return power_flow.get_branch(index.get_element(id)).compute_current(0, voltages);
+    };
+    for (auto reading = readings_.begin(); const grid::Sensor& sensor : actual.sensors) {
+      const Index object = index.get_element(sensor.measured_object).index;
+      if (sensor.measured_terminal_type == grid::TerminalType::kNode) {
+        update_reading(sensor, std::abs(voltages[object]), *reading++);
+      } else if (sensor.measured_terminal_type == grid::TerminalType::kLoad) {
+        update_reading(sensor, point.load_powers[object] / kBasePower, *reading++);
+      } else {
+        update_reading(sensor, voltages[0] * std::conj(compute_current(sensor.measured_object)), *reading++);
+      }
+    }
+    const auto [lowest, highest] = std::ranges::minmax(
+        voltages | std::views::transform([](Complex value) { return value == Complex() ? 1 : std::abs(value); }));
+    double loading = std::abs(compute_current(cable_id)) * grid::compute_base_current(20e3) / 100;
+    for (const grid::Transformer& transformer : actual.transformers) {
+      loading = std::max(loading, std::abs(compute_current(transformer.id)) * kBasePower / transformer.sn);
+    }
+    true_excesses = {0.95 - lowest, highest - 1.05, loading - 1};
+  }
+
+  std::mt19937 generator_;
+  Id last_id_ = 0;
+  std::int64_t snapshot_id_ = 0;
+  std::map<Id, double> impedance_factors_;
+  std::map<Id, Complex> nominal_powers_;
+  std::map<Id, double> levels_;
+  std::map<Id, std::optional<grid::Origin>> origins_;
+  std::vector<grid::Reading> readings_;
+};
+
+}  // namespace gridse::alarms

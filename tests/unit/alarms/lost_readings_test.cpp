@@ -1,0 +1,287 @@
+#include <fmt/format.h>
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "alarm_scenario.h"
+
+namespace gridse::alarms {
+namespace {
+
+using enum grid::Origin;
+using Replacement = std::optional<grid::Origin>;
+
+constexpr std::array<Replacement, 3> kReplacements = {kHeld, kPseudo, std::nullopt};
+
+class LostReadingTest : public testing::Test, public AlarmScenario {};
+
+TEST_F(LostReadingTest, ClosingALoopClearsAfterTheLossOfNegligibleReadings) {
+  for (const Id line_id : {parallel_id, tie_id}) {
+    for (const Replacement replacement : {kHeld, kPseudo}) {
+      ASSERT_TRUE(evaluate_snapshot());
+      set_origins({own.small_meter_id, other.small_meter_id}, replacement);
+      get_line(line_id).from_status = true;
+      EXPECT_FALSE(evaluate_snapshot());
+      set_origins({own.small_meter_id, other.small_meter_id}, kMeasured);
+      get_line(line_id).from_status = false;
+    }
+  }
+}
+
+TEST_F(LostReadingTest, HeadSensorShowsARecoveryAfterTheLossOfTheMeters) {
+  ASSERT_TRUE(evaluate_snapshot());
+  set_origins(own.meter_ids, kPseudo);
+  ASSERT_TRUE(evaluate_snapshot());
+  set_levels(own.load_ids, 0.55);
+  EXPECT_FALSE(evaluate_snapshot());
+}
+
+TEST_F(LostReadingTest, LossAmongSubstitutesAfterSwitchingDoesNotClear) {
+  set_levels(own.load_ids, 0.3);
+  set_origins(own.meter_ids, kPseudo);
+  // The load exceeds its specified power three times.
+  const auto [load_id, meter_id] = add_transformer_load(70e3);
+  set_levels({load_id}, 3);
+  ASSERT_TRUE(evaluate_snapshot());
+  get_line(parallel_id).from_status = true;
+  pseudo_levels[meter_id] = 1;
+  set_origins({meter_id}, kPseudo);
+  ASSERT_TRUE(evaluate_snapshot());
+  EXPECT_TRUE(state.open_alarms(0).data_missing());
+  set_origins({meter_id}, kMeasured);
+  set_levels({load_id}, 1);
+  EXPECT_FALSE(evaluate_snapshot());
+}
+
+TEST_F(LostReadingTest, ValueOfAPriorCountsAsMissing) {
+  set_levels(own.load_ids, 0.6);
+  sigmas[own.head_sensor_id] = 0.3;
+  const auto [load_id, meter_id] = add_transformer_load(190e3);
+  set_levels({load_id}, 1.1);
+  ASSERT_TRUE(evaluate_snapshot());
+  set_origins({meter_id}, std::nullopt);
+  ASSERT_TRUE(evaluate_snapshot());
+  ASSERT_EQ(state_without_exposures.open_alarms_size(), 1);
+  ASSERT_LT(state_without_exposures.open_alarms(0).value(), 1);
+  EXPECT_TRUE(state.open_alarms(0).data_missing());
+  EXPECT_GT(state.open_alarms(0).value(), 1.2);
+}
+
+TEST_F(LostReadingTest, GradualLossOfReadingsDoesNotClear) {
+  set_origins({own.head_sensor_id}, std::nullopt);
+  ASSERT_TRUE(evaluate_snapshot());
+  for (const Id meter_id : own.meter_ids) {
+    pseudo_levels[meter_id] = 0.2;
+    set_origins({meter_id}, kPseudo);
+    ASSERT_TRUE(evaluate_snapshot());
+  }
+  EXPECT_TRUE(state.open_alarms(0).data_missing());
+  EXPECT_FALSE(has_active_alarm(state_without_exposures, OVERLOAD));
+}
+
+TEST_F(LostReadingTest, SubstitutesThatShowedTheViolationShowItsEnd) {
+  set_origins({own.head_sensor_id}, std::nullopt);
+  set_origins({own.meter_ids.begin(), own.meter_ids.begin() + 10}, kPseudo);
+  set_levels(own.load_ids, 1.5);
+  ASSERT_TRUE(evaluate_snapshot());
+  set_levels(own.load_ids, 0.55);
+  EXPECT_FALSE(evaluate_snapshot());
+}
+
+TEST_F(LostReadingTest, LossOfTheVoltageReadingsKeepsOnlyTheVoltageAlarm) {
+  network.sources[0].u_ref = 1.08;
+  ASSERT_TRUE(evaluate_snapshot());
+  set_origins({busbar_voltmeter_id, own.end_voltmeter_id, other.end_voltmeter_id}, kPseudo);
+  set_levels(own.load_ids, 0.4);
+  EXPECT_FALSE(evaluate_snapshot());
+  EXPECT_EQ(state.open_alarms_size(), 3);
+  EXPECT_FALSE(has_active_alarm(state_without_exposures, OVERVOLTAGE));
+}
+
+TEST_F(LostReadingTest, VoltmeterOfAnotherFeederShowsARecovery) {
+  network.sources[0].u_ref = 1.08;
+  ASSERT_TRUE(evaluate_snapshot(OVERVOLTAGE));
+  set_origins({busbar_voltmeter_id, own.end_voltmeter_id}, kPseudo);
+  network.sources[0].u_ref = 1.02;
+  EXPECT_FALSE(evaluate_snapshot(OVERVOLTAGE));
+}
+
+TEST_F(LostReadingTest, OnlyEvidenceOfARecoveryRestartsTheDelay) {
+  delay_ms = 2;
+  set_origins({own.head_sensor_id}, std::nullopt);
+  for (const double level : {1.0, 0.4, 1.0}) {
+    set_levels(own.load_ids, level);
+    EXPECT_FALSE(evaluate_snapshot());
+    set_origins({own.meter_ids[0]}, kPseudo);
+  }
+  std::ranges::for_each(own.meter_ids, [this](Id id) { pseudo_levels[id] = 0.2; });
+  set_origins(own.meter_ids, kPseudo);
+  EXPECT_FALSE(evaluate_snapshot());
+  set_origins(own.meter_ids, kMeasured);
+  EXPECT_TRUE(evaluate_snapshot());
+}
+
+TEST_F(LostReadingTest, AlarmWithoutExposuresClearsAfterARecovery) {
+  set_origins({own.head_sensor_id}, std::nullopt);
+  ASSERT_TRUE(evaluate_snapshot());
+  // As release 0.2.0 stored it.
+  state.mutable_open_alarms(0)->clear_element_exposures();
+  state.mutable_open_alarms(0)->clear_load_ratio();
+  stale_feeder_ids = {own.line_ids[0]};
+  ASSERT_TRUE(evaluate_snapshot());
+  ASSERT_TRUE(state.open_alarms(0).data_missing());
+  stale_feeder_ids.clear();
+  set_origins(own.meter_ids, kPseudo);
+  set_levels(own.load_ids, 0.2);
+  EXPECT_FALSE(evaluate_snapshot());
+}
+
+TEST_F(LostReadingTest, BusWithManyLoadsDependsOnEach) {
+  set_origins({own.head_sensor_id}, std::nullopt);
+  set_levels(own.load_ids, 0.1);
+  std::vector<Id> load_ids;
+  std::vector<Id> meter_ids;
+  for (int index = 0; index < 40; ++index) {
+    std::tie(load_ids.emplace_back(), meter_ids.emplace_back()) = add_metered_load(own.node_ids[5], 100e3);
+    pseudo_levels[meter_ids.back()] = 0.1;
+  }
+  ASSERT_TRUE(evaluate_snapshot());
+  set_origins({meter_ids.begin() + 5, meter_ids.end()}, kPseudo);
+  ASSERT_TRUE(evaluate_snapshot());
+  ASSERT_FALSE(has_active_alarm(state_without_exposures, OVERLOAD));
+  set_origins({meter_ids.begin(), meter_ids.end() - 4}, kMeasured);
+  set_levels(load_ids, 0.1);
+  EXPECT_FALSE(evaluate_snapshot());
+}
+
+// A violation under random metering, followed by a random remedy and a random loss of readings.
+class RandomScenario : public AlarmScenario {
+ public:
+  RandomScenario(unsigned seed, Kind kind)
+      : AlarmScenario(seed, kind == OVERLOAD ? 0.1 : 1.6), kind_(kind), choices_(~seed) {
+    for (const Feeder* feeder : {&own, &other}) {
+      choose_metering(*feeder);
+    }
+    if (choose_index("no_specified_powers", 5) == 1) {
+      for (grid::SymLoadOrGenerator& load : network.sym_loads) {
+        load.p_specified = load.q_specified = std::nullopt;
+      }
+    }
+    if (choose_index("loop", 4) == 1) {
+      get_line(parallel_id).from_status = true;
+      get_line(parallel_id).r1 *= kind == OVERLOAD ? 20 : 4000;
+    }
+    if (kind == OVERVOLTAGE) {
+      network.sources[0].u_ref = 1.08;
+      set_levels(own.load_ids, 0.05);
+    }
+  }
+
+  void apply_remedy() {
+    const int remedy = choose_index("remedy", 6);
+    if (kind_ == OVERVOLTAGE && remedy > 1) {
+      network.sources[0].u_ref = 1.025;
+    }
+    if (remedy == 2) {
+      set_levels(own.load_ids, kind_ == OVERVOLTAGE ? 0.7 : 0.3);
+    }
+    get_line(parallel_id).from_status |= remedy == 3;
+    get_line(tie_id).from_status = remedy >= 4;
+    get_line(own.line_ids[16]).from_status = remedy != 5;
+    get_line(other.line_ids[20]).from_status = remedy != 1;
+  }
+
+  // Returns whether the loss is negligible.
+  bool lose_readings() {
+    const int loss = choose_index("loss", 7);
+    const Replacement replacement = kReplacements.at(choose_index("replacement", 3));
+    std::vector<Id> ids;
+    if (loss == 1) {
+      ids = {own.small_meter_id, other.small_meter_id};
+    } else if (loss == 2 || loss == 3 || loss >= 5) {
+      ids.assign(own.meter_ids.begin() + (loss == 2 ? 16 : 0), own.meter_ids.end());
+    }
+    if (loss >= 4) {
+      ids.insert(ids.end(), {own.head_sensor_id, own.end_voltmeter_id});
+    }
+    if (loss == 6) {
+      ids.insert(ids.end(), {busbar_voltmeter_id, other.end_voltmeter_id});
+    }
+    std::ranges::for_each(ids, [this](Id id) { pseudo_levels[id] = 0.3; });
+    std::erase_if(ids, [this](Id id) { return unmeasured_ids_.contains(id) && pseudo_levels.erase(id) > 0; });
+    set_origins(ids, replacement);
+    // A load with neither a reading nor a specified power can be as large as its line permits.
+    return loss == 0 || (loss == 1 && (replacement || network.sym_loads[0].p_specified));
+  }
+
+  std::string description;
+
+ private:
+  int choose_index(std::string_view name, int count) {
+    const auto index = static_cast<int>(choices_() % count);
+    description += fmt::format("{}={} ", name, index);
+    return index;
+  }
+
+  void choose_metering(const Feeder& feeder) {
+    std::vector<Id> ids;
+    const int count = std::array{0, 0, 3, 16, 29}.at(choose_index("unmetered", 5));
+    std::ranges::sample(feeder.meter_ids, std::back_inserter(ids), count, choices_);
+    set_origins(ids, choose_index("pseudo", 2) == 1 ? Replacement(kPseudo) : std::nullopt);
+    unmeasured_ids_.insert(ids.begin(), ids.end());
+    for (const auto& [name, id] : {std::pair("head", feeder.head_sensor_id), {"voltmeter", feeder.end_voltmeter_id}}) {
+      if (choose_index(name, 2) == 0) {
+        set_origins({id}, std::nullopt);
+        unmeasured_ids_.insert(id);
+      }
+    }
+  }
+
+  Kind kind_;
+  std::mt19937 choices_;
+  std::set<Id> unmeasured_ids_;
+};
+
+TEST(RandomLostReadingTest, AlarmFollowsThePowerFlow) {
+  constexpr unsigned kSeedCount = 3000;
+  int kept_count = 0;
+  int cleared_count = 0;
+  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+    const auto kind = static_cast<Kind>(seed % Kind_ARRAYSIZE);
+    RandomScenario scenario(seed, kind);
+    if (!scenario.evaluate_snapshot(kind)) {
+      continue;
+    }
+    scenario.apply_remedy();
+    const bool is_loss_negligible = scenario.lose_readings();
+    const bool is_active = scenario.evaluate_snapshot(kind);
+    // Only these estimates show a recovery.
+    if (AlarmScenario::has_active_alarm(scenario.state_without_exposures, kind)) {
+      continue;
+    }
+    const double excess = scenario.true_excesses.at(kind);
+    SCOPED_TRACE(fmt::format("seed={} {} excess={:.3f} {}", seed, Kind_Name(kind), excess, scenario.description));
+    if (excess > 0) {
+      EXPECT_TRUE(is_active);
+      ++kept_count;
+    } else if (is_loss_negligible && excess < (kind == OVERLOAD ? -0.15 : -0.015)) {
+      EXPECT_FALSE(is_active);
+      ++cleared_count;
+    }
+  }
+  EXPECT_GT(kept_count, kSeedCount / 200);
+  EXPECT_GT(cleared_count, kSeedCount / 20);
+}
+
+// Expected failure: the estimate follows a pseudo voltage against the measured readings (journal/alarm-exposure.md).
+TEST(RandomLostReadingTest, PseudoVoltageThatOverridesTheModelDoesNotClear) {
+  RandomScenario scenario(12666, UNDERVOLTAGE);
+  ASSERT_TRUE(scenario.evaluate_snapshot(UNDERVOLTAGE));
+  scenario.apply_remedy();
+  scenario.lose_readings();
+  const bool is_active = scenario.evaluate_snapshot(UNDERVOLTAGE);
+  ASSERT_GT(scenario.true_excesses[UNDERVOLTAGE], 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_active), "is_active");
+}
+
+}  // namespace
+}  // namespace gridse::alarms
