@@ -8,7 +8,6 @@ from gridse_check.simulation import PowerFlow
 from small_networks import Feeder, MeteredFeeder, find_element
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tap that nothing else measures absorbs the error")
 def test_error_bar_covers_a_lone_meter_with_a_small_gain_error_at_an_unmetered_load(case):
     feeder = Feeder(4)
     feeder.add_voltage_sensor(feeder.nodes[0], 0.002)
@@ -23,6 +22,18 @@ def test_error_bar_covers_a_lone_meter_with_a_small_gain_error_at_an_unmetered_l
     estimate = case.estimate_network(apply_update(feeder.dataset, readings))
 
     assert estimate.suspect_zones or estimate.compute_normalized_errors(abs(flow.node_voltages)).max() < 6
+
+
+def test_checker_allows_the_extra_variance_of_many_lone_voltage_sensors(case):
+    feeder = Feeder(2)
+    feeder.add_voltage_sensor(feeder.nodes[0], 0.002)
+    for _ in range(20):
+        feeder.add_transformer(feeder.nodes[-1], low_node := feeder.add_node(400), 4e5, uk=0.04)
+        feeder.add_load(low_node, 4e5 + 2e5j)
+        feeder.add_voltage_sensor(low_node, 0.002)
+    network = feeder.simulate_network()
+
+    assert "doubted reading" not in case.estimate_network(network, "--weights").find_disagreements(network)
 
 
 def estimate_shunts(case, rated_powers, wrong_count):
@@ -42,12 +53,7 @@ def test_tripped_shunt_beside_a_smaller_one_has_no_power(case):
     assert shares == pytest.approx([0, 1], abs=0.1)
 
 
-REJECTS_BOTH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="one sweep rejects both for the same error")
-
-
-@pytest.mark.parametrize(
-    ("shunt_count", "wrong_count"), [pytest.param(2, 1, marks=REJECTS_BOTH), (2, 2), (3, 1), (3, 2)]
-)
+@pytest.mark.parametrize(("shunt_count", "wrong_count"), [(2, 1), (2, 2), (3, 1), (3, 2)])
 def test_equal_shunts_with_wrong_statuses_reject_no_good_sensor(case, shunt_count, wrong_count):
     estimate, shares = estimate_shunts(case, [1e6] * shunt_count, wrong_count)
 
@@ -55,14 +61,19 @@ def test_equal_shunts_with_wrong_statuses_reject_no_good_sensor(case, shunt_coun
     assert shares.sum() == pytest.approx(shunt_count - wrong_count, abs=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both shunts stay in doubt and share the error")
 def test_equal_shunts_with_one_wrong_status_get_no_impossible_power(case):
     estimate, shares = estimate_shunts(case, [1e6, 1e6], wrong_count=1)
 
     assert estimate.suspect_zones or not any(abs(shares - 0.5) < 0.3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any large flow contradicts an open branch")
+def test_equal_shunts_with_one_wrong_status_make_their_zone_suspect_and_are_not_named(case):
+    estimate, _ = estimate_shunts(case, [1e6] * 3, wrong_count=1)
+
+    assert estimate.suspect_zones
+    assert estimate.named_element_ids == set()
+
+
 @pytest.mark.parametrize("sentinel", [2**31 - 1, -3.4e38])
 def test_sentinel_on_an_open_branch_makes_no_zone_suspect(case, sentinel):
     feeder = MeteredFeeder()
@@ -87,10 +98,13 @@ def test_good_flow_keeps_its_influence_against_faulty_load_meters(case):
     assert abs(estimate.elements[flow_sensor]["p_residual"]) < 6 * sigma
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few readings raise a tolerance above its start")
-def test_intervals_cover_a_sparsely_metered_network_with_three_times_the_usual_errors(case):
+FEW_READINGS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few readings show the larger errors")
+
+
+@pytest.mark.parametrize(("seed", "scale"), [(1402, 0.1), (1405, 0.1), pytest.param(1400, 0.05, marks=FEW_READINGS)])
+def test_intervals_cover_a_sparsely_metered_network_with_three_times_the_usual_errors(case, seed, scale):
     case.generate_files(
-        "--seed=1400", "--scale=0.05", "--snapshots=1", "--conditions=field", "--metering=sparse", "--severity=3"
+        f"--seed={seed}", f"--scale={scale}", "--snapshots=1", "--conditions=field", "--metering=sparse", "--severity=3"
     )
     (snapshot,) = case.iterate_generated_snapshots()
 

@@ -209,6 +209,30 @@ void share_tap_doubt(Row& voltage, const Prediction& prediction, double squared_
   voltage.suspected_error_squares[0] = std::max(voltage.suspected_error_squares[0], squared_tap_error);
 }
 
+// Each test assumes that the other rows are right. So equal shunts would all be rejected for the error of one, and the
+// error of several would reject the readings instead. Unless exactly one shunt explains the error, all that it
+// contradicts are put in doubt, and the next sweep decides those that the readings separate. Returns whether any is.
+bool doubt_shunts(Problem& problem, std::span<const Index> injections, const Posterior& posterior) {
+  std::vector<Row*> contradicted_shunts;
+  int explanation_count = 0;
+  for (const Index index : injections) {
+    Row& row = problem.rows[index];
+    if (row.fault_class != grid::Tolerance::kShuntFault || sum_entries(row.suspected_error_squares) > 0) continue;
+    const Prediction prediction = predict_row(posterior.rows[index], problem.compute_weight(row));
+    // The error, as a multiple of the change to the opposite status.
+    const Complex ratio = to_complex(prediction.error) / to_complex(row.value - row.fallback);
+    if (!(ratio.real() > std::max(0.5, 2 * std::abs(ratio.imag())) &&
+          compute_chi_square(row, prediction) > square(kVisibleSigmaCount)))
+      continue;
+    contradicted_shunts.push_back(&row);
+    explanation_count += static_cast<int>(compute_magnitude(ratio - 1.0) < 2 * kShuntPowerSpread);
+  }
+  if (contradicted_shunts.size() < 2 || explanation_count == 1) return false;
+  for (Row* const row : contradicted_shunts)
+    row->total_variance = row->suspected_error_squares = (row->fallback * row->fallback) + row->fault_variance;
+  return true;
+}
+
 bool has_fixed_weight(const Row& row) {
   return row.prior_odds == 0 ? !row.has_soft_prior : row.prior_odds == kInfinity || row.is_weightless();
 }
@@ -284,7 +308,7 @@ bool reweight_rows(Problem& problem, const Posterior& posterior) {
     release_from_current(problem, tap);
     has_new_error = true;
   }
-  if (has_new_error) return true;
+  if (has_new_error || doubt_shunts(problem, readings[2], posterior)) return true;
 
   const auto predict = [&](Index index) {
     return predict_row(posterior.rows[index], problem.compute_weight(problem.rows[index]));

@@ -12,6 +12,7 @@
 
 #include <numbers>
 #include <utility>
+#include <vector>
 
 #include "estimation/error_model/constants.h"
 #include "estimation/linear/complex_math.h"
@@ -34,6 +35,10 @@ constexpr double kSuspectMajority = 4;
 constexpr double kCalibratedInstrumentShare = std::numbers::sqrt2 / 2;
 // A real grid has both of these errors, and an exact model has neither.
 constexpr std::array kBranchTolerances{grid::Tolerance::kImpedance, grid::Tolerance::kRatio};
+constexpr std::array kEquipmentTolerances{grid::Tolerance::kImpedance, grid::Tolerance::kRatio,
+                                          grid::Tolerance::kInstrument};
+// A tolerance that absorbs more may exceed its starting value by itself.
+constexpr double kSufficientDegreesOfFreedom = 16;
 // The log likelihood ratio that decides for an exact model. Biased instruments subtract at most as much.
 constexpr double kDecisiveLogRatio = 4;
 // That of two standard deviations, at which a tolerance is not set to 0.
@@ -184,7 +189,7 @@ double learn_variance(Sums sums, double variance, double starting_variance, Vari
   // One wrong switch state must not pass for a tolerance. So beyond the starting value, it takes many measurable
   // errors.
   const bool may_exceed_start =
-      variance >= starting_variance && variance * sums[kExpected] > square(kVisibleSigmaCount);
+      variance >= starting_variance && variance * sums[kExpected] > kSufficientDegreesOfFreedom;
   return std::clamp(target, variance / kLargestChange,
                     may_exceed_start ? variance * kLargestChange : std::max(variance, starting_variance));
 }
@@ -213,6 +218,39 @@ double learn_probability(Sums sums, double probability, double starting_probabil
   const bool may_exceed_start = probability >= starting_probability && sums[kObserved] > kVisibleSigmaCount;
   if (is_higher) return may_exceed_start ? optimum : std::max(probability, std::min(optimum, starting_probability));
   return optimum < probability / 2 ? optimum : probability;
+}
+
+// With few sensors, a tolerance of the equipment lacks the degrees of freedom to exceed its starting value by itself.
+// If the residuals of all such tolerances are too large together, they rise by one factor: its optimum plus 1 sigma.
+void raise_equipment_tolerances(const Evidence& mean, const grid::Tolerances& used, const grid::FixedTolerances& fixed,
+                                grid::Tolerances& proposal) {
+  double observed = 0;
+  double expected = 0;
+  double observed_squares = 0;
+  bool is_start_refuted = true;
+  std::vector<std::size_t> indices;
+  for (const grid::Tolerance tolerance : kEquipmentTolerances) {
+    const auto index = static_cast<std::size_t>(tolerance);
+    const Sums sums = get_sums(mean, tolerance);
+    const double variance = square(used[tolerance]);
+    const double starting_value = grid::kToleranceDefinitions[index].starting_value;
+    if (fixed[index] || used[tolerance] < starting_value || proposal[tolerance] < used[tolerance] ||
+        variance * sums[kExpected] > kSufficientDegreesOfFreedom)
+      continue;
+    indices.push_back(index);
+    observed += variance * sums[kObserved];
+    expected += variance * sums[kExpected];
+    observed_squares += square(variance) * sums[kObservedSquares];
+    is_start_refuted &= used[tolerance] > starting_value;
+  }
+  // One zone, such as that of a wrong switch state, has at most one term in the sum for each tolerance.
+  const bool is_from_several_zones = square(observed) > kEquipmentTolerances.size() * observed_squares;
+  if (!is_from_several_zones || expected < kSufficientDegreesOfFreedom / 4) return;
+  const double sigma = std::sqrt(2 / expected);
+  if (observed < (is_start_refuted ? 1 : 1 + (2 * sigma)) * expected) return;
+  const double factor = std::sqrt(std::min((1 + sigma) * observed / expected, kLargestChange));
+  for (const std::size_t index : indices)
+    proposal.values[index] = std::min(factor * used.values[index], grid::kToleranceDefinitions[index].maximum);
 }
 
 void pool_evidence(const Evidence& evidence, double snapshot_count, Evidence& mean) {
@@ -336,6 +374,7 @@ std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Toler
     value = std::clamp(value, definition.minimum, definition.maximum);
     ++index;
   }
+  if (may_explore) raise_equipment_tolerances(mean_evidence_, used, fixed_, proposal);
   // The biases were fitted to the same sensors, so no residual shows the error that they still share. Without it, the
   // calibrated sensors would confirm the voltage level that they were calibrated to.
   double& calibrated = get_proposed(grid::Tolerance::kCalibratedInstrument);

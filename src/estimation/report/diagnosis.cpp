@@ -1,5 +1,7 @@
 #include "estimation/report/diagnosis.h"
 
+#include <numeric>
+
 #include "estimation/error_model/significance.h"
 #include "estimation/report/switch_search.h"
 #include "estimation/report/tie_hypotheses.h"
@@ -93,6 +95,20 @@ bool has_unconfirmed_extreme_flow(const ZoneSolution& zone) {
   return false;
 }
 
+// Returns the number of shunts whose estimated power fits neither of their statuses.
+int count_undecided_shunts(const ZoneSolution& zone) {
+  int count = 0;
+  for (const Verdict* next = zone.verdicts.data(); const RowSource& source : zone.circuit->rows) {
+    const Verdict& verdict = *next++;
+    if (source.appliance_kind != grid::ApplianceKind::kShunt) continue;
+    const Complex change = source.specified_power *
+                           compute_squared_magnitude(zone.variables[zone.circuit->bus_variables[source.bus]].value);
+    const double share = (Complex(verdict.estimate[0], verdict.estimate[1]) / change).real();
+    count += static_cast<int>(std::min(share, 1 - share) > kShuntPowerSpread);
+  }
+  return count;
+}
+
 std::optional<Suspicion> find_contradiction(const FeederTree& tree, std::span<const ZoneSolution> zones,
                                             double fault_probability) {
   std::optional<Suspicion> suspicion;
@@ -128,7 +144,12 @@ std::vector<std::optional<Suspicion>> diagnose_feeder(const std::shared_ptr<cons
   if (!suspicion && compute_wrong_tie_odds(tree, zones) > kNegligibleFaultOdds)
     suspicion = {SuspectReason::kSwitchState};
   std::vector suspicions(zones.size(), suspicion);
+  // Several such shunts share a wrong status that the readings cannot assign. Their powers have no error bars.
+  std::vector<int> shunt_counts;
+  std::ranges::transform(zones, std::back_inserter(shunt_counts), count_undecided_shunts);
+  const bool has_shared_error = std::reduce(shunt_counts.begin(), shunt_counts.end()) > 1;
   for (std::size_t index = 0; index < zones.size() && !suspicion; ++index) {
+    if (has_shared_error && shunt_counts[index] > 0) suspicions[index] = {SuspectReason::kSwitchState};
     const auto vertices = std::span(tree.bus_vertices[zones[index].zone]).first(zones[index].plan->owned_bus_count);
     if (std::ranges::any_of(vertices, [&](Index vertex) { return energization.is_unconfirmed[vertex]; }))
       suspicions[index] = {SuspectReason::kSwitchState};

@@ -4,6 +4,7 @@
 
 #include "estimation/error_model/faults.h"
 #include "estimation/error_model/significance.h"
+#include "grid/planning/branch_model.h"
 
 namespace gridse::estimation {
 namespace {
@@ -36,6 +37,8 @@ bool shows_flow(const grid::PlanBranch& branch, const grid::PlanSensor& sensor, 
   const double flow = compute_magnitude({reading.value[0], is_phasor ? reading.value[1] : 0});
   const double variance = reading.variance[0] + (is_phasor ? reading.variance[1] : 0);
   if (branch.is_closed()) return square(flow / kVisibleSigmaCount) > variance;
+  // A flow that no equipment carries, whatever its rating, is a sentinel value.
+  if (flow > kHighestAmpacity / grid::compute_base_current(branch.ends[sensor.end].u_rated)) return false;
   return flow >
          (2 * compute_magnitude(branch.admittance[sensor.end][sensor.end])) + std::sqrt(kSuspectChiSquare * variance);
 }
