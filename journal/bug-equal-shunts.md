@@ -25,5 +25,8 @@ Choosing one of two equal shunts would be wrong in half of the cases.
 
 **Cost.** One of those feeders had right powers and is now suspect, and another no longer names its shunt. The tester's cases have 1 and 0 wrong powers, as before.
 
+**Left.** A shunt's fault probability gives it a standard deviation of a tenth of its power, which absorbs the error of a much smaller one.
+`test_tripped_shunt_beside_a_much_larger_one_has_no_power` is an expected failure.
+
 **Tests.** The three `test_equal_shunts_*` in `test_ambiguous_faults.py`.
 `test_tripped_shunt_beside_a_smaller_one_has_no_power` fails with the undone change.

@@ -74,6 +74,13 @@ def test_equal_shunts_with_one_wrong_status_make_their_zone_suspect_and_are_not_
     assert estimate.named_element_ids == set()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the variance of the larger shunt absorbs the error")
+def test_tripped_shunt_beside_a_much_larger_one_has_no_power(case):
+    estimate, shares = estimate_shunts(case, [1e5, 1e6], wrong_count=1)
+
+    assert estimate.suspect_zones or abs(shares[0]) < 0.1
+
+
 @pytest.mark.parametrize("sentinel", [2**31 - 1, -3.4e38])
 def test_sentinel_on_an_open_branch_makes_no_zone_suspect(case, sentinel):
     feeder = MeteredFeeder()
