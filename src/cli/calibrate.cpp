@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "cli/solver_options.h"
+#include "common/file_io.h"
 #include "offline/calibrate_command.h"
 
 namespace gridse::cli {
@@ -16,7 +17,12 @@ void configure_calibrate(CLI::App& command) {
   command.add_option("--corrected-network", options->corrected_network_path,
                      "Also write the network with its corrections to this file");
   add_solver_options(command, options->solver);
-  command.callback([options] { fmt::print("{}\n", offline::run_calibrate(*options)); });
+  command.callback([options] {
+    const bool writes_descriptor = is_open_descriptor(options->output_path) ||
+                                   is_open_descriptor(options->findings_path.value_or("")) ||
+                                   is_open_descriptor(options->corrected_network_path.value_or(""));
+    fmt::print(writes_descriptor ? stderr : stdout, "{}\n", offline::run_calibrate(*options));
+  });
 }
 
 const SubcommandRegistration kRegistration("calibrate", "Learn model and sensor errors from snapshots in files",

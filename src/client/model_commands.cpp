@@ -92,7 +92,10 @@ void roll_back_model(const ModelOptions& options, std::optional<std::int64_t> to
     if (models.size() == 1) {
       throw InputError("the active model is the initial one, so there is no earlier model");
     }
-    topology_version = models.at(1).at("topology_version").get<std::int64_t>();
+    // A repeated activation replaces the model with itself.
+    const auto replaced = std::ranges::find_if(
+        models, [&](const Json& model) { return model.at("model_sha256") != models.front().at("model_sha256"); });
+    topology_version = (replaced == models.end() ? models.at(1) : *replaced).at("topology_version").get<std::int64_t>();
   }
   const std::string path = fmt::format("/v1/models/{}/activation", *topology_version);
   if (options.is_dry_run) {

@@ -95,7 +95,8 @@ void replace_file(const std::filesystem::path& path, const ByteSource& source, W
   }
 }
 
-// True for /dev/fd/N, and for a link to it such as /dev/stdout.
+}  // namespace
+
 bool is_open_descriptor(const std::filesystem::path& path) {
   const auto is_in_descriptor_directory = [](const std::filesystem::path& entry) {
     std::error_code ignored_error;
@@ -104,8 +105,6 @@ bool is_open_descriptor(const std::filesystem::path& path) {
   return std::filesystem::is_symlink(path) &&
          (is_in_descriptor_directory(path) || is_in_descriptor_directory(std::filesystem::read_symlink(path)));
 }
-
-}  // namespace
 
 std::string read_file(const std::filesystem::path& path) {
   try {

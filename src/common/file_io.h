@@ -21,6 +21,9 @@ struct WriteOptions {
 // Throws std::system_error.
 void write_file_atomically(const std::filesystem::path& path, std::string_view contents, WriteOptions options = {});
 
+// True for /dev/fd/N, and for a link to it such as /dev/stdout.
+bool is_open_descriptor(const std::filesystem::path& path);
+
 using ByteSink = std::function<void(std::string_view)>;
 using ByteSource = std::function<void(const ByteSink&)>;
 

@@ -200,6 +200,14 @@ def test_output_to_a_descriptor_keeps_the_file_that_it_appends_to(gridse_binary,
     assert (earlier, json.loads(result)["type"]) == ("earlier", "sym_output")
 
 
+def test_summary_does_not_overwrite_a_calibration_on_standard_output(gridse_binary, case):
+    case.generate_files("--scale=0.005", "--snapshots=12")
+    with (case.directory / "result").open("w") as file:
+        command = [gridse_binary, "calibrate", "input.json", "--updates=updates.json", "--output=/dev/stdout"]
+        subprocess.run(command, stdout=file, cwd=case.directory, check=True)
+    assert json.loads((case.directory / "result").read_text()) == case.calibrate_files()
+
+
 def test_output_may_be_a_pipe_or_a_symbolic_link(run_command, tmp_path):
     assert json.loads(run_command("estimate", "--output", "/dev/fd/1").stdout)["type"] == "sym_output"
     (tmp_path / "target.json").touch()

@@ -5,6 +5,18 @@
 #include "grid/planning/feeder_builder.h"
 
 namespace gridse::grid {
+namespace {
+
+// Only a model's file can set a tap outside its range. No valid change does.
+ElementChange remove_invalid_tap(ElementChange state, const NetworkGraph& graph, ElementLocation location) {
+  if (const std::optional<TapRange> range = find_tap_range(graph.nameplates, location);
+      range && (state.tap_pos < range->first || state.tap_pos > range->second)) {
+    state.tap_pos.reset();
+  }
+  return state;
+}
+
+}  // namespace
 
 std::optional<ElementLocation> IncrementalPlanner::find_element(Id id) const {
   const auto element = std::ranges::lower_bound(elements_, id, {}, &PlanningModel::Element::id);
@@ -50,7 +62,8 @@ std::vector<Id> IncrementalPlanner::update_feeders() {
 TopologyChange IncrementalPlanner::get_cumulative_change() const {
   TopologyChange change;
   for (const auto& [id, initial_state] : initial_states_) {
-    change.push_back(topology_.graph.get_state(find_element(id).value()));
+    const ElementLocation location = find_element(id).value();
+    change.push_back(remove_invalid_tap(topology_.graph.get_state(location), topology_.graph, location));
   }
   return change;
 }
@@ -63,12 +76,9 @@ TopologyChange IncrementalPlanner::compute_retained_states(const IncrementalPlan
       continue;
     }
     const ElementChange own_state = topology_.graph.get_state({component, index});
-    ElementChange state = previous.topology_.graph.get_state(*previous_location);
-    if (const std::optional<TapRange> range = find_tap_range(topology_.graph.nameplates, {component, index});
-        range && (state.tap_pos < range->first || state.tap_pos > range->second)) {
-      state.tap_pos = own_state.tap_pos;
-    }
-    if (state != own_state) {
+    const ElementChange state =
+        remove_invalid_tap(previous.topology_.graph.get_state(*previous_location), topology_.graph, {component, index});
+    if (state.statuses != own_state.statuses || (state.tap_pos && state.tap_pos != own_state.tap_pos)) {
       retained.push_back(state);
     }
   }

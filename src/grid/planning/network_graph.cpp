@@ -117,8 +117,8 @@ ElementChange describe_state(const Element& element) {
     state.statuses = {element.status};
   }
   if constexpr (requires { element.tap_pos; }) {
-    const auto [lowest, highest] = std::minmax(element.tap_min, element.tap_max);
-    state.tap_pos = std::clamp(element.tap_pos.value_or(element.tap_nom), lowest, highest);
+    // Only the branch model clamps it, because a later model may have a wider range.
+    state.tap_pos = element.tap_pos.value_or(element.tap_nom);
   }
   if constexpr (std::is_same_v<Element, Shunt>) {
     state.g1 = element.g1;

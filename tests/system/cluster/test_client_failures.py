@@ -82,6 +82,19 @@ def revised_cluster(start_cluster, network_file, run_gridse, tmp_path):
     return cluster, removed_id
 
 
+@pytest.mark.parametrize("uses_command", [False, True])
+def test_rollback_undoes_an_activation_that_was_repeated(revised_cluster, run_gridse, tmp_path, uses_command):
+    cluster, _ = revised_cluster
+    run_gridse("model", "activate", "--cluster", cluster.cluster_file, tmp_path / "revision.json")
+    with gridse.Client.from_cluster_file(cluster.cluster_file, timeout_s=TIMEOUT_S) as client:
+        if uses_command:
+            run_gridse("model", "rollback", "--cluster", cluster.cluster_file)
+        else:
+            client.roll_back_model()
+        models = client.list_models()
+    assert models[0].model_sha256 == models[-1].model_sha256
+
+
 def test_model_version_may_be_a_numpy_integer(revised_cluster):
     cluster, _ = revised_cluster
     with gridse.Client.from_cluster_file(cluster.cluster_file, timeout_s=TIMEOUT_S) as client:

@@ -1,6 +1,7 @@
 #include "grid/model_transition.h"
 
 #include "grid/network_json.h"
+#include "grid/planning/incremental_planner.h"
 #include "unit/grid/sample_network.h"
 
 namespace gridse::grid {
@@ -31,6 +32,27 @@ TEST(ModelTransitionTest, RetainsNoStateThatTheNewModelCannotHold) {
   next.shunts.clear();
   std::swap(next.sym_loads, next.sym_generators);
   EXPECT_THAT(compute_retained_states(current, next), testing::IsEmpty());
+}
+
+TEST(ModelTransitionTest, CorrectedTapRangeKeepsThePositionOfTheFile) {
+  const auto create_planner = [](int position, int limit) {
+    Network network = parse_network(kSampleNetwork);
+    network.transformers.front().tap_pos = position;
+    network.transformers.front().tap_min = -limit;
+    network.transformers.front().tap_max = limit;
+    return IncrementalPlanner(make_planning_model(network, 60));
+  };
+  IncrementalPlanner current = create_planner(7, 2);
+  EXPECT_THAT(create_planner(7, 9).compute_retained_states(current), testing::IsEmpty());
+  EXPECT_EQ(create_planner(0, 9).compute_retained_states(current).at(0).tap_pos, 7);
+
+  // A stored change must be valid, so it cannot have the file's position.
+  current.apply_change(current.parse_change(R"({"transformer":[{"id":13,"from_status":0}]})"));
+  for (const auto& change : {current.get_cumulative_change(), create_planner(7, 2).compute_retained_states(current)}) {
+    EXPECT_EQ(current.parse_change(format_topology_change(change)).at(0).tap_pos, std::nullopt);
+  }
+  current.apply_change(current.parse_change(R"({"transformer":[{"id":13,"tap_pos":2}]})"));
+  EXPECT_EQ(create_planner(7, 9).compute_retained_states(current).at(0).tap_pos, 2);
 }
 
 TEST(ModelTransitionTest, FindsReorderedStreamsAndMovedSensors) {

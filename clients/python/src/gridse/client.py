@@ -226,7 +226,9 @@ class Client:
         if applied_model or repeated_id is None:
             repeated_id = str(uuid.uuid4())
         self._unconfirmed_rollback_id = repeated_id
-        activation = self.activate_model(models[1].topology_version, request_id=repeated_id)
+        # A repeated activation replaces the model with itself.
+        replaced_model = next((model for model in models if model.model_sha256 != models[0].model_sha256), models[1])
+        activation = self.activate_model(replaced_model.topology_version, request_id=repeated_id)
         self._unconfirmed_rollback_id = None
         return activation
 
