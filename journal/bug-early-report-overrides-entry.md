@@ -12,6 +12,4 @@ Refusing the repetition too was rejected: without an entry, it is the device's c
 Test: `test_report_that_was_refused_as_early_does_not_override_a_later_entry` in test_telemetry_order.py.
 Cost: one hash lookup per switch report. An operation that a device announces over a period ahead needs a new report to override an entry made meanwhile.
 
-Open: a gateway that missed the first delivery, or has restarted since, still overrides the entry. It sees the same message and log as after a real change
-during its outage, which it must apply. A fix has to store refusals in the cluster.
-`test_restarted_gateway_does_not_override_an_entry_with_an_early_report` is the expected failure.
+A gateway that had restarted since still overrode the entry, which was [fixed later](bug-early-report-after-restart.md).

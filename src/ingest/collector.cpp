@@ -154,14 +154,7 @@ void Collector::record_unknown_state(const Arrival& arrival, Index point) {
   live_reports_[arrival.source].erase(point);
 }
 
-void Collector::record_early_report(const Arrival& arrival, const Match& match) {
-  record_unknown_state(arrival, match.point);
-  if (arrival.metadata && match.time_ms && match.value) {
-    early_reports_[match.point].add_report(*match.time_ms, static_cast<int>(match.value->value), arrival.time_ms);
-  }
-}
-
-void Collector::add_switch_report(Arrival& arrival, const Match& match) {
+SwitchReport Collector::make_switch_report(const Arrival& arrival, const Match& match) {
   SwitchReport report{match.point,
                       static_cast<int>(match.value->value),
                       match.time_ms.value_or(arrival.time_ms),
@@ -169,9 +162,32 @@ void Collector::add_switch_report(Arrival& arrival, const Match& match) {
                       arrival.message.is_retained,
                       arrival.get_time_range(std::nullopt),
                       statuses_[arrival.source].get_interruption_count()};
-  if (const auto entry = early_reports_.find(report.point); entry != early_reports_.end()) {
-    report.early_arrival_time_ms = entry->second.find_known_time_ms(report.time_ms, report.value);
+  report.early_arrival_time_ms =
+      switch_histories_[report.point].early_reports.find_known_time_ms(report.time_ms, report.value);
+  return report;
+}
+
+void Collector::record_new_value(const Arrival& arrival, const SwitchReport& report) {
+  SwitchHistory& history = switch_histories_[report.point];
+  if (!report.early_arrival_time_ms && !history.recent_reports.find_known_time_ms(report.time_ms, report.value) &&
+      !is_superseded(arrival, report.point)) {
+    history.last_new_value = report.value;
   }
+}
+
+void Collector::record_early_report(const Arrival& arrival, const Match& match) {
+  record_unknown_state(arrival, match.point);
+  if (!arrival.metadata || !match.time_ms || !match.value) return;
+  const SwitchReport report = make_switch_report(arrival, match);
+  if (report.early_arrival_time_ms) return;
+  record_new_value(arrival, report);
+  switch_histories_[report.point].early_reports.add_report(report.time_ms, report.value, arrival.time_ms);
+  if (handlers_.on_early_report) handlers_.on_early_report(report);
+}
+
+void Collector::add_switch_report(Arrival& arrival, const Match& match) {
+  SwitchReport report = make_switch_report(arrival, match);
+  record_new_value(arrival, report);
   SwitchHistory& history = switch_histories_[report.point];
   const bool is_old = Milliseconds(arrival.time_ms - report.time_ms) > timing_.period;
   history.is_clock_behind = history.is_clock_behind && is_old;
@@ -184,12 +200,17 @@ void Collector::add_switch_report(Arrival& arrival, const Match& match) {
                                                  attribute.maximum, report.value));
     return;
   }
-  if (report.is_retained && history.last_value != report.value &&
-      history.recent_reports.find_known_time_ms(report.time_ms, report.value)) {
-    history.retained_value = report.value;
+  // The time of an early report is wrong, so only its first arrival orders it among the device's reports.
+  const bool is_obsolete_early_report = report.early_arrival_time_ms && history.last_new_value != report.value;
+  if (is_obsolete_early_report || (report.is_retained && history.last_value != report.value &&
+                                   history.recent_reports.find_known_time_ms(report.time_ms, report.value))) {
+    if (report.is_retained) history.retained_value = report.value;
     if (is_superseded(arrival, report.point)) return;
     record_unknown_state(arrival, report.point);
-    record_point_error(report.point, "the device has sent another state since the retained one; retain every report");
+    record_point_error(report.point,
+                       is_obsolete_early_report
+                           ? "the device has sent another state since this early one; check its clock"
+                           : "the device has sent another state since the retained one; retain every report");
     return;
   }
   order_switch_report(arrival, report);
@@ -197,8 +218,8 @@ void Collector::add_switch_report(Arrival& arrival, const Match& match) {
 
 void Collector::order_switch_report(Arrival& arrival, SwitchReport report) {
   const bool is_current = !is_superseded(arrival, report.point);
-  auto& [newest, recent_reports, passed_value, retained_value, last_value, has_untimed_reports, is_clock_behind] =
-      switch_histories_[report.point];
+  auto& [newest, recent_reports, early_reports, last_new_value, passed_value, retained_value, last_value,
+         has_untimed_reports, is_clock_behind] = switch_histories_[report.point];
   report.is_out_of_order = report.has_device_time && report.time_ms < newest.time_ms;
   const bool is_replay = report.is_out_of_order && recent_reports.find_known_time_ms(report.time_ms, report.value);
   if (is_current && !is_replay) last_value = report.value;

@@ -32,6 +32,8 @@ struct SwitchReport {
   std::optional<std::int64_t> early_arrival_time_ms;
 };
 
+inline bool is_undated(const SwitchReport& report) { return report.is_retained && !report.has_device_time; }
+
 // Each message that a source sent before `time_ms` has been delivered, or counted as an interruption.
 struct SourceProgress {
   Index source = 0;
@@ -54,6 +56,8 @@ struct LoggedChange {
   std::int64_t recorded_time_ms = effective_time_ms;
   bool is_reported = false;  // a gateway derived it from a report
   ReportKind kind = ReportKind::kOrdinary;
+  // The device's time of a report that was refused as early, and that the change's states have superseded.
+  std::optional<std::int64_t> obsolete_time_ms;
 };
 
 class Collector {
@@ -65,6 +69,8 @@ class Collector {
     std::function<void(const SourceProgress&)> on_progress;                                         // optional
     // Optional. Requests a topic's retained message, because only that shows whether a live message was retained.
     std::function<void(Index source, const std::string& topic)> request_retained_message;
+    // Optional. Receives each MQTT report once that is refused because its time is over a period ahead.
+    std::function<void(const SwitchReport&)> on_early_report;
   };
 
   // `model` must outlive the collector.
@@ -136,6 +142,8 @@ class Collector {
   struct SwitchHistory {
     SwitchReport newest;  // by the device's time
     RecentReports recent_reports;
+    RecentReports early_reports;        // of an MQTT source
+    std::optional<int> last_new_value;  // of the last report that neither of these had, even if it was early
     std::optional<int> passed_value;    // of the last report that was passed on
     std::optional<int> retained_value;  // unless the retained message has been requested again
     std::optional<int> last_value;      // of the last report to arrive that was no replay
@@ -156,6 +164,8 @@ class Collector {
   // Whether the message is retained and the point has had a live one since. Without an interruption, that is the newer.
   [[nodiscard]] bool is_superseded(const Arrival& arrival, Index point) const;
   void record_unknown_state(const Arrival& arrival, Index point);
+  [[nodiscard]] SwitchReport make_switch_report(const Arrival& arrival, const Match& match);
+  void record_new_value(const Arrival& arrival, const SwitchReport& report);
   void record_early_report(const Arrival& arrival, const Match& match);
   void add_switch_report(Arrival& arrival, const Match& match);
   // Compares a valid report with the point's earlier ones.
@@ -173,7 +183,6 @@ class Collector {
   std::vector<Continuity> continuities_;  // by source index
   std::vector<PointState> point_states_;
   boost::unordered_flat_map<Index, SwitchHistory> switch_histories_;  // by point index
-  boost::unordered_flat_map<Index, RecentReports> early_reports_;     // by point index; those of MQTT sources
   // By source and point index: the first of its consecutive live reports with a time and its current value.
   std::vector<boost::unordered_flat_map<Index, SwitchReport>> live_reports_;
   std::map<Index, SwitchReport> refused_taps_;  // outside the range, which a model activation may extend

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/error_context.h"
+#include "common/input_error.h"
 #include "common/parse_number.h"
 #include "ingest/mqtt/connection.h"
 #include "ingest/mqtt/payload.h"
@@ -43,26 +43,28 @@ void check_mqtt_point(const Point& point) {
   }
 }
 
-// Returns the index of the point's source.
-std::optional<Index> check_point(const Point& point, const TelemetryConfig& config, const IndexedNetwork& network) {
+Index get_source_index(const PointAddress& address, const TelemetryConfig& config) {
+  const auto source = std::ranges::find(config.sources, address.source, &SourceConfig::name);
+  if (source == config.sources.end()) throw InputError("address: the configuration has no source {:?}", address.source);
+  return source - config.sources.begin();
+}
+
+void check_point(const Point& point, const TelemetryConfig& config, const IndexedNetwork& network) {
   if (point.pseudo && !point.pseudo->profile.empty() && !config.profiles.contains(point.pseudo->profile)) {
     throw InputError("profile: the configuration has no profile {:?}", point.pseudo->profile);
   }
-  if (!point.address) return std::nullopt;
-  const auto source = std::ranges::find(config.sources, point.address->source, &SourceConfig::name);
-  if (source == config.sources.end())
-    throw InputError("address: the configuration has no source {:?}", point.address->source);
-  std::holds_alternative<mqtt::ClientOptions>(source->options) ? check_mqtt_point(point)
-                                                               : check_c37118_point(point, network);
-  return source - config.sources.begin();
+  if (!point.address) return;
+  const SourceConfig& source = config.sources[get_source_index(*point.address, config)];
+  std::holds_alternative<mqtt::ClientOptions>(source.options) ? check_mqtt_point(point)
+                                                              : check_c37118_point(point, network);
 }
 
 void bind_point(Index point_index, TelemetryModel& model) {
   Point& point = model.map.points[point_index];
-  const std::optional<Index> source = check_point(point, model.config, model.network);
-  if (!source) return;
-  PointGroup& group = model.groups[*source][point.address->group];
-  if (const auto* options = std::get_if<mqtt::ClientOptions>(&model.config.sources[*source].options)) {
+  if (!point.address) return;
+  const Index source = get_source_index(*point.address, model.config);
+  PointGroup& group = model.groups[source][point.address->group];
+  if (const auto* options = std::get_if<mqtt::ClientOptions>(&model.config.sources[source].options)) {
     for (std::string key = point.address->key; !key.empty();) {
       key = get_container_key(key);
       group.points_by_container[key].push_back(point_index);
@@ -90,21 +92,14 @@ void set_topics(const std::map<std::string, PointGroup>& groups, const PointMap&
 
 }  // namespace
 
-TelemetryModel::TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork indexed_network, PointMap point_map)
+TelemetryModel::TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork indexed_network,
+                               const PointMapReader& read_point_map)
     : config(std::move(telemetry_config)),
       network(std::move(indexed_network)),
-      map(std::move(point_map)),
+      map(read_point_map(network, [this](const Point& point) { check_point(point, config, network); })),
       groups(config.sources.size()),
       point_sources(map.points.size()) {
-  grid::ViolationList violations;
-  for (Index point = 0; point < map.points.size(); ++point) {
-    try {
-      bind_point(point, *this);
-    } catch (const InputError& error) {
-      add_row_violation(violations, map.points[point].row_number, error.what());
-    }
-  }
-  violations.throw_if_any();
+  for (Index point = 0; point < map.points.size(); ++point) bind_point(point, *this);
   for (Index source = 0; source < config.sources.size(); ++source) {
     auto* options = std::get_if<mqtt::ClientOptions>(&config.sources[source].options);
     if (options != nullptr) set_topics(groups[source], map, *options);
@@ -118,11 +113,10 @@ TelemetryModel load_telemetry_model(const std::filesystem::path& config_path, gr
     if (source.error.empty() || unknown_elements == UnknownElements::kSkipInvalid) continue;
     throw InputError("{}: {}", config_path.string(), source.error);
   }
-  IndexedNetwork indexed_network(std::move(network));
-  PointMap map = load_point_map(config.point_map_path, indexed_network, unknown_elements,
-                                [&](const Point& point) { check_point(point, config, indexed_network); });
-  return call_with_error_context(config.point_map_path.string(),
-                                 [&] { return TelemetryModel(config, std::move(indexed_network), std::move(map)); });
+  return {config, IndexedNetwork(std::move(network)),
+          [&](const IndexedNetwork& indexed_network, const PointCheck& check) {
+            return load_point_map(config.point_map_path, indexed_network, unknown_elements, check);
+          }};
 }
 
 }  // namespace gridse::ingest

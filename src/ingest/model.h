@@ -24,8 +24,11 @@ struct PointGroup {
 
 // A point index is an index into map.points, and a source index one into config.sources.
 struct TelemetryModel {
+  using PointMapReader = std::function<PointMap(const IndexedNetwork&, const PointCheck&)>;
+
   // Subscribes each MQTT source without topic filters to its mapped topics. Throws InputError.
-  TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork indexed_network, PointMap point_map);
+  TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork indexed_network,
+                 const PointMapReader& read_point_map);
 
   TelemetryConfig config;
   IndexedNetwork network;

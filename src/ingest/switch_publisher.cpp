@@ -96,7 +96,7 @@ protocol::Future<bool> SwitchPublisher::read_changes(std::int64_t last_version) 
           changes.push_back({record.version(), time_ms, parse_logged_update(record.update_json()),
                              record.recorded_time_ms(),
                              reconciler_.is_reported_change(record.request_id(), record.author()),
-                             parse_report_kind(record.request_id())});
+                             parse_report_kind(record.request_id()), parse_obsolete_time_ms(record.request_id())});
           reconciler_.record_change(changes.back());
           recorded_version_ = record.version();
         }

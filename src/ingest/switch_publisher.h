@@ -43,6 +43,7 @@ class SwitchPublisher {
                   Options options, Handlers handlers);
 
   void add_reports(const std::vector<SwitchReport>& reports);
+  void record_early_report(const SwitchReport& report) { reconciler_.record_early_report(report); }
   void record_progress(const SourceProgress& progress);
 
  private:

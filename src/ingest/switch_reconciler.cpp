@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "common/digest.h"
+#include "common/parse_number.h"
 #include "grid/json/dataset_reader.h"
 #include "grid/topology_change.h"
 #include "ingest/points/row_parser.h"
@@ -17,13 +18,12 @@ namespace {
 constexpr std::size_t kElementCountLimit = 4000;
 constexpr std::size_t kRequestDigestSize = 12;
 constexpr std::string_view kRequestIdPrefix = "telemetry-";
+constexpr std::string_view kObsoleteReportPrefix = "telemetry-obsolete-";
 
 std::string format_request_prefix(ReportKind kind) {
   constexpr std::array<std::string_view, 4> kKindNames = {"", "older-", "unretained-", "undated-"};
   return fmt::format("{}{}", kRequestIdPrefix, kKindNames.at(static_cast<std::size_t>(kind)));
 }
-
-bool is_undated(const SwitchReport& report) { return report.is_retained && !report.has_device_time; }
 
 bool is_older(const SwitchReport& report, const SwitchReport& previous) {
   return report.has_device_time && report.time_ms < previous.time_ms;
@@ -52,6 +52,12 @@ ReportKind parse_report_kind(std::string_view request_id) {
     if (request_id.starts_with(format_request_prefix(kind))) return kind;
   }
   return ReportKind::kOrdinary;
+}
+
+std::optional<std::int64_t> parse_obsolete_time_ms(std::string_view request_id) {
+  if (!request_id.starts_with(kObsoleteReportPrefix)) return std::nullopt;
+  request_id.remove_prefix(kObsoleteReportPrefix.size());
+  return parse_number<std::int64_t>(request_id.substr(0, request_id.find('-')));
 }
 
 SwitchReconciler::SwitchReconciler(const TelemetryModel& model)
@@ -147,6 +153,16 @@ void SwitchReconciler::add_report(const SwitchReport& report) {
   }
 }
 
+void SwitchReconciler::record_early_report(const SwitchReport& report) {
+  const Point& point = model_.map.points[report.point];
+  for (const SwitchAttribute& attribute : point.attributes) {
+    const Key key(point.element_id, attribute.index);
+    State& state = states_.at(key);
+    state.early_report = report;
+    update_difference(key, state);
+  }
+}
+
 void SwitchReconciler::record_progress(const SourceProgress& progress) {
   record_interruption_count(progress.source, progress.interruption_count);
   progress_[progress.source] = progress;
@@ -169,27 +185,35 @@ void SwitchReconciler::record_change(const LoggedChange& change) {
       const std::optional<int> value = get_attribute(element, attribute);
       const auto entry = states_.find({element.id, attribute});
       if (!value || entry == states_.end()) continue;
-      State& state = entry->second;
-      const LogState& previous = state.logged;
-      const bool is_overtaking = change.is_reported && !previous.is_reported && !previous.is_reset &&
-                                 *value != previous.value && change.effective_time_ms <= previous.effective_time_ms;
-      state.overtaken_time_ms = is_overtaking ? std::optional(previous.effective_time_ms) : std::nullopt;
-      if (change.is_reported && *value == previous.value) {
-        state.repetition_times_ms[change.kind] = change.recorded_time_ms;
-      }
-      state.logged = {*value,
-                      change.version,
-                      change.effective_time_ms,
-                      change.recorded_time_ms,
-                      change.is_reported,
-                      /*is_reset=*/false,
-                      change.kind};
-      if (change.is_reported) {
-        state.logged_report = state.logged;
-        state.logged_reports.add_report(change.effective_time_ms, *value, change.recorded_time_ms);
-      }
-      update_difference(entry->first, state);
+      apply_change(change, *value, entry->second);
+      update_difference(entry->first, entry->second);
     }
+  }
+}
+
+void SwitchReconciler::apply_change(const LoggedChange& change, int value, State& state) {
+  const LogState& previous = state.logged;
+  if (change.is_reported && change.obsolete_time_ms) {
+    state.obsolete_times_ms.insert(*change.obsolete_time_ms);
+    // It is no statement of the device, so an entry remains one.
+    if (value == previous.value) return;
+  }
+  const bool is_overtaking = change.is_reported && !previous.is_reported && !previous.is_reset &&
+                             value != previous.value && change.effective_time_ms <= previous.effective_time_ms;
+  state.overtaken_time_ms = is_overtaking ? std::optional(previous.effective_time_ms) : std::nullopt;
+  if (change.is_reported && value == previous.value) {
+    state.repetition_times_ms[change.kind] = change.recorded_time_ms;
+  }
+  state.logged = {value,
+                  change.version,
+                  change.effective_time_ms,
+                  change.recorded_time_ms,
+                  change.is_reported,
+                  /*is_reset=*/false,
+                  change.kind};
+  if (change.is_reported) {
+    state.logged_report = state.logged;
+    state.logged_reports.add_report(change.effective_time_ms, value, change.recorded_time_ms);
   }
 }
 
@@ -216,12 +240,15 @@ void SwitchReconciler::record_network(const IndexedNetwork& network, std::int64_
 
 std::vector<SwitchRequest> SwitchReconciler::list_requests(std::size_t count_limit) const {
   // Two gateways read messages at different times, so only the topic groups them alike on both.
-  std::map<std::tuple<std::int64_t, std::string_view, ReportKind>, std::vector<Key>> batches;
+  std::map<std::tuple<std::int64_t, std::string_view, ReportKind, std::optional<std::int64_t>>, std::vector<Key>>
+      batches;
   for (const auto& [key, difference] : differences_) {
     const State& state = states_.at(key);
-    const bool has_arrival_time = !state.reported->last.has_device_time && !state.reported->last.is_retained;
+    const bool has_arrival_time =
+        !difference.obsolete_time_ms && !state.reported->last.has_device_time && !state.reported->last.is_retained;
     const std::string_view topic = model_.map.points[state.point].address->group;
-    batches[{difference.effective_time_ms, has_arrival_time ? topic : "", difference.kind}].push_back(key);
+    batches[{difference.effective_time_ms, has_arrival_time ? topic : "", difference.kind, difference.obsolete_time_ms}]
+        .push_back(key);
   }
   std::vector<SwitchRequest> requests;
   for (const auto& [batch, keys] : batches | std::views::take(count_limit)) {
@@ -249,20 +276,24 @@ SwitchRequest SwitchReconciler::make_request(const Difference& difference, const
     const State& state = states_.at(key);
     if (author.empty()) author = model_.config.sources[*model_.point_sources[state.point]].name;
     replaced_version = std::max(replaced_version, state.logged.version);
-    set_attribute(change.back(), attribute, state.reported->value);
+    set_attribute(change.back(), attribute, difference.obsolete_time_ms ? state.logged.value : state.reported->value);
   }
   // With replaced_version, a change that has to be made again is not taken for a repetition of the first request.
   // The time is no part of the ID, because two gateways may disagree on it.
   std::string update_json = grid::format_topology_change(change);
   const std::string digest = encode_hex(compute_digest(update_json).substr(0, kRequestDigestSize));
-  return SwitchRequest{fmt::format("{}{}-{}", format_request_prefix(difference.kind), replaced_version, digest),
-                       difference.effective_time_ms, std::move(update_json), std::move(author)};
+  const std::string prefix = difference.obsolete_time_ms
+                                 ? fmt::format("{}{}-", kObsoleteReportPrefix, *difference.obsolete_time_ms)
+                                 : format_request_prefix(difference.kind);
+  return SwitchRequest{fmt::format("{}{}-{}", prefix, replaced_version, digest), difference.effective_time_ms,
+                       std::move(update_json), std::move(author)};
 }
 
 SwitchReconciler::Order SwitchReconciler::compare_with_log(const State& state) const {
   const LogState& logged = state.logged;
   const ReportState& reported = *state.reported;
   const SwitchReport& report = reported.last;
+  if (report.has_device_time && state.obsolete_times_ms.contains(report.time_ms)) return Order::kNotLater;
   if (logged.is_reset) return Order::kLater;
   if (!logged.is_reported) {
     // A report whose change is in the log was made before that change was recorded, whatever its clock says.
@@ -326,7 +357,31 @@ void SwitchReconciler::update_repetition(const Key& key, const State& state) {
   }
 }
 
+bool SwitchReconciler::has_unlogged_obsolete_report(const State& state) {
+  if (!state.attribute || !state.early_report) return false;
+  const SwitchReport& early = *state.early_report;
+  const LogState& logged = state.logged;
+  if (logged.value == early.value || logged.effective_time_ms >= early.time_ms ||
+      state.obsolete_times_ms.contains(early.time_ms)) {
+    return false;
+  }
+  if (!logged.is_reported && !logged.is_reset && logged.effective_time_ms >= early.arrival.latest_ms) return true;
+  return state.reported && state.reported->value == logged.value && !is_undated(state.reported->last) &&
+         state.reported->last.arrival.latest_ms > early.arrival.latest_ms;
+}
+
 void SwitchReconciler::update_difference(const Key& key, const State& state) {
+  update_reported_difference(key, state);
+  if (has_unlogged_obsolete_report(state)) {
+    // It has the time of the statement that it repeats, so it is older than a concurrent change that it overtakes.
+    const bool is_confirmed = state.reported && state.reported->value == state.logged.value;
+    const std::int64_t time_ms =
+        std::max(state.logged.effective_time_ms, is_confirmed ? state.reported->last_time_ms : 0);
+    differences_.try_emplace(key, Difference{time_ms, ReportKind::kOrdinary, state.early_report->time_ms});
+  }
+}
+
+void SwitchReconciler::update_reported_difference(const Key& key, const State& state) {
   differences_.erase(key);
   unapplied_keys_.erase(key);
   undecided_keys_.erase(key);

@@ -15,6 +15,9 @@
 // is therefore logged again if a device confirms an operator's entry or a change of the kind kUndated, or
 // the broker starts or ceases to retain an older state, which must not override it.
 //
+// A report whose time was ahead looks current once that time has come. If an entry or another report supersedes it, the
+// unchanged state is logged once more with that time in its request ID, and no gateway then applies that report.
+//
 // Gateways that disagree cannot log in a loop. Each change of a value has a later time than the one that it replaces,
 // and a report's times are fixed. Each kind of repetition needs a report that has arrived since the last of that kind.
 
@@ -32,6 +35,7 @@ struct SwitchRequest {
 // The update may belong to any model.
 grid::TopologyChange parse_logged_update(std::string_view update_json);
 ReportKind parse_report_kind(std::string_view request_id);
+std::optional<std::int64_t> parse_obsolete_time_ms(std::string_view request_id);
 
 class SwitchReconciler {
  public:
@@ -39,6 +43,8 @@ class SwitchReconciler {
   explicit SwitchReconciler(const TelemetryModel& model);
 
   void add_report(const SwitchReport& report);
+  // Call it for a report that was refused because its time is ahead.
+  void record_early_report(const SwitchReport& report);
   void record_progress(const SourceProgress& progress);
   // Call it for each change of the log, in order. It may belong to any model.
   void record_change(const LoggedChange& change);
@@ -90,6 +96,8 @@ class SwitchReconciler {
     std::map<ReportKind, std::int64_t> repetition_times_ms;  // when a gateway last logged an unchanged value
     std::int64_t arrival_time_ms = 0;                        // of the newest report, even if it was not applied
     std::optional<ReportState> reported;
+    std::optional<SwitchReport> early_report;  // the last one
+    std::set<std::int64_t> obsolete_times_ms;  // see LoggedChange
     // What the broker may have retained when the source last delivered: the last fetched value and those since.
     std::set<int> retainable_values;
     // The time of an operator's entry that an older report has replaced, because both were requested concurrently.
@@ -99,20 +107,25 @@ class SwitchReconciler {
   struct Difference {
     std::int64_t effective_time_ms = 0;
     ReportKind kind = ReportKind::kOrdinary;
+    std::optional<std::int64_t> obsolete_time_ms;
   };
   enum class Order : std::uint8_t { kLater, kUndecided, kNotLater };
 
   static ReportState make_report_state(const SwitchReport& report, const std::optional<ReportState>& previous);
+  static void apply_change(const LoggedChange& change, int value, State& state);
   static void apply_report(const SwitchReport& report, State& state);
   // Returns the kind with which a reported state that equals the logged one must be logged again, if it must.
   static std::optional<ReportKind> find_repetition_kind(const State& state);
   static Difference make_difference(const State& state);
+  // Whether the log must still record that the early report is superseded.
+  static bool has_unlogged_obsolete_report(const State& state);
   void update_repetition(const Key& key, const State& state);
   void record_interruption_count(Index source, std::uint32_t interruption_count);
   [[nodiscard]] Order compare_with_log(const State& state) const;
   // `keys` are ascending.
   [[nodiscard]] SwitchRequest make_request(const Difference& difference, const std::vector<Key>& keys) const;
   void update_difference(const Key& key, const State& state);
+  void update_reported_difference(const Key& key, const State& state);
 
   const TelemetryModel& model_;
   std::map<Key, State> states_;

@@ -205,10 +205,17 @@ class Telemetry::Implementation {
     const auto post_progress = [this](const SourceProgress& progress) {
       main_loop_.post([this, progress] { switch_publisher_->record_progress(progress); });
     };
-    receiver_.emplace(
-        loop_, *model_, timing_, gateway_index_, options_.gateway_name,
-        std::bind_front(&Implementation::get_time_ms, this),
-        Collector::Handlers{std::bind_front(&Implementation::post_frame, this), post_reports, {}, post_progress});
+    const auto post_early_report = [this](const SwitchReport& report) {
+      main_loop_.post([this, report] { switch_publisher_->record_early_report(report); });
+    };
+    receiver_.emplace(loop_, *model_, timing_, gateway_index_, options_.gateway_name,
+                      std::bind_front(&Implementation::get_time_ms, this),
+                      Collector::Handlers{std::bind_front(&Implementation::post_frame, this),
+                                          post_reports,
+                                          {},
+                                          post_progress,
+                                          {},
+                                          post_early_report});
     receiver_->get_collector().set_holds_suspended(true);
     post_report();
     post_start_completion();

@@ -12,8 +12,8 @@ REASONS = {
     "OverloadedCoordinatorsShedFeeders": "shedding does not relieve a coordinator's main thread",
 }
 INGEST_REASONS = {
+    "RetainedEarlyReportBeforeAnUnretainedOneIsNotApplied": "the log records only a device's last early report",
     "LostReclosingWithoutATimeIsAGap": "an opening that is not retained produces the same packets",
-    "UptimeInWordsIsNoDate": "a number from 1900 to 2099 beside a word may be a year",
     "OnlyConfiguration3IsUsedAtOnce": "a stream with both types can start with the same frame",
     "LostFirstConfiguration2DoesNotSelectConfiguration3": "a stream with only CFG-3 starts with the same frames",
     "DelayedUnsynchronizedStreamDoesNotSettle": "a slow clock produces the same frames",

@@ -22,7 +22,7 @@ grid::TopologyChange compute_topology(const TelemetryModel& model, const std::ve
   std::map<Index, int> values;
   for (const SwitchReport& report : reports) {
     // A retained state without a time may be older than the reports before it.
-    if (report.is_retained && !report.has_device_time && values.contains(report.point)) continue;
+    if (is_undated(report) && values.contains(report.point)) continue;
     if (report.time_ms <= snapshot_id) values[report.point] = report.value;
   }
   grid::TopologyChange topology;

@@ -69,11 +69,17 @@ bool is_date_and_time(const Sample& sample) {
            std::regex_match(fmt::format("{:.0f}", std::floor(*sample.value)), compact_time);
   }
   static const std::regex year_first(R"(^\d{4}[-/.W\d]{3,6}[Tt _]\d|^/Date\()");
-  // Three fields with one separator, a year that is no part of a time or a duration, or an English month.
-  static const std::regex date(R"(\d([-/.]) ?(\d\d?|[a-z]{3})\1 ?\d|(^|[^\d:.])(19|20)\d\d(?![\d:hd]| days)|)"
+  // Three fields with one separator, a year that is no fraction of a second, or an English month.
+  static const std::regex date(R"(\d([-/.]) ?(\d\d?|[a-z]{3})\1 ?\d|(^|[^\d:.])(19|20)\d\d(?!\d)|)"
                                R"(\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec))",
                                std::regex::icase);
   static const std::regex time_of_day(R"(\d[:h]\d| \d\d?[-.]?\d\d)");
+  // Numbers with units, or a day count, before optional hours and minutes. The bounds limit the recursion depth.
+  static const std::regex duration(R"( ?(up(time)?:? ?)?(\d{1,4}[T.]|(P?T?\d{1,9}(\.\d{1,9})? ?)"
+                                   R"((w|weeks?|d|days?|h|hrs?|hours?|m|min(ute)?s?|m?s|sec(ond)?s?))"
+                                   R"(,? {0,2}(and )?){0,6})(\d{1,9}:\d\d(:\d\d){0,2}(\.\d{1,9})?)? ?(ago)?)",
+                                   std::regex::icase);
+  if (std::regex_match(sample.text, duration)) return false;
   return std::regex_search(sample.text, year_first) ||
          (std::regex_search(sample.text, time_of_day) && std::regex_search(sample.text, date));
 }

@@ -4,6 +4,7 @@
 
 #include "common/error_context.h"
 #include "common/file_io.h"
+#include "grid/violation.h"
 #include "ingest/points/row_parser.h"
 #include "ingest/text.h"
 
@@ -17,7 +18,7 @@ class RowErrors {
       : is_refusing_(unknown_elements == UnknownElements::kRefuse), network_(network), map_(map) {}
 
   void add_unknown_element(std::size_t row_number, const std::string& message) {
-    if (is_refusing_) add_row_violation(violations_, row_number, message);
+    if (is_refusing_) violations_.add(fmt::format("row {}", row_number), "", message);
     map_.skipped_row_errors.push_back(fmt::format("row {}: {}", row_number, message));
   }
 
@@ -231,10 +232,6 @@ void print_ignored_columns(const PointMap& map) {
   for (const std::string& name : map.ignored_columns) {
     fmt::print(stderr, "warning: the point map's column {:?} is ignored\n", name);
   }
-}
-
-void add_row_violation(grid::ViolationList& violations, std::size_t row_number, std::string message) {
-  violations.add(fmt::format("row {}", row_number), "", std::move(message));
 }
 
 std::string describe_point(const Point& point) {

@@ -5,7 +5,6 @@
 #include <filesystem>
 
 #include "grid/sensor_catalog.h"
-#include "grid/violation.h"
 #include "ingest/points/point.h"
 
 namespace gridse::ingest {
@@ -63,8 +62,6 @@ std::optional<std::size_t> find_unbound_row(const IndexedNetwork& network, const
 
 // Warns on standard error, because an ignored column may be a misspelled one.
 void print_ignored_columns(const PointMap& map);
-
-void add_row_violation(grid::ViolationList& violations, std::size_t row_number, std::string message);
 
 // Returns one line that shows how the row was read, in SI units.
 std::string describe_point(const Point& point);

@@ -176,29 +176,46 @@ def enter_status_after_early_report(site, broker):
 def test_report_that_was_refused_as_early_does_not_override_a_later_entry(site, broker):
     message = enter_status_after_early_report(site, broker)
     broker.publish_json("bay", message, retain=True)
+    assert_line_is_open_until_the_next_report(site, broker)
+
+
+def assert_line_is_open_until_the_next_report(site, broker):
     time.sleep(SETTLING_TIME_S)
-    assert site.read_logged_statuses() == [0]
+    # The second change records that the early report is obsolete.
+    assert site.read_logged_statuses() == [0, 0]
     site.wait_for_state(ADDRESS, is_known=False)
-    broker.publish_json("bay", message | {"time_ms": get_time_ms()}, retain=True)
-    site.wait_for_statuses([0, 1])
+    broker.publish_json("bay", {"s": "closed", "time_ms": get_time_ms()}, retain=True)
+    site.wait_for_statuses([0, 0, 1])
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="a retained message does not show when it was published")
 def test_restarted_gateway_does_not_override_an_entry_with_an_early_report(site, broker):
     enter_status_after_early_report(site, broker)
     site.restart_gateway(1)
-    with contextlib.suppress(AssertionError):
-        wait_until(lambda: 1 in site.read_logged_statuses(), "the line is closed")
-        raise LookupError("the early report is logged")
+    assert_line_is_open_until_the_next_report(site, broker)
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="two reports are ordered by the device's times alone")
-def test_early_report_does_not_override_the_devices_later_report(site, broker):
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_early_report_does_not_override_the_devices_later_report(site, broker, has_restart):
     message = publish_early_report(site, broker)
     broker.publish_json("bay", {"s": "open", "time_ms": min(get_time_ms(), message["time_ms"] - 1)}, retain=True)
-    site.wait_for_statuses([0])
+    wait_until(site.read_logged_statuses, "the line is open")
     sleep_until(message["time_ms"])
+    if has_restart:
+        site.restart_gateway(1)
     broker.publish_json("bay", message, retain=True)
+    assert_line_is_open_until_the_next_report(site, broker)
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="a retained message does not show when it was published")
+def test_early_report_that_no_gateway_received_does_not_override_an_entry(site, broker):
+    links = [site.insert_link(index) for index in GATEWAY_INDICES]
+    for link in links:
+        link.is_up = False
+    time_ms = get_time_ms() + 15 * PERIOD_MS
+    broker.publish_json("bay", {"s": "closed", "time_ms": time_ms}, retain=True)
+    site.enter_status(0)
+    sleep_until(time_ms)
+    links[1].is_up = True
     with contextlib.suppress(AssertionError):
         wait_until(lambda: 1 in site.read_logged_statuses(), "the line is closed")
         raise LookupError("the early report is logged")

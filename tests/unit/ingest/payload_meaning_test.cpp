@@ -90,9 +90,15 @@ TEST_F(CollectorTest, DateInAnyFormatIsRefusedAndAnUptimeIsIgnored) {
   }
 }
 
-TEST_F(CollectorTest, DISABLED_UptimeInWordsIsNoDate) {
+TEST_F(CollectorTest, UptimeInWordsIsNoDate) {
   start_collector("", "mq/t#u,20,V");
-  EXPECT_TRUE(is_payload_used(R"({"u": 1, "time": "up 1950 hours"})"));
+  for (const char* time : {"up 1950 hours", "1950 hours, 12:03", "up 1950s", "0d 0h 2000s", "1950T01:02:03",
+                           "1950.01:02:03", "1950 d 01:02:03", "PT1950H12M", "1950:01:02:03", "1950 h 12 min"}) {
+    EXPECT_TRUE(is_payload_used(fmt::format(R"({{"u": 1, "time": "{}"}})", time))) << time;
+  }
+  for (const char* time : {"8 Mai 2027 um 07:47", "2027d008 07:47:01", "2027D008T07:47:01", "2027:008:07:47:01"}) {
+    EXPECT_FALSE(is_payload_used(fmt::format(R"({{"u": 1, "time": "{}"}})", time))) << time;
+  }
 }
 
 }  // namespace

@@ -26,12 +26,13 @@ inline IndexedNetwork make_sample_network() {
 // Has the sources "pdc" and "mq", and the profile "home".
 inline TelemetryModel make_sample_model(std::string_view csv,
                                         StatusEncoding status_encoding = StatusEncoding::kSinglePoint) {
-  const IndexedNetwork network = make_sample_network();
   const TelemetryConfig config{
       .sources = {{"pdc", c37118::ClientOptions()}, {"mq", mqtt::ClientOptions{.status_encoding = status_encoding}}},
       .profiles = {{"home", {1, 4}}},
       .profile_utc_offset = std::chrono::hours(8)};
-  return {config, network, parse_point_map(csv, network)};
+  return {config, make_sample_network(), [csv](const IndexedNetwork& network, const PointCheck& check) {
+            return parse_point_map(csv, network, UnknownElements::kRefuse, check);
+          }};
 }
 
 }  // namespace gridse::ingest

@@ -25,7 +25,8 @@ class SwitchReconcilerTest : public testing::Test {
   SwitchRequest log_request() {
     SwitchRequest request = get_request();
     reconciler_.record_change({++version_, request.effective_time_ms, parse_logged_update(request.update_json),
-                               request.effective_time_ms, /*is_reported=*/true, parse_report_kind(request.request_id)});
+                               request.effective_time_ms, /*is_reported=*/true, parse_report_kind(request.request_id),
+                               parse_obsolete_time_ms(request.request_id)});
     return request;
   }
 
