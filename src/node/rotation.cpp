@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <fstream>
+#include <iterator>
 #include <utility>
 
 #include "common/file_io.h"
@@ -21,6 +23,8 @@ namespace fs = std::filesystem;
 constexpr std::string_view kTrustedFileName = "rotation-trusted.crt";
 constexpr std::string_view kIssuedFileName = "rotation-issued.crt";
 constexpr std::string_view kNextAuthorityFileName = "rotation.key";
+// One fingerprint per line.
+constexpr std::string_view kRevokedFileName = "revoked_fingerprints";
 
 // The secrets of one name replace each other, which those of different roles cannot.
 void check_single_role(const ClusterConfig& config, const std::string& name) {
@@ -72,12 +76,27 @@ std::string add_token_secret(const fs::path& site, const std::string& name) {
 
 std::size_t revoke_old_secrets(const fs::path& site, const std::string& name) {
   ClusterConfig config = load_site_config(site);
-  const std::size_t revoked_count = std::erase_if(
-      config.access_tokens, [&name, newest_secret = get_newest_secret(config, name)](const api::AccessToken& token) {
-        return token.name == name && token.secret != newest_secret;
-      });
+  const auto is_old = [&name, newest_secret = get_newest_secret(config, name)](const api::AccessToken& token) {
+    return token.name == name && token.secret != newest_secret;
+  };
+  if (is_site(site)) {
+    std::set<std::string> fingerprints = read_revoked_fingerprints(site);
+    for (const api::AccessToken& token : config.access_tokens) {
+      if (is_old(token)) {
+        fingerprints.insert(api::compute_token_fingerprint(token, config.secret));
+      }
+    }
+    write_file_atomically(site / kRevokedFileName, fmt::format("{}\n", fmt::join(fingerprints, "\n")),
+                          {.is_durable = true});
+  }
+  const std::size_t revoked_count = std::erase_if(config.access_tokens, is_old);
   save_tokens(site, config);
   return revoked_count;
+}
+
+std::set<std::string> read_revoked_fingerprints(const fs::path& site) {
+  std::ifstream file(site / kRevokedFileName);
+  return {std::istream_iterator<std::string>(file), std::istream_iterator<std::string>()};
 }
 
 AuthorityStep advance_authority_rotation(const fs::path& site, int validity_days) {

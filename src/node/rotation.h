@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <set>
 #include <string>
 
 namespace gridse::node {
@@ -13,6 +14,8 @@ namespace gridse::node {
 std::string add_token_secret(const std::filesystem::path& site, const std::string& name);
 // Removes every secret of the token `name` but the newest, and returns their number.
 std::size_t revoke_old_secrets(const std::filesystem::path& site, const std::string& name);
+// Returns the fingerprints of the secrets that revoke_old_secrets has removed from `site`.
+std::set<std::string> read_revoked_fingerprints(const std::filesystem::path& site);
 
 enum class AuthorityStep : std::uint8_t { kTrustNewAuthority, kIssueCertificates, kDistrustOldAuthority };
 

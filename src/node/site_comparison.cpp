@@ -10,6 +10,7 @@
 #include "common/input_error.h"
 #include "ingest/config.h"
 #include "node/config_file.h"
+#include "node/rotation.h"
 #include "node/site.h"
 
 namespace gridse::node {
@@ -30,11 +31,17 @@ std::set<std::string> list_fingerprints(const nlohmann::ordered_json& reported) 
 }
 
 // True if the gateway lacks no more than steps of `gridse rotate token` that have not been copied yet.
-bool is_behind_by_rotations_only(const ClusterConfig& config, const nlohmann::ordered_json& reported) {
+bool is_behind_by_rotations_only(const std::filesystem::path& site, const ClusterConfig& config,
+                                 const nlohmann::ordered_json& reported) {
   if (!std::ranges::includes(list_fingerprints(config), reported.at("current").get<std::set<std::string>>())) {
     return false;
   }
   const std::set<std::string> fingerprints = list_fingerprints(reported);
+  std::set<std::string> known_fingerprints = read_revoked_fingerprints(site);
+  known_fingerprints.merge(list_fingerprints(config));
+  if (!std::ranges::includes(known_fingerprints, fingerprints)) {
+    return false;
+  }
   std::map<std::pair<std::string, api::AccessRole>, std::vector<bool>> validity_by_grant;
   for (const api::AccessToken& token : config.list_tokens()) {
     validity_by_grant[{token.name, token.role}].push_back(
@@ -63,7 +70,7 @@ std::vector<std::string> list_site_differences(const std::filesystem::path& site
   for (const nlohmann::ordered_json& member : status.at("nodes")) {
     const std::string name = member.at("name");
     if (member.contains("token_fingerprints") &&
-        !is_behind_by_rotations_only(config, member.at("token_fingerprints"))) {
+        !is_behind_by_rotations_only(site, config, member.at("token_fingerprints"))) {
       differences.push_back(fmt::format("{} has other access tokens than {}", name, (site / kConfigFileName).string()));
     }
     if (member.contains("telemetry_sha256")) {

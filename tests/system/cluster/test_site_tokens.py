@@ -97,7 +97,6 @@ def test_status_does_not_advise_to_copy_an_outdated_site_file(deployment, run_gr
     assert "make that file current, and then copy it" in output
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a revocation that awaits its copy")
 def test_rotation_notices_a_second_secret_that_was_added_on_the_machines(deployment, run_gridse):
     client, machines = deployment
     add_desk_token(client)
@@ -105,8 +104,7 @@ def test_rotation_notices_a_second_secret_that_was_added_on_the_machines(deploym
         path = machine.directory / "cluster.toml"
         replace_file(path, path.read_text() + TOKEN_TABLE.replace(SECRET, "a" * 20))
     wait_for_status_code(client, "a" * 20, 200)
-    if run_gridse("rotate", "certificates", client.directory, check=False).returncode == 0:
-        pytest.fail("the next copy deletes the secret")
+    assert "other access tokens" in run_gridse("rotate", "certificates", client.directory, check=False).stderr
 
 
 def test_rotations_can_share_one_copy(deployment, run_gridse):
