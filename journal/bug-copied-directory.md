@@ -10,7 +10,7 @@ Files with absolute paths already exist, and an operator may also have written o
 | Evidence | Action |
 |---|---|
 | The paths are not `X/data` and `X/data/network.json`, the directory has no `data`, or X has data but is no cluster directory | The operator's own paths; kept |
-| X is this directory, its data is gone, or it has another `cluster_id` (missed at first; a tester, data3-5) | Made relative |
+| X is this directory, its data is gone ([now refused](bug-unmounted-data-disk.md)), or it has another `cluster_id` (missed at first; a tester, data3-5) | Made relative |
 | X is another cluster directory, and this one's logs are prefixes of its logs | A copy that has not run; made relative |
 | The same, but the logs have diverged | Refused, with both ways to go on |
 

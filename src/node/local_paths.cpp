@@ -30,7 +30,15 @@ bool restore_relative_paths(const fs::path& directory, ClusterConfig& config) {
       config.network_path != config.data_directory / kNetworkFileName || !fs::exists(directory / own_data_directory)) {
     return false;
   }
-  if (fs::exists(config.data_directory) && !fs::equivalent(config.data_directory, directory / own_data_directory)) {
+  // A moved directory cannot be distinguished from an outdated copy of the data on a disk that is not mounted.
+  if (!fs::exists(config.data_directory)) {
+    throw InputError(
+        "the data_directory {} does not exist. Mount its disk, or if {} is the newest data, delete the prefix {}/ from "
+        "the paths in {}",
+        config.data_directory.string(), (directory / own_data_directory).string(), original.string(),
+        (directory / kConfigFileName).string());
+  }
+  if (!fs::equivalent(config.data_directory, directory / own_data_directory)) {
     if (!fs::exists(original / kConfigFileName)) {
       return false;
     }

@@ -10,7 +10,8 @@
 namespace gridse::node {
 
 // Makes such paths relative, and returns whether it did. `config` is the result of load_site_config(directory). Throws
-// InputError if `directory` is a copy that has already run on the original's data, which is then newer than its own.
+// InputError if `directory` is a copy that has already run on the original's data, which is then newer than its own,
+// or if the original's data is absent.
 bool restore_relative_paths(const std::filesystem::path& directory, ClusterConfig& config);
 
 }  // namespace gridse::node

@@ -54,3 +54,15 @@ def test_moved_directory_ignores_a_new_cluster_at_its_old_path(start_cluster, tm
     start_cluster("--workers", 2).stop_process()
     start_cluster(name="moved")
     assert "data_directory = 'data'" in (directory / "cluster.toml").read_text()
+
+
+def test_start_without_the_data_disk_keeps_the_configuration(start_cluster, run_gridse, tmp_path):
+    cluster = start_cluster("--workers", 2)
+    cluster.stop_process()
+    write_absolute_paths(cluster.directory)
+    path = cluster.directory / "cluster.toml"
+    expected = path.read_text().replace(f"'{cluster.directory}/", f"'{tmp_path}/unmounted/")
+    path.write_text(expected)
+    process = run_gridse("up", "--data-dir", cluster.directory, "--period-ms", 123, check=False)
+    assert f"{tmp_path}/unmounted/data does not exist" in process.stderr
+    assert path.read_text() == expected
