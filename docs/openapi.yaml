@@ -1082,7 +1082,7 @@ components:
           required: [effective, confirmation, coordinators]
           properties:
             effective: {type: string, description: As in cluster.toml}
-            confirmation: {type: string, description: The retention_confirmation that permits the return to a shorter value}
+            confirmation: {type: string, description: The retention_confirmation that permits a shorter value}
             coordinators: {type: object, additionalProperties: {type: string}}
         streams:
           type: object

@@ -36,4 +36,4 @@ The same fix covers operator3-4, where an editor broke the hard links of a site 
 A coordinator's start has one more transaction.
 
 **What remains.** A value that was written into the site's file, but that no coordinator ever started with, counts as a new edit when it is copied, even if the machines got
-a longer one in between. The origin `unapplied_edit` of that test is an expected failure.
+a longer one in between. [A later fix](bug-unapplied-retention-edit.md) covers that.

@@ -11,7 +11,7 @@ that snapshot, and the next commit stores their gaps. That range is immutable, s
 | Count the whole earlier history as one gap | Can double the stores' size |
 | Expire nothing until the scan is complete | One lost archive would fill the stores |
 | Resume expiry at the first failed read | One election of etcd would delete the estimates |
-| **Resume it after 16 consecutive failed reads, at most one per commit** | Chosen. Expiry is then as before the fix, and the scan is still retried |
+| **Resume it after 16 consecutive failed reads, at most one per commit** | Chosen at first. [It lost estimates](bug-late-stores-expire-estimates.md), and was replaced |
 
 Cost: 3 bytes per commit record, or 8 until the scan. The stores grow, and a shorter retention waits, for the duration of one scan, which
 a restart of the coordinator begins again. It reads 256 records at a time, and was not timed on a long log. With `forever` nothing is read.

@@ -31,11 +31,14 @@ std::vector<Blob> BackupClient::read_blobs(const std::vector<BlobReference>& ref
 }
 
 TransferSummary BackupClient::restore_backup(const BackupDirectory& backup, bool allows_missing_blobs) {
-  const Checkpoint checkpoint = backup.load_checkpoint();
+  Checkpoint checkpoint = backup.load_checkpoint();
   const TransferSummary summary =
       backup.read_all_blobs(std::bind_front(&BackupClient::upload_blobs, this, compute_checkpoint_digest(checkpoint)));
   if (summary.missing_blobs.blob_count > 0 && !allows_missing_blobs) {
     throw MissingBlobError(summary.missing_blobs, "Restore another copy of the backup, or pass --allow-missing");
+  }
+  if (summary.missing_blobs.permanent_count > 0) {
+    backup.add_lost_versions(checkpoint);
   }
   post_message("/v1/restore/checkpoint", checkpoint);
   if (summary.missing_blobs.permanent_count > 0) {

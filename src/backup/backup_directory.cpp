@@ -67,6 +67,23 @@ Blob pair_with_content(BlobReference reference, std::string content) {
   return blob;
 }
 
+// `archives` are consecutive, and the first one starts with `first_version`.
+void find_lost_versions(storage::SegmentReader& reader, const std::vector<std::string>& archives,
+                        protocol::TopologyVersion first_version, protocol::BackupOmissions& omissions) {
+  for (const std::string& bytes : archives) {
+    const auto archive = protocol::decode_record<protocol::ArchiveRecord>(bytes);
+    if (const std::optional<std::string> content = reader.read_intact_blob(archive.archive()); !content) {
+      protocol::BackupOmissions::VersionRange& range = *omissions.add_lost_versions();
+      range.set_first_version(first_version);
+      range.set_last_version(archive.last_position());
+    } else if (archive.level() > 0) {
+      const auto children = protocol::decode_record<protocol::LogArchive>(*content);
+      find_lost_versions(reader, {children.records().begin(), children.records().end()}, first_version, omissions);
+    }
+    first_version = archive.last_position() + 1;
+  }
+}
+
 // One run of `gridse backup create`.
 class BackupUpdate {
  public:
@@ -79,6 +96,7 @@ class BackupUpdate {
   [[nodiscard]] const TransferSummary& get_summary() const { return summary_; }
 
   void copy_blobs(const Checkpoint& checkpoint, bool should_verify) {
+    first_retained_id_ = get_first_retained_id(checkpoint);
     should_verify = should_verify || !missing_.is_exhaustive();
     std::vector<TypedReference> retried_blobs;
     std::set<std::string> retried_digests;
@@ -111,8 +129,7 @@ class BackupUpdate {
 
   void save_checkpoint(const Checkpoint& checkpoint) {
     const std::string network_json = read_network(get_topology_head(checkpoint).record.model());
-    save_record(directory_ / kCheckpointFileName, checkpoint);
-    save_record(directory_ / kCheckpointCopyFileName, checkpoint);
+    write_checkpoint_files(checkpoint);
     // After them, so that the file is always one of the checkpoint's models.
     write_file_atomically(directory_ / kNetworkFileName, network_json, kWriteOptions);
     missing_.clear_accepted_digests();
@@ -122,10 +139,29 @@ class BackupUpdate {
       }
     }
     save_missing_blobs();
-    disk_->delete_snapshots_before(get_commit_head(checkpoint).record.first_retained_snapshot_id());
+    disk_->delete_snapshots_before(first_retained_id_);
   }
 
  private:
+  void write_checkpoint_files(const Checkpoint& checkpoint) const {
+    save_record(directory_ / kCheckpointFileName, checkpoint);
+    save_record(directory_ / kCheckpointCopyFileName, checkpoint);
+  }
+
+  // The previous checkpoint stays complete from the new limit on, and keeps at least its latest estimate.
+  void delete_expired_blobs() {
+    protocol::SnapshotId limit = first_retained_id_;
+    if (std::optional<Checkpoint> previous = find_checkpoint(directory_)) {
+      if (const protocol::CommitRecord head = get_commit_head(*previous).record; head.has_last_publication()) {
+        limit = std::min(limit, head.last_publication().snapshot_id());
+        previous->mutable_omissions()->set_first_retained_snapshot_id(
+            std::max(limit, get_first_retained_id(*previous)));
+        write_checkpoint_files(*previous);
+      }
+    }
+    disk_->delete_snapshots_before(limit);
+  }
+
   std::optional<std::string> read_intact_blob(const BlobReference& reference) {
     std::optional<std::string> content = disk_->read_blob(reference);
     return content && compute_digest(*content) == reference.digest() ? std::move(content) : std::nullopt;
@@ -153,7 +189,12 @@ class BackupUpdate {
                   [&](const Blob& blob) { return unwritten_keys_.erase(blob.reference().SerializeAsString()) == 0; });
     std::vector<const Blob*> pointers;
     std::ranges::transform(blobs, std::back_inserter(pointers), [](const Blob& blob) { return &blob; });
-    disk_->write_blobs(pointers);
+    try {
+      disk_->write_blobs(pointers);
+    } catch (const storage::DiskFullError&) {
+      delete_expired_blobs();
+      disk_->write_blobs(pointers);
+    }
     disk_->run_maintenance();
     summary_.add_blobs(blobs);
   }
@@ -195,6 +236,8 @@ class BackupUpdate {
   BackupSource& source_;
   std::shared_ptr<protocol::BlobDisk> disk_;
   MissingBlobList missing_;
+  // Of the checkpoint that is being copied.
+  protocol::SnapshotId first_retained_id_ = 0;
   std::set<std::string> unwritten_keys_;
   TransferSummary summary_;
 };
@@ -262,6 +305,17 @@ TransferSummary BackupDirectory::update_backup(BackupSource& source, bool should
 
 TransferSummary BackupDirectory::read_all_blobs(const std::function<void(std::vector<Blob>)>& visit_blobs) const {
   return read_blobs({.visit_blobs = visit_blobs});
+}
+
+void BackupDirectory::add_lost_versions(Checkpoint& checkpoint) const {
+  std::vector<std::string> archives;
+  for (const Checkpoint::Entry& entry : checkpoint.entries()) {
+    if (protocol::kTopologyLog.is_archive_key(entry.key())) {
+      archives.push_back(entry.value());
+    }
+  }
+  storage::SegmentReader reader(directory_ / kBlobDirectoryName);
+  find_lost_versions(reader, archives, protocol::kInitialTopologyVersion, *checkpoint.mutable_omissions());
 }
 
 TransferSummary BackupDirectory::verify_backup() const {

@@ -36,7 +36,8 @@ class BackupDirectory {
   explicit BackupDirectory(std::filesystem::path directory);
 
   // Copies what the backup lacks. With `should_verify`, also reads what it has and replaces corrupt blobs. If `source`
-  // lacks blobs, copies all others and then throws MissingBlobError.
+  // lacks blobs, copies all others and then throws MissingBlobError. If the disk fills, first deletes the estimates
+  // that have expired in `source`.
   TransferSummary update_backup(BackupSource& source, bool should_verify);
 
   // The remaining methods change no file.
@@ -45,6 +46,8 @@ class BackupDirectory {
   [[nodiscard]] Checkpoint load_checkpoint() const;
   // Passes every intact blob to `visit_blobs`.
   TransferSummary read_all_blobs(const std::function<void(std::vector<Blob>)>& visit_blobs) const;
+  // Adds the versions of each missing or corrupt archive of the topology log to the omissions of `checkpoint`.
+  void add_lost_versions(Checkpoint& checkpoint) const;
   // Throws MissingBlobError, or another std::runtime_error for a corrupt checkpoint or network.json.
   [[nodiscard]] TransferSummary verify_backup() const;
 

@@ -149,6 +149,11 @@ std::string MissingBlobs::format_message() const {
 MissingBlobError::MissingBlobError(const MissingBlobs& blobs, std::string_view consequence)
     : std::runtime_error(fmt::format("{}. {}", blobs.format_message(), consequence)) {}
 
+protocol::SnapshotId get_first_retained_id(const Checkpoint& checkpoint) {
+  return std::max(get_commit_head(checkpoint).record.first_retained_snapshot_id(),
+                  checkpoint.omissions().first_retained_snapshot_id());
+}
+
 void traverse_blobs(const Checkpoint& checkpoint, const BlobVisitor& visitor,
                     const std::vector<TypedReference>& additional_roots) {
   References references = additional_roots;
@@ -157,14 +162,14 @@ void traverse_blobs(const Checkpoint& checkpoint, const BlobVisitor& visitor,
       add_record_references(protocol::CalibrationProgress::descriptor(), entry.value(), references);
     }
     for (const protocol::LogKeys& log : {protocol::kCommitLog, protocol::kTopologyLog}) {
-      if (entry.key() >= log.get_archive_key(0) && entry.key() < log.get_archive_key(protocol::kEndPosition)) {
+      if (log.is_archive_key(entry.key())) {
         add_record_references(protocol::ArchiveRecord::descriptor(), entry.value(), references);
       } else if (entry.key().starts_with(log.prefix)) {
         add_record_references(get_message_type(log.record_type), entry.value(), references);
       }
     }
   }
-  Traversal(visitor, get_commit_head(checkpoint).record.first_retained_snapshot_id()).visit_references(references);
+  Traversal(visitor, get_first_retained_id(checkpoint)).visit_references(references);
 }
 
 const protobuf::Descriptor* find_content_type(const std::string& name) {

@@ -53,6 +53,8 @@ struct BlobVisitor {
   std::function<bool(const TypedReference&)> should_skip = [](const TypedReference&) { return false; };
 };
 
+protocol::SnapshotId get_first_retained_id(const Checkpoint& checkpoint);
+
 // Visits older snapshots first. Also starts from `additional_roots`.
 void traverse_blobs(const Checkpoint& checkpoint, const BlobVisitor& visitor,
                     const std::vector<TypedReference>& additional_roots = {});

@@ -10,6 +10,7 @@
 
 #include "cli/subcommand.h"
 #include "common/input_error.h"
+#include "protocol/timeouts.h"
 #include "storage/consensus/member_disk.h"
 
 namespace gridse::cli {
@@ -18,7 +19,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kPollInterval = 50ms;
-constexpr auto kAcceptanceTimeout = 3s;
+// A node that has just started first waits for the stores.
+constexpr auto kAcceptanceTimeout = 3s + protocol::kFailureTimeout;
 
 struct Arguments {
   std::vector<std::string> member_names;

@@ -79,8 +79,9 @@ protocol::ClusterDescription ClusterConfig::describe_cluster() const {
   // A cluster on one host has only one file, which no outdated copy replaces.
   if (std::ranges::adjacent_find(nodes, std::not_equal_to(), &NodeConfig::host) != nodes.end()) {
     cluster.retention_confirmation = retention_confirmation;
-    cluster.may_retention_predate_record =
-        initial_retention.empty() || parse_retention(initial_retention) == cluster.retention;
+    if (!initial_retention.empty()) {
+      cluster.initial_retention.emplace(parse_retention(initial_retention));
+    }
   }
   for (const NodeConfig& node : nodes) {
     cluster.nodes.push_back({.name = node.name, .role = node.role, .machine = node.machine});

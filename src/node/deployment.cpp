@@ -18,6 +18,7 @@
 #include "node/supervisor.h"
 #include "protocol/compiled_model.h"
 #include "protocol/failure_domains.h"
+#include "storage/directory.h"
 
 namespace gridse::node {
 
@@ -84,7 +85,8 @@ void run_machine(const fs::path& machine_directory) {
   const DirectoryLock lock(machine_directory);
   check_data_formats(config.data_directory, nodes);
   check_ports_available(nodes);
-  lock.sync_files();  // The tool that copied them probably did not, and the nodes need them after a power loss.
+  // The tool that copied the files may not have synced them, and the nodes need them after a power loss.
+  storage::sync_directory_tree(machine_directory);
 
   net::EventLoop loop;
   ClientFileWriter client_file(loop, machine_directory / kClientFileName, config);

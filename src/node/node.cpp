@@ -25,6 +25,7 @@
 #include "protocol/worker/worker.h"
 #include "storage/blob_disk.h"
 #include "storage/consensus_role.h"
+#include "storage/position_recorder.h"
 
 namespace gridse::node {
 namespace {
@@ -112,7 +113,8 @@ storage::ConsensusOptions make_consensus_options(const ClusterConfig& config, co
                                     .are_disks_never_restored = config.are_disks_never_restored,
                                     .etcd_path = config.etcd_path,
                                     .tls = tls,
-                                    .period = config.period};
+                                    .period = config.period,
+                                    .configured_stores = config.describe_cluster().get_node_names(NodeRole::kStore)};
   for (const NodeConfig& node : config.nodes) {
     if (node.role == NodeRole::kConsensus) {
       options.members.push_back({.name = node.name,
@@ -132,6 +134,9 @@ class Node {
         membership_follower_(protocol::make_membership_follower(environment_, cluster_, node.role)) {
     if (config.tls) {
       tls_.emplace(*config.tls, net::TlsSide::kServer);
+    }
+    if (node.role == NodeRole::kStore) {
+      position_recorder_.emplace(environment_, config.data_directory / node.name);
     }
     if (config.telemetry_path && node.role == NodeRole::kGateway) {
       telemetry_files_digest_ = compute_telemetry_digest(config, *config.telemetry_path);
@@ -169,7 +174,7 @@ class Node {
       environment_.send_message(sender, reply);
     } else if (message.has_membership()) {
       membership_follower_->handle_message(sender, message);
-    } else {
+    } else if (!position_recorder_ || !position_recorder_->handle_message(sender, message)) {
       role_->handle_message(sender, message);
     }
   }
@@ -198,6 +203,7 @@ class Node {
   std::optional<net::TlsLoader> tls_;
   Digest telemetry_files_digest_;
   std::unique_ptr<protocol::Role> membership_follower_;
+  std::optional<storage::PositionRecorder> position_recorder_;
 };
 
 // A starting node costs its peers TLS handshakes and reads. A local cluster starts all nodes together, so they do not

@@ -56,8 +56,6 @@ DirectoryLock::DirectoryLock(const std::filesystem::path& directory) : descripto
 
 DirectoryLock::~DirectoryLock() { close(descriptor_); }
 
-void DirectoryLock::sync_files() const { syncfs(descriptor_); }
-
 void check_ports_available(const std::vector<NodeConfig>& nodes) {
   for (const NodeConfig& node : nodes) {
     for (const net::Address& address : node.get_addresses()) {

@@ -18,9 +18,6 @@ class DirectoryLock {
   DirectoryLock(const DirectoryLock&) = delete;
   DirectoryLock& operator=(const DirectoryLock&) = delete;
 
-  // Makes every completed write to the directory's file system durable.
-  void sync_files() const;
-
  private:
   int descriptor_;
 };

@@ -50,6 +50,9 @@ std::vector<std::vector<Operation>> make_batches(const Checkpoint& checkpoint) {
     const bool is_head = key == kCommitLog.get_head_key() || key == kTopologyLog.get_head_key();
     (is_head ? heads : batches.back()).emplace_back(PutOperation{key, entry.value()});
   }
+  if (checkpoint.has_omissions()) {
+    heads.emplace_back(PutOperation{kOmissionsKey, encode_record(checkpoint.omissions())});
+  }
   batches.push_back(std::move(heads));
   return batches;
 }
@@ -112,7 +115,8 @@ Future<bool> restore_checkpoint(Environment& environment, const Checkpoint& chec
   return std::make_shared<Restore>(environment, checkpoint)->run_step({.on_success = {PutOperation{kBarrierKey}}});
 }
 
-std::string compute_checkpoint_digest(const Checkpoint& checkpoint) {
+std::string compute_checkpoint_digest(Checkpoint checkpoint) {
+  checkpoint.clear_omissions();
   return encode_hex(compute_digest(checkpoint.SerializeAsString()));
 }
 

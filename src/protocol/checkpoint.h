@@ -17,7 +17,7 @@ Future<Checkpoint> read_checkpoint(Environment& environment);
 Future<bool> restore_checkpoint(Environment& environment, const Checkpoint& checkpoint);
 
 // The result is hexadecimal.
-std::string compute_checkpoint_digest(const Checkpoint& checkpoint);
+std::string compute_checkpoint_digest(Checkpoint checkpoint);
 
 // The result is true if the cluster has no log, or one that was restored from the checkpoint with `checkpoint_digest`.
 Future<bool> check_restorable(Environment& environment, const std::optional<std::string>& checkpoint_digest);

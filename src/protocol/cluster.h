@@ -74,8 +74,8 @@ struct ClusterDescription {
   // If `retention` may be from an outdated file, it shortens the recorded one only if this equals
   // RetentionSettings.confirmation. Empty: no file can be outdated.
   std::optional<std::string> retention_confirmation;
-  // The cluster may have had `retention` before any coordinator recorded one.
-  bool may_retention_predate_record = true;
+  // The `retention` that the site was created with. The outer optional is empty for a site of 0.1.0 or 0.2.0.
+  std::optional<std::optional<Duration>> initial_retention;
   // Calibration samples one snapshot in this many, and runs a round whenever it has this many samples.
   int periods_per_calibration_sample = 10;
   int samples_per_calibration_round = 6;

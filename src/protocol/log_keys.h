@@ -17,6 +17,7 @@ inline constexpr const char* kBarrierKey = "gridse/barrier";
 inline constexpr const char* kCalibrationKey = "gridse/calibration";
 inline constexpr const char* kFreshnessKey = "gridse/freshness";
 inline constexpr const char* kLayoutsKey = "gridse/layouts";
+inline constexpr const char* kOmissionsKey = "gridse/omissions";
 inline constexpr const char* kPlacementKey = "gridse/placement";
 inline constexpr const char* kRestoreKey = "gridse/restore";
 inline constexpr const char* kRetentionKey = "gridse/retention";
@@ -46,6 +47,9 @@ struct LogKeys {
   }
   [[nodiscard]] std::string get_archive_key(LogPosition position) const {
     return fmt::format("{}/archive/{:019}", prefix, position);
+  }
+  [[nodiscard]] bool is_archive_key(const std::string& key) const {
+    return key >= get_archive_key(0) && key < get_archive_key(kEndPosition);
   }
 };
 

@@ -103,8 +103,11 @@ void advance_expiry(const ClusterDescription& cluster, Retention retention, cons
   }
   // A skip applies a shortened retention too, because full stores publish nothing until that has freed space.
   if (retention && record.has_last_publication()) {
-    first_retained_id = cluster.round_up_to_snapshot(
-        std::max(first_retained_id, compute_oldest_time_ms(record.last_publication().snapshot_id(), *retention, gaps)));
+    const std::int64_t time_ms = compute_oldest_time_ms(record.last_publication().snapshot_id(), *retention, gaps);
+    // Among the unscanned records, an unlisted gap of any duration may follow `time_ms`.
+    if (time_ms > get_last_unscanned_id(previous)) {
+      first_retained_id = cluster.round_up_to_snapshot(std::max(first_retained_id, time_ms));
+    }
   }
   std::erase_if(gaps, [&](const PublicationGap& gap) { return gap.next_snapshot_id() <= first_retained_id; });
   while (gaps.size() > kMaxGapCount) {

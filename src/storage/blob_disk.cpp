@@ -49,7 +49,7 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
     }
     // An empty write is a probe, and must fail on a full disk too.
     if (byte_count >= get_available_bytes()) {
-      throw std::runtime_error(fmt::format("{} has no space for {} bytes", directory_.string(), byte_count));
+      throw DiskFullError(fmt::format("{} has no space for {} bytes", directory_.string(), byte_count));
     }
     const std::scoped_lock lock(write_mutex_);
     for (const auto& batch : batches) {
@@ -175,6 +175,10 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
       ledger_.add_sample_blob(reference);
       return false;
     });
+    // The program that copied the segment may not have synced it. Any of its files may be absent.
+    for (const auto& suffix : kSegmentFileSuffixes) {
+      try_sync_path(get_segment_path(directory_, id).concat(suffix));
+    }
     const std::scoped_lock lock(write_mutex_);
     ledger_.mark_segment_checked(id);
     return lost_blob;

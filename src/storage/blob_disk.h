@@ -6,10 +6,16 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <stdexcept>
 
 #include "protocol/store/blob_disk.h"
 
 namespace gridse::storage {
+
+// A write would use the file system's reserve. Nothing of it was written.
+struct DiskFullError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
 
 // What happens to a segment whose index is corrupt, or does not match its log.
 enum class CorruptionPolicy : std::uint8_t {

@@ -11,7 +11,10 @@
 #include "common/input_error.h"
 #include "net/tls_loader.h"
 #include "protocol/idle_phase.h"
+#include "protocol/membership/membership.h"
 #include "protocol/messages.pb.h"
+#include "protocol/scheduling.h"
+#include "protocol/timeouts.h"
 #include "storage/consensus/member_run.h"
 #include "storage/etcd/peer_urls.h"
 #include "storage/etcd/wal_writer.h"
@@ -20,6 +23,7 @@ namespace gridse::storage {
 namespace {
 
 constexpr int kWaitReportTicks = 100;
+constexpr auto kStoreReplyTicks = protocol::kFailureTimeout.count() / MemberSupervisor::kTickIntervalMs;
 // By StartOrder::Kind.
 constexpr std::array kStartDescriptions = {"on its current log", "to rejoin the quorum", "as a voter of a recovery",
                                            "as a voter of a new cluster"};
@@ -68,6 +72,8 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
   void handle_message(const std::string& sender, const protocol::Envelope& message) override {
     if (message.has_consensus()) {
       supervisor_->handle_message(sender, message.consensus());
+    } else if (message.has_applied_position()) {
+      store_positions_[sender] = message.applied_position();
     }
   }
 
@@ -106,7 +112,7 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
       description += fmt::format(" ({})", view.describe_members());
     }
     if (const std::vector<std::string> names = view.list_blocking_members(); !names.empty()) {
-      const ExclusionEffect effect = describe_exclusion_effect(view.get_reports());
+      const ExclusionEffect effect = describe_exclusion_effect(view.get_reports(), store_positions_);
       description += fmt::format(
           ". Restore {}. {}. If you cannot restore, and accept that, run on {}: gridse consensus continue-without {}{} "
           "--data-dir {}",
@@ -140,8 +146,13 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     publish_exclusion_effect();
     if (is_voting()) {
       wait_tick_count_ = 0;
+      store_positions_.clear();
+      announce_applied_position();
       return;
     }
+    protocol::Envelope query;
+    query.set_applied_position_query(true);
+    broadcast_message(environment_, list_stores(), query);
     if (++wait_tick_count_ % kWaitReportTicks == 0) {
       spdlog::warn("{} is not ready: {}", options_.name, describe_wait());
     }
@@ -152,12 +163,30 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     }
   }
 
+  [[nodiscard]] std::vector<std::string> list_stores() const {
+    const protocol::Membership& membership = environment_.get_membership();
+    std::vector<std::string> names;
+    std::ranges::transform(membership.get_stores(), std::back_inserter(names), &protocol::NodeDescription::name);
+    return membership.get_record() ? names : options_.configured_stores;
+  }
+
+  void announce_applied_position() {
+    if (run_ && run_->get_applied_position().index() > 0 &&
+        std::exchange(announced_index_, run_->get_applied_position().index()) != run_->get_applied_position().index()) {
+      protocol::Envelope message;
+      *message.mutable_applied_position() = run_->get_applied_position();
+      broadcast_message(environment_, list_stores(), message);
+    }
+  }
+
+  // The command waits for the effect, which waits for the stores' positions.
   void publish_exclusion_effect() {
     const MemberView& view = supervisor_->get_view();
-    const bool is_blocked = !view.list_blocking_members().empty();
+    const bool is_blocked = !view.list_blocking_members().empty() &&
+                            (wait_tick_count_ >= kStoreReplyTicks || store_positions_.size() >= list_stores().size());
     if (std::exchange(has_exclusion_effect_, is_blocked) || is_blocked) {
-      disk_.write_exclusion_effect(is_blocked ? std::optional(describe_exclusion_effect(view.get_reports()))
-                                              : std::nullopt);
+      disk_.write_exclusion_effect(
+          is_blocked ? std::optional(describe_exclusion_effect(view.get_reports(), store_positions_)) : std::nullopt);
     }
   }
 
@@ -239,6 +268,8 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
   std::optional<JoinBarrier> barrier_;
   std::optional<ValueScrub> admission_scrub_;
   std::optional<net::TlsLoader> tls_;
+  AppliedPositions store_positions_;  // The replies since the member last voted.
+  std::uint64_t announced_index_ = 0;
   Digest run_authority_digest_;
   Digest certificate_digest_;         // Of etcd's copy, which follows the machine's file with a delay.
   bool has_exclusion_effect_ = true;  // An earlier process may have left the file.

@@ -39,6 +39,8 @@ struct ConsensusOptions {
   std::optional<net::TlsFiles> tls;
   // If set, a member rejoins only in the idle phase of this period.
   std::optional<protocol::Duration> period;
+  // The stores to query until the membership is known, which needs a quorum.
+  std::vector<std::string> configured_stores;
 
   // Throws InputError if there is no such member.
   [[nodiscard]] const ConsensusMember& get_member(const std::string& member_name) const;

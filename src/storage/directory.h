@@ -4,6 +4,7 @@
 // std::system_error.
 
 #include <filesystem>
+#include <string_view>
 
 namespace gridse::storage {
 
@@ -17,6 +18,15 @@ void check_data_format(const std::filesystem::path& node_directory);
 
 // Makes the content of a file, or the entries of a directory, durable.
 void sync_path(const std::filesystem::path& path);
+// Returns errno, or 0, instead of throwing.
+int try_sync_path(const std::filesystem::path& path);
+
+// Syncs `directory`, its parents and everything below it, except the segments, which a store syncs when it checks them.
+// Unlike syncfs, it does not flush other programs' files. It skips a file that it cannot sync, and does not throw.
+void sync_directory_tree(const std::filesystem::path& directory);
+
+// Writes `content` at the start of the file, which it creates if necessary. Does not truncate, sync or throw.
+void overwrite_file(const std::filesystem::path& path, std::string_view content);
 
 // Extends the file with allocated zeros to at least `byte_count` bytes.
 void preallocate_file(const std::filesystem::path& path, std::size_t byte_count);

@@ -103,6 +103,9 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
     if (report.has_tls() && std::chrono::seconds(report.tls().expiry_time_s()) < wall_time) {
       problems.push_back(name + ": a certificate has expired, so new connections fail");
     }
+    for (const std::string& problem : report.problems()) {
+      problems.push_back(fmt::format("{}: {}", name, problem));
+    }
   }
   for (const auto& [name, store] : status.stores) {
     if (!store.write_error().empty()) {

@@ -77,6 +77,8 @@ class Coordinator final : public Role {
   void fill_report(NodeReport& report) const override {
     report.set_unready_reason(describe_unreadiness());
     context_.retention.fill_report(report);
+    model_upgrader_.fill_report(report);
+    topology_writer_.fill_report(report);
     if (newest_topology_) {
       *report.mutable_streams() = context_.streams.make_report(
           *newest_topology_, context_.view.get_decided_snapshot_id(), context_.get_cutoffs().inputs);
@@ -123,6 +125,7 @@ class Coordinator final : public Role {
       return;
     }
     if (context_.view.get_heads().topology) {
+      context_.omissions.start_loading();
       committer_.advance_committer();
     }
     model_upgrader_.advance_upgrader();

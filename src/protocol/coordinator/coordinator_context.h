@@ -12,6 +12,7 @@
 #include "protocol/cluster_view.h"
 #include "protocol/coordinator/freshness_tracker.h"
 #include "protocol/coordinator/gap_scanner.h"
+#include "protocol/coordinator/omission_tracker.h"
 #include "protocol/coordinator/retention_tracker.h"
 #include "protocol/coordinator/store_monitor.h"
 #include "protocol/coordinator/stream_monitor.h"
@@ -51,6 +52,7 @@ struct CoordinatorContext {
   StreamMonitor streams{cluster};
   RetentionTracker retention{environment, cluster};
   GapScanner gap_scanner{cluster, view.get_log_reader()};
+  OmissionTracker omissions{environment};
 };
 
 }  // namespace gridse::protocol

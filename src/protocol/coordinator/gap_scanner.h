@@ -12,9 +12,8 @@ class GapScanner {
  public:
   GapScanner(const ClusterDescription& cluster, LogReader& log) : cluster_(cluster), log_(log) {}
 
-  // Adds the unlisted gaps to `head` if the scan is complete, and otherwise starts or resumes it. Returns false if
-  // expiry must wait for the scan. It does not wait while reads keep failing: a lost archive would fill the stores.
-  bool complete_gaps(CommitRecord& head);
+  // Adds the unlisted gaps to `head` if the scan is complete, and otherwise starts or resumes it.
+  void complete_gaps(CommitRecord& head);
 
  private:
   void read_page(SnapshotId last_snapshot_id);
@@ -25,8 +24,7 @@ class GapScanner {
   // The last published record before that snapshot, with the gaps since the start of the scan.
   CommitRecord last_published_record_;
   bool is_read_in_flight_ = false;
-  // Consecutive. A read is retried once per head, so an outage of etcd counts once.
-  int failed_read_count_ = 0;
+  // A failed read is retried once per head.
   SnapshotId attempted_head_id_ = 0;
 };
 

@@ -114,8 +114,11 @@ void append_commit(CoordinatorContext& context, CommitRecord record, Callback ca
   const std::optional<CommitEntry>& head = context.view.get_heads().commit;
   CommitRecord previous = head ? head->record : CommitRecord();
   const Retention retention = context.retention.get_retention();
-  const bool may_expire = retention && context.gap_scanner.complete_gaps(previous);
-  advance_expiry(context.cluster, may_expire ? retention : std::nullopt, previous, record);
+  if (retention) {
+    context.gap_scanner.complete_gaps(previous);
+  }
+  context.omissions.apply_expiry(previous);
+  advance_expiry(context.cluster, retention, previous, record);
   const std::optional<TopologyEntry>& topology = context.view.get_heads().topology;
   const bool compares_topology = !topology || topology->record.effective_snapshot_id() <= record.snapshot_id();
   append_records<CommitRecord>(context, {kCommitLog, &LogHeads::commit, &Envelope::mutable_commit_notice},

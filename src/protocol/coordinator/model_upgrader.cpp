@@ -39,6 +39,20 @@ bool ModelUpgrader::uses_outdated_model(SnapshotId undecided_snapshot_id) const 
   return !is_cancelled_ && record != nullptr && record->compiler_version() != kCompilerVersion;
 }
 
+void ModelUpgrader::fill_report(NodeReport& report) const {
+  const std::optional<TopologyEntry>& head = context_.view.get_heads().topology;
+  if (!failure_reason_.empty() && head && head->record.compiler_version() != kCompilerVersion) {
+    report.add_problems(describe_failure());
+  }
+}
+
+std::string ModelUpgrader::describe_failure() const {
+  return fmt::format(
+      "cannot compile the model of topology version {} again: {}; {} until `gridse model activate` has run",
+      model_version_, failure_reason_,
+      is_cancelled_ ? "estimates use the plans of an earlier release, and may be wrong," : "snapshots are skipped");
+}
+
 void ModelUpgrader::read_blobs(std::vector<BlobReference> references,
                                std::function<void(std::vector<std::string>)> callback) {
   context_.blobs.get_blobs(std::move(references), kModelTransferTimeout,
@@ -47,6 +61,7 @@ void ModelUpgrader::read_blobs(std::vector<BlobReference> references,
                              for (std::optional<std::string>& content : results) {
                                if (!content) {
                                  has_attempt_ = false;
+                                 failure_reason_ = "no store returns one of its blobs";
                                  return;
                                }
                                contents.push_back(*std::move(content));
@@ -83,6 +98,7 @@ void ModelUpgrader::read_network(const Model& model) {
 }
 
 void ModelUpgrader::store_model(std::vector<Blob> blobs) {
+  failure_reason_.clear();
   TopologyRequest request;
   request.set_request_id(fmt::format("gridse-upgrade-{}", model_version_));
   request.set_model_version(model_version_);
@@ -99,11 +115,9 @@ void ModelUpgrader::store_model(std::vector<Blob> blobs) {
 }
 
 void ModelUpgrader::cancel_upgrade(std::string_view reason) {
-  spdlog::warn(
-      "cannot compile the model of topology version {} again: {}; estimates use the plans of an earlier release, and "
-      "may be wrong, until `gridse model activate` has run",
-      model_version_, reason);
+  failure_reason_ = reason;
   is_cancelled_ = true;
+  spdlog::warn("{}", describe_failure());
   is_upgrading_ = false;
 }
 

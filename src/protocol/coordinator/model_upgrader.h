@@ -16,6 +16,7 @@ class ModelUpgrader {
   [[nodiscard]] bool is_upgrading() const { return is_upgrading_; }
   // Whether the snapshot's model is one that this class replaces. False until its topology record is loaded.
   [[nodiscard]] bool uses_outdated_model(SnapshotId undecided_snapshot_id) const;
+  void fill_report(NodeReport& report) const;
 
  private:
   // After a timeout, the next call of advance_upgrader starts again.
@@ -23,6 +24,7 @@ class ModelUpgrader {
   void read_network(const Model& model);
   void store_model(std::vector<Blob> blobs);
   void cancel_upgrade(std::string_view reason);
+  [[nodiscard]] std::string describe_failure() const;
 
   CoordinatorContext& context_;
   TopologyWriter& writer_;
@@ -34,6 +36,8 @@ class ModelUpgrader {
   std::set<std::string> unwritable_stores_;
   // Its model is durable.
   std::optional<TopologyRequest> request_;
+  // Of the cancellation, or of a timeout since the last compilation.
+  std::string failure_reason_;
   bool is_cancelled_ = false;
   bool is_upgrading_ = false;
 };

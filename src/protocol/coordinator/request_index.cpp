@@ -18,6 +18,15 @@ void RequestIndex::add_record(const TopologyRecord& record, Duration monotonic_t
   }
 }
 
+void RequestIndex::skip_versions(TopologyVersion last_version, Duration monotonic_time) {
+  TopologyRecord record;
+  record.set_first_recognized_version(first_version_);
+  while (get_next_version() <= last_version) {
+    record.set_version(get_next_version());
+    add_record(record, monotonic_time);
+  }
+}
+
 void RequestIndex::discard_old_versions(const TopologyRecord& head) {
   const TopologyVersion oldest_arrival = get_first_recognized_version(head) - 1;
   if (oldest_arrival < first_version_ || oldest_arrival >= get_next_version()) {

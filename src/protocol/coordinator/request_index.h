@@ -21,6 +21,8 @@ class RequestIndex {
   [[nodiscard]] TopologyVersion get_next_version() const { return first_version_ + std::ssize(entries_); }
   // Ignores any version but the next.
   void add_record(const TopologyRecord& record, Duration monotonic_time);
+  // Adds the versions up to `last_version` without their request IDs.
+  void skip_versions(TopologyVersion last_version, Duration monotonic_time);
   // Keeps the window of every arrival that is not outdated at `head`.
   void discard_old_versions(const TopologyRecord& head);
 

@@ -18,8 +18,10 @@ bool retains_more_than(const CommitRecord& head, Retention retention) {
          head.last_publication().snapshot_id() - head.first_retained_snapshot_id() > retention->count();
 }
 
+std::int64_t encode_retention(Retention retention) { return retention.value_or(Duration(0)).count(); }
+
 bool is_former_value(const RetentionSettings& settings, Retention retention) {
-  return retention && std::ranges::count(settings.former_retention_ms(), retention->count()) > 0;
+  return std::ranges::count(settings.former_retention_ms(), encode_retention(retention)) > 0;
 }
 
 }  // namespace
@@ -53,10 +55,10 @@ void RetentionTracker::write_setting(const CommitRecord& head) {
   if (settings_.retention_ms().count(name) > 0 && retention == previous && !settings.confirmation().empty()) {
     return;
   }
-  if (previous && previous != retention && !is_former_value(settings, previous)) {
-    settings.add_former_retention_ms(previous->count());
+  if (entries.count(name) > 0 && previous != retention && !is_former_value(settings, previous)) {
+    settings.add_former_retention_ms(encode_retention(previous));
   }
-  entries[name] = retention.value_or(Duration(0)).count();
+  entries[name] = encode_retention(retention);
   const bool is_complete = std::ranges::all_of(coordinator_names, [&](const std::string& coordinator_name) {
     return get_coordinator_retention(settings, coordinator_name) == retention;
   });
@@ -93,10 +95,13 @@ Retention RetentionTracker::choose_own_retention(const RetentionSettings& settin
   const std::string& name = environment_.get_node_name();
   const std::optional<std::string>& confirmation = cluster_.retention_confirmation;
   const bool is_confirmed = !confirmation || (!confirmation->empty() && *confirmation == settings.confirmation());
-  const bool may_be_outdated = cluster_.may_retention_predate_record || is_former_value(settings, cluster_.retention);
-  return is_confirmed || !may_be_outdated || settings.retention_ms().count(name) == 0
+  const Retention recorded = get_coordinator_retention(settings, name);
+  // A first change cannot revert another one. The twin may have applied it already.
+  const bool is_first_change = cluster_.initial_retention && *cluster_.initial_retention == recorded &&
+                               settings.former_retention_ms_size() == (is_former_value(settings, recorded) ? 1 : 0);
+  return is_confirmed || is_first_change || settings.retention_ms().count(name) == 0
              ? cluster_.retention
-             : select_longer_retention(cluster_.retention, get_coordinator_retention(settings, name));
+             : select_longer_retention(cluster_.retention, recorded);
 }
 
 }  // namespace gridse::protocol

@@ -3,9 +3,8 @@
 // Records this coordinator's retention in etcd, and knows the others'. A commit that may expire an estimate compares
 // the revision of that key, so it never acts on an outdated setting (journal/bug-retention-reverts.md).
 //
-// An outdated copy of cluster.toml can equal an edited one. So a shorter retention that the cluster may have had
-// before applies only with a confirmation, which is valid for one change
-// (journal/bug-copied-file-shortens-retention.md).
+// An outdated copy of cluster.toml can equal an edited one. So once the retention has been changed, a shorter one
+// applies only with a confirmation, which is valid for one change (journal/bug-unapplied-retention-edit.md).
 
 #include "protocol/node_report.pb.h"
 #include "protocol/retention.h"

@@ -62,6 +62,13 @@ bool TopologyWriter::has_pending_change(SnapshotId snapshot_id) const {
          }) != nullptr;
 }
 
+void TopologyWriter::fill_report(NodeReport& report) const {
+  if (unreadable_version_ == index_.get_next_version()) {
+    report.add_problems(
+        fmt::format("cannot read topology version {}, and accepts no change without it", index_.get_next_version()));
+  }
+}
+
 void TopologyWriter::advance_writer() {
   const LogHeads& heads = context_.view.get_heads();
   if (!heads.topology) {
@@ -156,12 +163,19 @@ void TopologyWriter::index_new_versions(const TopologyRecord& head) {
   }
   index_.discard_old_versions(head);
   index_.require_version(std::max(first_version, kInitialTopologyVersion));
+  // The read comes first, because another copy of the backup may have supplied the archive.
+  if (unreadable_version_ == index_.get_next_version()) {
+    index_.skip_versions(
+        std::min(context_.omissions.find_last_lost_version(index_.get_next_version()).value_or(0), head.version() - 1),
+        context_.environment.get_monotonic_time());
+  }
   const TopologyVersion next_version = index_.get_next_version();
   if (next_version > head.version() || std::exchange(is_indexing_, true)) {
     return;
   }
-  context_.view.read_versions(next_version, head.version(), [this](const std::vector<TopologyRecord>& records) {
+  context_.view.read_versions(next_version, head.version(), [this, next_version](const auto& records) {
     is_indexing_ = false;
+    unreadable_version_ = records.empty() ? std::optional(next_version) : std::nullopt;
     context_.trigger.schedule_run(records.empty() ? kRetryDelay : Duration(0));
     for (const TopologyRecord& record : records) {
       index_.add_record(record, context_.environment.get_monotonic_time());

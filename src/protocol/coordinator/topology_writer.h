@@ -34,6 +34,7 @@ class TopologyWriter {
   // Whether a change that can still apply to the snapshot, unless that is frozen, is waiting to be appended.
   [[nodiscard]] bool has_pending_change(SnapshotId snapshot_id) const;
   [[nodiscard]] bool has_model() const { return !planners_.empty(); }
+  void fill_report(NodeReport& report) const;
 
  private:
   void create_initial_version();
@@ -79,6 +80,8 @@ class TopologyWriter {
   std::map<Digest, BlobReference> stored_updates_;
   bool is_step_in_flight_ = false;
   bool is_indexing_ = false;
+  // The version that the last read for the index has failed to return.
+  std::optional<TopologyVersion> unreadable_version_;
   bool is_reading_repeated_requests_ = false;
 };
 

@@ -140,12 +140,7 @@ fs::path MemberDisk::move_log(const std::string& name) {
 }
 
 void MemberDisk::record_progress(std::uint64_t applied_index, std::int64_t wall_time_ms) {
-  const fs::path path = directory_ / kProgressName;
-  std::fstream file(path, std::ios::in | std::ios::out);
-  if (!file) {
-    file.open(path, std::ios::out);
-  }
-  file << format_progress({applied_index, wall_time_ms}) << '\n';
+  overwrite_file(directory_ / kProgressName, format_progress({applied_index, wall_time_ms}) + '\n');
 }
 
 void MemberDisk::mark_redundant() { set_marker(directory_ / kRedundantMarkerName, true); }

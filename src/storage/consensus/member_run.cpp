@@ -107,6 +107,12 @@ void MemberRun::handle_status(const MemberStatus& status) {
     continuity_.record_progress(status.term, status.committed_index);
     disk_.record_progress(status.applied_index, get_wall_time_ms());
   }
+  if (has_leader && status.is_leader) {
+    applied_position_.set_cluster_id(status.cluster_id);
+    applied_position_.set_term(status.term);
+    applied_position_.set_index(status.applied_index);
+    applied_position_.set_wall_time_ms(get_wall_time_ms());
+  }
   if (has_leader && !scrub_) {
     scrub_values();
   }

@@ -22,6 +22,8 @@ class MemberRun {
 
   // Returns why this member's database is not known to equal the others', or an empty string.
   [[nodiscard]] std::string describe_database_problem() const;
+  // Its index is 0 until the member has been the leader.
+  [[nodiscard]] const protocol::AppliedPosition& get_applied_position() const { return applied_position_; }
 
  private:
   void start_etcd();
@@ -43,6 +45,7 @@ class MemberRun {
   MemberSupervisor& supervisor_;
   StartOrder order_;
   MemberDisk disk_;
+  protocol::AppliedPosition applied_position_;
   bool is_verified_ = false;
   int unconfirmed_poll_count_ = 0;
   bool is_confirmation_pending_ = false;

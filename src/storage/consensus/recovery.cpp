@@ -65,6 +65,18 @@ LogPosition find_fork_position(const LogHistory& first, const LogHistory& second
   return positions.empty() ? LogPosition() : std::ranges::min(positions);  // Without a fork, they are unrelated.
 }
 
+// A quorum has stored the leader's term and the applied entry, and `reports` are a quorum too. Indexes are comparable
+// only within one history, but a fork's term exceeds all earlier ones.
+bool is_position_lost(const protocol::AppliedPosition& position, const LogSummary& newest_log,
+                      const MemberReports& reports) {
+  const auto is_waiting = [](const auto& report) { return report.second.phase() == ConsensusMessage::WAITING; };
+  if (!std::ranges::all_of(reports, is_waiting)) {
+    return false;  // The summary of a running member has no position.
+  }
+  return count_logs(reports, [&](const LogSummary& log) { return log.term() >= position.term(); }) == 0 ||
+         (position.cluster_id() == newest_log.history().cluster_id() && position.index() > newest_log.last_index());
+}
+
 }  // namespace
 
 bool is_log_lost(const LogSummary& log) {
@@ -135,11 +147,9 @@ RecoveryPlan plan_recovery(const MemberReports& reports, std::size_t member_coun
   return plan;
 }
 
-ExclusionEffect describe_exclusion_effect(const MemberReports& reports) {
-  const auto format_time = [](const LogSummary& log) {
-    return log.last_vote_time_ms() == 0
-               ? "an unknown time"
-               : fmt::format("{:%F %T} UTC", fmt::gmtime(std::time_t{log.last_vote_time_ms() / 1000}));
+ExclusionEffect describe_exclusion_effect(const MemberReports& reports, const AppliedPositions& positions) {
+  const auto format_time = [](std::int64_t time_ms) {
+    return time_ms == 0 ? "an unknown time" : fmt::format("{:%F %T} UTC", fmt::gmtime(std::time_t{time_ms / 1000}));
   };
   const auto& [newest_name, newest_message] =
       *std::ranges::max_element(reports, {}, [](const auto& report) { return get_last_position(report.second.log()); });
@@ -147,14 +157,23 @@ ExclusionEffect describe_exclusion_effect(const MemberReports& reports) {
       .description =
           fmt::format("Continuing drops every estimate and topology change that the log of {} lacks. That member "
                       "is known to have voted until {}",
-                      newest_name, format_time(newest_message.log()))};
+                      newest_name, format_time(newest_message.log().last_vote_time_ms()))};
   for (const auto& [name, message] : reports) {
     if (is_log_lost(message.log())) {
       effect.has_lost_log = true;
-      effect.description +=
-          fmt::format(". The log of {} is {}, and may have had later ones, until {}", name,
-                      LogSummary::Condition_Name(message.log().condition()), format_time(message.log()));
+      effect.description += fmt::format(". The log of {} is {}, and may have had later ones, until {}", name,
+                                        LogSummary::Condition_Name(message.log().condition()),
+                                        format_time(message.log().last_vote_time_ms()));
     }
+  }
+  const auto later = std::ranges::find_if(positions, [&log = newest_message.log(), &reports](const auto& entry) {
+    return is_position_lost(entry.second, log, reports);
+  });
+  if (later != positions.end()) {
+    effect.has_lost_log = true;
+    effect.description +=
+        fmt::format(". That log lacks committed records, as an old copy does: {} has seen the cluster commit until {}",
+                    later->first, format_time(later->second.wall_time_ms()));
   }
   return effect;
 }

@@ -43,15 +43,18 @@ protocol::RecoveryPlan plan_recovery(const MemberReports& reports, std::size_t m
 
 // What an operator is told before a forced recovery.
 struct ExclusionEffect {
-  // A remaining log is empty or corrupt, so a loss is likely.
+  // A remaining log is empty or corrupt, or a store has seen a later position, so a loss is likely.
   bool has_lost_log = false;
   std::string description;
 
   bool operator==(const ExclusionEffect&) const = default;
 };
 
+// By the name of the store that has recorded it.
+using AppliedPositions = std::map<std::string, protocol::AppliedPosition>;
+
 // `reports` satisfy can_force_recovery.
-ExclusionEffect describe_exclusion_effect(const MemberReports& reports);
+ExclusionEffect describe_exclusion_effect(const MemberReports& reports, const AppliedPositions& positions);
 
 bool have_same_forks(const protocol::LogHistory& first, const protocol::LogHistory& second);
 

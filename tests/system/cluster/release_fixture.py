@@ -46,8 +46,8 @@ ROLE_PORTS = {
 
 
 @contextlib.contextmanager
-def run_cluster(binary, directory, backup=None):
-    """Yield a ready cluster, which has the data of `backup` if that is given."""
+def run_cluster(binary, directory, backup=None, awaits_readiness=True):
+    """Yield a cluster, which has the data of `backup` if that is given."""
     with reserve_ports() as base_port:
         config = CONFIG + ("await_restore = true\n" if backup else "")
         ports = itertools.count(base_port)
@@ -59,7 +59,8 @@ def run_cluster(binary, directory, backup=None):
             if backup:
                 wait_until(cluster.cluster_file.exists, "cluster.json exists")
                 subprocess.run([binary, "backup", "restore", backup, "--cluster", cluster.cluster_file], check=True)
-            cluster.wait_until_ready()
+            if awaits_readiness:
+                cluster.wait_until_ready()
             yield cluster
 
 

@@ -6,12 +6,13 @@ import json
 import re
 import shutil
 import sqlite3
+import tarfile
 
 import pytest
 
 from .conftest import HOSTS
 from .harness import ClusterClient, wait_until
-from .release_fixture import CHANGE_COUNT
+from .release_fixture import CHANGE_COUNT, FIXTURE_DIRECTORY, run_cluster
 
 PERMANENT_SEGMENT = "store/blobs-v3/0.blobs"
 
@@ -131,7 +132,6 @@ def test_activation_of_the_current_model_replaces_a_lost_blob(depth, start_clust
     assert "gridse model activate" in restore.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the request IDs in that archive are unknown")
 def test_changes_are_accepted_without_a_recent_archive_of_the_log(start_cluster, run_gridse, network_file, tmp_path):
     backup = tmp_path / "backup"
     load_id = json.loads(network_file.read_text())["data"]["sym_load"][0][0]
@@ -151,9 +151,28 @@ def test_changes_are_accepted_without_a_recent_archive_of_the_log(start_cluster,
     command = ("backup", "restore", backup, "--allow-missing", "--cluster", restored.cluster_file)
     assert "to accept topology changes" in run_gridse(*command, check=False).stderr
     restored.wait_until_ready()
-    response = restored.send_request("POST", "/v1/topology/changes", json={"request_id": "new", "update": update})
-    if not response.ok:
-        pytest.fail(response.text)
+
+    def send_change(request_id):
+        change = {"request_id": request_id, "update": update}
+        response = wait_until(
+            lambda: restored.send_request("POST", "/v1/topology/changes", json=change), "it is logged"
+        )
+        return response.json()["topology_version"]
+
+    new_version = send_change("new")
+    assert send_change(str(CHANGE_COUNT - 1)) < new_version == send_change("new")
+
+
+def test_status_reports_an_unreadable_archive_that_blocks_changes(gridse_binary, run_gridse, tmp_path):
+    with tarfile.open(FIXTURE_DIRECTORY / "0.2.0.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    segment = tmp_path / "data/store-0/blobs-v3/0.blobs"
+    for content in read_segment(segment).values():
+        if b"TopologyRecord" in content:
+            corrupt_content(segment, content)
+    with run_cluster(gridse_binary, tmp_path, awaits_readiness=False) as cluster:
+        command = ("status", "--cluster", cluster.cluster_file)
+        wait_until(lambda: "accepts no change" in run_gridse(*command, check=False).stdout, "the status says so")
 
 
 def test_data_of_another_cluster_is_refused_or_moved_aside_for_a_restore(

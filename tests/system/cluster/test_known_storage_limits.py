@@ -1,6 +1,7 @@
 """Limits of the storage that are known issues."""
 
 import contextlib
+import re
 import shutil
 import signal
 
@@ -26,11 +27,11 @@ def test_estimate_survives_a_lagging_store_a_lost_disk_and_a_failed_store(start_
         raise LookupError(f"estimate {snapshot_id} is unreadable")
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="the survivors' disks are those of an earlier power loss")
-def test_continuing_on_an_old_disk_keeps_the_estimates(deployment, run_gridse, tmp_path):
+def restart_with_old_copy(deployment, tmp_path, relative_path):
+    """Return an estimate that only the stopped member has, and the command that continues without that member."""
     client, machines = deployment
     lagging, restored, absent = machines
-    data_directory = restored.directory / "data/consensus-1"
+    data_directory = restored.directory / relative_path
     wait_until(lambda: client.send_request("GET", "/v1/status").json()["healthy"], "the cluster is healthy")
     lagging.stop_process()
     restored.stop_process()
@@ -45,7 +46,38 @@ def test_continuing_on_an_old_disk_keeps_the_estimates(deployment, run_gridse, t
     for machine in (lagging, restored):
         delete_boot_records(machine.directory, *machine.get_pids())
         machine.start_process()
-    command = ("consensus", "continue-without", "consensus-2", "--data-dir", data_directory)
+    return expected, (
+        "consensus",
+        "continue-without",
+        "consensus-2",
+        "--data-dir",
+        restored.directory / "data/consensus-1",
+    )
+
+
+def test_store_shows_that_a_consensus_disk_is_old(deployment, run_gridse, tmp_path):
+    client, _ = deployment
+    _, command = restart_with_old_copy(deployment, tmp_path, "data/consensus-1")
+
+    def read_status():
+        return run_gridse("status", "--cluster", client.cluster_file, check=False).stdout
+
+    pattern = "consensus-1 is not ready.*store-1 has seen the cluster commit.*--accept-loss"
+    wait_until(lambda: re.search(pattern, read_status()), "the status names the loss")
+
+    def is_refused():
+        result = run_gridse(*command, check=False)
+        assert result.returncode != 0
+        return "add --accept-loss" in result.stderr
+
+    wait_until(is_refused, "the command names the loss")
+    wait_until(lambda: run_gridse(*command, "--accept-loss", check=False).returncode == 0, "the loss is accepted")
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="the survivors' disks are those of an earlier power loss")
+def test_continuing_on_an_old_disk_keeps_the_estimates(deployment, run_gridse, tmp_path):
+    client, _ = deployment
+    expected, command = restart_with_old_copy(deployment, tmp_path, "data")
     wait_until(lambda: run_gridse(*command, check=False).returncode == 0, "the command is accepted")
 
     def read_outcome():

@@ -39,12 +39,7 @@ def wait_for_retention(client, retention):
     )
 
 
-UNAPPLIED_EDIT = pytest.mark.xfail(strict=True, raises=LookupError, reason="a value that never applied looks new")
-
-
-@pytest.mark.parametrize(
-    "origin", ["rotation", "editor", "release_0_2_0", pytest.param("unapplied_edit", marks=UNAPPLIED_EDIT)]
-)
+@pytest.mark.parametrize("origin", ["rotation", "editor", "release_0_2_0", "unapplied_edit"])
 def test_site_files_do_not_shorten_the_retention(
     run_gridse, network_file, base_port, start_supervisor, tmp_path, origin
 ):
@@ -76,8 +71,6 @@ def test_site_files_do_not_shorten_the_retention(
     with client.start_replay():
         for _ in range(4):
             client.wait_for_next_estimate()
-        if client.send_request("GET", path).status_code == 410:
-            raise LookupError("the copied retention has expired the estimate")
         assert client.send_request("GET", path).status_code == 200
         status = read_status(client)
         assert status["retention"]["effective"] == "forever"
@@ -93,11 +86,17 @@ def test_site_files_do_not_shorten_the_retention(
         def shorten_retention(directory):
             file = directory / "cluster.toml"
             set_retention(file, "2s")
-            if origin != "rotation":  # Only there has the cluster never had that value.
-                file.write_text(f'retention_confirmation = "{confirmation}"\n{file.read_text()}')
+            file.write_text(f'retention_confirmation = "{confirmation}"\n{file.read_text()}')
 
         restart_machines(client, machines, shorten_retention)
         wait_until(lambda: client.send_request("GET", path).status_code == 410, "an edit shortens the retention")
+
+
+def test_first_change_of_the_retention_needs_no_confirmation(deployment):
+    client, machines = deployment
+    wait_until(lambda: read_status(client).get("retention", {}).get("confirmation"), "the retention is recorded")
+    restart_machines(client, machines, lambda directory: set_retention(directory / "cluster.toml", "1h"))
+    wait_for_retention(client, "1h")
 
 
 def test_rotation_refuses_to_revert_tokens_and_telemetry(

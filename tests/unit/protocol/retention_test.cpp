@@ -144,8 +144,8 @@ TEST_F(RetentionTest, ShorteningNeedsAConfirmationThatIsValidOnce) {
   EXPECT_FALSE(run_snapshots());
 }
 
-TEST_F(RetentionTest, OnlyAFormerValueNeedsAConfirmationIfAllAreKnown) {
-  cluster.may_retention_predate_record = false;
+TEST_F(RetentionTest, OnlyTheFirstChangeShortensWithoutAConfirmation) {
+  cluster.initial_retention.emplace(std::nullopt);
   start_cluster();
   restart_coordinators(kShortRetention, "");
   EXPECT_TRUE(run_snapshots());
@@ -153,7 +153,37 @@ TEST_F(RetentionTest, OnlyAFormerValueNeedsAConfirmationIfAllAreKnown) {
   restart_coordinators(kShortRetention, "");
   EXPECT_FALSE(run_snapshots());
   restart_coordinators(kShortRetention + kDefaultPeriod, "");
+  EXPECT_FALSE(run_snapshots());
+  restart_coordinators(kShortRetention + kDefaultPeriod, read_confirmation());
   EXPECT_TRUE(run_snapshots());
+}
+
+// Each file has an edit, with or without the confirmation of its time. Some are never applied at that time.
+TEST_F(RetentionTest, NoEarlierFileShortensTheRetentionOfALaterChange) {
+  std::minstd_rand engine(kShortRetention.count());
+  const auto draw_retention = [&] { return engine() % 6 == 0 ? Retention() : (1 + (engine() % 9)) * kShortRetention; };
+  const auto read_retention = [this] {
+    return compute_cluster_retention(decode_retention_settings(run_operations({RangeOperation{kRetentionKey}})),
+                                     cluster);
+  };
+  start_cluster();
+  for (int site_index = 0; site_index < 10; ++site_index) {
+    stop_and_delete_settings();
+    restart_coordinators(cluster.initial_retention.emplace(draw_retention()), "");
+    std::vector<std::pair<Retention, std::string>> files{{cluster.retention, ""}};
+    for (int change_index = 0; change_index < 3; ++change_index) {
+      files.emplace_back(draw_retention(), engine() % 2 == 0 ? "" : read_confirmation());
+      const Retention expected = draw_retention();
+      if (expected == read_retention()) {
+        continue;
+      }
+      const auto [earlier_retention, earlier_confirmation] = files[engine() % files.size()];
+      restart_coordinators(expected, files.emplace_back(expected, read_confirmation()).second);
+      ASSERT_EQ(read_retention(), expected);
+      restart_coordinators(earlier_retention, earlier_confirmation);
+      ASSERT_EQ(read_retention(), select_longer_retention(expected, earlier_retention));
+    }
+  }
 }
 
 TEST_F(RetentionTest, LengtheningCancelsAConfirmationThatOneCoordinatorHasUsed) {
@@ -262,10 +292,10 @@ TEST_F(UnlistedGapTest, RetentionThatIsSetLaterExcludesTheGapsOfBothReleases) {
   EXPECT_EQ(publish_snapshot(), 5);
 }
 
-TEST_F(UnlistedGapTest, FailedReadsDelayExpiry) {
+TEST_F(UnlistedGapTest, FailedReadsExpireNothingWithinTheRetention) {
   add_lost_archive();
   restart_with_retention(30);
-  simulation.run_for(5 * kDefaultPeriod);
+  simulation.run_for(100 * kDefaultPeriod);
   EXPECT_EQ(publish_snapshot(), 25);
 }
 
@@ -273,6 +303,7 @@ TEST_F(UnlistedGapTest, LostArchiveDoesNotPreventExpiry) {
   add_lost_archive();
   restart_with_retention(2);
   simulation.run_for(50 * kDefaultPeriod);
+  EXPECT_EQ(publish_snapshot(), 25);
   EXPECT_EQ(publish_snapshot(), 2);
 }
 

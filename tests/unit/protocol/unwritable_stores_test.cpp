@@ -38,9 +38,18 @@ class UnwritableStoresTest : public ClusterTest {
   }
 
   // Returns the initial topology record, without waiting for readiness.
-  TopologyRecord start_with_model_of_earlier_release() {
+  TopologyRecord start_with_model_of_earlier_release(const std::function<void(Model&)>& edit_model = {}) {
     start_cluster();
     TopologyRecord record = read_topology(kInitialTopologyVersion);
+    intact_activation_ = {
+        .request_id = "activation", .model = record.model(), .network_digest = record.network_digest()};
+    if (edit_model) {
+      auto model = decode_record<Model>(read_blob(record.model()));
+      edit_model(model);
+      const Blob blob = make_blob(encode_record(model), kPermanentSnapshotId, select_stores(kManifestKey));
+      EXPECT_TRUE(write_blobs({blob}));
+      *record.mutable_model() = blob.reference();
+    }
     record.clear_compiler_version();
     for (const NodeDescription& node : cluster.nodes) {
       simulation.get_node(node.name).kill();
@@ -54,7 +63,46 @@ class UnwritableStoresTest : public ClusterTest {
     start_all_nodes();
     return record;
   }
+
+  std::vector<std::string> read_problems() {
+    NodeReport report;
+    SimulatedNode& node = simulation.start_node("probe");
+    node.add_message_handler(
+        [&report](const std::string&, const Envelope& message) { report = message.pong().report(); });
+    Envelope ping;
+    ping.set_ping(1);
+    node.send_message("coordinator-0", ping);
+    simulation.run_for(100ms);
+    node.kill();
+    return {report.problems().begin(), report.problems().end()};
+  }
+
+  void expect_problem_until_activation(const std::string& text) {
+    simulation.run_for(2 * kModelTransferTimeout);
+    EXPECT_THAT(read_problems(), testing::ElementsAre(testing::HasSubstr(text)));
+    change_topology(intact_activation_);
+    simulation.run_for(3s);
+    EXPECT_THAT(read_problems(), testing::IsEmpty());
+    EXPECT_EQ(run_snapshot().record.skip_reason(), "");
+  }
+
+  TopologyChangeRequest intact_activation_;
 };
+
+TEST_F(UnwritableStoresTest, ModelThatIsTooLargeForTheUpgradeIsAProblem) {
+  start_with_model_of_earlier_release([](Model& model) {
+    while (!is_too_large_to_load(model)) {
+      *model.add_network_chunks() = model.network_chunks(0);
+    }
+  });
+  expect_problem_until_activation("may be wrong");
+}
+
+TEST_F(UnwritableStoresTest, LostChunkThatBlocksTheUpgradeIsAProblem) {
+  start_with_model_of_earlier_release(
+      [](Model& model) { model.mutable_network_chunks(0)->set_digest(compute_digest("")); });
+  expect_problem_until_activation("snapshots are skipped until `gridse model activate`");
+}
 
 TEST_F(UnwritableStoresTest, SwitchInTheirFeederStopsNoPublication) {
   start_cluster();

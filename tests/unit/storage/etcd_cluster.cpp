@@ -7,6 +7,7 @@
 
 #include "common/file_io.h"
 #include "common/input_error.h"
+#include "protocol/membership/membership.h"
 #include "protocol/messages.pb.h"
 
 namespace gridse::storage {
@@ -44,7 +45,7 @@ class EtcdCluster::Node final : public protocol::Environment {
   [[nodiscard]] const std::string& get_node_name() const override { return name_; }
   std::uint64_t generate_random_number() override { return random_generator_(); }
 
-  protocol::Membership& get_membership() override { throw std::logic_error("consensus nodes use no membership"); }
+  protocol::Membership& get_membership() override { return membership_; }
   void send_message(const std::string& node_name, const protocol::Envelope& message) override {
     last_message_ = message.consensus();
     cluster_.loop_.post([&cluster = cluster_, sender = name_, node_name, message] {
@@ -70,6 +71,7 @@ class EtcdCluster::Node final : public protocol::Environment {
   std::string name_;
   std::mt19937_64 random_generator_{std::random_device()()};
   protocol::ConsensusMessage last_message_;
+  protocol::Membership membership_;
   std::unique_ptr<protocol::Role> role_;
 };
 

@@ -1,0 +1,74 @@
+"""A backup on a full disk deletes the estimates that have expired in the cluster."""
+
+import os
+import subprocess
+import tarfile
+
+import pytest
+
+from .harness import wait_until
+from .release_fixture import FIXTURE_DIRECTORY, PRESET, run_cluster
+from .test_release_fixture import restart_with_retention
+
+CAPACITY_BYTES = 200 << 20
+RESERVED_BYTES = CAPACITY_BYTES // 10
+NAMESPACE_COMMAND = ("unshare", "--map-root-user", "--mount")
+SCRIPT = f"""
+mkdir -p disk && mount -t tmpfs -o size={CAPACITY_BYTES} tmpfs disk && cp -r backup disk/ || exit 99
+fallocate -l $(($(stat -fc '%a * %S' disk) - FREE_BYTES)) disk/filler || exit 99
+"$@"
+exit_code=$?
+cp -r disk/backup "$OUTPUT_DIRECTORY" && exit $exit_code
+"""
+
+
+def create_backup_on_full_disk(cluster, free_bytes, output_directory):
+    """Update a copy of the fixture's backup on a file system with `free_bytes`, and save it in `output_directory`."""
+    command = (cluster.binary, "backup", "create", "disk/backup", "--cluster", cluster.cluster_file)
+    return subprocess.run(
+        [*NAMESPACE_COMMAND, "sh", "-c", SCRIPT, "sh", *command],
+        cwd=cluster.directory,
+        env=os.environ | {"FREE_BYTES": str(free_bytes), "OUTPUT_DIRECTORY": str(output_directory)},
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+
+
+def test_shorter_retention_frees_a_full_backup_disk(gridse_binary, run_gridse, tmp_path):
+    if subprocess.run([*NAMESPACE_COMMAND, "true"], check=False).returncode != 0:
+        pytest.skip("this user cannot create a mount namespace")
+    with tarfile.open(FIXTURE_DIRECTORY / "0.2.0.tar.xz") as archive:  # Its estimates are in an earlier segment.
+        archive.extractall(tmp_path)
+    with run_cluster(gridse_binary, tmp_path) as cluster:
+        access = ("--cluster", cluster.cluster_file)
+
+        def publish_snapshots():
+            run_gridse("replay", *access, *PRESET, "--snapshots=6", "--deadline-ms=7000", check=False)
+            return cluster.read_estimate("latest").json()["snapshot_id"]
+
+        old_id = cluster.read_estimate("latest").json()["snapshot_id"]
+        old_path = f"/v1/estimates/{old_id}"
+        wait_until(lambda: publish_snapshots() > old_id, "a new estimate is published")
+        expected = cluster.read_estimate("latest")
+        run_gridse("backup", "create", tmp_path / "backup", *access)
+        restart_with_retention(cluster, retention_s=1)
+        wait_until(
+            lambda: (
+                publish_snapshots() > expected.json()["snapshot_id"]
+                and cluster.send_request("GET", old_path).status_code == 410
+            ),
+            "the fixture's estimates have expired",
+        )
+        completed = create_backup_on_full_disk(cluster, RESERVED_BYTES, tmp_path / "completed")
+        assert completed.returncode == 0, completed.stderr
+        assert "has no space" in create_backup_on_full_disk(cluster, RESERVED_BYTES // 10, tmp_path / "failed").stderr
+    for name in ("completed", "failed"):
+        run_gridse("backup", "verify", tmp_path / name)
+
+    (tmp_path / "restored").mkdir()
+    (tmp_path / "input.json").rename(tmp_path / "restored/input.json")
+    with run_cluster(gridse_binary, tmp_path / "restored", tmp_path / "failed") as restored:
+        wait_until(lambda: restored.send_request("GET", old_path).status_code == 410, "the deleted ones have expired")
+        assert restored.read_estimate("latest").json()["snapshot_id"] >= expected.json()["snapshot_id"]
+        run_gridse("backup", "create", tmp_path / "failed", "--cluster", restored.cluster_file)
