@@ -19,9 +19,13 @@
 #include "node/network_file.h"
 #include "node/resources.h"
 #include "node/supervisor.h"
+#include "protocol/retention.h"
 
 namespace gridse::node {
 namespace {
+
+// Has the value of the last --retention.
+constexpr std::string_view kRetentionOptionFileName = "retention_option";
 
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
@@ -187,6 +191,22 @@ void name_workers(const ClusterConfig& stored, std::vector<NodeConfig>& nodes) {
   }
 }
 
+// A service passes the same --retention at every start, which must not shorten a later edit of cluster.toml.
+std::string select_retention(const LocalClusterOptions& options, const std::string& stored_retention) {
+  const fs::path path = options.directory / kRetentionOptionFileName;
+  if (options.retention && fs::exists(path) && read_file(path) == *options.retention) {
+    const protocol::Retention repeated = parse_retention(*options.retention);
+    if (protocol::select_longer_retention(repeated, parse_retention(stored_retention)) != repeated) {
+      spdlog::warn(
+          "ignoring --retention {}, because {} was changed to {} after that option applied; edit that file to shorten "
+          "it",
+          *options.retention, (options.directory / kConfigFileName).string(), stored_retention);
+      return stored_retention;
+    }
+  }
+  return options.retention.value_or(stored_retention);
+}
+
 void resume_cluster(const LocalClusterOptions& options, const std::optional<std::string>& network_json) {
   const std::string directory = options.directory;
   ClusterConfig config = load_site_config(options.directory);
@@ -219,7 +239,7 @@ void resume_cluster(const LocalClusterOptions& options, const std::optional<std:
   if (options.telemetry_path) {
     install_telemetry(options, read_file(network_path), config);
   }
-  config.retention = options.retention.value_or(config.retention);
+  config.retention = select_retention(options, config.retention);
   if (std::exchange(config.nodes, nodes) != nodes || options.retention || options.telemetry_path ||
       have_paths_changed) {
     save_config(options.directory / kConfigFileName, config);
@@ -248,6 +268,9 @@ void run_local_cluster(const LocalClusterOptions& options) {
     resume_cluster(options, network_json);
   } else {
     create_cluster(options, network_json.value());
+  }
+  if (options.retention) {
+    write_file_atomically(directory / kRetentionOptionFileName, *options.retention, {.is_durable = true});
   }
 
   const ClusterConfig config = load_config(config_path);

@@ -38,3 +38,13 @@ def test_invalid_retention_creates_no_cluster(run_gridse, network_file, tmp_path
     )
     assert f'retention is "{retention}"' in process.stderr
     assert not list(tmp_path.iterdir())
+
+
+def test_repeated_option_does_not_shorten_an_edited_retention(start_cluster):
+    cluster = start_cluster("--workers", 2, "--retention", "1h")
+    cluster.stop_process()
+    path = cluster.directory / "cluster.toml"
+    path.write_text(path.read_text().replace("retention = '1h'", "retention = '365d'"))
+    for option, expected in (("1h", "365d"), ("2h", "2h")):
+        start_cluster("--retention", option).stop_process()
+        assert f"retention = '{expected}'" in path.read_text()
