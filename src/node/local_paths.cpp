@@ -1,5 +1,7 @@
 #include "node/local_paths.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "common/file_io.h"
@@ -10,6 +12,16 @@ namespace gridse::node {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Has the absolute data_directory that restore_relative_paths has replaced.
+constexpr std::string_view kFormerPathFileName = "former_data_directory";
+
+// Only then can a copy of `original` have inherited that path.
+bool has_named_data_directory(const fs::path& original, const fs::path& data_directory) {
+  const fs::path path = original / kFormerPathFileName;
+  return load_site_config(original).data_directory == data_directory ||
+         (fs::exists(path) && read_file(path) == data_directory.string());
+}
 
 // The nodes append to the logs of the directory that `gridse up` was given, wherever their data is.
 bool has_run_since_copy(const fs::path& copy, const fs::path& original, const ClusterConfig& config) {
@@ -43,7 +55,11 @@ bool restore_relative_paths(const fs::path& directory, ClusterConfig& config) {
       return false;
     }
     // Another cluster may have been created where this one was.
-    if (load_site_config(original).cluster_id == config.cluster_id && has_run_since_copy(directory, original, config)) {
+    const bool is_same_cluster = load_site_config(original).cluster_id == config.cluster_id;
+    if (is_same_cluster && !has_named_data_directory(original, config.data_directory)) {
+      return false;
+    }
+    if (is_same_cluster && has_run_since_copy(directory, original, config)) {
       throw InputError(
           "{0} is a copy of {1} and has run on the data in {2}, so its own {3} is outdated. Replace {3} with a copy of "
           "{2}, or keep it to continue from the time of the copy; then delete the prefix {1}/ from the paths in {4}",
@@ -51,6 +67,9 @@ bool restore_relative_paths(const fs::path& directory, ClusterConfig& config) {
           (directory / own_data_directory).string(), (directory / kConfigFileName).string());
     }
   }
+  spdlog::warn("using {} instead of the data_directory {}, which an earlier release has made absolute",
+               (directory / own_data_directory).string(), config.data_directory.string());
+  write_file_atomically(directory / kFormerPathFileName, config.data_directory.string(), {.is_durable = true});
   const auto make_relative = [&original](fs::path& path) {
     if (const fs::path relative = path.lexically_relative(original); !relative.empty() && *relative.begin() != "..") {
       path = relative;

@@ -66,3 +66,26 @@ def test_start_without_the_data_disk_keeps_the_configuration(start_cluster, run_
     process = run_gridse("up", "--data-dir", cluster.directory, "--period-ms", 123, check=False)
     assert f"{tmp_path}/unmounted/data does not exist" in process.stderr
     assert path.read_text() == expected
+
+
+def test_paths_that_were_edited_to_name_a_copy_are_kept(start_cluster, tmp_path):
+    cluster = start_cluster("--workers", 2)
+    cluster.stop_process()
+    copy = shutil.copytree(cluster.directory, tmp_path / "copy")
+    write_absolute_paths(cluster.directory)
+    path = cluster.directory / "cluster.toml"
+    expected = path.read_text().replace(f"'{cluster.directory}/", f"'{copy}/")
+    path.write_text(expected)
+    start_cluster().stop_process()
+    shutil.rmtree(copy)
+    assert path.read_text() == expected
+
+
+def test_copy_uses_its_own_data_after_the_original_was_upgraded(start_cluster, tmp_path):
+    original = start_cluster("--workers", 2)
+    original.stop_process()
+    write_absolute_paths(original.directory)
+    copy = shutil.copytree(original.directory, tmp_path / "copy")
+    start_cluster().stop_process()
+    start_cluster(name="copy")
+    assert "data_directory = 'data'" in (copy / "cluster.toml").read_text()
