@@ -24,3 +24,6 @@ Suspect estimates of 40 on that feeder, with 1% of its charging, before and afte
 
 **Left.** An outage of three loads is missed with a flow sensor too (core5-3). Three idle loads give the same zero flow, and are 34 times as likely as a wrong switch. Flagging it would flag every such idle section.
 `test_outage_of_three_metered_loads_without_a_voltage_sensor_is_suspect` has it as an expected failure.
+
+That is also what remains of K12 with sparse metering: dead ends of 1 to 7 buses, whose only readings are those of 0 to 4 loads. Without any reading there, an outage changes only an upstream flow, exactly as idle loads would.
+No rule can flag those outages without flagging the same dead ends while they are energized, and an error bar that covers 0 pu would withhold them always.

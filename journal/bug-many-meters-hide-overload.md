@@ -26,6 +26,7 @@ The limits of the odds use the sum of parallel branches.
 | Replace that sum by the second solution | It applies from half of the rating, where most feeders would be solved twice |
 
 **Cost.** A faulty meter that nothing contradicts raises a false alarm more often; its readings equal those of a real overload. A feeder with such an overload takes up to seven more eliminations of all its rows.
+At 40,000 buses, the time of a snapshot changed by -14% to +12% in twelve pairs of runs on a loaded machine, and by -1% on average.
 The voltages' figures in the field and event benchmarks are unchanged. In random feeders with 1 to 16 meters behind one or two transformers, against a power flow:
 
 | | 0.2.0 | Before | After |

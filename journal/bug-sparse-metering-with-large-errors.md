@@ -22,6 +22,7 @@ The sum must have over three effective terms, which one zone cannot give. In 40 
 | The same, without the tolerances that have 16 degrees of freedom (the fix) | 88.4% | 0 | 3.6% |
 
 In the fourth row, a small lasting excess of a well-measured tolerance could raise the others repeatedly.
+A first version also raised a single tolerance. In a densely metered network of 2,000 buses, `impedance` then changed three times in 30 snapshots, and a late switching event was missed.
 
 **Left.** A few instruments can have a large common error and small differences, and only differences give residuals. Such a network reads like one with the usual errors, and covers 70 to 80% or less.
 

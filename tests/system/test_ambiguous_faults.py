@@ -120,6 +120,14 @@ def test_intervals_cover_a_sparsely_metered_network_with_three_times_the_usual_e
     assert np.mean(estimate.compute_normalized_errors(abs(snapshot.true_voltages)) < 1.96) > 0.9
 
 
+def test_tolerance_with_few_degrees_of_freedom_does_not_rise_alone(case):
+    case.generate_files("--seed=57010", "--scale=0.05", "--snapshots=1", "--conditions=field")
+
+    (estimate,) = case.estimate_files()
+
+    assert estimate.report["tolerances"]["impedance"] <= 0.12
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="priors of silent loads widen far beyond their size")
 def test_village_with_good_meters_and_a_few_silent_ones_has_values(case):
     case.generate_files("--seed=16", "--scale=0.4", "--snapshots=1", "--conditions=field", "--metering=sparse")

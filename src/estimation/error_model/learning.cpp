@@ -245,7 +245,7 @@ void raise_equipment_tolerances(const Evidence& mean, const grid::Tolerances& us
   }
   // One zone, such as that of a wrong switch state, has at most one term in the sum for each tolerance.
   const bool is_from_several_zones = square(observed) > kEquipmentTolerances.size() * observed_squares;
-  if (!is_from_several_zones || expected < kSufficientDegreesOfFreedom / 4) return;
+  if (indices.size() < 2 || !is_from_several_zones || expected < kSufficientDegreesOfFreedom / 4) return;
   const double sigma = std::sqrt(2 / expected);
   if (observed < (is_start_refuted ? 1 : 1 + (2 * sigma)) * expected) return;
   const double factor = std::sqrt(std::min((1 + sigma) * observed / expected, kLargestChange));
