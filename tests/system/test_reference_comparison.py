@@ -284,16 +284,16 @@ def test_listed_limit_of_a_sigma_is_bounded_by_the_error_of_the_rejected_reading
     assert "widened bus" in estimate.find_disagreements(network)
 
 
-@pytest.mark.parametrize("is_contradicted", [False, True])
-def test_priors_may_widen_only_if_readings_contradict_them(case, is_contradicted):
+@pytest.mark.parametrize(("contradicted_count", "planted_factor"), [(0, 1.1), (1, 10), (11, 100)])
+def test_priors_may_widen_only_if_readings_contradict_them(case, contradicted_count, planted_factor):
     feeder = MeteredFeeder()
     network = remove_elements(feeder.simulate_network(), set(feeder.load_sensors.values()))
-    for load in network["sym_load"]:
+    for load in network["sym_load"][:contradicted_count]:
         for attribute in "p_specified", "q_specified":
-            load[attribute] /= 20 if is_contradicted else 1
+            load[attribute] /= 20
     load_ids = {load["id"] for load in network["sym_load"]}
 
     estimate = case.estimate_network(network, "--weights")
 
     assert estimate.find_disagreements(network) == {}
-    assert is_contradicted or "doubted reading" in scale_variances(estimate, load_ids, 1.1).find_disagreements(network)
+    assert "doubted reading" in scale_variances(estimate, load_ids, planted_factor).find_disagreements(network)

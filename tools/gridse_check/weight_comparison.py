@@ -31,6 +31,8 @@ VARIANCE_TOLERANCE = 0.02
 BRANCH_SIGMA_TOLERANCE = 0.1
 # A zone takes the errors from its own pass, and the impedances from its own tree.
 SHIFT_TOLERANCE_FACTOR = 2
+# The shares of widened priors add up to at most 2, and a zone takes their error from its own pass.
+PRIOR_TOLERANCE_FACTOR = 4
 PROBABILITY_RESOLUTION = 2**-24
 SUPPORTING_CHI_SQUARE = 4
 CONTRADICTING_CHI_SQUARE = 9
@@ -226,18 +228,31 @@ class WeightComparison:
         )
 
     def _find_contradicted_priors(self, feeder_ids: dict[int, int]) -> set[int]:
-        """The widened priors of a feeder share one error, so the chi-squares of their buses count together."""
-        widened_buses = {
-            item.id: item.bus
+        """Priors that are contradicted together share the squared error of their sum, and take that error likewise.
+
+        So the variance of each is about its own error times the sum of their errors.
+        """
+        widened_priors = [
+            (item.id, item.bus, listed.real.variance)
             for item in self._expectations
-            if item.is_prior and _has_larger_variance(self._weights.get((item.id, 0), NO_WEIGHT).reading, item.row)
-        }
-        buses, chi_squares = set(widened_buses.values()), defaultdict[int, float](float)
+            if item.is_prior
+            and _has_larger_variance(listed := self._weights.get((item.id, 0), NO_WEIGHT).reading, item.row)
+        ]
+        squared_errors = {bus: 0.0 for _, bus, _ in widened_priors}
+        chi_squares, error_sums = defaultdict[int, float](float), defaultdict[int, float](float)
         residuals = self._documented.compute_residuals(self._state).tolist()
         for row, residual in zip(self._documented.rows, residuals, strict=True):
-            if row.origin == Origin.BUS and row.bus in buses:
+            if row.origin == Origin.BUS and row.bus in squared_errors:
+                squared_errors[row.bus] += residual**2
                 chi_squares[feeder_ids[row.bus]] += residual**2 / row.total_variance
-        return {key for key, bus in widened_buses.items() if chi_squares[feeder_ids[bus]] > CONTRADICTING_CHI_SQUARE}
+        for bus, squared_error in squared_errors.items():
+            error_sums[feeder_ids[bus]] += math.sqrt(squared_error)
+        return {
+            key
+            for key, bus, variance in widened_priors
+            if chi_squares[feeder_ids[bus]] > CONTRADICTING_CHI_SQUARE
+            and variance <= PRIOR_TOLERANCE_FACTOR * math.sqrt(squared_errors[bus]) * error_sums[feeder_ids[bus]]
+        }
 
     def _check_doubted_readings(self) -> Deviation:
         """The injections behind one contradicted flow share its doubt, so each counts by its fault probability."""
