@@ -1,13 +1,14 @@
-# The console and telemetry gateways read the whole topology log at their start: open
+# The console and telemetry gateways read the whole topology log at their start: fixed for the console
 
-Recorded by the project as part of K51. The work of a start grows with the number of topology changes.
+Recorded by the project as part of K51. The work of a start grew with the number of topology changes.
 
-| Reader | Cause | Evidence |
-|---|---|---|
-| The console | `loadModel` loads the network as it was activated, and `topologyLog.ts` then reads every later change | It read 600 of 600 changes |
-| A gateway with switch telemetry | `SwitchPublisher` starts at the initial version, because it needs the time of each switch's last change | The source only |
+**The console** loaded the network as it was activated, and then every later change: 600 of 600 in the test. It now takes the states from the network of the version
+256 before the newest, and reads the changes from there. Pausing on an older snapshot, or **Load earlier changes**, moves that start back. The timeline's snapshots
+need no states; loading theirs too read the whole log again. Cost: a log of over 256 versions needs a second download of the network.
 
-No fix was built. The console would have to start from a recent version, and read older changes on demand. A gateway needs checkpoints that have the times of the changes.
+Tests: `tests/system/console/test_long_topology_log.py`.
 
-Expected to fail: `tests/system/console/test_long_topology_log.py`, which counts the changes in the responses to one page load. The gateway has no test, because no
-interface reports how many records it has read.
+**A gateway with switch telemetry** is still open. `SwitchPublisher` starts at the initial version, because the order of reports and entries depends on the times and the kind of each
+switch's last changes. Checkpoints have only the states. Starting from one would let an old report revert a later entry, so no fix was built.
+
+Expected to fail: `SwitchPublisherTest.StartReadsOnlyRecentChanges`.

@@ -26,7 +26,7 @@ export interface Network {
 }
 
 const NODE_KEYS = ["node", "from_node", "to_node", "node_1", "node_2", "node_3"];
-const STATUS_KEYS = [["status"], ["from_status", "to_status"], ["status_1", "status_2", "status_3"]];
+export const STATUS_KEYS = [["status"], ["from_status", "to_status"], ["status_1", "status_2", "status_3"]];
 // The values of measured_terminal_type for branch_to, branch3_2 and branch3_3. All others measure end 0.
 const END_BY_TERMINAL_TYPE: Record<number, number | undefined> = { 1: 1, 7: 1, 8: 2 };
 

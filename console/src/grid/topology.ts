@@ -1,8 +1,10 @@
 import type { Attributes, LoggedChange, TopologyChange } from "../api/types";
-import { type Element, getStatusKeys } from "./network";
+import { type Element, getStatusKeys, type Network, STATUS_KEYS } from "./network";
 
 // power-grid-model's marker of an 8-bit integer that is not given.
 const ABSENT_INTEGER = -128;
+// The attributes that a topology change can set.
+const STATE_KEYS = [...STATUS_KEYS.flat(), "tap_pos"];
 
 /** Omits the components and attributes that the change does not give, and converts booleans to numbers. */
 export function normalizeChange(change: LoggedChange): TopologyChange {
@@ -16,13 +18,28 @@ export function normalizeChange(change: LoggedChange): TopologyChange {
   return { ...change, update: Object.fromEntries(components) };
 }
 
+/** Returns the updates that lead from `activated` to `later`, which is another version of the same model. */
+export function listUpdates(activated: Network, later: Network): Attributes[] {
+  return [...later.elements.values()].flatMap(({ id, attributes }) => {
+    const previous = activated.elements.get(id)?.attributes;
+    const entries = STATE_KEYS.filter((key) => attributes[key] !== previous?.[key]).map((key) => [
+      key,
+      attributes[key],
+    ]);
+    return entries.length > 0 ? [{ id, ...Object.fromEntries(entries) }] : [];
+  });
+}
+
 /** The statuses and tap positions under one topology version. */
 export class Topology {
   private readonly changedAttributes = new Map<number, Attributes>();
 
-  /** `changes` are all changes from the model's activation up to that version, in order. */
-  constructor(readonly changes: TopologyChange[]) {
-    for (const update of changes.flatMap((change) => Object.values(change.update).flat())) {
+  /** `earlierUpdates` and then `changes` lead from the model's activation to that version. */
+  constructor(
+    readonly changes: TopologyChange[],
+    earlierUpdates: Attributes[] = [],
+  ) {
+    for (const update of [...earlierUpdates, ...changes.flatMap((change) => Object.values(change.update).flat())]) {
       this.changedAttributes.set(update.id, { ...this.changedAttributes.get(update.id), ...update });
     }
   }

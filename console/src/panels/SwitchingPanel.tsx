@@ -1,29 +1,40 @@
 import { sort } from "d3-array";
-import { useMemo } from "preact/hooks";
+import { useMemo, useState } from "preact/hooks";
 import type { Attributes } from "../api/types";
 import { formatDay, formatInteger, formatTime } from "../format";
 import { type Element, getBusName, getElementName, getStatusKeys, isSensor } from "../grid/network";
 import { getTapRange } from "../grid/topology";
 import { type Column, ElementLink, Placeholder, Section, Table } from "../shell/widgets";
+import { type Resource, settleResource } from "../state/resource";
 import { listedTopology, pausedId, selectedBus } from "../state/selection";
 import type { Model } from "../state/session";
-import { modelVersion, polledVersion } from "../state/topologyLog";
+import { loadChangesFrom, logStart, polledVersion } from "../state/topologyLog";
 import { ChangeButton } from "./ChangeDialog";
 
 const EFFECT = "This records the state in the estimator's model. It does not operate field equipment.";
 
-function describeStatuses(statuses: number[]): string {
-  if (statuses.every(Boolean)) return "Closed";
-  return statuses.some(Boolean) ? "Partly open" : "Open";
+const describeStatus = (status: number) => (status ? "Closed" : "Open");
+
+/** `statuses` has one entry for each end of `element`. */
+function describeStatuses(model: Model, element: Element, statuses: number[]): string {
+  if (statuses.every(Boolean) || !statuses.some(Boolean)) return describeStatus(statuses[0]);
+  const openBuses = element.buses.filter((_, end) => !statuses[end]);
+  return `Partly open at ${openBuses.map((bus) => getBusName(model, bus)).join(" and ")}`;
 }
 
-function describeUpdate(element: Element, update: Attributes): string {
+function describeUpdate(model: Model, element: Element, update: Attributes): string {
   if (isSensor(element)) return update.status ? "Restored" : "Excluded";
   const givenKeys = getStatusKeys(element).filter((key) => Number.isFinite(update[key]));
   const parts =
     givenKeys.length === element.buses.length
-      ? [describeStatuses(givenKeys.map((key) => update[key]))]
-      : givenKeys.map((key) => `${describeStatuses([update[key]])} (${key})`);
+      ? [
+          describeStatuses(
+            model,
+            element,
+            givenKeys.map((key) => update[key]),
+          ),
+        ]
+      : givenKeys.map((key) => `${describeStatus(update[key])} (${key})`);
   if (Number.isFinite(update.tap_pos)) parts.push(`Tap ${update.tap_pos}`);
   return parts.join(", ");
 }
@@ -77,10 +88,32 @@ function SwitchTable({ model, elements, rowCount }: { model: Model; elements: El
       ));
   const columns: Column<Element>[] = [
     { title: "Element", renderCell: renderName },
-    { title: "State", isRightAligned: true, renderCell: (element) => describeStatuses(getStatuses(element)) },
+    {
+      title: "State",
+      isRightAligned: true,
+      renderCell: (element) => <div class="wrapped">{describeStatuses(model, element, getStatuses(element))}</div>,
+    },
     { title: "", isRightAligned: true, renderCell: renderButtons },
   ];
   return <Table rows={elements} columns={columns} getKey={({ id }) => id} initialRowCount={rowCount} />;
+}
+
+function EarlierChangesButton({ version }: { version: number }) {
+  const [request, setRequest] = useState<Resource<void>>();
+  const loadChanges = async () => {
+    setRequest({});
+    setRequest(await settleResource(loadChangesFrom(version)));
+  };
+  return (
+    <>
+      {request && <Placeholder error={request.error} />}
+      {(!request || request.error) && (
+        <button type="button" class="link message" onClick={loadChanges}>
+          Load earlier changes
+        </button>
+      )}
+    </>
+  );
 }
 
 function RecentChanges({ model }: { model: Model }) {
@@ -94,8 +127,11 @@ function RecentChanges({ model }: { model: Model }) {
       ),
     [changes],
   );
+  const startVersion = logStart.value.version;
+  const hasEarlierChanges = startVersion > model.version;
+  const startName = hasEarlierChanges ? `version ${startVersion}` : "the model's activation";
   return (
-    <Section title="Recent changes" note={`${formatInteger(rows.length)} since the model's activation`}>
+    <Section title="Recent changes" note={`${formatInteger(rows.length)} since ${startName}`}>
       <Table
         rows={rows}
         getKey={({ change, update }) => `${change.topology_version}/${update.id}`}
@@ -116,17 +152,20 @@ function RecentChanges({ model }: { model: Model }) {
           {
             title: "Change",
             isRightAligned: true,
-            renderCell: ({ update }) => describeUpdate(model.elements.get(update.id) as Element, update),
+            renderCell: ({ update }) => (
+              <div class="wrapped">{describeUpdate(model, model.elements.get(update.id) as Element, update)}</div>
+            ),
           },
         ]}
       />
+      {hasEarlierChanges && <EarlierChangesButton key={startVersion} version={startVersion} />}
     </Section>
   );
 }
 
 export function SwitchingPanel({ model }: { model: Model }) {
   const topology = listedTopology.value;
-  const version = modelVersion.value + topology.changes.length;
+  const version = logStart.value.version + topology.changes.length;
   const bus = selectedBus.value;
   const openBranches = useMemo(
     () =>

@@ -72,7 +72,7 @@ async function loadMissingOutcomes(): Promise<void> {
   isLoading = true;
   for (let id = findMissingId(); id !== undefined; id = findMissingId()) {
     try {
-      recordOutcome(await loadOutcome(id));
+      recordOutcome(await loadOutcome(id, id < (newestSnapshot.value?.snapshot_id ?? 0)));
     } catch (error) {
       // Only the newest outcome is retried. An older one may precede the cluster's first, or have expired.
       if (id !== newestDecidedId.value) {

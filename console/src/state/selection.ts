@@ -6,7 +6,7 @@ import { Topology } from "../grid/topology";
 import { isOutcomeOutdated, newestOutcome, newestSnapshot, serviceLossReason } from "./live";
 import { loadOutcome } from "./outcomes";
 import { loadWithRetries, type Resource } from "./resource";
-import { modelVersion, topologyChanges } from "./topologyLog";
+import { logStart, topologyChanges } from "./topologyLog";
 
 export type PanelName = "Buses" | "Alarms" | "Borders" | "Sensors" | "Findings" | "Switching" | "Cluster";
 
@@ -38,12 +38,16 @@ export const busesByVoltage = computed(() =>
   displayedSnapshot.value ? sortBusesByVoltage(displayedSnapshot.value) : [],
 );
 
-const displayedVersion = computed(() => displayedSnapshot.value?.topology_version ?? modelVersion.value);
+const displayedVersion = computed(() => displayedSnapshot.value?.topology_version ?? logStart.value.version);
 export const displayedTopology = computed(
-  () => new Topology(topologyChanges.peek().slice(0, displayedVersion.value - modelVersion.value)),
+  () =>
+    new Topology(
+      topologyChanges.peek().slice(0, displayedVersion.value - logStart.value.version),
+      logStart.value.updates,
+    ),
 );
 /** The version to which an operator's change applies, whichever snapshot is displayed. */
-export const newestTopology = computed(() => new Topology(topologyChanges.value));
+export const newestTopology = computed(() => new Topology(topologyChanges.value, logStart.value.updates));
 /** The states in the side panel. Unless the console is paused, they include changes that no estimate reflects yet. */
 export const listedTopology = computed(() => (pausedId.value === undefined ? newestTopology : displayedTopology).value);
 

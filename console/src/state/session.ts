@@ -3,9 +3,9 @@
 import { batch, computed, effect, signal } from "@preact/signals";
 import { describeError, enableFailover, getJson, hasStatus, isRefusal } from "../api/client";
 import { removeToken, storeToken } from "../api/token";
-import type { ClusterStatus, NetworkDataset, SessionDescription, TopologyChange } from "../api/types";
+import type { ClusterStatus, SessionDescription, TopologyChange } from "../api/types";
 import { buildSupplyForest } from "../grid/forest";
-import { buildNetwork, type Network, type Point } from "../grid/network";
+import type { Network, Point } from "../grid/network";
 import { Topology } from "../grid/topology";
 import { computePositions, usesCoordinates } from "../map/layout";
 import { alarmList, loadAlarms } from "./alarms";
@@ -13,9 +13,19 @@ import { readLocalTime, recordClusterTime, startClock } from "./clock";
 import { followOutcomes, maxAgeMs, periodMs, resetOutcomes } from "./live";
 import { pollResource, type Resource, waitForDuration } from "./resource";
 import { clearSelection } from "./selection";
-import { isModelOutdated, loadAllChanges, modelVersion, polledVersion, topologyChanges } from "./topologyLog";
+import {
+  isModelOutdated,
+  type LogStart,
+  loadAllChanges,
+  loadLogStart,
+  loadNetwork,
+  logStart,
+  modelVersion,
+  NETWORK_WAIT_MS,
+  polledVersion,
+  topologyChanges,
+} from "./topologyLog";
 
-const NETWORK_WAIT_MS = 60_000;
 const STATUS_WAIT_MS = 1_000;
 const RETRY_DELAY_MS = 1_000;
 
@@ -73,20 +83,24 @@ async function loadFeederIds(network: Network, version: number): Promise<(number
 
 async function loadModel(): Promise<Model> {
   const version = (await getJson<{ models: TopologyChange[] }>("models")).models[0].model_version;
-  const network = buildNetwork(
-    await getJson<NetworkDataset>(`topology/${version}/network`, { waitMs: NETWORK_WAIT_MS }),
-  );
+  const network = await loadNetwork(version);
   const feederIds = usesCoordinates(network) ? [] : await loadFeederIds(network, version);
   const forest = buildSupplyForest(network, new Topology([]), feederIds);
   return { ...network, version, positions: computePositions(network, forest), supplyOrder: [...forest.keys()] };
 }
 
+async function loadModelAndLogStart(): Promise<[Model, LogStart]> {
+  const model = await loadModel();
+  return [model, await loadLogStart(model)];
+}
+
 /** Replaces the model and everything that refers to its buses, in one step. */
-function showModel(model: Model): void {
+function showModel([model, start]: [Model, LogStart]): void {
   if (session.value.phase === "signed-out") return;
   batch(() => {
     modelVersion.value = model.version;
     isModelOutdated.value = false;
+    logStart.value = start;
     topologyChanges.value = [];
     polledVersion.value = {};
     clearSelection();
@@ -98,7 +112,7 @@ function showModel(model: Model): void {
 /** The page is not reloaded, because the gateway that served it may be down. */
 async function replaceModel(): Promise<void> {
   while (isModelOutdated.peek() && session.peek().phase === "ready") {
-    await loadModel().then(showModel, () => waitForDuration(RETRY_DELAY_MS));
+    await loadModelAndLogStart().then(showModel, () => waitForDuration(RETRY_DELAY_MS));
   }
 }
 
@@ -122,7 +136,7 @@ export async function startSession(): Promise<void> {
   while (session.value.phase === "loading") {
     try {
       await enableFailover((await refreshSession()).gateways);
-      showModel(await loadModel());
+      showModel(await loadModelAndLogStart());
       startBackgroundRequests();
     } catch (error) {
       if (session.value.phase !== "loading") return;

@@ -1,34 +1,84 @@
-// Follows the topology log of the loaded model.
+// Follows the topology log of the loaded model. It starts at a recent version, and reads earlier ones on demand.
 
-import { signal } from "@preact/signals";
+import { batch, signal } from "@preact/signals";
 import { getJson } from "../api/client";
-import type { LoggedChange, TopologyChange } from "../api/types";
-import { normalizeChange } from "../grid/topology";
+import type { Attributes, LoggedChange, NetworkDataset, TopologyChange } from "../api/types";
+import { buildNetwork, type Network } from "../grid/network";
+import { listUpdates, normalizeChange } from "../grid/topology";
 import type { Resource } from "./resource";
+
+export const NETWORK_WAIT_MS = 60_000;
+/** The number of changes that are loaded up to a required version. */
+const PRECEDING_CHANGE_COUNT = 256;
+
+type ActivatedNetwork = Network & { version: number };
+
+/** The version that precedes the loaded changes. */
+export interface LogStart {
+  version: number;
+  /** They lead from the states of `model` to those of `version`. */
+  updates: Attributes[];
+  model?: ActivatedNetwork;
+}
 
 /** The topology version that activated the loaded model. Every view indexes that model's buses. */
 export const modelVersion = signal(1);
 /** Whether the log has a later activation than `modelVersion`. */
 export const isModelOutdated = signal(false);
-/** The topology log after `modelVersion`, without gaps. */
+export const logStart = signal<LogStart>({ version: 1, updates: [] });
+/** The topology log after `logStart`, without gaps. */
 export const topologyChanges = signal<TopologyChange[]>([]);
 /** The newest version at the last poll of the log. */
 export const polledVersion = signal<Resource<number>>({});
 
-const getLoadedVersion = () => modelVersion.peek() + topologyChanges.peek().length;
+const getLoadedVersion = () => logStart.peek().version + topologyChanges.peek().length;
 
-/** Returns the newest version. Throws if the page has an activation. */
-async function loadNextPage(): Promise<number> {
-  const { changes, latest_topology_version } = await getJson<{
-    changes: LoggedChange[];
-    latest_topology_version: number;
-  }>(`topology/changes?after=${getLoadedVersion()}`);
-  // A concurrent call may have appended some of them.
-  const newChanges = changes.filter((change) => change.topology_version > getLoadedVersion());
-  if (newChanges.some((change) => change.model_version !== modelVersion.peek())) {
+const loadPage = (afterVersion: number) =>
+  getJson<{ changes: LoggedChange[]; latest_topology_version: number }>(`topology/changes?after=${afterVersion}`);
+
+function checkModelVersion(changes: Pick<TopologyChange, "model_version">[]): void {
+  if (changes.some((change) => change.model_version !== modelVersion.peek())) {
     isModelOutdated.value = true;
     throw new Error("another network model was activated, and is loading");
   }
+}
+
+export async function loadNetwork(version: number): Promise<Network> {
+  return buildNetwork(await getJson<NetworkDataset>(`topology/${version}/network`, { waitMs: NETWORK_WAIT_MS }));
+}
+
+/** Returns a start before `requiredVersion`, which is the newest by default, or else the activation. */
+export async function loadLogStart(model: ActivatedNetwork, requiredVersion?: number): Promise<LogStart> {
+  const lastVersion = requiredVersion ?? (await loadPage(Number.MAX_SAFE_INTEGER)).latest_topology_version;
+  const version = Math.max(model.version, lastVersion - PRECEDING_CHANGE_COUNT);
+  return { version, model, updates: version > model.version ? listUpdates(model, await loadNetwork(version)) : [] };
+}
+
+/** Prepends changes until that of `version` is loaded, or all since the activation are. */
+export async function loadChangesFrom(version: number): Promise<void> {
+  const previous = logStart.peek();
+  if (!previous.model || previous.version < version || previous.version === previous.model.version) return;
+  const start = await loadLogStart(previous.model, version);
+  const changes: TopologyChange[] = [];
+  while (start.version + changes.length < previous.version) {
+    const page = await loadPage(start.version + changes.length);
+    changes.push(...page.changes.filter((change) => change.topology_version <= previous.version).map(normalizeChange));
+  }
+  // A concurrent call or another model may have replaced the start.
+  if (logStart.peek() !== previous) return version < modelVersion.peek() ? undefined : loadChangesFrom(version);
+  checkModelVersion(changes);
+  batch(() => {
+    logStart.value = start;
+    topologyChanges.value = [...changes, ...topologyChanges.peek()];
+  });
+}
+
+/** Returns the newest version. Throws if the page has an activation. */
+async function loadNextPage(): Promise<number> {
+  const { changes, latest_topology_version } = await loadPage(getLoadedVersion());
+  // A concurrent call may have appended some of them.
+  const newChanges = changes.filter((change) => change.topology_version > getLoadedVersion());
+  checkModelVersion(newChanges);
   if (newChanges.length > 0) topologyChanges.value = [...topologyChanges.peek(), ...newChanges.map(normalizeChange)];
   return latest_topology_version;
 }

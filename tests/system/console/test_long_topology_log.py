@@ -2,32 +2,44 @@
 
 import re
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 
 import pytest
+from playwright.sync_api import expect
 
 from gridse_check.reference.dataset import write_dataset
 
-from .test_switch_states import NETWORK, PERIOD_MS, publish_estimate
+from .test_switch_states import NETWORK, PERIOD_MS, get_switch_row, post_change, publish_estimate
 
-# Over twice the 256 records of a log archive, so that a start from the newest archive would pass.
+# Over twice the 256 changes that the console reads at its start.
 CHANGE_COUNT = 600
 
 
-@pytest.mark.xfail(strict=True, raises=OverflowError, reason="the console reads every change since the activation")
-def test_start_reads_only_recent_changes(start_cluster, open_console, tmp_path):
-    write_dataset(tmp_path / "input.json", NETWORK.dataset)
-    cluster = start_cluster("--network", tmp_path / "input.json", "--workers", 2, "--period-ms", PERIOD_MS)
-
-    def post_change(index):
-        update = {"line": [{"id": NETWORK.lines[1], "from_status": index % 2}]}
-        request = {"request_id": f"change-{index}", "update": update}
-        return cluster.exchange_json("POST", "/v1/topology/changes", json=request)["topology_version"]
-
+@pytest.fixture(scope="module")
+def history(start_cluster, tmp_path_factory):
+    """A cluster, its first estimate's ID, and the versions that follow its only changes of a tap and a sensor."""
+    network_path = tmp_path_factory.mktemp("network") / "input.json"
+    write_dataset(network_path, NETWORK.dataset)
+    cluster = start_cluster("--network", network_path, "--workers", 2, "--period-ms", PERIOD_MS)
+    first_snapshot_id = publish_estimate(cluster)
+    post_change(cluster, {"transformer": [{"id": NETWORK.transformer, "from_status": 1, "tap_pos": 0}]})
+    post_change(cluster, {"sym_voltage_sensor": [{"id": NETWORK.sensors[2], "status": 0}]})
+    updates = [{"line": [{"id": NETWORK.lines[1], "from_status": index % 2}]} for index in range(CHANGE_COUNT)]
     with ThreadPoolExecutor(16) as executor:
-        versions = set(executor.map(post_change, range(CHANGE_COUNT)))
+        versions = set(executor.map(lambda update: post_change(cluster, update), updates))
     assert len(versions) == CHANGE_COUNT
     publish_estimate(cluster)
+    return cluster, first_snapshot_id, versions
 
+
+def expect_transformer(console, state, tap_position):
+    row = get_switch_row(console, NETWORK.transformer)
+    expect(row.locator("td").nth(1)).to_have_text(state)
+    expect(row.locator(".tap")).to_contain_text(f"Tap {tap_position}")
+
+
+def test_start_reads_only_recent_changes(history, open_console):
+    cluster, _, versions = history
     read_versions = set()
 
     def record_versions(route):
@@ -38,7 +50,7 @@ def test_start_reads_only_recent_changes(start_cluster, open_console, tmp_path):
 
     def is_past_last_change(request):
         match = re.search(r"/topology/changes\?after=(\d+)", request.url)
-        return match is not None and int(match[1]) >= max(versions)
+        return match is not None and int(match[1]) >= max(versions) and max(versions) in read_versions
 
     with open_console(cluster) as console:
         # The first page load has started before a route could be added, so a second one is measured.
@@ -47,5 +59,31 @@ def test_start_reads_only_recent_changes(start_cluster, open_console, tmp_path):
         with console.page.expect_request(is_past_last_change):
             console.page.goto(f"{console.url}#token={console.token}")
 
-    if (read_count := len(read_versions & versions)) > CHANGE_COUNT // 2:
-        raise OverflowError(f"the console read {read_count} of {CHANGE_COUNT} changes at its start")
+    assert len(read_versions & versions) <= CHANGE_COUNT // 2
+
+
+def test_states_include_the_changes_that_are_read_only_on_demand(history, open_console):
+    with open_console(history[0]) as console:
+        console.open_tab("Sensors")
+        expect(console.get_region("Excluded sensors")).to_contain_text(f"voltage sensor {NETWORK.sensors[2]}")
+        console.search_element(str(NETWORK.transformer))
+        note = console.get_region("Recent changes").locator(".note")
+        for _ in range(2):
+            expect_transformer(console, f"Partly open at bus {NETWORK.dead_bus}", 0)
+            start = note.text_content().partition("since")[2]
+            console.click_button("Load earlier changes")
+            expect(note).not_to_contain_text(start)
+        expect(note).to_have_text(f"{CHANGE_COUNT + 2} since the model's activation")
+        expect_transformer(console, f"Partly open at bus {NETWORK.dead_bus}", 0)
+
+
+def test_snapshot_before_the_loaded_changes_has_its_own_states(history, open_console):
+    cluster, first_snapshot_id, _ = history
+    with open_console(cluster) as console:
+        console.search_element(str(NETWORK.transformer))
+        local_time = datetime.fromtimestamp(first_snapshot_id // 1000, UTC).strftime("%Y-%m-%dT%H:%M:%S")
+        # The input's normalized value omits seconds of 0.
+        console.page.get_by_label("Go to time").fill(local_time.removesuffix(":00"))
+        expect_transformer(console, "Open", 2)
+        console.click_button("Go live")
+        expect_transformer(console, f"Partly open at bus {NETWORK.dead_bus}", 0)

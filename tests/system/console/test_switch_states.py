@@ -46,6 +46,8 @@ class SwitchedNetwork(Feeder):
 
 
 NETWORK = SwitchedNetwork()
+# The state of NETWORK.transformer if only its from_status is 0.
+PARTLY_OPEN = f"Partly open at bus {NETWORK.nodes[2]}"
 
 
 def publish_estimate(cluster):
@@ -126,6 +128,13 @@ def test_three_winding_transformer_with_an_open_tertiary_connects_its_other_ends
     expect(console.get_region("Feeder profile").get_by_role("img", name="Chart of 5 voltages")).to_be_visible()
 
 
+def test_partly_open_branch_names_its_open_end(console):
+    console.search_element(str(NETWORK.secondary))
+    console.open_tab("Switching")
+    state = console.get_rows("Switches at the selected bus").locator("td").nth(1)
+    expect(state).to_have_text(f"Partly open at bus {NETWORK.tertiary}")
+
+
 def test_logged_null_component_is_displayed(show_logged_update):
     cell = show_logged_update({"line": [{"id": NETWORK.lines[0], "to_status": 1}], "transformer": None})
     expect(cell).to_have_text("Closed (to_status)")
@@ -134,7 +143,7 @@ def test_logged_null_component_is_displayed(show_logged_update):
 @pytest.mark.parametrize(
     ("attributes", "expected_change", "expected_state"),
     [
-        ({"from_status": False, "to_status": True, "tap_pos": 0}, "Partly open, Tap 0", "Partly open"),
+        ({"from_status": False, "to_status": True, "tap_pos": 0}, f"{PARTLY_OPEN}, Tap 0", PARTLY_OPEN),
         ({"from_status": False, "to_status": False, "tap_pos": -128}, "Open", "Open"),
         ({"from_status": -128, "to_status": -128, "tap_pos": 2}, "Tap 2", "Open"),
     ],
@@ -195,7 +204,7 @@ def test_entry_for_one_breaker_ends_with_that_breakers_next_report(console, clus
     from_end.check()
     console.click_button("Confirm")
     console.click_button("Done")
-    expect(state).to_have_text("Partly open")
+    expect(state).to_have_text(f"Partly open at bus {NETWORK.elements[line]['from_node']}")
     expect(get_switch_row(console, line).get_by_role("button", name="Set ")).to_have_text(["Set open", "Set closed"])
     post_change(cluster, {"line": [{"id": line, "from_status": 1}]})
     expect(state).to_have_text("Closed")
