@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/environment.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 
@@ -57,6 +58,8 @@ struct Cutoffs {
   [[nodiscard]] Duration get_freeze_cutoff() const { return inputs * 2 / 5; }
   // A snapshot without a frame is skipped if it delays a later one. It precedes `commit` only at a short period.
   [[nodiscard]] Duration get_skip_cutoff() const { return std::min(factors + (2 * get_resend_interval()), commit); }
+  // Readers expect the estimate by then. It leaves time to repeat a commit once.
+  [[nodiscard]] Duration get_deadline() const { return commit + kResendDelay; }
 };
 
 inline constexpr Duration kDefaultPeriod{2000};

@@ -5,11 +5,13 @@ import subprocess
 import pytest
 
 REASONS = {
-    "EstimateThatNoSheddingMakesTimelyIsSkipped": "shedding does not reduce a gateway's fixed costs",
     "FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream": "the cutoffs adapt only to earlier attempts",
     "SilentStreamThatReturnsBeforeTheInputCutoffIsUsed": "a silent stream is not awaited",
     "HintsStopGrowingWhileAStoreIsDown": "hints have no size limit",
     "OverloadedCoordinatorsShedFeeders": "shedding does not relieve a coordinator's main thread",
+    "ElectionAfterASwitchingStormKeepsTheLimitOfOneFault": "the freeze cutoff and an election exceed 750 ms",
+    "CoordinatorThatMissedASnapshotDoesNotSkipItsSlowTwinsAttempt": "the early skip precedes the commit cutoff",
+    "FewerStaleZonesWinAlthoughTheirCoordinatorIsFarFromEtcd": "only delays order the attempts",
 }
 INGEST_REASONS = {
     "RetainedEarlyReportBeforeAnUnretainedOneIsNotApplied": "the log records only a device's last early report",

@@ -62,9 +62,9 @@ void Committer::record_message(const std::string& sender, const Envelope& messag
 }
 
 void Committer::record_heartbeat(const std::string& sender, const Heartbeat& heartbeat) {
-  const bool had_backlog = deliveries_.has_backlog();
+  const bool were_gateways_late = deliveries_.has_backlog() || are_gateways_overloaded_;
   deliveries_.record_heartbeat(sender, heartbeat);
-  if (had_backlog) {
+  if (were_gateways_late) {
     context_.trigger.schedule_run();
   }
   for (auto& [snapshot_id, round] : rounds_) {
@@ -99,9 +99,8 @@ SnapshotId Committer::get_expired_snapshot_id() const {
 // After an election, the append of a publication may fail only because a later snapshot's topology change went first.
 // The round outlasts its commit cutoff so that it can be appended again.
 std::int64_t Committer::get_expiry_time_ms(SnapshotId snapshot_id) const {
-  return snapshot_id +
-         (context_.cluster.cutoffs.commit + (snapshot_id == appended_publication_id_ ? kResendDelay : Duration(0)))
-             .count();
+  const Cutoffs& cutoffs = context_.cluster.cutoffs;
+  return snapshot_id + (snapshot_id == appended_publication_id_ ? cutoffs.get_deadline() : cutoffs.commit).count();
 }
 
 void Committer::advance_committer() {
@@ -125,6 +124,7 @@ void Committer::advance_committer() {
   for (auto& [snapshot_id, round] : rounds_) {
     round.advance_round();
   }
+  update_gateway_overload();
   if (std::optional<CommitRecord> record = is_append_in_flight_ ? std::nullopt : prepare_record()) {
     is_append_in_flight_ = true;
     add_load_feedback(*record);
@@ -141,6 +141,9 @@ SkipReason Committer::describe_skip(SnapshotId snapshot_id, const SnapshotRound&
   }
   if (deliveries_.has_backlog()) {
     return {DELIVERY_BACKLOG, "the gateways were still encoding an earlier estimate"};
+  }
+  if (snapshot_id == undelivered_snapshot_id_ && snapshot_id != appended_publication_id_) {
+    return {DELIVERY_BACKLOG, "no gateway had encoded the estimate before the cutoff"};
   }
   return round.describe_failure();
 }
@@ -173,7 +176,7 @@ void Committer::add_load_feedback(CommitRecord& record) const {
 // believed once, because shedding also makes it fast.
 void Committer::add_delivery(const CommitRecord& head, const CommitRecord& record, SnapshotLoad& load) const {
   const LoadShedding& shedding = head.load_shedding();
-  if (!is_published(head) && head.skip_cause() != DELIVERY_BACKLOG) {
+  if (!is_published(head) && head.skip_cause() != DELIVERY_BACKLOG && record.skip_cause() != DELIVERY_BACKLOG) {
     load.is_unfinished |= shedding.has_tried_recovery() && is_published(record);
     return;
   }
@@ -209,8 +212,11 @@ std::optional<CommitRecord> Committer::prepare_record() {
 // At a short period, a snapshot without a frame would delay several later ones until its commit cutoff.
 std::optional<CommitRecord> Committer::prepare_early_skip(SnapshotId snapshot_id) {
   const Cutoffs& cutoffs = context_.cluster.cutoffs;
-  // A coordinator that has restarted or is cut off may not know of a twin's attempt.
-  const std::int64_t delay_ms = (cutoffs.get_skip_cutoff() + cutoffs.get_resend_interval()).count();
+  // A coordinator that has restarted or is cut off may not know of a twin's attempt. That attempt gets at most half of
+  // the time from its factor cutoff to the commit cutoff of the next snapshot, which needs the other half.
+  const std::int64_t delay_ms = std::min(cutoffs.get_skip_cutoff() + cutoffs.get_resend_interval(),
+                                         (cutoffs.factors + context_.cluster.period + cutoffs.commit) / 2)
+                                    .count();
   if (rounds_.empty() || rounds_.begin()->first == snapshot_id || !pending_skips_.empty() ||
       !rounds_.begin()->second.has_attempts() || !twin_timeout_.check_ended(snapshot_id + delay_ms)) {
     return std::nullopt;
@@ -228,7 +234,22 @@ std::optional<Publication> Committer::prepare_publication(SnapshotId snapshot_id
        !context_.check_time_reached(snapshot_id + context_.cluster.cutoffs.get_freeze_cutoff().count()))) {
     return std::nullopt;
   }
-  return rounds_.at(snapshot_id).prepare_publication(twin_timeout_);
+  // This also proposes the estimate to the gateways.
+  std::optional<Publication> publication = rounds_.at(snapshot_id).prepare_publication(twin_timeout_);
+  if (publication && snapshot_id != appended_publication_id_ && are_gateways_overloaded_ &&
+      deliveries_.is_undelivered(snapshot_id)) {
+    undelivered_snapshot_id_ = snapshot_id;
+    return std::nullopt;
+  }
+  return publication;
+}
+
+// One late delivery may be caused by a pause. Shedding shows that the overload has lasted.
+void Committer::update_gateway_overload() {
+  const LoadShedding& shedding = context_.view.get_load_shedding();
+  are_gateways_overloaded_ = are_gateways_overloaded_
+                                 ? shedding.is_overloaded()
+                                 : shedding.shed_fraction() > 0 && deliveries_.has_missed_deadline();
 }
 
 std::optional<CommitRecord> Committer::prepare_skip(SnapshotId snapshot_id) {

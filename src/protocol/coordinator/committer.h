@@ -36,6 +36,7 @@ class Committer {
   [[nodiscard]] std::int64_t get_expiry_time_ms(SnapshotId snapshot_id) const;
   [[nodiscard]] SkipReason describe_skip(SnapshotId snapshot_id, const SnapshotRound& round) const;
   void add_pending_skip(SnapshotId snapshot_id, const SkipReason& reason);
+  void update_gateway_overload();
   void add_load_feedback(CommitRecord& record) const;
   void add_delivery(const CommitRecord& head, const CommitRecord& record, SnapshotLoad& load) const;
   std::optional<CommitRecord> prepare_record();
@@ -53,9 +54,13 @@ class Committer {
   // Of the last round that passed its commit cutoff.
   SnapshotLoad expired_round_load_;
   DeliveryMonitor deliveries_{context_.environment, context_.cluster};
+  // While this holds, a publication waits until a gateway has encoded it.
+  bool are_gateways_overloaded_ = false;
   TwinTimeout twin_timeout_{context_};
   // The last snapshot whose publication this coordinator has tried to append.
   SnapshotId appended_publication_id_ = 0;
+  // The last one whose publication has waited for a gateway.
+  SnapshotId undelivered_snapshot_id_ = 0;
   Duration interval_start_time_{0};  // monotonic
   bool is_append_in_flight_ = false;
 };

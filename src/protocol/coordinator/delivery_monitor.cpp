@@ -10,7 +10,7 @@ namespace gridse::protocol {
 void DeliveryMonitor::record_heartbeat(const std::string& sender, const Heartbeat& heartbeat) {
   if (heartbeat.has_delivery_wait_ms()) {
     reports_[sender] = {environment_.get_monotonic_time(), Duration(heartbeat.delivery_wait_ms()),
-                        heartbeat.has_delivery_backlog()};
+                        heartbeat.has_delivery_backlog(), heartbeat.delivered_snapshot_id()};
   }
 }
 
@@ -18,10 +18,20 @@ bool DeliveryMonitor::is_current(const Report& report) const {
   return environment_.get_monotonic_time() - report.time <= kFailureTimeout;
 }
 
-bool DeliveryMonitor::has_backlog() const {
+bool DeliveryMonitor::do_all_gateways_report(const std::function<bool(const Report&)>& predicate) const {
   auto reports =
       reports_ | std::views::values | std::views::filter([this](auto& report) { return is_current(report); });
-  return !reports.empty() && std::ranges::all_of(reports, &Report::has_backlog);
+  return !reports.empty() && std::ranges::all_of(reports, predicate);
+}
+
+bool DeliveryMonitor::has_backlog() const { return do_all_gateways_report(&Report::has_backlog); }
+
+bool DeliveryMonitor::has_missed_deadline() const {
+  return do_all_gateways_report([this](const Report& report) { return report.wait > cluster_.cutoffs.get_deadline(); });
+}
+
+bool DeliveryMonitor::is_undelivered(SnapshotId snapshot_id) const {
+  return do_all_gateways_report([=](const Report& report) { return report.delivered_snapshot_id < snapshot_id; });
 }
 
 void DeliveryMonitor::add_delivery(const Publication& publication, std::size_t area_count, SnapshotLoad& load) const {

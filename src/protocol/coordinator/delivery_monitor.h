@@ -21,6 +21,10 @@ class DeliveryMonitor {
 
   // Whether every gateway is still encoding an estimate that is past its commit cutoff.
   [[nodiscard]] bool has_backlog() const;
+  // Whether every gateway has missed the deadline with the last estimate that it encoded.
+  [[nodiscard]] bool has_missed_deadline() const;
+  // Whether every gateway has yet to encode a proposal of `snapshot_id`.
+  [[nodiscard]] bool is_undelivered(SnapshotId snapshot_id) const;
   // Adds the delivery of `publication`, which must be the last one that was proposed, to `load`.
   void add_delivery(const Publication& publication, std::size_t area_count, SnapshotLoad& load) const;
 
@@ -29,9 +33,12 @@ class DeliveryMonitor {
     Duration time;  // monotonic
     Duration wait;
     bool has_backlog = false;
+    SnapshotId delivered_snapshot_id = 0;
   };
 
   [[nodiscard]] bool is_current(const Report& report) const;
+  // False without a current report.
+  [[nodiscard]] bool do_all_gateways_report(const std::function<bool(const Report&)>& predicate) const;
 
   Environment& environment_;
   const ClusterDescription& cluster_;

@@ -88,11 +88,8 @@ class GatewayIngest final : public Ingest {
 
   void start() override {
     run_periodically(environment_, cluster_.get_heartbeat_interval(), [this] {
-      Envelope message;
+      Envelope message = make_heartbeat();
       message.mutable_heartbeat()->set_probe_id(clock_.start_probe());
-      const Duration pending_age = undelivered_ids_.empty() ? Duration(0) : get_snapshot_age(*undelivered_ids_.begin());
-      message.mutable_heartbeat()->set_delivery_wait_ms(std::max(delivery_wait_, pending_age).count());
-      message.mutable_heartbeat()->set_has_delivery_backlog(pending_age > cluster_.cutoffs.commit);
       broadcast_message(environment_, coordinators_, message);
     });
   }
@@ -148,6 +145,10 @@ class GatewayIngest final : public Ingest {
       delivered_snapshot_id_ = snapshot_id;
       delivery_wait_ = get_snapshot_age(snapshot_id);
       undelivered_ids_.erase(undelivered_ids_.begin(), undelivered_ids_.upper_bound(snapshot_id));
+      // The coordinators may be waiting for this delivery.
+      if (view_.get_load_shedding().is_overloaded()) {
+        broadcast_message(environment_, coordinators_, make_heartbeat());
+      }
     }
   }
 
@@ -180,6 +181,15 @@ class GatewayIngest final : public Ingest {
     Duration reply_time;
     std::string unready_reason;
   };
+
+  [[nodiscard]] Envelope make_heartbeat() const {
+    Envelope message;
+    const Duration pending_age = undelivered_ids_.empty() ? Duration(0) : get_snapshot_age(*undelivered_ids_.begin());
+    message.mutable_heartbeat()->set_delivery_wait_ms(std::max(delivery_wait_, pending_age).count());
+    message.mutable_heartbeat()->set_has_delivery_backlog(pending_age > cluster_.cutoffs.commit);
+    message.mutable_heartbeat()->set_delivered_snapshot_id(delivered_snapshot_id_);
+    return message;
+  }
 
   void handle_heartbeat_reply(const std::string& coordinator, const HeartbeatReply& reply) {
     coordinator_statuses_[coordinator] = {environment_.get_monotonic_time(), reply.unready_reason()};

@@ -1,4 +1,6 @@
-// The gateways of one area among two are slow.
+// All gateways are slow, or those of one area among two.
+
+#include <ranges>
 
 #include "unit/api/substation_cluster.h"
 
@@ -38,6 +40,43 @@ TEST_F(AreaOverloadTest, ReaderOfOtherAreasCausesNoShedding) {
   read_through_slow_gateways("");
   EXPECT_FALSE(has_stale_zone(0));
   EXPECT_FALSE(has_stale_zone(1));
+}
+
+using GatewayOverloadTest = ServiceTest;
+
+TEST_F(GatewayOverloadTest, SubscribersGetSkipsInsteadOfLateEstimates) {
+  const Exchange& subscription = start_request({.target = "/v1/events?values=true"}, 0);
+  start_request({.target = "/v1/events?values=true"}, 1);
+  const auto count_published = [&](int snapshot_count) {
+    for (int count = 0; count < snapshot_count; ++count) {
+      const SnapshotId snapshot_id = begin_snapshot();
+      for (const auto& [stream, sensor_ids] : network.get_network().streams) {
+        post_body(fmt::format("/v1/snapshots/{}/streams/{}", snapshot_id, stream),
+                  grid::encode_binary_frame(network.make_frame(stream, snapshot_id)));
+      }
+    }
+    const std::vector<Json> events = subscription.parse_events();
+    return std::ranges::count_if(events | std::views::reverse | std::views::take(snapshot_count),
+                                 [](const Json& event) { return event.at("status") == "published"; });
+  };
+  ASSERT_GT(count_published(2), 0);
+  SnapshotId proposed_id = 0;
+  lose_messages([&](const std::string&, const protocol::Envelope& message) {
+    proposed_id = std::max(proposed_id, message.proposed_publication().publication().snapshot_id());
+    return false;
+  });
+  // Only the tasks that follow a proposal are slow, so the frames are decoded in time.
+  simulation.get_fault_model().get_compute_duration = [&](const std::string& name) {
+    return Duration(
+        name.starts_with("gateway") && cluster.round_down_to_snapshot(simulation.get_time_ms()) == proposed_id ? 800
+                                                                                                               : 1);
+  };
+  count_published(5);
+  EXPECT_EQ(count_published(12), 0);
+  EXPECT_THAT(subscription.body, testing::HasSubstr("no gateway had encoded the estimate"));
+  simulation.get_fault_model() = {};
+  count_published(3);
+  EXPECT_EQ(count_published(3), 3);
 }
 
 }  // namespace

@@ -62,11 +62,22 @@ TEST_F(DeliveryTest, SnapshotsAreSkippedInsteadOfABacklog) {
   encoding_durations = {{"gateway-0", kEncodingDuration}, {"gateway-1", kEncodingDuration}};
   const std::vector<CommitRecord> records = run_snapshots(20);
   EXPECT_LE(longest_wait.count(), (cluster.cutoffs.commit + kEncodingDuration).count());
-  EXPECT_GE(std::ranges::count_if(records, is_published), 5);
+  EXPECT_LE(std::ranges::count_if(records, is_published), 3);
   EXPECT_GE(std::ranges::count(records, DELIVERY_BACKLOG, &CommitRecord::skip_cause), 5);
   encoding_durations.clear();
   run_snapshots(5);
   expect_complete_estimate(run_snapshot());
+}
+
+TEST_F(DeliveryTest, EstimateThatNoSheddingMakesTimelyIsSkipped) {
+  simulation.get_fault_model().get_message_delays = [](auto&&, auto&&, const Envelope& message) {
+    return std::vector{message.has_proposed_publication() ? 1700ms : 1ms};
+  };
+  int late_count = 0;
+  for (int count = 0; count < 20; ++count) {
+    late_count += is_published(run_snapshot().record) ? 1 : 0;
+  }
+  EXPECT_LE(late_count, 3);
 }
 
 TEST_F(DeliveryTest, BacklogOfOneGatewayCostsNothing) {

@@ -166,6 +166,17 @@ TEST_F(FaultToleranceTest, RestartedCoordinatorDoesNotSkipItsTwinsAttempt) {
   expect_complete_estimate(wait_for_outcome(snapshot_id), cluster.cutoffs.commit);
 }
 
+TEST_F(FaultToleranceTest, FirstSnapshotAfterAPauseHasMoreThanAPeriodToCommit) {
+  cluster = describe_test_cluster(Duration(100));
+  cluster.cutoffs = {.inputs = Duration(2000), .factors = Duration(3500), .commit = Duration(7000)};
+  start_cluster();
+  simulation.run_for(2 * cluster.cutoffs.commit);
+  simulation.get_fault_model().get_transaction_delays = [this](auto&&...) {
+    return FaultModel::TransactionDelays{2 * cluster.period};
+  };
+  expect_complete_estimate(run_snapshot(), cluster.cutoffs.commit);
+}
+
 TEST_F(FaultToleranceTest, StalledZoneAloneIsStale) {
   std::optional<Id> stalled_zone_id;
   bool is_task_stalled = false;

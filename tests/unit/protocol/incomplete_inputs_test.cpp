@@ -41,30 +41,43 @@ TEST_F(IncompleteInputsTest, SwitchUsesTheRemainingFrameOfAConflict) {
   }
 }
 
-TEST_F(IncompleteInputsTest, FewerStaleZonesWinAlthoughTheCoordinatorsCannotReachEachOther) {
-  for (const std::string worse_coordinator : {"coordinator-0", "coordinator-1"}) {
-    start_cluster();
-    const std::vector<FeederManifest> feeders = run_snapshot().feeders;
-    drop_messages([&](const std::string& sender, const std::string& receiver, const Envelope& message) {
-      const auto is_lost = [&](const FactorReport& report) {
-        return report.feeder_id() == feeders.back().feeder_id() ||
-               (report.feeder_id() == feeders[feeders.size() - 2].feeder_id() && receiver == worse_coordinator);
+class SeparatedCoordinatorsTest : public ClusterTest {
+ public:
+  // One coordinator lacks a feeder and needs `etcd_delay` to reach etcd. The other lacks two, and needs 1 ms.
+  void expect_better_attempt_wins(Duration etcd_delay) {
+    for (const std::string worse_coordinator : {"coordinator-0", "coordinator-1"}) {
+      start_cluster();
+      const std::vector<FeederManifest> feeders = run_snapshot().feeders;
+      drop_messages([&](const std::string& sender, const std::string& receiver, const Envelope& message) {
+        const auto is_lost = [&](const FactorReport& report) {
+          return report.feeder_id() == feeders.back().feeder_id() ||
+                 (report.feeder_id() == feeders[feeders.size() - 2].feeder_id() && receiver == worse_coordinator);
+        };
+        return (sender.starts_with("coordinator") && receiver.starts_with("coordinator")) ||
+               std::ranges::any_of(message.factor_batch().reports(), is_lost);
+      });
+      simulation.get_fault_model().get_transaction_delays = [&](const std::string& name, auto&&) {
+        return FaultModel::TransactionDelays{.request = name == worse_coordinator ? 1ms : etcd_delay};
       };
-      return (sender.starts_with("coordinator") && receiver.starts_with("coordinator")) ||
-             std::ranges::any_of(message.factor_batch().reports(), is_lost);
-    });
-    simulation.get_fault_model().get_transaction_delays = [&](const std::string& name, auto&&) {
-      return FaultModel::TransactionDelays{.request = name == worse_coordinator ? 1ms : 3ms};
-    };
-    // The intervals keep the feeders' reports in separate messages.
-    const SnapshotId snapshot_id = begin_snapshot();
-    for (int count = 1; count <= ThreeFeederNetwork::kFeederCount; ++count) {
-      send_frames(snapshot_id, count);
-      simulation.run_for(50ms);
+      // The intervals keep the feeders' reports in separate messages.
+      const SnapshotId snapshot_id = begin_snapshot();
+      for (int count = 1; count <= ThreeFeederNetwork::kFeederCount; ++count) {
+        send_frames(snapshot_id, count);
+        simulation.run_for(50ms);
+      }
+      EXPECT_EQ(std::ranges::count(wait_for_outcome(snapshot_id).feeders, false, &FeederManifest::has_shard), 1);
+      simulation.get_fault_model() = {};
     }
-    EXPECT_EQ(std::ranges::count(wait_for_outcome(snapshot_id).feeders, false, &FeederManifest::has_shard), 1);
-    simulation.get_fault_model() = {};
   }
+};
+
+TEST_F(SeparatedCoordinatorsTest, FewerStaleZonesWinAlthoughTheCoordinatorsCannotReachEachOther) {
+  expect_better_attempt_wins(3ms);
+}
+
+// An open bug. tests/system/test_known_protocol_issues.py expects this test to fail.
+TEST_F(SeparatedCoordinatorsTest, DISABLED_FewerStaleZonesWinAlthoughTheirCoordinatorIsFarFromEtcd) {
+  expect_better_attempt_wins(20ms);
 }
 
 }  // namespace

@@ -11,18 +11,6 @@ using namespace std::chrono_literals;
 
 using KnownIssuesTest = ClusterTest;
 
-TEST_F(KnownIssuesTest, DISABLED_EstimateThatNoSheddingMakesTimelyIsSkipped) {
-  start_cluster();
-  simulation.get_fault_model().get_message_delays = [](auto&&, auto&&, const Envelope& message) {
-    return std::vector{message.has_proposed_publication() ? 1700ms : 1ms};
-  };
-  int late_count = 0;
-  for (int count = 0; count < 20; ++count) {
-    late_count += is_published(run_snapshot().record) ? 1 : 0;
-  }
-  EXPECT_LE(late_count, 3);
-}
-
 TEST_F(KnownIssuesTest, DISABLED_FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream) {
   start_cluster();
   simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
@@ -41,6 +29,44 @@ TEST_F(KnownIssuesTest, DISABLED_SilentStreamThatReturnsBeforeTheInputCutoffIsUs
   simulation.run_for(300ms);
   send_frames(snapshot_id);
   EXPECT_THAT(wait_for_outcome(snapshot_id).manifest.missing_streams(), testing::IsEmpty());
+}
+
+// The limit of the simulator's property `availability`, and the longest election that it injects.
+TEST_F(KnownIssuesTest, DISABLED_ElectionAfterASwitchingStormKeepsTheLimitOfOneFault) {
+  constexpr Duration kWaitLimit = 750ms;
+  constexpr Duration kElectionDuration = 460ms;
+  start_cluster();
+  run_snapshot();
+  const SnapshotId snapshot_id = begin_snapshot();
+  const std::int64_t election_time_ms = snapshot_id + cluster.cutoffs.get_freeze_cutoff().count();
+  simulation.get_fault_model().get_transaction_delays = [=, this](auto&&...) {
+    const Duration elapsed(simulation.get_time_ms() - election_time_ms);
+    return FaultModel::TransactionDelays{elapsed < 0ms ? 1ms : std::max(kElectionDuration - elapsed, 1ms)};
+  };
+  send_frames(snapshot_id);
+  for (int index = 0; simulation.get_time_ms() < election_time_ms; ++index) {
+    const std::string update =
+        fmt::format(R"({{"sym_load":[{{"id":{},"status":{}}}]}})", network.get_network().sym_loads[0].id, index % 2);
+    gateways.at("gateway-0")->submit_topology_change({std::to_string(index), snapshot_id - 1, update}, [](auto&&) {});
+    simulation.run_for(1ms);
+  }
+  expect_complete_estimate(wait_for_outcome(snapshot_id), kWaitLimit);
+}
+
+TEST_F(KnownIssuesTest, DISABLED_CoordinatorThatMissedASnapshotDoesNotSkipItsSlowTwinsAttempt) {
+  cluster = describe_test_cluster(200ms);
+  start_cluster();
+  run_snapshot();
+  const SnapshotId snapshot_id = begin_snapshot();
+  simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
+    return name == "coordinator-0" ? 500ms : 1ms;
+  };
+  drop_messages([=, this](auto&&, const std::string& receiver, auto&&) {
+    return receiver == "coordinator-1" && simulation.get_time_ms() < snapshot_id + cluster.period.count();
+  });
+  send_frames(snapshot_id);
+  send_frames(begin_snapshot());
+  EXPECT_EQ(wait_for_outcome(snapshot_id).record.skip_reason(), "");
 }
 
 TEST_F(KnownIssuesTest, DISABLED_HintsStopGrowingWhileAStoreIsDown) {
