@@ -1,7 +1,7 @@
 #include "estimation/pass_cost.h"
 
-#include "common/input_error.h"
 #include "common/parallel_for.h"
+#include "estimation/dense_mesh_error.h"
 #include "estimation/level/level.h"
 #include "estimation/rows/start_point.h"
 #include "estimation/rows/zone_problems.h"
@@ -9,28 +9,22 @@
 namespace gridse::estimation {
 namespace {
 
-void check_tree_cost(const EliminationTree& tree, std::string_view level_name) {
-  double operation_count = 0;
-  std::size_t largest_size = 0;
-  for (const Front& front : tree.fronts) {
-    const std::size_t size = kUnknownsPerVariable * front.member_count;
-    operation_count += std::pow(size, 3);
-    largest_size = std::max(largest_size, size);
+auto run_analysis(std::string_view location, const auto& analyze) {
+  try {
+    return analyze();
+  } catch (const DenseMeshError& error) {
+    throw InputError("{}", error.describe_location(location));
   }
-  if (operation_count <= kEliminationOperationLimit) return;
-  throw InputError(
-      "the network is too densely meshed: the closed branches {} join {} unknowns in one dense matrix, and one "
-      "elimination takes {:.1e} operations, but the limit is {:.1e}",
-      level_name, largest_size, operation_count, kEliminationOperationLimit);
 }
 
 // Returns the factor of `problem` without its matrices.
-BorderFactor reduce_structure(Problem problem, PartitionCache& cache, std::string_view level_name) {
+BorderFactor reduce_structure(Problem problem, PartitionCache& cache, std::string_view location) {
   // Which doubtful rows a level defers depends on the readings.
   for (Row& row : problem.rows) row.is_checked = true;
-  defer_rows(problem, cache);
-  const auto partition = cache.get_partition(problem, Scope::kFactor);
-  check_tree_cost(*partition->tree, level_name);
+  const auto partition = run_analysis(location, [&] {
+    defer_rows(problem, cache);
+    return cache.get_partition(problem, Scope::kFactor);
+  });
   BorderFactor factor = extract_border(problem, partition->border);
   factor.column_count = partition->get_columns().size();
   return factor;
@@ -52,9 +46,9 @@ BorderFactor reduce_feeder_structure(const std::shared_ptr<const grid::FeederPla
   factors.reserve(problems.size());
   for (std::size_t zone = 0; zone < problems.size(); ++zone) {
     factors.push_back(reduce_structure(std::move(problems[zone]), model->zone_partitions[zone],
-                                       fmt::format("of zone {}", plan->zones[zone].id)));
+                                       fmt::format("in zone {}", plan->zones[zone].id)));
   }
-  return reduce_structure(stack_structures(factors), model->feeder_partitions, fmt::format("of feeder {}", plan->id));
+  return reduce_structure(stack_structures(factors), model->feeder_partitions, fmt::format("in feeder {}", plan->id));
 }
 
 }  // namespace
@@ -63,7 +57,7 @@ void check_pass_cost(std::span<const std::shared_ptr<const grid::FeederPlan>> pl
   std::vector<BorderFactor> factors(plans.size());
   visit_in_parallel(plans.size(), thread_count,
                     [&](std::size_t feeder) { factors[feeder] = reduce_feeder_structure(plans[feeder]); });
-  check_tree_cost(*Partition(stack_structures(factors), Scope::kLocal).tree, "between the feeders");
+  run_analysis("between the feeders", [&] { return Partition(stack_structures(factors), Scope::kLocal); });
 }
 
 }  // namespace gridse::estimation

@@ -7,9 +7,6 @@
 
 namespace gridse::estimation {
 
-// Such an elimination takes about 5 s and up to 1 GB, and a level runs up to seven for a snapshot.
-inline constexpr double kEliminationOperationLimit = 2e11;
-
 // Runs the symbolic analysis of a pass over `plans`. Throws InputError if one elimination of a zone, of a feeder or of
 // the borders between feeders takes more than kEliminationOperationLimit floating-point operations.
 void check_pass_cost(std::span<const std::shared_ptr<const grid::FeederPlan>> plans, unsigned thread_count);

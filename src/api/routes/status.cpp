@@ -135,6 +135,15 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
   return problems;
 }
 
+std::set<std::string> list_dense_meshes(const ClusterStatus& status) {
+  std::set<std::string> errors;
+  for (const auto& [name, report] : status.reports) {
+    errors.insert(report.dense_mesh_error());
+  }
+  errors.erase("");
+  return errors;
+}
+
 std::vector<std::string> list_warnings(const Services& services, const ClusterStatus& status) {
   std::vector<std::string> warnings = list_token_warnings(status);
   std::ranges::move(list_setting_warnings(services.cluster, status), std::back_inserter(warnings));
@@ -191,6 +200,7 @@ net::HttpResponse make_status_response(Services& services, const ClusterStatus& 
   std::vector<std::string> problems = list_problems(services, status);
   const bool are_nodes_healthy = problems.empty();
   std::ranges::move(list_telemetry_problems(status), std::back_inserter(problems));
+  std::ranges::copy(list_dense_meshes(status), std::back_inserter(problems));
   Json json = {{"healthy", problems.empty()},
                {"nodes_healthy", are_nodes_healthy},
                {"problems", problems},

@@ -4,6 +4,7 @@
 #include <queue>
 #include <ranges>
 
+#include "estimation/dense_mesh_error.h"
 #include "estimation/linear/incidence.h"
 
 namespace gridse::estimation {
@@ -257,6 +258,17 @@ void describe_structure(const Problem& problem, Scope scope, std::vector<std::ui
   }
 }
 
+void check_tree_cost(const EliminationTree& tree) {
+  double operation_count = 0;
+  std::size_t largest_size = 0;
+  for (const Front& front : tree.fronts) {
+    const std::size_t size = kUnknownsPerVariable * front.member_count;
+    operation_count += static_cast<double>(size * size) * static_cast<double>(size);
+    largest_size = std::max(largest_size, size);
+  }
+  if (operation_count > kEliminationOperationLimit) throw DenseMeshError(largest_size, operation_count);
+}
+
 }  // namespace
 
 Partition::Partition(const Problem& problem, Scope scope) {
@@ -264,6 +276,7 @@ Partition::Partition(const Problem& problem, Scope scope) {
   builder.peel_laterals();
   if (scope == Scope::kLocal) builder.select_roots();
   builder.analyze_trunk();
+  check_tree_cost(*tree);
 }
 
 std::shared_ptr<const Partition> PartitionCache::get_partition(const Problem& problem, Scope scope) {

@@ -118,7 +118,11 @@ void CalibrationJobRunner::run_step(const std::shared_ptr<CalibrationComputation
       run_step(computation);
     }
   };
-  run_in_idle_phase([=, this] { scope_.run_task([computation] { return computation->run_step(); }, on_step); });
+  run_in_idle_phase([=, this] {
+    context_.density.run_task(
+        scope_, fmt::format("in the calibration of feeder {}", jobs_.front().state().feeder_id()),
+        [computation] { return computation->run_step(); }, on_step, [this](const std::string&) { finish_job(); });
+  });
 }
 
 void CalibrationJobRunner::store_output(const CalibrationOutput& output) {

@@ -88,7 +88,8 @@ void Attempt::add_subtree_factors(const std::string& worker, const SubtreeFactor
 }
 
 void Attempt::start_solve() {
-  scope_.run_task(
+  context_.density.run_task(
+      scope_, "between the feeders",
       [identity = fmt::format("{} {} ", snapshot_id_, topology_.version) + root_.get_node().digest(),
        factors = root_.get_factors(), stop_token = scope_.get_stop_token()]() mutable {
         std::vector corrections =
@@ -108,7 +109,8 @@ void Attempt::start_solve() {
                                                           std::bind_front(&Attempt::list_child_workers, this));
         on_solved_(get_descent_duration());
         context_.trigger.schedule_run();
-      });
+      },
+      [this](const std::string& refusal) { solve_refusal_ = refusal; });
 }
 
 void Attempt::send_corrections() {
@@ -307,7 +309,7 @@ SkipReason Attempt::describe_failure() const {
     return {BORDER_MISMATCH, fmt::format("zones reported different values for border bus {}", *bus_id)};
   }
   if (!is_solved()) {
-    return {SOLVE_TIMEOUT, "the border solve did not finish before the cutoff"};
+    return {SOLVE_TIMEOUT, solve_refusal_.value_or("the border solve did not finish before the cutoff")};
   }
   if (shards_.size() < factors_.size()) {
     return {SHARD_TIMEOUT, fmt::format("the results of {} of {} feeders were not durable before the cutoff",

@@ -107,6 +107,7 @@ class Attempt {
   SolveHandler on_solved_;
   std::set<Digest> missing_pass_digests_;
   Digest solve_digest_;
+  std::optional<std::string> solve_refusal_;
   bool has_timed_out_ = false;
   // Null until the solve has ended.
   std::unique_ptr<CorrectionSender> corrections_;

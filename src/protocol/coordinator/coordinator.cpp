@@ -79,6 +79,7 @@ class Coordinator final : public Role {
     context_.retention.fill_report(report);
     model_upgrader_.fill_report(report);
     topology_writer_.fill_report(report);
+    context_.density.fill_report(report);
     if (newest_topology_) {
       *report.mutable_streams() = context_.streams.make_report(
           *newest_topology_, context_.view.get_decided_snapshot_id(), context_.get_cutoffs().inputs);

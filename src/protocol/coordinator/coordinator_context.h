@@ -16,6 +16,7 @@
 #include "protocol/coordinator/retention_tracker.h"
 #include "protocol/coordinator/store_monitor.h"
 #include "protocol/coordinator/stream_monitor.h"
+#include "protocol/density_monitor.h"
 #include "protocol/messages.pb.h"
 
 namespace gridse::protocol {
@@ -50,6 +51,7 @@ struct CoordinatorContext {
   ClusterView view;
   FreshnessTracker freshness;
   StreamMonitor streams{cluster};
+  DensityMonitor density{environment, cluster};
   RetentionTracker retention{environment, cluster};
   GapScanner gap_scanner{cluster, view.get_log_reader()};
   OmissionTracker omissions{environment};

@@ -4,10 +4,11 @@
 
 namespace gridse::protocol {
 
-NodeExecution::NodeExecution(Environment& environment, const ClusterDescription& cluster,
+NodeExecution::NodeExecution(Environment& environment, const ClusterDescription& cluster, DensityMonitor& density,
                              const MessageTimes& last_message_times, SnapshotId snapshot_id, ReductionNode node,
                              FactorHandler on_factor)
     : environment_(environment),
+      density_(density),
       last_message_times_(last_message_times),
       report_linger_(cluster.cutoffs.get_resend_interval() / 6),
       on_factor_(std::move(on_factor)),
@@ -22,7 +23,8 @@ void NodeExecution::add_factors(const std::string& worker, const SubtreeFactorBa
 }
 
 void NodeExecution::start_reduction() {
-  scope_.run_task(
+  density_.run_task(
+      scope_, "between the substations",
       [factors = collector_.get_factors(), stale_bus_ids = collector_.get_node().stale_bus_ids()] {
         auto pass = std::make_shared<const UpwardPass>(
             UpwardPass{factors, {get_factor_pointers(factors), std::span(stale_bus_ids.data(), stale_bus_ids.size())}});
@@ -39,7 +41,8 @@ void NodeExecution::start_reduction() {
         for (const auto& [solve_digest, solve] : solves_) {
           start_expansion(solve_digest);
         }
-      });
+      },
+      [](const std::string&) {});
 }
 
 void NodeExecution::add_correction(const std::string& parent, const Digest& solve_digest,

@@ -5,6 +5,7 @@
 // cancels both.
 
 #include "estimation/reduction_tree.h"
+#include "protocol/density_monitor.h"
 #include "protocol/reduction/correction_sender.h"
 #include "protocol/reduction/factor_collector.h"
 
@@ -15,8 +16,9 @@ class NodeExecution {
   using FactorHandler = std::function<void(SubtreeFactor)>;
 
   // Requests the factors of the children of `node`.
-  NodeExecution(Environment& environment, const ClusterDescription& cluster, const MessageTimes& last_message_times,
-                SnapshotId snapshot_id, ReductionNode node, FactorHandler on_factor);
+  NodeExecution(Environment& environment, const ClusterDescription& cluster, DensityMonitor& density,
+                const MessageTimes& last_message_times, SnapshotId snapshot_id, ReductionNode node,
+                FactorHandler on_factor);
 
   void add_factors(const std::string& worker, const SubtreeFactorBatch& batch);
   // `parent` receives the shard reports. If it repeats a correction, they and the children's corrections are resent.
@@ -44,6 +46,7 @@ class NodeExecution {
   void send_reports();
 
   Environment& environment_;
+  DensityMonitor& density_;
   const MessageTimes& last_message_times_;
   // Reports wait this long for the remaining ones. All levels together take less than a resend interval.
   Duration report_linger_;

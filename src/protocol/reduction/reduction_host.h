@@ -10,8 +10,8 @@ namespace gridse::protocol {
 
 class ReductionHost {
  public:
-  ReductionHost(Environment& environment, const ClusterDescription& cluster)
-      : environment_(environment), cluster_(cluster) {}
+  ReductionHost(Environment& environment, const ClusterDescription& cluster, DensityMonitor& density)
+      : environment_(environment), cluster_(cluster), density_(density) {}
 
   // Ignores the message types that the tree does not use.
   void handle_message(const std::string& sender, const Envelope& message);
@@ -37,6 +37,7 @@ class ReductionHost {
 
   Environment& environment_;
   const ClusterDescription& cluster_;
+  DensityMonitor& density_;
   MessageTimes last_message_times_;
   SnapshotId expired_snapshot_id_ = 0;
   std::map<SnapshotId, SnapshotState> snapshots_;

@@ -1,5 +1,8 @@
 #include "protocol/worker/estimator_cache.h"
 
+#include <spdlog/spdlog.h>
+
+#include "estimation/dense_mesh_error.h"
 #include "protocol/slices.h"
 
 namespace gridse::protocol {
@@ -12,7 +15,11 @@ EstimatorCache::Pointer compile_plan(grid::FeederPlan plan) {
 // A pass without readings computes the zones' elimination orders, which the first snapshot would otherwise wait for.
 EstimatorCache::Pointer compile_and_warm_up(const grid::FeederPlan& plan, const SelectedProposals& selected) {
   EstimatorCache::Pointer estimator = compile_calibrated_plan(plan, selected);
-  std::ignore = estimator->estimate_zones(assemble_readings({}, plan.zones), {});
+  try {
+    std::ignore = estimator->estimate_zones(assemble_readings({}, plan.zones), {});
+  } catch (const estimation::DenseMeshError& error) {
+    spdlog::warn("feeder {}: {}", plan.id, error.what());
+  }
   return estimator;
 }
 

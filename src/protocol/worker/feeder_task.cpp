@@ -130,7 +130,7 @@ void FeederTask::finish_pass(PassExecution& pass) {
     }
   }
   if (&pass == running_pass_) {
-    have_inputs_changed_ |= !pass.has_factor();
+    have_inputs_changed_ |= !pass.has_factor() && !pass.is_refused();
     release_running_pass();
   }
   advance_task();

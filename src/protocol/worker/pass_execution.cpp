@@ -82,7 +82,7 @@ std::pair<Blob, ShardReport> encode_shard(const estimation::GroupEstimator& esti
 }  // namespace
 
 PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<const estimation::GroupEstimator> estimator,
-                             FeederInputs inputs, std::vector<Id> stale_zone_ids, Callback on_end)
+                             FeederInputs inputs, std::vector<Id> stale_zone_ids, const Callback& on_end)
     : context_(context), estimator_(std::move(estimator)), scope_(context.environment) {
   inputs.set_format_version(kFormatVersionOf<FeederInputs>);
   inputs.set_estimator_version(estimation::kEstimatorVersion);
@@ -92,16 +92,21 @@ PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<const estim
         *current_zone = zone_id;
         return !stop_token.stop_requested() && (!zone_id || options.before_zone_estimate(snapshot_id, *zone_id));
       };
-  scope_.run_task(
+  context.density.run_task(
+      scope_, fmt::format("in feeder {}", estimator_->get_plan().id),
       [estimator = estimator_, inputs = std::move(inputs), timer = cpu_timer_, before_zone,
        stale_zone_ids = std::move(stale_zone_ids), stores = context.select_stores(estimator_->get_plan().id)] {
         return timer.measure_task(
             [&] { return run_upward_pass(*estimator, inputs, stores, stale_zone_ids, before_zone); });
       },
-      [this, on_end = std::move(on_end)](UpwardResult result) {
+      [this, on_end](UpwardResult result) {
         inputs_blob_ = std::move(result.inputs);
         feeder_pass_ = std::move(result.pass);
         factor_report_ = std::move(result.report);
+        on_end();
+      },
+      [this, on_end](const std::string&) {
+        is_refused_ = true;
         on_end();
       });
 }

@@ -14,9 +14,10 @@ namespace gridse::protocol {
 
 class PassExecution {
  public:
-  // Starts the upward pass. `on_end` runs when it has ended. It has no factor then if fault injection ended it.
+  // Starts the upward pass. `on_end` runs when it has ended. It has no factor then if it was refused, or if
+  // fault injection ended it.
   PassExecution(WorkerContext& context, std::shared_ptr<const estimation::GroupEstimator> estimator,
-                FeederInputs inputs, std::vector<Id> stale_zone_ids, Callback on_end);
+                FeederInputs inputs, std::vector<Id> stale_zone_ids, const Callback& on_end);
 
   // Requires has_factor(). Idempotent, and implied by a correction.
   void store_inputs();
@@ -28,6 +29,8 @@ class PassExecution {
                         const std::set<std::string>& gateways, Callback on_shard);
 
   [[nodiscard]] bool has_factor() const { return feeder_pass_ != nullptr; }
+  // Whether the feeder is too densely meshed.
+  [[nodiscard]] bool is_refused() const { return is_refused_; }
   // Covers the upward pass.
   [[nodiscard]] const CpuTimer& get_cpu_timer() const { return cpu_timer_; }
   // Empty until has_factor().
@@ -51,6 +54,7 @@ class PassExecution {
   // Its content is empty once the write has started.
   Blob inputs_blob_;
   bool are_inputs_durable_ = false;
+  bool is_refused_ = false;
   std::shared_ptr<const estimation::GroupPass> feeder_pass_;
   FactorReport factor_report_;
   // By solve digest.

@@ -70,6 +70,7 @@ class Worker final : public Role {
 
   void fill_report(NodeReport& report) const override {
     report.set_unready_reason(has_loaded_plans_ ? "" : "the worker is loading its plans");
+    context_.density.fill_report(report);
   }
 
  private:

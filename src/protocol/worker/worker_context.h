@@ -43,7 +43,8 @@ struct WorkerContext {
   // The compute task of each downward pass holds a copy until it has ended.
   std::shared_ptr<const void> task_token = std::make_shared<bool>();
   KeepaliveSender keepalives{environment};
-  ReductionHost reductions{environment, cluster};
+  DensityMonitor density{environment, cluster};
+  ReductionHost reductions{environment, cluster, density};
 
   // Each batch becomes one message per peer.
   Batcher<FactorReport> factor_reports;
