@@ -28,11 +28,27 @@ Only the middle rows show the fix: neither release shed much in the first, and i
 
 Cost: after a failed recovery the shedding [outlasts the overload](bug-shedding-oscillates.md). A snapshot that would have been published late can be skipped.
 
+## Encoding before the commit
+
+A gateway that cannot meet the deadline with a sixteenth of the feeders still delivered late, because it must read every frame and encode a row for every bus.
+Skipping was rejected at first, since the history loses what was estimated. But a late estimate breaks the deadline, and a reported skip does not.
+
+Gateways already encode a proposal before its commit. Once all have missed the deadline during shedding, the commit now waits until one has encoded the proposal.
+Proposals go on, so the first one that is in time is published. A subscriber's query stays registered during skips; without that, the gateways seemed idle after 6 s.
+A first version waited only directly after a late delivery, which leaves the estimate after each timely one unchecked. The wait now lasts until the overload ends.
+
+With a duty cycle of 0.1 and 120,000 buses, one run each, at a host load of about 300:
+
+| Code | Published of 20; of those, late | Late after shedding had started | Not received | Hits of 4 from the second snapshot after it |
+|---|---|---|---|---|
+| Before | 7; 4 | 2 | 2 | 4 |
+| After | 2; 1 | 0 | 2 | 4 |
+
+Cost: such an overload leaves no estimates in the history, and so none for the alarms. Partial ones were published before.
+
 ## Still open
 
-A gateway that cannot meet the deadline with a sixteenth of the feeders still delivers late. It must read every frame and encode a row for every bus. Its profile was
-flat, with 46% in the kernel, much of it the benchmark's own signals. Skipping every snapshot then was rejected: the skip reaches the reader no sooner, and the history
-would lose what was estimated. A fix needs sources that omit shed streams and responses without stale rows, which change the API. A gateway without readers reports no
-delay, so it still hides a twin that has them all; otherwise one faulty machine could cause shedding.
+The first estimates of an overload are late. Always waiting for a gateway would add its encoding to every commit, and let a pause of the gateways cost snapshots.
+A gateway without readers reports no delay, so it hides a twin that has them all; otherwise one faulty machine could cause shedding. A saturated main thread also delays the reports of skips.
 
-Tests: `DeliveryTest`, `AreaOverloadTest` and `StreamTimingTest.SlowGatewayWhoseTwinIsDownStartsShedding`. Expected to fail: `EstimateThatNoSheddingMakesTimelyIsSkipped`.
+Tests: `GatewayOverloadTest`, `DeliveryTest`, `AreaOverloadTest` and `StreamTimingTest.SlowGatewayWhoseTwinIsDownStartsShedding`. Expected to fail: `FirstEstimatesOfAnOverloadAreNotLate`.

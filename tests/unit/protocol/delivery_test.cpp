@@ -80,6 +80,12 @@ TEST_F(DeliveryTest, EstimateThatNoSheddingMakesTimelyIsSkipped) {
   EXPECT_LE(late_count, 3);
 }
 
+// An open bug. tests/system/test_known_protocol_issues.py expects this test to fail.
+TEST_F(DeliveryTest, DISABLED_FirstEstimatesOfAnOverloadAreNotLate) {
+  encoding_durations = {{"gateway-0", 1700ms}, {"gateway-1", 1700ms}};
+  EXPECT_EQ(std::ranges::count_if(run_snapshots(3), is_published), 0);
+}
+
 TEST_F(DeliveryTest, BacklogOfOneGatewayCostsNothing) {
   encoding_durations = {{"gateway-0", 4500ms}};
   for (int count = 0; count < 10; ++count) {
