@@ -16,7 +16,16 @@ Cause, in that model: once the messages take longer than a period, the queue gro
 `no_frames`, which is no sign of overload, so nothing is shed. Each coordinator still receives about 370 messages per snapshot. The model's queue is unbounded and all its
 messages cost the same; real coordinators were not profiled.
 
-No fix was built. One needs a sign of overload that does not depend on a timely frame notice, and fewer messages while shedding.
+A fix needs a sign of overload that does not depend on a timely frame notice, and fewer messages while shedding.
 
 Expected to fail: `CapacityTest.DISABLED_OverloadedCoordinatorsShedFeeders`, which `tests/system/test_known_protocol_issues.py` runs. It has the overload (7 s) and
 the limit (7 published of the last 10) of the tests of stores and gateways.
+
+## An attempt that failed
+
+A skip counted as saturated while the coordinator's clock probes were answered late, which needs no frame notice. Of the last 10 snapshots, 8 instead of 6 were published at
+2 s, and none at 3 s or 7 s. It was not kept, because an outage of the stores gives the same sign.
+
+A period without any frame has 239 of a complete snapshot's 406 messages. At the test's overload they alone take 4.1 s of each 2 s, so no
+shedding can pass it. A fix must lengthen the heartbeat interval, on which the failure detection and the cluster time depend.
+Real coordinators at a duty cycle of 0.04 did shed, and published 16 of 20. At 0.02 they published none, and 11 snapshots were still undecided when the reader gave up.
