@@ -6,6 +6,8 @@ Recorded by the project as part of K51. The work of a start grew with the number
 256 before the newest, and reads the changes from there. Pausing on an older snapshot, or **Load earlier changes**, moves that start back. The timeline's snapshots
 need no states; loading theirs too read the whole log again. Cost: a log of over 256 versions needs a second download of the network.
 
+Repeated runs on two busy cores failed, apparently because the first load of `latest` was not repeated after an error. That load and that of earlier changes now are.
+
 Tests: `tests/system/console/test_long_topology_log.py`.
 
 **A gateway with switch telemetry** is still open. `SwitchPublisher` starts at the initial version, because the order of reports and entries depends on the times and the kind of each

@@ -5,7 +5,7 @@ import { formatDay, formatInteger, formatTime } from "../format";
 import { type Element, getBusName, getElementName, getStatusKeys, isSensor } from "../grid/network";
 import { getTapRange } from "../grid/topology";
 import { type Column, ElementLink, Placeholder, Section, Table } from "../shell/widgets";
-import { type Resource, settleResource } from "../state/resource";
+import { loadWithRetries, type Resource } from "../state/resource";
 import { listedTopology, pausedId, selectedBus } from "../state/selection";
 import type { Model } from "../state/session";
 import { loadChangesFrom, logStart, polledVersion } from "../state/topologyLog";
@@ -100,19 +100,19 @@ function SwitchTable({ model, elements, rowCount }: { model: Model; elements: El
 
 function EarlierChangesButton({ version }: { version: number }) {
   const [request, setRequest] = useState<Resource<void>>();
-  const loadChanges = async () => {
+  const loadChanges = () => {
     setRequest({});
-    setRequest(await settleResource(loadChangesFrom(version)));
+    void loadWithRetries(
+      () => loadChangesFrom(version),
+      setRequest,
+      () => logStart.peek().version === version,
+    );
   };
+  if (request) return <Placeholder error={request.error} />;
   return (
-    <>
-      {request && <Placeholder error={request.error} />}
-      {(!request || request.error) && (
-        <button type="button" class="link message" onClick={loadChanges}>
-          Load earlier changes
-        </button>
-      )}
-    </>
+    <button type="button" class="link message" onClick={loadChanges}>
+      Load earlier changes
+    </button>
   );
 }
 

@@ -5,7 +5,7 @@ import { describeError, getJson } from "../api/client";
 import type { Outcome, Snapshot } from "../grid/snapshot";
 import { clusterTimeMs } from "./clock";
 import { loadOutcome } from "./outcomes";
-import { settleResource, waitForDuration } from "./resource";
+import { loadWithRetries, settleResource, waitForDuration } from "./resource";
 import { addTimelineEntry, TIMELINE_LENGTH, timelineEntries } from "./timeline";
 
 const RETRY_DELAY_MS = 500;
@@ -54,7 +54,11 @@ export function resetOutcomes(): void {
   newestSnapshot.value = undefined;
   timelineEntries.value = new Map();
   // The newest estimate can be older than the timeline. Without it, the console waits for the next one.
-  loadOutcome("latest").then(recordOutcome, () => {});
+  void loadWithRetries(
+    () => loadOutcome("latest").then(recordOutcome),
+    () => {},
+    () => !newestSnapshot.peek(),
+  );
 }
 
 /** Returns the newest decided snapshot that the timeline lacks. */

@@ -71,7 +71,11 @@ class ConsolePage:
         """Pass each matching JSON response to `edit_document` before the page receives it."""
 
         def handle_route(route):
-            document = route.fetch().json()
+            response = route.fetch()
+            if not response.ok:
+                route.fulfill(response=response)
+                return
+            document = response.json()
             edit_document(document)
             route.fulfill(json=document)
 

@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 import pytest
 from playwright.sync_api import expect
 
+from cluster.harness import wait_until
 from gridse_check.reference.dataset import write_dataset
 
 from .test_switch_states import NETWORK, PERIOD_MS, get_switch_row, post_change, publish_estimate
@@ -71,7 +72,8 @@ def test_states_include_the_changes_that_are_read_only_on_demand(history, open_c
         for _ in range(2):
             expect_transformer(console, f"Partly open at bus {NETWORK.dead_bus}", 0)
             start = note.text_content().partition("since")[2]
-            console.click_button("Load earlier changes")
+            # The banner of a delayed snapshot can move the button during a click.
+            console.page.get_by_role("button", name="Load earlier changes").dispatch_event("click")
             expect(note).not_to_contain_text(start)
         expect(note).to_have_text(f"{CHANGE_COUNT + 2} since the model's activation")
         expect_transformer(console, f"Partly open at bus {NETWORK.dead_bus}", 0)
@@ -87,3 +89,32 @@ def test_snapshot_before_the_loaded_changes_has_its_own_states(history, open_con
         expect_transformer(console, "Open", 2)
         console.click_button("Go live")
         expect_transformer(console, f"Partly open at bus {NETWORK.dead_bus}", 0)
+
+
+def test_failed_loads_of_the_newest_estimate_and_of_earlier_changes_are_repeated(history, open_console):
+    failed_urls = []
+
+    def refuse_request(route):
+        failed_urls.append(route.request.url)
+        route.fulfill(status=503, json={"detail": "test outage"})
+
+    with open_console(history[0]) as console:
+        console.page.goto("about:blank")
+        # Only `latest` can provide the estimate, as if it were older than the timeline.
+        console.page.route(re.compile(r"/estimates/\d+$"), refuse_request)
+        console.page.route("**/estimates/latest", refuse_request)
+        console.page.goto(console.url)
+        wait_until(
+            lambda: console.mode.is_visible() and sum(url.endswith("latest") for url in failed_urls) >= 2,
+            "both gateways have refused the request",
+        )
+        console.page.unroute("**/estimates/latest")
+        expect(console.get_region("Selected bus")).to_be_visible()
+
+        console.open_tab("Switching")
+        changes = console.get_region("Recent changes")
+        console.page.route("**/network", refuse_request)
+        changes.get_by_role("button", name="Load earlier changes").dispatch_event("click")
+        expect(changes).to_contain_text("Not available")
+        console.page.unroute("**/network")
+        expect(changes.get_by_role("button", name="Load earlier changes")).to_be_visible()
