@@ -160,9 +160,11 @@ def test_closing_a_tie_changes_the_model_and_the_simulated_grid(console, cluster
     console.search_element(name)
     row = console.get_rows("Switches at the selected bus", name)
     row.get_by_role("button", name="Set closed").click()
-    console.page.route("**/v1/topology/changes", lose_reply, times=len(cluster.read_cluster_file()["gateways"]))
+    # With `times`, a hedged request would end the interception while the first one is still pending.
+    console.page.route("**/v1/topology/changes", lose_reply)
     console.click_button("Confirm")
     expect(console.dialog).to_contain_text("The result is unknown")
+    console.page.unroute("**/v1/topology/changes")
     console.save_screenshot("switch-dialog")
     console.confirm_change()
 
