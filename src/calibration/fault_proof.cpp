@@ -1,5 +1,7 @@
 #include "calibration/fault_proof.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "calibration/fit.h"
 #include "calibration/plan_elements.h"
 #include "estimation/error_model/constants.h"
@@ -27,25 +29,48 @@ bool suspects_switch_state(std::span<const estimation::ZoneResult> zones) {
   });
 }
 
+boost::unordered_flat_set<Id> collect_element_ids(const grid::FeederPlan& plan) {
+  boost::unordered_flat_set<Id> ids;
+  const auto insert_ids = [&](const auto& elements) {
+    for (const auto& element : elements) ids.insert(element.id);
+  };
+  for (const grid::ZonePlan& zone : plan.zones) {
+    insert_ids(zone.buses);
+    insert_ids(zone.branches);
+    insert_ids(zone.appliances);
+    insert_ids(zone.sensors);
+  }
+  return ids;
+}
+
 // Any open branch may in truth be closed, so each of its ends gets an unknown injection. The published flows at the
 // borders are left out: where the other side cannot judge a rejected flow, they only repeat the feeder's own value.
 MeanEstimate estimate_with_ties(const Layout& layout, MeanSnapshot snapshot, const grid::Tolerances& tolerances) {
-  grid::FeederPlan plan = layout.plan;
+  for (auto& [voltage, power] : snapshot.boundary_readings) power = {};
+  return estimate_mean(layout, add_tie_injections(layout.plan), snapshot, tolerances);
+}
+
+}  // namespace
+
+grid::FeederPlan add_tie_injections(grid::FeederPlan plan) {
+  // An appliance's ID is the key of its variables and of its row weight, so it must be unique in the feeder.
+  auto allocate_id = [used_ids = collect_element_ids(plan), id = kAuxiliaryId]() mutable {
+    ++id;
+    while (used_ids.contains(id)) ++id;
+    return id;
+  };
   for (grid::ZonePlan& zone : plan.zones) {
     for (const grid::PlanBranch& branch : zone.branches) {
       for (const grid::BranchEnd& end : branch.ends) {
         if (branch.is_closed() || !end.bus || *end.bus >= zone.owned_bus_count) continue;
         zone.nodes.push_back({kAuxiliaryId, *end.bus, end.u_rated});
         zone.appliances.push_back(
-            {kAuxiliaryId, grid::ApplianceKind::kGenerator, static_cast<Index>(zone.nodes.size() - 1), true});
+            {allocate_id(), grid::ApplianceKind::kGenerator, static_cast<Index>(zone.nodes.size() - 1), true});
       }
     }
   }
-  for (auto& [voltage, power] : snapshot.boundary_readings) power = {};
-  return estimate_mean(layout, std::move(plan), snapshot, tolerances);
+  return plan;
 }
-
-}  // namespace
 
 // The borders of a busbar confirm its estimate even if its feeders have no voltage sensor. Only the published passes
 // know of those. Without one, they are suspect unless the error is within their error bars.

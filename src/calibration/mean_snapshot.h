@@ -9,7 +9,8 @@
 
 namespace gridse::calibration {
 
-// Of the elements that are added to a plan. No other has this ID: it is power-grid-model's null.
+// Of the nodes and sensors that are added to a plan, whose IDs are no keys of variables. No other element has this ID:
+// it is power-grid-model's null.
 inline constexpr Id kAuxiliaryId = std::numeric_limits<Id>::min();
 
 struct MeanSnapshot {

@@ -27,8 +27,13 @@ void RankAnalysis::eliminate_first_entry(std::span<const Entry> row, std::span<c
 
 void RankAnalysis::add_row(std::vector<Entry>& row) {
   thread_local std::vector<Entry> remainder;
-  std::erase_if(row, [&](const Entry& entry) { return is_redundant(entry); });
   std::ranges::sort(row, {}, &Entry::column);
+  // The elimination terminates only if each step removes the first column.
+  for (std::size_t index = 1; index < row.size(); ++index) {
+    if (row[index].column == row[index - 1].column)
+      row[index].value = row[index].value + std::exchange(row[index - 1].value, {});
+  }
+  std::erase_if(row, [&](const Entry& entry) { return is_redundant(entry); });
   for (auto *current = &row, *next = &remainder; !current->empty(); std::swap(current, next)) {
     const auto pivot = get_pivot_row(current->front().column);
     next->clear();

@@ -24,7 +24,8 @@ class RankAnalysis {
   // Whether the column has a row of its own.
   [[nodiscard]] bool is_determined(std::size_t column) const { return pivots_[column].entry_count == 1; }
 
-  // `row` has distinct columns in any order, and is destroyed. Adding rows with one entry first saves work.
+  // `row` has its entries in any order, and is destroyed. Entries of one column are summed. Adding rows with one entry
+  // first saves work.
   void add_row(std::vector<Entry>& row);
 
   // Returns the rows on the last `column_count` columns, dense and row-major.

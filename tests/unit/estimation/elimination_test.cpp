@@ -181,5 +181,13 @@ TEST(RankAnalysis, NullVectorIsZeroExactlyAtDeterminedUnknowns) {
   EXPECT_GT(determined_count, 100);
 }
 
+TEST(RankAnalysis, SumsTheEntriesOfOneColumn) {
+  RankAnalysis analysis(3);
+  std::vector<RankAnalysis::Entry> entries{{1, {2}}, {0, {4}}, {2, {7}}, {1, {3}}, {0, -Residue{4}}, {1, {1}}};
+  analysis.add_row(entries);
+
+  EXPECT_EQ(analysis.get_border_rows(2), (std::vector<Residue>{{6}, {7}}));
+}
+
 }  // namespace
 }  // namespace gridse::estimation
