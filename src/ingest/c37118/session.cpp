@@ -11,6 +11,8 @@ namespace {
 constexpr Milliseconds kRequestInterval{500};
 constexpr int kConfiguration3AttemptCount = 2;
 constexpr Milliseconds kFallbackDuration = kConfiguration3AttemptCount * kRequestInterval;
+// How long a device keeps the configuration change bit set.
+constexpr std::chrono::minutes kChangeBitDuration{1};
 // Covers the rounding of FRACSEC, and is well below the interval between frames at any rate.
 constexpr std::int64_t kAlignmentToleranceUs = 1000;
 
@@ -192,14 +194,18 @@ void Session::check_scales(FrameType type, const Configuration& configuration) {
 }
 
 void Session::apply_configuration(Configuration configuration) {
+  const bool has_changed = configuration_ && configuration_ != configuration;
   std::map<std::uint16_t, PmuState> pmu_states;
   for (const PmuConfiguration& pmu : configuration.pmus) {
-    const auto previous = pmu_states_.find(pmu.id);
-    const PmuState state{previous != pmu_states_.end() && previous->second.change_bit, data_time_us_};
+    const PmuState& previous = pmu_states_[pmu.id];
+    if (const auto& block = previous.withheld_block; block && is_configuration_valid_ && !has_changed) {
+      deliver_block(pmu, block->data, block->quality, block->time_ms, block->is_aligned);
+    }
+    const PmuState state{previous.change_bit, data_time_us_, previous.block_time_us, previous.is_slow};
     const auto [entry, is_new] = pmu_states.emplace(pmu.id, state);
     entry->second.is_ambiguous = !is_new;
   }
-  if (configuration_ && configuration_ != configuration) status_.increment_counter("configuration_changes");
+  if (has_changed) status_.increment_counter("configuration_changes");
   if (!is_configuration_valid_) send_command_(Command::kStart);
   configuration_ = std::move(configuration);
   pmu_states_ = std::move(pmu_states);
@@ -228,12 +234,16 @@ void Session::handle_data(const Frame& frame) {
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     const PmuConfiguration& pmu = configuration_->pmus[index];
     const PmuData& block = blocks[index];
-    if (pmu_states_.at(pmu.id).is_ambiguous) {
+    const BlockQuality quality = assess_block(block.status, frame.time_quality, options_.quality);
+    PmuState& state = pmu_states_.at(pmu.id);
+    if (is_aligned) state.withheld_block.reset();
+    if (state.is_ambiguous) {
       if (is_aligned) deliver_block(pmu, block, BlockQuality(), time_ms, is_aligned);
     } else if (!track_change_bit(pmu.id, block.status, time_us)) {
       status_.increment_counter("withheld_blocks");
-    } else if (is_aligned || block.digital_words != pmu_states_.at(pmu.id).digital_words) {
-      deliver_block(pmu, block, assess_block(block.status, frame.time_quality, options_.quality), time_ms, is_aligned);
+      state.withheld_block = WithheldBlock{block, quality, time_ms, is_aligned};
+    } else if (is_aligned || block.digital_words != state.digital_words) {
+      deliver_block(pmu, block, quality, time_ms, is_aligned);
     }
   }
 }
@@ -241,21 +251,28 @@ void Session::handle_data(const Frame& frame) {
 bool Session::track_change_bit(std::uint16_t pmu_id, std::uint16_t status, std::int64_t time_us) {
   PmuState& state = pmu_states_.at(pmu_id);
   const bool change_bit = (status & kConfigurationChange) != 0;
+  const auto get_age = [&](std::int64_t other_time_us) {
+    return std::chrono::microseconds(std::abs(time_us - other_time_us));
+  };
+  const Milliseconds age_limit = options_.timeout + get_frame_interval();
+  const bool is_verified = std::min(get_age(state.verified_time_us), get_age(configuration_time_us_)) <= age_limit;
   if ((status & kDataError) != 0) {
     // The other bits of a filler block mean nothing, so this only prepares a request for when good blocks resume.
     if ((status & kDataError) == kTestMode && change_bit != state.change_bit) state.has_unconfirmed_edge = true;
+    if (!options_.address && state.is_slow && is_verified &&
+        get_age(state.block_time_us.value_or(configuration_time_us_)) + age_limit < kChangeBitDuration) {
+      state.verified_time_us = time_us;
+    }
     return true;
   }
-  const auto is_recent = [&](std::int64_t other_time_us) {
-    return std::chrono::microseconds(std::abs(time_us - other_time_us)) <= options_.timeout + get_frame_interval();
-  };
-  if (change_bit != state.change_bit || state.has_unconfirmed_edge ||
-      !(is_recent(state.verified_time_us) || is_recent(configuration_time_us_))) {
+  if (change_bit != state.change_bit || state.has_unconfirmed_edge || !is_verified) {
     state.is_withheld = true;
     request_configuration();
   }
   state.change_bit = change_bit;
   state.verified_time_us = time_us;
+  state.is_slow = !state.block_time_us || get_age(*state.block_time_us) > age_limit;
+  state.block_time_us = time_us;
   return !state.is_withheld;
 }
 

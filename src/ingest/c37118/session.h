@@ -7,6 +7,9 @@
 //
 // A changed configuration may keep the frame size, so a PMU's blocks are withheld until the next configuration arrives:
 // from either edge of its configuration change bit, and after that bit was not observable for longer than the timeout.
+// If that configuration is unchanged, the last withheld block is delivered. An unsolicited stream cannot be asked, so
+// there a slow PMU's filler blocks bridge up to the minute for which a device keeps the bit set.
+//
 // CFG-2 lacks scales that CFG-3 has, so it never replaces one if the options prefer CFG-3. An unsolicited stream is
 // read with the scales of one type for the whole session. While a frame of the other type is in use, the channels that
 // CFG-3 may scale are invalid.
@@ -36,13 +39,22 @@ class Session {
   [[nodiscard]] bool has_configuration_3() const { return has_configuration_3_; }
 
  private:
+  struct WithheldBlock {
+    PmuData data;
+    BlockQuality quality;
+    std::int64_t time_ms = 0;
+    bool is_aligned = false;
+  };
   struct PmuState {
-    bool change_bit = false;            // of its last block without a data error
-    std::int64_t verified_time_us = 0;  // of the last frame at which its configuration was known to be current
-    bool has_unconfirmed_edge = false;  // in a block in test mode
+    bool change_bit = false;                    // of its last block without a data error
+    std::int64_t verified_time_us = 0;          // of the last frame at which its configuration was known to be current
+    std::optional<std::int64_t> block_time_us;  // of its last block without a data error
+    bool is_slow = true;                        // unless that block followed another within the timeout
+    bool has_unconfirmed_edge = false;          // in a block in test mode
     bool is_withheld = false;
-    bool is_ambiguous = false;                 // several blocks have its ID
-    std::vector<std::uint16_t> digital_words;  // of its last delivered block
+    bool is_ambiguous = false;                    // several blocks have its ID
+    std::vector<std::uint16_t> digital_words;     // of its last delivered block
+    std::optional<WithheldBlock> withheld_block;  // the last one, until the next snapshot's frame
   };
 
   void request_configuration();

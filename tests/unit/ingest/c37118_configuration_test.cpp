@@ -162,6 +162,61 @@ TEST_F(SessionTest, UnsolicitedStreamIsWithheldAfterAGapInItsFrames) {
   EXPECT_THAT(send_data(make_data_body()), ElementsAre("1", "2"));
 }
 
+class SlowPmuTest : public SessionTest {
+ protected:
+  // Sends a frame per second, of which only the last has a valid block of PMU 1. Returns whether that is delivered.
+  bool send_block_after(int interval_s, std::uint16_t status = 0) {
+    for (int second = 1; second <= interval_s; ++second) {
+      ++elapsed_seconds_;
+      run_ticks(4);
+      send_data(make_data_body(second < interval_s ? 0x8000 : status));
+    }
+    return messages_.at(0).group == "1";
+  }
+
+  std::vector<Message> answer_request(const Configuration& configuration = make_configuration()) {
+    messages_.clear();
+    send_configuration(configuration);
+    return messages_;
+  }
+};
+
+TEST_F(SlowPmuTest, WithheldBlockIsDeliveredOnceIfTheConfigurationIsUnchanged) {
+  send_configuration();
+  for (const int interval_s : {6, 6, 120}) {
+    EXPECT_FALSE(send_block_after(interval_s));
+    const std::vector<Message> messages = answer_request();
+    ASSERT_EQ(messages.size(), 1);
+    EXPECT_EQ(messages[0].time_ms, std::int64_t{kSecond + elapsed_seconds_} * 1000);
+    EXPECT_EQ(messages[0].samples.at(0).value, 100);
+    EXPECT_THAT(answer_request(), IsEmpty());
+  }
+}
+
+TEST_F(SlowPmuTest, WithheldBlockIsDroppedAfterAChangeOrTheNextSnapshot) {
+  send_configuration();
+  EXPECT_FALSE(send_block_after(6));
+  send_block_after(2, 0x8000);
+  EXPECT_THAT(answer_request(), IsEmpty());
+  EXPECT_FALSE(send_block_after(6));
+  Configuration configuration = make_configuration();
+  configuration.pmus[0].phasors[0].name = "V2";
+  EXPECT_THAT(answer_request(configuration), IsEmpty());
+}
+
+TEST_F(SlowPmuTest, UnsolicitedStreamDeliversUnlessAnEdgeMayHaveBeenMissed) {
+  options_.address.reset();
+  send_configuration();
+  for (const int interval_s : {6, 6, 30, 58}) EXPECT_TRUE(send_block_after(interval_s)) << interval_s;
+  EXPECT_FALSE(send_block_after(60));
+  send_configuration();
+  EXPECT_TRUE(send_block_after(6));
+  EXPECT_TRUE(send_block_after(2));
+  EXPECT_FALSE(send_block_after(6)) << "an outage of a PMU that is not slow";
+  send_configuration();
+  EXPECT_FALSE(send_block_after(6, kConfigurationChange));
+}
+
 TEST_F(SessionTest, StopsADeviceThatIgnoresRequestsWhileItStreams) {
   send_configuration();
   send_data(make_data_body());
