@@ -9,8 +9,11 @@ Before the first activation it cannot be that, and is a problem. A power row wit
 that sensor has only the opposite sign. For plain payloads the parent topic counts. Withholding every power of the source would be certain, but would
 stop unrelated meters after each removal.
 
-Open: a term on another topic, which nothing but the mistyped cell ties to its sum. `gridse points check`, `init` and `up` refuse the file.
+Since a gateway [recognizes removed sensors](bug-removed-sensor-stops-neighbors.md), the previous and next power of the row's source count too, which
+covers import and export on two topics.
 
-Tests: `PointMapTest.MistypedSensorLeavesNoPartialSum`, `test_row_of_an_element_that_no_model_had_is_a_problem`, and the expected failure
-`test_mistyped_term_on_another_topic_leaves_no_partial_sum`. Cost: if a removed sensor shared its topic with one of the opposite sign, a restarted
-gateway withholds that one, and reports it, until the obsolete row is deleted.
+Open: a term with the same sign, or far from its sum. The same file results from a mistyped term of any other sensor, so only withholding every power is certain. `gridse points check`, `init` and `up` refuse the file.
+
+Tests: `PointMapTest.MistypedSensorLeavesNoPartialSum`, `test_row_of_an_element_that_no_model_had_is_a_problem` and
+`test_mistyped_term_on_another_topic_leaves_no_partial_sum`, whose case with the sign 1 is an expected failure. Cost: a row whose sensor no model has had
+can withhold up to four unrelated sensors of the opposite sign. The status names the row.

@@ -107,7 +107,7 @@ TelemetryModel::TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork 
 }
 
 TelemetryModel load_telemetry_model(const std::filesystem::path& config_path, grid::Network network,
-                                    UnknownElements unknown_elements) {
+                                    UnknownElements unknown_elements, const RemovedSensors& removed_sensors) {
   const TelemetryConfig config = load_telemetry_config(config_path);
   for (const SourceConfig& source : config.sources) {
     if (source.error.empty() || unknown_elements == UnknownElements::kSkipInvalid) continue;
@@ -115,7 +115,7 @@ TelemetryModel load_telemetry_model(const std::filesystem::path& config_path, gr
   }
   return {config, IndexedNetwork(std::move(network)),
           [&](const IndexedNetwork& indexed_network, const PointCheck& check) {
-            return load_point_map(config.point_map_path, indexed_network, unknown_elements, check);
+            return load_point_map(config.point_map_path, indexed_network, unknown_elements, check, removed_sensors);
           }};
 }
 

@@ -40,6 +40,7 @@ struct TelemetryModel {
 
 // Throws InputError. With kSkipInvalid it accepts invalid sources too.
 TelemetryModel load_telemetry_model(const std::filesystem::path& config_path, grid::Network network,
-                                    UnknownElements unknown_elements = UnknownElements::kRefuse);
+                                    UnknownElements unknown_elements = UnknownElements::kRefuse,
+                                    const RemovedSensors& removed_sensors = {});
 
 }  // namespace gridse::ingest

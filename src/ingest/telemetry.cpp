@@ -22,6 +22,11 @@ constexpr Milliseconds kModelRetryDelay{100};
 constexpr Milliseconds kClockSampleInterval{100};
 constexpr Milliseconds kReportInterval{1000};
 
+struct SensorSearch {
+  SensorCells cells;  // not found yet
+  RemovedSensors sensors;
+};
+
 std::int64_t get_monotonic_time_ms() { return std::chrono::steady_clock::now().time_since_epoch() / Milliseconds(1); }
 
 std::vector<std::string> select_gateways(const TelemetryConfig& config, const protocol::ClusterDescription& cluster) {
@@ -169,7 +174,7 @@ class Telemetry::Implementation {
         .then([this](const protocol::TopologyRecord& record) {
           return read_has_activation(record.model_version()).then([this, record](bool has_activation) {
             is_model_activated_ = has_activation;
-            has_initial_model_ = record.model_version() == protocol::kInitialTopologyVersion;
+            model_version_ = record.model_version();
             return reader_.networks.load_model(record);
           });
         })
@@ -178,22 +183,59 @@ class Telemetry::Implementation {
             model_timer_.start(kModelRetryDelay, [this] { load_active_model(); });
           } else {
             post_configuration_step([this, json = model_json.get_value(), is_activated = is_model_activated_] {
-              start_receiver(*json, is_activated);
+              load_files(grid::parse_network(*json), {});
+              if (model_->map.suspect_cells.empty() || !is_activated) {
+                start_receiver(is_activated);
+              } else {
+                main_loop_.post([this, cells = model_->map.suspect_cells] { resolve_suspect_cells(cells); });
+              }
             });
           }
         });
   }
 
-  void start_receiver(std::string_view network_json, bool is_model_activated) {
+  // Searches the models before `model_version`, newest first, until no cell is left. Returns whether none is.
+  protocol::Future<bool> search_earlier_models(protocol::TopologyVersion model_version,
+                                               const std::shared_ptr<SensorSearch>& search) {
+    if (search->cells.empty() || model_version <= protocol::kInitialTopologyVersion)
+      return protocol::Future(search->cells.empty());
+    return reader_.log.read_topology(model_version - 1).then([this, search](const protocol::TopologyRecord& record) {
+      return reader_.networks.load_model(record)
+          .then([this, search](const std::shared_ptr<const std::string>& json) {
+            return reader_.bulk_tasks.run_task(
+                [json, search] { return extract_removed_sensors(grid::parse_network(*json), search->cells); });
+          })
+          .then([this, search, version = record.model_version()](const RemovedSensors& sensors) {
+            search->sensors.insert(sensors.begin(), sensors.end());
+            return search_earlier_models(version, search);
+          });
+    });
+  }
+
+  // A cell that an unreadable model leaves unresolved counts as mistyped.
+  void resolve_suspect_cells(const SensorCells& cells) {
+    const auto search = std::make_shared<SensorSearch>(SensorSearch{cells});
+    search_earlier_models(model_version_, search).on_ready([this, search](const auto& /*is_complete*/) {
+      post_configuration_step([this, search] {
+        if (!search->sensors.empty()) load_files(model_->network.network, search->sensors);
+        start_receiver(/*is_model_activated=*/true);
+      });
+    });
+  }
+
+  void load_files(grid::Network network, const RemovedSensors& removed_sensors) {
     model_ =
-        load_telemetry_model(options_.config_path, grid::parse_network(network_json), UnknownElements::kSkipInvalid);
+        load_telemetry_model(options_.config_path, std::move(network), UnknownElements::kSkipInvalid, removed_sensors);
+  }
+
+  void start_receiver(bool is_model_activated) {
     mark_shared_client_ids(model_->config, cluster_);
     binding_error_ = file_error_ = find_file_error(*model_, is_model_activated);
     timing_ = select_timing(model_->config, cluster_);
     for (const std::string& error : model_->map.skipped_row_errors) status_.record_error("skipped_rows", error);
     main_loop_.post([this, period = timing_.period] {
       switch_publisher_.emplace(main_loop_, *model_, ingest_, reader_,
-                                SwitchPublisher::Options{period, has_initial_model_},
+                                SwitchPublisher::Options{period, model_version_ == protocol::kInitialTopologyVersion},
                                 SwitchPublisher::Handlers{std::bind_front(&Implementation::post_unapplied_points, this),
                                                           std::bind_front(&Implementation::post_changes, this),
                                                           std::bind_front(&Implementation::post_activation, this),
@@ -320,7 +362,7 @@ class Telemetry::Implementation {
   const TelemetryOptions options_;
   const protocol::ClusterDescription cluster_;
   std::atomic<std::int64_t> clock_offset_ms_ = 0;
-  // Set once, before any task that reads it is posted. The main thread then reads nothing that rebind_points writes.
+  // Set before any task that reads it is posted. The main thread then reads nothing that rebind_points writes.
   std::optional<TelemetryModel> model_;
 
   // Used on the main thread.
@@ -333,7 +375,7 @@ class Telemetry::Implementation {
   protocol::TelemetryReport report_;
   bool is_starting_ = true;
   bool is_model_activated_ = false;
-  bool has_initial_model_ = true;
+  protocol::TopologyVersion model_version_ = protocol::kInitialTopologyVersion;  // to which the map is bound
 
   // Used on thread_.
   net::EventLoop loop_;

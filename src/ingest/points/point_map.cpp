@@ -120,36 +120,60 @@ std::string get_device(const PointAddress& address) {
   return path.substr(0, address.key.empty() ? path.rfind('/') : path.find('#'));
 }
 
+struct UnmatchedPower {
+  Point point;
+  SensorCells::value_type cell;
+};
+
 // A power row without a sensor may be a mistyped half of a sum of import and export. The other half is then the
-// device's previous or next row of that power, whose sensor has only the opposite sign.
-void check_unmatched_powers(const std::vector<Point>& unmatched, const std::vector<Point>& points, RowErrors& errors) {
-  if (unmatched.empty()) return;
-  std::map<std::pair<std::string, PointKind>, std::map<std::size_t, const Point*>> rows_by_device;
+// previous or next row of that power on its device or its source, whose sensor has only the opposite sign. The row of a
+// removed sensor can only belong to a successor, which measures the same object.
+SensorCells check_unmatched_powers(const std::vector<UnmatchedPower>& unmatched, const std::vector<Point>& points,
+                                   const IndexedNetwork& network, const RemovedSensors& removed_sensors,
+                                   RowErrors& errors) {
+  if (unmatched.empty()) return {};
+  const auto list_scopes = [](const Point& point) {
+    return std::array{get_device(*point.address), point.address->source};
+  };
+  std::map<std::pair<std::string, PointKind>, std::map<std::size_t, const Point*>> rows_by_scope;
   std::set<std::tuple<Id, PointKind, std::uint8_t, bool>> terms;
   for (const Point& point : points) {
     if (!point.is_power() || !point.address) continue;
-    rows_by_device[{get_device(*point.address), point.kind}][point.row_number] = &point;
+    for (const std::string& scope : list_scopes(point)) rows_by_scope[{scope, point.kind}][point.row_number] = &point;
     terms.emplace(point.element_id, point.kind, point.phase, point.is_inverted);
   }
-  for (const Point& point : unmatched) {
+  SensorCells suspect_cells;
+  for (const UnmatchedPower& power : unmatched) {
+    const Point& point = power.point;
+    const auto removed = removed_sensors.find(power.cell.first);
     const auto check_neighbor = [&](const Point& neighbor) {
+      if (removed != removed_sensors.end() &&
+          removed->second != network.get_sensor(neighbor.element_id).sensor.measured_object) {
+        return;
+      }
       if (terms.contains({neighbor.element_id, point.kind, neighbor.phase, point.is_inverted})) return;
+      suspect_cells.insert(power.cell);
       errors.add_error(neighbor.row_number,
                        fmt::format("sensor: {} may lack a term, because row {} has the opposite sign and no sensor",
                                    neighbor.element_id, point.row_number),
                        {neighbor.element_id});
     };
-    const auto& rows = rows_by_device[{get_device(*point.address), point.kind}];
-    const auto next = rows.upper_bound(point.row_number);
-    if (next != rows.end()) check_neighbor(*next->second);
-    if (next != rows.begin()) check_neighbor(*std::prev(next)->second);
+    std::set<const Point*> neighbors;
+    for (const std::string& scope : list_scopes(point)) {
+      const auto& rows = rows_by_scope[{scope, point.kind}];
+      const auto next = rows.upper_bound(point.row_number);
+      if (next != rows.end()) neighbors.insert(next->second);
+      if (next != rows.begin()) neighbors.insert(std::prev(next)->second);
+    }
+    for (const Point* neighbor : neighbors) check_neighbor(*neighbor);
   }
+  return suspect_cells;
 }
 
 }  // namespace
 
 PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, UnknownElements unknown_elements,
-                         const PointCheck& check_point) {
+                         const PointCheck& check_point, const RemovedSensors& removed_sensors) {
   const CsvTable table(csv, get_point_columns(), [&network](std::string_view column, std::string_view cell) {
     return column == "sensor" && network.used_names.contains(cell);
   });
@@ -161,7 +185,7 @@ PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, Un
     if (is_valid_row(parser, row))
       errors.add_error(row.number, "it is a point, but above the header", parser.find_elements());
   }
-  std::vector<Point> unmatched_powers;
+  std::vector<UnmatchedPower> unmatched_powers;
   for (const CsvRow& row : table.get_rows()) {
     try {
       Point point = parser.parse_row(row);
@@ -169,7 +193,7 @@ PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, Un
       map.points.push_back(std::move(point));
     } catch (const InputError& error) {
       if (const std::optional<Point> point = parser.read_unmatched_point(); point && point->is_power()) {
-        unmatched_powers.push_back(*point);
+        unmatched_powers.push_back({*point, {std::string(table.get_text(row, "sensor")), parser.find_id()}});
       }
       if (const std::set<Id> ids = parser.find_elements(); !ids.empty() || !row.error.empty()) {
         errors.add_error(row.number, error.what(), ids);
@@ -180,7 +204,9 @@ PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, Un
       if (const std::optional<Id> id = parser.find_id()) map.skipped_ids.emplace(*id, row.number);
     }
   }
-  if (unknown_elements != UnknownElements::kRefuse) check_unmatched_powers(unmatched_powers, map.points, errors);
+  if (unknown_elements != UnknownElements::kRefuse) {
+    map.suspect_cells = check_unmatched_powers(unmatched_powers, map.points, network, removed_sensors, errors);
+  }
   errors.remove_invalid_elements();
   check_addresses(map.points, errors);
   check_targets(map.points, errors);
@@ -192,10 +218,30 @@ PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, Un
 }
 
 PointMap load_point_map(const std::filesystem::path& path, const IndexedNetwork& network,
-                        UnknownElements unknown_elements, const PointCheck& check_point) {
+                        UnknownElements unknown_elements, const PointCheck& check_point,
+                        const RemovedSensors& removed_sensors) {
   const std::string csv = read_file(path);
-  return call_with_error_context(path.string(),
-                                 [&] { return parse_point_map(csv, network, unknown_elements, check_point); });
+  return call_with_error_context(
+      path.string(), [&] { return parse_point_map(csv, network, unknown_elements, check_point, removed_sensors); });
+}
+
+RemovedSensors extract_removed_sensors(const grid::Network& earlier_network, SensorCells& cells) {
+  std::multimap<Id, std::string> texts_by_id;
+  for (const auto& [text, id] : cells) {
+    if (id) texts_by_id.emplace(*id, text);
+  }
+  for (const auto& [id, name] : earlier_network.names) {
+    if (cells.contains(name)) texts_by_id.emplace(id, name);
+  }
+  RemovedSensors sensors;
+  for (const grid::Sensor& sensor : earlier_network.sensors) {
+    if (grid::get_quantity(sensor.component) != grid::Quantity::kPower) continue;
+    for (auto [entry, end] = texts_by_id.equal_range(sensor.id); entry != end; ++entry) {
+      sensors.emplace(entry->second, sensor.measured_object);
+      cells.erase(entry->second);
+    }
+  }
+  return sensors;
 }
 
 bool is_element_replaced(const IndexedNetwork& network, const Point& point) {

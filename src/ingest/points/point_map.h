@@ -24,6 +24,11 @@ struct IndexedNetwork {
   std::set<std::string, std::less<>> used_names;
 };
 
+// The ID that a sensor cell can be, by the cell's text.
+using SensorCells = std::map<std::string, std::optional<Id>>;
+// The object that a power sensor of an earlier model measured, by the text of a cell that names the sensor.
+using RemovedSensors = std::map<std::string, Id>;
+
 struct PointMap {
   // Ascending by element ID, phase and kind. No two share an address, and only powers share a target: they add up. A
   // mapped sensor has its magnitude, or each of its mapped powers, in all of its phases.
@@ -35,6 +40,7 @@ struct PointMap {
   // The row numbers of the skipped rows, by the name and by the ID that their sensor cell can be.
   std::map<std::string, std::size_t> skipped_names;
   std::map<Id, std::size_t> skipped_ids;
+  SensorCells suspect_cells;  // of the power rows without a sensor for which another sensor was skipped
 };
 
 // A gateway skips the rows of elements that the active model lacks, so that a rollback does not invalidate its map. It
@@ -47,10 +53,13 @@ using PointCheck = std::function<void(const Point&)>;
 // Both throw an InputError that names the row, the column and the value of up to 20 errors.
 PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network,
                          UnknownElements unknown_elements = UnknownElements::kRefuse,
-                         const PointCheck& check_point = {});
+                         const PointCheck& check_point = {}, const RemovedSensors& removed_sensors = {});
 PointMap load_point_map(const std::filesystem::path& path, const IndexedNetwork& network,
-                        UnknownElements unknown_elements = UnknownElements::kRefuse,
-                        const PointCheck& check_point = {});
+                        UnknownElements unknown_elements = UnknownElements::kRefuse, const PointCheck& check_point = {},
+                        const RemovedSensors& removed_sensors = {});
+
+// Removes the cells that name a power sensor of `earlier_network` from `cells`, and returns those sensors.
+RemovedSensors extract_removed_sensors(const grid::Network& earlier_network, SensorCells& cells);
 
 // Whether the point's ID stands for something else in `network`: it has another component, stream or angle type, or
 // the row's name has moved.

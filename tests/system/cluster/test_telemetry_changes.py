@@ -124,18 +124,43 @@ def test_row_that_does_not_fit_its_source_stops_no_other_row(telemetry_site, bas
     site.wait_for_power(site.meters[0], 300)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only its sensor cell ties a row on another topic to a sum"
+def replace_in_point_map(site, old_text, new_text):
+    path = next(site.cluster.directory.rglob("points.csv"))
+    path.write_text(path.read_text().replace(old_text, new_text))
+
+
+UNRELATED_TERM = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only its sensor cell ties a row with the same sign to a sum"
 )
-def test_mistyped_term_on_another_topic_leaves_no_partial_sum(telemetry_site):
+
+
+@pytest.mark.parametrize(("sign", "activation_count"), [(-1, 0), (-1, 2), pytest.param(1, 0, marks=UNRELATED_TERM)])
+def test_mistyped_term_on_another_topic_leaves_no_partial_sum(telemetry_site, sign, activation_count):
     site = telemetry_site
     start_with_retained_powers(site)
-    path = next(site.cluster.directory.rglob("points.csv"))
-    path.write_text(path.read_text().replace("pseudo", "sign"))
-    restart_with_additions(site, [f"meters/b#export,{site.meters[0]}000,kW,900,,-1"])
+    for _ in range(activation_count):
+        site.activate_model(site.dataset)
+    replace_in_point_map(site, "pseudo", "sign")
+    restart_with_additions(site, [f"meters/b#export,{site.meters[0]}000,kW,900,,{sign}"])
     site.wait_for_power(site.head_meter, 600)
     if site.meters[0] in site.read_next_readings():
         pytest.fail("the partial sum is used")
+
+
+def test_row_of_a_removed_sensor_stops_no_neighbor(telemetry_site, broker):
+    site = telemetry_site
+    sensor_ids = [site.head_meter, *site.meters[:2]]
+    site.start_gateways([f"meters/power/{sensor_id},{sensor_id},kW,900" for sensor_id in sensor_ids])
+    removed_id = sensor_ids.pop(1)
+    site.dataset["sym_power_sensor"].remove(find_element(site.dataset, removed_id))
+    for _ in range(2):
+        site.activate_model(site.dataset)
+    replace_in_point_map(site, "pseudo", "sign")
+    replace_in_point_map(site, f",{removed_id},kW,900", f",{removed_id},kW,900,,-1")
+    restart_with_additions(site, [])
+    for sensor_id in sensor_ids:
+        broker.publish_json(f"power/{sensor_id}", 300)
+        site.wait_for_power(sensor_id, 300)
 
 
 def test_row_of_an_element_that_no_model_had_is_a_problem(telemetry_site):

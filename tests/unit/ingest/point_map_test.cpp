@@ -172,14 +172,37 @@ TEST(PointMapTest, NameOfAnElementThatTheUnitDoesNotFitIsNoAmbiguity) {
 }
 
 TEST(PointMapTest, MistypedSensorLeavesNoPartialSum) {
-  for (const std::string rows : {"mq/a#in,1022,kW\nmq/a#out,1202,kW,-1", "mq/a/in,10,kW\nmq/a/out,1022,kW,-1"}) {
+  for (const std::string rows : {"mq/a#in,1022,kW\nmq/a#out,1202,kW,-1", "mq/a/in,10,kW\nmq/a/out,1022,kW,-1",
+                                 "mq/a#in,1022,kW\nmq/b#p,99,kW,-1"}) {
     const PointMap map = parse_as_gateway(rows);
     EXPECT_TRUE(map.points.empty()) << rows;
     EXPECT_NE(map.invalid_row_error, "") << rows;
   }
-  // These are the rows of a removed sensor.
-  for (const std::string rows : {"mq/b#p,99,kW,-1", "mq/a#other,99,kW", "mq/a#out,1022,kW,-1\nmq/a#other,99,kW,-1"}) {
+  // These rows cannot be the missing term.
+  for (const std::string rows : {"mq/a#other,99,kW", "mq/a#out,1022,kW,-1\nmq/a#other,99,kW,-1"}) {
     EXPECT_EQ(parse_as_gateway("mq/a#in,1022,kW\n" + rows).invalid_row_error, "") << rows;
+  }
+}
+
+TEST(PointMapTest, RowOfARemovedSensorStopsOnlyASuccessor) {
+  const IndexedNetwork network = make_sample_network();
+  for (const bool has_same_object : {false, true}) {
+    grid::Network earlier_network = network.network;
+    grid::Sensor& removed = earlier_network.sensors.emplace_back(network.get_sensor(1022).sensor);
+    removed.id = 99;
+    if (!has_same_object) ++removed.measured_object;
+    earlier_network.names[99] = "removed";
+    for (const std::string rows : {"mq/power/1,1022,kW\nmq/power/2,99,kW,-1", "mq/a#in,1022,kW\nmq/b#p,99,kW,-1",
+                                   "mq/a#p1,removed,kW\nmq/a#p2,1022,kW,-1"}) {
+      const std::string csv = "address,sensor,unit,sign\n" + rows;
+      SensorCells cells = parse_point_map(csv, network, UnknownElements::kSkipInvalid).suspect_cells;
+      EXPECT_TRUE(extract_removed_sensors(network.network, cells).empty());
+      const RemovedSensors sensors = extract_removed_sensors(earlier_network, cells);
+      EXPECT_TRUE(cells.empty()) << rows;
+      const PointMap map = parse_point_map(csv, network, UnknownElements::kSkipInvalid, {}, sensors);
+      EXPECT_EQ(map.points.empty(), has_same_object) << rows;
+      EXPECT_EQ(map.invalid_row_error.empty(), !has_same_object) << rows;
+    }
   }
 }
 
