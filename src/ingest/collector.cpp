@@ -111,7 +111,7 @@ void Collector::handle_peer_range(Index source, TimeRange range) {
   }
   for (Index point = 0; point < model_.map.points.size(); ++point) {
     if (model_.point_sources[point] != source || !model_.map.points[point].hold) continue;
-    substitutes_.discard_interrupted_values(point, range.earliest_ms, interruption_count);
+    substitutes_.discard_interrupted_values(point, interruption_count);
   }
 }
 

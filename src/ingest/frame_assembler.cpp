@@ -184,15 +184,18 @@ FrameAssembler::PendingFrame& FrameAssembler::get_pending_frame(std::int64_t sna
 
 bool FrameAssembler::is_due(std::int64_t snapshot_id, Milliseconds age, const Stream& stream,
                             const PendingFrame& frame) const {
-  if (stream.has_skipped_sensor) return age >= timing_.get_last_release_delay();
+  if (stream.has_skipped_sensor && age < timing_.wait / 2) return false;
   if (stream.awaited_count == 0) return true;
   if (snapshot_id + age.count() < frame.settled_time_ms && age < timing_.wait) return false;
-  if (frame.arrived_count == stream.awaited_count || age >= timing_.get_last_release_delay()) return true;
+  if (age >= timing_.get_last_release_delay()) return true;
+  if (frame.arrived_count == stream.awaited_count && !stream.has_skipped_sensor) return true;
   if (age + frame.saved_wait < timing_.get_release_delay(FrameRank::kHeld) ||
       std::ranges::any_of(
           stream.sources, [&](Index source) { return source_states_[source].outage_snapshot_id >= snapshot_id; })) {
     return false;
   }
+  if (age + frame.saved_wait >= timing_.get_last_release_delay()) return true;
+  if (stream.has_skipped_sensor) return false;
   FrameRank rank = FrameRank::kHeld;
   for (std::size_t slot = 0; slot < stream.points.size(); ++slot) {
     const Index point = stream.points[slot];

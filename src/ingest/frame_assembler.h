@@ -8,9 +8,11 @@
 //
 // A point that has missed three of its intervals is not expected, and the wait ends when the expected points have
 // arrived. An outage of this gateway says nothing about a point, since the other gateway may have received it. So the
-// snapshots of an outage have the last rank, and a point's missed intervals count from its end. So does a frame
-// that lacks a point of which the other gateway may hold a value from the outage, or a sensor whose row is invalid in
-// this gateway's map.
+// snapshots of an outage have the whole wait and the last rank, and a point's missed intervals count from its end.
+//
+// A frame also has the last rank if the other gateway may hold a value that it lacks, or if a sensor's row is invalid
+// in this gateway's map. Both can last long and apply to both gateways, so the wait still ends early. The arrival of
+// such a sensor cannot be observed: half the wait is left for it, and the other half for delivering the frame.
 
 #include "grid/frame.h"
 #include "ingest/substitutes.h"

@@ -48,12 +48,9 @@ void Substitutes::record_undated_value(Index point, std::optional<double> value)
   if (auto& records = histories_[point].records; !records.empty() && records.back().value != value) records.clear();
 }
 
-void Substitutes::discard_interrupted_values(Index point, std::int64_t time_ms, std::uint32_t interruption_count) {
+void Substitutes::discard_interrupted_values(Index point, std::uint32_t interruption_count) {
   auto& records = histories_[point].records;
-  if (!records.empty() && records.back().time_ms >= time_ms &&
-      records.back().interruption_count != interruption_count) {
-    records.clear();
-  }
+  if (!records.empty() && records.back().interruption_count != interruption_count) records.clear();
 }
 
 void Substitutes::record_switching(Index point, TimeRange time) {

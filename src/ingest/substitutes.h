@@ -38,8 +38,8 @@ class Substitutes {
   void end_confirmation(Index point);
   // The point has this value since an unknown time, so a different one is no longer held.
   void record_undated_value(Index point, std::optional<double> value);
-  // Discards the point's values if the newest is from `time_ms` or later, and its source was interrupted since.
-  void discard_interrupted_values(Index point, std::int64_t time_ms, std::uint32_t interruption_count);
+  // Discards the point's values if its source was interrupted since the newest arrived.
+  void discard_interrupted_values(Index point, std::uint32_t interruption_count);
   // The topology changed during `time`. From its start on, the point's values from before its end are not held.
   void record_switching(Index point, TimeRange time);
   // While it is set, no value is held, and values are still recorded.

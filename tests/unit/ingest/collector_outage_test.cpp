@@ -44,6 +44,17 @@ TEST_F(CollectorTest, HoldEndsOnlyIfAnotherGatewayWasCompleteThroughTheOutage) {
   EXPECT_THAT(frames_, ElementsAre(Key(0)));
 }
 
+TEST_F(CollectorTest, HoldEndsEvenIfItIsOlderThanTheOtherGatewaysRange) {
+  start_collector("hold_s", "mq/t,20,V,60");
+  publish_payload(-1400, "1");
+  collector_->handle_progress(kBroker, kSnapshotId - 900);
+  collector_->get_statuses()[kBroker].mark_disconnected("test");
+  advance_time(1000);
+  collector_->handle_peer_range(kBroker, {kSnapshotId - 1000, kSnapshotId + 1000});
+  advance_time(3000);
+  EXPECT_THAT(frames_, ElementsAre(Key(0)));
+}
+
 TEST_F(CollectorTest, SwitchingEndsAHoldFromItsTimeUntilTheNextValue) {
   start_collector("hold_s", "mq/t,23,A,60");
   publish_payload(-1000, "1");
@@ -75,7 +86,7 @@ TEST_F(CollectorTest, NoValueIsHeldWhileChangesMayBeMissing) {
   EXPECT_THAT(frames_, ElementsAre(Key(2000)));
 }
 
-TEST_F(CollectorTest, FrameWithoutASkippedSensorHasTheLastRank) {
+TEST_F(CollectorTest, FrameWithoutASkippedSensorTakesHalfTheWait) {
   start_collector("", "mq/t,20,V");
   model_->map.incomplete_streams = {0};
   const auto on_frame = [this](const StreamFrame&) { release_times_.push_back(time_ms_); };
@@ -83,7 +94,7 @@ TEST_F(CollectorTest, FrameWithoutASkippedSensorHasTheLastRank) {
   collector_->get_statuses()[kBroker].mark_connected();
   publish_payload(0, "1");
   advance_time(1000);
-  EXPECT_THAT(release_times_, ElementsAre(350));
+  EXPECT_THAT(release_times_, ElementsAre(150));
 }
 
 TEST_F(CollectorTest, RepeatedOldReportIsNotPassedOn) {

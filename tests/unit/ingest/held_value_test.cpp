@@ -41,7 +41,7 @@ TEST_F(CollectorTest, RestartedGatewayHasTheLastRankWhileAnotherMayHoldAValue) {
   start_collector("hold_s", "mq/t#u,20,V\nmq/t#p,1022,W,9");
   for (std::int64_t time_ms = 0; time_ms <= 10'000; time_ms += 2000) publish_payload(time_ms + 10, R"({"u": 1})");
   advance_time(11'000);
-  EXPECT_THAT(release_times_, ElementsAre(350, 2350, 4350, 6350, 8350, 10'050));
+  EXPECT_THAT(release_times_, ElementsAre(350, 2350, 4350, 6075, 8075, 10'050));
 }
 
 TEST_F(CollectorTest, HeldValueFromBeforeAnOutageHasTheLastRank) {
