@@ -17,6 +17,13 @@ std::string format_point_error(const Point& point, std::string_view error) {
   return fmt::format("row {}, {:?}: {}", point.row_number, format_point_address(*point.address), error);
 }
 
+// A time in whole seconds may be truncated. The event was known at `known_time_ms`.
+TimeRange get_event_time_range(std::int64_t device_time_ms, std::int64_t known_time_ms) {
+  constexpr std::int64_t kSecondMs = 1000;
+  if (device_time_ms % kSecondMs != 0) return {device_time_ms, device_time_ms};
+  return {device_time_ms, std::clamp(known_time_ms, device_time_ms + 1, device_time_ms + kSecondMs)};
+}
+
 }  // namespace
 
 Collector::Collector(const TelemetryModel& model, Timing timing, std::int64_t time_ms, Handlers handlers)
@@ -117,8 +124,51 @@ void Collector::handle_peer_range(Index source, TimeRange range) {
 
 void Collector::handle_changes(const std::vector<LoggedChange>& changes, std::int64_t time_ms) {
   if (!graph_) return;
-  for (const LoggedChange& change : changes) graph_->apply_change(change.elements, change.effective_time_ms);
-  end_holds(graph_->take_affected_points(time_ms - (model_.max_hold + timing_.period).count()));
+  for (const LoggedChange& change : changes) {
+    record_logged_transitions(change);
+    graph_->apply_change(change.elements, change.effective_time_ms);
+  }
+  end_switched_holds(time_ms);
+}
+
+std::int64_t Collector::release_due_frames(std::int64_t time_ms) {
+  end_switched_holds(time_ms);
+  return assembler_.release_due_frames(time_ms);
+}
+
+void Collector::record_logged_transitions(const LoggedChange& change) {
+  if (!graph_ || !change.is_reported) return;
+  const TimeRange time{change.effective_time_ms, std::max(change.effective_time_ms, change.recorded_time_ms)};
+  for (const grid::ElementChange& element : change.elements) {
+    for (std::uint8_t index = 0; index <= kTapAttribute; ++index) {
+      const std::optional<int> value = get_attribute(element, index);
+      if (!value || value == graph_->find_state(element.id, index)) continue;
+      LoggedTransition& logged = logged_transitions_[{element.id, index}];
+      logged.time = time;
+      graph_->record_transition(element.id, index,
+                                logged.is_undated ? time : get_event_time_range(time.earliest_ms, time.latest_ms));
+    }
+  }
+}
+
+void Collector::record_reported_transition(const SwitchReport& report, std::optional<int> previous_value) {
+  if (!graph_ || previous_value == report.value) return;
+  const Point& point = model_.map.points[report.point];
+  const TimeRange time = report.has_device_time && !report.is_effective_on_arrival
+                             ? get_event_time_range(report.time_ms, report.arrival.latest_ms)
+                             : report.arrival;
+  for (const SwitchAttribute& attribute : point.attributes) {
+    const bool is_observed = !is_undated(report) &&
+                             (previous_value || graph_->find_state(point.element_id, attribute.index) != report.value);
+    LoggedTransition& logged = logged_transitions_[{point.element_id, attribute.index}];
+    logged.is_undated = !is_observed && !report.has_device_time;
+    if (is_observed) graph_->record_transition(point.element_id, attribute.index, time);
+    if (logged.is_undated && logged.time) graph_->record_transition(point.element_id, attribute.index, *logged.time);
+  }
+}
+
+void Collector::end_switched_holds(std::int64_t time_ms) {
+  if (graph_) end_holds(graph_->take_affected_points(time_ms - (model_.max_hold + timing_.period).count()));
 }
 
 void Collector::handle_network(const IndexedNetwork& network, std::int64_t activation_time_ms) {
@@ -244,7 +294,7 @@ void Collector::order_switch_report(Arrival& arrival, SwitchReport report) {
   }
   if (!report.is_out_of_order) {
     if (report.has_device_time) newest = report;
-    if (is_current) passed_value = report.value;
+    if (is_current) record_reported_transition(report, std::exchange(passed_value, report.value));
     arrival.reports.push_back(report);
   } else if (is_current && (report.value != newest.value || has_changed)) {
     // It is either a replay or a change after the device's clock was set back, so neither state is certain.

@@ -91,7 +91,7 @@ class Collector {
   // Another gateway has received all of the source's messages in `range`. If that covers an outage of this gateway, the
   // values from before the outage may be obsolete and are not needed, so they are no longer held.
   void handle_peer_range(Index source, TimeRange range);
-  std::int64_t release_due_frames(std::int64_t time_ms) { return assembler_.release_due_frames(time_ms); }
+  std::int64_t release_due_frames(std::int64_t time_ms);
   // Replaces the set of points whose newest report the topology log does not reflect.
   void set_unapplied_points(const std::set<Index>& points);
 
@@ -151,6 +151,11 @@ class Collector {
     // A phasor unit's out-of-order report has settled, and all later ones were over a period old.
     bool is_clock_behind = false;
   };
+  // The log does not tell whether a change's time is a device's or only a lower bound. A report without a time does.
+  struct LoggedTransition {
+    std::optional<TimeRange> time;  // from the effective to the recorded time of the last reported change
+    bool is_undated = false;        // this gateway has the current state without the time of its transition
+  };
 
   // Returns one entry per point that the message gives a value or invalidates.
   std::vector<Match> match_samples(Arrival& arrival);
@@ -174,6 +179,10 @@ class Collector {
   // Passes on the reports that have settled by `time_ms`, and the source's progress.
   void report_progress(Index source, std::int64_t time_ms);
   void confirm_unchanged_values(const Arrival& arrival);
+  // Both pass the time range of a switching to graph_.
+  void record_reported_transition(const SwitchReport& report, std::optional<int> previous_value);
+  void record_logged_transitions(const LoggedChange& change);
+  void end_switched_holds(std::int64_t time_ms);
   void end_holds(const SwitchingGraph::AffectedPoints& affected);
 
   const TelemetryModel& model_;
@@ -188,6 +197,8 @@ class Collector {
   std::map<Index, SwitchReport> refused_taps_;  // outside the range, which a model activation may extend
   std::set<Index> undeclared_status_points_;
   std::optional<SwitchingGraph> graph_;  // if a point has a hold
+  // By element ID and SwitchAttribute::index.
+  std::map<std::pair<Id, std::uint8_t>, LoggedTransition> logged_transitions_;
   DeliveryMonitor monitor_;
   Substitutes substitutes_;
   FrameAssembler assembler_;

@@ -55,6 +55,11 @@ void Substitutes::discard_interrupted_values(Index point, std::uint32_t interrup
 
 void Substitutes::record_switching(Index point, TimeRange time) {
   History& history = histories_[point];
+  // A report and its logged change describe one switching, which must not end the holds of the snapshots before it.
+  if ((time.earliest_ms - 1) / period_.count() == (history.last_switching.earliest_ms - 1) / period_.count()) {
+    history.last_switching.latest_ms = std::max(history.last_switching.latest_ms, time.latest_ms);
+    return;
+  }
   history.earlier_switching_time_ms = std::max(history.earlier_switching_time_ms, history.last_switching.latest_ms);
   history.last_switching = time;
 }

@@ -90,6 +90,21 @@ void SwitchingGraph::apply_change(const grid::TopologyChange& change, std::int64
   }
 }
 
+void SwitchingGraph::record_transition(Id id, std::uint8_t attribute_index, TimeRange time) {
+  for (const std::int64_t time_ms : {time.earliest_ms, time.latest_ms}) {
+    record_change(attribute_index == kTapAttribute ? changes_.tap_ms : changes_.switching_ms, id, time_ms);
+  }
+}
+
+std::optional<int> SwitchingGraph::find_state(Id id, std::uint8_t attribute_index) const {
+  const auto entry = vertex_indices_.find(id);
+  if (entry == vertex_indices_.end()) return std::nullopt;
+  const Vertex& vertex = vertices_[entry->second];
+  if (attribute_index == kTapAttribute) return vertex.tap;
+  if (attribute_index >= vertex.edges.size()) return std::nullopt;
+  return edges_[vertex.edges[attribute_index]].is_closed ? 1 : 0;
+}
+
 void SwitchingGraph::record_change(std::map<Id, std::int64_t>& times_ms, Id id, std::int64_t time_ms) {
   times_ms[id] = std::max(times_ms[id], time_ms);
   pending_time_ms_ = std::min(pending_time_ms_.value_or(time_ms), time_ms);

@@ -25,6 +25,10 @@ class SwitchingGraph {
 
   // Ignores the elements that the network lacks.
   void apply_change(const grid::TopologyChange& change, std::int64_t time_ms);
+  // States that the attribute has changed at some point of `time`, whatever its state is now.
+  void record_transition(Id id, std::uint8_t attribute_index, TimeRange time);
+  // Empty if the network lacks the attribute.
+  [[nodiscard]] std::optional<int> find_state(Id id, std::uint8_t attribute_index) const;
   // Evaluates the changes since the previous call, in linear time if there are any. Ignores those before
   // `oldest_time_ms`.
   AffectedPoints take_affected_points(std::int64_t oldest_time_ms);

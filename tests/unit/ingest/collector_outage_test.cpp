@@ -64,6 +64,72 @@ TEST_F(CollectorTest, SwitchingEndsAHoldFromItsTimeUntilTheNextValue) {
   EXPECT_THAT(frames_, ElementsAre(Key(0), Key(4000)));
 }
 
+class SwitchingTimeTest : public CollectorTest {
+ protected:
+  SwitchingTimeTest() { start_collector("hold_s", "mq/t#i,23,A,60\nmq/t#s,13,status"); }
+
+  void log_opening(std::int64_t effective_time_ms) {
+    const std::int64_t time_ms = kSnapshotId + time_ms_;
+    collector_->handle_changes(
+        {{2, kSnapshotId + effective_time_ms, {{.id = 13, .statuses = {false}}}, time_ms, /*is_reported=*/true}},
+        time_ms);
+  }
+
+  void expect_no_hold_until_next_value() {
+    publish_payload(3000, R"({"i": 2})");
+    advance_time(5000);
+    EXPECT_THAT(frames_, ElementsAre(Key(4000)));
+  }
+};
+
+TEST_F(SwitchingTimeTest, DelayedReportWithoutATimeEndsHoldsUpToItsArrival) {
+  publish_payload(-200, R"({"i": 1})", -900);
+  Message message = mqtt::decode_payload(R"({"s": 0})");
+  message.group = "t";
+  message.max_delay = Milliseconds(3000);
+  collector_->handle_message(kBroker, message, kSnapshotId + time_ms_);
+  log_opening(-3200);
+  expect_no_hold_until_next_value();
+}
+
+TEST_F(SwitchingTimeTest, UndatedStateAfterTheLogEndsHoldsUpToTheRecordedTime) {
+  publish_payload(-200, R"({"i": 1})", -900);
+  log_opening(-3200);
+  publish_payload(-100, R"({"s": 0})", std::nullopt, /*is_retained=*/true);
+  expect_no_hold_until_next_value();
+}
+
+TEST_F(SwitchingTimeTest, UndatedStateBeforeTheLogEndsHoldsUpToTheRecordedTime) {
+  publish_payload(-200, R"({"i": 1})", -900);
+  publish_payload(-100, R"({"s": 0})", std::nullopt, /*is_retained=*/true);
+  log_opening(-3200);
+  expect_no_hold_until_next_value();
+}
+
+TEST_F(SwitchingTimeTest, TimeInWholeSecondsEndsHoldsOfThatSecond) {
+  publish_payload(-800, R"({"i": 1})", -1000);
+  advance_time(-200);
+  log_opening(-1000);
+  expect_no_hold_until_next_value();
+}
+
+TEST_F(SwitchingTimeTest, ReclosingThatIsNeverLoggedEndsHolds) {
+  publish_payload(-200, R"({"s": 0})", -1300);
+  publish_payload(-200, R"({"i": 0})", -900);
+  publish_payload(-200, R"({"s": 1})", -500);
+  expect_no_hold_until_next_value();
+}
+
+TEST_F(SwitchingTimeTest, ExactTimeKeepsTheEarlierSnapshotAndTheNextValue) {
+  publish_payload(-900, R"({"i": 1})");
+  publish_payload(200, R"({"s": 0})", 150);
+  publish_payload(210, R"({"i": 2})", 160);
+  advance_time(250);
+  log_opening(150);
+  advance_time(3000);
+  EXPECT_THAT(frames_, ElementsAre(Key(0), Key(2000)));
+}
+
 TEST_F(CollectorTest, LaterChangesDoNotReviveAnEndedHold) {
   start_collector("hold_s", "mq/t,23,A,60");
   publish_payload(-1000, "1");
