@@ -148,6 +148,7 @@ class Node {
   void start_role() {
     role_->start();
     protocol::start_node_reports(environment_, cluster_, [this] { return make_report(); });
+    environment_.set_timer(protocol::get_report_lifetime(cluster_), [this] { has_sent_reports_ = true; });
     membership_follower_->start();
   }
 
@@ -155,6 +156,7 @@ class Node {
   protocol::NodeReport make_report() {
     protocol::NodeReport report;
     report.set_release(GRIDSE_VERSION);
+    report.set_has_sent_reports(has_sent_reports_);
     report.set_telemetry_files_digest(telemetry_files_digest_);
     if (tls_) {
       const net::LoadedTlsFiles& files = tls_->load_files();
@@ -202,6 +204,7 @@ class Node {
   std::unique_ptr<protocol::Role> role_;
   std::optional<net::TlsLoader> tls_;
   Digest telemetry_files_digest_;
+  bool has_sent_reports_ = false;
   std::unique_ptr<protocol::Role> membership_follower_;
   std::optional<storage::PositionRecorder> position_recorder_;
 };

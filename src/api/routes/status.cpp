@@ -86,6 +86,23 @@ std::string describe_shedding(const protocol::LoadShedding& shedding) {
   return text;
 }
 
+// A link can be cut between two nodes that this gateway reaches.
+std::vector<std::string> list_cut_links(const ClusterStatus& status) {
+  const auto is_running = [&status](const std::string& name) {
+    return status.reachable_nodes.contains(name) && status.reports.at(name).has_sent_reports();
+  };
+  std::vector<std::string> problems;
+  for (const auto& [coordinator, reporting_nodes] : status.reporting_nodes) {
+    std::vector<std::string> silent_nodes;
+    std::ranges::set_difference(status.reachable_nodes, reporting_nodes, std::back_inserter(silent_nodes));
+    std::erase_if(silent_nodes, std::not_fn(is_running));
+    if (is_running(coordinator) && !silent_nodes.empty()) {
+      problems.push_back(fmt::format("{} receives no reports from {}", coordinator, fmt::join(silent_nodes, ", ")));
+    }
+  }
+  return problems;
+}
+
 std::vector<std::string> list_problems(const Services& services, const ClusterStatus& status) {
   std::vector<std::string> problems;
   if (!status.heads) {
@@ -122,6 +139,7 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
                                      name, store.missing_blob_count()));
     }
   }
+  std::ranges::move(list_cut_links(status), std::back_inserter(problems));
   std::ranges::move(protocol::list_shared_machines(services.cluster.nodes), std::back_inserter(problems));
   const std::size_t expected_count =
       std::min(protocol::kTwinCount, services.cluster.get_nodes(protocol::NodeRole::kWorker).size());

@@ -93,6 +93,15 @@ void apply_header(const stored::ModelHeader& header, PlanningModel& model) {
     graph.is_sensor_excluded.at(sensor) = true;
   }
   graph.nameplates = parse_equipment(header.nameplates_json());
+  // Release 0.2.0 stored the edges' positions clamped into the tap range.
+  for (Edge& edge : graph.edges) {
+    const auto get_position = [](const auto& transformer) { return transformer.tap_pos.value_or(transformer.tap_nom); };
+    if (edge.is_leg()) {
+      edge.tap_pos = get_position(graph.nameplates.three_winding_transformers.at(edge.element));
+    } else if (edge.kind == BranchKind::kTransformer) {
+      edge.tap_pos = get_position(graph.nameplates.transformers.at(edge.element));
+    }
+  }
   model.layout.has_fixed_zones = header.has_fixed_zones();
 }
 

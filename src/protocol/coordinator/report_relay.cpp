@@ -14,6 +14,10 @@ Duration get_report_interval(const ClusterDescription& cluster) {
 
 }  // namespace
 
+Duration get_report_lifetime(const ClusterDescription& cluster) {
+  return kMissedReportLimit * get_report_interval(cluster);
+}
+
 void start_node_reports(Environment& environment, const ClusterDescription& cluster,
                         std::function<NodeReport()> make_report) {
   const auto send_report = [&environment, coordinators = cluster.get_node_names(NodeRole::kCoordinator),
@@ -30,8 +34,7 @@ void ReportRelay::handle_message(const std::string& sender, const Envelope& mess
   if (message.has_node_report()) {
     entries_[sender] = {message.node_report(), environment_.get_monotonic_time()};
   } else if (message.has_node_report_request()) {
-    const Duration oldest_time =
-        environment_.get_monotonic_time() - (kMissedReportLimit * get_report_interval(cluster_));
+    const Duration oldest_time = environment_.get_monotonic_time() - get_report_lifetime(cluster_);
     std::erase_if(entries_, [oldest_time](const auto& entry) { return entry.second.arrival_time < oldest_time; });
     Envelope reply;
     reply.mutable_node_report_reply()->set_request_id(message.node_report_request().request_id());

@@ -9,6 +9,9 @@
 
 namespace gridse::protocol {
 
+// A coordinator keeps a report for this long.
+Duration get_report_lifetime(const ClusterDescription& cluster);
+
 // Sends make_report() to the coordinators periodically, until the node stops.
 void start_node_reports(Environment& environment, const ClusterDescription& cluster,
                         std::function<NodeReport()> make_report);

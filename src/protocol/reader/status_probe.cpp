@@ -67,6 +67,10 @@ void StatusProbe::handle_message(const std::string& sender, const Envelope& mess
     if (const NodeReportReply& reply = message.node_report_reply();
         message.has_node_report_reply() && reply.request_id() == probe.nonce) {
       probe.status.reports.insert(reply.reports().begin(), reply.reports().end());
+      std::set<std::string>& reporting_nodes = probe.status.reporting_nodes[sender];
+      for (const auto& [name, report] : reply.reports()) {
+        reporting_nodes.insert(name);
+      }
       probe.pending_coordinators.erase(sender);
       if (probe.pending_coordinators.empty()) {
         probe.reports_done.set_result(std::monostate());

@@ -26,6 +26,8 @@ struct ClusterStatus {
   std::map<std::string, NodeReport> reports;
   // The nodes that answered a ping or, with ProbeScope::kCoordinators, have a report.
   std::set<std::string> reachable_nodes;
+  // By coordinator that has answered: the nodes whose reports it has.
+  std::map<std::string, std::set<std::string>> reporting_nodes;
   std::map<std::string, StoreStatus> stores;
   // Empty if no quorum of etcd answered.
   std::optional<LogHeads> heads;

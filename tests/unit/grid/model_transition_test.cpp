@@ -55,6 +55,21 @@ TEST(ModelTransitionTest, CorrectedTapRangeKeepsThePositionOfTheFile) {
   EXPECT_EQ(create_planner(7, 9).compute_retained_states(current).at(0).tap_pos, 2);
 }
 
+TEST(ModelTransitionTest, UpgradeRetainsNoTapThatTheCompiledModelHasClamped) {
+  Network network = parse_network(kSampleNetwork);
+  network.transformers.front().tap_pos = 70;
+  network.three_winding_transformers.front().tap_pos = 70;
+  PlanningModel released_model = make_planning_model(network, 60);
+  for (Edge& edge : released_model.graph.edges) {
+    edge.tap_pos = std::min(edge.tap_pos, 1);
+  }
+  std::vector<std::string> chunks;
+  encode_planning_model(released_model, [&](std::string chunk) { chunks.push_back(std::move(chunk)); });
+  const IncrementalPlanner previous(decode_planning_model([next = chunks.begin()]() mutable { return *next++; }));
+  EXPECT_THAT(IncrementalPlanner(make_planning_model(network, 60)).compute_retained_states(previous),
+              testing::IsEmpty());
+}
+
 TEST(ModelTransitionTest, FindsReorderedStreamsAndMovedSensors) {
   using ChangedStreams = std::map<std::string, std::vector<Id>>;
   Network next = parse_network(kSampleNetwork);
