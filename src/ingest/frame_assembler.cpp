@@ -194,7 +194,15 @@ bool FrameAssembler::is_due(std::int64_t snapshot_id, Milliseconds age, const St
           stream.sources, [&](Index source) { return source_states_[source].outage_snapshot_id >= snapshot_id; })) {
     return false;
   }
-  if (age + frame.saved_wait >= timing_.get_last_release_delay()) return true;
+  // The other gateway may know a longer interval of a missing point without a hold, and then takes the whole wait.
+  const auto may_peer_wait = [&](Index point) {
+    return model_.point_sources[point] && !frame.slots[entries_[point].slot].has_arrived &&
+           !model_.map.points[point].hold;
+  };
+  if (age + frame.saved_wait >= timing_.get_last_release_delay() &&
+      std::ranges::none_of(stream.points, may_peer_wait)) {
+    return true;
+  }
   if (stream.has_skipped_sensor) return false;
   FrameRank rank = FrameRank::kHeld;
   for (std::size_t slot = 0; slot < stream.points.size(); ++slot) {

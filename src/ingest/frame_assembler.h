@@ -11,7 +11,7 @@
 // snapshots of an outage have the whole wait and the last rank, and a point's missed intervals count from its end.
 //
 // A frame also has the last rank if the other gateway may hold a value that it lacks, or if a sensor's row is invalid
-// in this gateway's map. Both can last long and apply to both gateways, so the wait still ends early. The arrival of
+// in this gateway's map. Both can last long and apply to both gateways, so the wait can still end early. The arrival of
 // such a sensor cannot be observed: half the wait is left for it, and the other half for delivering the frame.
 
 #include "grid/frame.h"

@@ -44,6 +44,13 @@ TEST_F(CollectorTest, RestartedGatewayHasTheLastRankWhileAnotherMayHoldAValue) {
   EXPECT_THAT(release_times_, ElementsAre(350, 2350, 4350, 6075, 8075, 10'050));
 }
 
+TEST_F(CollectorTest, RestartedGatewayTakesTheWholeWaitWhileAnotherMayExpectASlowPoint) {
+  start_collector("hold_s", "mq/t#u,20,V\nmq/t#p,1022,W,60\nmq/t#i,23,A");
+  for (std::int64_t time_ms = 0; time_ms <= 10'000; time_ms += 2000) publish_payload(time_ms + 10, R"({"u": 1})");
+  advance_time(11'000);
+  EXPECT_EQ(release_times_.back(), 10'350);
+}
+
 TEST_F(CollectorTest, HeldValueFromBeforeAnOutageHasTheLastRank) {
   start_collector("hold_s", "mq/t,20,V,60");
   publish_payload(-1000, "1");
