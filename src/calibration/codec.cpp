@@ -103,6 +103,8 @@ void encode_topology_state(const TopologyState& state, stored::CalibratorState& 
   message.mutable_window()->set_first_snapshot_id(state.history.window.first_snapshot_id);
   message.set_chi_square(state.misfit.chi_square);
   message.set_degrees_of_freedom(state.misfit.degrees_of_freedom);
+  message.mutable_contradicted_ids()->Assign(state.misfit.contradicted_ids.begin(),
+                                             state.misfit.contradicted_ids.end());
   message.set_remaining_sample_count(state.remaining_sample_count);
   message.set_usual_reading_count(state.usual_reading_count);
   message.set_last_snapshot_id(state.last_snapshot_id);
@@ -110,7 +112,9 @@ void encode_topology_state(const TopologyState& state, stored::CalibratorState& 
 
 TopologyState decode_topology_state(stored::CalibratorState& message) {
   TopologyState state{.plan_digest = message.plan_digest(),
-                      .misfit = {message.chi_square(), message.degrees_of_freedom()},
+                      .misfit = {message.chi_square(),
+                                 message.degrees_of_freedom(),
+                                 {message.contradicted_ids().begin(), message.contradicted_ids().end()}},
                       .remaining_sample_count = message.remaining_sample_count(),
                       .usual_reading_count = message.usual_reading_count(),
                       .last_snapshot_id = message.last_snapshot_id()};

@@ -41,6 +41,7 @@ std::optional<Proposal> withdraw_calibration(const Sample& sample) {
 // Whether the grid has changed between two windows. The logarithm of a chi-square has the variance 2 / dof.
 bool has_worsened(const Misfit& earlier, const Misfit& later) {
   if (earlier.degrees_of_freedom < 1) return false;
+  if (!std::ranges::includes(earlier.contradicted_ids, later.contradicted_ids)) return true;
   const double factor = std::exp(estimation::kVisibleSigmaCount * std::sqrt(4 / earlier.degrees_of_freedom));
   const double expected = std::max(earlier.chi_square, earlier.degrees_of_freedom);
   return later.chi_square > std::clamp(factor, 2.0, estimation::kSuspectChiSquare) * expected;

@@ -82,12 +82,8 @@ class Fitter {
 
   // With whole tap steps and the actual shunts, the remaining errors are within their tolerances again.
   void repeat_estimate() {
-    grid::Tolerances tolerances = fit_.tolerances;
-    tolerances.values[static_cast<std::size_t>(Tolerance::kCalibratedImpedance)] =
-        fit_.tolerances[Tolerance::kImpedance];
-    tolerances.values[static_cast<std::size_t>(Tolerance::kCalibratedRatio)] = fit_.tolerances[Tolerance::kRatio];
     fit_.estimate = estimate_mean(fit_.layout, replace_calibration(extract_calibration(fit_.plan), fit_.layout.plan),
-                                  fit_.snapshot, tolerances);
+                                  fit_.snapshot, restore_model_tolerances(fit_.tolerances));
   }
 
   // Divides the residual of the branch's row among its errors, in proportion to their variances.
@@ -154,6 +150,12 @@ grid::Tolerances restore_fault_probabilities(grid::Tolerances tolerances) {
     if (grid::is_probability(static_cast<Tolerance>(index)) && value > 0)
       value = std::max(value, grid::kToleranceDefinitions[index].starting_value);
   }
+  return tolerances;
+}
+
+grid::Tolerances restore_model_tolerances(grid::Tolerances tolerances) {
+  tolerances.values[static_cast<std::size_t>(Tolerance::kCalibratedImpedance)] = tolerances[Tolerance::kImpedance];
+  tolerances.values[static_cast<std::size_t>(Tolerance::kCalibratedRatio)] = tolerances[Tolerance::kRatio];
   return tolerances;
 }
 

@@ -11,4 +11,7 @@ Proposal fit_calibration(const Layout& layout, const History& history, const gri
 // faults that a calibration has corrected.
 grid::Tolerances restore_fault_probabilities(grid::Tolerances tolerances);
 
+// Gives calibrated branches the tolerances of uncalibrated ones.
+grid::Tolerances restore_model_tolerances(grid::Tolerances tolerances);
+
 }  // namespace gridse::calibration

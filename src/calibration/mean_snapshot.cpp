@@ -39,8 +39,35 @@ Complex compute_mean_estimate(const LayoutSensor& entry, SensorKind kind, const 
   return is_complete || kind == SensorKind::kBranchPower ? value : compute_magnitude(value);
 }
 
+// Returns by kind of sensor the share of the stated variances that is not noise, or 0 unless that is significant. The
+// noise is at most the scatter of the residuals plus the variance of the estimate. Injections have no residuals.
+std::array<double, kSensorKindCount> estimate_constant_shares(const Layout& layout, const History& history,
+                                                              const Averages& averages) {
+  // Limits the influence of a noisy sensor.
+  constexpr float kLargestNoiseShare = 4;
+  std::array<Moments, kSensorKindCount> noise_shares;
+  for (std::size_t index = 0; index < layout.sensors.size(); ++index) {
+    const LayoutSensor& entry = layout.sensors[index];
+    const grid::PlanSensor& sensor = layout.get_sensor(entry);
+    const SensorTrack& track = history.tracks[index];
+    const auto [count, mean, scatter, stated_variance] = get_first_component(averages.sensors[index]);
+    if (is_injection(sensor) || count < 2 || track.origin != Origin::kMeasured || track.repeat_count > 0) continue;
+    const float noise =
+        (scatter * count / (count - 1)) + averages.phasors[is_flow(sensor) ? entry.current : entry.vertex].variance;
+    noise_shares[static_cast<std::size_t>(sensor.kind)].add_moments(
+        {count - 1, 0, std::min(noise / stated_variance, kLargestNoiseShare)});
+  }
+  std::array<double, kSensorKindCount> shares{};
+  std::ranges::transform(noise_shares, shares.begin(), [](const Moments& noise) {
+    return compute_variance_chi_square(noise, 1) > square(estimation::kVisibleSigmaCount)
+               ? std::fmax(1 - noise.scatter, 0)
+               : 0;
+  });
+  return shares;
+}
+
 Reading average_reading(const LayoutSensor& entry, const grid::PlanSensor& sensor, const Averages& averages,
-                        const SensorMoments& moments, const SensorTrack& track) {
+                        const SensorMoments& moments, const SensorTrack& track, double constant_share) {
   Complex value(moments[0].mean, moments[1].mean);
   if (!is_injection(sensor)) {
     value += compute_mean_estimate(entry, sensor.kind, averages, track.is_complete);
@@ -53,7 +80,7 @@ Reading average_reading(const LayoutSensor& entry, const grid::PlanSensor& senso
     if (count == 0) continue;
     // A repeated value repeats its error, and so does a forecast.
     const double independent_count = track.origin == Origin::kPseudo ? 1 : std::fmax(count * track.change_rate, 1);
-    double variance = stated_variance / independent_count;
+    double variance = stated_variance * std::lerp(1 / independent_count, 1.0, constant_share);
     if (is_injection(sensor)) {
       // The other readings include what it injected during its gaps.
       const double spread = std::fmax(moments[0].scatter + moments[1].scatter,
@@ -92,10 +119,12 @@ MeanSnapshot::MeanSnapshot(const Layout& layout, const History& history, const A
     : readings(history.tracks.size()), is_frozen(find_frozen_sensors(layout, history)) {
   const std::vector<SensorTrack>& tracks = history.tracks;
   Moments held_values;
+  const auto constant_shares = estimate_constant_shares(layout, history, averages);
   for (std::size_t index = 0; index < tracks.size(); ++index) {
     const LayoutSensor& entry = layout.sensors[index];
     const SensorMoments& moments = averages.sensors[index];
-    readings[index] = average_reading(entry, layout.get_sensor(entry), averages, moments, tracks[index]);
+    readings[index] = average_reading(entry, layout.get_sensor(entry), averages, moments, tracks[index],
+                                      constant_shares[static_cast<std::size_t>(layout.get_sensor(entry).kind)]);
     if (tracks[index].origin == Origin::kHeld) {
       held_values.add_moments({1, moments[0].count * tracks[index].change_rate});
     } else if (is_injection(layout.get_sensor(entry)) && tracks[index].is_live() &&

@@ -16,8 +16,6 @@ using estimation::square;
 using grid::SensorKind;
 using grid::Tolerance;
 
-// No sensor is taken to be more than four times as precise as it states.
-constexpr double kSmallestVarianceFactor = 1.0 / 16;
 // A frozen value may be right, as within a deadband. So unless other readings contradict it, it only loses weight.
 constexpr float kFrozenVarianceFactor = 4;
 
@@ -138,29 +136,19 @@ class SensorFitter {
     fit_.findings.back().snapshot_count = std::lround(track.repeat_count + 1);
   }
 
-  // The scatter of the residuals is the sensor's variance, give or take that of the estimate.
+  // The scatter of the residuals is the sensor's noise, give or take the variance of the estimate. The stated
+  // variance also covers a constant error, which no scatter shows, so it is never reduced.
   void fit_variance(std::size_t index, double bias_variance, grid::SensorCorrection& correction) {
     const LayoutSensor& entry = fit_.layout.sensors[index];
     const Moments& moments = get_moments(index);
     const double margin = get_estimate_variance(entry) + (is_flow(fit_.layout.get_sensor(entry)) ? bias_variance : 0);
     const double factor = moments.scatter / moments.stated_variance;
-    if (exceeds_variance(moments, moments.stated_variance + margin)) {
-      correction.variance_factor =
-          round_value(std::clamp<double>(factor, correction.variance_factor, kLargestVarianceFactor));
-      if (factor < square(kReportedFactor)) return;
-      report_sensor(index, FindingKind::kNoisySensor, std::sqrt(moments.stated_variance), std::sqrt(moments.scatter),
-                    std::sqrt(moments.scatter),
-                    std::sqrt(compute_variance_chi_square(moments, moments.stated_variance)));
-    } else if (!fit_.snapshot.is_frozen[index] &&
-               std::ranges::all_of(fit_.history.past.sensors[index], [&](Moments component) {
-                 component.scatter += static_cast<float>(2 * margin);
-                 return component.count == 0 || (component.scatter < component.stated_variance &&
-                                                 compute_variance_chi_square(component, component.stated_variance) >
-                                                     estimation::kSuspectChiSquare);
-               })) {
-      correction.variance_factor =
-          round_value(std::max(factor + (2 * margin / moments.stated_variance), kSmallestVarianceFactor));
-    }
+    if (!exceeds_variance(moments, moments.stated_variance + margin)) return;
+    correction.variance_factor =
+        round_value(std::clamp<double>(factor, correction.variance_factor, kLargestVarianceFactor));
+    if (factor < square(kReportedFactor)) return;
+    report_sensor(index, FindingKind::kNoisySensor, std::sqrt(moments.stated_variance), std::sqrt(moments.scatter),
+                  std::sqrt(moments.scatter), std::sqrt(compute_variance_chi_square(moments, moments.stated_variance)));
   }
 
   // Returns the estimate of a voltage or flow sensor's value.

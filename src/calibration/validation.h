@@ -10,6 +10,8 @@ namespace gridse::calibration {
 struct Misfit {
   double chi_square = 0;
   double degrees_of_freedom = 0;
+  // Ascending: the taps and shunts that the window contradicts. A pass absorbs those, so they move no residual.
+  std::vector<Id> contradicted_ids;
 };
 
 struct Validation {

@@ -227,6 +227,65 @@ def test_bad_sensor_is_listed_until_it_is_repaired(case, village, kind):
     assert list_findings(calibrate_network(case, village, history)) == []
 
 
+def list_findings_around_change(case, village, networks):
+    """Returns the findings after 60 snapshots of the first true network, and after three windows of the second."""
+    history = village.simulate_history(60, networks[0]) + village.simulate_history(18, networks[1])
+    return [list_findings(calibrate_network(case, village, history[:count])) for count in (60, 78)]
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["repair", "onset"])
+def test_finding_follows_an_unreported_tap_change_within_three_windows(case, village, order):
+    village.dataset = remove_elements(village.dataset, set(village.meters[2:]))
+    for node in 8 * village.nodes:
+        village.add_voltage_sensor(node)
+    networks = [village.change_element(village.transformer, tap_pos=2), village.dataset]
+
+    findings = list_findings_around_change(case, village, networks[::order])
+
+    assert findings[::order] == [[(village.transformer, "wrong_tap")], []]
+
+
+def test_finding_of_a_measured_shunt_ends_within_three_windows_of_its_repair(case, village):
+    shunt = village.add_element("shunt", node=village.nodes[0], status=1, g1=0, b1=2e-3)
+    village.add_power_sensor(shunt)
+
+    findings = list_findings_around_change(case, village, [village.change_element(shunt, status=0), village.dataset])
+
+    assert findings == [[(shunt, "wrong_shunt_status")], []]
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_constant_errors_within_the_stated_sigmas_do_not_narrow_the_error_bars(case, seed):
+    generate_minutes(case, 0, 1)
+    network, rng = case.read_network(), np.random.default_rng(seed)
+    true_network = copy.deepcopy(network)
+    for line in true_network["line"]:
+        line["r1"] *= rng.normal(1, 0.05)
+    truth = PowerFlow(true_network)
+    exact, offset = truth.simulate_readings(), truth.simulate_readings(rng)
+    history = [truth.simulate_readings(rng) for _ in range(51)]
+    for update in history:
+        for component, readings in update.items():
+            for reading, center, constant in zip(readings, exact[component], offset[component], strict=True):
+                for name in reading.keys() - {"id"}:
+                    error = 0.97 * (constant[name] - center[name]) + 0.2 * (reading[name] - center[name])
+                    reading[name] = center[name] + error
+    case.write_files(network, history[:48])
+    sensors = case.calibrate_files()["sensors"]
+    case.write_files(network, history[48:])
+
+    estimates = case.estimate_files(CALIBRATED)
+
+    assert all(entry["variance_factor"] >= 1 for entry in sensors)
+    for estimate in estimates:
+        assert (estimate.suspect_zones, estimate.rejected_sensor_ids) == ([], set())
+    coverage, uncalibrated_coverage = (
+        np.mean([estimate.compute_normalized_errors(abs(truth.node_voltages)) < 1.96 for estimate in series])
+        for series in (estimates, case.estimate_files())
+    )
+    assert coverage > uncalibrated_coverage - 0.03
+
+
 def test_biases_of_customer_meters_are_not_taken_for_errors_of_the_model(case):
     def generate_biased_minutes(first_minute, count):
         generate_minutes(case, first_minute, count, "--conditions=lines,transformers")

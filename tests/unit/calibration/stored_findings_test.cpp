@@ -31,12 +31,11 @@ constexpr std::string_view kNetwork = R"({
   "sym_voltage_sensor": [[31, 1, 110], [32, 2, 20], [33, 3, 20], [34, 4, 20], [35, 5, 20], [36, 6, 20]]},
 "gridse": {"feeders": {"1": [1, 2], "2": [3, 4, 5, 6]}, "zones": {"1": [1, 2], "2": [3, 4, 5, 6]}}})";
 
-// Returns whether the sensor of `node_id` is still listed as faulty after three windows. `voltages` is by node, in pu.
-// Nodes past its end deliver nothing.
-bool is_still_listed(Id node_id, const std::vector<double>& voltages) {
+// Returns `stored` after three windows. `voltages` is by node, in pu. Nodes past its end deliver nothing.
+Calibration update_calibration(const Calibration& stored, const std::vector<double>& voltages) {
   const grid::Network network = grid::parse_network(kNetwork);
   const grid::Planner planner(network, {}, 1);
-  Calibration calibration{.sensors = {{30 + node_id, {.is_faulty = true}, node_id}}, .findings = {{30 + node_id}}};
+  Calibration calibration = stored;
   std::map<Id, FeederCalibrator> calibrators;
   std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test must be reproducible
   for (int index = 0; index < 18; ++index) {
@@ -55,7 +54,19 @@ bool is_still_listed(Id node_id, const std::vector<double>& voltages) {
         merge_proposals({&*proposal, 1}, calibration);
     }
   }
-  return !calibration.findings.empty();
+  return calibration;
+}
+
+bool is_still_listed(Id node_id, const std::vector<double>& voltages) {
+  const Calibration calibration{.sensors = {{30 + node_id, {.is_faulty = true}, node_id}},
+                                .findings = {{30 + node_id}}};
+  return !update_calibration(calibration, voltages).findings.empty();
+}
+
+TEST(StoredFindingsTest, ReducedVarianceIsRestored) {
+  const Calibration stored{.sensors = {{34, {.variance_factor = 0.1F}, 4}}};
+  EXPECT_TRUE(std::ranges::all_of(update_calibration(stored, {1, 1, 1, 1, 1, 1}).sensors,
+                                  [](const SensorEntry& entry) { return entry.correction.variance_factor == 1; }));
 }
 
 TEST(StoredFindingsTest, LoneMeterBehindASagIsDropped) { EXPECT_FALSE(is_still_listed(6, {1, 1, 1, 1, 1, 0.95})); }
