@@ -23,6 +23,7 @@ struct Observation {
   double limit = 0;
   bool is_energized = true;
   bool is_suspect = false;
+  bool is_undetermined = false;  // see Exposure
 
   // Positive beyond the limit.
   [[nodiscard]] double get_excess() const { return kind == UNDERVOLTAGE ? limit - value : value - limit; }
@@ -35,7 +36,41 @@ struct Tracker {
   std::map<Id, Exposure> elements;
   std::size_t observed_count = 0;
   std::optional<Observation> worst;
+  Deviations deviations;
 };
+
+void read_deviations(const Alarm& alarm, Deviations& deviations) {
+  for (int index = 0; index < std::min(alarm.deviation_keys_size(), alarm.deviation_values_size()); ++index) {
+    merge_deviation(alarm.deviation_keys(index), alarm.deviation_values(index), deviations);
+  }
+}
+
+Deviations collect_open_deviations(const AlarmState& state) {
+  Deviations deviations;
+  for (const Alarm& alarm : state.open_alarms()) {
+    read_deviations(alarm, deviations);
+  }
+  return deviations;
+}
+
+// Stores the largest `count_limit` of them.
+void write_deviations(const Deviations& deviations, std::size_t count_limit, Alarm& alarm) {
+  std::vector<std::pair<std::uint64_t, float>> entries(deviations.begin(), deviations.end());
+  std::ranges::stable_sort(entries, std::greater(), [](const auto& entry) { return std::abs(entry.second); });
+  entries.resize(std::min(entries.size(), count_limit));
+  alarm.clear_deviation_keys();
+  alarm.clear_deviation_values();
+  for (const auto& [key, value] : entries) {
+    alarm.add_deviation_keys(key);
+    alarm.add_deviation_values(value);
+  }
+}
+
+// Includes the flows that depend on a prior.
+results::ZoneFlows compute_all_flows(const grid::ZonePlan& plan, estimation::ZoneResult result) {
+  result.undetermined_branches.clear();
+  return results::compute_branch_flows(plan, result);
+}
 
 const VoltageLevel& get_voltage_level(const Settings& settings, double u_rated) {
   return *std::prev(std::partition_point(settings.voltage_levels().begin(), settings.voltage_levels().end(),
@@ -72,7 +107,7 @@ class Evaluation {
  public:
   Evaluation(const protocol::Estimate& estimate, Index area, AlarmState& state, const ForeignAlarms& foreign)
       : snapshot_id_(estimate.manifest->snapshot_id()),
-        exposures_(estimate),
+        exposures_(estimate, collect_open_deviations(state)),
         area_(area),
         settings_(complete_settings(state.settings())),
         state_(state),
@@ -96,15 +131,19 @@ class Evaluation {
         }
       }
     }
-    const auto observe_flow = [&](const auto& flow) {
-      if (flow.loading) {
-        observe_value(Observation{OVERLOAD, flow.id, *flow.loading, flow.loading_sigma.value_or(0),
-                                  settings_.loading_limit(), flow.is_energized, is_suspect});
+    const auto observe_flows = [&](const auto& flows, const auto& published_flows) {
+      for (auto published = published_flows.begin(); const auto& flow : flows) {
+        if (flow.loading) {
+          observe_value(Observation{OVERLOAD, flow.id, *flow.loading, flow.loading_sigma.value_or(0),
+                                    settings_.loading_limit(), flow.is_energized, is_suspect, !published->loading});
+        }
+        ++published;
       }
     };
-    const results::ZoneFlows flows = results::compute_branch_flows(plan, result);
-    std::ranges::for_each(flows.branches, observe_flow);
-    std::ranges::for_each(flows.three_winding_transformers, observe_flow);
+    const results::ZoneFlows published = results::compute_branch_flows(plan, result);
+    const results::ZoneFlows flows = result.undetermined_branches.empty() ? published : compute_all_flows(plan, result);
+    observe_flows(flows.branches, published.branches);
+    observe_flows(flows.three_winding_transformers, published.three_winding_transformers);
   }
 
   // An element that a model activation has removed would otherwise keep its alarm open for ever.
@@ -143,6 +182,7 @@ class Evaluation {
       return;
     }
     Tracker tracker{alarm};
+    read_deviations(alarm, tracker.deviations);
     for (int index = 0; index < alarm.element_ids_size(); ++index) {
       const Id element_id = alarm.element_ids(index);
       if (alarm.has_id() || !foreign_.has_element(alarm.kind(), element_id, get_rank(alarm))) {
@@ -160,8 +200,19 @@ class Evaluation {
     element_count_ += stored.elements.size();
   }
 
+  // Priors alone raise no alarm, so an undetermined loading must pass the limit by its exposure too. Without inputs
+  // that is NaN, and the resulting violation makes the monitor load them and repeat the evaluation.
+  bool shows_violation(Id feeder_id, const Observation& observation) {
+    const double excess = observation.is_energized ? compute_significant_excess(observation) : 0;
+    if (excess > 0 && observation.is_undetermined) {
+      const Exposure exposure = exposures_.compute_exposure(feeder_id, observation.element_id);
+      return excess > std::fmax(exposure.compute_total(exposure.load_ratio), 0);
+    }
+    return excess > 0;
+  }
+
   void observe_element(Id feeder_id, Index area, const Observation& observation) {
-    const bool is_violation = observation.is_energized && compute_significant_excess(observation) > 0;
+    const bool is_violation = shows_violation(feeder_id, observation);
     const auto& tracked = trackers_by_element_[observation.kind];
     Tracker* tracker = nullptr;
     if (const auto entry = tracked.find(observation.element_id); entry == tracked.end()) {
@@ -177,7 +228,7 @@ class Evaluation {
       return;
     }
     if (is_violation) {
-      record_exposure(feeder_id, observation.element_id, *tracker);
+      record_exposure(feeder_id, observation, *tracker);
     }
     ++tracker->observed_count;
     if (!tracker->worst || compute_significant_excess(observation) > compute_significant_excess(*tracker->worst)) {
@@ -186,11 +237,13 @@ class Evaluation {
   }
 
   // Keeps the smallest exposure of the element's violations.
-  void record_exposure(Id feeder_id, Id element_id, Tracker& tracker) {
-    const Exposure exposure = exposures_.compute_exposure(feeder_id, element_id);
+  void record_exposure(Id feeder_id, const Observation& observation, Tracker& tracker) {
+    Exposure exposure = exposures_.compute_exposure(feeder_id, observation.element_id);
+    exposure.is_undetermined = observation.is_undetermined;
+    exposures_.collect_deviations(feeder_id, tracker.deviations);
     const float ratio = std::max(tracker.alarm.load_ratio(), exposure.load_ratio);
     tracker.alarm.set_load_ratio(ratio);
-    Exposure& smallest = tracker.elements[element_id];
+    Exposure& smallest = tracker.elements[observation.element_id];
     if (std::isnan(smallest.load_error) || exposure.compute_total(ratio) < smallest.compute_total(ratio)) {
       smallest = exposure;
     }
@@ -202,6 +255,10 @@ class Evaluation {
     const auto element = tracker.elements.find(observation.element_id);
     if (!observation.is_energized || element == tracker.elements.end()) {
       return false;
+    }
+    // The loss that has made it undetermined may be beyond the feeders that the exposure covers.
+    if (observation.is_undetermined && !element->second.is_undetermined) {
+      return true;
     }
     const Exposure exposure = exposures_.compute_exposure(feeder_id, observation.element_id);
     const float ratio = std::max(tracker.alarm.load_ratio(), exposure.load_ratio);
@@ -265,6 +322,7 @@ class Evaluation {
         alarm.add_element_exposures(encode_exposure(exposure));
       }
     }
+    write_deviations(tracker.deviations, tracker.elements.empty() ? 0 : kDeviationLimit / trackers_.size(), alarm);
     alarm.set_data_missing(tracker.observed_count < tracker.elements.size());
     if (tracker.worst) {
       record_worst(*tracker.worst, snapshot_id_, alarm);

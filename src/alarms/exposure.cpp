@@ -15,6 +15,8 @@ namespace {
 using Exposures = std::unordered_map<Id, Exposure>;
 using ErrorPair = Eigen::Matrix<double, 2, kColumnCount>;
 
+constexpr std::uint32_t kUndeterminedBit = 1U << 31U;
+
 // A de-energized bus and an open branch have no variable, and no error.
 ErrorPair get_variable_errors(const PropagatedErrors& errors, const estimation::Variable& variable) {
   const auto index = errors.row_indices.find(variable.get_key());
@@ -43,8 +45,10 @@ void insert_zone_exposures(const grid::ZonePlan& plan, const estimation::ZoneRes
         branch.kind == grid::BranchKind::kLine ? grid::compute_base_current(branch.ends[1].u_rated) : kBasePower;
     const estimation::Variable current{branch.id, estimation::VariableKind::kBranchCurrent,
                                        static_cast<std::uint8_t>(branch.kind)};
-    const Exposure own =
-        summarize_errors(get_variable_errors(errors, current).colwise().norm() * base / *branch.rating);
+    ErrorPair current_errors = get_variable_errors(errors, current);
+    // The error of an impedance's drop shrinks with the load, which must not count as a current around a loop.
+    current_errors.col(kDropColumn).setZero();
+    const Exposure own = summarize_errors(current_errors.colwise().norm() * base / *branch.rating);
     // The legs of a three-winding transformer share one ID.
     Exposure& exposure = exposures.try_emplace(branch.id, own).first->second;
     exposure = {std::max(exposure.load_error, own.load_error), std::max(exposure.other_error, own.other_error)};
@@ -55,7 +59,8 @@ void insert_zone_exposures(const grid::ZonePlan& plan, const estimation::ZoneRes
 
 class ExposureSolver::Implementation {
  public:
-  explicit Implementation(const protocol::Estimate& estimate) {
+  Implementation(const protocol::Estimate& estimate, Deviations earlier_deviations)
+      : earlier_deviations_(std::move(earlier_deviations)) {
     for (const protocol::FeederEstimate& group : estimate.feeders) {
       std::size_t first_zone = 0;
       std::size_t first_sensor = 0;
@@ -71,17 +76,19 @@ class ExposureSolver::Implementation {
   }
 
   Exposure compute_exposure(Id feeder_id, Id element_id) {
-    Feeder& feeder = feeders_.at(feeder_id);
-    if (!feeder.group->inputs) {
+    if (!select_feeder(feeder_id)) {
       return {};
-    }
-    if (std::exchange(solved_feeder_id_, feeder_id) != feeder_id) {
-      solve_feeder(feeder);
     }
     // An exposure is compared with stored ones, so it gets their rounding.
     Exposure exposure = decode_exposure(encode_exposure(exposures_[element_id]));
-    exposure.load_ratio = static_cast<float>(feeder.rows->load_ratio);
+    exposure.load_ratio = static_cast<float>(load_ratio_);
     return exposure;
+  }
+
+  void collect_deviations(Id feeder_id, Deviations& deviations) {
+    if (select_feeder(feeder_id)) {
+      merge_deviations(deviations_, deviations);
+    }
   }
 
  private:
@@ -92,6 +99,15 @@ class ExposureSolver::Implementation {
     std::size_t first_sensor = 0;  // index into the readings of `group`
     std::optional<LinearizedFeeder> rows;
   };
+
+  // Returns false if the feeder has no inputs.
+  bool select_feeder(Id feeder_id) {
+    const Feeder& feeder = feeders_.at(feeder_id);
+    if (feeder.group->inputs && std::exchange(solved_feeder_id_, feeder_id) != feeder_id) {
+      solve_feeder(feeder);
+    }
+    return feeder.group->inputs != nullptr;
+  }
 
   void index_buses(const grid::ZonePlan& plan, const estimation::ZoneResult& result, bool has_inputs) {
     for (const grid::PlanBus& bus : std::span(plan.buses).first(plan.owned_bus_count)) {
@@ -112,7 +128,7 @@ class ExposureSolver::Implementation {
       }
       feeder.rows =
           linearize_feeder(feeder.plan, feeder.results, std::span(readings->second).subspan(feeder.first_sensor),
-                           protocol::decode_tolerances(inputs.tolerances()));
+                           protocol::decode_tolerances(inputs.tolerances()), earlier_deviations_);
     }
     return *feeder.rows;
   }
@@ -141,6 +157,12 @@ class ExposureSolver::Implementation {
   void solve_feeder(const Feeder& feeder) {
     const std::set<Id> feeder_ids = add_adjacent_feeders({feeder.plan->id});
     std::vector<const LinearizedFeeder*> rows = load_feeders(feeder_ids);
+    load_ratio_ = 0;
+    deviations_.clear();
+    for (const LinearizedFeeder* member : rows) {
+      load_ratio_ = std::max(load_ratio_, member->load_ratio);
+      merge_deviations(member->deviations, deviations_);
+    }
     constexpr auto kWeight = &LinearizedFeeder::measured_voltage_weight;
     // Without a measured voltage here, the level can come from another feeder of the busbar.
     if (std::ranges::max(rows, {}, kWeight)->*kWeight == 0) {
@@ -158,6 +180,7 @@ class ExposureSolver::Implementation {
     }
   }
 
+  Deviations earlier_deviations_;
   std::unordered_map<Id, Feeder> feeders_;
   std::unordered_map<Id, Id> owner_ids_;  // feeder IDs by border bus ID
   std::unordered_set<Id> stale_bus_ids_;
@@ -165,10 +188,12 @@ class ExposureSolver::Implementation {
   // The evaluation visits one feeder after another, so only the last one's exposures are kept.
   std::optional<Id> solved_feeder_id_;
   Exposures exposures_;
+  double load_ratio_ = 0;
+  Deviations deviations_;
 };
 
-ExposureSolver::ExposureSolver(const protocol::Estimate& estimate)
-    : implementation_(std::make_unique<Implementation>(estimate)) {}
+ExposureSolver::ExposureSolver(const protocol::Estimate& estimate, Deviations earlier_deviations)
+    : implementation_(std::make_unique<Implementation>(estimate, std::move(earlier_deviations))) {}
 
 ExposureSolver::~ExposureSolver() = default;
 
@@ -176,15 +201,22 @@ Exposure ExposureSolver::compute_exposure(Id feeder_id, Id element_id) {
   return implementation_->compute_exposure(feeder_id, element_id);
 }
 
+void ExposureSolver::collect_deviations(Id feeder_id, Deviations& deviations) {
+  implementation_->collect_deviations(feeder_id, deviations);
+}
+
 std::uint32_t encode_exposure(const Exposure& exposure) {
   const auto encode_error = [](float error) -> std::uint32_t {
-    return Eigen::numext::bit_cast<std::uint16_t>(Eigen::bfloat16(error));
+    return Eigen::numext::bit_cast<std::uint16_t>(Eigen::bfloat16(std::abs(error)));
   };
-  return (encode_error(exposure.load_error) << 16U) | encode_error(exposure.other_error);
+  return (exposure.is_undetermined ? kUndeterminedBit : 0) | (encode_error(exposure.load_error) << 16U) |
+         encode_error(exposure.other_error);
 }
 
 Exposure decode_exposure(std::uint32_t code) {
-  return {std::bit_cast<float>(code & 0xFFFF0000U), std::bit_cast<float>(code << 16U)};
+  return {.load_error = std::bit_cast<float>(code & 0x7FFF0000U),
+          .other_error = std::bit_cast<float>(code << 16U),
+          .is_undetermined = (code & kUndeterminedBit) != 0};
 }
 
 }  // namespace gridse::alarms

@@ -2,11 +2,12 @@
 
 // The exposure of a voltage or loading is the error that results in it if priors, held values and pseudo values are
 // wrong (docs/alarms.md#lost-readings). It follows from the estimate's sensitivity to those rows, so it holds in any
-// topology. Unlike a standard deviation, it has no part from the errors of measured readings or of the model.
+// topology. Unlike a standard deviation, it has no part from the errors of measured readings or from tolerances.
 
 #include <limits>
 #include <unordered_map>
 
+#include "alarms/deviations.h"
 #include "protocol/reader/estimate.h"
 
 namespace gridse::alarms {
@@ -15,10 +16,13 @@ namespace gridse::alarms {
 struct Exposure {
   // From the unmeasured loads and generators, at a load ratio of 1.
   float load_error = std::numeric_limits<float>::quiet_NaN();
-  // From substituted voltages and flows, and from stale zones.
+  // From substituted voltages and flows, stale zones and lost deviations.
   float other_error = std::numeric_limits<float>::quiet_NaN();
-  // The largest ratio of a load's or generator's power in the feeder to its specified power, or else to its capacity.
+  // The largest ratio of a load's or generator's power to its specified power, or else to its capacity, in the feeder
+  // and the adjacent ones. It omits the deviations.
   float load_ratio = 0;
+  // The loading is not published, because it depends on a prior. ExposureSolver does not set this.
+  bool is_undetermined = false;
 
   // Returns NaN if the exposure is unknown.
   [[nodiscard]] double compute_total(double ratio) const { return (ratio * load_error) + other_error; }
@@ -27,7 +31,7 @@ struct Exposure {
 // Computes the exposures of one estimate on demand.
 class ExposureSolver {
  public:
-  explicit ExposureSolver(const protocol::Estimate& estimate);
+  ExposureSolver(const protocol::Estimate& estimate, Deviations earlier_deviations);
   ExposureSolver(const ExposureSolver&) = delete;
   ExposureSolver& operator=(const ExposureSolver&) = delete;
   ~ExposureSolver();
@@ -35,6 +39,8 @@ class ExposureSolver {
   // `element_id` is a node or a branch of the feeder. The result is unknown if the feeder has no `inputs`. It uses
   // those of the feeders within two borders too.
   Exposure compute_exposure(Id feeder_id, Id element_id);
+  // Adds the deviations of this estimate in the feeder and the adjacent ones, if it has `inputs`.
+  void collect_deviations(Id feeder_id, Deviations& deviations);
 
  private:
   class Implementation;

@@ -17,6 +17,8 @@ using Samples = Eigen::Matrix<double, 1, kSampleCount>;
 
 // The power of an appliance without a specified one, or of a branch, per unit of its capacity.
 constexpr Complex kUsualPowerDirection{0.95, 0.31};
+// In pu. Equal to the default voltage_deadband_pu.
+constexpr double kSmallestDropDeviation = 0.005;
 
 Eigen::Vector2d convert_complex(Complex value) { return {value.real(), value.imag()}; }
 
@@ -45,12 +47,17 @@ Complex get_nominal_power(const RowSource& source) {
   return source.specified_power.real() < 0 ? -source.specified_power : source.specified_power;
 }
 
+std::uint64_t get_appliance_key(const RowSource& source) { return estimation::Variable{source.appliance_id}.get_key(); }
+
+double compute_apparent_power(const Row& row) { return std::abs(estimation::to_complex(row.get_target())); }
+
 class FeederLinearizer {
  public:
   FeederLinearizer(const std::shared_ptr<const grid::FeederPlan>& plan, std::span<const estimation::ZoneResult> results,
-                   std::span<const grid::Reading> readings)
+                   std::span<const grid::Reading> readings, const Deviations& earlier_deviations)
       : model_(std::make_shared<estimation::FeederModel>(plan)),
         results_(results),
+        earlier_deviations_(earlier_deviations),
         readings_(readings.begin(), readings.end()),
         voltages_(model_->tree.vertices.size()) {
     for (std::size_t zone = 0; zone < results.size(); ++zone) {
@@ -74,10 +81,42 @@ class FeederLinearizer {
       }
       add_variables(zone, problems[zone]);
     }
+    compute_load_ratio();
     return std::move(feeder_);
   }
 
  private:
+  // The apparent powers of a load or generator.
+  struct AppliancePower {
+    std::uint64_t key = 0;
+    double actual = 0;
+    double nominal = 0;
+    bool is_measured = false;
+  };
+
+  // The ratio of a placeholder says nothing about the other appliances, so its power becomes a deviation instead.
+  void compute_load_ratio() {
+    AppliancePower total;
+    for (const AppliancePower& power : appliance_powers_) {
+      total.actual += power.actual;
+      total.nominal += power.nominal;
+    }
+    const double ratio_limit = estimation::kLargestLoadRatio * std::fmax(total.actual / total.nominal, 1);
+    for (const AppliancePower& power : appliance_powers_) {
+      if (power.actual <= ratio_limit * power.nominal) {
+        feeder_.load_ratio = std::fmax(feeder_.load_ratio, power.actual / power.nominal);
+      } else if (power.is_measured) {
+        merge_deviation(power.key, power.actual, feeder_.deviations);
+      }
+    }
+  }
+
+  // Returns the earlier deviation of `key` minus `value`, or 0 if there is none.
+  [[nodiscard]] double compute_lost_deviation(std::uint64_t key, double value) const {
+    const auto earlier = earlier_deviations_.find(key);
+    return earlier == earlier_deviations_.end() ? 0 : earlier->second - value;
+  }
+
   void remove_unused_readings(std::size_t zone) {
     const std::span readings =
         std::span(readings_).subspan(model_->first_sensors[zone], model_->plan->zones[zone].sensors.size());
@@ -95,6 +134,11 @@ class FeederLinearizer {
     }
     const grid::Reading& reading = model_->select_readings(readings_, zone)[source.sensor];
     return reading.origin == grid::Origin::kMeasured && (reading.is_usable(0) || reading.is_usable(1));
+  }
+
+  [[nodiscard]] bool has_voltages(std::size_t zone, std::size_t branch) const {
+    return std::ranges::all_of(model_->plan->zones[zone].branches[branch].ends,
+                               [&](const grid::BranchEnd& end) { return results_[zone].buses[*end.bus].u_pu > 0; });
   }
 
   // A bus without a published voltage gets that of its parent.
@@ -122,8 +166,7 @@ class FeederLinearizer {
     for (std::size_t index = 0; index < circuit.branch_variables.size(); ++index) {
       const grid::PlanBranch& branch = model_->plan->zones[zone].branches[index];
       const auto& [from, to] = branch.ends;
-      if (circuit.branch_variables[index] != kNoIndex && result.buses[*from.bus].u_pu > 0 &&
-          result.buses[*to.bus].u_pu > 0) {
+      if (circuit.branch_variables[index] != kNoIndex && has_voltages(zone, index)) {
         const Complex drop = (get_voltage(*from.bus) / branch.ratio) - get_voltage(*to.bus);
         problem.values[circuit.branch_variables[index]] =
             (drop / estimation::compute_series_impedance(branch)) -
@@ -170,6 +213,11 @@ class FeederLinearizer {
     Eigen::Matrix2Xd errors = Eigen::Matrix2Xd::Zero(2, kColumnCount);
     if (is_load_or_generator(source)) {
       errors.leftCols<kSampleCount>() = power * sample_relative_errors(zone, source, row);
+      if (!is_measured(zone, source)) {
+        errors.col(kUnknownFlowColumn) =
+            convert_complex(kUsualPowerDirection) *
+            std::abs(compute_lost_deviation(get_appliance_key(source), compute_apparent_power(row)));
+      }
     } else {
       errors.col(kUnknownFlowColumn) = power;
     }
@@ -203,6 +251,18 @@ class FeederLinearizer {
     row.total_variance += unexplained > 0 ? unexplained : estimation::Vector2{};
     LinearizedRow& result = feeder_.rows.emplace_back();
     result.kind = row.kind;
+    if (row.kind == RowKind::kDrop && has_voltages(zone, source.branch)) {
+      const std::uint64_t key = model_->circuits[zone].variables[problem.get_terms(row).back().variable].get_key();
+      if (std::abs(residual[0]) > kSmallestDropDeviation) {
+        merge_deviation(key, residual[0], feeder_.deviations);
+      }
+      // With this variance, any reading that shows the end of the deviation outweighs it.
+      if (const double error = compute_lost_deviation(key, residual[0]); error != 0) {
+        row.total_variance[0] += error * error;
+        result.errors = Eigen::Matrix2Xd::Zero(2, kColumnCount);
+        result.errors(0, kDropColumn) = error;
+      }
+    }
     result.weight = convert_matrix(problem.compute_weight(row));
     for (std::size_t index = 0; const estimation::Term& term : problem.get_terms(row)) {
       result.terms.push_back({static_cast<Index>(feeder_.variables.size() + term.variable),
@@ -218,13 +278,15 @@ class FeederLinearizer {
       feeder_.measured_voltage_weight += result.weight(0, 0);
     }
     if (is_load_or_generator(source)) {
-      feeder_.load_ratio = std::max(feeder_.load_ratio, std::sqrt(std::norm(estimation::to_complex(row.get_target())) /
-                                                                  std::norm(get_nominal_power(source))));
+      appliance_powers_.push_back({get_appliance_key(source), compute_apparent_power(row),
+                                   std::abs(get_nominal_power(source)), is_measured(zone, source)});
     }
   }
 
   std::shared_ptr<const estimation::FeederModel> model_;
   std::span<const estimation::ZoneResult> results_;
+  const Deviations& earlier_deviations_;
+  std::vector<AppliancePower> appliance_powers_;
   std::vector<grid::Reading> readings_;
   std::vector<Complex> voltages_;   // by vertex of the feeder's tree
   std::ptrdiff_t meter_count_ = 0;  // of the loads and generators with a measured reading
@@ -235,8 +297,9 @@ class FeederLinearizer {
 
 LinearizedFeeder linearize_feeder(const std::shared_ptr<const grid::FeederPlan>& plan,
                                   std::span<const estimation::ZoneResult> results,
-                                  std::span<const grid::Reading> readings, const grid::Tolerances& tolerances) {
-  return FeederLinearizer(plan, results, readings).linearize_zones(tolerances);
+                                  std::span<const grid::Reading> readings, const grid::Tolerances& tolerances,
+                                  const Deviations& earlier_deviations) {
+  return FeederLinearizer(plan, results, readings, earlier_deviations).linearize_zones(tolerances);
 }
 
 }  // namespace gridse::alarms

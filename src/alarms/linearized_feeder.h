@@ -7,6 +7,7 @@
 #include <boost/container/small_vector.hpp>
 #include <memory>
 
+#include "alarms/deviations.h"
 #include "estimation/result.h"
 #include "estimation/rows/row.h"
 #include "grid/plan.h"
@@ -17,13 +18,15 @@ namespace gridse::alarms {
 // Each column of an error matrix is one right side of the linearized problem. The first ones are samples of the errors
 // of the unmeasured loads and generators, at a load ratio of 1.
 inline constexpr int kSampleCount = 32;
-// The unknown powers of stale zones, and of sources whose sensor has no measured reading.
+// The unknown powers of stale zones, and of sources and deviating appliances whose sensor has no measured reading.
 inline constexpr int kUnknownFlowColumn = kSampleCount;
 // The residuals of the held and pseudo voltages and flows.
 inline constexpr int kSubstituteColumn = kSampleCount + 1;
 // A common error of all voltage magnitudes.
 inline constexpr int kVoltageLevelColumn = kSampleCount + 2;
-inline constexpr int kColumnCount = kSampleCount + 3;
+// The deviations of branches that the estimate no longer has.
+inline constexpr int kDropColumn = kSampleCount + 3;
+inline constexpr int kColumnCount = kSampleCount + 4;
 
 // The published value of a bus's voltage or of a current, per unit.
 struct LinearizedVariable {
@@ -43,7 +46,7 @@ struct LinearizedRow {
   // The first is a voltage. The last of a drop or a boundary is its branch's current.
   boost::container::small_vector<Term, 3> terms;
   Eigen::Matrix2d weight;
-  // Has kColumnCount columns, or none for a measured reading and for the model.
+  // Has kColumnCount columns, or none if the row has no error.
   Eigen::Matrix2Xd errors;
 };
 
@@ -54,11 +57,13 @@ struct LinearizedFeeder {
   double measured_voltage_weight = 0;
   // See Exposure::load_ratio.
   double load_ratio = 0;
+  Deviations deviations;  // of this estimate
 };
 
 // `results` has one entry per zone of `plan`, and `readings` one per sensor.
 LinearizedFeeder linearize_feeder(const std::shared_ptr<const grid::FeederPlan>& plan,
                                   std::span<const estimation::ZoneResult> results,
-                                  std::span<const grid::Reading> readings, const grid::Tolerances& tolerances);
+                                  std::span<const grid::Reading> readings, const grid::Tolerances& tolerances,
+                                  const Deviations& earlier_deviations);
 
 }  // namespace gridse::alarms

@@ -62,6 +62,8 @@ class AlarmScenario {
     return add_metered_load(node_id, specified_power);
   }
 
+  Id add_voltmeter(Id node_id) { return add_sensor(node_id, grid::TerminalType::kNode, 0.002); }
+
   void set_levels(const std::vector<Id>& load_ids, double level) {
     std::ranges::for_each(load_ids, [&](Id id) { levels_[id] = level; });
   }
@@ -104,6 +106,8 @@ class AlarmScenario {
   // A load's pseudo value, as a fraction of its nominal power. By default it is the true value.
   std::map<Id, double> pseudo_levels;
   std::vector<Id> stale_feeder_ids;
+  // The true secondary voltage of each transformer over that of the model, as from a wrong tap.
+  double ratio_factor = 1;
   // The period is 1 ms.
   std::uint32_t delay_ms = 0;
 
@@ -191,6 +195,9 @@ class AlarmScenario {
     for (grid::Line& line : actual.lines) {
       line.r1 *= impedance_factors_.at(line.id);
       line.x1 *= impedance_factors_.at(line.id);
+    }
+    for (grid::Transformer& transformer : actual.transformers) {
+      transformer.u2 *= ratio_factor;
     }
     synthetic::OperatingPoint point;
     for (const grid::SymLoadOrGenerator& load : actual.sym_loads) {

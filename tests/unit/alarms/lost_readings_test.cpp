@@ -52,6 +52,21 @@ TEST_F(LostReadingTest, LossAmongSubstitutesAfterSwitchingDoesNotClear) {
   EXPECT_FALSE(evaluate_snapshot());
 }
 
+TEST_F(LostReadingTest, ConnectingALoadDoesNotHideARecovery) {
+  set_origins({own.head_sensor_id}, std::nullopt);
+  set_origins({own.meter_ids[0]}, kPseudo);
+  for (const bool was_connected : {false, true}) {
+    set_levels(own.load_ids, 1);
+    for (const bool is_connected : {was_connected, false}) {
+      network.sym_loads[0].status = is_connected;
+      ASSERT_TRUE(evaluate_snapshot());
+    }
+    network.sym_loads[0].status = true;
+    set_levels(own.load_ids, 0.6);
+    EXPECT_FALSE(evaluate_snapshot());
+  }
+}
+
 TEST_F(LostReadingTest, ValueOfAPriorCountsAsMissing) {
   set_levels(own.load_ids, 0.6);
   sigmas[own.head_sensor_id] = 0.3;
@@ -151,6 +166,103 @@ TEST_F(LostReadingTest, BusWithManyLoadsDependsOnEach) {
   set_origins({meter_ids.begin(), meter_ids.end() - 4}, kMeasured);
   set_levels(load_ids, 0.1);
   EXPECT_FALSE(evaluate_snapshot());
+}
+
+TEST_F(LostReadingTest, AbsentMeterOfAnOverloadDoesNotClear) {
+  set_levels(own.load_ids, 0.5);
+  sigmas[own.head_sensor_id] = 0.3;
+  const auto [load_id, meter_id] = add_transformer_load(190e3);
+  set_levels({load_id}, 1.1);
+  delay_ms = 4;
+  // The meter delivers in every second snapshot.
+  for (int index = 0; index < 8; ++index) {
+    set_origins({meter_id}, index % 2 == 0 ? Replacement(kMeasured) : std::nullopt);
+    EXPECT_EQ(evaluate_snapshot(), index >= 4);
+  }
+  EXPECT_EQ(state_without_exposures.open_alarms_size(), 0);
+}
+
+TEST_F(LostReadingTest, LossOfTheVoltmetersBehindAWrongRatioDoesNotClear) {
+  set_levels(own.load_ids, 0.3);
+  add_transformer_load(30e3);
+  grid::Transformer& transformer = network.transformers[0];
+  transformer.tap_min = -3;
+  transformer.tap_max = 3;
+  transformer.tap_size = 500;
+  const std::vector voltmeter_ids{add_voltmeter(transformer.to_node), add_voltmeter(transformer.to_node)};
+  for (const Replacement replacement : {Replacement(), Replacement(kPseudo)}) {
+    ratio_factor = 0.93;
+    ASSERT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+    set_origins(voltmeter_ids, replacement);
+    ASSERT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+    EXPECT_TRUE(state.open_alarms(0).data_missing());
+    EXPECT_FALSE(has_active_alarm(state_without_exposures, UNDERVOLTAGE));
+    // One voltmeter shows the repair.
+    ratio_factor = 0.98;
+    set_origins({voltmeter_ids[0]}, kMeasured);
+    EXPECT_FALSE(evaluate_snapshot(UNDERVOLTAGE));
+    set_origins(voltmeter_ids, kMeasured);
+  }
+}
+
+TEST_F(LostReadingTest, LossInAFeederDoesNotClearTheAlarmOfItsSubstation) {
+  // The substation reports the head line, and has no load of its own.
+  std::swap(get_line(cable_id).i_n, get_line(own.line_ids[0]).i_n);
+  ASSERT_TRUE(evaluate_snapshot());
+  ASSERT_EQ(state.open_alarms(0).feeder_id(), own.node_ids[0]);
+  std::ranges::for_each(own.meter_ids, [this](Id id) { pseudo_levels[id] = 0.1; });
+  set_origins(own.meter_ids, kPseudo);
+  set_origins({own.head_sensor_id, own.end_voltmeter_id}, std::nullopt);
+  EXPECT_TRUE(evaluate_snapshot());
+  EXPECT_FALSE(has_active_alarm(state_without_exposures, OVERLOAD));
+}
+
+TEST_F(LostReadingTest, PlaceholderPowerDoesNotScaleTheErrorsOfOtherLoads) {
+  network.sym_loads[0].p_specified = network.sym_loads[0].q_specified = 1;
+  set_origins({own.head_sensor_id}, std::nullopt);
+  set_origins({own.meter_ids.begin() + 8, own.meter_ids.end()}, kPseudo);
+  network.sources[0].u_ref = 1.09;
+  ASSERT_TRUE(evaluate_snapshot(OVERVOLTAGE));
+  network.sources[0].u_ref = 1.03;
+  EXPECT_FALSE(evaluate_snapshot(OVERVOLTAGE));
+}
+
+TEST_F(LostReadingTest, LossOfAMeterWithAPlaceholderPowerDoesNotClear) {
+  set_levels(own.load_ids, 0.3);
+  const auto [load_id, meter_id] = add_metered_load(own.node_ids[10], 3e6);
+  network.sym_loads.back().p_specified = network.sym_loads.back().q_specified = 1;
+  ASSERT_TRUE(evaluate_snapshot());
+  pseudo_levels[meter_id] = 0.3;
+  set_origins({meter_id, own.head_sensor_id}, kPseudo);
+  EXPECT_TRUE(evaluate_snapshot());
+  EXPECT_FALSE(has_active_alarm(state_without_exposures, OVERLOAD));
+  set_origins({meter_id, own.head_sensor_id}, kMeasured);
+  set_levels({load_id}, 0.3);
+  EXPECT_FALSE(evaluate_snapshot());
+}
+
+TEST_F(LostReadingTest, UndeterminedLoadingRaisesAndClearsAnAlarm) {
+  // Only the prior of a load of 1 kW makes the cable's flow undetermined.
+  const Id meter_id = add_metered_load(own.node_ids[20], 1e3).second;
+  set_origins({meter_id, own.head_sensor_id, own.end_voltmeter_id}, std::nullopt);
+  ASSERT_TRUE(evaluate_snapshot());
+  EXPECT_NEAR(state.open_alarms(0).value(), 1 + true_excesses[OVERLOAD], 0.05);
+  set_origins(own.meter_ids, std::nullopt);
+  ASSERT_TRUE(evaluate_snapshot());
+  EXPECT_TRUE(state.open_alarms(0).data_missing());
+  set_origins(own.meter_ids, kMeasured);
+  set_levels(own.load_ids, 0.5);
+  EXPECT_FALSE(evaluate_snapshot());
+}
+
+TEST_F(LostReadingTest, PriorsRaiseNoOverloadAlarm) {
+  set_origins({own.head_sensor_id, own.end_voltmeter_id}, std::nullopt);
+  set_origins({own.meter_ids.begin() + 12, own.meter_ids.end()}, std::nullopt);
+  set_levels(own.load_ids, 1.5);
+  set_levels({own.load_ids.begin() + 12, own.load_ids.end()}, 0.1);
+  EXPECT_FALSE(evaluate_snapshot());
+  EXPECT_LT(true_excesses[OVERLOAD], 0);
+  EXPECT_TRUE(has_active_alarm(state_without_exposures, OVERLOAD));
 }
 
 // A violation under random metering, followed by a random remedy and a random loss of readings.
