@@ -11,7 +11,7 @@ VIEWER_TOKEN = "secret-of-the-viewer-token"
 
 
 def list_alarms(cluster):
-    return cluster.send_request("GET", "/v1/alarms").json()["alarms"]
+    return cluster.exchange_json("GET", "/v1/alarms")["alarms"]
 
 
 def list_acknowledged_ids(cluster):
@@ -26,7 +26,7 @@ def cluster(start_cluster):
         config.write(f"\n[[access_token]]\nname = 'wall'\nrole = 'viewer'\nsecret = '{VIEWER_TOKEN}'\n")
     levels = [{"min_u_rated": 0, "low_pu": 1.3, "high_pu": 1.4}]
     settings = {"delay_ms": 0, "loading_limit": 0.01, "loading_deadband": 0.005, "voltage_levels": levels}
-    assert cluster.send_request("PUT", "/v1/alarms/settings", json=settings).ok
+    cluster.exchange_json("PUT", "/v1/alarms/settings", json=settings)
     wait_until(lambda: list_alarms(cluster), "the alarms are raised")
     headers = {"Authorization": f"Bearer {VIEWER_TOKEN}"}
     wait_until(lambda: cluster.send_request("GET", "/v1/alarms", headers=headers).ok, "the token is loaded")
@@ -73,7 +73,7 @@ def test_saved_acknowledgement_with_a_lost_reply_is_not_shown_as_failed(console,
         buttons.first.click()
     expect(panel).to_contain_text("not confirmed yet")
 
-    assert cluster.send_request("POST", "/v1/" + request.value.url.partition("/v1/")[2]).ok
+    cluster.exchange_json("POST", "/v1/" + request.value.url.partition("/v1/")[2])
     expect(console.get_rows("Active alarms", "Acknowledged")).to_have_count(expected_count)
     expect(panel.locator(".error")).to_have_count(0)
 

@@ -105,7 +105,7 @@ def test_bad_sensor_is_excluded_and_restored(console, cluster):
     expect(rejected).to_have_count(0)
     wait_until(lambda: count_displayed_changes() == 1, "the header shows the exclusion's version")
     snapshot_id = console.get_snapshot_id()
-    inputs = cluster.send_request("GET", f"/v1/estimates/{snapshot_id}/inputs").json()
+    inputs = cluster.exchange_json("GET", f"/v1/estimates/{snapshot_id}/inputs")
     assert FaultyNetwork().bad_sensor not in inputs["readings"]["id"]
     subprocess.run([cluster.binary, "audit", "--cluster", cluster.cluster_file, str(snapshot_id)], check=True)
 
@@ -116,7 +116,7 @@ def test_bad_sensor_is_excluded_and_restored(console, cluster):
 
 
 def test_wrong_tap_is_listed(console, cluster):
-    (state,) = cluster.send_request("GET", "/v1/estimates/latest/states").json()["rejected_states"]
+    (state,) = cluster.exchange_json("GET", "/v1/estimates/latest/states")["rejected_states"]
     assert (state["id"], state["attribute"]) == (FaultyNetwork().transformer, "tap_pos")
     console.open_tab("Sensors")
     expect(console.get_rows("Wrong taps and shunts", "Kiosk 5")).to_contain_text("1.0 steps above the reported tap")
@@ -127,9 +127,7 @@ def test_search_finds_the_names_that_the_console_shows(console, cluster):
     network = FaultyNetwork()
     line = network.dataset["line"][2]
     sensor = network.dataset["sym_voltage_sensor"][5]
-    zone = cluster.send_request("GET", f"/v1/estimates/latest?bus={network.dataset['node'][9]['id']}").json()["zones"][
-        0
-    ]
+    zone = cluster.exchange_json("GET", f"/v1/estimates/latest?bus={network.dataset['node'][9]['id']}")["zones"][0]
     for query, expected_bus_name in [
         (f"line {line['id']}", network.names[line["from_node"]]),
         (f"feeder {zone['feeder_id']}", "Ring"),

@@ -16,7 +16,7 @@ def cluster(start_cluster):
 
 @pytest.fixture(scope="module")
 def names(cluster):
-    network = cluster.send_request("GET", "/v1/topology/1/network").json()
+    network = cluster.exchange_json("GET", "/v1/topology/1/network")
     return {int(element_id): name for element_id, name in network["gridse"]["names"].items()}
 
 
@@ -27,7 +27,7 @@ def list_voltages(estimate):
 
 
 def list_updates(cluster):
-    changes = cluster.send_request("GET", "/v1/topology/changes").json()["changes"]
+    changes = cluster.exchange_json("GET", "/v1/topology/changes")["changes"]
     return [change["update"] for change in changes if change["update"]]
 
 
@@ -70,7 +70,7 @@ def test_worst_buses_and_border_agreement_match_the_estimate(console, cluster, n
     row = console.get_rows("Border agreement").first
     expect(row).to_contain_text(f"{worst['id']} {worst['border_disagreement_sigma']:.1f}")
     row.get_by_role("button").click()
-    zones = cluster.send_request("GET", f"/v1/topology/{estimate['topology_version']}").json()["zones"]
+    zones = cluster.exchange_json("GET", f"/v1/topology/{estimate['topology_version']}")["zones"]
     border_bus_ids = next(zone["border_bus_ids"] for zone in zones if zone["id"] == worst["id"])
     expect(console.get_rows("Border buses", "Identical")).to_have_count(len(border_bus_ids))
     console.save_screenshot("borders")
@@ -164,7 +164,7 @@ def test_closing_a_tie_changes_the_model_and_the_simulated_grid(console, cluster
     console.page.route("**/v1/topology/changes", lose_reply)
     console.click_button("Confirm")
     expect(console.dialog).to_contain_text("The result is unknown")
-    console.page.unroute("**/v1/topology/changes")
+    console.page.unroute_all(behavior="wait")
     console.save_screenshot("switch-dialog")
     console.confirm_change()
 
@@ -174,16 +174,16 @@ def test_closing_a_tie_changes_the_model_and_the_simulated_grid(console, cluster
     (update,) = list_updates(cluster)
 
     def is_tie_loaded():
-        branches = cluster.send_request("GET", "/v1/estimates/latest/flows").json()["branches"]
+        branches = cluster.exchange_json("GET", "/v1/estimates/latest/flows")["branches"]
         power = branches["s_from"][branches["id"].index(update["line"][0]["id"])]
-        sensors = cluster.send_request("GET", "/v1/estimates/latest/sensors").json()
+        sensors = cluster.exchange_json("GET", "/v1/estimates/latest/sensors")
         return (power or 0) > 1e4 and not sensors["rejected"] and not any(zone["suspect"] for zone in sensors["zones"])
 
     wait_until(is_tie_loaded, "the readings agree with power through the tie")
 
 
 def test_tap_position_is_entered(console, cluster):
-    network = cluster.send_request("GET", "/v1/topology/latest/network").json()
+    network = cluster.exchange_json("GET", "/v1/topology/latest/network")
     transformer = dict(zip(network["attributes"]["transformer"], network["data"]["transformer"][0], strict=True))
     position = transformer["tap_pos"] + 1
     console.search_element(str(transformer["id"]))
@@ -196,12 +196,12 @@ def test_tap_position_is_entered(console, cluster):
 
 
 def test_alarm_is_listed_and_acknowledged(console, cluster):
-    assert cluster.send_request("PUT", "/v1/alarms/settings", json={"delay_ms": 0, "loading_limit": 0.1}).ok
+    cluster.exchange_json("PUT", "/v1/alarms/settings", json={"delay_ms": 0, "loading_limit": 0.1})
     console.open_tab("Alarms")
     console.get_rows("Active alarms", "Overload").first.get_by_role("button", name="Acknowledge").click()
     expect(console.get_rows("Active alarms", "Acknowledged")).to_have_count(1)
     console.save_screenshot("alarms")
-    alarms = cluster.send_request("GET", "/v1/alarms").json()["alarms"]
+    alarms = cluster.exchange_json("GET", "/v1/alarms")["alarms"]
     assert [alarm["kind"] for alarm in alarms if alarm["acknowledged"]] == ["overload"]
 
 

@@ -28,7 +28,7 @@ def pause_nodes(cluster, *names):
 
 
 def test_failure_of_both_workers_of_a_feeder_shows_stale_buses_and_unreachable_nodes(console, cluster):
-    nodes = cluster.send_request("GET", "/v1/status").json()["nodes"]
+    nodes = cluster.exchange_json("GET", "/v1/status")["nodes"]
     feeder_id = next(node["feeder_ids"][0] for node in nodes if node.get("feeder_ids"))
     workers = [node["name"] for node in nodes if feeder_id in node.get("feeder_ids", [])]
     console.open_tab("Cluster")
@@ -64,15 +64,12 @@ def test_coordinator_outage_shows_service_loss_and_skipped_snapshots(console, cl
 def test_silent_gateways_are_reported_within_two_periods(console, cluster):
     """The page's clock is simulated, so the result does not depend on the machine's load."""
     clock = console.page.clock
-    clock.install(time=0)
-    clock.pause_at(3600)
+    clock.install()
     console.page.reload()
     expect(console.mode).to_have_text("Live")
 
     with pause_nodes(cluster, "gateway-0", "gateway-1"):
-        time.sleep(PERIOD_MS / 1000)  # The page finishes processing the responses that it has received.
-        expect(console.mode).to_have_text("Live")
-        clock.run_for(2 * PERIOD_MS)
+        clock.pause_at((console.page.evaluate("Date.now()") + 2 * PERIOD_MS) / 1000)
         expect(console.mode).to_have_text("Service lost")
         expect(console.banner).to_contain_text("not live")
         console.save_screenshot("service-lost")

@@ -1,13 +1,14 @@
 """The views of past switching: a paused snapshot, the trend and the change list."""
 
 import re
-import uuid
 
 import pytest
 from playwright.sync_api import expect
 
 from cluster.harness import SMALL_SCALE
 from gridse_check.reference.dataset import parse_scenarios
+
+from .test_switch_states import post_change
 
 
 @pytest.fixture(scope="module")
@@ -18,16 +19,13 @@ def cluster(start_cluster):
 @pytest.fixture(scope="module")
 def transformer(cluster):
     """The only supply of a low-voltage grid."""
-    (network,) = parse_scenarios(cluster.send_request("GET", "/v1/topology/1/network").json())
+    (network,) = parse_scenarios(cluster.exchange_json("GET", "/v1/topology/1/network"))
     return next(row for row in network["transformer"] if row["u2"] < 1000 and row["from_status"] and row["to_status"])
 
 
 def set_status(cluster, transformer, status):
     update = {"transformer": [{"id": transformer["id"], "from_status": status, "to_status": status}]}
-    response = cluster.send_request(
-        "POST", "/v1/topology/changes", json={"request_id": str(uuid.uuid4()), "update": update}
-    )
-    return response.json()["topology_version"]
+    return post_change(cluster, update)
 
 
 def test_paused_panels_show_the_past_or_say_that_they_do_not(console, cluster, transformer):
@@ -55,7 +53,7 @@ def test_trend_has_a_gap_while_the_bus_is_deenergized(console, cluster, transfor
     console.search_element(str(transformer["to_node"]))
     last_id = console.pause_display()
     path = f"/v1/buses/{transformer['to_node']}/history?from={last_id - 150 * 2000}&to={last_id}"
-    voltages = cluster.send_request("GET", path).json()["history"]["u_pu"]
+    voltages = cluster.exchange_json("GET", path)["history"]["u_pu"]
     assert 0 in voltages
     trend = console.get_region("Trend")
     expect(trend.get_by_role("img", name=f"Chart of {sum(map(bool, voltages))} voltages")).to_be_visible()
@@ -66,7 +64,7 @@ def test_trend_has_a_gap_while_the_bus_is_deenergized(console, cluster, transfor
 def test_change_list_has_every_change_with_its_date(console, cluster, transformer):
     versions = [set_status(cluster, transformer, index % 2) for index in range(102)]
     console.wait_for_version(versions[-1])
-    changes = cluster.send_request("GET", "/v1/topology/changes").json()["changes"]
+    changes = cluster.exchange_json("GET", "/v1/topology/changes")["changes"]
     expected_count = sum(bool(change["update"]) for change in changes)
     console.open_tab("Switching")
     button = console.get_region("Recent changes").get_by_role("button", name="Show more")

@@ -20,7 +20,7 @@ def broker(gridse_binary, tmp_path_factory):
 def deliver_reading(broker, cluster):
     def is_received():
         broker.publish_json("a", {"u": 20})
-        sources = cluster.send_request("GET", "/v1/status").json().get("telemetry")
+        sources = cluster.exchange_json("GET", "/v1/status").get("telemetry")
         return sources and sources[0]["state"] == "receiving"
 
     wait_until(is_received, "a gateway receives a reading")
