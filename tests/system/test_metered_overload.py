@@ -117,8 +117,9 @@ def test_loading_sigma_includes_the_fault_rate_of_a_second_meter(case):
     assert sigma**2 > 0.01 * (0.45 - 0.25) ** 2  # sensor_fault times the squared distance from the specified power
 
 
-def test_loading_sigma_shrinks_only_until_the_overload_is_significant(case):
-    loading, sigma = estimate_shared_overload(case, meter_count=24, total_load=1.6, specified_load=0.25)
+@pytest.mark.parametrize(("meter_count", "total_load", "specified_load"), [(2, 1.1, 0.5), (24, 1.6, 0.25)])
+def test_loading_sigma_shrinks_only_until_the_overload_is_significant(case, meter_count, total_load, specified_load):
+    loading, sigma = estimate_shared_overload(case, meter_count, total_load, specified_load)
 
     assert loading - 5 * sigma < 1
 

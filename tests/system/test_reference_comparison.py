@@ -297,3 +297,33 @@ def test_priors_may_widen_only_if_readings_contradict_them(case, contradicted_co
 
     assert estimate.find_disagreements(network) == {}
     assert "doubted reading" in scale_variances(estimate, load_ids, planted_factor).find_disagreements(network)
+
+
+def test_variance_of_a_widened_prior_is_bounded_for_the_reactive_power_too(case):
+    feeder = MeteredFeeder()
+    network = remove_elements(feeder.simulate_network(), set(feeder.load_sensors.values()))
+    for load in network["sym_load"]:
+        load.update(p_specified=load["p_specified"] / 20, q_specified=load["q_specified"] / 20)
+    estimate = case.estimate_network(network, "--weights")
+
+    planted = scale_variances(estimate, {load["id"] for load in network["sym_load"]}, 100)
+    planted.report["weights"]["variance_0"] = estimate.report["weights"]["variance_0"]
+
+    assert "doubted reading" in planted.find_disagreements(network)
+
+
+@pytest.mark.parametrize(("is_checked", "planted_factor"), [(True, 1.1), (False, 30)])
+def test_only_unchecked_voltages_may_have_a_bounded_extra_variance(case, is_checked, planted_factor):
+    feeder = Feeder(2)
+    feeder.add_voltage_sensor(feeder.nodes[0], 0.002)
+    for _ in range(20):
+        feeder.add_transformer(feeder.nodes[-1], low_node := feeder.add_node(400), 4e5, uk=0.04)
+        feeder.add_load(low_node, 4e5 + 2e5j)
+        feeder.add_voltage_sensor(feeder.nodes[-1] if is_checked else low_node, 0.002)
+    network = feeder.simulate_network()
+    sensor_ids = {sensor["id"] for sensor in network["sym_voltage_sensor"]}
+
+    estimate = case.estimate_network(network, "--weights")
+
+    assert "doubted reading" not in estimate.find_disagreements(network)
+    assert "doubted reading" in scale_variances(estimate, sensor_ids, planted_factor).find_disagreements(network)

@@ -233,7 +233,7 @@ class WeightComparison:
         So the variance of each is about its own error times the sum of their errors.
         """
         widened_priors = [
-            (item.id, item.bus, listed.real.variance)
+            (item.id, item.bus, max(listed.real.variance, listed.imaginary.variance))
             for item in self._expectations
             if item.is_prior
             and _has_larger_variance(listed := self._weights.get((item.id, 0), NO_WEIGHT).reading, item.row)

@@ -154,10 +154,7 @@ def test_changes_are_accepted_without_a_recent_archive_of_the_log(start_cluster,
 
     def send_change(request_id):
         change = {"request_id": request_id, "update": update}
-        response = wait_until(
-            lambda: restored.send_request("POST", "/v1/topology/changes", json=change), "it is logged"
-        )
-        return response.json()["topology_version"]
+        return restored.exchange_json("POST", "/v1/topology/changes", json=change)["topology_version"]
 
     new_version = send_change("new")
     assert send_change(str(CHANGE_COUNT - 1)) < new_version == send_change("new")

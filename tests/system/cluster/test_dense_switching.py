@@ -41,7 +41,12 @@ def test_status_names_a_mesh_that_switching_has_made_too_dense(start_cluster, tm
         stale_flags = {zone["status"] == "stale" for zone in outcome.get("zones", [])}
         return stale_flags, any("too densely meshed" in problem for problem in problems)
 
+    def is_mesh_named():
+        stale_flags, is_named = run_snapshot(closing_id)
+        assert stale_flags != {False}
+        return is_named
+
     closing_id = set_ties(1)
-    wait_until(lambda: run_snapshot(closing_id)[1], "the mesh is refused and named")
+    wait_until(is_mesh_named, "the mesh is refused and named")
     opening_id = set_ties(0)
     wait_until(lambda: run_snapshot(opening_id) == ({False}, False), "all zones are estimated without a problem")
