@@ -8,5 +8,5 @@
   one, logged or not. A gateway that has only an undated state takes the change's recorded time as the end.
 - **Rejected.** The recorded time as the end of every change would drop the values that meters send right after a switching.
 - **Cost.** A value from after the switching but inside its range is not held.
-- **Limit.** A gateway that starts after an unlogged reclosing cannot know it, and holds a retained value from before it.
+- **Limit.** A gateway that starts after an unlogged reclosing cannot know it, and holds a retained value from before it ([open](bug-retained-value-survives-reclosing.md)).
 - **Tests.** `SwitchingTimeTest`.
