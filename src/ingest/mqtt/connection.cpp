@@ -207,10 +207,12 @@ void Connection::handle_message(const Publication& publication) {
   if (subscriptions_ && (publication.is_retained || !audit_->contains_topic(publication.topic))) {
     subscriptions_->record_message(publication.topic, publication.is_retained);
   }
-  if (!audit_->record_message(publication.topic, publication.payload, publication.is_retained, publication.time))
-    return;
   Publication timed_publication = publication;
   timed_publication.max_delay = monitor_->get_max_delay(publication.time);
+  const bool is_expected =
+      audit_->record_message(publication.topic, publication.payload, publication.is_retained, publication.time);
+  if (publication.is_retained) audit_->record_delay(publication.topic, timed_publication.max_delay, publication.time);
+  if (!is_expected) return;
   if (!callbacks_.on_message(timed_publication)) monitor_->record_gap();
   report_gap();
 }

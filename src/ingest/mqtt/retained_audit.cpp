@@ -9,6 +9,8 @@ namespace {
 constexpr Milliseconds kMinRoundDuration{1000};
 constexpr std::size_t kBytesPerMillisecond = 20;
 constexpr std::size_t kBatchByteLimit = kBytesPerMillisecond * LinkMonitor::kProbeInterval.count();
+// A message that exceeds a batch cannot be split. If it delays the link, the next request waits this multiple of that.
+constexpr int kDelayBackoffFactor = 200;
 // A PUBLISH header, a SUBACK and an UNSUBACK.
 constexpr std::size_t kPacketOverhead = 16;
 
@@ -52,6 +54,8 @@ bool RetainedAudit::record_message(std::string_view topic, std::string_view payl
     mismatches_.try_emplace(entry->first, Mismatch{hash, time});
     return false;
   }
+  // A broker may retain the last live message only after this answer, unless a fetch has replaced it.
+  if (fetch_end_time_ || hash == history.last_live_hash) history.last_live_hash.reset();
   history.retained_hash = hash;
   history.live_hashes.clear();
   history.previous_live_hashes.clear();
@@ -59,6 +63,12 @@ bool RetainedAudit::record_message(std::string_view topic, std::string_view payl
   history.is_requested = false;
   history.has_arrived = true;
   return is_expected;
+}
+
+void RetainedAudit::record_delay(std::string_view topic, Milliseconds delay, Time time) {
+  const auto entry = histories_.find(topic);
+  if (fetch_end_time_ || entry == histories_.end() || entry->second.payload_size <= kBatchByteLimit) return;
+  next_large_request_time_ = std::max(next_large_request_time_, time + kDelayBackoffFactor * delay);
 }
 
 bool RetainedAudit::detect_gap(Time probe_time) {
@@ -72,8 +82,16 @@ std::vector<std::string> RetainedAudit::take_due_topics(Time probe_time, Time ti
   std::vector<std::string> batch;
   std::size_t byte_count = 0;
   while (next_topic_index_ < topics_.size() && byte_count < kBatchByteLimit) {
-    const std::string& topic = batch.emplace_back(topics_[next_topic_index_++]);
+    const std::size_t index = next_topic_index_++;
+    const std::string& topic = topics_[index];
     History& history = histories_.at(topic);
+    const bool is_backing_off = time < next_large_request_time_;
+    if (!is_backing_off && postponed_topic_index_ == index) postponed_topic_index_.reset();
+    if (history.payload_size > kBatchByteLimit && (is_backing_off || postponed_topic_index_)) {
+      postponed_topic_index_ = postponed_topic_index_.value_or(index);
+      continue;
+    }
+    batch.push_back(topic);
     history.previous_live_hashes.swap(history.live_hashes);
     history.live_hashes.clear();
     byte_count += topic.size() + history.payload_size + kPacketOverhead;

@@ -29,6 +29,8 @@ class RetainedAudit {
   void record_request(std::string_view topic);
   // Returns whether the subscriber must receive the message.
   bool record_message(std::string_view topic, std::string_view payload, bool is_retained, Time time);
+  // Call it after record_message for a retained message, with the time for which it may have occupied the link.
+  void record_delay(std::string_view topic, Milliseconds delay, Time time);
   // Call it for each acknowledged probe. Returns whether a message has been lost.
   bool detect_gap(Time probe_time);
   // Call it after detect_gap. Returns the topics whose retained messages must be requested at `time`.
@@ -64,6 +66,8 @@ class RetainedAudit {
   Time round_start_time_;
   Time request_time_;
   Time next_request_time_;
+  Time next_large_request_time_;                      // for the topics whose payload exceeds a batch
+  std::optional<std::size_t> postponed_topic_index_;  // the first of those that was skipped; it precedes the others
 };
 
 }  // namespace gridse::ingest::mqtt

@@ -43,6 +43,43 @@ TEST_F(RetainedAuditTest, ReturnToAnEarlierPayloadIsAGap) {
   EXPECT_TRUE(audit_.detect_gap(get_time(2050)));
 }
 
+TEST_F(RetainedAuditTest, ReturnToTheLastLivePayloadAfterAFetchIsAGap) {
+  for (const bool is_opening_audited : {true, false}) {
+    receive_live("open");
+    if (is_opening_audited) receive_retained("open");
+    audit_.begin_fetch();
+    EXPECT_TRUE(receive_retained("closed"));
+    complete_fetch();
+    receive_retained("open");
+    EXPECT_TRUE(audit_.detect_gap(get_time(2050))) << is_opening_audited;
+  }
+}
+
+TEST_F(RetainedAuditTest, LargeMessageThatDelaysTheLinkPostponesOnlyLargeTopics) {
+  const std::string payload(2000, ' ');
+  audit_.record_delay("bay", Milliseconds(1000), get_time(1000));
+  receive_live(payload);
+  EXPECT_EQ(take_due_topics(2000), std::vector<std::string>{"bay"}) << "a small message was not the cause";
+  audit_.record_delay("bay", Milliseconds(1000), get_time(3000));
+  for (const int time_ms : {3000, 5000, 200'000}) EXPECT_EQ(take_due_topics(time_ms), std::vector<std::string>{"tap"});
+  EXPECT_EQ(take_due_topics(203'000), std::vector<std::string>{"bay"});
+}
+
+TEST_F(RetainedAuditTest, LargeTopicsShareASlowLinkEqually) {
+  for (const std::string& topic : topics_) {
+    audit_.record_message(topic, std::string(2000, ' '), /*is_retained=*/false, get_time(1000));
+  }
+  std::map<std::string, int> request_counts;
+  for (int time_ms = 1000; time_ms < 2'000'000; time_ms += 50) {
+    for (const std::string& topic : take_due_topics(time_ms)) {
+      ++request_counts[topic];
+      time_ms += 1000;
+      audit_.record_delay(topic, Milliseconds(1000), get_time(time_ms));
+    }
+  }
+  EXPECT_EQ(request_counts, (std::map<std::string, int>{{"bay", 5}, {"tap", 5}}));
+}
+
 TEST_F(RetainedAuditTest, DISABLED_LostReclosingWithoutATimeIsAGap) {
   receive_live("open");
   receive_retained("closed");
