@@ -122,20 +122,28 @@ protocol::Future<bool> SwitchPublisher::read_network(const TopologyRecord& activ
 
 void SwitchPublisher::submit_requests() {
   std::vector<protocol::Future<protocol::TopologyChangeResult>> results;
+  std::optional<std::size_t> conditional_index;
   for (const SwitchRequest& request : reconciler_.list_requests(kConcurrentRequestLimit)) {
+    protocol::TopologyChangeRequest change{request.request_id, request.effective_time_ms, request.update_json,
+                                           request.author};
+    if (request.is_conditional) {
+      change.required_version = recorded_version_ + 1;
+      conditional_index = results.size();
+    }
     ingest_.submit_topology_change(
-        {request.request_id, request.effective_time_ms, request.update_json, request.author},
+        change,
         [future = results.emplace_back()](const protocol::TopologyChangeResult& result) { future.set_result(result); });
   }
   is_busy_ = true;
-  join_futures(results).on_ready([this](const auto& answered) {
+  join_futures(results).on_ready([this, conditional_index](const auto& answered) {
     is_busy_ = false;
     bool has_progress = false;
-    for (const protocol::TopologyChangeResult& result : answered.get_value()) {
+    for (std::size_t index = 0; index < answered.get_value().size(); ++index) {
+      const protocol::TopologyChangeResult& result = answered.get_value()[index];
       // A conflict is the same change from the other gateway, with another time.
       if (result.status == protocol::IngestStatus::kAccepted || result.status == protocol::IngestStatus::kConflict) {
         has_progress = true;
-      } else {
+      } else if (index != conditional_index || result.status != protocol::IngestStatus::kInvalid) {
         status_.record_error("failed_changes", result.message);
       }
     }

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "common/digest.h"
 #include "common/parse_number.h"
@@ -251,8 +250,12 @@ std::vector<SwitchRequest> SwitchReconciler::list_requests(std::size_t count_lim
         .push_back(key);
   }
   std::vector<SwitchRequest> requests;
-  for (const auto& [batch, keys] : batches | std::views::take(count_limit)) {
-    requests.push_back(make_request(differences_.at(keys.front()), keys));
+  bool has_conditional_request = false;
+  for (const auto& [batch, keys] : batches) {
+    if (requests.size() == count_limit) break;
+    const Difference& difference = differences_.at(keys.front());
+    if (difference.obsolete_time_ms && std::exchange(has_conditional_request, true)) continue;
+    requests.push_back(make_request(difference, keys));
   }
   return requests;
 }
@@ -286,7 +289,7 @@ SwitchRequest SwitchReconciler::make_request(const Difference& difference, const
                                  ? fmt::format("{}{}-", kObsoleteReportPrefix, *difference.obsolete_time_ms)
                                  : format_request_prefix(difference.kind);
   return SwitchRequest{fmt::format("{}{}-{}", prefix, replaced_version, digest), difference.effective_time_ms,
-                       std::move(update_json), std::move(author)};
+                       std::move(update_json), std::move(author), difference.obsolete_time_ms.has_value()};
 }
 
 SwitchReconciler::Order SwitchReconciler::compare_with_log(const State& state) const {
@@ -373,7 +376,7 @@ bool SwitchReconciler::has_unlogged_obsolete_report(const State& state) {
 void SwitchReconciler::update_difference(const Key& key, const State& state) {
   update_reported_difference(key, state);
   if (has_unlogged_obsolete_report(state)) {
-    // It has the time of the statement that it repeats, so it is older than a concurrent change that it overtakes.
+    // It has the time of the statement that it repeats.
     const bool is_confirmed = state.reported && state.reported->value == state.logged.value;
     const std::int64_t time_ms =
         std::max(state.logged.effective_time_ms, is_confirmed ? state.reported->last_time_ms : 0);

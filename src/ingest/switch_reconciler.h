@@ -30,6 +30,8 @@ struct SwitchRequest {
   std::int64_t effective_time_ms = 0;
   std::string update_json;
   std::string author;  // the source of its first element
+  // It repeats the logged state without a report, so it must not be recorded after a change that was not read.
+  bool is_conditional = false;
 };
 
 // The update may belong to any model.
@@ -55,7 +57,7 @@ class SwitchReconciler {
 
   [[nodiscard]] bool has_differences() const { return !differences_.empty(); }
   // Returns one request for the differences of each time and topic, the earliest first. No two of them set the same
-  // attribute.
+  // attribute, and at most one is conditional.
   [[nodiscard]] std::vector<SwitchRequest> list_requests(std::size_t count_limit) const;
   // Returns the points whose newest report differs from the log and is not requested, or may be obsolete.
   [[nodiscard]] std::set<Index> list_unapplied_points() const;

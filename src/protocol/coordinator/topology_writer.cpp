@@ -42,6 +42,18 @@ std::shared_ptr<const NetworkLayout> find_reusable_layout(ClusterView& view, con
   return topology ? topology->network : nullptr;
 }
 
+// Whether `request` was derived from a state that the log up to `head`, or a request in `selected`, has replaced.
+bool is_overtaken(const TopologyRequest& request, const TopologyRecord& head,
+                  const std::vector<const TopologyRequest*>& selected) {
+  if (request.required_version() != 0) {
+    return request.required_version() != head.version() + std::ssize(selected) + 1;
+  }
+  const CalibrationChange& change = request.calibration_change();
+  return request.has_calibration_change() && change.action() == CalibrationChange::UPDATE &&
+         (change.source_version() != head.calibration_version() ||
+          std::ranges::any_of(selected, &TopologyRequest::has_calibration_change));
+}
+
 }  // namespace
 
 void TopologyWriter::add_own_request(TopologyRequest request) {
@@ -290,14 +302,13 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
         request_ids.contains(request.request_id()) || is_waiting_activation(request)) {
       continue;
     }
-    if (request.has_calibration_change()) {
-      // An update must not follow an operator's change that overtook it.
-      const CalibrationChange& change = request.calibration_change();
-      if (change.action() == CalibrationChange::UPDATE &&
-          (change.source_version() != head.calibration_version() ||
-           std::ranges::any_of(selected, &TopologyRequest::has_calibration_change))) {
-        continue;
-      }
+    // Until the log has that version, the twin may still record this request as it.
+    if (const TopologyVersion version = request.required_version(); version != 0 && version <= head.version()) {
+      refuse_request(request.call_id(), fmt::format("topology version {} is another change", version));
+      continue;
+    }
+    if (is_overtaken(request, head, selected)) {
+      continue;
     }
     if (request.has_model()) {
       return selected.empty() ? std::vector{&request} : selected;

@@ -44,6 +44,8 @@ struct TopologyChangeRequest {
   std::string restored_update_json;
   // A caller that works on a request before submitting it sets this first, from Ingest::get_arrival_position.
   std::optional<ArrivalPosition> arrival;
+  // As in TopologyRequest.
+  TopologyVersion required_version = 0;
 };
 
 struct TopologyChangeResult {

@@ -1,6 +1,7 @@
 """Switch reports that arrive out of order: replayed, retained, or after a clock was set back."""
 
 import contextlib
+import itertools
 import signal
 import time
 
@@ -192,6 +193,16 @@ def test_restarted_gateway_does_not_override_an_entry_with_an_early_report(site,
     enter_status_after_early_report(site, broker)
     site.restart_gateway(1)
     assert_line_is_open_until_the_next_report(site, broker)
+
+
+def test_record_of_an_obsolete_early_report_reverts_no_entry(site, broker):
+    for _ in range(12):
+        broker.publish_json("bay", {"s": "open", "time_ms": get_time_ms() + 3_600_000})
+        for status in (1, 0, 1, 0):
+            site.enter_status(status)
+    changes = site.cluster.exchange_json("GET", "/v1/topology/changes")["changes"]
+    for previous, change in itertools.pairwise(change for change in changes if change.get("update")):
+        assert change["author"] != "meters" or change["update"] == previous["update"]
 
 
 @pytest.mark.parametrize("has_restart", [False, True])
