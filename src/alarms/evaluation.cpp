@@ -240,7 +240,7 @@ class Evaluation {
   void record_exposure(Id feeder_id, const Observation& observation, Tracker& tracker) {
     Exposure exposure = exposures_.compute_exposure(feeder_id, observation.element_id);
     exposure.is_undetermined = observation.is_undetermined;
-    exposures_.collect_deviations(feeder_id, tracker.deviations);
+    exposures_.collect_deviations(feeder_id, observation.element_id, tracker.deviations);
     const float ratio = std::max(tracker.alarm.load_ratio(), exposure.load_ratio);
     tracker.alarm.set_load_ratio(ratio);
     Exposure& smallest = tracker.elements[observation.element_id];

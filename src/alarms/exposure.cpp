@@ -69,6 +69,7 @@ class ExposureSolver::Implementation {
         feeders_[plan->id] = {&group, plan, results, first_sensor};
         for (const grid::ZonePlan& zone : plan->zones) {
           index_buses(zone, group.shard->result.zones.at(first_zone++), group.inputs != nullptr);
+          index_far_buses(zone, feeders_.at(plan->id));
           first_sensor += zone.sensors.size();
         }
       }
@@ -76,7 +77,7 @@ class ExposureSolver::Implementation {
   }
 
   Exposure compute_exposure(Id feeder_id, Id element_id) {
-    if (!select_feeder(feeder_id)) {
+    if (!select_feeders(feeder_id, element_id)) {
       return {};
     }
     // An exposure is compared with stored ones, so it gets their rounding.
@@ -85,8 +86,8 @@ class ExposureSolver::Implementation {
     return exposure;
   }
 
-  void collect_deviations(Id feeder_id, Deviations& deviations) {
-    if (select_feeder(feeder_id)) {
+  void collect_deviations(Id feeder_id, Id element_id, Deviations& deviations) {
+    if (select_feeders(feeder_id, element_id)) {
       merge_deviations(deviations_, deviations);
     }
   }
@@ -98,15 +99,35 @@ class ExposureSolver::Implementation {
     std::span<const estimation::ZoneResult> results;
     std::size_t first_sensor = 0;  // index into the readings of `group`
     std::optional<LinearizedFeeder> rows;
+    std::unordered_map<Id, Id> far_bus_ids;  // by the ID of a rated branch that leaves its reporting zone
   };
 
-  // Returns false if the feeder has no inputs.
-  bool select_feeder(Id feeder_id) {
-    const Feeder& feeder = feeders_.at(feeder_id);
-    if (feeder.group->inputs && std::exchange(solved_feeder_id_, feeder_id) != feeder_id) {
-      solve_feeder(feeder);
+  static void index_far_buses(const grid::ZonePlan& plan, Feeder& feeder) {
+    for (const grid::PlanBranch& branch : plan.branches) {
+      for (const grid::BranchEnd& end : branch.ends) {
+        if (end.bus >= plan.owned_bus_count && results::reports_loading(plan, branch)) {
+          feeder.far_bus_ids[branch.id] = plan.buses[*end.bus].id;
+        }
+      }
     }
-    return feeder.group->inputs != nullptr;
+  }
+
+  // Solves the feeders around the element, which are those of both ends for a branch between two. Returns false if the
+  // feeder has no inputs.
+  bool select_feeders(Id feeder_id, Id element_id) {
+    const Feeder& feeder = feeders_.at(feeder_id);
+    if (!feeder.group->inputs) {
+      return false;
+    }
+    Id far_feeder_id = feeder_id;
+    if (const auto bus = feeder.far_bus_ids.find(element_id);
+        bus != feeder.far_bus_ids.end() && owner_ids_.contains(bus->second)) {
+      far_feeder_id = owner_ids_.at(bus->second);
+    }
+    if (const std::pair ids(feeder_id, far_feeder_id); std::exchange(solved_feeder_ids_, ids) != ids) {
+      solve_feeder(feeder, add_adjacent_feeders({feeder_id, far_feeder_id}));
+    }
+    return true;
   }
 
   void index_buses(const grid::ZonePlan& plan, const estimation::ZoneResult& result, bool has_inputs) {
@@ -154,8 +175,11 @@ class ExposureSolver::Implementation {
     return rows;
   }
 
-  void solve_feeder(const Feeder& feeder) {
-    const std::set<Id> feeder_ids = add_adjacent_feeders({feeder.plan->id});
+  void solve_feeder(const Feeder& feeder, const std::set<Id>& feeder_ids) {
+    // The head branches of a substation usually need the same feeders.
+    if (const std::pair scope(feeder.plan->id, feeder_ids); std::exchange(solved_scope_, scope) == scope) {
+      return;
+    }
     std::vector<const LinearizedFeeder*> rows = load_feeders(feeder_ids);
     load_ratio_ = 0;
     deviations_.clear();
@@ -186,7 +210,8 @@ class ExposureSolver::Implementation {
   std::unordered_set<Id> stale_bus_ids_;
   std::map<const protocol::FeederEstimate*, std::vector<grid::Reading>> readings_;
   // The evaluation visits one feeder after another, so only the last one's exposures are kept.
-  std::optional<Id> solved_feeder_id_;
+  std::optional<std::pair<Id, Id>> solved_feeder_ids_;
+  std::pair<Id, std::set<Id>> solved_scope_;
   Exposures exposures_;
   double load_ratio_ = 0;
   Deviations deviations_;
@@ -201,8 +226,8 @@ Exposure ExposureSolver::compute_exposure(Id feeder_id, Id element_id) {
   return implementation_->compute_exposure(feeder_id, element_id);
 }
 
-void ExposureSolver::collect_deviations(Id feeder_id, Deviations& deviations) {
-  implementation_->collect_deviations(feeder_id, deviations);
+void ExposureSolver::collect_deviations(Id feeder_id, Id element_id, Deviations& deviations) {
+  implementation_->collect_deviations(feeder_id, element_id, deviations);
 }
 
 std::uint32_t encode_exposure(const Exposure& exposure) {

@@ -39,8 +39,8 @@ class ExposureSolver {
   // `element_id` is a node or a branch of the feeder. The result is unknown if the feeder has no `inputs`. It uses
   // those of the feeders within two borders too.
   Exposure compute_exposure(Id feeder_id, Id element_id);
-  // Adds the deviations of this estimate in the feeder and the adjacent ones, if it has `inputs`.
-  void collect_deviations(Id feeder_id, Deviations& deviations);
+  // Adds the deviations of this estimate in the feeders that the element's exposure covers.
+  void collect_deviations(Id feeder_id, Id element_id, Deviations& deviations);
 
  private:
   class Implementation;

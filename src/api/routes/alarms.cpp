@@ -68,19 +68,54 @@ Json describe_unevaluated_range(const AlarmState& state) {
                         {"last_snapshot_id", state.last_unevaluated_snapshot_id()}});
 }
 
-net::HttpResponse make_list_response(alarms::AreaStates states, int area_count) {
+// The areas that the last activation has added. They have no snapshot up to `last_absent_snapshot_id`.
+struct AddedAreas {
+  int first_area = 0;
+  protocol::SnapshotId last_absent_snapshot_id = 0;
+};
+
+bool awaits_first_evaluation(const alarms::AreaStates& states, int area) {
+  const auto entry = states.find(area);
+  return entry == states.end() || entry->second.is_retired();
+}
+
+// `record` is the newest topology version. The list must not depend on the previous model, so a failed read gives none.
+Future<AddedAreas> load_added_areas(protocol::Reader& reader, const protocol::TopologyRecord& record) {
+  Future<AddedAreas> added;
+  reader.log.read_topology(record.model_version())
+      .then([&reader](const protocol::TopologyRecord& activation) {
+        const protocol::SnapshotId snapshot_id = activation.effective_snapshot_id() - activation.period_ms();
+        return reader.log.read_topology(activation.version() - 1)
+            .then([&reader](const protocol::TopologyRecord& previous) {
+              return reader.plans.load_index(previous.base_layout());
+            })
+            .then([snapshot_id](const std::shared_ptr<const protocol::LayoutIndex>& index) {
+              return AddedAreas{index->areas_size(), snapshot_id};
+            });
+      })
+      .on_ready([added](const Future<AddedAreas>& read) {
+        added.set_result(read.get_error() ? AddedAreas() : read.get_value());
+      });
+  return added;
+}
+
+net::HttpResponse make_list_response(alarms::AreaStates states, int area_count, const AddedAreas& added) {
   for (int area = 0; area < area_count; ++area) {
     states.try_emplace(area);
   }
   std::map<std::pair<protocol::SnapshotId, std::int64_t>, const Alarm*, std::greater<>> newest_first;
   std::uint64_t untracked_count = 0;
   std::uint64_t dropped_count = 0;
-  std::vector<protocol::SnapshotId> evaluated_ids;
+  protocol::SnapshotId evaluated_id = 0;
+  protocol::SnapshotId complete_id = std::numeric_limits<protocol::SnapshotId>::max();
   for (auto& [area, state] : states) {
     untracked_count += state.untracked_element_count();
     dropped_count += state.dropped_alarm_count();
     if (area < area_count || !state.open_alarms().empty()) {
-      evaluated_ids.push_back(state.evaluated_snapshot_id());
+      const protocol::SnapshotId absent_id =
+          area >= added.first_area && state.open_alarms().empty() ? added.last_absent_snapshot_id : 0;
+      evaluated_id = std::max(evaluated_id, state.evaluated_snapshot_id());
+      complete_id = std::min(complete_id, std::max(state.evaluated_snapshot_id(), absent_id));
     }
     for (const auto& [id, alarm] : index_alarms(state)) {
       newest_first[{alarm->raised_snapshot_id(), id}] = alarm;
@@ -90,7 +125,6 @@ net::HttpResponse make_list_response(alarms::AreaStates states, int area_count) 
   for (const auto& [key, alarm] : newest_first) {
     list.push_back(describe_alarm(*alarm));
   }
-  const auto [complete_id, evaluated_id] = std::ranges::minmax(evaluated_ids);
   const auto all_states = std::views::values(states);
   const auto newest_gap = std::ranges::max_element(all_states, {}, &AlarmState::last_unevaluated_snapshot_id);
   return make_json_response({{"evaluated_snapshot_id", make_nullable(evaluated_id != 0, evaluated_id)},
@@ -101,16 +135,28 @@ net::HttpResponse make_list_response(alarms::AreaStates states, int area_count) 
                              {"alarms", std::move(list)}});
 }
 
-Future<net::HttpResponse> get_alarms(Services& services, const Request& /*request*/) {
+Future<net::HttpResponse> list_alarms(Services& services, const protocol::TopologyRecord& record, int area_count) {
   protocol::Reader& reader = services.reader;
-  return reader.log.read_topology(std::nullopt)
-      .then([&reader](const protocol::TopologyRecord& record) { return reader.plans.load_index(record.base_layout()); })
-      .then([&services, &reader](const std::shared_ptr<const protocol::LayoutIndex>& index) {
-        return services.alarm_store.read_areas(0, alarms::Consistency::kLinearizable)
-            .then([&reader, index](const auto& states) {
-              return reader.bulk_tasks.run_task([=] { return make_list_response(states, index->areas_size()); });
+  return services.alarm_store.read_areas(0, alarms::Consistency::kLinearizable)
+      .then([&reader, record, area_count](const alarms::AreaStates& states) {
+        const bool has_new_area =
+            record.has_activation() && std::ranges::any_of(std::views::iota(0, area_count), [&states](int area) {
+              return awaits_first_evaluation(states, area);
+            });
+        return (has_new_area ? load_added_areas(reader, record) : Future(AddedAreas()))
+            .then([&reader, states, area_count](const AddedAreas& added) {
+              return reader.bulk_tasks.run_task([=] { return make_list_response(states, area_count, added); });
             });
       });
+}
+
+Future<net::HttpResponse> get_alarms(Services& services, const Request& /*request*/) {
+  return services.reader.log.read_topology(std::nullopt).then([&services](const protocol::TopologyRecord& record) {
+    return services.reader.plans.load_index(record.base_layout())
+        .then([&services, record](const std::shared_ptr<const protocol::LayoutIndex>& index) {
+          return list_alarms(services, record, index->areas_size());
+        });
+  });
 }
 
 Future<net::HttpResponse> post_acknowledgement(Services& services, const Request& request) {

@@ -62,6 +62,29 @@ class AlarmScenario {
     return add_metered_load(node_id, specified_power);
   }
 
+  // Moves the source to the end of a chain of 110 kV lines, with a substation at each node. Returns the lines, from the
+  // own substation on.
+  std::vector<Id> add_transmission_lines(int line_count) {
+    std::vector<Id> line_ids;
+    for (int index = 0; index <= line_count; ++index) {
+      const Id node_id = add_node(110e3);
+      const Id busbar_id = index == 0 ? own.node_ids[0] : add_node(20e3);
+      network.transformers.push_back({.id = ++last_id_,
+                                      .from_node = node_id,
+                                      .to_node = busbar_id,
+                                      .u1 = 110e3,
+                                      .u2 = 20e3,
+                                      .sn = 40e6,
+                                      .uk = 0.1,
+                                      .pk = 1e5});
+      if (index > 0) {
+        line_ids.push_back(add_line(node_id, network.sources[0].node, 5));
+      }
+      network.sources[0].node = node_id;
+    }
+    return line_ids;
+  }
+
   Id add_voltmeter(Id node_id) { return add_sensor(node_id, grid::TerminalType::kNode, 0.002); }
 
   void set_levels(const std::vector<Id>& load_ids, double level) {

@@ -12,7 +12,15 @@ using Replacement = std::optional<grid::Origin>;
 
 constexpr std::array<Replacement, 3> kReplacements = {kHeld, kPseudo, std::nullopt};
 
-class LostReadingTest : public testing::Test, public AlarmScenario {};
+class LostReadingTest : public testing::Test, public AlarmScenario {
+ public:
+  // Leaves the own feeder with pseudo values of a tenth of its load.
+  void lose_feeder_readings() {
+    std::ranges::for_each(own.meter_ids, [this](Id id) { pseudo_levels[id] = 0.1; });
+    set_origins(own.meter_ids, kPseudo);
+    set_origins({own.head_sensor_id, own.end_voltmeter_id}, std::nullopt);
+  }
+};
 
 TEST_F(LostReadingTest, ClosingALoopClearsAfterTheLossOfNegligibleReadings) {
   for (const Id line_id : {parallel_id, tie_id}) {
@@ -210,11 +218,31 @@ TEST_F(LostReadingTest, LossInAFeederDoesNotClearTheAlarmOfItsSubstation) {
   std::swap(get_line(cable_id).i_n, get_line(own.line_ids[0]).i_n);
   ASSERT_TRUE(evaluate_snapshot());
   ASSERT_EQ(state.open_alarms(0).feeder_id(), own.node_ids[0]);
-  std::ranges::for_each(own.meter_ids, [this](Id id) { pseudo_levels[id] = 0.1; });
-  set_origins(own.meter_ids, kPseudo);
-  set_origins({own.head_sensor_id, own.end_voltmeter_id}, std::nullopt);
+  lose_feeder_readings();
   EXPECT_TRUE(evaluate_snapshot());
   EXPECT_FALSE(has_active_alarm(state_without_exposures, OVERLOAD));
+}
+
+TEST_F(LostReadingTest, LossInAFeederDoesNotClearTheAlarmOfTheLineToItsSubstation) {
+  get_line(cable_id).i_n = 350;
+  get_line(add_transmission_lines(1).back()).i_n = 20;
+  ASSERT_TRUE(evaluate_snapshot());
+  lose_feeder_readings();
+  EXPECT_TRUE(evaluate_snapshot());
+  EXPECT_FALSE(has_active_alarm(state_without_exposures, OVERLOAD));
+  set_origins(own.meter_ids, kMeasured);
+  set_levels(own.load_ids, 0.4);
+  EXPECT_FALSE(evaluate_snapshot());
+}
+
+// Expected failure: the exposure covers only the adjacent feeders (journal/bug-distant-loss-clears-alarm.md).
+TEST_F(LostReadingTest, LossBeyondTheNextSubstationDoesNotClear) {
+  get_line(cable_id).i_n = 350;
+  get_line(add_transmission_lines(2).back()).i_n = 20;
+  ASSERT_TRUE(evaluate_snapshot());
+  lose_feeder_readings();
+  const bool is_active = evaluate_snapshot();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_active), "is_active");
 }
 
 TEST_F(LostReadingTest, PlaceholderPowerDoesNotScaleTheErrorsOfOtherLoads) {

@@ -63,6 +63,32 @@ TEST_P(MovingAlarmsTest, ContinueWhenAnActivationRenumbersAddsOrRemovesAreas) {
   expect_recovery();
 }
 
+TEST_P(MovingAlarmsTest, CompleteSnapshotIdDoesNotDecreaseWhenAnActivationAddsOrRestoresAnArea) {
+  start_substations(make_network({2, 3}));
+  bool is_area_stalled = false;
+  simulation.get_fault_model().get_transaction_delays = [&](const auto&, const protocol::Transaction& transaction) {
+    const bool is_write = !transaction.comparisons.empty() && transaction.comparisons[0].key == alarms::get_area_key(2);
+    return protocol::FaultModel::TransactionDelays{is_write && is_area_stalled ? std::nullopt
+                                                                               : std::optional(Duration(1))};
+  };
+  for (const char* change : {"added", "restored"}) {
+    SCOPED_TRACE(change);
+    settle_alarms();
+    const Json earlier_id = get_json("/v1/alarms").at("complete_snapshot_id");
+    is_area_stalled = true;
+    activate_model(make_network({0, 2, 3}));
+    const protocol::SnapshotId unevaluated_id = publish_snapshots(2);
+    publish_snapshots(3);
+    const Json complete_id = get_json("/v1/alarms").at("complete_snapshot_id");
+    EXPECT_GE(complete_id, earlier_id);
+    EXPECT_LT(complete_id, unevaluated_id);
+    is_area_stalled = false;
+    settle_alarms();
+    activate_model(make_network({2, 3}));
+    settle_alarms();
+  }
+}
+
 TEST_P(MovingAlarmsTest, OfARemovedAreaStayListedAndCanBeAcknowledgedAndCleared) {
   start_substations(make_network({0, 2, 3}));
   set_high_limit(1.5);
