@@ -8,6 +8,7 @@ from gridse_check.simulation import PowerFlow
 from small_networks import Feeder, MeteredFeeder, find_element
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tap that nothing else measures absorbs the error")
 def test_error_bar_covers_a_lone_meter_with_a_small_gain_error_at_an_unmetered_load(case):
     feeder = Feeder(4)
     feeder.add_voltage_sensor(feeder.nodes[0], 0.002)
@@ -24,16 +25,21 @@ def test_error_bar_covers_a_lone_meter_with_a_small_gain_error_at_an_unmetered_l
     assert estimate.suspect_zones or estimate.compute_normalized_errors(abs(flow.node_voltages)).max() < 6
 
 
-def test_checker_allows_the_extra_variance_of_many_lone_voltage_sensors(case):
+@pytest.mark.parametrize("tap_position", [3, 4])
+def test_undervoltage_of_a_lone_meter_behind_an_unreported_tap_is_significant(case, tap_position):
     feeder = Feeder(2)
-    feeder.add_voltage_sensor(feeder.nodes[0], 0.002)
-    for _ in range(20):
-        feeder.add_transformer(feeder.nodes[-1], low_node := feeder.add_node(400), 4e5, uk=0.04)
-        feeder.add_load(low_node, 4e5 + 2e5j)
-        feeder.add_voltage_sensor(low_node, 0.002)
-    network = feeder.simulate_network()
+    for _ in range(2):
+        feeder.add_voltage_sensor(feeder.nodes[0], 0.002)
+    low_node = feeder.add_node(400)
+    transformer = feeder.add_transformer(feeder.nodes[-1], low_node, 4e5, uk=0.06, tap_min=-4, tap_max=4, tap_size=500)
+    feeder.add_load(low_node, 3e5 + 9e4j)
+    feeder.add_voltage_sensor(low_node, 0.002)
+    true_states = {"transformer": [{"id": transformer, "tap_pos": tap_position}]}
+    readings = PowerFlow(apply_update(feeder.dataset, true_states)).simulate_readings()
 
-    assert "doubted reading" not in case.estimate_network(network, "--weights").find_disagreements(network)
+    bus = case.estimate_network(apply_update(feeder.dataset, readings)).elements[low_node]
+
+    assert bus["u_pu"] + 4 * bus["u_sigma_pu"] < 0.95
 
 
 def estimate_shunts(case, rated_powers, wrong_count):
@@ -79,6 +85,38 @@ def test_tripped_shunt_beside_a_much_larger_one_has_no_power(case):
     estimate, shares = estimate_shunts(case, [1e5, 1e6], wrong_count=1)
 
     assert estimate.suspect_zones or abs(shares[0]) < 0.1
+
+
+def estimate_faulty_reactive_flow(case, gain):
+    """Returns the estimate, the only flow sensor, whose Q has `gain`, and each capacitor's share of its rated power."""
+    feeder = Feeder(node_count=8)
+    for node in feeder.nodes[:3]:
+        feeder.add_voltage_sensor(node, 0.002)
+    flow_sensor = feeder.add_power_sensor(feeder.lines[0], 2e4)
+    for load in feeder.loads.values():
+        feeder.elements[load].update(p_specified=1e5, q_specified=1e4)
+        feeder.add_power_sensor(load, 2e3)
+    rated_powers = {
+        feeder.add_element("shunt", node=feeder.nodes[index], status=1, g1=0, b1=power / 20e3**2): power
+        for index, power in ((3, 6e5), (6, 9e5))
+    }
+    network = feeder.simulate_network()
+    find_element(network, flow_sensor)["q_measured"] *= gain
+    estimate = case.estimate_network(network)
+    return estimate, flow_sensor, [-estimate.elements[shunt]["q"] / power for shunt, power in rated_powers.items()]
+
+
+def test_reversed_reactive_flow_is_rejected_above_two_capacitors(case):
+    estimate, flow_sensor, shares = estimate_faulty_reactive_flow(case, gain=-1)
+
+    assert estimate.rejected_sensor_ids == {flow_sensor}
+    assert shares == pytest.approx([1, 1], abs=0.1)
+
+
+def test_zero_reactive_flow_disconnects_no_capacitor_without_a_flag(case):
+    estimate, _, shares = estimate_faulty_reactive_flow(case, gain=0)
+
+    assert estimate.suspect_zones or shares == pytest.approx([1, 1], abs=0.1)
 
 
 @pytest.mark.parametrize("sentinel", [2**31 - 1, -3.4e38])

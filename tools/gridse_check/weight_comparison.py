@@ -16,7 +16,6 @@ from gridse_check.comparison import Deviation
 from gridse_check.reference.branches import BRANCH_TERMINALS
 from gridse_check.reference.dataset import CURRENT_SENSORS, POWER_SENSORS, SENSORS, iterate_elements
 from gridse_check.reference.equipment_errors import SHUNT_FAULT_SIGMA
-from gridse_check.reference.error_model import STARTING_TOLERANCES
 from gridse_check.reference.estimator import ReferenceEstimate
 from gridse_check.reference.network import Shunt
 from gridse_check.reference.priors import Prior, compute_priors, mix_with_prior
@@ -43,7 +42,6 @@ MAX_UNSUPPORTED_SHARE = 0.1
 SUSPECT_CHI_SQUARE = 40
 IGNORED_PROBABILITY = 0.05
 SHIFT_SIGMA_COUNT = 4.5
-VOLTAGE_FAULT_SIGMA = 0.05
 
 
 class _Expectation(NamedTuple):
@@ -87,13 +85,6 @@ def _expect_shunt_row(shunt: Shunt, probability: float) -> ComplexReading:
             for part in (change.real, change.imag)
         )
     )
-
-
-def _add_unchecked_variance(voltage: ComplexReading, probability: float, prior_odds: float) -> ComplexReading:
-    """Adds the variance of a voltage that no other row checks, if its possible fault has the usual size."""
-    share = min(max((2 * probability - prior_odds) / STARTING_TOLERANCES.sensor_fault, 0), 1)
-    extra = share * (VOLTAGE_FAULT_SIGMA / SHIFT_SIGMA_COUNT) ** 2 * (probability <= IGNORED_PROBABILITY)
-    return ComplexReading(*(Scalar(value, variance + extra) for value, variance in voltage))
 
 
 def _has_larger_variance(listed: ComplexReading, expected: ComplexReading) -> bool:
@@ -162,11 +153,8 @@ class WeightComparison:
                     listed_angle = self._weights.get((sensor_id, 0), NO_WEIGHT).reading.imaginary.value
                     value = listed_angle + math.remainder(value - listed_angle, math.tau)
                 parts[row.is_imaginary or row.quantity == Quantity.ANGLE] = Scalar(value, row.variance)
-            undoubted = reading = ComplexReading(*parts)
-            if rows[0].quantity == Quantity.MAGNITUDE:
-                probability = self._weights.get((sensor_id, 0), NO_WEIGHT).fault_probability
-                undoubted = _add_unchecked_variance(reading, probability, self._model.tolerances.sensor_fault)
-            yield _Expectation(sensor_id, rows[0].bus, reading, undoubted, chi_squares[sensor_id])
+            reading = ComplexReading(*parts)
+            yield _Expectation(sensor_id, rows[0].bus, reading, reading, chi_squares[sensor_id])
 
     def _iterate_injection_expectations(self) -> Iterator[_Expectation]:
         readings = RowBuilder(self._dataset, self._network, self._model).collect_appliance_readings()

@@ -184,15 +184,6 @@ class FaultTest {
     return row_.fault_variance[part] / (row_.fault_variance[part] + covariance_(part, part));
   }
 
-  // A vague prediction cannot reveal a small fault of a voltage sensor. So the error of that fault stays within
-  // kAlternativeSigmaCount standard deviations. The term fades as the prediction lowers the odds to half of their prior, and where faults are rare.
-  [[nodiscard]] Real compute_unchecked_variance(const Real& odds, int part) const {
-    constexpr double kUsualOdds = grid::kToleranceDefinitions[static_cast<std::size_t>(grid::Tolerance::kSensorFault)].starting_value;
-    const Real share = get_minimum<Real>(((2 * odds) - row_.prior_odds) / kUsualOdds, Real{} + 1);
-    const Real sigma = compute_gain(part) * error_[part] / kAlternativeSigmaCount;
-    return share > 0 ? select_delivered(part, share * sigma * sigma) : Real{};
-  }
-
   // Of an observation or a tap.
   [[nodiscard]] Real compute_inflated_variance(const Real& odds, const Real& probability, const Real& check_margin,
                                                int part) const {
@@ -204,9 +195,7 @@ class FaultTest {
     const Real share = kind_ == RowKind::kDrop ? (check_margin > 0 ? probability - kNegligibleFaultOdds : probability)
                                                : get_minimum<Real>(odds - kNegligibleFaultOdds, Real{} + kCertainOdds);
     const Real extra = share > 0 ? share * gain * ((gain * error_[part] * error_[part]) + remainder) : Real{};
-    if (kind_ == RowKind::kDrop) return row_.variance[part] + extra;
-    if (kind_ == RowKind::kVoltage)
-      return row_.variance[part] + get_maximum<Real>(extra, check_margin > 0 ? Real{} : compute_unchecked_variance(odds, part));
+    if (kind_ == RowKind::kDrop || kind_ == RowKind::kVoltage) return row_.variance[part] + extra;
     // A disputed flow has a fallback, which must go on bounding it.
     return row_.variance[part] + (get_minimum<Real>(2 * probability, row_.prior_odds) > 1 ? fault_variance / 9 : extra);
   }

@@ -1,5 +1,7 @@
 #include "estimation/error_model/faults.h"
 
+#include <bitset>
+
 namespace gridse::estimation {
 namespace {
 
@@ -209,11 +211,22 @@ void share_tap_doubt(Row& voltage, const Prediction& prediction, double squared_
   voltage.suspected_error_squares[0] = std::max(voltage.suspected_error_squares[0], squared_tap_error);
 }
 
+// Whether a subset of the positive `shares` sums to 1, within kShuntPowerSpread.
+bool has_complete_subset(std::span<const double> shares) {
+  constexpr std::size_t kResolution = 1000;
+  constexpr auto kTolerance = static_cast<std::size_t>(kShuntPowerSpread * kResolution);
+  std::bitset<kResolution + kTolerance + 1> sums(1);
+  for (const double share : shares) sums |= sums << static_cast<std::size_t>(std::lround(share * kResolution));
+  return (sums >> (kResolution - kTolerance)).any();
+}
+
 // Each test assumes that the other rows are right. So equal shunts would all be rejected for the error of one, and the
 // error of several would reject the readings instead. Unless exactly one shunt explains the error, all that it
-// contradicts are put in doubt, and the next sweep decides those that the readings separate. Returns whether any is.
+// contradicts are put in doubt, and the next sweep decides those that the readings separate. An error that no
+// combination of their statuses explains is left to the tests of the readings. Returns whether any is put in doubt.
 bool doubt_shunts(Problem& problem, std::span<const Index> injections, const Posterior& posterior) {
   std::vector<Row*> contradicted_shunts;
+  std::vector<double> explained_shares;
   int explanation_count = 0;
   for (const Index index : injections) {
     Row& row = problem.rows[index];
@@ -225,9 +238,11 @@ bool doubt_shunts(Problem& problem, std::span<const Index> injections, const Pos
           compute_chi_square(row, prediction) > square(kVisibleSigmaCount)))
       continue;
     contradicted_shunts.push_back(&row);
+    explained_shares.push_back(compute_squared_magnitude(problem.values[problem.get_terms(row)[0].variable]) /
+                               ratio.real());
     explanation_count += static_cast<int>(compute_magnitude(ratio - 1.0) < 2 * kShuntPowerSpread);
   }
-  if (contradicted_shunts.size() < 2 || explanation_count == 1) return false;
+  if (contradicted_shunts.size() < 2 || explanation_count == 1 || !has_complete_subset(explained_shares)) return false;
   for (Row* const row : contradicted_shunts)
     row->total_variance = row->suspected_error_squares = (row->fallback * row->fallback) + row->fault_variance;
   return true;

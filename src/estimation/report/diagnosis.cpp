@@ -95,7 +95,7 @@ bool has_unconfirmed_extreme_flow(const ZoneSolution& zone) {
   return false;
 }
 
-// Returns the number of shunts whose estimated power fits neither of their statuses.
+// Returns the number of shunts whose estimated power does not fit the status of their verdict.
 int count_undecided_shunts(const ZoneSolution& zone) {
   int count = 0;
   for (const Verdict* next = zone.verdicts.data(); const RowSource& source : zone.circuit->rows) {
@@ -104,7 +104,7 @@ int count_undecided_shunts(const ZoneSolution& zone) {
     const Complex change = source.specified_power *
                            compute_squared_magnitude(zone.variables[zone.circuit->bus_variables[source.bus]].value);
     const double share = (Complex(verdict.estimate[0], verdict.estimate[1]) / change).real();
-    count += static_cast<int>(std::min(share, 1 - share) > kShuntPowerSpread);
+    count += static_cast<int>(std::abs(verdict.is_rejected ? 1 - share : share) > kShuntPowerSpread);
   }
   return count;
 }
@@ -144,7 +144,7 @@ std::vector<std::optional<Suspicion>> diagnose_feeder(const std::shared_ptr<cons
   if (!suspicion && compute_wrong_tie_odds(tree, zones) > kNegligibleFaultOdds)
     suspicion = {SuspectReason::kSwitchState};
   std::vector suspicions(zones.size(), suspicion);
-  // Several such shunts share a wrong status that the readings cannot assign. Their powers have no error bars.
+  // Several such shunts share an error that the readings cannot assign. Their powers have no error bars.
   std::vector<int> shunt_counts;
   std::ranges::transform(zones, std::back_inserter(shunt_counts), count_undecided_shunts);
   const bool has_shared_error = std::reduce(shunt_counts.begin(), shunt_counts.end()) > 1;
