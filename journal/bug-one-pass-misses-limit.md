@@ -9,5 +9,4 @@
 **Test.** `test_zones_of_a_mesh_are_linearized_near_the_solution`. **Cost.** More meshed feeders are solved twice.
 
 **Left.** In the three others that were traced, the substation coordinator moves a feeder's buses by 0.03 to 0.07 pu: through ties, or by rejecting a large load reading that the feeder had kept. Four have errors of up to 6e-4 pu, and the last one 0.01 pu
-where the published sigma is up to 0.02 pu. Taking all rows in every feeder does not change that, and neither does counting a common rotation. Only a second pass could, which the design excludes.
-`test_estimator_limits.py` has one as an expected failure.
+where the published sigma is up to 0.02 pu. Taking all rows in every feeder does not change that, and neither does counting a common rotation. The conclusion that only a second pass could was [wrong for the ties](bug-tie-flow-turns-feeder.md).

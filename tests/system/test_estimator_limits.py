@@ -22,9 +22,10 @@ def mark_known_failure(reason):
 @pytest.mark.parametrize(
     "command",
     [
+        "checker_limits.py --scale=0.02 --first-seed=107 --generate-option=--meshing=urban",
         pytest.param(
-            "checker_limits.py --scale=0.02 --first-seed=107 --generate-option=--meshing=urban",
-            marks=mark_known_failure("the substation coordinator moves a meshed feeder too far for one linearization"),
+            "checker_limits.py --scale=0.02 --first-seed=117 --generate-option=--metering=sparse",
+            marks=mark_known_failure("one pass misses the optimum of a sparsely metered feeder"),
         ),
         pytest.param(
             "calibration.py --scale=0.1 --first-seed=3203 --tests=findings",

@@ -2,12 +2,21 @@
 
 import copy
 import itertools
+import json
 
 import numpy as np
 import pytest
 
+from gridse_check.case import EXACT_MODEL
 from gridse_check.network_builder import NetworkBuilder
-from gridse_check.reference.dataset import apply_update, write_dataset
+from gridse_check.reference.dataset import (
+    SENSORS,
+    apply_snapshot,
+    apply_update,
+    read_scenarios,
+    remove_elements,
+    write_dataset,
+)
 from gridse_check.simulation import PowerFlow
 
 
@@ -107,6 +116,31 @@ def test_zones_of_a_mesh_are_linearized_near_the_solution(case):
     *_, snapshot = case.iterate_generated_snapshots()
 
     assert case.estimate_files("--weights")[-1].find_disagreements(snapshot.dataset) == {}
+
+
+LARGE_ROTATION = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the far end of the tie turns too far for one linearization"
+)
+
+
+@pytest.mark.parametrize(
+    ("topology_index", "snapshot_index", "streams"),
+    [
+        (27, 27, ["Belvara-F01-meters", "Belvara-F02-meters"]),
+        (53, 53, ["Almora-F01-meters", "Belvara-F01-meters"]),
+        pytest.param(29, 35, ["Belvara-F01-meters"], marks=LARGE_ROTATION),
+    ],
+)
+def test_one_pass_holds_for_an_unmeasured_flow_between_two_substations(case, topology_index, snapshot_index, streams):
+    case.generate_files("--scale", "0.02", "--snapshots=61", "--switch-every=2")
+    sensor_ids = json.loads((case.directory / "input.json").read_bytes())["gridse"]["streams"]
+    silent_ids = {sensor_id for stream, ids in sensor_ids.items() if stream not in streams for sensor_id in ids}
+    updates = read_scenarios(case.directory / "updates.json")
+    update = updates[topology_index] | {name: rows for name, rows in updates[snapshot_index].items() if name in SENSORS}
+    network = apply_snapshot(case.read_network(), remove_elements(update, silent_ids))
+    case.tolerances = EXACT_MODEL
+
+    assert case.estimate_network(network, "--weights").find_disagreements(network) == {}
 
 
 @pytest.mark.parametrize("seed", [1, 5])

@@ -136,6 +136,7 @@ class PartitionBuilder {
     for (Index index = 0; index < usages_.size(); ++index) {
       if (problem_.variables[index].is_angle_reference)
         (scope == Scope::kFactor ? usages_[index].is_border : usages_[index].is_pinned) = true;
+      usages_[index].is_border |= scope == Scope::kFactor && problem_.variables[index].is_anchor;
     }
   }
 
@@ -225,9 +226,12 @@ class PartitionBuilder {
       const Index index = partition_.trunk_indices[variable] = pattern.variable_count++;
       partition_.trunk_variables.push_back(variable);
       pattern.block_variables.append_list({&index, 1});
-      if (usages_[variable].is_column()) pattern.border.push_back(index);
     }
+    std::ranges::stable_partition(partition_.border, [&](Index index) { return problem_.variables[index].is_anchor; });
     std::ranges::stable_partition(partition_.border, [&](Index variable) { return usages_[variable].is_column(); });
+    for (const Index variable : partition_.border) {
+      if (usages_[variable].is_column()) pattern.border.push_back(partition_.trunk_indices[variable]);
+    }
     return pattern;
   }
 

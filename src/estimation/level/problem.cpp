@@ -17,6 +17,7 @@ void merge_variables(Problem& problem) {
       if (is_new) problem.variables.emplace_back(variable).fragment = kNoIndex;
       Variable& merged = problem.variables[entry->second];
       merged.has_live_owner |= variable.has_live_owner;
+      merged.is_anchor |= variable.is_anchor;
       merged.systematic_sigma = std::max(merged.systematic_sigma, variable.systematic_sigma);
       merged.evidence.merge_evidence(variable.evidence);
       child.variables.push_back(entry->second);
@@ -223,7 +224,7 @@ BorderFactor extract_border(const Problem& problem, std::span<const Index> varia
   factor.terms.reserve(2 * variables.size());
   for (const Index variable : variables) {
     positions[variable] = factor.variables.size();
-    factor.variables.push_back(problem.variables[variable]);
+    factor.variables.emplace_back(problem.variables[variable]).is_anchor &= problem.children.empty();
     factor.values.push_back(problem.values[variable]);
   }
   for (const Row& row : problem.rows) {

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "estimation/level/partition.h"
+#include "estimation/rows/anchors.h"
 #include "estimation/rows/feeder_tree.h"
 #include "grid/reading.h"
 
@@ -38,6 +39,7 @@ struct FeederModel {
       first_sensors.push_back(first_sensors.back() + zone.sensors.size());
       add_borders(circuits.size() - 1);
     }
+    mark_anchors(*plan, tree, circuits);
   }
 
   void add_borders(Index zone) {
