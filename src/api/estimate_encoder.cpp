@@ -11,14 +11,15 @@ std::string format_query(const EstimateQuery& query) {
                      query.table_name.has_value(), query.table_name.value_or(""));
 }
 
-// `allow_absent` covers only the areas of the active model, so that it hides no mistyped one.
-Future<std::monostate> check_areas(protocol::PlanLoader& plans, const protocol::Publication& publication,
-                                   const protocol::EstimateFilter& filter) {
+// Returns the publication's area count. `allow_absent` covers only the areas of the active model, so that it hides no
+// mistyped one.
+Future<int> check_areas(protocol::PlanLoader& plans, const protocol::Publication& publication,
+                        const protocol::EstimateFilter& filter) {
   return plans.load_index(publication.layout())
       .then([&plans, filter](const std::shared_ptr<const protocol::LayoutIndex>& index) {
         const int active_count = filter.allows_absent_ids ? plans.get_area_count() : 0;
         protocol::check_areas_exist(std::max(index->areas_size(), active_count), {.area_ids = filter.area_ids});
-        return std::monostate();
+        return index->areas_size();
       });
 }
 
@@ -94,14 +95,12 @@ protocol::SizedValue<net::SharedBytes> make_cached_body(std::string body) {
 
 Future<net::SharedBytes> EstimateEncoder::encode_estimate(const protocol::Publication& publication,
                                                           const EstimateQuery& query) {
-  if (is_live(publication) || is_standard(query)) {
-    add_live_query(query);
-  }
+  record_query(publication.snapshot_id(), query);
   return find_or_encode(publication, query);
 }
 
-void EstimateEncoder::add_live_query(const EstimateQuery& query) {
-  if (is_standard(query) || live_queries_.size() < kPrefetchedQueryLimit) {
+void EstimateEncoder::record_query(protocol::SnapshotId snapshot_id, const EstimateQuery& query) {
+  if (is_standard(query) || (is_live(snapshot_id) && live_queries_.size() < kPrefetchedQueryLimit)) {
     live_queries_[format_query(query)] = {query, reader_.environment.get_monotonic_time()};
   }
 }
@@ -144,18 +143,34 @@ bool EstimateEncoder::is_standard(const EstimateQuery& query) const {
          std::ranges::includes(reader_.plans.get_own_areas(), filter.area_ids);
 }
 
-bool EstimateEncoder::is_live(const protocol::Publication& publication) const {
-  return reader_.log.get_followed_id() - publication.snapshot_id() < kBulkReadAgeMs;
+bool EstimateEncoder::is_live(protocol::SnapshotId snapshot_id) const {
+  return reader_.log.get_followed_id() - snapshot_id < kBulkReadAgeMs;
 }
 
 Future<net::SharedBytes> EstimateEncoder::find_or_encode(const protocol::Publication& publication,
                                                          const EstimateQuery& query) {
+  if (!is_standard(query)) {
+    return find_or_load_body(publication, query);
+  }
+  // Standard queries with the same response share one encoding, or a reader could multiply the delivery's work.
+  return check_areas(reader_.plans, publication, query.filter).then([this, publication, query](int area_count) {
+    EstimateQuery canonical = query;
+    canonical.filter = {.allows_absent_ids = true, .area_ids = query.filter.area_ids};
+    if (area_count == 1) {
+      canonical.filter.area_ids.erase(0);
+    }
+    return find_or_load_body(publication, canonical);
+  });
+}
+
+Future<net::SharedBytes> EstimateEncoder::find_or_load_body(const protocol::Publication& publication,
+                                                            const EstimateQuery& query) {
   using enum protocol::ReadTaskPriority;
   return bodies_.find_or_load(publication.manifest().digest() + format_query(query), [&] {
-    const bool is_bulk = !is_live(publication);
+    const bool is_bulk = !is_live(publication.snapshot_id());
     const bool is_urgent = !is_bulk && is_standard(query);
     const auto load = [&reader = reader_, publication, query, is_bulk, is_urgent] {
-      return check_areas(reader.plans, publication, query.filter).then([=, &reader](std::monostate) {
+      return check_areas(reader.plans, publication, query.filter).then([=, &reader](int) {
         return is_bulk ? load_body(reader.bulk_estimates, reader.bulk_tasks, publication, query, kCustomResponse)
                        : load_body(reader.estimates, reader.tasks, publication, query,
                                    is_urgent ? kStandardResponse : kCustomResponse);

@@ -47,8 +47,9 @@ class EstimateEncoder {
   EstimateEncoder(protocol::Reader& reader, BodyCache& bodies) : reader_(reader), bodies_(bodies) {}
 
   Future<net::SharedBytes> encode_estimate(const protocol::Publication& publication, const EstimateQuery& query);
-  // Adds `query` to those of the next prefetch.
-  void add_live_query(const EstimateQuery& query);
+  // Adds `query` to those of the next prefetch, if it is standard or `snapshot_id` is recent or undecided. That
+  // includes a skipped snapshot, or a gateway would seem to have no readers during skips.
+  void record_query(protocol::SnapshotId snapshot_id, const EstimateQuery& query);
   // Starts the encodings that readers requested of the previous estimate. `publication` need not be committed: they are
   // cached by manifest digest, so a reader reaches them only through a commit record. Returns the newest such
   // encodings of standard queries within this gateway's areas. Others do not count as the delivery, or any reader
@@ -67,8 +68,9 @@ class EstimateEncoder {
 
   // The voltages of the network, or of one of this gateway's areas. There are few such queries, so they need no queue.
   [[nodiscard]] bool is_standard(const EstimateQuery& query) const;
-  [[nodiscard]] bool is_live(const protocol::Publication& publication) const;
+  [[nodiscard]] bool is_live(protocol::SnapshotId snapshot_id) const;
   Future<net::SharedBytes> find_or_encode(const protocol::Publication& publication, const EstimateQuery& query);
+  Future<net::SharedBytes> find_or_load_body(const protocol::Publication& publication, const EstimateQuery& query);
 
   protocol::Reader& reader_;
   BodyCache& bodies_;

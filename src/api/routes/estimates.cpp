@@ -47,8 +47,8 @@ Future<net::HttpResponse> get_view(Services& services, const Request& request, c
                                    protocol::EstimateFilter filter) {
   const EstimateQuery query{view, std::move(filter), request.find_text("table"),
                             negotiate_format(request.message.headers), request.client_name};
-  if (request.get_integer_or_latest("snapshot_id") > services.reader.log.get_followed_id()) {
-    services.encoder.add_live_query(query);
+  if (const auto snapshot_id = request.get_integer_or_latest("snapshot_id")) {
+    services.encoder.record_query(*snapshot_id, query);
   }
   const auto encode_outcome = [&services, query](const Outcome& outcome) {
     if (const auto* publication = std::get_if<protocol::Publication>(&outcome)) {

@@ -33,9 +33,8 @@ class EventReader {
     const auto [entry, is_new] = pending_reads_.try_emplace({next_id, query ? format_filter(query->filter) : ""});
     Future<Events> events = entry->second;
     if (is_new) {
-      // The subscriber's encoding must count as the gateway's delivery also while snapshots are skipped.
-      if (query && next_id > services_.reader.log.get_followed_id()) {
-        services_.encoder.add_live_query(*query);
+      if (query) {
+        services_.encoder.record_query(next_id, *query);
       }
       events.on_ready([this, entry = entry](const Future<Events>&) { pending_reads_.erase(entry); });
       events.set_result(services_.reader.log.read_commits(next_id, 1, kKeepAliveInterval)

@@ -244,12 +244,16 @@ std::optional<Publication> Committer::prepare_publication(SnapshotId snapshot_id
   return publication;
 }
 
-// One late delivery may be caused by a pause. Shedding shows that the overload has lasted.
+// One late delivery may be caused by a pause. Shedding shows that the overload has lasted. The estimate that ends the
+// shedding may itself be partial, so the wait lasts until a timely delivery has confirmed the recovery.
 void Committer::update_gateway_overload() {
   const LoadShedding& shedding = context_.view.get_load_shedding();
-  are_gateways_overloaded_ = are_gateways_overloaded_
-                                 ? shedding.is_overloaded()
-                                 : shedding.shed_fraction() > 0 && deliveries_.has_missed_deadline();
+  if (are_gateways_overloaded_) {
+    const bool was_timely = !deliveries_.is_undelivered(undelivered_snapshot_id_) && !deliveries_.has_missed_deadline();
+    are_gateways_overloaded_ = shedding.is_overloaded() || shedding.has_tried_recovery() || !was_timely;
+  } else {
+    are_gateways_overloaded_ = shedding.shed_fraction() > 0 && deliveries_.has_missed_deadline();
+  }
 }
 
 std::optional<CommitRecord> Committer::prepare_skip(SnapshotId snapshot_id) {

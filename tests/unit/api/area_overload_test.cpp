@@ -1,7 +1,11 @@
 // All gateways are slow, or those of one area among two.
 
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
+#include "api/http/response.h"
+#include "api/report/binary_report.h"
 #include "unit/api/substation_cluster.h"
 
 namespace gridse::api {
@@ -42,14 +46,28 @@ TEST_F(AreaOverloadTest, ReaderOfOtherAreasCausesNoShedding) {
   EXPECT_FALSE(has_stale_zone(1));
 }
 
-using GatewayOverloadTest = ServiceTest;
+// A gateway with this task duration encodes one response just before the commit cutoff.
+constexpr Duration kTaskDurationAtCapacity{300};
 
-TEST_F(GatewayOverloadTest, SubscribersGetSkipsInsteadOfLateEstimates) {
-  const Exchange& subscription = start_request({.target = "/v1/events?values=true"}, 0);
-  start_request({.target = "/v1/events?values=true"}, 1);
-  const auto count_published = [&](int snapshot_count) {
+class GatewayOverloadTest : public ServiceTest {
+ protected:
+  // Only the tasks that follow a proposal take `duration`, so the frames are decoded in time.
+  void set_read_task_duration(Duration duration) {
+    lose_messages([this](const std::string&, const protocol::Envelope& message) {
+      proposed_id_ = std::max(proposed_id_, message.proposed_publication().publication().snapshot_id());
+      return false;
+    });
+    simulation.get_fault_model().get_compute_duration = [=, this](const std::string& name) {
+      const bool is_proposed = cluster.round_down_to_snapshot(simulation.get_time_ms()) == proposed_id_;
+      return name.starts_with("gateway") && is_proposed ? duration : Duration(1);
+    };
+  }
+
+  // Runs `snapshot_count` snapshots, and counts the publications among that many last events of `subscription`.
+  std::ptrdiff_t count_published(const Exchange& subscription, int snapshot_count) {
     for (int count = 0; count < snapshot_count; ++count) {
       const SnapshotId snapshot_id = begin_snapshot();
+      send_queries(snapshot_id - cluster.period.count());
       for (const auto& [stream, sensor_ids] : network.get_network().streams) {
         post_body(fmt::format("/v1/snapshots/{}/streams/{}", snapshot_id, stream),
                   grid::encode_binary_frame(network.make_frame(stream, snapshot_id)));
@@ -58,25 +76,71 @@ TEST_F(GatewayOverloadTest, SubscribersGetSkipsInsteadOfLateEstimates) {
     const std::vector<Json> events = subscription.parse_events();
     return std::ranges::count_if(events | std::views::reverse | std::views::take(snapshot_count),
                                  [](const Json& event) { return event.at("status") == "published"; });
-  };
-  ASSERT_GT(count_published(2), 0);
-  SnapshotId proposed_id = 0;
-  lose_messages([&](const std::string&, const protocol::Envelope& message) {
-    proposed_id = std::max(proposed_id, message.proposed_publication().publication().snapshot_id());
-    return false;
-  });
-  // Only the tasks that follow a proposal are slow, so the frames are decoded in time.
-  simulation.get_fault_model().get_compute_duration = [&](const std::string& name) {
-    return Duration(
-        name.starts_with("gateway") && cluster.round_down_to_snapshot(simulation.get_time_ms()) == proposed_id ? 800
-                                                                                                               : 1);
-  };
-  count_published(5);
-  EXPECT_EQ(count_published(12), 0);
+  }
+
+  // Both gateways get each query in each media type, after each snapshot.
+  std::vector<std::string> queries_;
+  std::vector<std::string_view> media_types_{kJsonMediaType};
+
+ private:
+  void send_queries(SnapshotId snapshot_id) {
+    for (const std::string& query : queries_) {
+      for (const std::string_view media_type : media_types_) {
+        const net::HttpRequest request{.target = fmt::format("/v1/estimates/{}?{}", snapshot_id, query),
+                                       .headers = {{"Accept", std::string(media_type)}}};
+        start_request(request, 0);
+        start_request(request, 1);
+      }
+    }
+  }
+
+  SnapshotId proposed_id_ = 0;
+};
+
+TEST_F(GatewayOverloadTest, SubscribersGetSkipsInsteadOfLateEstimates) {
+  const Exchange& subscription = start_request({.target = "/v1/events?values=true"}, 0);
+  start_request({.target = "/v1/events?values=true"}, 1);
+  ASSERT_GT(count_published(subscription, 2), 0);
+  set_read_task_duration(Duration(800));
+  count_published(subscription, 5);
+  EXPECT_EQ(count_published(subscription, 12), 0);
   EXPECT_THAT(subscription.body, testing::HasSubstr("no gateway had encoded the estimate"));
   simulation.get_fault_model() = {};
-  count_published(3);
-  EXPECT_EQ(count_published(3), 3);
+  count_published(subscription, 3);
+  EXPECT_EQ(count_published(subscription, 3), 3);
+}
+
+TEST_F(GatewayOverloadTest, ReadersOfDecidedSnapshotsGetSkipsInsteadOfLateEstimates) {
+  const Exchange& outcomes = start_request({.target = "/v1/events"}, 0);
+  queries_ = {""};
+  ASSERT_GT(count_published(outcomes, 2), 0);
+  set_read_task_duration(Duration(800));
+  count_published(outcomes, 5);
+  EXPECT_EQ(count_published(outcomes, 12), 0);
+  queries_.clear();
+  count_published(outcomes, 7);
+  EXPECT_EQ(count_published(outcomes, 3), 3);
+}
+
+TEST_F(GatewayOverloadTest, EquivalentQueriesCauseNoSkip) {
+  const Exchange& outcomes = start_request({.target = "/v1/events"}, 0);
+  queries_ = {"",       "allow_absent=true",        "allow_absent=all",
+              "area=0", "area=0&allow_absent=true", "area=0&allow_absent=all"};
+  ASSERT_GT(count_published(outcomes, 2), 0);
+  set_read_task_duration(kTaskDurationAtCapacity);
+  EXPECT_EQ(count_published(outcomes, 12), 12);
+}
+
+// Expected failure: each media type counts as a delivery (journal/bug-viewer-causes-skips.md).
+TEST_F(GatewayOverloadTest, FurtherMediaTypesCauseNoSkip) {
+  const Exchange& outcomes = start_request({.target = "/v1/events"}, 0);
+  queries_ = {""};
+  ASSERT_GT(count_published(outcomes, 2), 0);
+  set_read_task_duration(kTaskDurationAtCapacity);
+  ASSERT_EQ(count_published(outcomes, 12), 12);
+  media_types_ = {kJsonMediaType, "text/csv", kBinaryMediaType};
+  const bool has_no_skip = count_published(outcomes, 12) == 12;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_no_skip), "has_no_skip");
 }
 
 }  // namespace

@@ -86,6 +86,29 @@ TEST_F(DeliveryTest, DISABLED_FirstEstimatesOfAnOverloadAreNotLate) {
   EXPECT_EQ(std::ranges::count_if(run_snapshots(3), is_published), 0);
 }
 
+TEST_F(DeliveryTest, FailedRecoveryPublishesNoLateEstimate) {
+  const decltype(encoding_durations) slow_durations = {{"gateway-0", 1700ms}, {"gateway-1", 1700ms}};
+  encoding_durations = slow_durations;
+  run_snapshots(8);
+  encoding_durations.clear();
+  for (int count = 0; run_snapshot().record.load_shedding().is_overloaded(); ++count) {
+    ASSERT_LT(count, 40);
+  }
+  encoding_durations = slow_durations;
+  EXPECT_EQ(std::ranges::count_if(run_snapshots(8), is_published), 0);
+  encoding_durations.clear();
+  run_snapshots(5);
+  expect_complete_estimate(run_snapshot());
+}
+
+// An open bug. tests/system/test_known_protocol_issues.py expects this test to fail.
+TEST_F(DeliveryTest, DISABLED_SlowerOfTwoOverloadedGatewaysHasABoundedBacklog) {
+  constexpr Duration kEncodingDuration = 4500ms;
+  encoding_durations = {{"gateway-0", kEncodingDuration}, {"gateway-1", 1200ms}};
+  run_snapshots(20);
+  EXPECT_LE(longest_wait.count(), (cluster.cutoffs.commit + kEncodingDuration).count());
+}
+
 TEST_F(DeliveryTest, BacklogOfOneGatewayCostsNothing) {
   encoding_durations = {{"gateway-0", 4500ms}};
   for (int count = 0; count < 10; ++count) {
