@@ -22,5 +22,8 @@ Ending the wait only with a publication was tried and removed: an estimate that 
 
 ## Still open
 
+The tester's script still fails: in one run with both fixes, a reader was up to 48 s behind. Other tests overloaded the same cores, so it was 20 s behind before the gateways were limited.
+A reader that has fallen behind gets old estimates from the slower bulk queue, which no delivery report covers.
+
 The faster gateway sets the pace. In the tester's script, with 120,000 buses and a duty cycle of 0.055, the other was 5 to 15 s behind. Counting the slower one would let one faulty machine
 cause skips. Expected to fail: `SlowerOfTwoOverloadedGatewaysHasABoundedBacklog`.

@@ -58,12 +58,12 @@ Another second reader, who wrote none of them, read these.
 | Change | Verdict |
 |---|---|
 | The checker accepts widened priors that the readings contradict, up to a bound (2573eec) | The old check was [wrong](bug-checker-refuses-widened-priors.md). The new one was **weaker** than needed: it bounded only the active power's variance, so a planted factor of 100 on the reactive power passed. Now it bounds both, with a test |
-| `_add_unchecked_variance` | The old check contradicts the new rule in docs/estimator.md. **Weaker:** it trusts the listed fault probability, does not check that the prediction is vague, and assumes a fault of the usual size. A planted factor of 10 on lone voltages passes. No test planted an error; one now requires that 1.1 on checked voltages and 30 on lone ones are reported |
+| `_add_unchecked_variance` | Was **weaker**: it trusted the listed fault probability, and a planted factor of 10 on lone voltages passed. It has since been removed, with its test. A new test requires that a factor of 1.1 is reported |
 | `test_loading_sigma_includes_the_fault_rate…` has a load of 0.9 instead of 1.1 | The old case contradicted the expected failure of a small overload. The formula is the same, but 1.1 was left without a lower bound. It has one again |
 | `test_changes_are_accepted_without_a_recent_archive…` | It also checks repeated IDs, but was **weaker** in repeating a change after any error. Now only after 503 |
 | `test_dense_switching.py` sends frames until the status names the mesh | Justified: only a pass finds the mesh. It adds the recovery, but accepted any outcome meanwhile. Now none may be complete |
 | `test_rotation_notices_a_second_secret…` | Checks the message, but **no longer the exit code** |
-| `lost_readings_test.cpp` replaces the cases of `evaluation_test.cpp` with hand-made sigmas | [Justified](alarm-exposure.md), and stricter: a power flow is the oracle. **`ConnectingALoadDoesNotHideARecovery` has no replacement** |
+| `lost_readings_test.cpp` replaces the cases of `evaluation_test.cpp` with hand-made sigmas | [Justified](alarm-exposure.md), and stricter: a power flow is the oracle. `ConnectingALoadDoesNotHideARecovery` had no replacement, and has since been restored |
 | Its random test exempts an absent meter of a load without a specified power | Added after a failure, but right: nothing bounds that load. It permits only holding an alarm, never clearing a true one |
 | `SnapshotsAreSkippedInsteadOfABacklog`: at most 3 of 20 published instead of at least 5 | The old check was wrong: it required late estimates. The bound on the backlog and the recovery are unchanged |
 | `LostArchiveDoesNotPreventExpiry` expires one estimate later; `FailedReads…` waits 100 periods | [Justified](bug-late-stores-expire-estimates.md), with exact counts; stricter |
@@ -72,6 +72,8 @@ Another second reader, who wrote none of them, read these.
 | An early report leaves the statuses `[0, 0]` instead of `[0]` | As strict: the lists are exact, and the [second change](bug-early-report-after-restart.md) keeps the state |
 | `MistypedSensorLeavesNoPartialSum` refuses a negative term on another topic | Stricter. [Removed sensors](bug-removed-sensor-stops-neighbors.md) have their own tests |
 | The console: "Partly open at bus N", the end of the long log, `edit_responses` passes errors on, every reply of the tie's change is lost | Stricter, or as strict |
+| The collector's release times: 150 instead of 350 without a skipped sensor, and 75 instead of 350 in two snapshots after a restart | As exact. The old times were the [bug](bug-silent-meter-delays-stream.md), whose entry has the cost |
+| `test_estimator_limits.py`: seed 107 passes, and seed 117 is the expected failure | Stricter |
 | Removed marks of expected failures; `SeparatedCoordinatorsTest`; `alarm_benchmark.cpp` | The same checks, or more cases |
 
 ## New tests

@@ -312,8 +312,8 @@ def test_variance_of_a_widened_prior_is_bounded_for_the_reactive_power_too(case)
     assert "doubted reading" in planted.find_disagreements(network)
 
 
-@pytest.mark.parametrize(("is_checked", "planted_factor"), [(True, 1.1), (False, 30)])
-def test_only_unchecked_voltages_may_have_a_bounded_extra_variance(case, is_checked, planted_factor):
+@pytest.mark.parametrize("is_checked", [True, False])
+def test_uncontradicted_voltages_may_have_no_extra_variance(case, is_checked):
     feeder = Feeder(2)
     feeder.add_voltage_sensor(feeder.nodes[0], 0.002)
     for _ in range(20):
@@ -326,4 +326,4 @@ def test_only_unchecked_voltages_may_have_a_bounded_extra_variance(case, is_chec
     estimate = case.estimate_network(network, "--weights")
 
     assert "doubted reading" not in estimate.find_disagreements(network)
-    assert "doubted reading" in scale_variances(estimate, sensor_ids, planted_factor).find_disagreements(network)
+    assert "doubted reading" in scale_variances(estimate, sensor_ids, 1.1).find_disagreements(network)
