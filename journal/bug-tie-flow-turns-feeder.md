@@ -12,6 +12,7 @@ For sensors spread evenly along a line, that divides the mean of `d²` by four. 
 
 | Estimates beyond a limit | Before | After |
 |---|---|---|
+| Of 3,000 of that replay | 11 | 3 |
 | Of 360 with urban or dense meshing or sparse metering, seeds 101 to 120 | 6 | 2 |
 
 | Option, not built | Why not |
@@ -19,7 +20,8 @@ For sensors spread evenly along a line, that divides the mean of `d²` by four. 
 | A second-order term in the step down | The border values already have the error, and are copied bit for bit |
 | The mean rotation of the borders | It is worse where the sensors are near one end |
 
-**Cost.** The factor of a feeder with several borders has up to one more variable.
+**Cost.** The factor of a feeder with several borders has up to one more variable. At 40,000 buses with urban meshing, four snapshots took 1.8 to 2.4 s of CPU time against 2.2 to 2.4 s, in three pairs of runs on a loaded machine.
+One of the three misses is new: with a late change, stale feeders and one stream left, one bus's sigma is 15% too small.
 
 **Left.** The far end of a long tie without sensors still turns by the whole angle. The factors of groups and areas have no such center. The two cases with sparse metering did not change.
 
