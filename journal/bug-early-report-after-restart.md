@@ -16,3 +16,5 @@ entries and reports across gaps and restarts. Cost: at most one topology version
 Open: a report that no gateway received while it was early equals a real change during an outage (`test_early_report_that_no_gateway_received_does_not_override_an_entry`).
 The random test found a second case in 129 of 3,000 seeds: only the last early report is recorded, but the broker retains an earlier one if the last was not retained
 (`DISABLED_RetainedEarlyReportBeforeAnUnretainedOneIsNotApplied`). Recording a range of times would also refuse correct reports in that range.
+A prototype passes that test's 500 seeds: it fetches the retained message after each early report, and also records the early report that the broker retains.
+It has not run on real processes.
