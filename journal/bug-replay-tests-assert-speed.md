@@ -15,3 +15,8 @@ Limits of 20% and 250 ms failed in 8 of 60 runs: misses began at 15% and 155 ms.
 misses in 299 snapshots. A planted pause of both gateways failed 3 of 3 runs of an earlier version, at waits of 1% to 4%.
 
 Cost: on an overloaded machine these tests check neither the deadline nor that a switch report is in time. Tests that use `expect_hits` or `expect_only_hits` require the deadline on any machine.
+
+## Undone
+
+The second reader refused this change (8f94d894), and the tests are as they were. Its two limits had been lowered until the runs passed, and under the concurrent
+suites of CI they could excuse any miss. So the three tests still fail on a machine that is overloaded several times over.

@@ -136,7 +136,7 @@ class ClusterClient:
 
     def count_requested_changes(self, last_version):
         """Count the changes up to `last_version`, except those in which the cluster records learned tolerances."""
-        changes = self.exchange_json("GET", "/v1/topology/changes")["changes"]
+        changes = self.send_request("GET", "/v1/topology/changes").json()["changes"]
         return sum(change["author"] != "gridse" and change["topology_version"] <= last_version for change in changes)
 
     def wait_for_first_estimate(self):

@@ -12,10 +12,8 @@ from small_networks import find_element
 from wireshark import assert_frames_match, decode_bytes, write_capture
 
 from .broker import connect_to_port
-from .harness import SMALL_PRESET, wait_until
+from .harness import SMALL_PRESET
 from .model_revision import write_revision
-from .replay_observer import get_snapshot_id, observe_replay
-from .telemetry_site import get_time_ms
 
 SEND_CONFIGURATION_2, START = 5, 2
 
@@ -68,30 +66,21 @@ def add_mapping_errors(point_map_file):
     return findings
 
 
-def is_connected(cluster, gateway_index):
-    sources = cluster.exchange_json("GET", "/v1/telemetry", gateway_index=gateway_index)["sources"]
-    return sources and all(source["connected"] for source in sources)
-
-
 def test_every_snapshot_is_a_hit_while_gateways_are_killed_and_paused(start_cluster, config_file):
     config_file.write_text(config_file.read_text().replace("stream_id = 2", 'stream_id = 2\ntransport = "udp"'))
     cluster = start_cluster("--telemetry", config_file)
-    hits = []
-    with observe_replay(cluster, "--telemetry", config_file, "--switch-every", 1) as replay:
-        line, fault_time_ms = "", 0
-        while (index := len(hits)) < 7 or get_snapshot_id(line) <= fault_time_ms:
-            line = replay.read_next_hit(error_limit_pu=1e-3)
-            hits.append((len(replay.lines) - 1, int(re.search(r"topology (\d+) ", line)[1]), replay.miss_count))
+    versions = []
+    with cluster.start_replay("--telemetry", config_file, "--snapshots", 7, "--switch-every", 1) as replayer:
+        for index in range(7):
+            line = replayer.stdout.readline()
+            assert " hit " in line
+            versions.append(int(re.search(r"topology (\d+) ", line)[1]))
+            assert float(re.search(r"error (\S+) pu", line)[1]) < 1e-3
             if index in (0, 5):
-                cluster.wait_until_ready()
-                wait_until(lambda: is_connected(cluster, 0) and is_connected(cluster, 1), "both gateways are connected")
-                fault_time_ms = get_time_ms()
                 cluster.kill_node(f"gateway-{index // 5}")
             elif index == 2:
                 cluster.pause_node("gateway-0", 2.5)
-    for snapshot_index, version, miss_count in hits:
-        # A state that is reversed before it is logged forms no change, which takes a missed snapshot.
-        assert snapshot_index - 2 * miss_count <= cluster.count_requested_changes(version) <= snapshot_index
+    assert [cluster.count_requested_changes(version) for version in versions] == list(range(7))
 
 
 def test_tshark_accepts_the_frames_and_the_dry_run_finds_mapping_errors(
@@ -119,20 +108,18 @@ def test_gateways_receive_unsolicited_udp_and_udp_commanded_over_tcp(start_clust
     text = config_file.read_text().replace(f'address = "127.0.0.1:{broker.port + 1}"', first)
     config_file.write_text(text.replace("stream_id = 2", f"stream_id = 2\n{second}"))
     cluster = start_cluster("--telemetry", config_file)
-    with observe_replay(cluster, "--telemetry", config_file) as replay:
-        snapshot_id = get_snapshot_id(replay.read_next_hit())
+    cluster.publish_snapshots(1, "--telemetry", config_file)
     for gateway_index in (0, 1):
         sources = cluster.send_request("GET", "/v1/telemetry", gateway_index).json()["sources"]
         assert [source["counters"].get("data_frames", 0) > 0 for source in sources] == [True, True, False]
-    assert cluster.exchange_json("GET", f"/v1/estimates/{snapshot_id}")["missing_streams"] == []
+    assert cluster.send_request("GET", "/v1/estimates/latest").json()["missing_streams"] == []
 
 
 def test_replayer_does_not_take_the_client_id_of_a_gateway(start_cluster, config_file):
     text = config_file.read_text().replace('"mqtt"', '"mqtt"\nclient_id = "north"')
     config_file.write_text(f'gateways = ["gateway-0"]\n{text}')
     cluster = start_cluster("--telemetry", config_file)
-    with observe_replay(cluster, "--telemetry", config_file) as replay:
-        replay.read_next_hit()
+    cluster.publish_snapshots(1, "--telemetry", config_file)
     *_, source = cluster.send_request("GET", "/v1/telemetry").json()["sources"]
     assert (source["name"], source["counters"].get("connection_failures")) == ("broker", None)
 
@@ -144,18 +131,17 @@ def test_simulated_grid_follows_an_operators_switching(start_cluster, config_fil
     tap_id = int(re.search(r",(\d+),tap,", config_file.with_name("points.csv").read_text())[1])
     transformer = find_element(read_dataset(network_file), tap_id)
     change = {"request_id": "manual", "update": {"transformer": [{"id": tap_id, "tap_pos": transformer["tap_max"]}]}}
-    with observe_replay(cluster, *options) as replay:
-        replay.read_next_hit()
-        cluster.exchange_json("POST", "/v1/topology/changes", json=change)
-        replay.read_hit_after(get_time_ms())
+    with cluster.start_replay(*options) as replayer:
+        replayer.stdout.readline()
+        assert cluster.send_request("POST", "/v1/topology/changes", json=change).ok
         # A report of the old position that is already under way reverts the change until the next report.
-        *_, line = (replay.read_next_hit() for _ in range(2 if uses_telemetry else 1))
-        lines = line + replay.read_next_hit()
+        *_, line = (replayer.stdout.readline() for _ in range(3 if uses_telemetry else 2))
+        lines = line + replayer.stdout.readline()
     (version, error), (next_version, next_error) = re.findall(r"topology (\d+) .* error (\S+) pu", lines)
     change_count = cluster.count_requested_changes(int(version))
     assert change_count in ((1, 3) if uses_telemetry else (1,))
     assert cluster.count_requested_changes(int(next_version)) == change_count
-    (network,) = parse_scenarios(cluster.exchange_json("GET", f"/v1/topology/{version}/network"))
+    (network,) = parse_scenarios(cluster.send_request("GET", f"/v1/topology/{version}/network").json())
     assert find_element(network, tap_id)["tap_pos"] == transformer["tap_max"] != transformer["tap_pos"]
     assert max(float(error), float(next_error)) < 1e-3
 
@@ -164,16 +150,14 @@ def test_point_map_of_the_previous_model_costs_no_snapshot(start_cluster, config
     cluster = start_cluster("--telemetry", config_file)
     revision_file = config_file.with_name("revision.json")
     write_revision(network_file, revision_file)
-    with observe_replay(cluster, "--telemetry", config_file, "--switch-every", 1) as replay:
-        replay.read_next_hit()
+    with cluster.expect_only_hits("--telemetry", config_file, "--switch-every", 1):
         run_gridse("model", "activate", revision_file, "--cluster", cluster.cluster_file)
-        replay.read_hit_after(get_time_ms())
+        cluster.wait_for_next_estimate()
         cluster.kill_node("gateway-0")
         cluster.wait_until_ready()
-        replay.read_hit_after(get_time_ms())
     restarted, unchanged = (cluster.send_request("GET", "/v1/telemetry", index).json()["counters"] for index in (0, 1))
     assert restarted["skipped_rows"] == 1
     assert restarted["accepted_frames"] > 0
     assert "refused_frames" not in unchanged
-    topology = cluster.exchange_json("GET", "/v1/topology/latest")
+    topology = cluster.send_request("GET", "/v1/topology/latest").json()
     assert topology["topology_version"] > topology["model_version"] > 1
