@@ -24,6 +24,12 @@ TimeRange get_event_time_range(std::int64_t device_time_ms, std::int64_t known_t
   return {device_time_ms, std::clamp(known_time_ms, device_time_ms + 1, device_time_ms + kSecondMs)};
 }
 
+// `outage_time_ms` is the start of this gateway's outage, or 0 if it had none.
+bool covers_outage(TimeRange peer_range, std::int64_t outage_time_ms) {
+  return outage_time_ms != 0 && peer_range.earliest_ms <= outage_time_ms &&
+         peer_range.latest_ms > outage_time_ms + kOutageTimeToleranceMs;
+}
+
 }  // namespace
 
 Collector::Collector(const TelemetryModel& model, Timing timing, std::int64_t time_ms, Handlers handlers)
@@ -96,12 +102,14 @@ void Collector::handle_progress(Index source, std::int64_t time_ms) {
     continuity = {interruption_count, {time_ms, time_ms}, continuity.range.latest_ms};
   }
   continuity.range.latest_ms = time_ms;
+  substitutes_.set_source_behind(source, false);
 }
 
 bool Collector::needs_peer_ranges(std::int64_t time_ms) const {
   for (Index source = 0; graph_ && source < continuities_.size(); ++source) {
     const auto& [interruption_count, range, previous_end_ms] = continuities_[source];
     if (interruption_count && interruption_count != statuses_[source].get_interruption_count()) return true;
+    if (interruption_count && !statuses_[source].is_delivering()) return true;
     if (previous_end_ms > 0 && time_ms - range.earliest_ms < kPeerQueryDurationMs) return true;
   }
   return false;
@@ -110,12 +118,12 @@ bool Collector::needs_peer_ranges(std::int64_t time_ms) const {
 void Collector::handle_peer_range(Index source, TimeRange range) {
   const std::uint32_t interruption_count = statuses_[source].get_interruption_count();
   const Continuity& continuity = continuities_[source];
+  if (!statuses_[source].is_delivering() && covers_outage(range, continuity.range.latest_ms)) {
+    substitutes_.set_source_behind(source, true);
+  }
   const std::int64_t outage_time_ms =
       continuity.interruption_count == interruption_count ? continuity.previous_end_ms : continuity.range.latest_ms;
-  if (outage_time_ms == 0 || range.earliest_ms > outage_time_ms ||
-      range.latest_ms <= outage_time_ms + kOutageTimeToleranceMs) {
-    return;
-  }
+  if (!covers_outage(range, outage_time_ms)) return;
   for (Index point = 0; point < model_.map.points.size(); ++point) {
     if (model_.point_sources[point] != source || !model_.map.points[point].hold) continue;
     substitutes_.discard_interrupted_values(point, interruption_count);

@@ -93,6 +93,9 @@ std::optional<LabelledValue> Substitutes::find_pseudo_value(Index point, std::in
 std::optional<LabelledValue> Substitutes::find_held_value(Index point_index, std::int64_t snapshot_id) const {
   const auto entry = histories_.find(point_index);
   if (entry == histories_.end() || are_holds_suspended_) return std::nullopt;
+  if (const std::optional<Index> source = model_.point_sources[point_index]; source && is_source_behind_[*source]) {
+    return std::nullopt;
+  }
   const History& history = entry->second;
   const auto& records = history.records;
   const auto later_record = std::ranges::upper_bound(records, snapshot_id, {}, &Record::time_ms);

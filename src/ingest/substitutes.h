@@ -26,7 +26,8 @@ struct TimeRange {
 class Substitutes {
  public:
   // `model` must outlive this object.
-  Substitutes(const TelemetryModel& model, Milliseconds period) : model_(model), period_(period) {}
+  Substitutes(const TelemetryModel& model, Milliseconds period)
+      : model_(model), period_(period), is_source_behind_(model.config.sources.size()) {}
 
   // Of two values with the same time, the later arrival stands.
   // An empty `value` ends the hold. `interruption_count` is that of the point's source.
@@ -44,6 +45,8 @@ class Substitutes {
   void record_switching(Index point, TimeRange time);
   // While it is set, no value is held, and values are still recorded.
   void set_holds_suspended(bool is_suspended) { are_holds_suspended_ = is_suspended; }
+  // The same for one source, of which another gateway has messages that this one has not received yet.
+  void set_source_behind(Index source, bool is_behind) { is_source_behind_[source] = is_behind; }
 
   // Whether a gateway without this one's outages, the last of which ended at `outage_time_ms`, may hold a newer value.
   [[nodiscard]] bool may_lack_value(Index point, std::int64_t snapshot_id, std::uint32_t interruption_count,
@@ -78,6 +81,7 @@ class Substitutes {
   Milliseconds period_;
   boost::unordered_flat_map<Index, History> histories_;
   bool are_holds_suspended_ = false;
+  std::vector<bool> is_source_behind_;  // by source index
 };
 
 }  // namespace gridse::ingest

@@ -55,6 +55,22 @@ TEST_F(CollectorTest, HoldEndsEvenIfItIsOlderThanTheOtherGatewaysRange) {
   EXPECT_THAT(frames_, ElementsAre(Key(0)));
 }
 
+TEST_F(CollectorTest, StalledSourceHoldsNothingWhileAnotherGatewayIsAhead) {
+  start_collector("hold_s", "mq/t,20,V,60");
+  publish_payload(-1000, "1");
+  collector_->handle_progress(kBroker, kSnapshotId - 900);
+  collector_->get_statuses()[kBroker].set_stalled(true);
+  EXPECT_TRUE(collector_->needs_peer_ranges(kSnapshotId));
+  collector_->handle_peer_range(kBroker, {kSnapshotId - 5000, kSnapshotId - 850});
+  advance_time(1000);
+  collector_->handle_peer_range(kBroker, {kSnapshotId - 5000, kSnapshotId + 1000});
+  advance_time(3000);
+  collector_->get_statuses()[kBroker].set_stalled(false);
+  collector_->handle_progress(kBroker, kSnapshotId + 3000);
+  advance_time(5000);
+  EXPECT_THAT(frames_, ElementsAre(Key(0), Key(4000)));
+}
+
 TEST_F(CollectorTest, SwitchingEndsAHoldFromItsTimeUntilTheNextValue) {
   start_collector("hold_s", "mq/t,23,A,60");
   publish_payload(-1000, "1");
