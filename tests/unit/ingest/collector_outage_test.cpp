@@ -20,6 +20,18 @@ TEST_F(CollectorTest, ValueThatMayHaveWaitedIsNotMeasuredAndAgesFromItsEarliestT
   EXPECT_EQ(get_origin(0), grid::Origin::kHeld);
 }
 
+TEST_F(CollectorTest, WithdrawalThatMayHaveWaitedEndsAHoldFromItsEarliestTime) {
+  start_collector("hold_s", "mq/t,20,V,60");
+  publish_payload(-1000, "1");
+  Message message = mqtt::decode_payload("null");
+  message.group = "t";
+  message.max_delay = Milliseconds(1900);
+  advance_time(2200);
+  collector_->handle_message(kBroker, message, kSnapshotId + time_ms_);
+  advance_time(3000);
+  EXPECT_THAT(frames_, ElementsAre(Key(0)));
+}
+
 TEST_F(CollectorTest, FrameOfAStalledSourceKeepsTheLastRank) {
   start_collector("", "pdc/1#V,20,V\nmq/t,1022,W");
   collector_->get_statuses()[kBroker].set_stalled(true);
