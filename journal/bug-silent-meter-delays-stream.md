@@ -7,6 +7,6 @@
   also takes half the wait, because this gateway cannot observe when that sensor reaches the other one.
 - **Cost.** If only one gateway's row is invalid, a value of that sensor that takes over half the wait can miss its estimate.
 - **Failed.** Ending the wait early in every case brought connectors-6 back: the other gateway knew a slow point's interval and waited
-  for it. So a stream that also lacks a point without `hold_s` keeps the late release, and the bug remains there.
+  for it. So a stream that also lacks a point without `hold_s` needs [the other gateway's report](bug-silent-meter-and-stopped-point.md).
 - **Not changed.** A frame that lacks an expected point still takes the whole wait, as in the three snapshots after an outage.
 - **Tests.** `CollectorTest.RestartedGatewayHasTheLastRankWhileAnotherMayHoldAValue` and `FrameWithoutASkippedSensorTakesHalfTheWait`.

@@ -101,6 +101,7 @@ class Collector {
   [[nodiscard]] TimeRange get_complete_range(Index source) const { return continuities_[source].range; }
   // Whether handle_peer_range may have an effect that it has not had yet.
   [[nodiscard]] bool needs_peer_ranges(std::int64_t time_ms) const;
+  [[nodiscard]] FrameAssembler& get_assembler() { return assembler_; }
   [[nodiscard]] const DeliveryMonitor& get_monitor() const { return monitor_; }
   // Names the first point whose newest sample is an undeclared status. Empty if there is none.
   [[nodiscard]] std::string describe_configuration_error() const;

@@ -151,11 +151,39 @@ std::int64_t FrameAssembler::release_due_frames(std::int64_t time_ms) {
   return next_time_ms;
 }
 
+std::set<Index> FrameAssembler::find_slow_sources() const {
+  std::set<Index> sources;
+  for (Index point = 0; point < entries_.size(); ++point) {
+    if (entries_[point].interval_ms > timing_.period.count() && is_expected(point, first_open_snapshot_id_)) {
+      sources.insert(*model_.point_sources[point]);
+    }
+  }
+  return sources;
+}
+
+void FrameAssembler::record_peer_without_slow_point(Index source, std::int64_t time_ms) {
+  if (time_ms != 0) source_states_[source].peer_no_slow_point_time_ms = time_ms;
+}
+
+bool FrameAssembler::may_peer_expect_slow_point(Index source) const {
+  const SourceState& state = source_states_[source];
+  return state.peer_no_slow_point_time_ms < state.outage_snapshot_id + timing_.period.count();
+}
+
+bool FrameAssembler::needs_peer_report() const {
+  for (Index source = 0; source < source_states_.size(); ++source) {
+    if (!statuses_[source].is_delivering() || !may_peer_expect_slow_point(source)) continue;
+    const Milliseconds outage_age(first_open_snapshot_id_ - source_states_[source].outage_snapshot_id);
+    if (!model_.map.incomplete_streams.empty() || outage_age < model_.max_hold) return true;
+  }
+  return false;
+}
+
 void FrameAssembler::record_outages(std::int64_t time_ms, bool was_paused) {
   const std::int64_t snapshot_id = timing_.get_next_snapshot_id(time_ms) - timing_.period.count();
   for (Index source = 0; source < source_states_.size(); ++source) {
     const SourceStatus& status = statuses_[source];
-    auto& [interruption_count, outage_snapshot_id] = source_states_[source];
+    auto& [interruption_count, outage_snapshot_id, peer_no_slow_point_time_ms] = source_states_[source];
     const bool has_outage =
         was_paused || !status.is_delivering() || interruption_count != status.get_interruption_count();
     // The minimum applies after the clock has been set back.
@@ -197,7 +225,7 @@ bool FrameAssembler::is_due(std::int64_t snapshot_id, Milliseconds age, const St
   // The other gateway may know a longer interval of a missing point without a hold, and then takes the whole wait.
   const auto may_peer_wait = [&](Index point) {
     return model_.point_sources[point] && !frame.slots[entries_[point].slot].has_arrived &&
-           !model_.map.points[point].hold;
+           !model_.map.points[point].hold && may_peer_expect_slow_point(*model_.point_sources[point]);
   };
   if (age + frame.saved_wait >= timing_.get_last_release_delay() &&
       std::ranges::none_of(stream.points, may_peer_wait)) {

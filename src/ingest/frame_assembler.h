@@ -70,6 +70,15 @@ class FrameAssembler {
   // Releases the frames that are due. Returns the time at which to call it again.
   std::int64_t release_due_frames(std::int64_t time_ms);
 
+  // Returns the sources of the expected slow points, whose interval is above the period.
+  [[nodiscard]] std::set<Index> find_slow_sources() const;
+  // The other gateway expected no slow point of `source` at `time_ms`.
+  void record_peer_without_slow_point(Index source, std::int64_t time_ms);
+  // Whether the other gateway may have learned a point's interval before this one's start or during its outage.
+  [[nodiscard]] bool may_peer_expect_slow_point(Index source) const;
+  // Whether record_peer_without_slow_point may shorten a wait.
+  [[nodiscard]] bool needs_peer_report() const;
+
  private:
   struct Stream {
     std::vector<Index> points;      // ascending, so a sensor's points are adjacent
@@ -101,6 +110,7 @@ class FrameAssembler {
   struct SourceState {
     std::optional<std::uint32_t> interruption_count;  // when it was last seen; empty if it was not delivering
     std::int64_t outage_snapshot_id = 0;              // the newest snapshot whose values may have been lost
+    std::int64_t peer_no_slow_point_time_ms = 0;
   };
 
   void record_outages(std::int64_t time_ms, bool was_paused);

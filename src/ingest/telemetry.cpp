@@ -336,8 +336,17 @@ class Telemetry::Implementation {
     protocol::TelemetryReport report = make_telemetry_report(summarize_sources());
     report.set_configuration_error(binding_error_.empty() ? receiver_->get_collector().describe_configuration_error()
                                                           : binding_error_);
+    Collector& collector = receiver_->get_collector();
+    const std::set<Index> slow_sources = collector.get_assembler().find_slow_sources();
+    for (Index source = 0; source < model_->config.sources.size(); ++source) {
+      const auto entry = report.mutable_sources()->find(model_->config.sources[source].name);
+      if (entry == report.mutable_sources()->end() || slow_sources.contains(source)) continue;
+      entry->second.set_no_slow_point_time_ms(get_time_ms());
+    }
     main_loop_.post([this, report = std::move(report)] { report_ = report; });
-    if (receiver_->get_collector().needs_peer_ranges(get_time_ms())) main_loop_.post([this] { read_peer_reports(); });
+    if (collector.needs_peer_ranges(get_time_ms()) || collector.get_assembler().needs_peer_report()) {
+      main_loop_.post([this] { read_peer_reports(); });
+    }
     loop_.post_after(kReportInterval, [this] { post_report(); });
   }
 
@@ -356,6 +365,8 @@ class Telemetry::Implementation {
       if (entry == report.sources().end()) continue;
       receiver_->get_collector().handle_peer_range(
           source, {entry->second.complete_from_ms(), entry->second.complete_until_ms()});
+      FrameAssembler& assembler = receiver_->get_collector().get_assembler();
+      assembler.record_peer_without_slow_point(source, entry->second.no_slow_point_time_ms());
     }
   }
 

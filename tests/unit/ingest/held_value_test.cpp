@@ -51,6 +51,35 @@ TEST_F(CollectorTest, RestartedGatewayTakesTheWholeWaitWhileAnotherMayExpectASlo
   EXPECT_EQ(release_times_.back(), 10'350);
 }
 
+TEST_F(CollectorTest, StoppedPointIsNotAwaitedOnceAnotherGatewayReportsNoSlowPoint) {
+  start_collector("hold_s", "mq/t#u,20,V\nmq/t#p,1022,W,60\nmq/t#i,23,A");
+  FrameAssembler& assembler = collector_->get_assembler();
+  for (std::int64_t time_ms = 0; time_ms <= 6000; time_ms += 2000) {
+    // This report may be from before the end of the outage.
+    assembler.record_peer_without_slow_point(kBroker, kSnapshotId - 1600);
+    publish_payload(time_ms + 10, R"({"u": 1})");
+  }
+  advance_time(7000);
+  assembler.record_peer_without_slow_point(kPhasorSource, kSnapshotId + 7000);
+  EXPECT_TRUE(assembler.needs_peer_report());
+  assembler.record_peer_without_slow_point(kBroker, kSnapshotId + 7000);
+  EXPECT_FALSE(assembler.needs_peer_report());
+  publish_payload(8010, R"({"u": 1})");
+  advance_time(9000);
+  EXPECT_THAT(release_times_, ElementsAre(350, 2350, 4350, 6350, 8075));
+}
+
+TEST_F(CollectorTest, SourceIsSlowWhileAPointWithALongIntervalIsExpected) {
+  start_collector("", "mq/t,20,V");
+  publish_payload(0, "1");
+  EXPECT_TRUE(collector_->get_assembler().find_slow_sources().empty());
+  publish_payload(4000, "1");
+  advance_time(15'000);
+  EXPECT_THAT(collector_->get_assembler().find_slow_sources(), ElementsAre(kBroker));
+  advance_time(17'000);
+  EXPECT_TRUE(collector_->get_assembler().find_slow_sources().empty());
+}
+
 TEST_F(CollectorTest, HeldValueFromBeforeAnOutageHasTheLastRank) {
   start_collector("hold_s", "mq/t,20,V,60");
   publish_payload(-1000, "1");
