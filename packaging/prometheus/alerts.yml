@@ -72,6 +72,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "The etcd member of {{ $labels.node }} does not vote."}
+      - alert: GridseEtcdMemberNotReady
+        expr: max by (job, node) (gridse_etcd_ready) < max by (job, node) (gridse_etcd_voting)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The etcd member of {{ $labels.node }} may have lost records; see gridse status."}
       - alert: GridseStoreNotSynchronized
         expr: max by (job, node) (gridse_store_synchronized) == 0
         for: 30m

@@ -71,6 +71,9 @@ void add_report_series(const SeriesWriter& writer, const protocol::NodeReport& r
     add_available_bytes(writer, report.consensus().available_bytes());
     writer.add_gauge("gridse_etcd_voting", "Whether the node's etcd member votes and knows a leader.",
                      report.consensus().is_voting());
+    writer.add_gauge("gridse_etcd_ready",
+                     "Whether the member votes, has the others' database, and has no unacknowledged loss.",
+                     report.unready_reason().empty());
   }
 }
 

@@ -23,6 +23,7 @@ constexpr std::chrono::seconds kConfirmationTimeout{3};
 constexpr std::chrono::minutes kScrubInterval{10};
 constexpr std::chrono::seconds kScrubRetryDelay{5};
 // After a comparison that failed or found a difference, this multiple of its duration passes before the next.
+// The duration includes timeouts and pauses, so kScrubRetryDelay limits the result.
 constexpr int kComparisonRetryFactor = 10;
 constexpr const char* kAlarmPath = "/v3/maintenance/alarm";
 
@@ -200,8 +201,8 @@ void MemberRun::handle_comparison(const ComparisonResult& result, std::chrono::s
     differing_members_ = result.differing_members;
   }
   const bool is_equal = result.is_complete && result.differing_members.empty();
-  next_comparison_time_ =
-      std::chrono::steady_clock::now() + (is_equal ? kScrubInterval : kComparisonRetryFactor * duration);
+  const auto retry_delay = std::min<decltype(duration)>(kComparisonRetryFactor * duration, kScrubRetryDelay);
+  next_comparison_time_ = std::chrono::steady_clock::now() + (is_equal ? kScrubInterval : retry_delay);
 }
 
 }  // namespace gridse::storage

@@ -10,6 +10,17 @@ from .conftest import HOSTS
 from .harness import SMALL_PRESET, ClusterClient, wait_until
 
 
+class RetryingClient(ClusterClient):
+    """Repeats a request after 503, which an etcd election after a restart can cause."""
+
+    def send_request(self, *arguments, **options):
+        def send_once():
+            response = ClusterClient.send_request(self, *arguments, **options)
+            return [response] * (response.status_code != 503)
+
+        return wait_until(send_once, f"{arguments} is available")[0]
+
+
 def append_text(path, text):
     with path.open("a") as file:
         file.write(text)
@@ -55,7 +66,7 @@ def test_site_files_do_not_shorten_the_retention(
     for directory in directories:
         set_retention(directory / "cluster.toml", "2s" if origin == "editor" else "forever")
     machines = [start_supervisor(directory, "start", directory) for directory in directories]
-    client = ClusterClient(machines[0].binary, site)
+    client = RetryingClient(machines[0].binary, site)
 
     client.wait_until_ready()
     if origin == "editor":
