@@ -24,7 +24,7 @@
 namespace gridse::node {
 namespace {
 
-// Has the value of the last --retention.
+// Has the value of the last --retention, and is empty if there was none. Releases up to 0.2.0 did not write it.
 constexpr std::string_view kRetentionOptionFileName = "retention_option";
 
 namespace fs = std::filesystem;
@@ -194,11 +194,12 @@ void name_workers(const ClusterConfig& stored, std::vector<NodeConfig>& nodes) {
 // A service passes the same --retention at every start, which must not shorten a later edit of cluster.toml.
 std::string select_retention(const LocalClusterOptions& options, const std::string& stored_retention) {
   const fs::path path = options.directory / kRetentionOptionFileName;
-  if (options.retention && fs::exists(path) && read_file(path) == *options.retention) {
+  if (options.retention && (!fs::exists(path) || read_file(path) == *options.retention)) {
     const protocol::Retention repeated = parse_retention(*options.retention);
     if (protocol::select_longer_retention(repeated, parse_retention(stored_retention)) != repeated) {
       spdlog::warn(
-          "ignoring --retention {}, because {} was changed to {} after that option applied; edit that file to shorten "
+          "ignoring --retention {}, because {} may have been changed to {} after that option applied; edit that file "
+          "to shorten "
           "it",
           *options.retention, (options.directory / kConfigFileName).string(), stored_retention);
       return stored_retention;
@@ -212,6 +213,7 @@ void resume_cluster(const LocalClusterOptions& options, const std::optional<std:
   ClusterConfig config = load_site_config(options.directory);
   const bool have_paths_changed = restore_relative_paths(options.directory, config);
   const fs::path network_path = options.directory / config.network_path;
+  check_data_present(options.directory, config);
   check_data_formats(options.directory / config.data_directory, config.nodes);
   if (network_json && !is_same_network(*network_json, read_file(network_path))) {
     throw InputError(
@@ -269,8 +271,9 @@ void run_local_cluster(const LocalClusterOptions& options) {
   } else {
     create_cluster(options, network_json.value());
   }
-  if (options.retention) {
-    write_file_atomically(directory / kRetentionOptionFileName, *options.retention, {.is_durable = true});
+  mark_paths_checked(directory);
+  if (const fs::path path = directory / kRetentionOptionFileName; options.retention || !fs::exists(path)) {
+    write_file_atomically(path, options.retention.value_or(""), {.is_durable = true});
   }
 
   const ClusterConfig config = load_config(config_path);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "common/file_io.h"
 #include "common/input_error.h"
@@ -13,14 +14,19 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Has the absolute data_directory that restore_relative_paths has replaced.
-constexpr std::string_view kFormerPathFileName = "former_data_directory";
+// Exists once a release that writes no absolute paths has started in the directory. Later ones are the operator's.
+constexpr std::string_view kMarkerFileName = "paths_checked";
 
-// Only then can a copy of `original` have inherited that path.
-bool has_named_data_directory(const fs::path& original, const fs::path& data_directory) {
-  const fs::path path = original / kFormerPathFileName;
-  return load_site_config(original).data_directory == data_directory ||
-         (fs::exists(path) && read_file(path) == data_directory.string());
+// Every release lists the data directories of its last run in the client file.
+bool is_edited_since_last_run(const fs::path& directory, const fs::path& data_directory) {
+  const fs::path path = directory / kClientFileName;
+  const auto document =
+      nlohmann::json::parse(fs::exists(path) ? read_file(path) : "", nullptr, /*allow_exceptions=*/false);
+  return document.contains("nodes") && std::ranges::any_of(document.at("nodes"), [&](const nlohmann::json& node) {
+           std::error_code error;
+           return node.contains("data_dir") &&
+                  !fs::equivalent(fs::path(node.value("data_dir", "")).parent_path(), data_directory, error);
+         });
 }
 
 // The nodes append to the logs of the directory that `gridse up` was given, wherever their data is.
@@ -38,7 +44,8 @@ bool restore_relative_paths(const fs::path& directory, ClusterConfig& config) {
   const fs::path own_data_directory = ClusterConfig().data_directory;
   const fs::path original = config.data_directory.parent_path();
   // Any other absolute paths are the operator's own.
-  if (config.data_directory.is_relative() || config.data_directory.filename() != own_data_directory ||
+  if (fs::exists(directory / kMarkerFileName) || config.data_directory.is_relative() ||
+      config.data_directory.filename() != own_data_directory ||
       config.network_path != config.data_directory / kNetworkFileName || !fs::exists(directory / own_data_directory)) {
     return false;
   }
@@ -56,20 +63,21 @@ bool restore_relative_paths(const fs::path& directory, ClusterConfig& config) {
     }
     // Another cluster may have been created where this one was.
     const bool is_same_cluster = load_site_config(original).cluster_id == config.cluster_id;
-    if (is_same_cluster && !has_named_data_directory(original, config.data_directory)) {
+    if (is_same_cluster && is_edited_since_last_run(directory, config.data_directory)) {
       return false;
     }
     if (is_same_cluster && has_run_since_copy(directory, original, config)) {
       throw InputError(
           "{0} is a copy of {1} and has run on the data in {2}, so its own {3} is outdated. Replace {3} with a copy of "
-          "{2}, or keep it to continue from the time of the copy; then delete the prefix {1}/ from the paths in {4}",
+          "{2}, or keep it to continue from the time of the copy; then delete the prefix {1}/ from the paths in {4}. "
+          "To keep using {2} instead, delete {5}",
           directory.string(), original.string(), config.data_directory.string(),
-          (directory / own_data_directory).string(), (directory / kConfigFileName).string());
+          (directory / own_data_directory).string(), (directory / kConfigFileName).string(),
+          (original / kConfigFileName).string());
     }
   }
   spdlog::warn("using {} instead of the data_directory {}, which an earlier release has made absolute",
                (directory / own_data_directory).string(), config.data_directory.string());
-  write_file_atomically(directory / kFormerPathFileName, config.data_directory.string(), {.is_durable = true});
   const auto make_relative = [&original](fs::path& path) {
     if (const fs::path relative = path.lexically_relative(original); !relative.empty() && *relative.begin() != "..") {
       path = relative;
@@ -88,6 +96,22 @@ bool restore_relative_paths(const fs::path& directory, ClusterConfig& config) {
     make_relative(config.tls->private_key);
   }
   return true;
+}
+
+void mark_paths_checked(const fs::path& directory) {
+  if (!fs::exists(directory / kMarkerFileName)) {
+    write_file_atomically(directory / kMarkerFileName, "", {.is_durable = true});
+  }
+}
+
+void check_data_present(const fs::path& directory, const ClusterConfig& config) {
+  const fs::path data_directory = directory / config.data_directory;
+  const auto has_entry = [&](std::string_view name) { return fs::exists(data_directory / name); };
+  if (!has_entry(kNetworkFileName) && std::ranges::none_of(config.nodes, has_entry, &NodeConfig::name)) {
+    throw InputError("the data_directory {} {}. Mount its disk, copy the cluster's data there, or correct {}",
+                     data_directory.string(), fs::exists(data_directory) ? "has no data" : "does not exist",
+                     (directory / kConfigFileName).string());
+  }
 }
 
 }  // namespace gridse::node

@@ -8,6 +8,7 @@ import pytest
 
 def write_absolute_paths(directory):
     """Do what resuming with an option did up to release 0.2.0."""
+    (directory / "paths_checked").unlink(missing_ok=True)
     path = directory / "cluster.toml"
     path.write_text(re.sub(r"(?m)^(data_directory|network) = '", rf"\g<0>{directory}/", path.read_text()))
 
@@ -89,3 +90,40 @@ def test_copy_uses_its_own_data_after_the_original_was_upgraded(start_cluster, t
     start_cluster().stop_process()
     start_cluster(name="copy")
     assert "data_directory = 'data'" in (copy / "cluster.toml").read_text()
+
+
+def test_copy_uses_its_own_data_after_the_original_was_edited(start_cluster, tmp_path):
+    original = start_cluster("--workers", 2)
+    original.stop_process()
+    path = original.directory / "cluster.toml"
+    relative_text = path.read_text()
+    write_absolute_paths(original.directory)
+    copy = shutil.copytree(original.directory, tmp_path / "copy")
+    path.write_text(relative_text)
+    start_cluster(name="copy")
+    assert "data_directory = 'data'" in (copy / "cluster.toml").read_text()
+
+
+def test_paths_that_were_edited_before_the_copy_are_kept(start_cluster, tmp_path):
+    cluster = start_cluster("--workers", 2)
+    cluster.stop_process()
+    write_absolute_paths(cluster.directory)
+    path, copy = cluster.directory / "cluster.toml", tmp_path / "copy"
+    expected = path.read_text().replace(f"'{cluster.directory}/", f"'{copy}/")
+    path.write_text(expected)
+    shutil.copytree(cluster.directory, copy)
+    for _ in range(2):
+        start_cluster().stop_process()
+    shutil.rmtree(copy)
+    assert path.read_text() == expected
+
+
+def test_start_without_the_data_disk_creates_no_empty_cluster(start_cluster, run_gridse, tmp_path):
+    cluster = start_cluster("--workers", 2)
+    cluster.stop_process()
+    path, mount_point = cluster.directory / "cluster.toml", tmp_path / "disk"
+    path.write_text(path.read_text().replace("data_directory = 'data'", f"data_directory = '{mount_point}'"))
+    command = ("up", "--data-dir", cluster.directory, "--period-ms", 123)
+    assert f"{mount_point} does not exist" in run_gridse(*command, check=False).stderr
+    (mount_point / "lost+found").mkdir(parents=True)
+    assert f"{mount_point} has no data" in run_gridse(*command, check=False).stderr

@@ -48,3 +48,12 @@ def test_repeated_option_does_not_shorten_an_edited_retention(start_cluster):
     for option, expected in (("1h", "365d"), ("2h", "2h")):
         start_cluster("--retention", option).stop_process()
         assert f"retention = '{expected}'" in path.read_text()
+
+
+def test_first_start_after_an_upgrade_does_not_shorten_the_retention(start_cluster):
+    cluster = start_cluster("--workers", 2, "--retention", "365d")
+    cluster.stop_process()
+    (cluster.directory / "retention_option").unlink()  # Release 0.2.0 did not record the option.
+    for _ in range(2):
+        start_cluster("--retention", "1h").stop_process()
+        assert "retention = '365d'" in (cluster.directory / "cluster.toml").read_text()
