@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <fstream>
-#include <iterator>
 #include <utility>
 
 #include "common/file_io.h"
@@ -23,7 +22,7 @@ namespace fs = std::filesystem;
 constexpr std::string_view kTrustedFileName = "rotation-trusted.crt";
 constexpr std::string_view kIssuedFileName = "rotation-issued.crt";
 constexpr std::string_view kNextAuthorityFileName = "rotation.key";
-// One fingerprint per line.
+// Each line has the fingerprint of a revoked token, and that of its grant.
 constexpr std::string_view kRevokedFileName = "revoked_fingerprints";
 
 // The secrets of one name replace each other, which those of different roles cannot.
@@ -80,23 +79,33 @@ std::size_t revoke_old_secrets(const fs::path& site, const std::string& name) {
     return token.name == name && token.secret != newest_secret;
   };
   if (is_site(site)) {
-    std::set<std::string> fingerprints = read_revoked_fingerprints(site);
+    const fs::path path = site / kRevokedFileName;
+    std::string text = fs::exists(path) ? read_file(path) : "";
     for (const api::AccessToken& token : config.access_tokens) {
       if (is_old(token)) {
-        fingerprints.insert(api::compute_token_fingerprint(token, config.secret));
+        text += fmt::format("{} {}\n", api::compute_token_fingerprint(token, config.secret),
+                            compute_grant_fingerprint(token, config.secret));
       }
     }
-    write_file_atomically(site / kRevokedFileName, fmt::format("{}\n", fmt::join(fingerprints, "\n")),
-                          {.is_durable = true});
+    write_file_atomically(path, text, {.is_durable = true});
   }
   const std::size_t revoked_count = std::erase_if(config.access_tokens, is_old);
   save_tokens(site, config);
   return revoked_count;
 }
 
-std::set<std::string> read_revoked_fingerprints(const fs::path& site) {
+std::string compute_grant_fingerprint(api::AccessToken token, const std::string& cluster_secret) {
+  token.secret.clear();
+  return api::compute_token_fingerprint(token, cluster_secret);
+}
+
+std::map<std::string, std::string> read_revoked_fingerprints(const fs::path& site) {
   std::ifstream file(site / kRevokedFileName);
-  return {std::istream_iterator<std::string>(file), std::istream_iterator<std::string>()};
+  std::map<std::string, std::string> grants;
+  for (std::string fingerprint, grant; file >> fingerprint >> grant;) {
+    grants[fingerprint] = grant;
+  }
+  return grants;
 }
 
 AuthorityStep advance_authority_rotation(const fs::path& site, int validity_days) {

@@ -5,8 +5,10 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <set>
+#include <map>
 #include <string>
+
+#include "node/config.h"
 
 namespace gridse::node {
 
@@ -14,8 +16,10 @@ namespace gridse::node {
 std::string add_token_secret(const std::filesystem::path& site, const std::string& name);
 // Removes every secret of the token `name` but the newest, and returns their number.
 std::size_t revoke_old_secrets(const std::filesystem::path& site, const std::string& name);
-// Returns the fingerprints of the secrets that revoke_old_secrets has removed from `site`.
-std::set<std::string> read_revoked_fingerprints(const std::filesystem::path& site);
+// Identifies the name and the role of `token`.
+std::string compute_grant_fingerprint(api::AccessToken token, const std::string& cluster_secret);
+// Maps the fingerprint of each token that revoke_old_secrets has removed to that of its grant.
+std::map<std::string, std::string> read_revoked_fingerprints(const std::filesystem::path& site);
 
 enum class AuthorityStep : std::uint8_t { kTrustNewAuthority, kIssueCertificates, kDistrustOldAuthority };
 

@@ -33,19 +33,18 @@ std::set<std::string> list_fingerprints(const nlohmann::ordered_json& reported) 
 // True if the gateway lacks no more than steps of `gridse rotate token` that have not been copied yet.
 bool is_behind_by_rotations_only(const std::filesystem::path& site, const ClusterConfig& config,
                                  const nlohmann::ordered_json& reported) {
-  if (!std::ranges::includes(list_fingerprints(config), reported.at("current").get<std::set<std::string>>())) {
-    return false;
-  }
-  const std::set<std::string> fingerprints = list_fingerprints(reported);
-  std::set<std::string> known_fingerprints = read_revoked_fingerprints(site);
-  known_fingerprints.merge(list_fingerprints(config));
-  if (!std::ranges::includes(known_fingerprints, fingerprints)) {
-    return false;
-  }
-  std::map<std::pair<std::string, api::AccessRole>, std::vector<bool>> validity_by_grant;
+  std::set<std::string> fingerprints = list_fingerprints(reported);
+  std::map<std::string, std::vector<bool>> validity_by_grant;
   for (const api::AccessToken& token : config.list_tokens()) {
-    validity_by_grant[{token.name, token.role}].push_back(
-        fingerprints.contains(api::compute_token_fingerprint(token, config.secret)));
+    validity_by_grant[compute_grant_fingerprint(token, config.secret)].push_back(
+        fingerprints.erase(api::compute_token_fingerprint(token, config.secret)) > 0);
+  }
+  const std::map<std::string, std::string> revoked_grants = read_revoked_fingerprints(site);
+  for (const std::string& fingerprint : fingerprints) {
+    if (!revoked_grants.contains(fingerprint)) {
+      return false;
+    }
+    validity_by_grant[revoked_grants.at(fingerprint)].push_back(true);
   }
   // A gateway that has the newest secret but lacks an older one has revoked that.
   return std::ranges::all_of(validity_by_grant | std::views::values, [](const std::vector<bool>& is_valid) {

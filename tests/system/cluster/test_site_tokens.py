@@ -46,6 +46,12 @@ def add_desk_token(client):
     wait_for_status_code(client, SECRET, 200)
 
 
+def assert_rotation_is_refused(run_gridse, client):
+    result = run_gridse("rotate", "certificates", client.directory, check=False)
+    assert result.returncode != 0
+    assert "other access tokens" in result.stderr
+
+
 def test_token_that_an_editor_removes_from_the_site_is_revoked(deployment, run_gridse):
     client, _ = deployment
     add_desk_token(client)
@@ -71,7 +77,7 @@ def test_rotation_does_not_revive_a_secret_that_was_replaced_on_the_machines(dep
     for machine in machines:
         replace_file(machine.directory / "cluster.toml", text.replace(old_secret, "r" * 20))
     wait_for_status_code(client, old_secret, 401)
-    assert "other access tokens" in run_gridse("rotate", "certificates", client.directory, check=False).stderr
+    assert_rotation_is_refused(run_gridse, client)
 
 
 def test_rotation_does_not_revive_an_old_secret_that_was_revoked_on_the_machines(deployment, run_gridse):
@@ -83,7 +89,7 @@ def test_rotation_does_not_revive_an_old_secret_that_was_revoked_on_the_machines
     for machine in machines:
         run_gridse("rotate", "token", machine.directory, "--name", "desk", "--revoke-old")
     wait_for_status_code(client, SECRET, 401)
-    assert "other access tokens" in run_gridse("rotate", "certificates", client.directory, check=False).stderr
+    assert_rotation_is_refused(run_gridse, client)
 
 
 def test_status_does_not_advise_to_copy_an_outdated_site_file(deployment, run_gridse):
@@ -104,7 +110,7 @@ def test_rotation_notices_a_second_secret_that_was_added_on_the_machines(deploym
         path = machine.directory / "cluster.toml"
         replace_file(path, path.read_text() + TOKEN_TABLE.replace(SECRET, "a" * 20))
     wait_for_status_code(client, "a" * 20, 200)
-    assert "other access tokens" in run_gridse("rotate", "certificates", client.directory, check=False).stderr
+    assert_rotation_is_refused(run_gridse, client)
 
 
 def test_rotations_can_share_one_copy(deployment, run_gridse):
@@ -119,3 +125,30 @@ def test_rotations_can_share_one_copy(deployment, run_gridse):
         run_gridse("rotate", "token", client.directory, "--name", name, "--revoke-old")
     copy_site(client.directory)
     wait_for_status_code(client, SECRET, 401)
+
+
+def test_both_steps_of_several_rotations_can_share_one_copy(deployment, run_gridse):
+    client, _ = deployment
+    add_desk_token(client)
+    for options in ((), ("--revoke-old",)) * 2:
+        run_gridse("rotate", "token", client.directory, "--name", "desk", *options)
+    copy_site(client.directory)
+    wait_for_status_code(client, SECRET, 401)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=LookupError, reason="the gateways report the same as before the revocation's copy"
+)
+def test_rotation_notices_a_revoked_secret_that_was_added_again(deployment, run_gridse):
+    client, machines = deployment
+    add_desk_token(client)
+    for options in ((), ("--revoke-old",)):
+        run_gridse("rotate", "token", client.directory, "--name", "desk", *options)
+    copy_site(client.directory)
+    wait_for_status_code(client, SECRET, 401)
+    for machine in machines:
+        path = machine.directory / "cluster.toml"
+        replace_file(path, path.read_text() + TOKEN_TABLE)
+    wait_for_status_code(client, SECRET, 200)
+    if run_gridse("rotate", "certificates", client.directory, check=False).returncode == 0:
+        raise LookupError("the rotation has not noticed the secret")
