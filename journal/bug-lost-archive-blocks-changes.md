@@ -14,5 +14,4 @@ Cost: the request IDs of a lost archive are not recognized. While it is in the w
 
 Tests: `test_changes_are_accepted_without_a_recent_archive_of_the_log` and `test_status_reports_an_unreadable_archive_that_blocks_changes`.
 
-What remains: with `gridse replay`, which reads the log from its start, that cluster published nothing. With frames posted directly, it published after a change.
-The console and a gateway with switch telemetry [read the log too](bug-start-reads-topology-log.md), and were not tried.
+This left [the other readers of the log](bug-lost-archive-stops-log-readers.md) and [a later intact copy](bug-completed-restore-repeats-request.md).

@@ -1,6 +1,7 @@
 #include "ingest/switch_publisher.h"
 
 #include "protocol/gateway/ingest.h"
+#include "protocol/reader/lost_versions_error.h"
 #include "protocol/reader/reader.h"
 
 namespace gridse::ingest {
@@ -87,30 +88,60 @@ protocol::Future<bool> SwitchPublisher::read_page(const TopologyRecord& head) {
 }
 
 protocol::Future<bool> SwitchPublisher::read_changes(std::int64_t last_version) {
-  return reader_.log.read_topologies(recorded_version_ + 1, last_version)
-      .then([this, last_version](const std::vector<TopologyRecord>& records) {
-        std::vector<LoggedChange> changes;
-        for (const TopologyRecord& record : records) {
-          const std::int64_t time_ms =
-              record.has_effective_time_ms() ? record.effective_time_ms() : record.recorded_time_ms();
-          changes.push_back({record.version(), time_ms, parse_logged_update(record.update_json()),
-                             record.recorded_time_ms(),
-                             reconciler_.is_reported_change(record.request_id(), record.author()),
-                             parse_report_kind(record.request_id()), parse_obsolete_time_ms(record.request_id())});
-          reconciler_.record_change(changes.back());
-          recorded_version_ = record.version();
-        }
-        if (!changes.empty()) handlers_.on_changes(std::move(changes));
-        return recorded_version_ >= last_version;
-      });
+  const auto page = reader_.log.read_topologies(recorded_version_ + 1, last_version)
+                        .then([this, last_version](const std::vector<TopologyRecord>& records) {
+                          record_changes(records);
+                          return recorded_version_ >= last_version;
+                        });
+  return catch_lost_versions(page, [this, last_version](const protocol::LostVersionsError& error) {
+    return reader_.log.read_topologies(error.get_last_version() + 1, last_version)
+        .then(std::bind_front(&SwitchPublisher::skip_lost_versions, this, error.get_last_version()));
+  });
+}
+
+void SwitchPublisher::record_changes(const std::vector<TopologyRecord>& records) {
+  std::vector<LoggedChange> changes;
+  for (const TopologyRecord& record : records) {
+    const std::int64_t time_ms =
+        record.has_effective_time_ms() ? record.effective_time_ms() : record.recorded_time_ms();
+    changes.push_back({record.version(), time_ms, parse_logged_update(record.update_json()), record.recorded_time_ms(),
+                       reconciler_.is_reported_change(record.request_id(), record.author()),
+                       parse_report_kind(record.request_id()), parse_obsolete_time_ms(record.request_id())});
+    reconciler_.record_change(changes.back());
+    recorded_version_ = record.version();
+  }
+  if (!changes.empty()) handlers_.on_changes(std::move(changes));
+}
+
+protocol::Future<bool> SwitchPublisher::skip_lost_versions(std::int64_t last_lost_version,
+                                                           std::vector<TopologyRecord> records) {
+  const auto independent_record = std::ranges::find_if(records, [=](const TopologyRecord& record) {
+    return std::max(record.checkpoint_version(), record.model_version()) >= last_lost_version;
+  });
+  if (independent_record == records.end()) {
+    throw protocol::UnavailableError(
+        fmt::format("no checkpoint follows the lost topology version {}", last_lost_version));
+  }
+  records.erase(independent_record + 1, records.end());
+  return load_network(records.back()).then([this, last_lost_version, records](const auto& network) {
+    const TopologyRecord& last = records.back();
+    reconciler_.record_lost_versions(last_lost_version);
+    record_changes(records);
+    reconciler_.record_network(*network, last.version(), last.recorded_time_ms());
+    handlers_.on_activation({network, last.recorded_time_ms(), last.effective_snapshot_id(), /*is_newest=*/false});
+    return false;
+  });
+}
+
+protocol::Future<std::shared_ptr<const IndexedNetwork>> SwitchPublisher::load_network(const TopologyRecord& record) {
+  return reader_.networks.load_sources(record).then([this](const protocol::NetworkSources& sources) {
+    return reader_.bulk_tasks.run_task(
+        [sources] { return std::make_shared<const IndexedNetwork>(sources.build_network()); });
+  });
 }
 
 protocol::Future<bool> SwitchPublisher::read_network(const TopologyRecord& activation, bool is_newest) {
-  return reader_.networks.load_sources(activation)
-      .then([this](const protocol::NetworkSources& sources) {
-        return reader_.bulk_tasks.run_task(
-            [sources] { return std::make_shared<const IndexedNetwork>(sources.build_network()); });
-      })
+  return load_network(activation)
       .then([this, activation, is_newest](const std::shared_ptr<const IndexedNetwork>& network) {
         model_version_ = activation.version();
         if (is_newest) reconciler_.record_network(*network, model_version_, activation.recorded_time_ms());

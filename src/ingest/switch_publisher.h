@@ -52,6 +52,12 @@ class SwitchPublisher {
   protocol::Future<bool> read_page(const protocol::TopologyRecord& head);
   // Returns whether it has reached `last_version`.
   protocol::Future<bool> read_changes(std::int64_t last_version);
+  void record_changes(const std::vector<protocol::TopologyRecord>& records);
+  // Takes the states that the lost versions set from the first checkpoint in `records`, which follow them. Returns
+  // false.
+  protocol::Future<bool> skip_lost_versions(std::int64_t last_lost_version,
+                                            std::vector<protocol::TopologyRecord> records);
+  protocol::Future<std::shared_ptr<const IndexedNetwork>> load_network(const protocol::TopologyRecord& record);
   protocol::Future<bool> read_network(const protocol::TopologyRecord& activation, bool is_newest);
   void record_read_result(bool is_successful);
   void submit_requests();

@@ -221,6 +221,10 @@ bool SwitchReconciler::is_reported_change(std::string_view request_id, std::stri
          std::ranges::count(model_.config.sources, author, &SourceConfig::name) > 0;
 }
 
+void SwitchReconciler::record_lost_versions(std::int64_t last_version) {
+  for (auto& [key, state] : states_) state.logged.version = last_version;
+}
+
 void SwitchReconciler::record_network(const IndexedNetwork& network, std::int64_t version, std::int64_t time_ms) {
   for (auto& [key, state] : states_) {
     const auto [id, index] = key;

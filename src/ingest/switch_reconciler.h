@@ -51,6 +51,8 @@ class SwitchReconciler {
   // Call it for each change of the log, in order. It may belong to any model.
   void record_change(const LoggedChange& change);
   [[nodiscard]] bool is_reported_change(std::string_view request_id, std::string_view author) const;
+  // Any state may have changed up to `last_version`, so no later request may have the ID of a request before that.
+  void record_lost_versions(std::int64_t last_version);
   // Call it after a model activation, with the network of the last recorded version. Reports that this network would
   // refuse are then not requested, and those whose state the activation has reset are requested again.
   void record_network(const IndexedNetwork& network, std::int64_t version, std::int64_t time_ms);

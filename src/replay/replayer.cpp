@@ -1,6 +1,7 @@
 #include "replay/replayer.h"
 
 #include <future>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "common/input_error.h"
@@ -13,6 +14,8 @@
 
 namespace gridse::replay {
 namespace {
+
+constexpr const char* kEmptyLogPageTarget = "/v1/topology/changes?after=9007199254740991";
 
 using std::chrono::milliseconds;
 using Clock = std::chrono::system_clock;
@@ -69,13 +72,19 @@ class Replayer {
   }
 
  private:
-  void fetch_at_startup(const std::string& target, std::function<void(std::string_view)> on_body) {
-    control_client_.send_request({.target = target}, options_.startup_timeout,
-                                 [target, on_body = std::move(on_body)](const CallResult& result) {
-                                   if (!result.body)
-                                     throw std::runtime_error(fmt::format("GET {} failed: {}", target, result.error));
-                                   on_body(*result.body);
-                                 });
+  void fetch_at_startup(const std::string& target, std::function<void(std::string_view)> on_body,
+                        std::function<void()> on_refusal = {}) {
+    control_client_.send_request(
+        {.target = target}, options_.startup_timeout,
+        [target, on_body = std::move(on_body), on_refusal = std::move(on_refusal)](const CallResult& result) {
+          if (result.body) {
+            on_body(*result.body);
+          } else if (on_refusal && result.status == CallStatus::kRefused) {
+            on_refusal();
+          } else {
+            throw std::runtime_error(fmt::format("GET {} failed: {}", target, result.error));
+          }
+        });
   }
 
   void discover_gateways() {
@@ -93,13 +102,25 @@ class Replayer {
 
   // Reads the cluster's topology log page by page, then starts the first snapshot.
   void read_topology_log() {
-    fetch_at_startup(topology_sender_.get_next_log_target(), [this](std::string_view page) {
+    const auto record_page = [this](std::string_view page) {
       if (topology_sender_.record_log_page(page)) {
         read_topology_log();
       } else {
         wait_for_devices(Clock::now() + options_.startup_timeout);
         if (source_.accepts_overrides() && !scope_) poll_operator_changes();
       }
+    };
+    fetch_at_startup(topology_sender_.get_next_log_target(), record_page, [this] { read_newest_states(); });
+  }
+
+  // Replaces the part of the log that a restored backup lacked.
+  void read_newest_states() {
+    fetch_at_startup(kEmptyLogPageTarget, [this](std::string_view page) {
+      const std::int64_t version = nlohmann::json::parse(page).at("latest_topology_version");
+      fetch_at_startup(fmt::format("/v1/topology/{}/network", version), [this, version](std::string_view network) {
+        topology_sender_.record_network(version, network);
+        read_topology_log();
+      });
     });
   }
 

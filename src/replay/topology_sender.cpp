@@ -5,6 +5,8 @@
 #include <random>
 
 #include "common/input_error.h"
+#include "grid/model_transition.h"
+#include "grid/network_json.h"
 #include "synthetic/generator/switching.h"
 
 namespace gridse::replay {
@@ -34,7 +36,7 @@ std::vector<TopologySender::LoggedChange> TopologySender::parse_log_page(std::st
     const std::string request_id = change.at("request_id");
     const bool is_by_operator = !request_id.starts_with(request_id_prefix_) && !request_id.starts_with("telemetry-");
     last_recorded_version_ = change.at("topology_version");
-    if (change.contains("model_sha256")) has_model_changed_ = true;
+    if (change.contains("model_sha256") || change.value("model_version", 1) > 1) has_model_changed_ = true;
     LoggedChange& entry = changes.emplace_back(is_by_operator);
     for (const auto& [component, elements] : change.at("update").items()) {
       for (const nlohmann::json& element : elements) {
@@ -65,6 +67,13 @@ bool TopologySender::record_log_page(std::string_view json) {
   const std::vector<LoggedChange> entries = parse_log_page(json);
   for (const LoggedChange& entry : entries) tracker_.record_change(entry.change);
   return !entries.empty();
+}
+
+void TopologySender::record_network(std::int64_t version, std::string_view json) {
+  grid::TopologyChange deviation = grid::compute_retained_states(grid::parse_network(json), network_);
+  std::erase_if(deviation, [this](const grid::ElementChange& element) { return is_foreign(element.id); });
+  tracker_.advance_to_state(deviation);
+  last_recorded_version_ = version - 1;  // The record of `version` changes no state again, and names the model.
 }
 
 bool TopologySender::record_operator_changes(std::string_view json) {

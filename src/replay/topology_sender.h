@@ -20,6 +20,8 @@ class TopologySender {
   [[nodiscard]] std::string get_next_log_target() const;
   // Records changes that the cluster already has. Returns false if the page is empty.
   bool record_log_page(std::string_view json);
+  // Records the states of the cluster's network at `version`, instead of the changes that led to them.
+  void record_network(std::int64_t version, std::string_view json);
   // Reads a page of changes made during the replay. A line or transformer that an operator has changed keeps that state
   // as an override. Returns whether the overrides have changed.
   bool record_operator_changes(std::string_view json);

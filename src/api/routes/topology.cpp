@@ -5,6 +5,7 @@
 #include "grid/json/tolerances.h"
 #include "grid/network_json.h"
 #include "protocol/areas.h"
+#include "protocol/reader/lost_versions_error.h"
 #include "protocol/reader/version_loader.h"
 #include "protocol/tolerance_record.h"
 
@@ -164,7 +165,11 @@ Future<net::HttpResponse> get_changes(Services& services, const Request& request
       std::max(request.find_integer("after").value_or(0), protocol::kInitialTopologyVersion);
   protocol::Reader& reader = services.reader;
   return reader.log.read_topology(std::nullopt).then([&reader, after](const TopologyRecord& newest) {
-    return reader.log.read_topologies(after + 1, std::min(newest.version(), after + kChangesPerPage))
+    const auto page = reader.log.read_topologies(after + 1, std::min(newest.version(), after + kChangesPerPage));
+    const auto report_loss = [](const std::exception& error) -> std::vector<TopologyRecord> {
+      throw HttpError(410, error.what());
+    };
+    return catch_lost_versions(page, report_loss)
         .then([&reader, newest_version = newest.version()](const std::vector<TopologyRecord>& records) {
           return reader.bulk_tasks.run_task([=] {
             Json::array_t changes(records.size());

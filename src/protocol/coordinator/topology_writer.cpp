@@ -95,6 +95,7 @@ void TopologyWriter::advance_writer() {
   const TopologyRecord& head = heads.topology->record;
   requests_.remove_expired_requests(head);
   index_new_versions(head);
+  probe_skipped_versions();
   answer_repeated_requests();
   adopt_model(head);
   layouts_.advance_publisher(head, heads.commit->record);
@@ -199,6 +200,23 @@ void TopologyWriter::index_new_versions(const TopologyRecord& head) {
       archiver_.archive_old_records();
     }
   });
+}
+
+void TopologyWriter::probe_skipped_versions() {
+  for (const TopologyVersion version : index_.list_skipped_range_starts()) {
+    if (!probed_versions_.insert(version).second) {
+      continue;
+    }
+    context_.view.read_versions(version, version, [this, version](const auto& records) {
+      probed_versions_.erase(version);
+      if (!records.empty()) {
+        spdlog::info("topology version {} is readable again; rebuilding the index of request IDs", version);
+        index_ = {};
+        unreadable_version_.reset();
+      }
+      context_.trigger.schedule_run(records.empty() ? kRetryDelay : Duration(0));
+    });
+  }
 }
 
 void TopologyWriter::answer_repeated_requests() {

@@ -2,8 +2,10 @@
 
 #include <numeric>
 
+#include "protocol/checkpoint.pb.h"
 #include "protocol/log_keys.h"
 #include "protocol/messages.pb.h"
+#include "protocol/reader/lost_versions_error.h"
 #include "protocol/reader/read_error.h"
 #include "protocol/reader/transaction.h"
 #include "protocol/scheduling.h"
@@ -71,6 +73,22 @@ Future<std::monostate> append_topologies(LogReader& log_reader, TopologyVersion 
             versions.begin(), versions.end(), byte_count, std::plus(), std::mem_fn(&TopologyRecord::ByteSizeLong));
         records->insert(records->end(), versions.begin(), versions.end());
         return append_topologies(log_reader, versions.back().version() + 1, last_version, new_byte_count, records);
+      });
+}
+
+// Returns the first version from `version` on that the restored backup, if there was one, did not lack.
+Future<TopologyVersion> find_restored_version(Environment& environment, TopologyVersion version) {
+  return run_transaction(environment, {.on_success = {RangeOperation{kOmissionsKey}}})
+      .then([version](const TransactionResult& result) mutable {
+        for (const KeyValue& pair : result.ranges.at(0)) {
+          const auto omissions = decode_record<BackupOmissions>(pair.value);
+          for (const BackupOmissions::VersionRange& range : omissions.lost_versions()) {
+            if (range.first_version() <= version) {
+              version = std::max(version, range.last_version() + 1);
+            }
+          }
+        }
+        return version;
       });
 }
 
@@ -156,9 +174,25 @@ Future<TopologyRecord> LogFollower::read_topology(std::optional<TopologyVersion>
 Future<std::vector<TopologyRecord>> LogFollower::read_topologies(TopologyVersion first_version,
                                                                  TopologyVersion last_version) {
   const auto records = std::make_shared<std::vector<TopologyRecord>>();
-  return append_topologies(log_reader_, first_version, last_version, 0, records).then([records](std::monostate) {
-    return std::move(*records);
+  Future<std::vector<TopologyRecord>> result;
+  append_topologies(log_reader_, first_version, last_version, 0, records).on_ready([=, this](const auto& read) {
+    if (!read.get_error()) {
+      result.set_result(std::move(*records));
+      return;
+    }
+    const TopologyVersion failed_version = first_version + std::ssize(*records);
+    const auto handle_failure = [records, failed_version, error = read.get_error()](TopologyVersion restored_version) {
+      if (restored_version == failed_version) {
+        std::rethrow_exception(error);
+      }
+      if (records->empty()) {
+        throw LostVersionsError(failed_version, restored_version - 1);
+      }
+      return std::move(*records);
+    };
+    result.set_result(find_restored_version(environment_, failed_version).then(handle_failure));
   });
+  return result;
 }
 
 Future<PlannedLayout> LogFollower::read_planned_layout(const TopologyRecord& record) {

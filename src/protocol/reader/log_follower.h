@@ -49,7 +49,7 @@ class LogFollower {
   // Returns the newest version if `version` is empty. Fails with NotFoundError if the version does not exist.
   Future<TopologyRecord> read_topology(std::optional<TopologyVersion> version);
   // Returns the versions from `first_version` to `last_version`, which must exist, or the first of them that reach
-  // kLogPageBytes.
+  // kLogPageBytes or precede a lost archive. Fails with LostVersionsError if that archive has `first_version`.
   Future<std::vector<TopologyRecord>> read_topologies(TopologyVersion first_version, TopologyVersion last_version);
   // Returns the newest planned version up to `record`. It is not a barrier.
   Future<PlannedLayout> read_planned_layout(const TopologyRecord& record);

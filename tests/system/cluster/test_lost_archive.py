@@ -1,0 +1,94 @@
+"""A cluster that was restored without the first archive of its topology log."""
+
+import shutil
+
+import pytest
+
+from .harness import wait_until
+from .release_fixture import CHANGE_COUNT
+from .telemetry_site import PERIOD_MS
+from .test_backup_faults import PERMANENT_SEGMENT, back_up_and_replace, corrupt_content, read_segment
+
+PERIOD_OPTION = "--period-ms=250"  # Coordinators check every 64 periods whether there is something to archive.
+
+
+def post_change(cluster, request_id, update):
+    change = {"request_id": request_id, "update": update}
+    return cluster.exchange_json("POST", "/v1/topology/changes", json=change)["topology_version"]
+
+
+@pytest.fixture
+def restore_without_archive(start_cluster, run_gridse, tmp_path):
+    """A function that repeats `update` until there is an archive, and returns the restored cluster."""
+
+    def run_restore(original, update, *options):
+        backup = tmp_path / "backup"
+        for index in range(CHANGE_COUNT):
+            post_change(original, str(index), update)
+
+        def copy_archives():
+            run_gridse("backup", "create", backup, "--cluster", original.cluster_file)
+            return [blob for blob in read_segment(backup / PERMANENT_SEGMENT).values() if b"TopologyRecord" in blob]
+
+        archive, *_ = wait_until(copy_archives, "the backup has an archive of the topology log")
+        restored = back_up_and_replace(original, start_cluster, run_gridse, backup, *options)
+        incomplete = shutil.copytree(backup, tmp_path / "incomplete")
+        corrupt_content(incomplete / PERMANENT_SEGMENT, archive)
+        command = ("backup", "restore", incomplete, "--allow-missing", "--cluster", restored.cluster_file)
+        assert "Everything else is restored" in run_gridse(*command, check=False).stderr
+        restored.wait_until_ready()
+        return restored
+
+    return run_restore
+
+
+def list_loads(cluster):
+    document = cluster.exchange_json("GET", "/v1/topology/latest/network")
+    names = document["attributes"].get("sym_load")
+    return [dict(zip(names, load, strict=True)) if names else load for load in document["data"]["sym_load"]]
+
+
+@pytest.fixture
+def lost_change(start_cluster, restore_without_archive):
+    """A restored cluster, and the update and the version of the lost request "lost", which disconnects a load."""
+    original = start_cluster("--workers", 2, PERIOD_OPTION)
+    first_load, second_load, *_ = list_loads(original)
+    update = {"sym_load": [{"id": first_load["id"], "status": 0}]}
+    version = post_change(original, "lost", update)
+    other_update = {"sym_load": [{"id": second_load["id"], "status": 1}]}
+    return restore_without_archive(original, other_update, PERIOD_OPTION), update, version
+
+
+def test_replay_starts_from_the_current_states(lost_change):
+    cluster, _, _ = lost_change
+    assert list_loads(cluster)[0]["status"] == 0
+    with cluster.start_replay():
+        cluster.wait_for_next_estimate()
+        wait_until(lambda: list_loads(cluster)[0]["status"] == 1, "the replayer reverts the lost change")
+    wait_until(lambda: cluster.send_request("GET", "/v1/topology/changes").status_code == 410, "the loss is named")
+
+
+def test_intact_copy_restores_the_request_ids(lost_change, run_gridse, tmp_path):
+    cluster, update, version = lost_change
+    post_change(cluster, "new", update)
+    run_gridse("backup", "restore", tmp_path / "backup", "--cluster", cluster.cluster_file)
+    assert post_change(cluster, "lost", update) == version
+
+
+def test_switch_telemetry_continues_from_the_current_states(telemetry_site, broker, restore_without_archive):
+    site = telemetry_site
+
+    def wait_for_status(state, expected_status):
+        def has_status():
+            broker.publish_json("bay", {"s": state})
+            update = site.cluster.exchange_json("GET", "/v1/topology/latest").get("update")
+            return update == {"line": [{"id": site.breaker, "from_status": expected_status}]}
+
+        wait_until(has_status, f"the breaker is {state}")
+
+    site.start_gateways([f"meters/bay#s,{site.breaker},from_status"])
+    wait_for_status("open", 0)
+    update = {"line": [{"id": site.lines[0], "to_status": 1}]}
+    options = ("--telemetry", site.directory / "telemetry.toml", "--period-ms", PERIOD_MS)
+    site.cluster = restore_without_archive(site.cluster, update, *options)
+    wait_for_status("closed", 1)
