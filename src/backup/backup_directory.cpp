@@ -157,6 +157,7 @@ class BackupUpdate {
         previous->mutable_omissions()->set_first_retained_snapshot_id(
             std::max(limit, get_first_retained_id(*previous)));
         write_checkpoint_files(*previous);
+        disk_->delete_segments_between(head.snapshot_id(), first_retained_id_);  // Failed runs have left these.
       }
     }
     disk_->delete_snapshots_before(limit);
@@ -234,7 +235,7 @@ class BackupUpdate {
 
   fs::path directory_;
   BackupSource& source_;
-  std::shared_ptr<protocol::BlobDisk> disk_;
+  std::shared_ptr<storage::FileBlobDisk> disk_;
   MissingBlobList missing_;
   // Of the checkpoint that is being copied.
   protocol::SnapshotId first_retained_id_ = 0;

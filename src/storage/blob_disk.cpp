@@ -30,7 +30,7 @@ constexpr int kIdleRunsBeforeSummary = 16;
 constexpr std::uintmax_t kMaxReservedBytes = std::uintmax_t{512} << 20;
 constexpr std::uintmax_t kMaxReservedPercent = 10;
 
-class SegmentedBlobDisk final : public protocol::BlobDisk {
+class SegmentedBlobDisk final : public FileBlobDisk {
  public:
   SegmentedBlobDisk(const std::filesystem::path& directory, CorruptionPolicy policy)
       : directory_(directory), ledger_(directory), pool_(directory, policy), summaries_(directory) {
@@ -131,12 +131,19 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
     return summaries_.find_summary(id, pool_.read_file_version(id));
   }
 
-  void delete_snapshots_before(std::int64_t snapshot_id) override {
-    while (const auto id = find_older_segment(get_segment_id(snapshot_id))) {
+  void delete_segments_between(std::int64_t after_id, std::int64_t before_id) override {
+    while (const auto id = find_older_segment(get_segment_id(before_id))) {
+      if (*id <= after_id) {
+        return;
+      }
       pool_.delete_segment(*id);
       summaries_.erase_summary(*id);
       ledger_.erase_segment(*id);
     }
+  }
+
+  void delete_snapshots_before(std::int64_t snapshot_id) override {
+    delete_segments_between(protocol::kPermanentSnapshotId, snapshot_id);
     ledger_.erase_missing_blobs([snapshot_id](const BlobReference& reference) {
       return reference.snapshot_id() != protocol::kPermanentSnapshotId && reference.snapshot_id() < snapshot_id;
     });
@@ -258,8 +265,7 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
 
 }  // namespace
 
-std::shared_ptr<protocol::BlobDisk> open_blob_disk(const std::filesystem::path& data_directory,
-                                                   CorruptionPolicy policy) {
+std::shared_ptr<FileBlobDisk> open_blob_disk(const std::filesystem::path& data_directory, CorruptionPolicy policy) {
   create_durable_directory(data_directory);
   check_data_format(data_directory);
   return std::make_shared<SegmentedBlobDisk>(data_directory / kBlobDirectoryName, policy);

@@ -25,8 +25,14 @@ enum class CorruptionPolicy : std::uint8_t {
   kRebuildIndex,
 };
 
+class FileBlobDisk : public protocol::BlobDisk {
+ public:
+  // Deletes each segment whose snapshots are all after `after_id` and before `before_id`.
+  virtual void delete_segments_between(std::int64_t after_id, std::int64_t before_id) = 0;
+};
+
 // Creates `data_directory` if it is absent. Throws InputError if it holds blobs in another format version.
-std::shared_ptr<protocol::BlobDisk> open_blob_disk(const std::filesystem::path& data_directory,
-                                                   CorruptionPolicy policy = CorruptionPolicy::kQuarantineSegment);
+std::shared_ptr<FileBlobDisk> open_blob_disk(const std::filesystem::path& data_directory,
+                                             CorruptionPolicy policy = CorruptionPolicy::kQuarantineSegment);
 
 }  // namespace gridse::storage

@@ -1,6 +1,7 @@
 """A backup on a full disk deletes the estimates that have expired in the cluster."""
 
 import os
+import shutil
 import subprocess
 import tarfile
 
@@ -12,6 +13,7 @@ from .test_release_fixture import restart_with_retention
 
 CAPACITY_BYTES = 200 << 20
 RESERVED_BYTES = CAPACITY_BYTES // 10
+SEGMENT_SPAN_MS = 600_000
 NAMESPACE_COMMAND = ("unshare", "--map-root-user", "--mount")
 SCRIPT = f"""
 mkdir -p disk && mount -t tmpfs -o size={CAPACITY_BYTES} tmpfs disk && cp -r backup disk/ || exit 99
@@ -35,11 +37,15 @@ def create_backup_on_full_disk(cluster, free_bytes, output_directory):
     )
 
 
-def test_shorter_retention_frees_a_full_backup_disk(gridse_binary, run_gridse, tmp_path):
+@pytest.fixture(autouse=True)
+def extract_fixture(tmp_path):
     if subprocess.run([*NAMESPACE_COMMAND, "true"], check=False).returncode != 0:
         pytest.skip("this user cannot create a mount namespace")
     with tarfile.open(FIXTURE_DIRECTORY / "0.2.0.tar.xz") as archive:  # Its estimates are in an earlier segment.
         archive.extractall(tmp_path)
+
+
+def test_shorter_retention_frees_a_full_backup_disk(gridse_binary, run_gridse, tmp_path):
     with run_cluster(gridse_binary, tmp_path) as cluster:
         access = ("--cluster", cluster.cluster_file)
 
@@ -72,3 +78,24 @@ def test_shorter_retention_frees_a_full_backup_disk(gridse_binary, run_gridse, t
         wait_until(lambda: restored.send_request("GET", old_path).status_code == 410, "the deleted ones have expired")
         assert restored.read_estimate("latest").json()["snapshot_id"] >= expected.json()["snapshot_id"]
         run_gridse("backup", "create", tmp_path / "failed", "--cluster", restored.cluster_file)
+
+
+def test_expired_segment_of_a_failed_run_is_deleted(gridse_binary, run_gridse, tmp_path):
+    segment_directory = tmp_path / "backup/store/blobs-v3"
+    last_id = max(int(path.stem) for path in segment_directory.glob("*.blobs"))
+    unreferenced_id = last_id + SEGMENT_SPAN_MS
+    for path in list(segment_directory.glob(f"{last_id}.*")):
+        shutil.copy(path, path.with_stem(str(unreferenced_id)))
+    with run_cluster(gridse_binary, tmp_path) as cluster:
+        restart_with_retention(cluster, retention_s=1)
+
+        def has_expired():
+            access = ("--cluster", cluster.cluster_file)
+            run_gridse("replay", *access, *PRESET, "--snapshots=6", "--deadline-ms=7000", check=False)
+            retained_id = cluster.exchange_json("GET", "/v1/snapshots")["first_retained_snapshot_id"]
+            return retained_id >= unreferenced_id + SEGMENT_SPAN_MS
+
+        wait_until(has_expired, "the segment has expired")
+        assert "has no space" in create_backup_on_full_disk(cluster, RESERVED_BYTES // 10, tmp_path / "failed").stderr
+    assert not (tmp_path / f"failed/store/blobs-v3/{unreferenced_id}.blobs").exists()
+    run_gridse("backup", "verify", tmp_path / "failed")
