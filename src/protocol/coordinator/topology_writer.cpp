@@ -177,10 +177,12 @@ void TopologyWriter::index_new_versions(const TopologyRecord& head) {
   index_.discard_old_versions(head);
   index_.require_version(std::max(first_version, kInitialTopologyVersion));
   // The read comes first, because another copy of the backup may have supplied the archive.
-  if (unreadable_version_ == index_.get_next_version()) {
-    index_.skip_versions(
-        std::min(context_.omissions.find_last_lost_version(index_.get_next_version()).value_or(0), head.version() - 1),
-        context_.environment.get_monotonic_time());
+  if (unreadable_version_ == index_.get_next_version() && !probed_versions_.contains(index_.get_next_version())) {
+    if (const auto last_version = context_.omissions.find_last_lost_version(index_.get_next_version());
+        last_version && index_.get_next_version() < head.version()) {
+      spdlog::warn("skipping the lost topology versions {} to {}", index_.get_next_version(), *last_version);
+      index_.skip_versions(std::min(*last_version, head.version() - 1), context_.environment.get_monotonic_time());
+    }
   }
   const TopologyVersion next_version = index_.get_next_version();
   if (next_version > head.version() || std::exchange(is_indexing_, true)) {
@@ -202,14 +204,16 @@ void TopologyWriter::index_new_versions(const TopologyRecord& head) {
   });
 }
 
+// A readable version stays in `probed_versions_`, so that a later outage does not skip it again.
 void TopologyWriter::probe_skipped_versions() {
   for (const TopologyVersion version : index_.list_skipped_range_starts()) {
     if (!probed_versions_.insert(version).second) {
       continue;
     }
     context_.view.read_versions(version, version, [this, version](const auto& records) {
-      probed_versions_.erase(version);
-      if (!records.empty()) {
+      if (records.empty()) {
+        probed_versions_.erase(version);
+      } else {
         spdlog::info("topology version {} is readable again; rebuilding the index of request IDs", version);
         index_ = {};
         unreadable_version_.reset();

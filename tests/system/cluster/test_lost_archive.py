@@ -72,7 +72,21 @@ def test_intact_copy_restores_the_request_ids(lost_change, run_gridse, tmp_path)
     cluster, update, version = lost_change
     post_change(cluster, "new", update)
     run_gridse("backup", "restore", tmp_path / "backup", "--cluster", cluster.cluster_file)
+    log_paths = [cluster.directory / f"logs/coordinator-{index}.log" for index in range(2)]
+
+    def has_indexed_archive(path):
+        text = path.read_text()
+        return text.rfind("is readable again") >= text.rfind("skipping the lost topology versions")
+
+    wait_until(lambda: all(map(has_indexed_archive, log_paths)), "no coordinator skips the archive")
     assert post_change(cluster, "lost", update) == version
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="the record of the model's activation is in the archive")
+def test_console_can_read_the_current_model(lost_change):
+    cluster, _, _ = lost_change
+    if not cluster.send_request("GET", "/v1/models").ok:
+        raise LookupError("the activation is unreadable")
 
 
 def test_switch_telemetry_continues_from_the_current_states(telemetry_site, broker, restore_without_archive):
