@@ -107,7 +107,8 @@ void mark_paths_checked(const fs::path& directory) {
 void check_data_present(const fs::path& directory, const ClusterConfig& config) {
   const fs::path data_directory = directory / config.data_directory;
   const auto has_entry = [&](std::string_view name) { return fs::exists(data_directory / name); };
-  if (!has_entry(kNetworkFileName) && std::ranges::none_of(config.nodes, has_entry, &NodeConfig::name)) {
+  const bool has_run = fs::exists(directory / kClientFileName) || fs::exists(directory / "logs");
+  if (has_run && !has_entry(kNetworkFileName) && std::ranges::none_of(config.nodes, has_entry, &NodeConfig::name)) {
     throw InputError("the data_directory {} {}. Mount its disk, copy the cluster's data there, or correct {}",
                      data_directory.string(), fs::exists(data_directory) ? "has no data" : "does not exist",
                      (directory / kConfigFileName).string());

@@ -17,8 +17,8 @@ bool restore_relative_paths(const std::filesystem::path& directory, ClusterConfi
 // Makes restore_relative_paths keep all paths of `directory` and of its later copies.
 void mark_paths_checked(const std::filesystem::path& directory);
 
-// Throws InputError if `config.data_directory` has none of the cluster's files. All nodes share that directory, so they
-// would start a new, empty log.
+// Throws InputError if the cluster has run, but `config.data_directory` has none of its files. All nodes share that
+// directory, so they would start a new, empty log.
 void check_data_present(const std::filesystem::path& directory, const ClusterConfig& config);
 
 }  // namespace gridse::node

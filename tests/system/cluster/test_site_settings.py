@@ -106,8 +106,13 @@ def test_site_files_do_not_shorten_the_retention(
 def test_first_change_of_the_retention_needs_no_confirmation(deployment):
     client, machines = deployment
     wait_until(lambda: read_status(client).get("retention", {}).get("confirmation"), "the retention is recorded")
-    restart_machines(client, machines, lambda directory: set_retention(directory / "cluster.toml", "1h"))
-    wait_for_retention(client, "1h")
+    with client.start_replay():
+        client.wait_for_first_estimate()
+    path = f"/v1/estimates/{client.exchange_json('GET', '/v1/estimates/latest')['snapshot_id']}"
+    restart_machines(client, machines, lambda directory: set_retention(directory / "cluster.toml", "2s"))
+    wait_for_retention(client, "2s")
+    with client.start_replay():
+        wait_until(lambda: client.send_request("GET", path).status_code == 410, "the estimate has expired")
 
 
 def test_rotation_refuses_to_revert_tokens_and_telemetry(
