@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from . import harness
 from .harness import wait_until
 from .release_fixture import CHANGE_COUNT
 from .telemetry_site import PERIOD_MS
@@ -89,8 +90,11 @@ def test_console_can_read_the_current_model(lost_change):
         raise LookupError("the activation is unreadable")
 
 
-def test_switch_telemetry_continues_from_the_current_states(telemetry_site, broker, restore_without_archive):
+def test_switch_telemetry_continues_from_the_current_states(
+    telemetry_site, broker, restore_without_archive, monkeypatch
+):
     site = telemetry_site
+    monkeypatch.setattr(harness, "TIMEOUT_S", harness.TIMEOUT_S + 64 * PERIOD_MS // 1000)  # See PERIOD_OPTION.
 
     def wait_for_status(state, expected_status):
         def has_status():
