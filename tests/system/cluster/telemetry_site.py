@@ -75,6 +75,7 @@ class Link(TcpServer):
 
     `bytes_per_s` limits the rate from the server to the client. In that direction, the next
     occurrence of the short packet `packet_to_drop` is removed, and the attribute is then reset to None.
+    `packet_delay`, a packet and a duration in seconds, likewise stalls the link once before that packet.
     """
 
     def __init__(self, server_port):
@@ -82,6 +83,7 @@ class Link(TcpServer):
         self.is_up = True
         self.bytes_per_s = math.inf
         self.packet_to_drop = None
+        self.packet_delay = None
         self.is_passing = threading.Event()
         self.is_passing.set()
         super().__init__()
@@ -103,6 +105,9 @@ class Link(TcpServer):
                         return
                     if sender is server and (packet := self.packet_to_drop) and packet in data:
                         data, self.packet_to_drop = data.replace(packet, b"", 1), None
+                    if sender is server and (delay := self.packet_delay) and delay[0] in data:
+                        time.sleep(delay[1])
+                        self.packet_delay = None
                     receiver.sendall(data)
                     if sender is server and math.isfinite(self.bytes_per_s):
                         time.sleep(len(data) / self.bytes_per_s)

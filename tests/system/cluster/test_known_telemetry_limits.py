@@ -1,0 +1,103 @@
+"""Expected failures: readings and switch states that the gateways could have used, but that no estimate has."""
+
+import contextlib
+import json
+import time
+
+import pytest
+
+from .harness import wait_until
+from .phasor_unit import FRAME_INTERVAL_MS, TEST_MODE, PhasorUnit
+from .telemetry_site import GATEWAY_INDICES, PERIOD_MS, get_time_ms, run_periodically, sleep_until
+
+BACKLOG_DURATION_MS = 300
+SLOW_INTERVAL_MS = 4 * PERIOD_MS
+STALL_DURATION_S = 1
+
+
+def check_sensor(readings, sensor_id):
+    if sensor_id not in readings:
+        raise LookupError(f"the estimate has no reading of sensor {sensor_id}")
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="a delayed value ends the previous hold and is not used")
+def test_value_that_is_delayed_at_every_snapshot_is_held(telemetry_site, broker):
+    site = telemetry_site
+    site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900"])
+    links = [site.insert_link(index) for index in GATEWAY_INDICES]
+
+    def publish_delayed_power(time_ms):
+        for link in links:
+            link.is_passing.clear()
+        broker.publish_json("load", {"p": 100 + time_ms // PERIOD_MS % 10})
+        sleep_until(time_ms + BACKLOG_DURATION_MS // 2)
+        for link in links:
+            link.is_passing.set()
+
+    with run_periodically(PERIOD_MS, publish_delayed_power, offset_ms=-BACKLOG_DURATION_MS // 2):
+        time.sleep(3 * PERIOD_MS / 1000)
+        for _ in range(10):
+            check_sensor(site.read_next_readings(), site.meters[0])
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="each block waits for two unanswered requests for CFG-3")
+def test_slow_pmu_delivers_after_a_fallback_to_configuration_2(telemetry_site):
+    site = telemetry_site
+    unit = site.exit_stack.enter_context(contextlib.closing(PhasorUnit()))
+    sensor_id = site.add_voltage_sensor(site.nodes[1])
+
+    def send_block(time_ms):
+        unit.status = TEST_MODE if time_ms % SLOW_INTERVAL_MS else 0
+        unit.send_voltage(time_ms, 20_000)
+
+    site.exit_stack.enter_context(run_periodically(FRAME_INTERVAL_MS, send_block))
+    source = ("[sources.pdc]", 'protocol = "c37.118"', f'address = "127.0.0.1:{unit.port}"', "stream_id = 9")
+    site.start_gateways([f"pdc/1#V,{sensor_id},V"], *source, "configuration = 3", "timeout_ms = 2000")
+    for _ in range(3):
+        snapshot_id = (get_time_ms() // SLOW_INTERVAL_MS + 2) * SLOW_INTERVAL_MS
+        sleep_until(snapshot_id)
+        if readings := site.read_readings(snapshot_id):
+            check_sensor(readings, sensor_id)
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="a starting gateway merges the changes of a log page")
+def test_rolling_restart_keeps_a_held_power_from_between_two_changes(telemetry_site, broker):
+    site = telemetry_site
+    site.start_gateways([f"meters/load#p,{site.meters[-1]},kW,900"])
+    for status in (0, 1):
+        site.enter_status(status)
+        site.read_next_readings()
+    broker.publish_json("load", {"p": 100, "time_ms": get_time_ms()}, retain=True)
+    update = {"sym_load": [{"id": site.loads[site.nodes[1]], "status": 0}]}
+    site.cluster.exchange_json("POST", "/v1/topology/changes", json={"request_id": "other-load", "update": update})
+    site.wait_for_power(site.meters[-1], 100, count=2)
+    for index in GATEWAY_INDICES:
+        site.restart_gateway(index)
+    check_sensor({sensor_id for _ in range(3) for sensor_id in site.read_next_readings()}, site.meters[-1])
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="the audit attributes the stall to the message's size")
+def test_dropped_state_is_fetched_after_a_stall_of_a_fast_link(telemetry_site, broker):
+    site = telemetry_site
+
+    def encode_packet(document, *, is_retained):
+        body = b"\0\3bay" + json.dumps(document).encode()
+        return bytes([0x30 | is_retained, len(body) % 128 + 128, len(body) // 128]) + body
+
+    closed_state = {"s": "closed", "time_ms": get_time_ms(), "other": "x" * 1200}
+    broker.publish_json("bay", closed_state, retain=True)
+    site.start_gateways([f"meters/bay#s,{site.breaker},from_status"])
+    links = [site.insert_link(index) for index in GATEWAY_INDICES]
+    site.read_next_readings()
+    for link in links:
+        link.packet_delay = (encode_packet(closed_state, is_retained=True), STALL_DURATION_S)
+    wait_until(lambda: not any(link.packet_delay for link in links), "both links have stalled")
+    site.read_next_readings()
+    # An overloaded machine can cause a gap, whose fetch reveals one drop.
+    for state, status in (("open", 0), ("closed", 1), ("open", 0)):
+        document = closed_state | {"s": state, "time_ms": get_time_ms()}
+        for link in links:
+            link.packet_to_drop = encode_packet(document, is_retained=False)
+        broker.publish_json("bay", document, retain=True)
+        if not any(site.read_next_readings() and site.read_logged_statuses()[-1:] == [status] for _ in range(5)):
+            raise LookupError(f"the dropped state {state!r} is not logged after 5 estimates")
