@@ -127,3 +127,43 @@ def test_start_without_the_data_disk_creates_no_empty_cluster(start_cluster, run
     assert f"{mount_point} does not exist" in run_gridse(*command, check=False).stderr
     (mount_point / "lost+found").mkdir(parents=True)
     assert f"{mount_point} has no data" in run_gridse(*command, check=False).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="empty or shared logs show no run since the copy")
+@pytest.mark.parametrize("are_logs_linked", [False, True])
+def test_upgrade_keeps_edited_paths_that_have_been_in_use(start_cluster, run_gridse, tmp_path, are_logs_linked):
+    cluster = start_cluster("--workers", 2)
+    cluster.stop_process()
+    path, copy = cluster.directory / "cluster.toml", shutil.copytree(cluster.directory, tmp_path / "copy")
+    expected = re.sub(r"(?m)^(data_directory|network) = '", rf"\g<0>{copy}/", path.read_text())
+    path.write_text(expected)
+    log_directory = cluster.directory / "logs"
+    if are_logs_linked:
+        shutil.rmtree(log_directory)
+        log_directory.symlink_to(copy / "logs")
+    start_cluster().stop_process()
+    if not are_logs_linked:
+        for log_path in log_directory.iterdir():
+            log_path.write_text("")  # As logrotate's copytruncate does.
+    (cluster.directory / "paths_checked").unlink()  # Release 0.2.0 did not write it.
+    # The mismatch of --period-ms ends the command after it has selected the data_directory.
+    process = run_gridse("up", "--data-dir", cluster.directory, "--period-ms", 123, check=False)
+    shutil.rmtree(copy / "data")
+    if f"instead of the data_directory {copy}/data" in process.stderr:
+        pytest.fail(process.stderr)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="paths_checked outlasts the checked cluster.toml")
+def test_copy_uses_its_own_data_after_a_rollback_and_a_second_upgrade(start_cluster, tmp_path):
+    original = start_cluster("--workers", 2)
+    original.stop_process()
+    write_absolute_paths(original.directory)
+    path = original.directory / "cluster.toml"
+    saved_text = path.read_text()
+    start_cluster().stop_process()
+    path.write_text(saved_text)
+    start_cluster().stop_process()
+    copy = shutil.copytree(original.directory, tmp_path / "copy")
+    start_cluster(name="copy")
+    if f"data_directory = '{original.directory}/data'" in (copy / "cluster.toml").read_text():
+        pytest.fail(f"the copy runs on {original.directory}/data")

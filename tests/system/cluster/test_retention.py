@@ -57,3 +57,16 @@ def test_first_start_after_an_upgrade_does_not_shorten_the_retention(start_clust
     for _ in range(2):
         start_cluster("--retention", "1h").stop_process()
         assert "retention = '365d'" in (cluster.directory / "cluster.toml").read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an empty retention_option makes the option new")
+def test_start_without_the_option_after_an_upgrade_protects_the_retention(start_cluster):
+    cluster = start_cluster("--workers", 2, "--retention", "1h")
+    cluster.stop_process()
+    (cluster.directory / "retention_option").unlink()  # Release 0.2.0 did not record the option.
+    path = cluster.directory / "cluster.toml"
+    path.write_text(path.read_text().replace("retention = '1h'", "retention = '365d'"))
+    start_cluster().stop_process()
+    start_cluster("--retention", "1h").stop_process()
+    if "retention = '365d'" not in path.read_text():
+        pytest.fail("the repeated --retention 1h has replaced the edited retention 365d")
