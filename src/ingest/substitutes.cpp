@@ -101,9 +101,8 @@ std::optional<LabelledValue> Substitutes::find_held_value(Index point_index, std
   const auto later_record = std::ranges::upper_bound(records, snapshot_id, {}, &Record::time_ms);
   if (later_record == records.begin()) return std::nullopt;
   const Record& record = *std::prev(later_record);
-  // A later value that has waited may be from before the snapshot.
-  if (later_record != records.end() && later_record->confirmation_time_ms <= snapshot_id &&
-      later_record->value != record.value) {
+  // A later withdrawal that has waited may be from before the snapshot.
+  if (later_record != records.end() && later_record->confirmation_time_ms <= snapshot_id && !later_record->value) {
     return std::nullopt;
   }
   const auto [switching_start_ms, switching_end_ms] = history.last_switching;

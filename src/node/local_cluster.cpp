@@ -266,13 +266,14 @@ void run_local_cluster(const LocalClusterOptions& options) {
   }
   const DirectoryLock lock(directory);
   net::EventLoop loop;
-  if (const auto network_json = read_requested_network(loop, options); fs::exists(config_path)) {
+  const bool is_resumed = fs::exists(config_path);
+  if (const auto network_json = read_requested_network(loop, options); is_resumed) {
     resume_cluster(options, network_json);
   } else {
     create_cluster(options, network_json.value());
   }
   mark_paths_checked(directory);
-  if (const fs::path path = directory / kRetentionOptionFileName; options.retention || !fs::exists(path)) {
+  if (const fs::path path = directory / kRetentionOptionFileName; options.retention || !is_resumed) {
     write_file_atomically(path, options.retention.value_or(""), {.is_durable = true});
   }
 

@@ -30,12 +30,18 @@ bool is_edited_since_last_run(const fs::path& directory, const fs::path& data_di
 }
 
 // The nodes append to the logs of the directory that `gridse up` was given, wherever their data is.
-bool has_run_since_copy(const fs::path& copy, const fs::path& original, const ClusterConfig& config) {
-  return std::ranges::any_of(config.nodes, [&](const NodeConfig& node) {
+// An empty, absent or shared log proves nothing.
+bool may_have_run_since_copy(const fs::path& copy, const fs::path& original, const ClusterConfig& config) {
+  bool has_copied_log = false;
+  for (const NodeConfig& node : config.nodes) {
     const fs::path log_path = fs::path("logs") / (node.name + ".log");
-    return fs::exists(copy / log_path) &&
-           !(fs::exists(original / log_path) && read_file(original / log_path).starts_with(read_file(copy / log_path)));
-  });
+    if (!fs::exists(copy / log_path)) continue;
+    if (!fs::exists(original / log_path) || !read_file(original / log_path).starts_with(read_file(copy / log_path))) {
+      return true;
+    }
+    has_copied_log |= !fs::is_empty(copy / log_path) && !fs::equivalent(copy / log_path, original / log_path);
+  }
+  return !has_copied_log;
 }
 
 }  // namespace
@@ -43,8 +49,10 @@ bool has_run_since_copy(const fs::path& copy, const fs::path& original, const Cl
 bool restore_relative_paths(const fs::path& directory, ClusterConfig& config) {
   const fs::path own_data_directory = ClusterConfig().data_directory;
   const fs::path original = config.data_directory.parent_path();
+  std::error_code error;
+  const bool names_own_data = fs::equivalent(original, directory, error);
   // Any other absolute paths are the operator's own.
-  if (fs::exists(directory / kMarkerFileName) || config.data_directory.is_relative() ||
+  if ((fs::exists(directory / kMarkerFileName) && !names_own_data) || config.data_directory.is_relative() ||
       config.data_directory.filename() != own_data_directory ||
       config.network_path != config.data_directory / kNetworkFileName || !fs::exists(directory / own_data_directory)) {
     return false;
@@ -66,9 +74,11 @@ bool restore_relative_paths(const fs::path& directory, ClusterConfig& config) {
     if (is_same_cluster && is_edited_since_last_run(directory, config.data_directory)) {
       return false;
     }
-    if (is_same_cluster && has_run_since_copy(directory, original, config)) {
+    if (is_same_cluster && may_have_run_since_copy(directory, original, config)) {
       throw InputError(
-          "{0} is a copy of {1} and has run on the data in {2}, so its own {3} is outdated. Replace {3} with a copy of "
+          "{0} is a copy of {1}. If it has run on the data in {2}, which its logs do not rule out, its own {3} is "
+          "outdated. "
+          "Replace {3} with a copy of "
           "{2}, or keep it to continue from the time of the copy; then delete the prefix {1}/ from the paths in {4}. "
           "To keep using {2} instead, delete {5}",
           directory.string(), original.string(), config.data_directory.string(),

@@ -129,7 +129,6 @@ def test_start_without_the_data_disk_creates_no_empty_cluster(start_cluster, run
     assert f"{mount_point} has no data" in run_gridse(*command, check=False).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="empty or shared logs show no run since the copy")
 @pytest.mark.parametrize("are_logs_linked", [False, True])
 def test_upgrade_keeps_edited_paths_that_have_been_in_use(start_cluster, run_gridse, tmp_path, are_logs_linked):
     cluster = start_cluster("--workers", 2)
@@ -153,8 +152,13 @@ def test_upgrade_keeps_edited_paths_that_have_been_in_use(start_cluster, run_gri
         pytest.fail(process.stderr)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="paths_checked outlasts the checked cluster.toml")
-def test_copy_uses_its_own_data_after_a_rollback_and_a_second_upgrade(start_cluster, tmp_path):
+OUTDATED_MARKER = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="paths_checked outlasts the checked cluster.toml"
+)
+
+
+@pytest.mark.parametrize("starts_original", [True, pytest.param(False, marks=OUTDATED_MARKER)])
+def test_copy_uses_its_own_data_after_a_rollback_and_a_second_upgrade(start_cluster, tmp_path, starts_original):
     original = start_cluster("--workers", 2)
     original.stop_process()
     write_absolute_paths(original.directory)
@@ -162,7 +166,8 @@ def test_copy_uses_its_own_data_after_a_rollback_and_a_second_upgrade(start_clus
     saved_text = path.read_text()
     start_cluster().stop_process()
     path.write_text(saved_text)
-    start_cluster().stop_process()
+    if starts_original:
+        start_cluster().stop_process()
     copy = shutil.copytree(original.directory, tmp_path / "copy")
     start_cluster(name="copy")
     if f"data_directory = '{original.directory}/data'" in (copy / "cluster.toml").read_text():

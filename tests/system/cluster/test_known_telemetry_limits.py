@@ -20,7 +20,6 @@ def check_sensor(readings, sensor_id):
         raise LookupError(f"the estimate has no reading of sensor {sensor_id}")
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="a delayed value ends the previous hold and is not used")
 def test_value_that_is_delayed_at_every_snapshot_is_held(telemetry_site, broker):
     site = telemetry_site
     site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900"])

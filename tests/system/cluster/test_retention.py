@@ -59,7 +59,6 @@ def test_first_start_after_an_upgrade_does_not_shorten_the_retention(start_clust
         assert "retention = '365d'" in (cluster.directory / "cluster.toml").read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an empty retention_option makes the option new")
 def test_start_without_the_option_after_an_upgrade_protects_the_retention(start_cluster):
     cluster = start_cluster("--workers", 2, "--retention", "1h")
     cluster.stop_process()
