@@ -25,3 +25,20 @@ Release 0.2.0 (22e56d9) and 7d01771 ran alternately, three times each, on an idl
 
 The waits differ by less than the runs of one commit do. The median CPU time is 7 to 8% higher, and the memory 5%. Under field conditions the consensus
 nodes take 132 to 143 ms of that time instead of 111 to 125. Their [mutual TLS](bug-unauthenticated-etcd.md) is the likely cause, but was not timed alone.
+
+## After the alarms' new rule
+
+The same method, with `--conditions field --switch-every 5` and 120 snapshots.
+
+| | 22e56d9 | 2731b42a |
+|---|---|---|
+| Hits | 120, 120, 120 | 120, 120, 120 |
+| Wait: p50, ms | 57.0, 59.4, 62.2 | 67.6, 64.2, 69.9 |
+| Maximum, ms | 286, 294, 298 | 295, 288, 296 |
+| CPU ms per snapshot | 623, 658, 677 | 1,015, 970, 1,082 |
+| Of that, gateways | 124, 130, 135 | 425, 412, 469 |
+| Memory, MB | 1,341, 1,363, 1,363 | 1,695, 1,676, 1,600 |
+| RMS error, pu | 6.8e-4 | 7.0e-4 |
+
+The deadline holds, but the median CPU time is 54% higher and the memory 23%, mostly on the gateways. The [exposure of alarms](alarm-exposure.md) is the likely cause, and was not timed alone.
+In two runs the gateways were still busy after the last snapshot, so at this period of 250 ms the alarms' evaluation probably lags.
