@@ -174,16 +174,24 @@ def test_switching_follows_the_log_without_an_estimate(console, cluster):
 
 
 def test_escape_does_not_close_the_dialog_of_a_pending_change(console):
-    routes = []
-    console.page.route("**/v1/topology/changes", lambda route: routes.append(route))
+    # A hedge that page.route held could reach the cluster when the route is removed, and open the line for later tests.
+    console.page.evaluate("""() => {
+        const sendRequest = window.fetch;
+        const refusal = new Promise((resolve) => (window.refuseChanges = resolve));
+        window.fetch = async (url, options) => {
+            if (options.method !== "POST") return sendRequest(url, options);
+            window.isChangePending = true;
+            return Response.json({ detail: await refusal }, { status: 400 });
+        };
+    }""")
     console.search_element(str(NETWORK.lines[1]))
     get_switch_row(console, NETWORK.lines[1]).get_by_role("button", name="Set open").click()
     console.click_button("Confirm")
-    wait_until(lambda: console.mode.is_visible() and routes, "the request is pending")
+    wait_until(lambda: console.page.evaluate("window.isChangePending"), "the request is pending")
     for _ in range(3):
         console.page.keyboard.press("Escape")
         console.page.wait_for_timeout(100)
-    routes[0].fulfill(status=400, json={"detail": "test refusal"})
+    console.page.evaluate("window.refuseChanges('test refusal')")
     expect(console.dialog).to_contain_text("The change was refused: test refusal")
     console.page.keyboard.press("Escape")
     expect(console.dialog).to_be_hidden()
