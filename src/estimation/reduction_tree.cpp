@@ -7,6 +7,7 @@
 #include "common/input_error.h"
 #include "estimation/error_model/constants.h"
 #include "estimation/level/level.h"
+#include "estimation/report/metered_overloads.h"
 #include "estimation/substation_solver.h"
 
 namespace gridse::estimation {
@@ -102,13 +103,14 @@ void close_stale_boundaries(Problem& problem, std::span<const Id> stale_bus_ids)
   }
 }
 
-Problem sweep_factors(std::span<const BorderFactor* const> factors, PartitionCache& partitions) {
+}  // namespace
+
+Problem Reduction::sweep_factors(std::span<const BorderFactor* const> factors, PartitionCache& partitions) {
   Problem problem = stack_factors(factors);
-  run_sweeps(problem, partitions.get_partition(problem, Scope::kLocal));
+  local_partition_ = partitions.get_partition(problem, Scope::kLocal);
+  run_sweeps(problem, local_partition_);
   return problem;
 }
-
-}  // namespace
 
 Reduction::Reduction(std::span<const BorderFactor* const> factors, std::span<const Id> stale_bus_ids) {
   PartitionCache partitions;
@@ -130,6 +132,7 @@ std::vector<Correction> Reduction::expand_correction(const Correction& correctio
                      get_factor().rows.size());
   }
   LevelSolution solution = level_->solve(correction);
+  add_metered_border_powers(level_->get_problem(), local_partition_, solution);
   std::vector<Correction> corrections(level_->get_problem().children.size());
   for (std::size_t child = 0; child < corrections.size(); ++child)
     corrections[child] = solution.take_correction(level_->get_problem(), child);

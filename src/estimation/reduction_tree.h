@@ -9,6 +9,8 @@ namespace gridse::estimation {
 
 class Level;
 class PartitionCache;
+struct Partition;
+struct Problem;
 
 // A level that has only the factors of its children.
 class Reduction {
@@ -23,6 +25,10 @@ class Reduction {
   [[nodiscard]] std::vector<Correction> expand_correction(const Correction& correction) const;
 
  private:
+  // Sets local_partition_.
+  Problem sweep_factors(std::span<const BorderFactor* const> factors, PartitionCache& partitions);
+
+  std::shared_ptr<const Partition> local_partition_;
   std::shared_ptr<const Level> level_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "estimation/error_model/constants.h"
 #include "estimation/level/level.h"
+#include "estimation/report/metered_overloads.h"
 
 namespace gridse::estimation {
 namespace {
@@ -62,6 +63,7 @@ std::vector<Correction> solve_substation(std::span<const BorderFactor* const> fa
 
   const Level level(std::move(problem), partition);
   LevelSolution solution = level.solve({});
+  add_metered_border_powers(level.get_problem(), partition, solution);
   turn_to_references(level.get_problem(), solution.variables);
   std::vector<Correction> corrections(factors.size());
   for (std::size_t child = 0; child < factors.size(); ++child)

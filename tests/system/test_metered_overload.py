@@ -1,10 +1,12 @@
 """An overload that only one meter shows exceeds the loading limit by the alarms' default `significance_sigmas`."""
 
 import copy
+from itertools import pairwise
 
 import numpy as np
 import pytest
 
+from gridse_check.network_builder import NetworkBuilder
 from gridse_check.reference.dataset import apply_update
 from gridse_check.simulation import PowerFlow
 from small_networks import Feeder, find_element
@@ -72,9 +74,17 @@ def test_overload_of_a_head_branch_that_one_meter_shows_is_significant(case):
     assert head["loading"] - SIGNIFICANCE_SIGMAS * head["loading_sigma"] > 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the prior widens the voltages or rejects the meter")
 def test_fourfold_overload_that_one_meter_shows_is_significant(case):
     assert_overload_is_significant(case, CustomerFeeder(), 4)
+
+
+def test_threefold_overload_with_a_low_specified_power_is_significant(case):
+    assert_overload_is_significant(case, CustomerFeeder(specified_loading=0.5), 2.9)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the prior rejects the meter")
+def test_sixfold_overload_that_one_meter_shows_is_significant(case):
+    assert_overload_is_significant(case, CustomerFeeder("sym_gen"), 6)
 
 
 def estimate_shared_overload(case, meter_count, total_load, specified_load=0.5):
@@ -159,5 +169,62 @@ def test_high_reading_that_a_voltage_contradicts_is_no_significant_overload(case
     find_element(network, feeder.meter).update(p_measured=1.8 * 0.96 * RATING, q_measured=1.8 * 0.28 * RATING)
 
     loading, sigma = feeder.estimate_loading(case, network)
+
+    assert loading is None or loading - SIGNIFICANCE_SIGMAS * sigma < 1
+
+
+class TiedFeeders(NetworkBuilder):
+    """Two metered feeders without a flow sensor. A customer at their tie overloads the branch `branch_name` by 25%."""
+
+    def __init__(self, branch_name):
+        super().__init__()
+        high_node, busbar = self.add_node(110e3), self.add_node()
+        self.add_source(high_node)
+        self.add_voltage_sensor(busbar)
+        self.branches = {"transformer": self.add_transformer(high_node, busbar, 2e7)}
+        ends = []
+        for name in ("own", "other"):
+            nodes = [busbar, *(self.add_node() for _ in range(70))]
+            lines = [self.add_line(*pair, 0.05, i_n=400) for pair in pairwise(nodes)]
+            for node in nodes[1:]:
+                self.add_power_sensor(self.add_load(node, 5e3 + 1e3j), 100)
+            self.branches |= {f"{name}_head": lines[0], f"{name}_line": lines[30]}
+            ends.append(nodes[-1])
+        self.branches["tie"] = self.add_line(*ends, 0.05, to_status=0, i_n=400)
+        self.overloaded_branch = self.branches[branch_name]
+        rating = {"transformer": {"sn": 4.15e6}, "tie": {"i_n": 47}}.get(branch_name, {"i_n": 53})
+        self.elements[self.overloaded_branch].update(rating)
+        self.customer = self.add_load(ends[0], 1e6 + 3e5j)
+        self.meter = self.add_power_sensor(self.customer, 2e4)
+
+    def simulate_snapshot(self, customer_power=4e6 + 1.2e6j):
+        switching = {"line": [{"id": self.branches["tie"], "to_status": 1}]}
+        load = {"id": self.customer, "p_specified": customer_power.real, "q_specified": customer_power.imag}
+        return PowerFlow(apply_update(self.dataset, switching | {"sym_load": [load]})).simulate_readings() | switching
+
+    def estimate_loading(self, case, snapshot):
+        case.tolerances = {"sensor_fault": 0.01}
+        case.write_files(self.dataset, [snapshot])
+        branch = case.estimate_files()[0].elements[self.overloaded_branch]
+        return branch.get("loading"), branch.get("loading_sigma")
+
+
+@pytest.mark.parametrize("branch_name", ["tie", "own_head", "own_line", "other_head", "other_line", "transformer"])
+def test_overload_that_one_meter_shows_is_significant_in_tied_feeders(case, branch_name):
+    grid = TiedFeeders(branch_name)
+
+    loading, sigma = grid.estimate_loading(case, grid.simulate_snapshot())
+
+    assert loading == pytest.approx(1.25, abs=0.07)
+    assert loading - SIGNIFICANCE_SIGMAS * sigma > 1
+
+
+def test_high_reading_that_the_flow_of_another_feeder_contradicts_is_no_significant_overload(case):
+    grid = TiedFeeders("tie")
+    grid.add_power_sensor(grid.branches["other_line"], 2e4)
+    snapshot = grid.simulate_snapshot(customer_power=1e6 + 3e5j)
+    find_element(snapshot, grid.meter).update(p_measured=4e6, q_measured=1.2e6)
+
+    loading, sigma = grid.estimate_loading(case, snapshot)
 
     assert loading is None or loading - SIGNIFICANCE_SIGMAS * sigma < 1

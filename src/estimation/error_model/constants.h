@@ -25,9 +25,9 @@ inline constexpr double kDefaultLoadSpread = 1;
 inline constexpr double kSmallestLoadSpread = 0.25;
 // The standard deviation of the difference between the level of one section's loads and that of its feeder's.
 inline constexpr double kSectionLevelSigma = 0.15;
-// Equipment carries the first multiple of its rating in an emergency, and none carries the second for long.
-inline constexpr double kEmergencyLoading = 2;
+// No equipment carries the first multiple of its rating for long. Above the second, protection trips within seconds.
 inline constexpr double kHighestLoading = 3;
+inline constexpr double kHighestMeteredLoading = 5;
 // An appliance with a larger multiple of its specified power is no evidence of an overload.
 inline constexpr double kLargestLoadRatio = 20;
 // The largest change of a voltage that a wrong tap, a bad joint or another error of the model causes.
@@ -58,7 +58,7 @@ inline constexpr double kNegligibleFaultOdds = 0.05;
 // The highest odds of a fault that a physically possible reading has before any other reading contradicts it.
 // A contradiction that leaves both readings in doubt has a likelihood ratio of about 1.6, which then rejects it.
 inline constexpr double kHighestPriorOdds = 0.75;
-// The same up to kEmergencyLoading. They leave the error bars narrow enough for an overload to be significant.
+// The same for evidence of an overload. They leave the error bars narrow enough for it to be published.
 inline constexpr double kPlausibleOdds = 0.05;
 // An explanation that no independent reading refutes stays within this many standard deviations of the estimate.
 inline constexpr double kAlternativeSigmaCount = 4.5;

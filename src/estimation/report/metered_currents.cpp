@@ -33,9 +33,7 @@ double compute_squared_power(const Row& row, Vector2 power) {
 
 // Whether `row` is a used reading above its prior or its capacity that counts as evidence of an overload.
 bool shows_high_power(const RowSource& source, const Row& row, const Verdict& verdict) {
-  return verdict.is_used && can_show_overload(source, row) &&
-         compute_squared_power(row, row.value) >
-             std::min<double>(compute_squared_power(row, row.fallback), square(row.capacity));
+  return verdict.is_used && can_show_overload(source, row) && is_high_reading(row);
 }
 
 void add_injections(const FeederTree& tree, const Alternatives& alternatives, const ZoneSolution& zone,
@@ -81,6 +79,11 @@ double compute_current_sigma(const FeederTree::Vertex& vertex, const InjectionSu
 }
 
 }  // namespace
+
+bool is_high_reading(const Row& row) {
+  return compute_squared_power(row, row.value) >
+         std::min<double>(compute_squared_power(row, row.fallback), square(row.capacity));
+}
 
 bool can_show_overload(const RowSource& source, const Row& row) {
   if (row.kind != RowKind::kInjection || source.sensor == kNoIndex || source.is_faulty) return false;

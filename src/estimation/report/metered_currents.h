@@ -7,6 +7,9 @@
 
 namespace gridse::estimation {
 
+// Whether the reading of the injection `row` is above its prior or its capacity.
+bool is_high_reading(const Row& row);
+
 // Whether `row` is the injection of a meter that neither the calibration nor its specified power discredits.
 bool can_show_overload(const RowSource& source, const Row& row);
 

@@ -13,17 +13,69 @@ constexpr double kUnknownFlowSigma = 10;
 // The estimate of a flow at a boundary includes this feeder's rows. This factor limits how much they count twice.
 constexpr double kBoundarySigmaFactor = 2;
 
+// Returns the root of the second moment of `power` about the estimate, as a current.
+double compute_metered_sigma(const MeteredPower& power, const VariableSolution& current,
+                             const VariableSolution& voltage) {
+  const double magnitude = compute_magnitude(current.value);
+  const double voltage_magnitude = compute_magnitude(voltage.value);
+  return std::sqrt(square(power.sigma) + square(power.magnitude - (voltage_magnitude * magnitude)) +
+                   square(magnitude * voltage.magnitude_sigma)) /
+         voltage_magnitude;
+}
+
+MeteredPower compute_metered_power(const VariableSolution& current, const VariableSolution& voltage) {
+  const double voltage_magnitude = compute_magnitude(voltage.value);
+  const MeteredPower power{static_cast<float>(voltage_magnitude * current.magnitude_sigma),
+                           static_cast<float>(voltage_magnitude * compute_magnitude(current.value))};
+  return std::isfinite(power.sigma + power.magnitude) ? power : MeteredPower();
+}
+
+// Returns the standard deviation of a boundary's current, without the fault terms that a higher level has omitted.
+double compute_boundary_sigma(std::span<const Term> terms, std::span<const VariableSolution> variables) {
+  const VariableSolution& current = variables[terms.back().variable];
+  return std::min(current.magnitude_sigma,
+                  compute_metered_sigma(current.evidence.metered_power, current, variables[terms[0].variable]));
+}
+
+Vector2 compute_boundary_flow(std::span<const Term> terms, std::span<const VariableSolution> variables) {
+  Complex current;
+  for (const Term& term : terms) current += term.coefficient * variables[term.variable].value;
+  return to_vector(variables[terms[0].variable].value * std::conj(current));
+}
+
+void set_estimated_flow(std::span<const Term> terms, std::span<const VariableSolution> variables, Row& boundary) {
+  boundary.value = compute_boundary_flow(terms, variables);
+  const double sigma = kBoundarySigmaFactor * compute_boundary_sigma(terms, variables);
+  boundary.total_variance = boundary.variance = Vector2{} + square(std::max(sigma, kBalanceFloor * boundary.capacity));
+}
+
+std::span<const Term> get_terms(const ZoneSolution& zone, const RowSource& source) {
+  return std::span(zone.circuit->terms).subspan(source.first_term, source.term_count);
+}
+
 void set_boundary_prior(const FeederTree& tree, const RowSource& source, const ZoneSolution* solution, Row& row) {
-  double sigma = kUnknownFlowSigma * row.capacity;
   if (solution != nullptr && tree.vertices[tree.bus_vertices[solution->zone][source.bus]].parent != kNoIndex) {
-    const auto terms = std::span(solution->circuit->terms).subspan(source.first_term, source.term_count);
-    Complex current;
-    for (const Term& term : terms) current += term.coefficient * solution->variables[term.variable].value;
-    row.value = to_vector(solution->variables[terms[0].variable].value * std::conj(current));
-    sigma = std::max(kBoundarySigmaFactor * solution->variables[terms.back().variable].magnitude_sigma,
-                     kBalanceFloor * row.capacity);
+    set_estimated_flow(get_terms(*solution, source), solution->variables, row);
+  } else {
+    row.total_variance = row.variance = Vector2{} + square(kUnknownFlowSigma * row.capacity);
   }
-  row.total_variance = row.variance = Vector2{} + square(sigma);
+}
+
+// The voltage level is fixed at the linearization point, which must therefore have the estimated flows at the borders.
+void center_boundary_priors(std::span<const ZoneSolution> solutions, Problem& problem) {
+  for (const Child* next = problem.children.data(); const ZoneSolution& zone : solutions) {
+    for (const Index* index = (next++)->rows.data(); const RowSource& source : zone.circuit->rows) {
+      if (source.kind == RowKind::kBoundary && *index != kNoIndex)
+        problem.rows[*index].value = compute_boundary_flow(get_terms(zone, source), zone.variables);
+      ++index;
+    }
+  }
+}
+
+bool is_in_doubt(const Row& row) { return row.is_rejected() || sum_entries(row.suspected_error_squares) > 0; }
+
+Vector2 compute_trusted_variance(const Row& meter) {
+  return compute_injection_variance(meter, compute_added_probability(meter, meter.fault_probability));
 }
 
 // Returns the power at the to end of each closed and energized branch, by position in `zones` and then by branch.
@@ -35,12 +87,9 @@ std::vector<std::vector<MeteredPower>> solve_branch_powers(const SweptZones& zon
     powers.emplace_back(circuit.branch_variables.size());
     for (const RowSource& source : circuit.rows) {
       if (source.kind != RowKind::kDrop || source.branch == kNoIndex) continue;
-      const double voltage =
-          compute_magnitude(solution.variables[child.variables[circuit.bus_variables[source.bus]]].value);
-      const VariableSolution& current = solution.variables[child.variables[circuit.branch_variables[source.branch]]];
-      const MeteredPower power{static_cast<float>(voltage * current.magnitude_sigma),
-                               static_cast<float>(voltage * compute_magnitude(current.value))};
-      if (std::isfinite(power.sigma + power.magnitude)) powers.back()[source.branch] = power;
+      powers.back()[source.branch] =
+          compute_metered_power(solution.variables[child.variables[circuit.branch_variables[source.branch]]],
+                                solution.variables[child.variables[circuit.bus_variables[source.bus]]]);
     }
   }
   return powers;
@@ -57,6 +106,7 @@ std::vector<std::vector<MeteredPower>> estimate_metered_powers(const SweptZones&
   for (const Level& zone : zones.levels)
     factors.push_back(&stacked_zones.emplace_back(defer_all_rows(zone.get_problem())));
   Problem problem = stack_factors(factors);
+  center_boundary_priors(solutions, problem);
   const auto partition = std::make_shared<const Partition>(problem, Scope::kLocal);
   run_sweeps(problem, partition);
   std::ranges::fill(problem.level_sigmas, kFixedLevelSigma);
@@ -68,10 +118,9 @@ std::vector<std::vector<MeteredPower>> estimate_metered_powers(const SweptZones&
       Row& row = problem.rows[index];
       if (row.kind == RowKind::kBoundary) {
         set_boundary_prior(model.tree, source, solutions.empty() ? nullptr : &solutions[child], row);
-      } else if (can_show_overload(source, row) && !row.is_rejected() &&
-                 sum_entries(row.suspected_error_squares) == 0 &&
+      } else if (can_show_overload(source, row) && !is_in_doubt(row) &&
                  !alternatives.shifts_voltage(model.tree.bus_vertices[zone][source.bus])) {
-        row.total_variance = compute_injection_variance(row, compute_added_probability(row, row.fault_probability));
+        row.total_variance = compute_trusted_variance(row);
       }
     }
   }
@@ -79,12 +128,20 @@ std::vector<std::vector<MeteredPower>> estimate_metered_powers(const SweptZones&
 }
 
 // Returns by vertex the variance that the meters' fault probabilities add to the injections of its subtree.
-std::vector<double> sum_fault_variances(const FeederTree& tree, std::span<const ZoneSolution> solutions) {
+std::vector<double> sum_fault_variances(const FeederModel& model, std::span<const ZoneSolution> solutions) {
+  const FeederTree& tree = model.tree;
   std::vector<double> sums(tree.vertices.size());
   for (const ZoneSolution& zone : solutions) {
     for (std::size_t index = 0; index < zone.rows.size(); ++index) {
       const Row& row = zone.rows[index];
       const RowSource& source = zone.circuit->rows[index];
+      if (row.kind == RowKind::kBoundary && !tree.vertices[tree.bus_vertices[zone.zone][source.bus]].is_owned) {
+        const auto terms = get_terms(zone, source);
+        const double variance = square(zone.variables[terms.back().variable].magnitude_sigma) -
+                                square(compute_boundary_sigma(terms, zone.variables));
+        // One meter of another feeder can move the flows at all borders together.
+        sums[tree.bus_vertices[zone.zone][source.bus]] += static_cast<double>(model.borders.size()) * variance;
+      }
       if (!can_show_overload(source, row) || !zone.verdicts[index].is_used) continue;
       const Vector2 variance = compute_injection_variance(row, zone.verdicts[index].fault_probability);
       sums[tree.bus_vertices[zone.zone][source.bus]] +=
@@ -107,13 +164,8 @@ struct Overload {
   double excess_current = 0;
   bool is_at_border = false;
 
-  // The limit is the root of the second moment of `power` about the estimate.
   void limit_sigma(const MeteredPower& power) const {
-    const double magnitude = compute_magnitude(current->value);
-    const double voltage_magnitude = compute_magnitude(voltage->value);
-    const double sigma = std::sqrt(square(power.sigma) + square(power.magnitude - (voltage_magnitude * magnitude)) +
-                                   square(magnitude * voltage->magnitude_sigma)) /
-                         voltage_magnitude;
+    const double sigma = compute_metered_sigma(power, *current, *voltage);
     if (!(kVisibleSigmaCount * sigma < excess_current)) return;
     current->magnitude_sigma =
         std::min(current->magnitude_sigma, std::max(sigma, excess_current / kAlternativeSigmaCount));
@@ -174,12 +226,45 @@ void add_metered_head_power(const SweptZones& zones, Problem& feeder_problem) {
   }
 }
 
+void add_metered_border_powers(const Problem& problem, const std::shared_ptr<const Partition>& local_partition,
+                               LevelSolution& solution) {
+  const auto is_trusted_meter = [](const Row& row) {
+    return row.kind == RowKind::kInjection && row.fault_class == grid::Tolerance::kSensorFault && row.prior_odds > 0 &&
+           row.prior_odds <= kPlausibleOdds && !is_in_doubt(row);
+  };
+  const auto can_hide_overload = [&](const Row& row) {
+    return is_trusted_meter(row) && !row.is_checked && is_high_reading(row);
+  };
+  if (std::ranges::none_of(problem.rows, can_hide_overload)) return;
+  Problem trusted = problem;
+  std::ranges::fill(trusted.level_sigmas, kFixedLevelSigma);
+  for (Row& row : trusted.rows) {
+    row.is_deferred = row.is_disputed = false;
+    if (is_trusted_meter(row)) row.total_variance = compute_trusted_variance(row);
+    if (row.kind == RowKind::kBoundary && !problem.is_root)
+      set_estimated_flow(problem.get_terms(row), solution.variables, row);
+  }
+  const LevelSolution metered = Level(std::move(trusted), local_partition).solve({});
+  // The other side of a boundary would not receive this level's result.
+  std::vector<bool> is_boundary_current(problem.variables.size());
+  for (const Row& row : problem.rows) {
+    if (row.kind == RowKind::kBoundary) is_boundary_current[problem.get_terms(row).back().variable] = true;
+  }
+  for (const Row& row : problem.rows) {
+    const auto terms = problem.get_terms(row);
+    if (row.kind != RowKind::kDrop || is_boundary_current[terms[2].variable]) continue;
+    MeteredPower& power = solution.variables[terms[2].variable].evidence.metered_power;
+    power = std::min(power,
+                     compute_metered_power(metered.variables[terms[2].variable], metered.variables[terms[0].variable]));
+  }
+}
+
 void limit_overload_sigmas(const SweptZones& zones, const Alternatives& alternatives,
                            std::span<ZoneSolution> solutions) {
   const FeederTree& tree = zones.model->tree;
   const std::vector<Overload> overloads = find_overloads(tree, solutions);
   if (overloads.empty()) return;
-  const std::vector<double> fault_variances = sum_fault_variances(tree, solutions);
+  const std::vector<double> fault_variances = sum_fault_variances(*zones.model, solutions);
   std::vector<std::vector<MeteredPower>> powers;
   for (const Overload& overload : overloads) {
     // Both feeders that hold a branch must round its current alike.

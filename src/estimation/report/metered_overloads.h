@@ -21,6 +21,12 @@ struct SweptZones {
 // the feeder above publishes that branch.
 void add_metered_head_power(const SweptZones& zones, Problem& feeder_problem);
 
+// On the way down, above the feeders: solves `problem` a second time if it has a high reading that nothing checks, and
+// records the powers of its branches in `solution`. That covers ties, and what a feeder's meters show in another
+// feeder.
+void add_metered_border_powers(const Problem& problem, const std::shared_ptr<const Partition>& local_partition,
+                               LevelSolution& solution);
+
 // On the way down: if the second solution shows an overload by kVisibleSigmaCount standard deviations, reduces that of
 // the current toward it, but only until the rating is kAlternativeSigmaCount of them from the estimate.
 void limit_overload_sigmas(const SweptZones& zones, const Alternatives& alternatives,

@@ -35,8 +35,7 @@ Tolerance get_instrument_tolerance(const RowSource& source) {
 // carry. The arguments are the squares of its ratios to the capacity and to the specified power.
 double get_odds_limit(double squared_loading, double squared_ratio) {
   if (squared_ratio > square(kLargestLoadRatio)) return squared_loading < 1 ? kHighestPriorOdds : kInfinity;
-  if (squared_loading < square(kEmergencyLoading)) return kPlausibleOdds;
-  return squared_loading < square(kHighestLoading) ? kHighestPriorOdds : kInfinity;
+  return squared_loading < square(kHighestMeteredLoading) ? kPlausibleOdds : kInfinity;
 }
 
 void correct_reading(const CorrectedSensor& sensor, Reading& reading) {
