@@ -22,7 +22,9 @@ paths:
   /v1/areas:
     get:
       operationId: listAreas
-      summary: The areas of the newest model, with their streams and gateways
+      summary: The areas of a model, with their streams and gateways
+      parameters:
+        - {name: version, in: query, description: A topology version. Defaults to the newest, schema: {type: integer, format: int64}}
       responses:
         "200":
           description: Ascending by ID

@@ -85,9 +85,16 @@ void apply_readings(const std::unordered_map<Id, grid::Reading>& readings, grid:
   }
 }
 
-// Only an update dataset can label a reading as held or pseudo.
-std::string format_updates(const std::unordered_map<Id, grid::Reading>& readings, const grid::Network& network) {
+// Only an update dataset can label a reading as held or pseudo. It also has the areas, which a cluster would ignore in
+// a network file.
+std::string format_updates(const std::unordered_map<Id, grid::Reading>& readings, const grid::Network& network,
+                           const api::Json& areas) {
   grid::Scenario scenario;
+  if (areas.size() > 1) {
+    for (const api::Json& area : areas) {
+      scenario.areas.push_back(area.at("substation_ids").get<std::vector<Id>>());
+    }
+  }
   for (const grid::Sensor& sensor : network.sensors) {
     if (has_reading(readings, sensor.id)) {
       scenario.sensors.push_back({sensor.id, sensor.component, sensor.phases, readings.at(sensor.id).origin});
@@ -179,6 +186,7 @@ std::int64_t export_case(const BodyFetcher& fetch_body, const std::string& snaps
   const api::Report inputs = fetch_report(fmt::format("/v1/estimates/{}/inputs", snapshot_id));
   const std::unordered_map<Id, grid::Reading> readings = collect_readings(inputs.get_table("readings"));
   apply_readings(readings, network);
+  const api::Json areas = api::Json::parse(fetch_text("/v1/areas?version=" + version)).at("areas");
   const std::string calibration =
       topology.contains("calibration_version") ? fetch_text(topology_target + "/calibration") : "";
 
@@ -186,7 +194,7 @@ std::int64_t export_case(const BodyFetcher& fetch_body, const std::string& snaps
   // It may be that of another snapshot.
   std::filesystem::remove(output_directory / "calibration.json");
   write_file_atomically(output_directory / "input.json", grid::format_network(network));
-  write_file_atomically(output_directory / "updates.json", format_updates(readings, network));
+  write_file_atomically(output_directory / "updates.json", format_updates(readings, network, areas));
   write_file_atomically(output_directory / "sym_output.json", format_voltages(estimate));
   if (!calibration.empty()) {
     write_file_atomically(output_directory / "calibration.json", calibration);

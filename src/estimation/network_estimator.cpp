@@ -3,7 +3,6 @@
 #include <unordered_map>
 
 #include "common/parallel_for.h"
-#include "estimation/substation_solver.h"
 
 namespace gridse::estimation {
 
@@ -11,11 +10,11 @@ struct NetworkPass {
   std::vector<std::shared_ptr<const FeederPass>> feeders;
   std::vector<Correction> corrections;
 
-  void solve_borders() {
+  void solve_borders(const AreaLayout& layout = {}) {
     std::vector<const BorderFactor*> factors;
     factors.reserve(feeders.size());
     for (const auto& feeder : feeders) factors.push_back(&get_border_factor(*feeder));
-    corrections = solve_substation(factors);
+    corrections = solve_areas(factors, layout);
   }
 };
 
@@ -38,7 +37,7 @@ void NetworkEstimator::update_plans(const std::vector<std::shared_ptr<const grid
 }
 
 NetworkPass NetworkEstimator::run_pass(std::span<const std::vector<grid::Reading>> readings,
-                                       const grid::Tolerances& tolerances) const {
+                                       const grid::Tolerances& tolerances, const AreaLayout& layout) const {
   NetworkPass pass;
   pass.feeders.resize(feeders_.size());
   visit_in_parallel(feeders_.size(), thread_count_, [&](std::size_t feeder) {
@@ -49,7 +48,7 @@ NetworkPass NetworkEstimator::run_pass(std::span<const std::vector<grid::Reading
     }
     pass.feeders[feeder] = feeders_[feeder].estimate_zones(readings[feeder], tolerances, stale_zone_ids);
   });
-  pass.solve_borders();
+  pass.solve_borders(layout);
   return pass;
 }
 
@@ -65,8 +64,9 @@ std::vector<FeederResult> NetworkEstimator::apply_corrections(NetworkPass pass) 
 }
 
 std::vector<FeederResult> NetworkEstimator::estimate(std::span<const std::vector<grid::Reading>> readings,
-                                                     const grid::Tolerances& tolerances) const {
-  return apply_corrections(run_pass(readings, tolerances));
+                                                     const grid::Tolerances& tolerances,
+                                                     const AreaLayout& layout) const {
+  return apply_corrections(run_pass(readings, tolerances, layout));
 }
 
 std::vector<FeederResult> NetworkEstimator::estimate_until_converged(

@@ -3,6 +3,7 @@
 // The cluster's pass in one process.
 
 #include "estimation/feeder_estimator.h"
+#include "estimation/reduction_tree.h"
 
 namespace gridse::estimation {
 
@@ -18,7 +19,8 @@ class NetworkEstimator {
 
   // readings[i] belongs to plans[i]. The result does not depend on thread_count.
   [[nodiscard]] std::vector<FeederResult> estimate(std::span<const std::vector<grid::Reading>> readings,
-                                                   const grid::Tolerances& tolerances = {}) const;
+                                                   const grid::Tolerances& tolerances = {},
+                                                   const AreaLayout& layout = {}) const;
 
   // Repeats the pass, with the weights that the first one gave its zones, until it reaches the centralized optimum.
   // The zones of a feeder that has not reached it after the last pass are suspect.
@@ -27,7 +29,7 @@ class NetworkEstimator {
 
  private:
   [[nodiscard]] NetworkPass run_pass(std::span<const std::vector<grid::Reading>> readings,
-                                     const grid::Tolerances& tolerances) const;
+                                     const grid::Tolerances& tolerances, const AreaLayout& layout = {}) const;
   [[nodiscard]] std::vector<FeederResult> apply_corrections(NetworkPass pass) const;
 
   std::vector<FeederEstimator> feeders_;

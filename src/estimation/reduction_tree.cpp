@@ -1,6 +1,7 @@
 #include "estimation/reduction_tree.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <map>
 #include <set>
 
@@ -168,6 +169,30 @@ TreeShape build_tree_shape(std::span<const TreeLeaf> leaves, Index area_count) {
   TreeShape root = build_node(factor_indices);
   assign_stale_buses(leaves, stale_bus_counts, root);
   return root;
+}
+
+std::vector<Correction> solve_areas(std::span<const BorderFactor* const> factors, const AreaLayout& layout) {
+  if (layout.groups.empty()) return solve_substation(factors);
+  std::deque<std::optional<Reduction>> reductions;
+  std::vector<const BorderFactor*> leaf_factors;
+  std::vector<TreeLeaf> leaves;
+  for (const auto& [area, indices] : layout.groups) {
+    std::vector<const BorderFactor*> members(indices.size());
+    std::ranges::transform(indices, members.begin(), [&](std::size_t index) { return factors[index]; });
+    std::optional<Reduction>& reduction = reductions.emplace_back();
+    if (PartitionCache partitions; members.size() > 1) reduction.emplace(members, partitions);
+    leaf_factors.push_back(reduction ? &reduction->get_factor() : members.front());
+    leaves.push_back(describe_leaf(*leaf_factors.back(), area));
+  }
+  std::vector<Correction> corrections(factors.size());
+  for (std::size_t leaf = 0;
+       const Correction& correction : solve_reduction_tree(leaf_factors, build_tree_shape(leaves, layout.area_count))) {
+    std::vector members = reductions[leaf] ? reductions[leaf]->expand_correction(correction) : std::vector{correction};
+    for (auto member = members.begin(); const std::size_t index : layout.groups[leaf].factor_indices)
+      corrections[index] = std::move(*member++);
+    ++leaf;
+  }
+  return corrections;
 }
 
 std::vector<Correction> solve_reduction_tree(std::span<const BorderFactor* const> factors, const TreeShape& shape) {

@@ -54,6 +54,25 @@ TreeLeaf describe_leaf(const BorderFactor& factor, Index area);
 // range is a nested dissection. With one area the root has all factors.
 TreeShape build_tree_shape(std::span<const TreeLeaf> leaves, Index area_count);
 
+// With several areas, the feeders of a substation form a group unless they have more nodes than this.
+inline constexpr std::size_t kGroupNodeLimit = 20'000;
+
+// The levels between the feeders and the root. With no group, the root has all factors.
+struct AreaLayout {
+  struct Group {
+    Index area = 0;
+    std::vector<std::size_t> factor_indices;  // ascending
+
+    auto operator<=>(const Group&) const = default;
+  };
+
+  Index area_count = 1;
+  std::vector<Group> groups;  // ascending
+};
+
+// Reduces the groups and runs the whole tree in one thread. Returns one correction per factor.
+std::vector<Correction> solve_areas(std::span<const BorderFactor* const> factors, const AreaLayout& layout);
+
 // Runs the whole tree in one thread, and returns one correction per factor.
 std::vector<Correction> solve_reduction_tree(std::span<const BorderFactor* const> factors, const TreeShape& shape);
 

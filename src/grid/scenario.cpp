@@ -107,11 +107,34 @@ Scenario apply_origin_labels(const OriginLabels& labels, Scenario scenario) {
   return scenario;
 }
 
+AreaSubstations read_areas(JsonValue root, const ElementIndex& index) {
+  constexpr std::string_view kPath = "gridse.areas";
+  const std::optional<JsonValue> extension = find_member(root, "gridse");
+  const std::optional<JsonValue> list = extension ? find_member(*extension, "areas") : std::nullopt;
+  if (!list) {
+    return {};
+  }
+  AreaSubstations areas;
+  std::set<Id> listed_ids;
+  for (const JsonValue area : require_type<JsonArray>(*list, kPath, "an array of areas")) {
+    areas.emplace_back();
+    for (const JsonValue element : require_type<JsonArray>(area, kPath, "an array of substation IDs for each area")) {
+      const std::optional<Id> id = get_as_id(element);
+      if (!id || !index.find_element(*id) || !listed_ids.insert(*id).second) {
+        throw InputError("{}: {}", kPath, describe_mismatch("an ID of the network that is listed once", element));
+      }
+      areas.back().push_back(*id);
+    }
+  }
+  return areas;
+}
+
 std::vector<Scenario> read_scenarios(const JsonDocument& document, const Network& network, unsigned thread_count) {
   const Dataset dataset = read_dataset(document.get_root(), "update");
   const ElementIndex index(network);
   const OriginLabels labels = read_origin_labels(document.get_root());
   validate_origin_labels(labels, index);
+  const AreaSubstations areas = read_areas(document.get_root(), index);
   // The futures keep the errors, so that the first invalid scenario is reported whatever the thread count.
   std::vector<std::future<Scenario>> tasks(dataset.scenarios.size());
   visit_in_parallel(tasks.size(), thread_count, [&](std::size_t scenario) {
@@ -125,6 +148,7 @@ std::vector<Scenario> read_scenarios(const JsonDocument& document, const Network
   });
   std::vector<Scenario> scenarios(tasks.size());
   std::ranges::transform(tasks, scenarios.begin(), [](std::future<Scenario>& task) { return task.get(); });
+  std::ranges::for_each(scenarios, [&](Scenario& scenario) { scenario.areas = areas; });
   return scenarios;
 }
 
@@ -153,7 +177,7 @@ std::string format_scenarios(std::span<const Scenario> scenarios) {
   JsonWriter writer;
   writer.begin_object();
   write_dataset("update", /*is_batch=*/true, sources, writer);
-  write_origin_labels(labels, writer);
+  write_origin_labels(labels, writer, scenarios.empty() ? AreaSubstations() : scenarios.front().areas);
   writer.end_object();
   return writer.take_text() + '\n';
 }

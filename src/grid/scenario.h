@@ -9,10 +9,14 @@
 
 namespace gridse::grid {
 
+// By area of a cluster: the IDs of its substations.
+using AreaSubstations = std::vector<std::vector<Id>>;
+
 // Relative to the network file, not to the previous scenario.
 struct Scenario {
   std::vector<SensorUpdate> sensors;  // parsing orders them by sensor index
   TopologyChange topology_change;
+  AreaSubstations areas;  // the root key `gridse.areas`
 
   bool operator==(const Scenario&) const = default;
 };
@@ -23,7 +27,8 @@ std::vector<Scenario> parse_scenarios(std::string_view json, const Network& netw
 std::vector<Scenario> load_scenarios(const std::filesystem::path& path, const Network& network,
                                      unsigned thread_count = 1);
 
-// Returns a batch update dataset. Requires that each sensor has one origin in all scenarios.
+// Returns a batch update dataset. Requires that each sensor has one origin in all scenarios, and that their areas are
+// equal.
 std::string format_scenarios(std::span<const Scenario> scenarios);
 
 }  // namespace gridse::grid

@@ -90,7 +90,7 @@ void write_estimates(const grid::Network& network, const std::vector<grid::Scena
     const Clock::time_point solve_start = Clock::now();
     estimator.set_topology(scenario.topology_change, index);
     const SnapshotEstimate estimate =
-        estimator.estimate_snapshot(compute_readings(catalog, scenario, scenario_index, options));
+        estimator.estimate_snapshot(compute_readings(catalog, scenario, scenario_index, options), scenario.areas);
     solve_ms.push_back(compute_elapsed_ms(solve_start));
     report_divergence(estimate, scenario_index);
 

@@ -3,6 +3,44 @@
 #include <algorithm>
 
 namespace gridse::offline {
+namespace {
+
+std::size_t count_nodes(const grid::NetworkPlan& plan, std::span<const std::size_t> feeder_indices) {
+  std::size_t node_count = 0;
+  for (const std::size_t index : feeder_indices) {
+    for (const grid::ZonePlan& zone : plan.feeders[index].plan->zones) {
+      node_count += zone.get_owned_nodes().size();
+    }
+  }
+  return node_count;
+}
+
+// Returns the groups of a cluster with `areas`. A substation that no area lists belongs to area 0.
+estimation::AreaLayout build_area_layout(const grid::NetworkPlan& plan, const grid::AreaSubstations& areas) {
+  if (areas.size() < 2) {
+    return {};
+  }
+  std::map<Id, estimation::AreaLayout::Group> substations;
+  for (Index area = 0; area < areas.size(); ++area) {
+    std::ranges::for_each(areas[area], [&](Id id) { substations[id].area = area; });
+  }
+  for (std::size_t index = 0; index < plan.feeders.size(); ++index) {
+    substations[plan.feeders[index].substation_id].factor_indices.push_back(index);
+  }
+  estimation::AreaLayout layout{.area_count = static_cast<Index>(areas.size())};
+  for (const auto& [id, group] : substations) {
+    if (group.factor_indices.size() > 1 && count_nodes(plan, group.factor_indices) <= estimation::kGroupNodeLimit) {
+      layout.groups.push_back(group);
+    } else {
+      std::ranges::for_each(group.factor_indices,
+                            [&](std::size_t index) { layout.groups.push_back({group.area, {index}}); });
+    }
+  }
+  std::ranges::sort(layout.groups);
+  return layout;
+}
+
+}  // namespace
 
 std::vector<ZoneEstimate> SnapshotEstimate::list_zones() const {
   std::vector<ZoneEstimate> zones;
@@ -66,11 +104,13 @@ void SnapshotEstimator::update_plans() {
   estimator_.update_plans(plan_.get_feeder_plans());
 }
 
-SnapshotEstimate SnapshotEstimator::estimate_snapshot(std::span<const grid::Reading> readings) {
+SnapshotEstimate SnapshotEstimator::estimate_snapshot(std::span<const grid::Reading> readings,
+                                                      const grid::AreaSubstations& areas) {
+  const estimation::AreaLayout layout = build_area_layout(get_plan(), areas);
   SnapshotEstimate estimate{get_plan(), get_plan().split_readings(readings)};
   for (int remaining_count = std::exchange(round_limit_, 1); remaining_count > 0; --remaining_count) {
     estimate.results = options_.converge ? estimator_.estimate_until_converged(estimate.readings, tolerances_)
-                                         : estimator_.estimate(estimate.readings, tolerances_);
+                                         : estimator_.estimate(estimate.readings, tolerances_, layout);
     if (!options_.estimator.reject_bad_data) {
       break;
     }

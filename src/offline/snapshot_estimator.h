@@ -5,6 +5,7 @@
 #include "calibration/calibration.h"
 #include "estimation/network_estimator.h"
 #include "grid/planning/planner.h"
+#include "grid/scenario.h"
 
 namespace gridse::offline {
 
@@ -49,8 +50,9 @@ class SnapshotEstimator {
   void set_tolerances(const grid::Tolerances& tolerances);
 
   // `readings` is by sensor index. The tolerances are learned from every call for the next one. The first call has no
-  // earlier one to learn from, so it repeats its pass until they have settled.
-  [[nodiscard]] SnapshotEstimate estimate_snapshot(std::span<const grid::Reading> readings);
+  // earlier one to learn from, so it repeats its pass until they have settled. `areas` has no effect with `converge`.
+  [[nodiscard]] SnapshotEstimate estimate_snapshot(std::span<const grid::Reading> readings,
+                                                   const grid::AreaSubstations& areas = {});
 
   [[nodiscard]] const grid::NetworkPlan& get_plan() const { return plan_; }
 

@@ -151,9 +151,9 @@ net::HttpResponse make_area_response(const protocol::Directory& directory,
   return make_json_response({{"areas", std::move(areas)}});
 }
 
-Future<net::HttpResponse> get_areas(Services& services, const Request& /*request*/) {
+Future<net::HttpResponse> get_areas(Services& services, const Request& request) {
   protocol::Reader& reader = services.reader;
-  return reader.log.read_topology(std::nullopt)
+  return reader.log.read_topology(request.find_integer("version"))
       .then([&reader](const TopologyRecord& record) { return reader.plans.load_directory(record.base_layout()); })
       .then([&reader, gateways = reader.cluster.get_nodes(protocol::NodeRole::kGateway)](const auto& directory) {
         return reader.bulk_tasks.run_task([=] { return make_area_response(*directory, gateways); });
@@ -228,7 +228,7 @@ Json describe_topology_record(const TopologyRecord& record) {
 
 void add_topology_routes(Router& router, Services& services) {
   constexpr AccessRole kRole = AccessRole::kViewer;
-  router.add_route({"GET", "/v1/areas", kRole, {}, bind_services(get_areas, services)});
+  router.add_route({"GET", "/v1/areas", kRole, {"version"}, bind_services(get_areas, services)});
   router.add_route({"GET", "/v1/topology/changes", kRole, {"after"}, bind_services(get_changes, services)});
   router.add_route({"GET",
                     "/v1/topology/{version}",

@@ -34,8 +34,8 @@ void collect_origin_labels(std::span<const SensorUpdate> updates, OriginLabels& 
   }
 }
 
-void write_origin_labels(const OriginLabels& labels, JsonWriter& writer) {
-  if (labels.empty()) {
+void write_origin_labels(const OriginLabels& labels, JsonWriter& writer, std::span<const std::vector<Id>> areas) {
+  if (labels.empty() && areas.empty()) {
     return;
   }
   writer.write_key("gridse");
@@ -49,6 +49,9 @@ void write_origin_labels(const OriginLabels& labels, JsonWriter& writer) {
       }
     }
     writer.end_array();
+  }
+  if (!areas.empty()) {
+    writer.write_member("areas", areas);
   }
   writer.end_object();
 }

@@ -19,7 +19,7 @@ OriginLabels read_origin_labels(JsonValue root);
 
 void collect_origin_labels(std::span<const SensorUpdate> updates, OriginLabels& labels);
 
-// Writes the root key `gridse`, unless `labels` is empty.
-void write_origin_labels(const OriginLabels& labels, JsonWriter& writer);
+// Writes the root key `gridse`, unless `labels` and `areas` (grid/scenario.h) are empty.
+void write_origin_labels(const OriginLabels& labels, JsonWriter& writer, std::span<const std::vector<Id>> areas = {});
 
 }  // namespace gridse::grid

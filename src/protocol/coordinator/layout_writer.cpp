@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/parallel_for.h"
+#include "estimation/reduction_tree.h"
 #include "grid/planning/plan_codec.h"
 #include "protocol/areas.h"
 #include "protocol/coordinator/store_monitor.h"
@@ -13,7 +14,6 @@ namespace {
 
 // The messages, tasks and blobs of one plan, in units of one bus or sensor.
 constexpr std::uint64_t kFixedFeederCost = 50;
-constexpr std::size_t kGroupNodeLimit = 20'000;
 constexpr std::size_t kFeedersPerThread = 16;
 
 Blob encode_blob(auto record) { return make_blob(encode_record(std::move(record)), kPermanentSnapshotId, {}); }
@@ -101,7 +101,7 @@ void LayoutWriter::update_substation(Id substation_id, const std::set<Id>& feede
   for (const auto& [feeder_id, member] : members) {
     node_count += member.node_id_deltas_size();
   }
-  const bool is_grouped = directory_->areas_size() > 1 && node_count <= kGroupNodeLimit;
+  const bool is_grouped = directory_->areas_size() > 1 && node_count <= estimation::kGroupNodeLimit;
   const auto get_group_id = [&](Id feeder_id) { return is_grouped ? members.begin()->first : feeder_id; };
   // A plan has the stores of its group, to which workers and gateways are connected.
   for (auto& [feeder_id, plan] : new_plans) {

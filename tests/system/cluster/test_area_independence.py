@@ -1,11 +1,8 @@
 """The estimate of a cluster with several areas, against `gridse estimate` on its exported case."""
 
-import pytest
-
 from gridse_check.reference.dataset import read_scenarios
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a cluster reduces groups and areas in a tree")
 def test_estimate_does_not_depend_on_the_area_size(start_cluster, run_gridse, tmp_path):
     cluster = start_cluster("--area-size=100")
     cluster.publish_snapshots(1)

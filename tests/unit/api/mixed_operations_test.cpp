@@ -150,8 +150,7 @@ TEST_P(MixedOperationsTest, ChangesAlarmsAndCasesStayTrue) {
     run_random_step();
     expect_switch_states();
     const SnapshotId snapshot_id = publish_snapshots(1 + draw_integer(3));
-    // The offline estimator has no reduction tree, which rounds differently. The audit has one, and compares bits.
-    expect_reproducible_case(*this, snapshot_id, has_several_areas ? 1e-6 : 0);
+    expect_reproducible_case(*this, snapshot_id, 0);
     EXPECT_EQ(get_json(fmt::format("/v1/estimates/{}/audit", snapshot_id)).at("confirmed"), true);
   }
   EXPECT_EQ(read_alarms(), expected_alarms);

@@ -1,0 +1,39 @@
+"""The key `gridse.areas` of an `--updates` file selects the reduction tree of a cluster."""
+
+import json
+import subprocess
+
+import numpy as np
+import pytest
+
+from gridse_check.estimate import get_node_column
+
+
+def write_areas(case, areas):
+    path = case.directory / "updates.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"gridse": {"areas": areas}}))
+
+
+def test_only_several_areas_change_the_estimate(case):
+    case.generate_files("--scale=0.05", "--snapshots=1")
+
+    def estimate_magnitudes(areas):
+        write_areas(case, areas)
+        return get_node_column(case.estimate_files()[0].output, "u_pu")
+
+    magnitudes = estimate_magnitudes([])
+
+    np.testing.assert_array_equal(estimate_magnitudes([[]]), magnitudes)
+    assert 0 < np.nanmax(abs(estimate_magnitudes([[], []]) - magnitudes)) < 1e-4
+
+
+@pytest.mark.parametrize("template", ["{id}", "[{id}]", '[["{id}"]]', "[[-7]]", "[[{id}], [{id}]]"])
+def test_invalid_areas_are_an_input_error(case, gridse_binary, template):
+    case.generate_files("--scale=0.005", "--snapshots=1")
+    write_areas(case, json.loads(template.format(id=case.read_network()["node"][0]["id"])))
+    command = [gridse_binary, "estimate", "input.json", "--updates=updates.json", "--output=output.json"]
+
+    process = subprocess.run(command, cwd=case.directory, capture_output=True, text=True)
+
+    assert process.returncode == 2
+    assert "gridse.areas" in process.stderr
