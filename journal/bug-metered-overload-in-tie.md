@@ -12,6 +12,7 @@ A tie, the heads and lines of both tied feeders and their substation's transform
 
 **Fix.** The odds are at most 0.05 up to five times the capacity, which replaces two limits by one. A meter with a large fault term is sent up beside its feeder's factor anyway.
 So each higher level solves its problem once more without those terms, and sends the result down with its branches' currents. A feeder takes it as the prior of its border flows, and linearizes at those flows.
+With those odds alone, four faulty meters at four times the capacity made the first sweep diverge, and `test_inconsistent_readings_do_not_affect_the_rest_of_the_feeder` failed. So a zone starts from the prior of a reading above twice the capacity.
 
 | 100 sparsely metered networks of 8,000 buses under `field`, from seed 61000 | Before | Limit of 3 | Limit of 5 |
 |---|---|---|---|

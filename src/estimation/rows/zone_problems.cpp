@@ -20,6 +20,9 @@ constexpr double kFlowLimit = 1e7;
 constexpr double kPlainFloorFactor = 1e-4;
 constexpr double kPlainPriorFactor = 30;
 constexpr double kSmallestDropSigma = 1e-12;
+// An injection reading above this multiple of the capacity has that fault probability until its first test.
+constexpr double kEmergencyLoading = 2;
+constexpr double kStartFaultProbability = 0.99;
 
 bool is_delivered(const Reading& reading) { return reading.is_usable(0) || reading.is_usable(1); }
 bool is_generator(const RowSource& source) { return source.appliance_kind == ApplianceKind::kGenerator; }
@@ -356,6 +359,12 @@ class ProblemBuilder {
       if (source.appliance_kind) set_fault_class(Tolerance::kShuntFault, row);
     }
     reset_row(row);
+    // A few such readings can exceed what any power flow delivers, so the sweeps start from their priors.
+    if (row.prior_odds > 0 && row.prior_odds <= kPlausibleOdds &&
+        sum_entries(row.value * row.value) > square(kEmergencyLoading * source.parallel_capacity)) {
+      row.fault_probability = kStartFaultProbability;
+      row.total_variance = compute_injection_variance(row, row.fault_probability);
+    }
   }
 
   void fill_drop(const RowSource& source, Complex impedance, Row& row) const {
