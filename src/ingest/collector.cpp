@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/input_error.h"
+#include "ingest/mqtt/payload.h"
 
 namespace gridse::ingest {
 namespace {
@@ -37,6 +38,7 @@ Collector::Collector(const TelemetryModel& model, Timing timing, std::int64_t ti
       timing_(timing),
       handlers_(std::move(handlers)),
       continuities_(model.config.sources.size()),
+      power_addresses_(model.config.sources.size()),
       point_states_(model.map.points.size()),
       live_reports_(model.config.sources.size()),
       monitor_(model, statuses_, timing.period),
@@ -55,7 +57,7 @@ void Collector::handle_message(Index source, const Message& message, std::int64_
   monitor_.record_message(source, arrival_time_ms);
   Arrival arrival{source, message, group, arrival_time_ms};
   if (const auto* options = std::get_if<mqtt::ClientOptions>(&model_.config.sources[source].options)) {
-    arrival.metadata.emplace(message, *options);
+    arrival.metadata.emplace(message, *options, power_addresses_[source]);
   }
 
   for (const Match& match : match_samples(arrival)) handle_match(arrival, match);
@@ -439,17 +441,15 @@ void Collector::match_displaced_points(const Arrival& arrival, const Sample& sam
       record_point_error(point, error.what());
     }
   };
-  // A plain number and an empty object are heartbeats.
-  if (const auto entry = group.points_by_container.find(sample.key); entry != group.points_by_container.end() &&
-                                                                     sample.kind != SampleKind::kEmptyContainer &&
-                                                                     !(sample.key.empty() && sample.value)) {
+  if (const auto entry = group.points_by_container.find(sample.key);
+      entry != group.points_by_container.end() && !mqtt::is_heartbeat(sample)) {
     std::ranges::for_each(entry->second, add_match);
   }
   if (group.points_by_key.contains(sample.key)) return;
   for (std::string key = sample.key; !key.empty();) {
     key = get_container_key(key);
     const auto entry = group.points_by_key.find(key);
-    // So is JSON on the topic of a plain measurement.
+    // JSON on the topic of a plain measurement is a heartbeat too.
     if (entry != group.points_by_key.end() && !(key.empty() && model_.map.points[entry->second].is_measurement())) {
       add_match(entry->second);
     }

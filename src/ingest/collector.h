@@ -190,7 +190,8 @@ class Collector {
   Timing timing_;
   Handlers handlers_;
   std::vector<SourceStatus> statuses_;
-  std::vector<Continuity> continuities_;  // by source index
+  std::vector<Continuity> continuities_;                                // by source index
+  std::vector<mqtt::MessageMetadata::PowerAddresses> power_addresses_;  // likewise
   std::vector<PointState> point_states_;
   boost::unordered_flat_map<Index, SwitchHistory> switch_histories_;  // by point index
   // By source and point index: the first of its consecutive live reports with a time and its current value.

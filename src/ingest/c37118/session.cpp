@@ -26,19 +26,19 @@ bool has_same_change_counts(const Configuration& first, const Configuration& sec
   });
 }
 
-// Returns the PMU IDs and sample indices of the channels whose scale or offset a CFG-2 cannot express.
-std::set<std::pair<std::uint16_t, std::size_t>> list_scaled_channels(const Configuration& configuration) {
-  std::set<std::pair<std::uint16_t, std::size_t>> channels;
+// Returns the channels whose scale or offset a CFG-2 cannot express.
+ChannelScales list_scaled_channels(const Configuration& configuration) {
+  ChannelScales channels;
   for (const PmuConfiguration& pmu : configuration.pmus) {
     std::size_t index = 0;
     for (const PhasorChannel& phasor : pmu.phasors) {
       if (phasor.angle_offset != 0 || (pmu.has_format(kFloatPhasors) && phasor.scale != 1)) {
-        channels.emplace(pmu.id, index);
+        channels[{pmu.id, index}] = pmu.has_format(kFloatPhasors) ? phasor.scale : 1;
       }
       ++index;
     }
     for (const AnalogChannel& analog : pmu.analogs) {
-      if (analog.scale != 1 || analog.offset != 0) channels.emplace(pmu.id, index);
+      if (analog.scale != 1 || analog.offset != 0) channels[{pmu.id, index}] = analog.scale;
       ++index;
     }
   }
@@ -102,7 +102,9 @@ std::optional<std::string> Session::handle_tick() {
   silence_ += kTickInterval;
   status_.set_stalled(silence_ > 2 * kTickInterval + get_frame_interval());
   if (options_.address && unanswered_request_count_ * kRequestInterval > options_.timeout + kFallbackDuration) {
-    is_configuration_valid_ = false;
+    if (std::exchange(is_configuration_valid_, false) && status_.is_delivering()) {
+      answers_while_streaming_ = false;
+    }
   }
   // Some devices answer only while they are stopped, and some ignore two commands that arrive together. So the stop
   // command is sent between two requests.
@@ -137,7 +139,7 @@ void Session::request_configuration() {
   request_delay_ = kRequestInterval;
   const bool requests_configuration_3 =
       options_.prefers_configuration_3 &&
-      (has_configuration_3_ || unanswered_request_count_ < kConfiguration3AttemptCount);
+      (has_configuration_3_ || (!is_fallback_current_ && unanswered_request_count_ < kConfiguration3AttemptCount));
   ++unanswered_request_count_;
   ++queued_request_count_;
   send_command_(requests_configuration_3 ? Command::kSendConfiguration3 : Command::kSendConfiguration2);
@@ -162,22 +164,35 @@ void Session::handle_configuration(const Frame& frame, Configuration configurati
     is_configuration_valid_ = false;
     request_configuration();
     return;
-  } else if (options_.prefers_configuration_3) {
-    // The requests for CFG-3 may have been lost, so they are repeated now that the device is known to answer. An
-    // unsolicited stream has until its next CFG-2 to send one.
-    if (!std::exchange(has_answered_, true)) {
-      unanswered_request_count_ = 0;
-      request_delay_ = {};
-      request_configuration();
-      return;
-    }
-    if (options_.address && unanswered_request_count_ <= kConfiguration3AttemptCount) return;
-    status_.record_error("configuration_fallbacks", "configuration is 3, but the device sends no CFG-3");
+  } else if (options_.prefers_configuration_3 && !accept_fallback(configuration)) {
+    return;
   }
   if (!options_.address) check_scales(frame.type, configuration);
   configuration_time_us_ = get_second_us(frame);
   configuration_type_ = frame.type;
   apply_configuration(std::move(configuration));
+}
+
+bool Session::accept_fallback(const Configuration& configuration) {
+  if (is_fallback_current_ && configuration_ == configuration) return true;
+  const bool has_changed = std::exchange(is_fallback_current_, false);
+  if (has_changed) {
+    for (const PmuConfiguration& pmu : configuration_->pmus) {
+      if (std::ranges::count(configuration.pmus, pmu) == 0) pmu_states_.at(pmu.id).is_withheld = true;
+    }
+  }
+  // The requests for CFG-3 may have been lost, so they are repeated now that the device is known to answer. An
+  // unsolicited stream has until its next CFG-2 to send one.
+  if (!std::exchange(has_answered_, true) || has_changed) {
+    unanswered_request_count_ = 0;
+    request_delay_ = {};
+    request_configuration();
+    return false;
+  }
+  if (options_.address && unanswered_request_count_ <= kConfiguration3AttemptCount) return false;
+  status_.record_error("configuration_fallbacks", "configuration is 3, but the device sends no CFG-3");
+  is_fallback_current_ = options_.address.has_value();
+  return true;
 }
 
 void Session::check_scales(FrameType type, const Configuration& configuration) {
@@ -206,6 +221,7 @@ void Session::apply_configuration(Configuration configuration) {
     entry->second.is_ambiguous = !is_new;
   }
   if (has_changed) status_.increment_counter("configuration_changes");
+  if (options_.address && is_configuration_valid_ && needs_configuration_) answers_while_streaming_ = true;
   if (!is_configuration_valid_) send_command_(Command::kStart);
   configuration_ = std::move(configuration);
   pmu_states_ = std::move(pmu_states);
@@ -259,7 +275,7 @@ bool Session::track_change_bit(std::uint16_t pmu_id, std::uint16_t status, std::
   if ((status & kDataError) != 0) {
     // The other bits of a filler block mean nothing, so this only prepares a request for when good blocks resume.
     if ((status & kDataError) == kTestMode && change_bit != state.change_bit) state.has_unconfirmed_edge = true;
-    if (!options_.address && state.is_slow && is_verified &&
+    if (!answers_while_streaming_ && state.is_slow && is_verified &&
         get_age(state.block_time_us.value_or(configuration_time_us_)) + age_limit < kChangeBitDuration) {
       state.verified_time_us = time_us;
     }
@@ -288,6 +304,9 @@ void Session::deliver_block(const PmuConfiguration& pmu, const PmuData& block, c
     for (std::size_t index = 0; index < message.samples.size(); ++index) {
       // A preferred CFG-3 has not arrived yet, and may scale any channel.
       if (!options_.prefers_configuration_3 && !scaled_channels_.contains({pmu.id, index})) continue;
+      if (!options_.prefers_configuration_2 && !options_.prefers_configuration_3 && !inferred_type_) {
+        message.samples[index].unconfirmed_scale = scaled_channels_.at({pmu.id, index});
+      }
       message.samples[index].error =
           "CFG-2 and CFG-3 may scale the channel differently; set configuration to the type that the device sends and "
           "the row's ratio assumes";

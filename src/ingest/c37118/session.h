@@ -7,19 +7,22 @@
 //
 // A changed configuration may keep the frame size, so a PMU's blocks are withheld until the next configuration arrives:
 // from either edge of its configuration change bit, and after that bit was not observable for longer than the timeout.
-// If that configuration is unchanged, the last withheld block is delivered. An unsolicited stream cannot be asked, so
-// there a slow PMU's filler blocks bridge up to the minute for which a device keeps the bit set.
+// If that configuration is unchanged, the last withheld block is delivered. If the device cannot be asked while it
+// streams, a slow PMU's filler blocks bridge up to the minute for which a device keeps the bit set.
 //
 // CFG-2 lacks scales that CFG-3 has, so it never replaces one if the options prefer CFG-3. An unsolicited stream is
 // read with the scales of one type for the whole session. While a frame of the other type is in use, the channels that
-// CFG-3 may scale are invalid.
+// CFG-3 may scale are invalid. After a first CFG-3 the type is still undecided, and each channel's row decides.
 
-#include <set>
+#include <map>
 
 #include "ingest/c37118/data.h"
 #include "ingest/c37118/options.h"
 
 namespace gridse::ingest::c37118 {
+
+// By PMU ID and sample index: the quotient of a channel's scales in CFG-3 and CFG-2.
+using ChannelScales = std::map<std::pair<std::uint16_t, std::size_t>, double>;
 
 class Session {
  public:
@@ -60,6 +63,8 @@ class Session {
   void request_configuration();
   [[nodiscard]] Milliseconds get_frame_interval() const;
   void handle_configuration(const Frame& frame, Configuration configuration);
+  // Returns whether this CFG-2 is used although the options prefer CFG-3.
+  bool accept_fallback(const Configuration& configuration);
   // Call it before an unsolicited configuration is applied.
   void check_scales(FrameType type, const Configuration& configuration);
   void apply_configuration(Configuration configuration);
@@ -81,11 +86,13 @@ class Session {
   bool needs_configuration_ = true;
   bool has_invalid_frame_ = false;  // since the last valid data frame
   bool has_configuration_3_;
+  bool is_fallback_current_ = false;  // the device has ignored the requests for the CFG-3 of configuration_
+  bool answers_while_streaming_ = options_.address.has_value();
   FrameType configuration_type_ = FrameType::kConfiguration2;
   std::optional<FrameType> inferred_type_;  // of an unsolicited stream whose options name none; set once
   bool has_expected_scales_ = true;
-  std::set<std::pair<std::uint16_t, std::size_t>> scaled_channels_;  // of the last CFG-3, by PMU ID and sample index
-  bool has_answered_ = false;                                        // with a CFG-2, since CFG-3 was requested
+  ChannelScales scaled_channels_;  // of the last CFG-3
+  bool has_answered_ = false;      // with a CFG-2, since CFG-3 was requested
   // Both are the device's times, in whole seconds for a frame that cannot be decoded.
   std::int64_t configuration_time_us_ = 0;
   std::int64_t data_time_us_ = 0;

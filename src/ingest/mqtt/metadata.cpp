@@ -116,6 +116,12 @@ void MessageMetadata::check_quality(const Point& point) const {
     std::ranges::copy_if(short_keys, std::back_inserter(qualities),
                          [](const Sample* sample) { return sample->key.ends_with('q'); });
     if (qualities.empty()) qualities = short_keys;
+    std::erase_if(qualities, [this](const Sample* sample) {
+      if (sample->value && *sample->value != std::trunc(*sample->value)) {
+        power_addresses_.emplace(message_.group, sample->key);
+      }
+      return !power_addresses_.empty() && power_addresses_.contains({message_.group, sample->key});
+    });
   }
   for (const Sample* sample : qualities) require_good_value(*sample, good_values);
   for (const Sample* sample : find_enclosing_samples(point.address->key, {"valid"}))

@@ -9,8 +9,12 @@ namespace gridse::ingest::mqtt {
 
 class MessageMetadata {
  public:
-  // All arguments must outlive this object.
-  MessageMetadata(const Message& message, const ClientOptions& options) : message_(message), options_(options) {}
+  // The topics and keys of the members `q` that have had a fraction, and so are no quality codes.
+  using PowerAddresses = std::set<std::pair<std::string, std::string>>;
+
+  // All arguments must outlive this object. check_quality adds to `power_addresses`, which belongs to the source.
+  MessageMetadata(const Message& message, const ClientOptions& options, PowerAddresses& power_addresses)
+      : message_(message), options_(options), power_addresses_(power_addresses) {}
 
   // Call it first, for each sample of the message that no row maps.
   void add_unmapped_sample(const Sample& sample);
@@ -32,6 +36,7 @@ class MessageMetadata {
 
   const Message& message_;
   const ClientOptions& options_;
+  PowerAddresses& power_addresses_;
   boost::unordered_flat_map<std::string, boost::container::small_vector<const Sample*, 1>>
       unmapped_samples_;                        // by normalized key
   std::vector<const Sample*> quality_members_;  // those inside an object or array with the name of a quality

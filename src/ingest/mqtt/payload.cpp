@@ -6,6 +6,7 @@
 #include "common/parse_number.h"
 #include "grid/json/document.h"
 #include "ingest/mqtt/timestamp.h"
+#include "ingest/points/value_set.h"
 #include "ingest/text.h"
 
 namespace gridse::ingest::mqtt {
@@ -99,6 +100,13 @@ Message decode_payload(std::string_view payload) {
   } catch (const InputError&) {
     return decode_json(quote_bare_tokens(trim_text(payload)));
   }
+}
+
+bool is_heartbeat(const Sample& sample) {
+  static const ValueSet heartbeat_words{
+      .words = {"alive", "connected", "heartbeat", "keepalive", "ok", "online", "ping"}};
+  return sample.kind == SampleKind::kEmptyContainer ||
+         (sample.key.empty() && (sample.value || heartbeat_words.contains(sample)));
 }
 
 }  // namespace gridse::ingest::mqtt

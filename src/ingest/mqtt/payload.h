@@ -14,4 +14,8 @@ inline constexpr std::size_t kPayloadSizeLimit = 1'000'000;
 // Numbers, numeric strings and booleans are values; other strings have only a text. Throws InputError.
 Message decode_payload(std::string_view payload);
 
+// Whether the sample is an empty object, or a plain payload that is a number or says that its device is working. Other
+// text may be an error message or a last will.
+bool is_heartbeat(const Sample& sample);
+
 }  // namespace gridse::ingest::mqtt

@@ -22,7 +22,7 @@ bool RetainedAudit::History::contains_hash(PayloadHash hash) const {
 }
 
 RetainedAudit::RetainedAudit(const std::vector<std::string>& topics) : topics_(topics) {
-  for (const std::string& topic : topics) histories_.try_emplace(topic);
+  for (std::size_t index = 0; index < topics.size(); ++index) histories_[topics[index]].topic_index = index;
 }
 
 void RetainedAudit::begin_fetch() {
@@ -67,8 +67,13 @@ bool RetainedAudit::record_message(std::string_view topic, std::string_view payl
 
 void RetainedAudit::record_delay(std::string_view topic, Milliseconds delay, Time time) {
   const auto entry = histories_.find(topic);
-  if (fetch_end_time_ || entry == histories_.end() || entry->second.payload_size <= kBatchByteLimit) return;
-  next_large_request_time_ = std::max(next_large_request_time_, time + kDelayBackoffFactor * delay);
+  if (entry == histories_.end() || entry->second.payload_size <= kBatchByteLimit) return;
+  // The delay that a message causes recurs with each request, and a stall of the link does not.
+  const Milliseconds recurring_delay = std::min(delay, std::exchange(entry->second.last_delay, delay));
+  if (fetch_end_time_) return;
+  next_large_request_time_ = std::max(next_large_request_time_, time + kDelayBackoffFactor * recurring_delay);
+  // Otherwise a link that has become slow would be delayed once by every topic.
+  if (recurring_delay < delay / 2) postponed_topic_index_ = entry->second.topic_index;
 }
 
 bool RetainedAudit::detect_gap(Time probe_time) {

@@ -47,7 +47,9 @@ class RetainedAudit {
     boost::unordered_flat_set<PayloadHash> live_hashes;
     boost::unordered_flat_set<PayloadHash> previous_live_hashes;
     std::size_t payload_size = 0;
-    bool has_arrived = false;  // since begin_fetch
+    std::size_t topic_index = 0;
+    Milliseconds last_delay = Milliseconds::max();  // of a retained message that exceeded a batch
+    bool has_arrived = false;                       // since begin_fetch
     bool is_requested = false;
 
     [[nodiscard]] bool contains_hash(PayloadHash hash) const;
@@ -67,7 +69,7 @@ class RetainedAudit {
   Time request_time_;
   Time next_request_time_;
   Time next_large_request_time_;                      // for the topics whose payload exceeds a batch
-  std::optional<std::size_t> postponed_topic_index_;  // the first of those that was skipped; it precedes the others
+  std::optional<std::size_t> postponed_topic_index_;  // the one of those that precedes the others
 };
 
 }  // namespace gridse::ingest::mqtt

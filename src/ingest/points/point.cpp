@@ -3,6 +3,7 @@
 #include <numbers>
 
 #include "common/input_error.h"
+#include "ingest/points/units.h"
 
 namespace gridse::ingest {
 namespace {
@@ -14,6 +15,12 @@ double get_rotation(const Point& point) { return point.angle_offset + (point.is_
 double get_signed_scale(const Point& point) {
   const bool has_sign = point.is_power() || point.kind == PointKind::kAngle || point.kind == PointKind::kTap;
   return point.is_inverted && has_sign ? -point.scale : point.scale;
+}
+
+// Whether the row has no ratio, and its unit cannot stand for `scale` either.
+bool requires_device_scale(const Point& point, double scale) {
+  return scale != 0 && is_unit_factor(point.kind, point.scale) &&
+         !is_unit_factor(point.kind, point.scale / std::abs(scale));
 }
 
 double convert_tap(double value) {
@@ -92,7 +99,9 @@ std::optional<PointValue> convert_sample(const Point& point, const Sample& sampl
   if (sample.kind == SampleKind::kCurrentPhasor && point.kind != PointKind::kCurrent) {
     throw InputError("the channel is a current phasor, but the unit is not a current");
   }
-  if (!sample.error.empty()) throw InputError("{}", sample.error);
+  if (!sample.error.empty() && !requires_device_scale(point, sample.unconfirmed_scale)) {
+    throw InputError("{}", sample.error);
+  }
   if (!sample.value && sample.text.empty()) return std::nullopt;
   if (point.kind == PointKind::kStatus) return PointValue{convert_status(point, sample)};
   if (!sample.value) throw InputError("expected a number, got {}", describe_value(sample));

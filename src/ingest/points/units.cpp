@@ -46,4 +46,13 @@ const Unit& parse_unit(std::string_view text) {
   throw InputError("expected one of {}, got {:?}", fmt::join(names, ", "), text);
 }
 
+bool is_unit_factor(PointKind kind, double scale) {
+  constexpr double kRelativeTolerance = 0.01;
+  const auto is_near = [scale](double factor) { return std::abs(scale / factor - 1) < kRelativeTolerance; };
+  return std::ranges::any_of(kUnits, [&](const Unit& unit) {
+    return unit.kind == kind &&
+           (is_near(unit.factor) || (unit.is_line_to_neutral && is_near(unit.factor * std::numbers::sqrt3)));
+  });
+}
+
 }  // namespace gridse::ingest

@@ -39,7 +39,6 @@ def test_value_that_is_delayed_at_every_snapshot_is_held(telemetry_site, broker)
             check_sensor(site.read_next_readings(), site.meters[0])
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="each block waits for two unanswered requests for CFG-3")
 def test_slow_pmu_delivers_after_a_fallback_to_configuration_2(telemetry_site):
     site = telemetry_site
     unit = site.exit_stack.enter_context(contextlib.closing(PhasorUnit()))
@@ -75,7 +74,6 @@ def test_rolling_restart_keeps_a_held_power_from_between_two_changes(telemetry_s
     check_sensor({sensor_id for _ in range(3) for sensor_id in site.read_next_readings()}, site.meters[-1])
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="the audit attributes the stall to the message's size")
 def test_dropped_state_is_fetched_after_a_stall_of_a_fast_link(telemetry_site, broker):
     site = telemetry_site
 

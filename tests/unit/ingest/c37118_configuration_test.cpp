@@ -1,5 +1,7 @@
 // A configuration that may have changed is read again, and a poorer one is not used.
 
+#include "common/input_error.h"
+#include "unit/ingest/sample_model.h"
 #include "unit/ingest/session_fixture.h"
 
 namespace gridse::ingest::c37118 {
@@ -78,6 +80,25 @@ TEST_F(UnsolicitedStreamTest, NeverAlternatesBetweenScales) {
   EXPECT_EQ(run_schedule("3 2 3 3 2"), "?2??2");
   EXPECT_EQ(run_schedule("2 3 2"), "2?2");
   EXPECT_EQ(run_schedule("3 3 2 3 2 3"), "?3????");
+}
+
+TEST_F(UnsolicitedStreamTest, SingleConfiguration3IsUsedByARowThatCannotIncludeItsScale) {
+  const auto convert_power = [this](const std::string& ratio) {
+    const TelemetryModel model = make_sample_model("address,sensor,unit,ratio\npdc/7#P,1022,kW," + ratio);
+    return convert_sample(model.map.points.at(0), messages_.at(0).samples.at(1)).value().value;
+  };
+  run_schedule("3 ");
+  EXPECT_EQ(convert_power(""), 11'000);
+  for (const char* ratio : {"2", "160"}) EXPECT_THROW(convert_power(ratio), InputError) << ratio;
+  messages_.at(0).samples.at(1).unconfirmed_scale = 1000;
+  EXPECT_THROW(convert_power(""), InputError) << "the unit may include the scale";
+  for (const char* schedule : {"2 3", "3 2 3"}) {
+    run_schedule(schedule);
+    EXPECT_THROW(convert_power(""), InputError) << schedule;
+  }
+  options_.prefers_configuration_2 = true;
+  run_schedule("3 ");
+  EXPECT_THROW(convert_power(""), InputError);
 }
 
 TEST_F(UnsolicitedStreamTest, DISABLED_OnlyConfiguration3IsUsedAtOnce) { EXPECT_EQ(run_schedule("3 "), "33"); }
@@ -202,6 +223,50 @@ TEST_F(SlowPmuTest, WithheldBlockIsDroppedAfterAChangeOrTheNextSnapshot) {
   Configuration configuration = make_configuration();
   configuration.pmus[0].phasors[0].name = "V2";
   EXPECT_THAT(answer_request(configuration), IsEmpty());
+}
+
+TEST_F(SlowPmuTest, DeviceThatAnswersOnlyWhileStoppedIsStoppedOnce) {
+  send_configuration();
+  EXPECT_FALSE(send_block_after(8));
+  commands_.clear();
+  for (int tick = 0; tick < 40 && std::ranges::count(commands_, kStop) == 0; ++tick) {
+    send_data(make_data_body(0x8000));
+    run_ticks(1);
+  }
+  ASSERT_THAT(commands_, Contains(kStop));
+  answer_request();
+  commands_.clear();
+  for (int count = 0; count < 3; ++count) ASSERT_TRUE(send_block_after(8));
+  EXPECT_THAT(commands_, IsEmpty());
+}
+
+class FallbackTest : public SlowPmuTest {
+ protected:
+  FallbackTest() {
+    options_.prefers_configuration_3 = true;
+    send_configuration();
+    run_ticks(4);
+    send_configuration();
+    commands_.clear();
+  }
+};
+
+TEST_F(FallbackTest, SlowPmuIsVerifiedWithOneRequestForConfiguration2) {
+  EXPECT_FALSE(send_block_after(8));
+  EXPECT_THAT(commands_, ElementsAre(kSendConfiguration2));
+  EXPECT_EQ(answer_request().size(), 1);
+}
+
+TEST_F(FallbackTest, ChangedConfiguration2WithholdsItsPmuWhileConfiguration3IsRequested) {
+  Configuration configuration = make_configuration();
+  configuration.pmus[0].phasors[0].name = "V2";
+  answer_request(configuration);
+  EXPECT_THAT(send_data(make_data_body()), ElementsAre("2"));
+  run_ticks(4);
+  EXPECT_THAT(commands_, ElementsAre(kSendConfiguration3, kSendConfiguration3, kSendConfiguration2));
+  answer_request(configuration);
+  send_data(make_data_body());
+  EXPECT_EQ(messages_.at(0).samples.at(0).key, "V2");
 }
 
 TEST_F(SlowPmuTest, UnsolicitedStreamDeliversUnlessAnEdgeMayHaveBeenMissed) {

@@ -17,6 +17,12 @@ TEST_F(CollectorTest, OtherStructureInPlaceOfAValueEndsItsHold) {
   for (const char* heartbeat : {R"({"u": {}})", R"({"x": null})", "1"}) EXPECT_TRUE(is_payload_used(heartbeat));
 }
 
+TEST_F(CollectorTest, TextHeartbeatRenewsAnUnchangedValue) {
+  start_collector("hold_s,on_change", "mq/t#u,20,V,1,yes");
+  ASSERT_TRUE(is_payload_used(R"({"u": 1})"));
+  for (const char* heartbeat : {"alive", "Online\n", R"("OK")"}) EXPECT_TRUE(is_payload_used(heartbeat)) << heartbeat;
+}
+
 TEST_F(CollectorTest, InvalidTimeMakesOnlyTheRowsThatUseItUnknown) {
   start_collector("time_key", "mq/t#a,10,status\nmq/t#b,13,status,none");
   publish_status(R"({"a": 1, "b": 1})");
@@ -45,6 +51,16 @@ TEST_F(CollectorTest, NumericShortQualityCountsIfTheRowListsCodes) {
   }
   for (const char* payload : {R"({"P": 1, "Q": 5, "q": "192"})", R"({"P": 1, "q": 24, "quality": 216})"}) {
     EXPECT_TRUE(is_payload_used(payload)) << payload;
+  }
+}
+
+TEST_F(CollectorTest, ShortKeyThatHasHadAFractionIsNoQuality) {
+  start_collector("good_values", "mq/t#P,20,V,192");
+  for (const char* payload : {R"({"P": 1, "Q": 39.1})", R"({"P": 1, "Q": 39})"}) {
+    EXPECT_TRUE(is_payload_used(payload)) << payload;
+  }
+  for (const char* payload : {R"({"P": 1, "Q": 39.1, "q": 24})", R"({"P": 1, "Q": 39.1, "quality": 24})"}) {
+    EXPECT_FALSE(is_payload_used(payload)) << payload;
   }
 }
 

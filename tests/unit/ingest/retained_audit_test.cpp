@@ -65,6 +65,22 @@ TEST_F(RetainedAuditTest, LargeMessageThatDelaysTheLinkPostponesOnlyLargeTopics)
   EXPECT_EQ(take_due_topics(203'000), std::vector<std::string>{"bay"});
 }
 
+TEST_F(RetainedAuditTest, DelayPostponesLargeTopicsOnlyIfItRecurs) {
+  for (const std::string& topic : topics_) {
+    audit_.record_message(topic, std::string(2000, ' '), /*is_retained=*/false, get_time(1000));
+    audit_.record_delay(topic, {}, get_time(1000));
+  }
+  for (const int start_time_ms : {1000, 10'000}) {
+    std::vector<std::string> topics;
+    for (int time_ms = start_time_ms; topics.empty() && time_ms < start_time_ms + 2000; time_ms += 50) {
+      topics = take_due_topics(time_ms);
+    }
+    EXPECT_EQ(topics, std::vector<std::string>{"bay"}) << start_time_ms;
+    audit_.record_delay("bay", Milliseconds(3000), get_time(start_time_ms + 5000));
+  }
+  for (const int time_ms : {20'000, 30'000, 600'000}) EXPECT_TRUE(take_due_topics(time_ms).empty());
+}
+
 TEST_F(RetainedAuditTest, LargeTopicsShareASlowLinkEqually) {
   for (const std::string& topic : topics_) {
     audit_.record_message(topic, std::string(2000, ' '), /*is_retained=*/false, get_time(1000));
