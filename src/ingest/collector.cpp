@@ -9,8 +9,6 @@ namespace gridse::ingest {
 namespace {
 
 constexpr int kSettlingPeriodCount = 3;
-// Two gateways that lose a broker together disagree on that time by less than this.
-constexpr std::int64_t kOutageTimeToleranceMs = 500;
 // After an outage, this is enough for another gateway's report to arrive several times.
 constexpr std::int64_t kPeerQueryDurationMs = 10'000;
 
@@ -101,35 +99,51 @@ void Collector::handle_progress(Index source, std::int64_t time_ms) {
   if (!statuses_[source].is_connected()) return;
   Continuity& continuity = continuities_[source];
   if (continuity.interruption_count != interruption_count) {
-    continuity = {interruption_count, {time_ms, time_ms}, continuity.range.latest_ms};
+    continuity = {interruption_count, {time_ms, time_ms}, continuity.range.latest_ms, {0, time_ms}};
+  } else if (time_ms - continuity.range.latest_ms > kOutageTimeToleranceMs) {
+    continuity.last_stall = {continuity.range.latest_ms, time_ms};
   }
   continuity.range.latest_ms = time_ms;
-  substitutes_.set_source_behind(source, false);
+  substitutes_.mark_source_current(source, time_ms);
+}
+
+std::int64_t Collector::get_uninterrupted_start_ms(Index source) const {
+  const Continuity& continuity = continuities_[source];
+  return continuity.interruption_count == statuses_[source].get_interruption_count()
+             ? continuity.range.earliest_ms
+             : std::numeric_limits<std::int64_t>::max();
 }
 
 bool Collector::needs_peer_ranges(std::int64_t time_ms) const {
   for (Index source = 0; graph_ && source < continuities_.size(); ++source) {
-    const auto& [interruption_count, range, previous_end_ms] = continuities_[source];
+    const auto& [interruption_count, range, previous_end_ms, last_stall, discarded_count] = continuities_[source];
     if (interruption_count && interruption_count != statuses_[source].get_interruption_count()) return true;
     if (interruption_count && !statuses_[source].is_delivering()) return true;
     if (previous_end_ms > 0 && time_ms - range.earliest_ms < kPeerQueryDurationMs) return true;
+    if (last_stall.earliest_ms > 0 && Milliseconds(time_ms - last_stall.latest_ms) < timing_.period) return true;
   }
   return false;
 }
 
 void Collector::handle_peer_range(Index source, TimeRange range) {
   const std::uint32_t interruption_count = statuses_[source].get_interruption_count();
-  const Continuity& continuity = continuities_[source];
+  Continuity& continuity = continuities_[source];
   if (!statuses_[source].is_delivering() && covers_outage(range, continuity.range.latest_ms)) {
-    substitutes_.set_source_behind(source, true);
+    substitutes_.mark_source_behind(source, std::numeric_limits<std::int64_t>::max());
   }
   const std::int64_t outage_time_ms =
       continuity.interruption_count == interruption_count ? continuity.previous_end_ms : continuity.range.latest_ms;
   if (!covers_outage(range, outage_time_ms)) return;
+  if (std::exchange(continuity.discarded_interruption_count, interruption_count) == interruption_count) return;
   for (Index point = 0; point < model_.map.points.size(); ++point) {
     if (model_.point_sources[point] != source || !model_.map.points[point].hold) continue;
     substitutes_.discard_interrupted_values(point, interruption_count);
   }
+}
+
+void Collector::handle_peer_timely_range(Index source, TimeRange range) {
+  const TimeRange stall = continuities_[source].last_stall;
+  if (covers_outage(range, stall.earliest_ms)) substitutes_.mark_source_behind(source, stall.latest_ms);
 }
 
 void Collector::handle_changes(const std::vector<LoggedChange>& changes, std::int64_t time_ms) {
@@ -139,6 +153,13 @@ void Collector::handle_changes(const std::vector<LoggedChange>& changes, std::in
     graph_->apply_change(change.elements, change.effective_time_ms);
   }
   end_switched_holds(time_ms);
+}
+
+void Collector::set_holds_suspended(bool is_suspended) {
+  substitutes_.set_holds_suspended(is_suspended);
+  for (const auto& [report, previous_value] : std::exchange(deferred_transitions_, {})) {
+    record_reported_transition(report, previous_value);
+  }
 }
 
 std::int64_t Collector::release_due_frames(std::int64_t time_ms) {
@@ -163,6 +184,10 @@ void Collector::record_logged_transitions(const LoggedChange& change) {
 
 void Collector::record_reported_transition(const SwitchReport& report, std::optional<int> previous_value) {
   if (!graph_ || previous_value == report.value) return;
+  if (substitutes_.are_holds_suspended()) {
+    deferred_transitions_.emplace_back(report, previous_value);
+    return;
+  }
   const Point& point = model_.map.points[report.point];
   const TimeRange time = report.has_device_time && !report.is_effective_on_arrival
                              ? get_event_time_range(report.time_ms, report.arrival.latest_ms)
@@ -173,12 +198,19 @@ void Collector::record_reported_transition(const SwitchReport& report, std::opti
     LoggedTransition& logged = logged_transitions_[{point.element_id, attribute.index}];
     logged.is_undated = !is_observed && !report.has_device_time;
     if (is_observed) graph_->record_transition(point.element_id, attribute.index, time);
-    if (logged.is_undated && logged.time) graph_->record_transition(point.element_id, attribute.index, *logged.time);
+    if (logged.is_undated && logged.time &&
+        logged.time->latest_ms >= get_oldest_hold_time_ms(report.arrival.latest_ms)) {
+      substitutes_.extend_switchings(*logged.time);
+    }
   }
 }
 
+std::int64_t Collector::get_oldest_hold_time_ms(std::int64_t time_ms) const {
+  return time_ms - (model_.max_hold + timing_.period).count();
+}
+
 void Collector::end_switched_holds(std::int64_t time_ms) {
-  if (graph_) end_holds(graph_->take_affected_points(time_ms - (model_.max_hold + timing_.period).count()));
+  if (graph_) end_holds(graph_->take_affected_points(get_oldest_hold_time_ms(time_ms)));
 }
 
 void Collector::handle_network(const IndexedNetwork& network, std::int64_t activation_time_ms) {

@@ -80,17 +80,20 @@ class Collector {
 
   void handle_message(Index source, const Message& message, std::int64_t arrival_time_ms);
   void handle_progress(Index source, std::int64_t time_ms);
-  // Ends the holds that `changes` make obsolete. Call it for all changes of the topology log, in order.
+  // Ends the holds that `changes`, taken as one, make obsolete. Call it for all changes of the topology log, in order.
   void handle_changes(const std::vector<LoggedChange>& changes, std::int64_t time_ms);
   // Call it between the changes before and after a model activation, with the states at that activation.
   void handle_network(const IndexedNetwork& network, std::int64_t activation_time_ms);
   // Set it while changes of the topology log may be missing.
-  void set_holds_suspended(bool is_suspended) { substitutes_.set_holds_suspended(is_suspended); }
+  void set_holds_suspended(bool is_suspended);
   // Call it after rebind_points. Passes on the newest reports that the previous tap ranges excluded.
   void report_refused_taps();
   // Another gateway has received all of the source's messages in `range`. If that covers an outage of this gateway, the
   // values from before the outage may be obsolete and are not needed, so they are no longer held.
   void handle_peer_range(Index source, TimeRange range);
+  // Another gateway had no stall either in `range`. If that covers a stall of this gateway, only the other one knows
+  // which values to hold for the snapshots during it.
+  void handle_peer_timely_range(Index source, TimeRange range);
   std::int64_t release_due_frames(std::int64_t time_ms);
   // Replaces the set of points whose newest report the topology log does not reflect.
   void set_unapplied_points(const std::set<Index>& points);
@@ -99,7 +102,13 @@ class Collector {
   [[nodiscard]] std::vector<SourceStatus>& get_statuses() { return statuses_; }
   // The newest time range in which all of the source's messages were received.
   [[nodiscard]] TimeRange get_complete_range(Index source) const { return continuities_[source].range; }
-  // Whether handle_peer_range may have an effect that it has not had yet.
+  // The start of its part without a stall.
+  [[nodiscard]] std::int64_t get_timely_start_ms(Index source) const {
+    return continuities_[source].last_stall.latest_ms;
+  }
+  // Returns the start of that range, or the maximum if the source has been interrupted since.
+  [[nodiscard]] std::int64_t get_uninterrupted_start_ms(Index source) const;
+  // Whether another gateway's ranges may have an effect that they have not had yet.
   [[nodiscard]] bool needs_peer_ranges(std::int64_t time_ms) const;
   [[nodiscard]] FrameAssembler& get_assembler() { return assembler_; }
   [[nodiscard]] const DeliveryMonitor& get_monitor() const { return monitor_; }
@@ -138,7 +147,9 @@ class Collector {
   struct Continuity {
     std::optional<std::uint32_t> interruption_count;  // during `range`
     TimeRange range;
-    std::int64_t previous_end_ms = 0;  // of the range before it
+    std::int64_t previous_end_ms = 0;                           // of the range before it
+    TimeRange last_stall;                                       // within `range`, or from 0 to its start
+    std::optional<std::uint32_t> discarded_interruption_count;  // at which the earlier values were discarded
   };
   struct SwitchHistory {
     SwitchReport newest;  // by the device's time
@@ -183,6 +194,7 @@ class Collector {
   // Both pass the time range of a switching to graph_.
   void record_reported_transition(const SwitchReport& report, std::optional<int> previous_value);
   void record_logged_transitions(const LoggedChange& change);
+  [[nodiscard]] std::int64_t get_oldest_hold_time_ms(std::int64_t time_ms) const;
   void end_switched_holds(std::int64_t time_ms);
   void end_holds(const SwitchingGraph::AffectedPoints& affected);
 
@@ -201,6 +213,8 @@ class Collector {
   std::optional<SwitchingGraph> graph_;  // if a point has a hold
   // By element ID and SwitchAttribute::index.
   std::map<std::pair<Id, std::uint8_t>, LoggedTransition> logged_transitions_;
+  // The arguments of record_reported_transition while the holds are suspended, because graph_ may lack earlier changes.
+  std::vector<std::pair<SwitchReport, std::optional<int>>> deferred_transitions_;
   DeliveryMonitor monitor_;
   Substitutes substitutes_;
   FrameAssembler assembler_;

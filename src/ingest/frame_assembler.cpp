@@ -1,6 +1,7 @@
 #include "ingest/frame_assembler.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace gridse::ingest {
 namespace {
@@ -86,6 +87,7 @@ FrameAssembler::FrameAssembler(const TelemetryModel& model, const Substitutes& s
       entries_[index].last_snapshot_id = first_open_snapshot_id_ - timing.period.count();
       entries_[index].interval_ms = timing.period.count();
       stream.sources.insert(*source);
+      if (point.hold) stream.hold_sources.insert(*source);
     }
   }
 }
@@ -170,13 +172,25 @@ bool FrameAssembler::may_peer_expect_slow_point(Index source) const {
   return state.peer_no_slow_point_time_ms < state.outage_snapshot_id + timing_.period.count();
 }
 
-bool FrameAssembler::needs_peer_report() const {
-  for (Index source = 0; source < source_states_.size(); ++source) {
-    if (!statuses_[source].is_delivering() || !may_peer_expect_slow_point(source)) continue;
-    const Milliseconds outage_age(first_open_snapshot_id_ - source_states_[source].outage_snapshot_id);
-    if (!model_.map.incomplete_streams.empty() || outage_age < model_.max_hold) return true;
+void FrameAssembler::record_peers(const std::vector<Peer>& peers,
+                                  const std::map<Index, std::int64_t>& complete_from_ms) {
+  for (Index index = 0; index < streams_.size(); ++index) {
+    Stream& stream = streams_[index];
+    const auto get_start_time_ms = [&stream](const std::map<Index, std::int64_t>& times_ms) {
+      std::int64_t time_ms = 0;
+      for (const Index source : stream.hold_sources) time_ms = std::max(time_ms, times_ms.at(source));
+      return time_ms;
+    };
+    stream.has_peer_with_all_sensors = stream.may_have_earlier_peer = false;
+    for (const Peer& peer : peers) {
+      if (!std::ranges::includes(std::views::keys(peer.complete_from_ms), stream.sources)) continue;
+      const bool has_all_sensors = !peer.incomplete_streams.contains(model_.network.catalog.get_stream_names()[index]);
+      stream.has_peer_with_all_sensors |= has_all_sensors;
+      stream.may_have_earlier_peer |=
+          (has_all_sensors || stream.has_skipped_sensor) &&
+          get_start_time_ms(peer.complete_from_ms) + kOutageTimeToleranceMs < get_start_time_ms(complete_from_ms);
+    }
   }
-  return false;
 }
 
 void FrameAssembler::record_outages(std::int64_t time_ms, bool was_paused) {
@@ -186,6 +200,9 @@ void FrameAssembler::record_outages(std::int64_t time_ms, bool was_paused) {
     auto& [interruption_count, outage_snapshot_id, peer_no_slow_point_time_ms] = source_states_[source];
     const bool has_outage =
         was_paused || !status.is_delivering() || interruption_count != status.get_interruption_count();
+    if (interruption_count && has_outage) {
+      for (Stream& stream : streams_) stream.may_have_earlier_peer |= stream.hold_sources.contains(source);
+    }
     // The minimum applies after the clock has been set back.
     outage_snapshot_id = has_outage ? snapshot_id : std::min(outage_snapshot_id, snapshot_id);
     interruption_count = status.is_delivering() ? std::optional(status.get_interruption_count()) : std::nullopt;
@@ -212,6 +229,7 @@ FrameAssembler::PendingFrame& FrameAssembler::get_pending_frame(std::int64_t sna
 
 bool FrameAssembler::is_due(std::int64_t snapshot_id, Milliseconds age, const Stream& stream,
                             const PendingFrame& frame) const {
+  if (stream.has_skipped_sensor && stream.has_peer_with_all_sensors) return age >= timing_.get_last_release_delay();
   if (stream.has_skipped_sensor && age < timing_.wait / 2) return false;
   if (stream.awaited_count == 0) return true;
   if (snapshot_id + age.count() < frame.settled_time_ms && age < timing_.wait) return false;
@@ -228,7 +246,7 @@ bool FrameAssembler::is_due(std::int64_t snapshot_id, Milliseconds age, const St
            !model_.map.points[point].hold && may_peer_expect_slow_point(*model_.point_sources[point]);
   };
   if (age + frame.saved_wait >= timing_.get_last_release_delay() &&
-      std::ranges::none_of(stream.points, may_peer_wait)) {
+      (!stream.may_have_earlier_peer || std::ranges::none_of(stream.points, may_peer_wait))) {
     return true;
   }
   if (stream.has_skipped_sensor) return false;
@@ -237,7 +255,8 @@ bool FrameAssembler::is_due(std::int64_t snapshot_id, Milliseconds age, const St
     const Index point = stream.points[slot];
     const std::optional<Index> source = model_.point_sources[point];
     if (frame.slots[slot].has_arrived || !source) continue;
-    if (substitutes_.may_lack_value(point, snapshot_id, statuses_[*source].get_interruption_count(),
+    if (stream.may_have_earlier_peer &&
+        substitutes_.may_lack_value(point, snapshot_id, statuses_[*source].get_interruption_count(),
                                     source_states_[*source].outage_snapshot_id + timing_.period.count())) {
       return false;
     }

@@ -10,9 +10,10 @@
 // arrived. An outage of this gateway says nothing about a point, since the other gateway may have received it. So the
 // snapshots of an outage have the whole wait and the last rank, and a point's missed intervals count from its end.
 //
-// A frame also has the last rank if the other gateway may hold a value that it lacks, or if a sensor's row is invalid
-// in this gateway's map. Both can last long and apply to both gateways, so the wait can still end early. The arrival of
-// such a sensor cannot be observed: half the wait is left for it, and the other half for delivering the frame.
+// A frame also has the last rank if it may lack a value that the other gateway holds, unless that one has not received
+// the sources for longer. So one gateway always has the ordinary rank. If a sensor's row is invalid, its arrival cannot
+// be observed. The frame then takes the whole wait if the other gateway has a valid row. Otherwise it takes half, which
+// covers a gateway that has just restarted with corrected files, and leaves the other half for delivering the frame.
 
 #include "grid/frame.h"
 #include "ingest/substitutes.h"
@@ -51,6 +52,16 @@ struct StreamFrame {
   std::vector<grid::SensorUpdate> updates;  // not empty
 };
 
+// Two gateways that lose or reach a broker together disagree on that time by less than this.
+inline constexpr std::int64_t kOutageTimeToleranceMs = 500;
+
+// Another gateway that connects to the sources.
+struct Peer {
+  // By the index of each connected source: since when it has received all messages, or 0 if that is unknown.
+  std::map<Index, std::int64_t> complete_from_ms;
+  std::set<std::string> incomplete_streams;  // with an invalid row
+};
+
 class FrameAssembler {
  public:
   using FrameHandler = std::function<void(StreamFrame)>;
@@ -76,15 +87,18 @@ class FrameAssembler {
   void record_peer_without_slow_point(Index source, std::int64_t time_ms);
   // Whether the other gateway may have learned a point's interval before this one's start or during its outage.
   [[nodiscard]] bool may_peer_expect_slow_point(Index source) const;
-  // Whether record_peer_without_slow_point may shorten a wait.
-  [[nodiscard]] bool needs_peer_report() const;
+  // `peers` are all other running gateways. `complete_from_ms` is this gateway's, for every source.
+  void record_peers(const std::vector<Peer>& peers, const std::map<Index, std::int64_t>& complete_from_ms);
 
  private:
   struct Stream {
     std::vector<Index> points;      // ascending, so a sensor's points are adjacent
     std::size_t awaited_count = 0;  // of the points with an address
     std::set<Index> sources;
+    std::set<Index> hold_sources;  // of the points with a hold
     bool has_skipped_sensor = false;
+    bool has_peer_with_all_sensors = false;
+    bool may_have_earlier_peer = true;  // which has received hold_sources without an interruption for longer
   };
   struct Slot {
     bool is_expected = false;

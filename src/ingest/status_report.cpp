@@ -29,20 +29,17 @@ std::vector<SourceSummary> make_source_summaries(const TelemetryModel& model, Co
       addresses.push_back(remove_invalid_utf8(format_point_address(*model.map.points[point].address)));
     }
     const bool is_broker = std::holds_alternative<mqtt::ClientOptions>(model.config.sources[sources.size()].options);
-    sources.push_back({collector.get_statuses()[sources.size()], std::move(delivery), std::move(addresses), is_broker,
-                       collector.get_complete_range(sources.size())});
+    sources.push_back({collector.get_statuses()[sources.size()], std::move(delivery), std::move(addresses), is_broker});
   }
   return sources;
 }
 
 protocol::TelemetryReport make_telemetry_report(const std::vector<SourceSummary>& sources) {
   protocol::TelemetryReport report;
-  for (const auto& [status, delivery, addresses, is_broker, complete_range] : sources) {
+  for (const auto& [status, delivery, addresses, is_broker] : sources) {
     protocol::TelemetryReport::Source& source = (*report.mutable_sources())[status.get_name()];
     source.set_is_connected(status.is_connected());
     source.set_is_broker(is_broker);
-    source.set_complete_from_ms(complete_range.earliest_ms);
-    source.set_complete_until_ms(complete_range.latest_ms);
     source.set_is_silent(delivery.is_silent);
     source.set_point_count(delivery.point_count);
     source.set_missing_point_count(delivery.missing_points.size());
@@ -64,7 +61,7 @@ std::string format_telemetry_status(const SourceStatus& gateway, bool is_active,
   write_counters(gateway, writer);
   writer.write_key("sources");
   writer.begin_array();
-  for (const auto& [status, delivery, addresses, is_broker, complete_range] : sources) {
+  for (const auto& [status, delivery, addresses, is_broker] : sources) {
     writer.begin_object();
     writer.write_member("name", status.get_name());
     writer.write_member("connected", status.is_connected());

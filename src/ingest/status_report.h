@@ -12,7 +12,6 @@ struct SourceSummary {
   SourceDelivery delivery;
   std::vector<std::string> missing_addresses;  // of the first 1000 missing points
   bool is_broker = false;
-  TimeRange complete_range;
 };
 
 std::vector<SourceSummary> make_source_summaries(const TelemetryModel& model, Collector& collector,

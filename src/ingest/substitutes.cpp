@@ -14,6 +14,11 @@ void Substitutes::record_value(Index point, TimeRange time, std::optional<double
     records.back().is_replaced = true;
     if (!value) record.time_ms = records.back().time_ms;
   }
+  // A withdrawal that has waited may be from before a snapshot, and the next value may replace its record.
+  for (Record& earlier : records) {
+    if (!value && earlier.time_ms <= record.time_ms)
+      earlier.end_time_ms = std::min(earlier.end_time_ms, time.earliest_ms);
+  }
   const auto get_snapshot_index = [this](const Record& entry) {
     return (entry.time_ms + period_.count() - 1) / period_.count();
   };
@@ -64,6 +69,14 @@ void Substitutes::record_switching(Index point, TimeRange time) {
   history.last_switching = time;
 }
 
+void Substitutes::extend_switchings(TimeRange time) {
+  for (auto& [point, history] : histories_) {
+    for (std::int64_t* end_time_ms : {&history.last_switching.latest_ms, &history.earlier_switching_time_ms}) {
+      if (*end_time_ms >= time.earliest_ms) *end_time_ms = std::max(*end_time_ms, time.latest_ms);
+    }
+  }
+}
+
 bool Substitutes::may_lack_value(Index point, std::int64_t snapshot_id, std::uint32_t interruption_count,
                                  std::int64_t outage_time_ms) const {
   const std::optional<HoldRule>& hold = model_.map.points[point].hold;
@@ -93,7 +106,8 @@ std::optional<LabelledValue> Substitutes::find_pseudo_value(Index point, std::in
 std::optional<LabelledValue> Substitutes::find_held_value(Index point_index, std::int64_t snapshot_id) const {
   const auto entry = histories_.find(point_index);
   if (entry == histories_.end() || are_holds_suspended_) return std::nullopt;
-  if (const std::optional<Index> source = model_.point_sources[point_index]; source && is_source_behind_[*source]) {
+  if (const std::optional<Index> source = model_.point_sources[point_index];
+      source && snapshot_id < first_hold_times_ms_[*source]) {
     return std::nullopt;
   }
   const History& history = entry->second;
@@ -101,10 +115,7 @@ std::optional<LabelledValue> Substitutes::find_held_value(Index point_index, std
   const auto later_record = std::ranges::upper_bound(records, snapshot_id, {}, &Record::time_ms);
   if (later_record == records.begin()) return std::nullopt;
   const Record& record = *std::prev(later_record);
-  // A later withdrawal that has waited may be from before the snapshot.
-  if (later_record != records.end() && later_record->confirmation_time_ms <= snapshot_id && !later_record->value) {
-    return std::nullopt;
-  }
+  if (record.end_time_ms <= snapshot_id) return std::nullopt;
   const auto [switching_start_ms, switching_end_ms] = history.last_switching;
   if (record.confirmation_time_ms < history.earlier_switching_time_ms ||
       (record.confirmation_time_ms < switching_end_ms && switching_start_ms <= snapshot_id)) {

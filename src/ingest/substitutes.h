@@ -27,7 +27,7 @@ class Substitutes {
  public:
   // `model` must outlive this object.
   Substitutes(const TelemetryModel& model, Milliseconds period)
-      : model_(model), period_(period), is_source_behind_(model.config.sources.size()) {}
+      : model_(model), period_(period), first_hold_times_ms_(model.config.sources.size()) {}
 
   // Of two values with the same time, the later arrival stands.
   // An empty `value` ends the hold. `interruption_count` is that of the point's source.
@@ -43,11 +43,20 @@ class Substitutes {
   void discard_interrupted_values(Index point, std::uint32_t interruption_count);
   // The topology changed during `time`. From its start on, the point's values from before its end are not held.
   void record_switching(Index point, TimeRange time);
+  // The recorded switchings that end during `time` may have happened as late as its end.
+  void extend_switchings(TimeRange time);
   // While it is set, no value is held, and values are still recorded.
   void set_holds_suspended(bool is_suspended) { are_holds_suspended_ = is_suspended; }
-  // The same for one source, of which another gateway has messages that this one has not received yet.
-  void set_source_behind(Index source, bool is_behind) { is_source_behind_[source] = is_behind; }
+  // Another gateway has messages of the source that this one has not received yet, or has received too late to date
+  // them. The source's values are not held for the snapshots before `end_time_ms`.
+  void mark_source_behind(Index source, std::int64_t end_time_ms) {
+    first_hold_times_ms_[source] = std::max(first_hold_times_ms_[source], end_time_ms);
+  }
+  void mark_source_current(Index source, std::int64_t time_ms) {
+    first_hold_times_ms_[source] = std::min(first_hold_times_ms_[source], time_ms);
+  }
 
+  [[nodiscard]] bool are_holds_suspended() const { return are_holds_suspended_; }
   // Whether a gateway without this one's outages, the last of which ended at `outage_time_ms`, may hold a newer value.
   [[nodiscard]] bool may_lack_value(Index point, std::int64_t snapshot_id, std::uint32_t interruption_count,
                                     std::int64_t outage_time_ms) const;
@@ -62,6 +71,7 @@ class Substitutes {
     std::int64_t confirmation_time_ms = 0;
     std::uint32_t interruption_count = 0;
     bool is_replaced = false;
+    std::int64_t end_time_ms = std::numeric_limits<std::int64_t>::max();  // the earliest time of its withdrawal
   };
   // A value may be ahead of the oldest open snapshot by twice the wait, which is less than two periods.
   static constexpr std::size_t kRecordCount = 3;
@@ -81,7 +91,7 @@ class Substitutes {
   Milliseconds period_;
   boost::unordered_flat_map<Index, History> histories_;
   bool are_holds_suspended_ = false;
-  std::vector<bool> is_source_behind_;  // by source index
+  std::vector<std::int64_t> first_hold_times_ms_;  // by source index
 };
 
 }  // namespace gridse::ingest

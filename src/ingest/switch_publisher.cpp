@@ -26,6 +26,7 @@ SwitchPublisher::SwitchPublisher(net::EventLoop& loop, const TelemetryModel& mod
       reader_(reader),
       reconciler_(model),
       handlers_(std::move(handlers)),
+      period_(options.period),
       history_duration_(model.max_hold + options.period),
       timer_(loop),
       recorded_version_(protocol::kInitialTopologyVersion),
@@ -102,6 +103,10 @@ protocol::Future<bool> SwitchPublisher::read_changes(std::int64_t last_version) 
 void SwitchPublisher::record_changes(const std::vector<TopologyRecord>& records) {
   std::vector<LoggedChange> changes;
   for (const TopologyRecord& record : records) {
+    if (!changes.empty() &&
+        changes.back().recorded_time_ms / period_.count() != record.recorded_time_ms() / period_.count()) {
+      handlers_.on_changes(std::exchange(changes, {}));
+    }
     const std::int64_t time_ms =
         record.has_effective_time_ms() ? record.effective_time_ms() : record.recorded_time_ms();
     changes.push_back({record.version(), time_ms, parse_logged_update(record.update_json()), record.recorded_time_ms(),

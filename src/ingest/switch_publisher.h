@@ -31,6 +31,7 @@ class SwitchPublisher {
   struct Handlers {
     // Takes the result of SwitchReconciler::list_unapplied_points whenever it changes.
     std::function<void(const std::set<Index>&)> on_unapplied_points;
+    // Takes changes that were recorded in the same period.
     std::function<void(std::vector<LoggedChange>)> on_changes;
     std::function<void(Activation)> on_activation;
     // Takes true when the head of the log is reached, which it is not at the start, and false once the log has been
@@ -68,6 +69,7 @@ class SwitchPublisher {
   protocol::Reader& reader_;
   SwitchReconciler reconciler_;
   Handlers handlers_;
+  Milliseconds period_;
   Milliseconds history_duration_;  // for which a change can affect a held value
   std::set<Index> unapplied_points_;
   SourceStatus status_{"switch states"};

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <atomic>
+#include <deque>
 #include <thread>
 
 #include "common/error_context.h"
 #include "grid/network_json.h"
+#include "ingest/peer_report.h"
 #include "ingest/points/row_parser.h"
 #include "ingest/receiver.h"
 #include "ingest/status_report.h"
@@ -21,6 +23,7 @@ constexpr std::size_t kDefaultGatewayCount = 2;
 constexpr Milliseconds kModelRetryDelay{100};
 constexpr Milliseconds kClockSampleInterval{100};
 constexpr Milliseconds kReportInterval{1000};
+constexpr Milliseconds kRangeInterval{50};
 
 struct SensorSearch {
   SensorCells cells;  // not found yet
@@ -152,7 +155,10 @@ class Telemetry::Implementation {
     const std::vector<std::string> gateways = select_gateways(load_telemetry_config(options_.config_path), cluster_);
     if (const auto gateway = std::ranges::find(gateways, options_.gateway_name); gateway != gateways.end()) {
       gateway_index_ = gateway - gateways.begin();
-      main_loop_.post([this] { load_active_model(); });
+      main_loop_.post([this, gateways] {
+        std::erase_if(gateways_.nodes, [&](const auto& node) { return std::ranges::count(gateways, node.name) == 0; });
+        load_active_model();
+      });
     } else {
       post_start_completion();
     }
@@ -260,6 +266,7 @@ class Telemetry::Implementation {
                                           post_early_report});
     receiver_->get_collector().set_holds_suspended(true);
     post_report();
+    if (model_->max_hold.count() > 0) exchange_ranges();
     post_start_completion();
   }
 
@@ -269,20 +276,36 @@ class Telemetry::Implementation {
     });
   }
 
+  // Each task may search the whole network, so messages and frames are handled between those of a long log.
+  void post_log_task(std::function<void()> task) {
+    loop_.post([this, task = std::move(task)]() mutable {
+      log_tasks_.push_back(std::move(task));
+      if (log_tasks_.size() == 1) run_log_task();
+    });
+  }
+
+  void run_log_task() {
+    log_tasks_.front()();
+    loop_.post([this] {
+      log_tasks_.pop_front();
+      if (!log_tasks_.empty()) run_log_task();
+    });
+  }
+
   void post_changes(std::vector<LoggedChange> changes) {
-    loop_.post([this, changes = std::move(changes)] {
+    post_log_task([this, changes = std::move(changes)] {
       if (receiver_) receiver_->get_collector().handle_changes(changes, get_time_ms());
     });
   }
 
   void post_log_state(bool is_current) {
-    loop_.post([this, is_current] {
+    post_log_task([this, is_current] {
       if (receiver_) receiver_->get_collector().set_holds_suspended(!is_current);
     });
   }
 
   void post_activation(SwitchPublisher::Activation activation) {
-    loop_.post([this, activation = std::move(activation)] {
+    post_log_task([this, activation = std::move(activation)] {
       if (!receiver_) return;
       receiver_->get_collector().handle_network(*activation.network, activation.time_ms);
       if (!activation.is_newest) return;
@@ -336,38 +359,41 @@ class Telemetry::Implementation {
     protocol::TelemetryReport report = make_telemetry_report(summarize_sources());
     report.set_configuration_error(binding_error_.empty() ? receiver_->get_collector().describe_configuration_error()
                                                           : binding_error_);
-    Collector& collector = receiver_->get_collector();
-    const std::set<Index> slow_sources = collector.get_assembler().find_slow_sources();
-    for (Index source = 0; source < model_->config.sources.size(); ++source) {
-      const auto entry = report.mutable_sources()->find(model_->config.sources[source].name);
-      if (entry == report.mutable_sources()->end() || slow_sources.contains(source)) continue;
-      entry->second.set_no_slow_point_time_ms(get_time_ms());
-    }
+    add_peer_fields(*model_, receiver_->get_collector(), get_time_ms(), report);
     main_loop_.post([this, report = std::move(report)] { report_ = report; });
-    if (collector.needs_peer_ranges(get_time_ms()) || collector.get_assembler().needs_peer_report()) {
-      main_loop_.post([this] { read_peer_reports(); });
+    if (model_->max_hold.count() > 0 || !model_->map.incomplete_streams.empty()) {
+      main_loop_.post([this] { read_peer_reports(protocol::ProbeScope::kCoordinators); });
     }
     loop_.post_after(kReportInterval, [this] { post_report(); });
   }
 
-  void read_peer_reports() {
-    reader_.status.probe_cluster(cluster_, protocol::ProbeScope::kCoordinators).on_ready([this](const auto& status) {
-      for (const auto& [name, report] : status.get_value().reports) {
-        if (name == options_.gateway_name || report.telemetry().sources().empty()) continue;
-        loop_.post([this, telemetry = report.telemetry()] { handle_peer_report(telemetry); });
-      }
-    });
+  // After an outage starts, the other gateway's ranges are needed before the next frame leaves.
+  void exchange_ranges() {
+    protocol::TelemetryReport ranges = make_range_report(*model_, receiver_->get_collector());
+    main_loop_.post([this, ranges = std::move(ranges)] { merge_range_report(ranges, report_); });
+    if (receiver_->get_collector().needs_peer_ranges(get_time_ms())) {
+      main_loop_.post([this] { read_peer_reports(protocol::ProbeScope::kPingsOnly); });
+    }
+    loop_.post_after(kRangeInterval, [this] { exchange_ranges(); });
   }
 
-  void handle_peer_report(const protocol::TelemetryReport& report) {
-    for (Index source = 0; source < model_->config.sources.size(); ++source) {
-      const auto entry = report.sources().find(model_->config.sources[source].name);
-      if (entry == report.sources().end()) continue;
-      receiver_->get_collector().handle_peer_range(
-          source, {entry->second.complete_from_ms(), entry->second.complete_until_ms()});
-      FrameAssembler& assembler = receiver_->get_collector().get_assembler();
-      assembler.record_peer_without_slow_point(source, entry->second.no_slow_point_time_ms());
-    }
+  void read_peer_reports(protocol::ProbeScope scope) {
+    // The coordinators also know a gateway that this one cannot reach.
+    const bool is_relayed = scope == protocol::ProbeScope::kCoordinators;
+    reader_.status.probe_cluster(is_relayed ? cluster_ : gateways_, scope)
+        .on_ready([this, is_relayed](const auto& status) {
+          std::vector<protocol::TelemetryReport> reports;
+          for (const auto& [name, report] : status.get_value().reports) {
+            if (name != options_.gateway_name && !report.telemetry().sources().empty())
+              reports.push_back(report.telemetry());
+          }
+          const bool has_all_peers = is_relayed && !status.get_value().reports.empty();
+          loop_.post([this, reports = std::move(reports), has_all_peers] {
+            for (const protocol::TelemetryReport& report : reports)
+              apply_peer_report(*model_, report, receiver_->get_collector());
+            if (has_all_peers) compare_with_peers(*model_, reports, receiver_->get_collector());
+          });
+        });
   }
 
   const TelemetryOptions options_;
@@ -380,6 +406,7 @@ class Telemetry::Implementation {
   net::EventLoop& main_loop_;
   protocol::Ingest& ingest_;
   protocol::Reader& reader_;
+  protocol::ClusterDescription gateways_ = cluster_;  // reduced to those that connect to the sources
   net::Timer clock_timer_;
   net::Timer model_timer_;
   std::optional<SwitchPublisher> switch_publisher_;
@@ -395,6 +422,7 @@ class Telemetry::Implementation {
   Timing timing_;
   std::string file_error_;
   std::string binding_error_;
+  std::deque<std::function<void()>> log_tasks_;  // the first has run
   std::optional<Receiver> receiver_;
   std::jthread thread_;  // last, so that it is joined first
 };

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import math
 import select
 import signal
@@ -131,12 +132,15 @@ class TelemetrySite(Feeder):
         self.exit_stack = contextlib.ExitStack()
         self.request_numbers = itertools.count()
 
-    def start_gateways(self, rows, *settings, has_voltage=True):
+    def start_gateways(self, rows, *settings, has_voltage=True, streams=None):
         """Start the cluster. `rows` have the columns of `header`. The source's voltage is reported every period."""
         header = "address,sensor,unit,hold_s,on_change,pseudo"
         voltage_rows = [f"meters/source#u,{self.voltage_sensor},V,3600"] * has_voltage
         (self.directory / "points.csv").write_text("\n".join([header, *voltage_rows, *rows]))
         write_dataset(self.directory / "network.json", self.dataset)
+        if streams:
+            document = json.loads((self.directory / "network.json").read_text())
+            (self.directory / "network.json").write_text(json.dumps(document | {"gridse": {"streams": streams}}))
         config_file = write_broker_config(self.directory, self.broker.port, *settings)
         arguments = ("--telemetry", config_file, "--period-ms", PERIOD_MS, "--workers", 2)
         self.cluster = self.start_cluster(*arguments, network=self.directory / "network.json")

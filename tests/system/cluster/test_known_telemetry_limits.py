@@ -1,4 +1,4 @@
-"""Expected failures: readings and switch states that the gateways could have used, but that no estimate has."""
+"""Delays, stalls and restarts neither lose a reading or a switch state, nor keep an outdated one."""
 
 import contextlib
 import json
@@ -8,7 +8,7 @@ import pytest
 
 from .harness import wait_until
 from .phasor_unit import FRAME_INTERVAL_MS, TEST_MODE, PhasorUnit
-from .telemetry_site import GATEWAY_INDICES, PERIOD_MS, get_time_ms, run_periodically, sleep_until
+from .telemetry_site import GATEWAY_INDICES, PERIOD_MS, get_next_snapshot_id, get_time_ms, run_periodically, sleep_until
 
 BACKLOG_DURATION_MS = 300
 SLOW_INTERVAL_MS = 4 * PERIOD_MS
@@ -58,7 +58,6 @@ def test_slow_pmu_delivers_after_a_fallback_to_configuration_2(telemetry_site):
             check_sensor(readings, sensor_id)
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="a starting gateway merges the changes of a log page")
 def test_rolling_restart_keeps_a_held_power_from_between_two_changes(telemetry_site, broker):
     site = telemetry_site
     site.start_gateways([f"meters/load#p,{site.meters[-1]},kW,900"])
@@ -98,3 +97,24 @@ def test_dropped_state_is_fetched_after_a_stall_of_a_fast_link(telemetry_site, b
         broker.publish_json("bay", document, retain=True)
         if not any(site.read_next_readings() and site.read_logged_statuses()[-1:] == [status] for _ in range(5)):
             raise LookupError(f"the dropped state {state!r} is not logged after 5 estimates")
+
+
+def test_first_snapshot_of_a_stall_lacks_a_value_that_was_withdrawn_in_it(telemetry_site, broker):
+    site = telemetry_site
+    site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900"], streams={"slow": site.meters[:1]})
+    link = site.insert_link(1)
+
+    # On an overloaded machine, the other gateway's answer can be too late in an attempt.
+    def is_value_withdrawn():
+        link.is_passing.set()
+        site.wait_until_connected()
+        broker.publish_json("load", {"p": 100})
+        site.wait_for_power(site.meters[0], 100)
+        snapshot_id = get_next_snapshot_id(PERIOD_MS // 2)
+        sleep_until(snapshot_id - 400)
+        link.is_passing.clear()
+        broker.publish_json("load", {"p": None})
+        readings = site.read_readings(snapshot_id)
+        return readings and site.meters[0] not in readings
+
+    wait_until(is_value_withdrawn, "the first snapshot of a stall lacks the withdrawn value")

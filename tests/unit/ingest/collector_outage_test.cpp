@@ -32,6 +32,19 @@ TEST_F(CollectorTest, WithdrawalThatMayHaveWaitedEndsAHoldFromItsEarliestTime) {
   EXPECT_THAT(frames_, ElementsAre(Key(0)));
 }
 
+TEST_F(CollectorTest, ValueInThePeriodOfADelayedWithdrawalDoesNotReviveTheHold) {
+  start_collector("hold_s", "mq/t,20,V,60");
+  publish_payload(-1000, "1");
+  Message message = mqtt::decode_payload("null");
+  message.group = "t";
+  message.max_delay = Milliseconds(1900);
+  advance_time(2200);
+  collector_->handle_message(kBroker, message, kSnapshotId + time_ms_);
+  publish_payload(2250, "2");
+  advance_time(5000);
+  EXPECT_THAT(frames_, ElementsAre(Key(0), Key(4000)));
+}
+
 TEST_F(CollectorTest, FrameOfAStalledSourceKeepsTheLastRank) {
   start_collector("", "pdc/1#V,20,V\nmq/t,1022,W");
   collector_->get_statuses()[kBroker].set_stalled(true);
@@ -157,6 +170,31 @@ TEST_F(SwitchingTimeTest, ExactTimeKeepsTheEarlierSnapshotAndTheNextValue) {
   advance_time(3000);
   EXPECT_THAT(frames_, ElementsAre(Key(0), Key(2000)));
 }
+
+class RestartedHoldTest : public CollectorTest, public testing::WithParamInterface<std::tuple<bool, bool>> {};
+
+// The line opens and closes, the load's power is reported, and then the tap changes, which does not affect that power.
+TEST_P(RestartedHoldTest, RetainedStateDoesNotMergeItsChangeWithLaterOnes) {
+  const auto [has_device_time, is_log_first] = GetParam();
+  start_collector("hold_s", "mq/t#p,1022,W,60\nmq/t#s,10,from_status");
+  collector_->set_holds_suspended(true);
+  const auto log_change = [this](std::int64_t time_ms, const grid::ElementChange& change) {
+    collector_->handle_changes({{2, kSnapshotId + time_ms, {change}, kSnapshotId + time_ms + 20, /*is_reported=*/true}},
+                               kSnapshotId + time_ms_);
+  };
+  const std::optional<std::int64_t> state_time_ms = has_device_time ? std::optional(-2100) : std::nullopt;
+  publish_payload(-1000, R"({"p": 1})", -6100, /*is_retained=*/true);
+  log_change(-10'100, {.id = 10, .statuses = {false}});
+  if (!is_log_first) publish_payload(-1000, R"({"s": 1})", state_time_ms, /*is_retained=*/true);
+  log_change(-8100, {.id = 10, .statuses = {true}});
+  log_change(-4100, {.id = 11, .tap_pos = 1});
+  collector_->set_holds_suspended(false);
+  if (is_log_first) publish_payload(-1000, R"({"s": 1})", state_time_ms, /*is_retained=*/true);
+  advance_time(1000);
+  EXPECT_THAT(frames_, ElementsAre(Key(0)));
+}
+
+INSTANTIATE_TEST_SUITE_P(AllOrders, RestartedHoldTest, testing::Combine(testing::Bool(), testing::Bool()));
 
 TEST_F(CollectorTest, LaterChangesDoNotReviveAnEndedHold) {
   start_collector("hold_s", "mq/t,23,A,60");

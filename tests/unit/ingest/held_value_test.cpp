@@ -61,9 +61,9 @@ TEST_F(CollectorTest, StoppedPointIsNotAwaitedOnceAnotherGatewayReportsNoSlowPoi
   }
   advance_time(7000);
   assembler.record_peer_without_slow_point(kPhasorSource, kSnapshotId + 7000);
-  EXPECT_TRUE(assembler.needs_peer_report());
+  EXPECT_TRUE(assembler.may_peer_expect_slow_point(kBroker));
   assembler.record_peer_without_slow_point(kBroker, kSnapshotId + 7000);
-  EXPECT_FALSE(assembler.needs_peer_report());
+  EXPECT_FALSE(assembler.may_peer_expect_slow_point(kBroker));
   publish_payload(8010, R"({"u": 1})");
   advance_time(9000);
   EXPECT_THAT(release_times_, ElementsAre(350, 2350, 4350, 6350, 8075));
