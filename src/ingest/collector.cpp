@@ -60,8 +60,8 @@ void Collector::handle_message(Index source, const Message& message, std::int64_
 
   for (const Match& match : match_samples(arrival)) handle_match(arrival, match);
   confirm_unchanged_values(arrival);
-  if (arrival.needs_retained_message && handlers_.request_retained_message) {
-    handlers_.request_retained_message(source, message.group);
+  if (arrival.fetch_mode && handlers_.request_retained_message) {
+    handlers_.request_retained_message(source, message.group, *arrival.fetch_mode);
   }
   if (!arrival.reports.empty()) handlers_.on_switch_reports(std::move(arrival.reports));
   // A phasor unit repeats its states, so its messages are its progress.
@@ -74,6 +74,7 @@ void Collector::handle_match(Arrival& arrival, const Match& match) {
   const bool is_measurement = model_.map.points[match.point].is_measurement();
   const std::int64_t time_ms = match.time_ms.value_or(arrival.time_ms);
   if (!message.is_retained) point_states_[match.point].live_interruption_count = status.get_interruption_count();
+  if (!is_measurement && !is_superseded(arrival, match.point)) postponed_reports_.erase(match.point);
   // A switching operation may be announced as early as the topology log accepts it.
   if (Milliseconds(time_ms - arrival.time_ms) > (is_measurement ? timing_.wait : timing_.period)) {
     status.increment_counter("early_values");
@@ -95,6 +96,7 @@ void Collector::handle_match(Arrival& arrival, const Match& match) {
 
 void Collector::handle_progress(Index source, std::int64_t time_ms) {
   const std::uint32_t interruption_count = statuses_[source].get_interruption_count();
+  add_postponed_reports(source, time_ms);
   report_progress(source, time_ms);
   if (!statuses_[source].is_connected()) return;
   Continuity& continuity = continuities_[source];
@@ -173,7 +175,7 @@ void Collector::record_logged_transitions(const LoggedChange& change) {
   for (const grid::ElementChange& element : change.elements) {
     for (std::uint8_t index = 0; index <= kTapAttribute; ++index) {
       const std::optional<int> value = get_attribute(element, index);
-      if (!value || value == graph_->find_state(element.id, index)) continue;
+      if (!value || (value == graph_->find_state(element.id, index) && change.kind != ReportKind::kReversed)) continue;
       LoggedTransition& logged = logged_transitions_[{element.id, index}];
       logged.time = time;
       graph_->record_transition(element.id, index,
@@ -267,18 +269,41 @@ void Collector::record_new_value(const Arrival& arrival, const SwitchReport& rep
   }
 }
 
-void Collector::record_early_report(const Arrival& arrival, const Match& match) {
+void Collector::record_early_report(Arrival& arrival, const Match& match) {
   record_unknown_state(arrival, match.point);
   if (!arrival.metadata || !match.time_ms || !match.value) return;
   const SwitchReport report = make_switch_report(arrival, match);
-  if (report.early_arrival_time_ms) return;
+  if (!is_superseded(arrival, report.point)) postponed_reports_[report.point] = report;
+  if (report.early_arrival_time_ms) {
+    if (report.is_retained && handlers_.on_early_report) handlers_.on_early_report(report);
+    return;
+  }
   record_new_value(arrival, report);
   switch_histories_[report.point].early_reports.add_report(report.time_ms, report.value, arrival.time_ms);
+  if (!report.is_retained && !arrival.fetch_mode) arrival.fetch_mode = FetchMode::kNextAudit;
   if (handlers_.on_early_report) handlers_.on_early_report(report);
+}
+
+// An early report whose time has come is handled as if its device had repeated it.
+void Collector::add_postponed_reports(Index source, std::int64_t time_ms) {
+  for (auto entry = postponed_reports_.begin(); entry != postponed_reports_.end();) {
+    const SwitchReport report = entry++->second;
+    if (model_.point_sources[report.point] != source || report.time_ms > time_ms) continue;
+    postponed_reports_.erase(report.point);
+    if (report.interruption_count != statuses_[source].get_interruption_count()) continue;
+    const Message message{.group = model_.map.points[report.point].address->group, .is_retained = report.is_retained};
+    Arrival arrival{source, message, model_.groups[source].at(message.group), time_ms};
+    arrival.metadata.emplace(message, std::get<mqtt::ClientOptions>(model_.config.sources[source].options),
+                             power_addresses_[source]);
+    add_switch_report(arrival, {report.point, nullptr, PointValue{static_cast<double>(report.value)}, report.time_ms});
+    if (!arrival.reports.empty()) handlers_.on_switch_reports(std::move(arrival.reports));
+  }
 }
 
 void Collector::add_switch_report(Arrival& arrival, const Match& match) {
   SwitchReport report = make_switch_report(arrival, match);
+  if (report.early_arrival_time_ms && report.is_retained && handlers_.on_early_report)
+    handlers_.on_early_report(report);
   record_new_value(arrival, report);
   SwitchHistory& history = switch_histories_[report.point];
   const bool is_old = Milliseconds(arrival.time_ms - report.time_ms) > timing_.period;
@@ -320,10 +345,13 @@ void Collector::order_switch_report(Arrival& arrival, SwitchReport report) {
   if (report.is_retained) {
     retained_value = report.value;
   } else {
-    track_live_report(arrival, report, report.has_device_time && !is_replay);
+    // A phasor unit's first state on a connection may only be delayed, unless its clock is known to have been set back.
+    const bool is_new_state = arrival.metadata || report.is_out_of_order || is_clock_behind ||
+                              (has_changed && newest.interruption_count == report.interruption_count);
+    track_live_report(arrival, report, report.has_device_time && !is_replay && is_new_state);
     if (report.is_out_of_order && !is_replay) arrival.reports.push_back(report);
     if (has_untimed_reports && (has_changed || retained_value.value_or(report.value) != report.value)) {
-      arrival.needs_retained_message = true;
+      arrival.fetch_mode = FetchMode::kImmediate;
       retained_value.reset();
     }
   }

@@ -47,7 +47,11 @@ enum class ReportKind : std::uint8_t {
   kOlder,       // its device's time was not later than the state that it replaced, or than an earlier report
   kUnretained,  // the broker retained another state without a time, which is older
   kUndated,     // it was retained without a time, and may be an older state that the broker has restored from its disk
+  kReversed,    // it followed another state that was never logged
 };
+
+// A report's device time and value.
+using ReportKey = std::pair<std::int64_t, int>;
 
 struct LoggedChange {
   std::int64_t version = 0;
@@ -56,8 +60,8 @@ struct LoggedChange {
   std::int64_t recorded_time_ms = effective_time_ms;
   bool is_reported = false;  // a gateway derived it from a report
   ReportKind kind = ReportKind::kOrdinary;
-  // The device's time of a report that was refused as early, and that the change's states have superseded.
-  std::optional<std::int64_t> obsolete_time_ms;
+  // A report that was refused as early, and that the change's states have superseded.
+  std::optional<ReportKey> obsolete_report;
 };
 
 class Collector {
@@ -68,8 +72,9 @@ class Collector {
     std::function<void(Index source, const std::string& group, const Sample&)> on_unmapped_sample;  // optional
     std::function<void(const SourceProgress&)> on_progress;                                         // optional
     // Optional. Requests a topic's retained message, because only that shows whether a live message was retained.
-    std::function<void(Index source, const std::string& topic)> request_retained_message;
-    // Optional. Receives each MQTT report once that is refused because its time is over a period ahead.
+    std::function<void(Index source, const std::string& topic, FetchMode)> request_retained_message;
+    // Optional. Receives each MQTT report once that is refused because its time is over a period ahead, and
+    // again, with early_arrival_time_ms, whenever it arrives as a retained message.
     std::function<void(const SwitchReport&)> on_early_report;
   };
 
@@ -137,8 +142,8 @@ class Collector {
     const PointGroup& group;
     std::int64_t time_ms = 0;
     std::optional<mqtt::MessageMetadata> metadata;
-    std::vector<SwitchReport> reports;  // to pass on
-    bool needs_retained_message = false;
+    std::vector<SwitchReport> reports;    // to pass on
+    std::optional<FetchMode> fetch_mode;  // if the topic's retained message is needed
 
     [[nodiscard]] TimeRange get_time_range(std::optional<std::int64_t> device_time_ms) const {
       return {device_time_ms.value_or(time_ms - message.max_delay.count()), device_time_ms.value_or(time_ms)};
@@ -183,7 +188,8 @@ class Collector {
   void record_unknown_state(const Arrival& arrival, Index point);
   [[nodiscard]] SwitchReport make_switch_report(const Arrival& arrival, const Match& match);
   void record_new_value(const Arrival& arrival, const SwitchReport& report);
-  void record_early_report(const Arrival& arrival, const Match& match);
+  void record_early_report(Arrival& arrival, const Match& match);
+  void add_postponed_reports(Index source, std::int64_t time_ms);
   void add_switch_report(Arrival& arrival, const Match& match);
   // Compares a valid report with the point's earlier ones.
   void order_switch_report(Arrival& arrival, SwitchReport report);
@@ -208,7 +214,8 @@ class Collector {
   boost::unordered_flat_map<Index, SwitchHistory> switch_histories_;  // by point index
   // By source and point index: the first of its consecutive live reports with a time and its current value.
   std::vector<boost::unordered_flat_map<Index, SwitchReport>> live_reports_;
-  std::map<Index, SwitchReport> refused_taps_;  // outside the range, which a model activation may extend
+  std::map<Index, SwitchReport> refused_taps_;       // outside the range, which a model activation may extend
+  std::map<Index, SwitchReport> postponed_reports_;  // early, and their point's last
   std::set<Index> undeclared_status_points_;
   std::optional<SwitchingGraph> graph_;  // if a point has a hold
   // By element ID and SwitchAttribute::index.

@@ -52,8 +52,8 @@ std::int64_t Receiver::convert_time_ms(std::chrono::steady_clock::time_point tim
 }
 
 Collector::Handlers Receiver::add_source_handlers(Collector::Handlers handlers) {
-  handlers.request_retained_message = [this](Index source, const std::string& topic) {
-    sources_[source]->request_retained_message(topic);
+  handlers.request_retained_message = [this](Index source, const std::string& topic, FetchMode mode) {
+    sources_[source]->request_retained_message(topic, mode);
   };
   return handlers;
 }

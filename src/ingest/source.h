@@ -87,12 +87,17 @@ using MessageHandler = std::function<void(const Message&)>;
 // States that each message that the peer sent before `time` has been delivered, or counted as an interruption.
 using ProgressHandler = std::function<void(std::chrono::steady_clock::time_point time)>;
 
+enum class FetchMode : std::uint8_t {
+  kImmediate,
+  kNextAudit,  // adds no traffic
+};
+
 // Connects on construction, reconnects after any failure, and calls its MessageHandler on its event loop.
 class Source {
  public:
   virtual ~Source() = default;
   // Has the peer send the message that it retains for `group`, if it has any.
-  virtual void request_retained_message(const std::string& /*group*/) {}
+  virtual void request_retained_message(const std::string& /*group*/, FetchMode /*mode*/) {}
 };
 
 }  // namespace gridse::ingest

@@ -111,7 +111,7 @@ void SwitchPublisher::record_changes(const std::vector<TopologyRecord>& records)
         record.has_effective_time_ms() ? record.effective_time_ms() : record.recorded_time_ms();
     changes.push_back({record.version(), time_ms, parse_logged_update(record.update_json()), record.recorded_time_ms(),
                        reconciler_.is_reported_change(record.request_id(), record.author()),
-                       parse_report_kind(record.request_id()), parse_obsolete_time_ms(record.request_id())});
+                       parse_report_kind(record.request_id()), parse_obsolete_report(record.request_id())});
     reconciler_.record_change(changes.back());
     recorded_version_ = record.version();
   }

@@ -20,7 +20,7 @@ constexpr std::string_view kRequestIdPrefix = "telemetry-";
 constexpr std::string_view kObsoleteReportPrefix = "telemetry-obsolete-";
 
 std::string format_request_prefix(ReportKind kind) {
-  constexpr std::array<std::string_view, 4> kKindNames = {"", "older-", "unretained-", "undated-"};
+  constexpr std::array<std::string_view, 5> kKindNames = {"", "older-", "unretained-", "undated-", "reversed-"};
   return fmt::format("{}{}", kRequestIdPrefix, kKindNames.at(static_cast<std::size_t>(kind)));
 }
 
@@ -47,16 +47,22 @@ grid::TopologyChange parse_logged_update(std::string_view update_json) {
 }
 
 ReportKind parse_report_kind(std::string_view request_id) {
-  for (const ReportKind kind : {ReportKind::kOlder, ReportKind::kUnretained, ReportKind::kUndated}) {
+  for (const ReportKind kind :
+       {ReportKind::kOlder, ReportKind::kUnretained, ReportKind::kUndated, ReportKind::kReversed}) {
     if (request_id.starts_with(format_request_prefix(kind))) return kind;
   }
   return ReportKind::kOrdinary;
 }
 
-std::optional<std::int64_t> parse_obsolete_time_ms(std::string_view request_id) {
+std::optional<ReportKey> parse_obsolete_report(std::string_view request_id) {
   if (!request_id.starts_with(kObsoleteReportPrefix)) return std::nullopt;
   request_id.remove_prefix(kObsoleteReportPrefix.size());
-  return parse_number<std::int64_t>(request_id.substr(0, request_id.find('-')));
+  const auto time_ms = parse_number<std::int64_t>(request_id.substr(0, request_id.find('-')));
+  request_id.remove_prefix(request_id.find('-') + 1);
+  // The value may have a minus sign.
+  const auto value = parse_number<int>(request_id.substr(0, request_id.find('-', 1)));
+  if (!time_ms || !value) return std::nullopt;
+  return ReportKey(*time_ms, *value);
 }
 
 SwitchReconciler::SwitchReconciler(const TelemetryModel& model)
@@ -98,6 +104,9 @@ SwitchReconciler::ReportState SwitchReconciler::make_report_state(const SwitchRe
   if (!has_changed) {
     state.first_time_ms = previous->first_time_ms;
     state.settled = previous->settled;
+    state.previous_time_ms = previous->previous_time_ms;
+  } else if (previous && !is_undated(previous->last) && !is_undated(report) && !report.is_out_of_order) {
+    state.previous_time_ms = previous->first_time_ms;
   }
   if (report.is_retained || (!has_changed && previous->retained_value == report.value)) {
     state.retained_value = report.value;
@@ -157,7 +166,13 @@ void SwitchReconciler::record_early_report(const SwitchReport& report) {
   for (const SwitchAttribute& attribute : point.attributes) {
     const Key key(point.element_id, attribute.index);
     State& state = states_.at(key);
-    state.early_report = report;
+    if (report.early_arrival_time_ms) {
+      state.retained_early_report = report;
+      state.retained_early_report->arrival.latest_ms = *report.early_arrival_time_ms;
+    } else {
+      state.early_report = report;
+      state.retained_early_report.reset();
+    }
     update_difference(key, state);
   }
 }
@@ -192,8 +207,8 @@ void SwitchReconciler::record_change(const LoggedChange& change) {
 
 void SwitchReconciler::apply_change(const LoggedChange& change, int value, State& state) {
   const LogState& previous = state.logged;
-  if (change.is_reported && change.obsolete_time_ms) {
-    state.obsolete_times_ms.insert(*change.obsolete_time_ms);
+  if (change.is_reported && change.obsolete_report) {
+    state.obsolete_reports.insert(*change.obsolete_report);
     // It is no statement of the device, so an entry remains one.
     if (value == previous.value) return;
   }
@@ -243,14 +258,13 @@ void SwitchReconciler::record_network(const IndexedNetwork& network, std::int64_
 
 std::vector<SwitchRequest> SwitchReconciler::list_requests(std::size_t count_limit) const {
   // Two gateways read messages at different times, so only the topic groups them alike on both.
-  std::map<std::tuple<std::int64_t, std::string_view, ReportKind, std::optional<std::int64_t>>, std::vector<Key>>
-      batches;
+  std::map<std::tuple<std::int64_t, std::string_view, ReportKind, std::optional<ReportKey>>, std::vector<Key>> batches;
   for (const auto& [key, difference] : differences_) {
     const State& state = states_.at(key);
     const bool has_arrival_time =
-        !difference.obsolete_time_ms && !state.reported->last.has_device_time && !state.reported->last.is_retained;
+        !difference.obsolete_report && !state.reported->last.has_device_time && !state.reported->last.is_retained;
     const std::string_view topic = model_.map.points[state.point].address->group;
-    batches[{difference.effective_time_ms, has_arrival_time ? topic : "", difference.kind, difference.obsolete_time_ms}]
+    batches[{difference.effective_time_ms, has_arrival_time ? topic : "", difference.kind, difference.obsolete_report}]
         .push_back(key);
   }
   std::vector<SwitchRequest> requests;
@@ -258,7 +272,7 @@ std::vector<SwitchRequest> SwitchReconciler::list_requests(std::size_t count_lim
   for (const auto& [batch, keys] : batches) {
     if (requests.size() == count_limit) break;
     const Difference& difference = differences_.at(keys.front());
-    if (difference.obsolete_time_ms && std::exchange(has_conditional_request, true)) continue;
+    if (difference.obsolete_report && std::exchange(has_conditional_request, true)) continue;
     requests.push_back(make_request(difference, keys));
   }
   return requests;
@@ -283,24 +297,26 @@ SwitchRequest SwitchReconciler::make_request(const Difference& difference, const
     const State& state = states_.at(key);
     if (author.empty()) author = model_.config.sources[*model_.point_sources[state.point]].name;
     replaced_version = std::max(replaced_version, state.logged.version);
-    set_attribute(change.back(), attribute, difference.obsolete_time_ms ? state.logged.value : state.reported->value);
+    set_attribute(change.back(), attribute, difference.obsolete_report ? state.logged.value : state.reported->value);
   }
   // With replaced_version, a change that has to be made again is not taken for a repetition of the first request.
   // The time is no part of the ID, because two gateways may disagree on it.
   std::string update_json = grid::format_topology_change(change);
   const std::string digest = encode_hex(compute_digest(update_json).substr(0, kRequestDigestSize));
-  const std::string prefix = difference.obsolete_time_ms
-                                 ? fmt::format("{}{}-", kObsoleteReportPrefix, *difference.obsolete_time_ms)
+  const std::string prefix = difference.obsolete_report
+                                 ? fmt::format("{}{}-{}-", kObsoleteReportPrefix, difference.obsolete_report->first,
+                                               difference.obsolete_report->second)
                                  : format_request_prefix(difference.kind);
   return SwitchRequest{fmt::format("{}{}-{}", prefix, replaced_version, digest), difference.effective_time_ms,
-                       std::move(update_json), std::move(author), difference.obsolete_time_ms.has_value()};
+                       std::move(update_json), std::move(author), difference.obsolete_report.has_value()};
 }
 
 SwitchReconciler::Order SwitchReconciler::compare_with_log(const State& state) const {
   const LogState& logged = state.logged;
   const ReportState& reported = *state.reported;
   const SwitchReport& report = reported.last;
-  if (report.has_device_time && state.obsolete_times_ms.contains(report.time_ms)) return Order::kNotLater;
+  if (report.has_device_time && state.obsolete_reports.contains({report.time_ms, report.value}))
+    return Order::kNotLater;
   if (logged.is_reset) return Order::kLater;
   if (!logged.is_reported) {
     // A report whose change is in the log was made before that change was recorded, whatever its clock says.
@@ -335,7 +351,9 @@ SwitchReconciler::Order SwitchReconciler::compare_with_log(const State& state) c
 std::optional<ReportKind> SwitchReconciler::find_repetition_kind(const State& state) {
   const LogState& logged = state.logged;
   const ReportState& reported = *state.reported;
-  if (logged.is_reset || reported.gap_time_ms) return std::nullopt;
+  if (reported.gap_time_ms) return std::nullopt;
+  if (reported.previous_time_ms > logged.effective_time_ms) return ReportKind::kReversed;
+  if (logged.is_reset) return std::nullopt;
   if (reported.has_older_retained_state()) {
     if (logged.is_reported && logged.kind != ReportKind::kUnretained) return ReportKind::kUnretained;
     return std::nullopt;
@@ -359,19 +377,21 @@ void SwitchReconciler::update_repetition(const Key& key, const State& state) {
   if ((kind == ReportKind::kUnretained || logged.kind == ReportKind::kUnretained) &&
       progress_[*model_.point_sources[state.point]].time_ms <= logged.recorded_time_ms) {
     undecided_keys_.insert(key);
+  } else if (kind == ReportKind::kReversed) {
+    differences_[key] = {std::max(state.reported->first_time_ms, state.reported->previous_time_ms), *kind};
   } else {
     differences_[key] = {std::max(state.reported->last_time_ms, logged.effective_time_ms), *kind};
   }
 }
 
-bool SwitchReconciler::has_unlogged_obsolete_report(const State& state) {
+bool SwitchReconciler::has_unlogged_obsolete_report(const State& state, const SwitchReport& early) {
   if (!state.attribute || !state.early_report) return false;
-  const SwitchReport& early = *state.early_report;
   const LogState& logged = state.logged;
   if (logged.value == early.value || logged.effective_time_ms >= early.time_ms ||
-      state.obsolete_times_ms.contains(early.time_ms)) {
+      state.obsolete_reports.contains({early.time_ms, early.value})) {
     return false;
   }
+  if (state.early_report->value != early.value) return true;
   if (!logged.is_reported && !logged.is_reset && logged.effective_time_ms >= early.arrival.latest_ms) return true;
   return state.reported && state.reported->value == logged.value && !is_undated(state.reported->last) &&
          state.reported->last.arrival.latest_ms > early.arrival.latest_ms;
@@ -379,12 +399,13 @@ bool SwitchReconciler::has_unlogged_obsolete_report(const State& state) {
 
 void SwitchReconciler::update_difference(const Key& key, const State& state) {
   update_reported_difference(key, state);
-  if (has_unlogged_obsolete_report(state)) {
+  for (const auto& early : {state.retained_early_report, state.early_report}) {
+    if (!early || !has_unlogged_obsolete_report(state, *early)) continue;
     // It has the time of the statement that it repeats.
     const bool is_confirmed = state.reported && state.reported->value == state.logged.value;
     const std::int64_t time_ms =
         std::max(state.logged.effective_time_ms, is_confirmed ? state.reported->last_time_ms : 0);
-    differences_.try_emplace(key, Difference{time_ms, ReportKind::kOrdinary, state.early_report->time_ms});
+    differences_.try_emplace(key, Difference{time_ms, ReportKind::kOrdinary, ReportKey(early->time_ms, early->value)});
   }
 }
 

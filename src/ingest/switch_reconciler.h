@@ -14,9 +14,10 @@
 // A retained state without a time has no age, so a gateway that starts can only judge it by the log. An unchanged state
 // is therefore logged again if a device confirms an operator's entry or a change of the kind kUndated, or
 // the broker starts or ceases to retain an older state, which must not override it.
+// So is a state that returns before its change is logged, because that ends held values.
 //
 // A report whose time was ahead looks current once that time has come. If an entry or another report supersedes it, the
-// unchanged state is logged once more with that time in its request ID, and no gateway then applies that report.
+// unchanged state is logged once more with that report in its request ID, and no gateway then applies it.
 //
 // Gateways that disagree cannot log in a loop. Each change of a value has a later time than the one that it replaces,
 // and a report's times are fixed. Each kind of repetition needs a report that has arrived since the last of that kind.
@@ -37,7 +38,7 @@ struct SwitchRequest {
 // The update may belong to any model.
 grid::TopologyChange parse_logged_update(std::string_view update_json);
 ReportKind parse_report_kind(std::string_view request_id);
-std::optional<std::int64_t> parse_obsolete_time_ms(std::string_view request_id);
+std::optional<ReportKey> parse_obsolete_report(std::string_view request_id);
 
 class SwitchReconciler {
  public:
@@ -45,7 +46,7 @@ class SwitchReconciler {
   explicit SwitchReconciler(const TelemetryModel& model);
 
   void add_report(const SwitchReport& report);
-  // Call it for a report that was refused because its time is ahead.
+  // Call it for a report that was refused because its time is ahead, and again if the broker retains it.
   void record_early_report(const SwitchReport& report);
   void record_progress(const SourceProgress& progress);
   // Call it for each change of the log, in order. It may belong to any model.
@@ -85,6 +86,7 @@ class SwitchReconciler {
     SwitchReport last;
     std::optional<std::int64_t> gap_time_ms;  // from which a newer report may have been lost
     std::optional<SwitchReport> settled;
+    std::int64_t previous_time_ms = 0;   // first_time_ms of the previous value, if the order of both is certain
     bool is_contradicted = false;        // by an out-of-order report that has not settled
     std::optional<int> retained_value;   // unless a live report may have replaced it
     std::optional<int> ambiguous_value;  // retained without a time, and either older or newer
@@ -100,8 +102,9 @@ class SwitchReconciler {
     std::map<ReportKind, std::int64_t> repetition_times_ms;  // when a gateway last logged an unchanged value
     std::int64_t arrival_time_ms = 0;                        // of the newest report, even if it was not applied
     std::optional<ReportState> reported;
-    std::optional<SwitchReport> early_report;  // the last one
-    std::set<std::int64_t> obsolete_times_ms;  // see LoggedChange
+    std::optional<SwitchReport> early_report;           // the last one
+    std::optional<SwitchReport> retained_early_report;  // unless a later one may have replaced it
+    std::set<ReportKey> obsolete_reports;               // see LoggedChange
     // What the broker may have retained when the source last delivered: the last fetched value and those since.
     std::set<int> retainable_values;
     // The time of an operator's entry that an older report has replaced, because both were requested concurrently.
@@ -111,7 +114,7 @@ class SwitchReconciler {
   struct Difference {
     std::int64_t effective_time_ms = 0;
     ReportKind kind = ReportKind::kOrdinary;
-    std::optional<std::int64_t> obsolete_time_ms;
+    std::optional<ReportKey> obsolete_report;
   };
   enum class Order : std::uint8_t { kLater, kUndecided, kNotLater };
 
@@ -122,7 +125,7 @@ class SwitchReconciler {
   static std::optional<ReportKind> find_repetition_kind(const State& state);
   static Difference make_difference(const State& state);
   // Whether the log must still record that the early report is superseded.
-  static bool has_unlogged_obsolete_report(const State& state);
+  static bool has_unlogged_obsolete_report(const State& state, const SwitchReport& early);
   void update_repetition(const Key& key, const State& state);
   void record_interruption_count(Index source, std::uint32_t interruption_count);
   [[nodiscard]] Order compare_with_log(const State& state) const;

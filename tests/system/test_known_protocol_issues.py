@@ -16,11 +16,9 @@ REASONS = {
     "FewerStaleZonesWinAlthoughTheirCoordinatorIsFarFromEtcd": "only delays order the attempts",
 }
 INGEST_REASONS = {
-    "RetainedEarlyReportBeforeAnUnretainedOneIsNotApplied": "the log records only a device's last early report",
     "LostReclosingWithoutATimeIsAGap": "an opening that is not retained produces the same packets",
     "OnlyConfiguration3IsUsedAtOnce": "a stream with both types can start with the same frame",
     "LostFirstConfiguration2DoesNotSelectConfiguration3": "a stream with only CFG-3 starts with the same frames",
-    "DelayedUnsynchronizedStreamDoesNotSettle": "a slow clock produces the same frames",
 }
 
 

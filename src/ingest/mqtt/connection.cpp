@@ -76,23 +76,23 @@ void Connection::publish_message(const std::string& topic, std::string_view payl
   eventfd_write(wakeup_.descriptor, 1);
 }
 
-void Connection::request_retained_message(const std::string& topic) {
+void Connection::request_retained_message(const std::string& topic, FetchMode mode) {
   const std::scoped_lock lock(requested_topics_mutex_);
-  requested_topics_.insert(topic);
+  requested_topics_.emplace(topic, mode);
   eventfd_write(wakeup_.descriptor, 1);
 }
 
 void Connection::fetch_requested_topics() {
-  std::set<std::string> topics;
+  std::set<std::pair<std::string, FetchMode>> topics;
   {
     const std::scoped_lock lock(requested_topics_mutex_);
     topics.swap(requested_topics_);
   }
   // The next connection fetches every topic.
   if (!monitor_) return;
-  for (const std::string& topic : topics) {
+  for (const auto& [topic, mode] : topics) {
     audit_->record_request(topic);
-    fetch_topic(topic);
+    if (mode == FetchMode::kImmediate) fetch_topic(topic);
   }
 }
 

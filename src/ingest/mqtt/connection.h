@@ -50,7 +50,7 @@ class Connection {
   // Thread-safe. The message is lost if the broker is not connected.
   void publish_message(const std::string& topic, std::string_view payload, bool is_retained);
   // Thread-safe. `topic` must match a subscription.
-  void request_retained_message(const std::string& topic);
+  void request_retained_message(const std::string& topic, FetchMode mode);
 
  private:
   // Ends the thread's wait when another thread has queued a packet.
@@ -97,7 +97,7 @@ class Connection {
   Milliseconds resend_delay_{};
   std::chrono::steady_clock::time_point resend_time_;
   std::mutex requested_topics_mutex_;
-  std::set<std::string> requested_topics_;
+  std::set<std::pair<std::string, FetchMode>> requested_topics_;
   WakeupEvent wakeup_;
   std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
   std::jthread thread_;  // last, so that it is joined first

@@ -27,7 +27,9 @@ class Subscriber final : public Source {
              std::bind_front(&Subscriber::post_message, this), std::bind_front(&Subscriber::post_gap, this),
              std::bind_front(&Subscriber::post_stall, this), std::bind_front(&Subscriber::post_progress, this)}) {}
 
-  void request_retained_message(const std::string& topic) override { connection_.request_retained_message(topic); }
+  void request_retained_message(const std::string& topic, FetchMode mode) override {
+    connection_.request_retained_message(topic, mode);
+  }
 
  private:
   void post_connect() {

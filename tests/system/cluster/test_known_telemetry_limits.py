@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import signal
 import time
 
 import pytest
@@ -118,3 +119,24 @@ def test_first_snapshot_of_a_stall_lacks_a_value_that_was_withdrawn_in_it(teleme
         return readings and site.meters[0] not in readings
 
     wait_until(is_value_withdrawn, "the first snapshot of a stall lacks the withdrawn value")
+
+
+def test_restart_revives_no_value_from_a_reclosing_that_arrived_at_once(telemetry_site, broker):
+    site = telemetry_site
+    rows = [f"meters/load/{sensor_id}#p,{sensor_id},kW,900" for sensor_id in (site.meters[0], site.meters[-1])]
+    site.start_gateways([*rows, f"meters/bay#s,{site.breaker},from_status"])
+    site.read_next_readings()
+    for index in GATEWAY_INDICES:
+        site.cluster.signal_node(f"gateway-{index}", signal.SIGSTOP)
+    time_ms = get_time_ms()
+    broker.publish_json("bay", {"s": "open", "time_ms": time_ms - 300}, retain=True)
+    for sensor_id, power_kw in ((site.meters[0], 100), (site.meters[-1], 0)):
+        broker.publish_json(f"load/{sensor_id}", {"p": power_kw, "time_ms": time_ms - 200}, retain=True)
+    broker.publish_json("bay", {"s": "closed", "time_ms": time_ms - 100}, retain=True)
+    for index in GATEWAY_INDICES:
+        site.cluster.signal_node(f"gateway-{index}", signal.SIGCONT)
+    wait_until(lambda: site.read_logged_statuses()[-1:] == [1], "the reclosing is logged")
+    with site.stop_gateways():
+        pass
+    site.wait_for_power(site.meters[0], 100)
+    assert site.meters[-1] not in site.read_next_readings()

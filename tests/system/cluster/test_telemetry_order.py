@@ -195,6 +195,23 @@ def test_restarted_gateway_does_not_override_an_entry_with_an_early_report(site,
     assert_line_is_open_until_the_next_report(site, broker)
 
 
+def test_early_report_is_applied_once_its_time_has_come(site, broker):
+    site.enter_status(0)
+    publish_early_report(site, broker)
+    site.wait_for_statuses([0, 1])
+    site.wait_for_state(ADDRESS, is_known=True)
+
+
+def test_retained_early_report_does_not_override_an_unretained_one_after_a_restart(site, broker):
+    site.enter_status(0)
+    message = publish_early_report(site, broker)
+    broker.publish_json("bay", {"s": "open", "time_ms": get_time_ms() + 3_600_000})
+    sleep_until(message["time_ms"])
+    site.restart_gateway(1)
+    time.sleep(SETTLING_TIME_S)
+    assert site.read_logged_statuses() == [0, 0]
+
+
 def test_record_of_an_obsolete_early_report_reverts_no_entry(site, broker):
     for _ in range(12):
         broker.publish_json("bay", {"s": "open", "time_ms": get_time_ms() + 3_600_000})

@@ -288,9 +288,17 @@ TEST_F(PhasorBreakerTest, OneUnsynchronizedBlockOfADelayedStreamDoesNotSettle) {
   for (int time_ms = 2000; time_ms <= 10'000; time_ms += 2000) EXPECT_FALSE(send_bit(time_ms, 1, 12'000));
 }
 
-TEST_F(PhasorBreakerTest, DISABLED_DelayedUnsynchronizedStreamDoesNotSettle) {
+TEST_F(PhasorBreakerTest, DelayedUnsynchronizedStreamDoesNotSettle) {
   send_bit(0, 1, 12'000, /*is_unsynchronized=*/true);
   EXPECT_FALSE(send_bit(6000, 1, 12'000, /*is_unsynchronized=*/true));
+}
+
+TEST_F(PhasorBreakerTest, ChangeOfAnUnsynchronizedUnitSettlesUnlessItWasInAGap) {
+  send_bit(-2000, 1, 12'000, /*is_unsynchronized=*/true);
+  send_bit(0, 0, 12'000, /*is_unsynchronized=*/true);
+  EXPECT_TRUE(send_bit(6000, 0, 12'000, /*is_unsynchronized=*/true));
+  collector_->get_statuses()[kPhasorSource].mark_interrupted();
+  for (const int time_ms : {8000, 14'000}) EXPECT_FALSE(send_bit(time_ms, 1, 12'000, /*is_unsynchronized=*/true));
 }
 
 TEST_F(PhasorBreakerTest, ClockThatWasSetBackIsUnsynchronizedUntilItsTimeIsCurrent) {

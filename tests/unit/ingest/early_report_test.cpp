@@ -22,9 +22,16 @@ class SimulatedGateway {
         collector_(model, {Milliseconds(2000), Milliseconds(300)}, time_ms,
                    {.on_switch_reports = std::bind_front(&SimulatedGateway::add_reports, this),
                     .on_progress = std::bind_front(&SwitchReconciler::record_progress, &reconciler_),
+                    .request_retained_message = [this](Index, const std::string&, FetchMode) { has_request_ = true; },
                     .on_early_report = std::bind_front(&SwitchReconciler::record_early_report, &reconciler_)}) {}
 
   Collector& get_collector() { return collector_; }
+
+  void answer_request(const std::optional<Message>& retained_message, std::int64_t time_ms) {
+    if (std::exchange(has_request_, false) && retained_message) {
+      collector_.handle_message(kBrokerSource, *retained_message, time_ms);
+    }
+  }
 
   // Reads the new changes and appends its next request. Returns whether it had one.
   bool synchronize_log(std::vector<LoggedChange>& log, std::int64_t time_ms) {
@@ -34,7 +41,7 @@ class SimulatedGateway {
     const SwitchRequest request = reconciler_.list_requests(1).at(0);
     log.push_back({std::ssize(log) + 2, request.effective_time_ms, parse_logged_update(request.update_json), time_ms,
                    /*is_reported=*/true, parse_report_kind(request.request_id),
-                   parse_obsolete_time_ms(request.request_id)});
+                   parse_obsolete_report(request.request_id)});
     return true;
   }
 
@@ -46,6 +53,7 @@ class SimulatedGateway {
   SwitchReconciler reconciler_;
   Collector collector_;
   std::size_t change_count_ = 0;
+  bool has_request_ = false;
 };
 
 // The oracle is the true order of the device's reports and the operator's entries.
@@ -97,6 +105,7 @@ class EarlyReportSimulation {
     for (auto& gateway : gateways_) gateway->get_collector().handle_message(kBrokerSource, message, time_ms_);
     message.is_retained = random_() % 2 == 0 || (is_early && retains_early_reports_);
     if (message.is_retained) retained_message_ = message;
+    for (auto& gateway : gateways_) gateway->answer_request(retained_message_, time_ms_);
     return !is_early;
   }
 
@@ -123,8 +132,56 @@ TEST(EarlyReportTest, LogOnlyChangesToTheLastStatementAcrossGapsAndRestarts) {
   run_simulations(/*retains_early_reports=*/true);
 }
 
-TEST(EarlyReportTest, DISABLED_RetainedEarlyReportBeforeAnUnretainedOneIsNotApplied) {
+TEST(EarlyReportTest, RetainedEarlyReportBeforeAnUnretainedOneIsNotApplied) {
   run_simulations(/*retains_early_reports=*/false);
+}
+
+class EarlyTapTest : public testing::Test {
+ protected:
+  static constexpr std::int64_t kEarlyTimeMs = 1'800'000'060'000;
+
+  void publish_position(int position, std::int64_t device_time_ms) {
+    Message message = mqtt::decode_payload(std::to_string(position));
+    message.group = "tap";
+    message.time_ms = device_time_ms;
+    gateway_.get_collector().handle_message(kBrokerSource, message, time_ms_);
+  }
+
+  // Returns the logged positions.
+  std::vector<int> advance_time(std::int64_t time_ms) {
+    for (int round = 0; round < 3; ++round) gateway_.synchronize_log(log_, time_ms_ = time_ms + round);
+    std::vector<int> positions;
+    positions.reserve(log_.size());
+    for (const LoggedChange& change : log_) positions.push_back(change.elements.at(0).tap_pos.value());
+    return positions;
+  }
+
+  const TelemetryModel model_ = make_sample_model("address,sensor,unit\nmq/tap,11,tap");
+  std::int64_t time_ms_ = kEarlyTimeMs - 60'000;
+  SimulatedGateway gateway_{model_, time_ms_};
+  std::vector<LoggedChange> log_;
+};
+
+TEST_F(EarlyTapTest, ReportIsAppliedAndKnownOnceItsTimeHasCome) {
+  gateway_.get_collector().get_statuses()[kBrokerSource].mark_connected();
+  publish_position(2, kEarlyTimeMs);
+  EXPECT_TRUE(advance_time(kEarlyTimeMs - kStepMs).empty());
+  EXPECT_EQ(advance_time(kEarlyTimeMs), std::vector{2});
+  EXPECT_EQ(gateway_.get_collector().get_monitor().summarize_sources(time_ms_)[kBrokerSource].unknown_switch_count, 0);
+}
+
+TEST_F(EarlyTapTest, UnretainedReportIsNotAppliedAfterAGap) {
+  publish_position(2, kEarlyTimeMs);
+  gateway_.get_collector().get_statuses()[kBrokerSource].mark_interrupted();
+  EXPECT_TRUE(advance_time(kEarlyTimeMs).empty());
+}
+
+TEST_F(EarlyTapTest, ObsoleteReportDoesNotBlockAnotherValueWithItsTime) {
+  publish_position(-1, kEarlyTimeMs);
+  log_.push_back({2, time_ms_ + 1000, {{.id = 11, .tap_pos = 1}}});
+  EXPECT_EQ(advance_time(kEarlyTimeMs), (std::vector{1, 1}));
+  publish_position(2, kEarlyTimeMs);
+  EXPECT_EQ(advance_time(kEarlyTimeMs + 100), (std::vector{1, 1, 2}));
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ class SwitchReconcilerTest : public testing::Test {
     SwitchRequest request = get_request();
     reconciler_.record_change({++version_, request.effective_time_ms, parse_logged_update(request.update_json),
                                request.effective_time_ms, /*is_reported=*/true, parse_report_kind(request.request_id),
-                               parse_obsolete_time_ms(request.request_id)});
+                               parse_obsolete_report(request.request_id)});
     return request;
   }
 
@@ -69,6 +69,20 @@ TEST_F(SwitchReconcilerTest, FollowsARecloseWithinOneTickOfTheDevicesClock) {
   reconciler_.add_report({kLinePoint, 1, 1000});
   EXPECT_EQ(get_request().update_json, kCloseLine);
   EXPECT_EQ(get_request().effective_time_ms, 1001);
+}
+
+TEST_F(SwitchReconcilerTest, ReversedStateIsLoggedOnceUnlessTheLogHasIt) {
+  reconciler_.add_report({kLinePoint, 0, 1100});
+  reconciler_.add_report({kLinePoint, 1, 1200});
+  SwitchReconciler delayed = reconciler_;
+  const SwitchRequest request = log_request();
+  EXPECT_EQ(request.update_json, kCloseLine);
+  EXPECT_EQ(request.effective_time_ms, 1200);
+  reconciler_.add_report({kLinePoint, 1, 1300});
+  EXPECT_FALSE(reconciler_.has_differences());
+  delayed.record_change({2, 1100, parse_logged_update(kOpenLine), 1100, true});
+  delayed.record_change({3, 1200, parse_logged_update(kCloseLine), 1200, true});
+  EXPECT_FALSE(delayed.has_differences());
 }
 
 TEST_F(SwitchReconcilerTest, OperatorsChangeStandsUntilALaterReport) {
