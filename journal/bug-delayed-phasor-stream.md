@@ -9,4 +9,4 @@ A unit's report now settles only if there is evidence against its clock: it is o
 
 Test: `CollectorTest.DelayedStreamOfASynchronizedPhasorUnitDoesNotRevertANewerChange`. Cost: if a clock goes back without that bit and
 every gateway then restarts, the state is unknown until the clock passes the last change. A stream that is both unsynchronized and over
-three periods late still looks like a slow clock.
+three periods late [looks like a slow clock](bug-late-unsynchronized-stream.md).

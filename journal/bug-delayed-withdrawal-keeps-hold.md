@@ -6,3 +6,6 @@
 - **Fix.** A value is not held if its withdrawal may be from before the snapshot. Doing so for any different value [lost them all](bug-delayed-values-never-held.md).
 - **Cost.** That snapshot lacks the point unless the other gateway has it.
 - **Test.** `CollectorTest.WithdrawalThatMayHaveWaitedEndsAHoldFromItsEarliestTime`.
+
+A tester's lead: the next value of the same period replaced the withdrawal's record, and the hold returned. The withdrawn record now keeps its own end
+(`ValueInThePeriodOfADelayedWithdrawalDoesNotReviveTheHold`).

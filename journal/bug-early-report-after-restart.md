@@ -14,7 +14,4 @@ Test: `test_restarted_gateway_does_not_override_an_entry_with_an_early_report`, 
 entries and reports across gaps and restarts. Cost: at most one topology version per superseded early report, with the source as its author.
 
 Open: a report that no gateway received while it was early equals a real change during an outage (`test_early_report_that_no_gateway_received_does_not_override_an_entry`).
-The random test found a second case in 129 of 3,000 seeds: only the last early report is recorded, but the broker retains an earlier one if the last was not retained
-(`DISABLED_RetainedEarlyReportBeforeAnUnretainedOneIsNotApplied`). Recording a range of times would also refuse correct reports in that range.
-A prototype passes that test's 500 seeds: it fetches the retained message after each early report, and also records the early report that the broker retains.
-It has not run on real processes.
+The random test found [a second case](bug-retained-early-report-before-unretained.md).

@@ -17,3 +17,6 @@ Open: a term with the same sign, or far from its sum. The same file results from
 Tests: `PointMapTest.MistypedSensorLeavesNoPartialSum`, `test_row_of_an_element_that_no_model_had_is_a_problem` and
 `test_mistyped_term_on_another_topic_leaves_no_partial_sum`, whose case with the sign 1 is an expected failure. Cost: a row whose sensor no model has had
 can withhold up to four unrelated sensors of the opposite sign. The status names the row.
+
+No fix is possible for the rest. The manual of 0.2.0 promises that a gateway skips the rows whose element the model lacks, and delivers the others. The rows `a,103` and
+`b,104` without a sensor 104 are such a file, and also a mistyped sum for 103. Neither adjacency nor similar cells tell them apart, because neighboring meters have both.

@@ -10,6 +10,3 @@ from the newer log. Undoing the repetition afterwards would still publish a wron
 
 Tests: `TopologyLogTest.ConditionalChangeBecomesItsRequiredVersionOrIsRefused`, `test_record_of_an_obsolete_early_report_reverts_no_entry`.
 Cost: a field in `TopologyRequest`, which a coordinator of 0.2.0 ignores during an upgrade. Such records are written one at a time, and wait during a burst of changes.
-
-connectors9-4 read the manual as if the audit's answers applied an early report once its time has come. They
-[end in the connection's thread](bug-drop-between-probes.md), and the state stays unknown. The manual now names the deliveries that count.

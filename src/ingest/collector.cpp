@@ -345,10 +345,7 @@ void Collector::order_switch_report(Arrival& arrival, SwitchReport report) {
   if (report.is_retained) {
     retained_value = report.value;
   } else {
-    // A phasor unit's first state on a connection may only be delayed, unless its clock is known to have been set back.
-    const bool is_new_state = arrival.metadata || report.is_out_of_order || is_clock_behind ||
-                              (has_changed && newest.interruption_count == report.interruption_count);
-    track_live_report(arrival, report, report.has_device_time && !is_replay && is_new_state);
+    track_live_report(arrival, report, report.has_device_time && !is_replay);
     if (report.is_out_of_order && !is_replay) arrival.reports.push_back(report);
     if (has_untimed_reports && (has_changed || retained_value.value_or(report.value) != report.value)) {
       arrival.fetch_mode = FetchMode::kImmediate;
@@ -387,7 +384,12 @@ void Collector::track_live_report(const Arrival& arrival, const SwitchReport& re
     if (entry->second.value == report.value && entry->second.interruption_count == report.interruption_count) return;
     reports.erase(entry);
   }
-  if (can_settle) reports.emplace(report.point, report);
+  // A phasor unit's first state on a connection may only be delayed, unless its clock is known to have been set back.
+  const SwitchHistory& history = switch_histories_[report.point];
+  const bool is_transition = history.passed_value.value_or(report.value) != report.value &&
+                             history.newest.interruption_count == report.interruption_count;
+  const bool is_new_state = arrival.metadata || report.is_out_of_order || history.is_clock_behind || is_transition;
+  if (can_settle && is_new_state) reports.emplace(report.point, report);
 }
 
 void Collector::report_progress(Index source, std::int64_t time_ms) {

@@ -227,10 +227,14 @@ FrameAssembler::PendingFrame& FrameAssembler::get_pending_frame(std::int64_t sna
   return frame;
 }
 
+Milliseconds FrameAssembler::get_min_release_delay(const Stream& stream) const {
+  if (!stream.has_skipped_sensor) return {};
+  return stream.has_peer_with_all_sensors ? timing_.get_last_release_delay() : timing_.wait / 2;
+}
+
 bool FrameAssembler::is_due(std::int64_t snapshot_id, Milliseconds age, const Stream& stream,
                             const PendingFrame& frame) const {
-  if (stream.has_skipped_sensor && stream.has_peer_with_all_sensors) return age >= timing_.get_last_release_delay();
-  if (stream.has_skipped_sensor && age < timing_.wait / 2) return false;
+  if (age < get_min_release_delay(stream)) return false;
   if (stream.awaited_count == 0) return true;
   if (snapshot_id + age.count() < frame.settled_time_ms && age < timing_.wait) return false;
   if (age >= timing_.get_last_release_delay()) return true;

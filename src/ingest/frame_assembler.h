@@ -130,6 +130,7 @@ class FrameAssembler {
   void record_outages(std::int64_t time_ms, bool was_paused);
   [[nodiscard]] bool is_expected(Index point, std::int64_t snapshot_id) const;
   PendingFrame& get_pending_frame(std::int64_t snapshot_id, Index stream);
+  [[nodiscard]] Milliseconds get_min_release_delay(const Stream& stream) const;
   [[nodiscard]] bool is_due(std::int64_t snapshot_id, Milliseconds age, const Stream& stream,
                             const PendingFrame& frame) const;
   void release_frame(std::int64_t snapshot_id, Index stream, PendingFrame& frame);

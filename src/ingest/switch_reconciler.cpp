@@ -28,6 +28,8 @@ bool is_older(const SwitchReport& report, const SwitchReport& previous) {
   return report.has_device_time && report.time_ms < previous.time_ms;
 }
 
+bool has_certain_order(const SwitchReport& report) { return !is_undated(report) && !report.is_out_of_order; }
+
 }  // namespace
 
 grid::TopologyChange parse_logged_update(std::string_view update_json) {
@@ -105,7 +107,7 @@ SwitchReconciler::ReportState SwitchReconciler::make_report_state(const SwitchRe
     state.first_time_ms = previous->first_time_ms;
     state.settled = previous->settled;
     state.previous_time_ms = previous->previous_time_ms;
-  } else if (previous && !is_undated(previous->last) && !is_undated(report) && !report.is_out_of_order) {
+  } else if (previous && has_certain_order(previous->last) && has_certain_order(report)) {
     state.previous_time_ms = previous->first_time_ms;
   }
   if (report.is_retained || (!has_changed && previous->retained_value == report.value)) {
@@ -272,7 +274,7 @@ std::vector<SwitchRequest> SwitchReconciler::list_requests(std::size_t count_lim
   for (const auto& [batch, keys] : batches) {
     if (requests.size() == count_limit) break;
     const Difference& difference = differences_.at(keys.front());
-    if (difference.obsolete_report && std::exchange(has_conditional_request, true)) continue;
+    if (difference.is_conditional() && std::exchange(has_conditional_request, true)) continue;
     requests.push_back(make_request(difference, keys));
   }
   return requests;
@@ -308,7 +310,7 @@ SwitchRequest SwitchReconciler::make_request(const Difference& difference, const
                                                difference.obsolete_report->second)
                                  : format_request_prefix(difference.kind);
   return SwitchRequest{fmt::format("{}{}-{}", prefix, replaced_version, digest), difference.effective_time_ms,
-                       std::move(update_json), std::move(author), difference.obsolete_report.has_value()};
+                       std::move(update_json), std::move(author), difference.is_conditional()};
 }
 
 SwitchReconciler::Order SwitchReconciler::compare_with_log(const State& state) const {

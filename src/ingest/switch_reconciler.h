@@ -31,7 +31,7 @@ struct SwitchRequest {
   std::int64_t effective_time_ms = 0;
   std::string update_json;
   std::string author;  // the source of its first element
-  // It repeats the logged state without a report, so it must not be recorded after a change that was not read.
+  // It only repeats the logged state, so it must not be recorded after a change that was not read.
   bool is_conditional = false;
 };
 
@@ -115,6 +115,8 @@ class SwitchReconciler {
     std::int64_t effective_time_ms = 0;
     ReportKind kind = ReportKind::kOrdinary;
     std::optional<ReportKey> obsolete_report;
+
+    [[nodiscard]] bool is_conditional() const { return obsolete_report || kind == ReportKind::kReversed; }
   };
   enum class Order : std::uint8_t { kLater, kUndecided, kNotLater };
 

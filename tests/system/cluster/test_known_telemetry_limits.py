@@ -5,8 +5,6 @@ import json
 import signal
 import time
 
-import pytest
-
 from .harness import wait_until
 from .phasor_unit import FRAME_INTERVAL_MS, TEST_MODE, PhasorUnit
 from .telemetry_site import GATEWAY_INDICES, PERIOD_MS, get_next_snapshot_id, get_time_ms, run_periodically, sleep_until

@@ -1,6 +1,7 @@
 #include "ingest/collector.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <numbers>
 
@@ -325,6 +326,21 @@ TEST_F(CollectorTest, DelayedStreamOfASynchronizedPhasorUnitDoesNotRevertANewerC
     reconciler.record_progress(progress_);
     EXPECT_FALSE(reconciler.has_differences());
   }
+}
+
+// An open bug, so the last expectation must fail. The unit's clock is an hour slow, and this stream is 12 s late.
+TEST_F(PhasorBreakerTest, DelayedStreamWithASlowClockRepeatsNoOperation) {
+  SwitchReconciler reconciler(*model_);
+  for (const int value : {0, 1}) {
+    const std::int64_t time_ms = kSnapshotId + std::int64_t{8000} * value;
+    reconciler.record_change({2 + value, time_ms, {{.id = 10, .statuses = {std::nullopt, value == 1}}}, time_ms, true});
+  }
+  for (const int time_ms : {10'000, 12'000, 18'000}) {
+    send_bit(time_ms, time_ms < 12'000 ? 1 : 0, 3'612'000, /*is_unsynchronized=*/true);
+    for (const SwitchReport& report : reports_) reconciler.add_report(report);
+    reconciler.record_progress(progress_);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reconciler.has_differences()), "has_differences");
 }
 
 TEST_F(CollectorTest, RetainedMessageDoesNotUndoALiveOneOfTheSameConnection) {

@@ -78,6 +78,7 @@ TEST_F(SwitchReconcilerTest, ReversedStateIsLoggedOnceUnlessTheLogHasIt) {
   const SwitchRequest request = log_request();
   EXPECT_EQ(request.update_json, kCloseLine);
   EXPECT_EQ(request.effective_time_ms, 1200);
+  EXPECT_TRUE(request.is_conditional);
   reconciler_.add_report({kLinePoint, 1, 1300});
   EXPECT_FALSE(reconciler_.has_differences());
   delayed.record_change({2, 1100, parse_logged_update(kOpenLine), 1100, true});
