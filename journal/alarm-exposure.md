@@ -36,5 +36,5 @@ A feeder's first violation is evaluated twice, because its inputs are read only 
 ## What remains
 
 - In the one wrong clear, the estimator follows a pseudo voltage that is 0.08 pu off, against a measured voltage and the meters, and reports no suspect zone. No linearization shows that.
-  `PseudoVoltageThatOverridesTheModelDoesNotClear` is the expected failure.
+  `PseudoVoltageThatOverridesTheModelDoesNotClear` was the expected failure, until [the estimator was fixed](bug-pseudo-voltage-outvotes-readings.md).
 - By construction, a loss of readings beyond the adjacent feeders, or in another area, is [not seen](bug-distant-loss-clears-alarm.md).

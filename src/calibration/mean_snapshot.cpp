@@ -172,7 +172,7 @@ MeanEstimate estimate_mean(const Layout& layout, grid::FeederPlan plan, const Me
   for (const std::vector<Reading>& part : zone_readings) readings.insert(readings.end(), part.begin(), part.end());
 
   const estimation::FeederEstimator estimator(std::make_shared<const grid::FeederPlan>(std::move(plan)),
-                                              {.report_weights = true});
+                                              {.report_weights = true, .trust_pseudo_values = true});
   const auto pass = estimator.estimate_zones(readings, tolerances);
   const auto corrections = estimation::solve_substation(std::array{&estimation::get_border_factor(*pass)});
   estimation::FeederResult result = estimator.apply_correction(*pass, corrections[0]);

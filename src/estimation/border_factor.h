@@ -15,6 +15,7 @@ struct PassSettings {
   bool is_plain = false;  // see EstimatorOptions
   // The pass starts from the result of an earlier one, so no level moves its linearization point.
   bool is_repetition = false;
+  bool trusts_pseudo_values = false;  // see EstimatorOptions. It only shapes the rows, and is not encoded
 };
 
 // The variables that closed branches connect.

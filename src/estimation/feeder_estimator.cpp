@@ -140,7 +140,8 @@ std::vector<ZoneSolution> solve_zones(const FeederModel& model, const FeederPass
 FeederEstimator::FeederEstimator(std::shared_ptr<const grid::FeederPlan> plan, const EstimatorOptions& options)
     : model_(std::make_shared<FeederModel>(std::move(plan))),
       is_plain_(!options.reject_bad_data),
-      reports_weights_(options.report_weights) {}
+      reports_weights_(options.report_weights),
+      trusts_pseudo_values_(options.trust_pseudo_values) {}
 
 const grid::FeederPlan& FeederEstimator::get_plan() const { return *model_->plan; }
 
@@ -160,7 +161,7 @@ std::shared_ptr<const FeederPass> FeederEstimator::estimate_zones(std::span<cons
                   grid::Reading());
     }
   }
-  PassSettings settings{tolerances, is_plain_};
+  PassSettings settings{.tolerances = tolerances, .is_plain = is_plain_, .trusts_pseudo_values = trusts_pseudo_values_};
   if (settings.is_plain) settings.tolerances.values.fill(0);
   std::vector<Problem> problems = build_zone_problems(model_, pass->readings, settings);
   pass->supply = collect_supply_evidence(*model_, pass->readings, problems);

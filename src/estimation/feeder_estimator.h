@@ -50,6 +50,7 @@ class FeederEstimator {
   std::shared_ptr<const FeederModel> model_;
   bool is_plain_;
   bool reports_weights_;
+  bool trusts_pseudo_values_;
 };
 
 const BorderFactor& get_border_factor(const FeederPass& pass);

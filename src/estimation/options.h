@@ -16,6 +16,8 @@ struct EstimatorOptions {
   std::vector<Id> stale_feeder_ids;
   // Fills FeederResult::row_weights. The corrections must come from the same process, without encoding.
   bool report_weights = false;
+  // A pseudo voltage or flow keeps its weight against any reading. The calibration fixes values that way.
+  bool trust_pseudo_values = false;
 };
 
 }  // namespace gridse::estimation

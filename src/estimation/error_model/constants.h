@@ -64,6 +64,8 @@ inline constexpr double kPlausibleOdds = 0.05;
 inline constexpr double kAlternativeSigmaCount = 4.5;
 // A less precise voltage reading refutes no such explanation.
 inline constexpr double kConfirmingVoltageSigma = 0.01;
+// A pseudo observation with a larger chi-square would put a measured reading that it contradicts in doubt.
+inline constexpr double kPseudoChiSquare = 9;
 // A difference of this many standard deviations is visible.
 inline constexpr double kVisibleSigmaCount = 4;
 

@@ -1,6 +1,7 @@
 #include "estimation/error_model/faults.h"
 
 #include <bitset>
+#include <map>
 
 namespace gridse::estimation {
 namespace {
@@ -166,6 +167,47 @@ bool widen_priors(Problem& problem, std::span<const Index> indices, const Poster
   return has_changed;
 }
 
+// The mean error of the pseudo voltages of one fragment.
+struct CommonError {
+  double count = 0;
+  double weight_sum = 0;
+  // Both are weighted.
+  double error_sum = 0;
+  double predicted_sigma_sum = 0;
+
+  // Returns the variance that each gets if the mean is significant. It is exact for their sum.
+  [[nodiscard]] double compute_variance() const {
+    const bool is_significant = square(error_sum) > kPseudoChiSquare * (weight_sum + square(predicted_sigma_sum));
+    return is_significant ? count * square(error_sum / weight_sum) : 0;
+  }
+};
+
+// A pseudo observation is an assumption, so it loses against the other rows. It has had no weight so far, and gets its
+// stated variance plus the square of any error that they show.
+void admit_pseudo_observations(Problem& problem, std::span<const Index> indices, const Posterior& posterior) {
+  std::map<Index, CommonError> common_errors;
+  for (const Index index : indices) {
+    Row& row = problem.rows[index];
+    const Prediction prediction = predict_row(posterior.rows[index], problem.compute_weight(row));
+    row.predicted_variance = static_cast<float>(prediction.covariance(0, 0));
+    row.total_variance = row.variance;
+    if (compute_chi_square(row, prediction) > kPseudoChiSquare)
+      row.total_variance += prediction.error * prediction.error;
+    row.is_admitted = true;
+    if (row.kind != RowKind::kVoltage) continue;
+    CommonError& common = common_errors[problem.get_fragment(row)];
+    ++common.count;
+    common.weight_sum += 1 / row.variance[0];
+    common.error_sum += prediction.error[0] / row.variance[0];
+    common.predicted_sigma_sum += std::sqrt(std::abs(prediction.covariance(0, 0))) / row.variance[0];
+  }
+  for (const Index index : indices) {
+    Row& row = problem.rows[index];
+    if (row.kind == RowKind::kVoltage)
+      row.total_variance[0] += common_errors[problem.get_fragment(row)].compute_variance();
+  }
+}
+
 // A wrong tap also changes the current at the from end, which the rows take as exact. A flow that is measured there
 // would contradict the meters beyond the transformer, and so confirm the reported tap. It therefore shares the tap's
 // doubt.
@@ -297,12 +339,15 @@ bool reweight_rows(Problem& problem, const Posterior& posterior) {
   for (std::vector<Index>& indices : readings) indices.clear();
   std::vector<DoubtedTap> doubted_taps;
   std::vector<Index> soft_priors;
+  std::vector<Index> pseudo_observations;
   std::vector<Index> ammeters;
   bool has_changed = false;
   run_vectorized<4>([&]<std::size_t>() {
     for (Index index = 0; index < problem.rows.size(); ++index) {
       Row& row = problem.rows[index];
-      if (row.has_soft_prior) {
+      if (row.is_pseudo_observation()) {
+        pseudo_observations.push_back(index);
+      } else if (row.has_soft_prior) {
         soft_priors.push_back(index);
       } else if (row.kind == RowKind::kCurrentMagnitude && !row.is_weightless()) {
         ammeters.push_back(index);
@@ -328,6 +373,10 @@ bool reweight_rows(Problem& problem, const Posterior& posterior) {
   const auto predict = [&](Index index) {
     return predict_row(posterior.rows[index], problem.compute_weight(problem.rows[index]));
   };
+  std::erase_if(pseudo_observations,
+                [&](Index index) { return problem.rows[index].is_admitted || problem.rows[index].is_weightless(); });
+  admit_pseudo_observations(problem, pseudo_observations, posterior);
+  has_changed |= !pseudo_observations.empty();
   has_changed |= widen_priors(problem, soft_priors, posterior);
   for (const Index index : ammeters) has_changed |= test_ammeter(problem, problem.rows[index], posterior.rows[index]);
   std::vector<Prediction> voltage_predictions;

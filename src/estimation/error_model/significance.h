@@ -51,6 +51,8 @@ class OpenLoopEvidence {
 };
 
 // Whether a voltage reading that is used rules out a gross error of the model at its bus.
-inline bool can_confirm_voltage(const Row& row) { return row.variance[0] < square(kConfirmingVoltageSigma); }
+inline bool can_confirm_voltage(const Row& row) {
+  return !row.is_pseudo_observation() && row.variance[0] < square(kConfirmingVoltageSigma);
+}
 
 }  // namespace gridse::estimation

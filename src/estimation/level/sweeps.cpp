@@ -10,6 +10,8 @@ namespace {
 constexpr double kFreeLevelSigma = 100;
 // A zone whose factor would be larger, such as one bus with hundreds of branches, sends its rows instead.
 constexpr std::size_t kFactorEntriesPerRow = 64;
+// Pseudo voltages cannot check each other, and each that is deferred adds variables to a dense factor.
+constexpr std::size_t kDeferredPseudoLimit = 16;
 
 struct Boundaries {
   int count = 0;
@@ -68,6 +70,8 @@ Index count_contradicted_drops(const Problem& problem, const Partition& partitio
   });
 }
 
+bool is_refutable(const Row& row) { return row.prior_odds > 0 || row.is_pseudo_observation(); }
+
 // On the trunk, such a verdict may rest on the priors of the boundaries.
 bool is_contradicted_injection(const Row& row) {
   return row.kind == RowKind::kInjection && row.is_rejected() && row.prior_odds < 1;
@@ -122,6 +126,41 @@ void limit_deferred_flows(std::vector<Row*> rows, std::size_t limit) {
   for (Row* const row : std::span(rows).subspan(limit)) row->is_deferred = false;
 }
 
+// Keeps at most kDeferredPseudoLimit deferred, evenly spaced. No higher level could refute the others, so they lose
+// their weight unless a measured voltage has tested them.
+void limit_deferred_pseudo_voltages(const Problem& problem, std::vector<Row*> rows) {
+  std::erase_if(rows,
+                [](const Row* row) { return !row->is_deferred || !row->is_pseudo_observation() || row->is_flow(); });
+  if (rows.size() <= kDeferredPseudoLimit) return;
+  std::vector<bool> is_measured;
+  std::ranges::transform(problem.fragments, std::back_inserter(is_measured), &Fragment::has_level);
+  for (const Row& row : problem.rows) {
+    if (row.kind == RowKind::kVoltage && row.prior_odds > 0 && !row.is_rejected())
+      is_measured[problem.get_fragment(row)] = true;
+  }
+  const std::size_t stride = (rows.size() + kDeferredPseudoLimit - 1) / kDeferredPseudoLimit;
+  std::vector<std::size_t> counts(problem.fragments.size());
+  for (Row* const row : rows) {
+    const Index fragment = problem.get_fragment(*row);
+    row->is_deferred = counts[fragment]++ % stride == 0;
+    if (!row->is_deferred && !is_measured[fragment]) row->total_variance = Vector2{kInfinity, kInfinity};
+  }
+}
+
+void prepare_observation(const Problem& problem, Row& row) {
+  // A row that a lower level has rejected starts three standard deviations off. That is too weak to reject
+  // another, yet the flows at the two ends of a wrong tie can confirm each other.
+  const Vector2 suspected_variance = row.is_rejected() ? row.fault_variance / 9 : Vector2{};
+  reset_row(row, problem.linearize(row).residual);
+  row.total_variance += suspected_variance;
+  // A magnitude is linearized along its current, so the other rows must find the direction of that first.
+  if (row.kind == RowKind::kCurrentMagnitude && !problem.settings.is_repetition)
+    row.total_variance += square(row.value[0] / kStartUncertainty);
+  // Pseudo values would confirm each other, so the first sweep tests them against the other rows alone.
+  row.is_admitted = false;
+  if (row.is_pseudo_observation()) row.total_variance += square((row.is_flow() ? row.capacity : 1) / kStartUncertainty);
+}
+
 }  // namespace
 
 void prepare_sweeps(Problem& problem) {
@@ -132,14 +171,7 @@ void prepare_sweeps(Problem& problem) {
   }
   for (Row& row : problem.rows) {
     if (row.is_observation()) {
-      // A row that a lower level has rejected starts three standard deviations off. That is too weak to reject
-      // another, yet the flows at the two ends of a wrong tie can confirm each other.
-      const Vector2 suspected_variance = row.is_rejected() ? row.fault_variance / 9 : Vector2{};
-      reset_row(row, problem.linearize(row).residual);
-      row.total_variance += suspected_variance;
-      // A magnitude is linearized along its current, so the other rows must find the direction of that first.
-      if (row.kind == RowKind::kCurrentMagnitude && !problem.settings.is_repetition)
-        row.total_variance += square(row.value[0] / kStartUncertainty);
+      prepare_observation(problem, row);
     } else if (!problem.children.empty()) {
       reset_row(row);
     }
@@ -198,10 +230,10 @@ void defer_rows(Problem& problem, PartitionCache& cache, std::size_t flow_limit)
   for (Row& row : problem.rows) {
     if (row.kind == RowKind::kDrop) row.is_deferred = is_boundary_current[problem.get_terms(row).back().variable];
     if (row.is_observation() && is_boundary_current[problem.get_terms(row).back().variable]) {
-      row.is_deferred = row.prior_odds > 0;
+      row.is_deferred = is_refutable(row);
       row.is_disputed = row.is_rejected() && row.is_checked && row.prior_odds < kInfinity && !problem.children.empty();
     }
-    if (!row.is_deferred && (!row.is_checked || is_contradicted_injection(row)) && row.prior_odds > 0)
+    if (!row.is_deferred && (!row.is_checked || is_contradicted_injection(row)) && is_refutable(row))
       candidates.push_back(&row);
   }
   const std::vector<Boundaries> boundaries = count_boundaries(problem);
@@ -214,6 +246,7 @@ void defer_rows(Problem& problem, PartitionCache& cache, std::size_t flow_limit)
   for (Row* const row : candidates) {
     row->is_deferred = is_checkable_above(problem, *row, *partition, boundaries[problem.get_fragment(*row)]);
   }
+  limit_deferred_pseudo_voltages(problem, candidates);
   limit_deferred_flows(std::move(candidates), flow_limit);
   if (!problem.children.empty()) defer_voltages_at_taps(problem);
   mark_frames(problem);

@@ -35,7 +35,8 @@ struct Rejection {
 
 // A voltage reading that keeps its weight may still be far from the estimate.
 bool is_outvoted(const Row& row, const Verdict& verdict) {
-  return verdict.is_used && square((row.value[0] - verdict.estimate[0]) / kVisibleSigmaCount) > row.variance[0];
+  return verdict.is_used && !row.is_pseudo_observation() &&
+         square((row.value[0] - verdict.estimate[0]) / kVisibleSigmaCount) > row.variance[0];
 }
 
 double compute_power_error(const Row& row, const Verdict& verdict) {

@@ -9,6 +9,13 @@
 namespace gridse::estimation {
 namespace {
 
+// Returns 1 for a reading that contradicts the estimate, and -1 for one that confirms it.
+int get_voltage_vote(const ZoneSolution& zone, std::size_t row) {
+  const Verdict& verdict = zone.verdicts[row];
+  return static_cast<int>(verdict.is_rejected && !zone.circuit->rows[row].is_faulty) -
+         static_cast<int>(verdict.is_used && !zone.rows[row].is_pseudo_observation());
+}
+
 // Several rejected flows close together more likely have one cause in the model. So does a majority of rejected
 // voltages.
 bool has_rejection_cluster(std::span<const ZoneSolution> zones, double fault_probability) {
@@ -19,8 +26,7 @@ bool has_rejection_cluster(std::span<const ZoneSolution> zones, double fault_pro
     int voltage_majority = 0;
     for (const Verdict* verdict = zone.verdicts.data(); const RowSource& source : zone.circuit->rows) {
       if (source.kind == RowKind::kVoltage) {
-        voltage_majority +=
-            static_cast<int>(verdict->is_rejected && !source.is_faulty) - static_cast<int>(verdict->is_used);
+        voltage_majority += get_voltage_vote(zone, verdict - zone.verdicts.data());
       } else if (source.kind < RowKind::kInjection && !source.is_faulty) {
         ++flow_count;
         rejected_flow_count += static_cast<int>(verdict->is_rejected);
@@ -42,9 +48,7 @@ bool has_rejected_subtree(const FeederTree& tree, std::span<const ZoneSolution> 
   for (const ZoneSolution& zone : zones) {
     for (std::size_t index = 0; const RowSource& source : zone.circuit->rows) {
       if (source.kind != RowKind::kVoltage) break;
-      const Verdict& verdict = zone.verdicts[index++];
-      majorities[tree.bus_vertices[zone.zone][source.bus]] +=
-          static_cast<int>(verdict.is_rejected && !source.is_faulty) - static_cast<int>(verdict.is_used);
+      majorities[tree.bus_vertices[zone.zone][source.bus]] += get_voltage_vote(zone, index++);
     }
   }
   for (std::size_t index = majorities.size(); index-- > 0;) {

@@ -86,8 +86,11 @@ struct Row {
   float tap_range = 0;           // the largest relative error that the ratio of a tap changer can have
   Index first_term = 0;
   Index term_count = 0;
-  // An injection without a reading, whose prior rests on a specified power.
+  // An assumption, which widens if the other rows contradict it: the prior of an injection without a reading that rests
+  // on a specified power, or an observation with a pseudo value.
   bool has_soft_prior = false;
+  // Of a pseudo observation: its level has tested it and given it its weight.
+  bool is_admitted = false;
   // Of a tap: the consecutive sweeps in which the other rows have shown an error of more than one step.
   std::uint8_t large_error_count = 0;
   // The other rows of its level would reveal a fault.
@@ -104,6 +107,7 @@ struct Row {
   // Unlike a balance or a drop, it may be left out without leaving a variable undetermined.
   [[nodiscard]] bool is_observation() const { return kind < RowKind::kInjection; }
   [[nodiscard]] bool is_flow() const { return is_observation() && kind != RowKind::kVoltage; }
+  [[nodiscard]] bool is_pseudo_observation() const { return has_soft_prior && is_observation(); }
   // For a drop.
   [[nodiscard]] bool is_transformer() const { return error_sizes[1] > 0; }
   [[nodiscard]] bool is_rejected() const { return fault_probability > 0.5; }

@@ -274,7 +274,10 @@ class ProblemBuilder {
     row.fallback = row.value;
     set_fault_class(Tolerance::kSensorFault, row);
     if (source.is_faulty) row.prior_odds = kInfinity;
-    if (reading.origin == Origin::kPseudo) row.prior_odds = 0;
+    if (reading.origin != Origin::kPseudo) return;
+    row.prior_odds = 0;
+    row.has_soft_prior =
+        row.kind < RowKind::kCurrentMagnitude && !settings_.is_plain && !settings_.trusts_pseudo_values;
   }
 
   void fill_voltage(const RowSource& source, const Reading& reading, Fragment& fragment, Row& row) const {

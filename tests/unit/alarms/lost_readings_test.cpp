@@ -412,7 +412,6 @@ TEST(RandomLostReadingTest, AlarmFollowsThePowerFlow) {
   EXPECT_GT(cleared_count, kSeedCount / 20);
 }
 
-// Expected failure: the estimate follows a pseudo voltage against the measured readings (journal/alarm-exposure.md).
 TEST(RandomLostReadingTest, PseudoVoltageThatOverridesTheModelDoesNotClear) {
   RandomScenario scenario(12666, UNDERVOLTAGE);
   ASSERT_TRUE(scenario.evaluate_snapshot(UNDERVOLTAGE));
@@ -420,7 +419,7 @@ TEST(RandomLostReadingTest, PseudoVoltageThatOverridesTheModelDoesNotClear) {
   scenario.lose_readings();
   const bool is_active = scenario.evaluate_snapshot(UNDERVOLTAGE);
   ASSERT_GT(scenario.true_excesses[UNDERVOLTAGE], 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_active), "is_active");
+  EXPECT_TRUE(is_active);
 }
 
 }  // namespace
