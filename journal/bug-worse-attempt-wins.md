@@ -12,4 +12,13 @@ Test: `SeparatedCoordinatorsTest.FewerStaleZonesWinAlthoughTheCoordinatorsCannot
 The skip's race is real too. At a period of 200 ms, a coordinator that is cut off for one snapshot skips it while its slow twin could still commit. That takes two faults,
 and the skip is reported. Waiting for the commit cutoff instead would leave the first snapshot after every pause [one period](bug-fixture-cutoffs-leave-one-period.md).
 
-Expected to fail: `FewerStaleZonesWinAlthoughTheirCoordinatorIsFarFromEtcd` and `CoordinatorThatMissedASnapshotDoesNotSkipItsSlowTwinsAttempt`.
+## Both races, by asking a third node
+
+Two coordinators that can publish both reach a majority of the stores that give the time, so one store reaches both. The stores now relay the notice of an incomplete attempt. The better attempt then
+commits at once, 200 ms before the worse one may, and no transaction is added. Notices carry their time, so that a slow relay cannot replace a newer one.
+
+Before an early skip, a coordinator asks the gateways to repeat their frame notices, as it does after a restart. A repeated notice starts a round, so the skip waits for the commit cutoff.
+
+Cost: up to ten messages per incomplete attempt, and a few queries per gateway for a snapshot without frames that delays another. A coordinator that reaches no gateway can still skip early, because it cannot tell a slow twin from a dead one.
+
+Tests: `FewerStaleZonesWinAlthoughTheirCoordinatorIsFarFromEtcd` and `CoordinatorThatMissedASnapshotDoesNotSkipItsSlowTwinsAttempt`, which were expected failures.

@@ -36,6 +36,13 @@ void FrameWitness::handle_message(const std::string& sender, const Envelope& mes
       notice.mutable_unrouted_streams()->Add(entry->second.begin(), entry->second.end());
     }
     environment_.send_message(sender, reply);
+  } else if (message.has_attempt_notice()) {
+    Envelope relayed = message;
+    relayed.mutable_attempt_notice()->set_origin(sender);
+    relayed.mutable_attempt_notice()->clear_relay_recipients();
+    for (const std::string& recipient : message.attempt_notice().relay_recipients()) {
+      environment_.send_message(recipient, relayed);
+    }
   }
 }
 

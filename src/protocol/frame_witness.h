@@ -20,7 +20,7 @@ class FrameWitness {
  public:
   FrameWitness(Environment& environment, Duration period);
 
-  // Records frame notices and answers frame queries.
+  // Records frame notices, answers frame queries and relays the coordinators' attempt notices.
   void handle_message(const std::string& sender, const Envelope& message);
 
  private:

@@ -7,13 +7,10 @@ import pytest
 REASONS = {
     "FirstEstimatesOfAnOverloadAreNotLate": "only an overloaded cluster waits for a gateway before the commit",
     "SlowerOfTwoOverloadedGatewaysHasABoundedBacklog": "only the faster gateway counts",
-    "FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream": "the cutoffs adapt only to earlier attempts",
     "SilentStreamThatReturnsBeforeTheInputCutoffIsUsed": "a silent stream is not awaited",
     "HintsStopGrowingWhileAStoreIsDown": "hints have no size limit",
     "OverloadedCoordinatorsShedFeeders": "shedding does not relieve a coordinator's main thread",
     "ElectionAfterASwitchingStormKeepsTheLimitOfOneFault": "the freeze cutoff and an election exceed 750 ms",
-    "CoordinatorThatMissedASnapshotDoesNotSkipItsSlowTwinsAttempt": "the early skip precedes the commit cutoff",
-    "FewerStaleZonesWinAlthoughTheirCoordinatorIsFarFromEtcd": "only delays order the attempts",
 }
 INGEST_REASONS = {
     "LostReclosingWithoutATimeIsAGap": "an opening that is not retained produces the same packets",

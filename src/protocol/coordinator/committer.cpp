@@ -57,7 +57,8 @@ void Committer::record_message(const std::string& sender, const Envelope& messag
     }
   }
   if (SnapshotRound* round = find_or_add_round(message.attempt_notice().snapshot_id())) {
-    round->add_twin_attempt(sender, message.attempt_notice());
+    const AttemptNotice& notice = message.attempt_notice();
+    round->add_twin_attempt(notice.origin().empty() ? sender : notice.origin(), notice);
   }
 }
 
@@ -218,7 +219,17 @@ std::optional<CommitRecord> Committer::prepare_early_skip(SnapshotId snapshot_id
                                          (cutoffs.factors + context_.cluster.period + cutoffs.commit) / 2)
                                     .count();
   if (rounds_.empty() || rounds_.begin()->first == snapshot_id || !pending_skips_.empty() ||
-      !rounds_.begin()->second.has_attempts() || !twin_timeout_.check_ended(snapshot_id + delay_ms)) {
+      !rounds_.begin()->second.has_attempts()) {
+    return std::nullopt;
+  }
+  // The frame notices may have been lost. A repeated one starts a round, which lasts until the commit cutoff.
+  if (context_.check_time_reached(std::max(snapshot_id + cutoffs.factors.count(), frame_query_time_ms_))) {
+    frame_query_time_ms_ = context_.get_time_ms() + cutoffs.get_resend_interval().count();
+    Envelope query;
+    query.mutable_frame_query();
+    broadcast_message(context_.environment, context_.cluster.get_node_names(NodeRole::kGateway), query);
+  }
+  if (!twin_timeout_.check_ended(snapshot_id + delay_ms)) {
     return std::nullopt;
   }
   return make_frameless_skip(snapshot_id, context_.cluster.round_down_to_snapshot(

@@ -61,6 +61,8 @@ class Committer {
   SnapshotId appended_publication_id_ = 0;
   // The last one whose publication has waited for a gateway.
   SnapshotId undelivered_snapshot_id_ = 0;
+  // The cluster time from which the gateways may be asked again for their frame notices.
+  std::int64_t frame_query_time_ms_ = 0;
   Duration interval_start_time_{0};  // monotonic
   bool is_append_in_flight_ = false;
 };

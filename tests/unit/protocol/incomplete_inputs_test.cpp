@@ -41,6 +41,22 @@ TEST_F(IncompleteInputsTest, SwitchUsesTheRemainingFrameOfAConflict) {
   }
 }
 
+TEST_F(IncompleteInputsTest, CoordinatorThatMissedASnapshotDoesNotSkipItsSlowTwinsAttempt) {
+  cluster = describe_test_cluster(200ms);
+  start_cluster();
+  run_snapshot();
+  const SnapshotId snapshot_id = begin_snapshot();
+  simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
+    return name == "coordinator-0" ? 500ms : 1ms;
+  };
+  drop_messages([=, this](auto&&, const std::string& receiver, auto&&) {
+    return receiver == "coordinator-1" && simulation.get_time_ms() < snapshot_id + cluster.period.count();
+  });
+  send_frames(snapshot_id);
+  send_frames(begin_snapshot());
+  EXPECT_EQ(wait_for_outcome(snapshot_id).record.skip_reason(), "");
+}
+
 class SeparatedCoordinatorsTest : public ClusterTest {
  public:
   // One coordinator lacks a feeder and needs `etcd_delay` to reach etcd. The other lacks two, and needs 1 ms.
@@ -75,8 +91,7 @@ TEST_F(SeparatedCoordinatorsTest, FewerStaleZonesWinAlthoughTheCoordinatorsCanno
   expect_better_attempt_wins(3ms);
 }
 
-// An open bug. tests/system/test_known_protocol_issues.py expects this test to fail.
-TEST_F(SeparatedCoordinatorsTest, DISABLED_FewerStaleZonesWinAlthoughTheirCoordinatorIsFarFromEtcd) {
+TEST_F(SeparatedCoordinatorsTest, FewerStaleZonesWinAlthoughTheirCoordinatorIsFarFromEtcd) {
   expect_better_attempt_wins(20ms);
 }
 

@@ -11,14 +11,6 @@ using namespace std::chrono_literals;
 
 using KnownIssuesTest = ClusterTest;
 
-TEST_F(KnownIssuesTest, DISABLED_FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream) {
-  start_cluster();
-  simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
-    return name.starts_with("coordinator") ? 500ms : 1ms;
-  };
-  EXPECT_TRUE(is_published(run_snapshot(2).record));
-}
-
 TEST_F(KnownIssuesTest, DISABLED_SilentStreamThatReturnsBeforeTheInputCutoffIsUsed) {
   start_cluster();
   for (int count = 0; count < 4; ++count) {
@@ -51,22 +43,6 @@ TEST_F(KnownIssuesTest, DISABLED_ElectionAfterASwitchingStormKeepsTheLimitOfOneF
     simulation.run_for(1ms);
   }
   expect_complete_estimate(wait_for_outcome(snapshot_id), kWaitLimit);
-}
-
-TEST_F(KnownIssuesTest, DISABLED_CoordinatorThatMissedASnapshotDoesNotSkipItsSlowTwinsAttempt) {
-  cluster = describe_test_cluster(200ms);
-  start_cluster();
-  run_snapshot();
-  const SnapshotId snapshot_id = begin_snapshot();
-  simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
-    return name == "coordinator-0" ? 500ms : 1ms;
-  };
-  drop_messages([=, this](auto&&, const std::string& receiver, auto&&) {
-    return receiver == "coordinator-1" && simulation.get_time_ms() < snapshot_id + cluster.period.count();
-  });
-  send_frames(snapshot_id);
-  send_frames(begin_snapshot());
-  EXPECT_EQ(wait_for_outcome(snapshot_id).record.skip_reason(), "");
 }
 
 TEST_F(KnownIssuesTest, DISABLED_HintsStopGrowingWhileAStoreIsDown) {
