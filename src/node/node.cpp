@@ -157,6 +157,7 @@ class Node {
     protocol::NodeReport report;
     report.set_release(GRIDSE_VERSION);
     report.set_has_sent_reports(has_sent_reports_);
+    report.set_oldest_compute_task_age_ms(environment_.get_oldest_compute_task_age().count());
     report.set_telemetry_files_digest(telemetry_files_digest_);
     if (tls_) {
       const net::LoadedTlsFiles& files = tls_->load_files();

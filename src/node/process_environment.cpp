@@ -17,7 +17,8 @@ using protocol::Duration;
 
 // Increment it for any change of protocol/messages.proto that an older node would misread.
 constexpr std::uint32_t kProtocolVersion = 3;
-constexpr std::ptrdiff_t kMinComputeThreadCount = 4;
+// A gateway's read path can occupy four, and frames need another.
+constexpr std::ptrdiff_t kMinComputeThreadCount = 5;
 // Leaves threads for the downward pass while the upward passes are at their limit.
 constexpr std::ptrdiff_t kMinWorkerThreadCount = 8;
 constexpr std::size_t kDiskThreadCount = 4;
@@ -161,7 +162,15 @@ void ProcessEnvironment::send_message(const std::string& node_name, const protoc
 }
 
 void ProcessEnvironment::run_compute_task(Callback task, Callback completion) {
-  run_task(*compute_pool_, std::move(task), std::move(completion));
+  const auto entry = compute_submission_times_.insert(compute_submission_times_.end(), get_monotonic_time());
+  run_task(*compute_pool_, std::move(task), [this, entry, completion = std::move(completion)] {
+    compute_submission_times_.erase(entry);
+    completion();
+  });
+}
+
+Duration ProcessEnvironment::get_oldest_compute_task_age() const {
+  return compute_submission_times_.empty() ? Duration(0) : get_monotonic_time() - compute_submission_times_.front();
 }
 
 void ProcessEnvironment::run_disk_task(Callback task, Callback completion) {

@@ -3,6 +3,7 @@
 // The protocol::Environment of a node process: real clocks, sockets, threads and etcd.
 
 #include <functional>
+#include <list>
 #include <memory>
 #include <random>
 #include <string>
@@ -29,6 +30,8 @@ class ProcessEnvironment : public protocol::Environment {
   // Discards the tasks that have not started and waits for the running ones.
   void stop_tasks();
   [[nodiscard]] const net::TlsFiles& get_etcd_tls_files() const { return etcd_credentials_.get_files(); }
+  // Since the submission of the oldest unfinished one, or 0.
+  [[nodiscard]] protocol::Duration get_oldest_compute_task_age() const;
 
   [[nodiscard]] const std::string& get_node_name() const override { return transport_.get_node_name(); }
   [[nodiscard]] std::int64_t get_wall_time_ms() const override;
@@ -53,6 +56,8 @@ class ProcessEnvironment : public protocol::Environment {
   EtcdCredentials etcd_credentials_;
   storage::EtcdClient etcd_client_;
   std::mt19937_64 random_engine_;
+  // Of the unfinished compute tasks; monotonic and ascending.
+  std::list<protocol::Duration> compute_submission_times_;
   std::unique_ptr<ThreadPool> compute_pool_;
   std::unique_ptr<ThreadPool> disk_pool_;
 };

@@ -16,6 +16,7 @@ namespace {
 using protocol::ClusterStatus;
 
 constexpr std::chrono::days kExpiryWarningTime{90};
+constexpr std::chrono::seconds kStallDuration{10};
 
 std::map<std::string, std::vector<Id>> group_feeders_by_worker(const protocol::Placement& placement) {
   std::map<std::string, std::vector<Id>> feeder_ids;
@@ -103,6 +104,40 @@ std::vector<std::string> list_cut_links(const ClusterStatus& status) {
   return problems;
 }
 
+const protocol::CommitRecord& get_commit_head(const ClusterStatus& status) {
+  return status.heads && status.heads->commit ? status.heads->commit->record
+                                              : protocol::CommitRecord::default_instance();
+}
+
+bool has_publication_stopped(const ClusterStatus& status) {
+  const protocol::CommitRecord& head = get_commit_head(status);
+  return protocol::Duration(head.snapshot_id() - head.last_publication().snapshot_id()) > kStallDuration;
+}
+
+// The planning of a very large network takes that long too, so these are only warnings while estimates are published.
+std::vector<std::string> list_stalled_tasks(const ClusterStatus& status) {
+  std::vector<std::string> descriptions;
+  for (const auto& [name, report] : status.reports) {
+    if (const protocol::Duration age(report.oldest_compute_task_age_ms()); age > kStallDuration) {
+      descriptions.push_back(
+          fmt::format("{}: a compute task has not finished after {} s", name, age / std::chrono::seconds(1)));
+    }
+  }
+  return descriptions;
+}
+
+// A cluster whose sources send nothing has no problem. A gateway whose threads are stuck also causes NO_FRAMES.
+std::vector<std::string> list_publication_problems(const ClusterStatus& status) {
+  if (!has_publication_stopped(status)) {
+    return {};
+  }
+  std::vector<std::string> problems = list_stalled_tasks(status);
+  if (const protocol::CommitRecord& head = get_commit_head(status); head.skip_cause() != protocol::NO_FRAMES) {
+    problems.push_back("frames arrive, but nothing is published: " + head.skip_reason());
+  }
+  return problems;
+}
+
 std::vector<std::string> list_problems(const Services& services, const ClusterStatus& status) {
   std::vector<std::string> problems;
   if (!status.heads) {
@@ -150,6 +185,7 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
   if (status.heads && status.heads->commit && status.heads->commit->record.load_shedding().shed_fraction() > 0) {
     problems.push_back(describe_shedding(status.heads->commit->record.load_shedding()));
   }
+  std::ranges::move(list_publication_problems(status), std::back_inserter(problems));
   return problems;
 }
 
@@ -166,6 +202,9 @@ std::vector<std::string> list_warnings(const Services& services, const ClusterSt
   std::vector<std::string> warnings = list_token_warnings(status);
   std::ranges::move(list_setting_warnings(services.cluster, status), std::back_inserter(warnings));
   std::ranges::move(list_telemetry_warnings(status), std::back_inserter(warnings));
+  if (!has_publication_stopped(status)) {
+    std::ranges::move(list_stalled_tasks(status), std::back_inserter(warnings));
+  }
   for (const auto& [name, store] : status.stores) {
     if (!store.space_warning().empty()) {
       warnings.push_back(fmt::format("{}: {}", name, store.space_warning()));

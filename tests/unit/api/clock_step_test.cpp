@@ -17,6 +17,7 @@ TEST_F(ServiceTest, IsNotReadyWhileFutureSnapshotsAreDecided) {
   const Exchange& readiness = send_request({.target = "/readyz"});
   EXPECT_EQ(readiness.status, 503);
   EXPECT_THAT(readiness.body, testing::HasSubstr("clocks have gone back"));
+  EXPECT_THAT(get_json("/v1/status").at("problems").dump(), testing::HasSubstr("clocks have gone back"));
   simulation.run_for(1min);
   EXPECT_EQ(send_request({.target = "/readyz"}).status, 200);
 }
