@@ -1,4 +1,4 @@
-# A viewer's requests made the cluster skip snapshots: fixed in part
+# A viewer's requests made the cluster skip snapshots
 
 **Found by** a developer's review of the [fix for overloaded gateways](bug-overloaded-gateways.md).
 
@@ -15,8 +15,18 @@ Real processes, 40,000 buses, gateways at a duty cycle of 0.06 for the last 15 o
 
 **Fix.** Standard queries with the same response share one encoding. The areas are checked first, so errors are unchanged. Cost: a cached response also needs the cached layout index.
 
-**Still open.** A viewer can add the other two media types and, on a gateway that has all of several areas, the whole network besides each area.
-That is at most three or six encodings of each bus instead of 18. Counting only one of them would leave the readers of the others with late estimates and no shedding.
-A flood of downloads that saturates both gateways' main threads was not measured.
+**Tests.** `GatewayOverloadTest.EquivalentQueriesCauseNoSkip`.
 
-**Tests.** `GatewayOverloadTest.EquivalentQueriesCauseNoSkip`. Expected to fail: `FurtherMediaTypesCauseNoSkip`.
+## Further media types and other queries
+
+A viewer could still add two media types, and the whole network besides each area. Other queries delayed the delivery too: running responses held both threads of the read path,
+and the encoding of a topology version and the decoding of inputs and foreign areas even had the priority of the alarms.
+
+**Fix.** The delivery is one encoding of each area, in the cheapest media type that is read. A further reader of an area can only make that cheaper. The delivery and the cluster's other tasks get
+one more thread while readers occupy the others, and no response starts during a delivery. A response yields to only one, or a slow gateway would never answer it.
+A pool with a lower priority of the kernel was not built: on a shared machine any other program would starve the readers.
+
+**Cost.** A response can start one encoding later. Readers of a costlier media type than another reader's get late estimates instead of skips.
+Readers still share the gateway's cores, and an area's only reader still counts, since [an overload must shed or skip](bug-overloaded-gateways.md).
+
+**Tests.** `FurtherMediaTypesCauseNoSkip`, `RandomViewerTest` and `TaskPriorityTest`.

@@ -95,7 +95,8 @@ Future<net::SharedBytes> load_topology(Services& services, const protocol::Estim
         .then([&reader, record, filter](const protocol::VersionFeeders& feeders) {
           return reader.plans.load_directory(record.base_layout()).then([=, &reader](const auto& directory) {
             return reader.tasks.run_task(
-                [=] { return make_cached_body(encode_topology(record, *directory, filter, feeders)); });
+                [=] { return make_cached_body(encode_topology(record, *directory, filter, feeders)); },
+                protocol::ReadTaskPriority::kCustomResponse);
           });
         });
   });
