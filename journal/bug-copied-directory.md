@@ -18,3 +18,5 @@ In the last case the copy's newest estimates are in the original. Using its own 
 original's is the bug. Modification times were the first idea for telling the last two apart, but `cp -r` resets them.
 
 Tests: `tests/system/cluster/test_directory_copy.py`. The fix costs nothing.
+
+[One rule of ownership](data-directory-ownership.md) has since replaced this evidence.

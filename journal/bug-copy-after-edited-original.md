@@ -8,3 +8,5 @@ That fix asked the original whether it had ever had those paths, which an edit e
 Cost: a directory that has run under 0.2.0 on the data of another directory of its cluster is refused, also if that was intended. The error names the step for each intention.
 
 Test: `test_copy_uses_its_own_data_after_the_original_was_edited`.
+
+[One rule of ownership](data-directory-ownership.md) has since replaced this evidence.

@@ -8,3 +8,5 @@ and never changes the paths of that directory again. This replaces `former_data_
 Cost: an edit that precedes the first start of 0.3.0 is recognized only if `cluster.json` still exists.
 
 Test: `test_paths_that_were_edited_before_the_copy_are_kept`.
+
+[One rule of ownership](data-directory-ownership.md) has since replaced this evidence.

@@ -9,3 +9,5 @@ That holds if `logs` is a link to the copy's, or if the logs were truncated whil
 Fix: only a separate, nonempty log that the other continues proves that no run followed the copy. Cost: a copy without its logs is refused too, with the steps to take.
 
 Test: `test_upgrade_keeps_edited_paths_that_have_been_in_use`.
+
+[One rule of ownership](data-directory-ownership.md) has since replaced this evidence.

@@ -86,3 +86,9 @@ Every test that a bug's entry names exists, apart from two outdated names that w
 | `test_every_route_at_its_quota` | Its 120 preparatory changes now survive an election. The two writes under load still fail on one 503, which is its subject |
 | `test_telemetry_connections.py` | A dry run listens for 1.5 or 3 s, so a longer stall of the machine fails it |
 | The expected failures in `test_telemetry_changes.py` | A timeout also counted as the expected failure. It no longer does |
+
+## After the rule of [ownership](data-directory-ownership.md)
+
+In `test_directory_copy.py`, three tests expected a silent switch to the directory's own data where only the logs or another cluster ID suggested it. They now require the refusal, apply its remedy,
+and make the same final check. `test_copy_that_has_run_on_the_original_data_is_refused` simulates that run in `cluster.json` instead of a log.
+`test_upgrade_keeps_edited_paths_that_have_been_in_use` is stricter: it requires the refusal and follows the other remedy.

@@ -259,4 +259,15 @@ void save_client_file(const fs::path& path, const ClusterConfig& config, const P
   write_file_atomically(path, document.dump(2) + '\n', {.is_private = true});
 }
 
+std::optional<fs::path> load_used_data_directory(const fs::path& path) {
+  const auto document = nlohmann::json::parse(read_file(path), nullptr, /*allow_exceptions=*/false);
+  if (!document.contains("nodes")) return std::nullopt;
+  for (const nlohmann::json& node : document.at("nodes")) {
+    if (node.contains("data_dir") && node.at("data_dir").is_string()) {
+      return fs::path(node.at("data_dir").get<std::string>()).parent_path();
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace gridse::node

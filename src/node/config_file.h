@@ -24,5 +24,7 @@ using ProcessIds = std::map<std::string, int>;  // By node name.
 
 // Only the nodes in `process_ids` get a `pid` and a `data_dir`.
 void save_client_file(const std::filesystem::path& path, const ClusterConfig& config, const ProcessIds& process_ids);
+// Returns the `data_directory` of the processes in the client file `path`, unless it lists none or is malformed.
+std::optional<std::filesystem::path> load_used_data_directory(const std::filesystem::path& path);
 
 }  // namespace gridse::node

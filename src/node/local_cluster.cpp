@@ -211,9 +211,8 @@ std::string select_retention(const LocalClusterOptions& options, const std::stri
 void resume_cluster(const LocalClusterOptions& options, const std::optional<std::string>& network_json) {
   const std::string directory = options.directory;
   ClusterConfig config = load_site_config(options.directory);
-  const bool have_paths_changed = restore_relative_paths(options.directory, config);
+  const bool have_paths_changed = select_data_directory(options.directory, config);
   const fs::path network_path = options.directory / config.network_path;
-  check_data_present(options.directory, config);
   check_data_formats(options.directory / config.data_directory, config.nodes);
   if (network_json && !is_same_network(*network_json, read_file(network_path))) {
     throw InputError(
@@ -272,12 +271,12 @@ void run_local_cluster(const LocalClusterOptions& options) {
   } else {
     create_cluster(options, network_json.value());
   }
-  mark_paths_checked(directory);
   if (const fs::path path = directory / kRetentionOptionFileName; options.retention || !is_resumed) {
     write_file_atomically(path, options.retention.value_or(""), {.is_durable = true});
   }
 
   const ClusterConfig config = load_config(config_path);
+  record_data_owner(directory, config);
   const fs::path client_path = directory / kClientFileName;
   ClientFileWriter client_file(loop, client_path, config);
   Supervisor supervisor(loop, directory, config.nodes,

@@ -1,9 +1,11 @@
 #include "node/local_paths.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
+#include <boost/algorithm/string/trim.hpp>
+#include <sstream>
 
 #include "common/file_io.h"
 #include "common/input_error.h"
@@ -14,82 +16,66 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Exists once a release that writes no absolute paths has started in the directory. Later ones are the operator's.
-constexpr std::string_view kMarkerFileName = "paths_checked";
+// Exists only in data outside its owner. Each line identifies the owner, by its path or by get_directory_id.
+constexpr std::string_view kOwnerFileName = "owner";
 
-// Every release lists the data directories of its last run in the client file.
-bool is_edited_since_last_run(const fs::path& directory, const fs::path& data_directory) {
-  const fs::path path = directory / kClientFileName;
-  const auto document =
-      nlohmann::json::parse(fs::exists(path) ? read_file(path) : "", nullptr, /*allow_exceptions=*/false);
-  return document.contains("nodes") && std::ranges::any_of(document.at("nodes"), [&](const nlohmann::json& node) {
-           std::error_code error;
-           return node.contains("data_dir") &&
-                  !fs::equivalent(fs::path(node.value("data_dir", "")).parent_path(), data_directory, error);
-         });
-}
-
-// The nodes append to the logs of the directory that `gridse up` was given, wherever their data is.
-// An empty, absent or shared log proves nothing.
-bool may_have_run_since_copy(const fs::path& copy, const fs::path& original, const ClusterConfig& config) {
-  bool has_copied_log = false;
-  for (const NodeConfig& node : config.nodes) {
-    const fs::path log_path = fs::path("logs") / (node.name + ".log");
-    if (!fs::exists(copy / log_path)) continue;
-    if (!fs::exists(original / log_path) || !read_file(original / log_path).starts_with(read_file(copy / log_path))) {
-      return true;
-    }
-    has_copied_log |= !fs::is_empty(copy / log_path) && !fs::equivalent(copy / log_path, original / log_path);
+// A rename keeps the result, and a copy has another.
+std::string get_directory_id(const fs::path& directory) {
+  struct stat status{};
+  if (stat(directory.c_str(), &status) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot stat " + directory.string());
   }
-  return !has_copied_log;
+  return fmt::format("device {} inode {}", status.st_dev, status.st_ino);
 }
 
-}  // namespace
+// Returns the innermost cluster directory that contains `path`, or an empty path.
+fs::path find_containing_directory(const fs::path& path) {
+  for (fs::path parent = fs::canonical(path); parent.has_relative_path(); parent = parent.parent_path()) {
+    if (fs::exists(parent / kConfigFileName)) return parent;
+  }
+  return {};
+}
 
-bool restore_relative_paths(const fs::path& directory, ClusterConfig& config) {
-  const fs::path own_data_directory = ClusterConfig().data_directory;
-  const fs::path original = config.data_directory.parent_path();
+bool is_same_directory(const fs::path& first, const fs::path& second) {
   std::error_code error;
-  const bool names_own_data = fs::equivalent(original, directory, error);
-  // Any other absolute paths are the operator's own.
-  if ((fs::exists(directory / kMarkerFileName) && !names_own_data) || config.data_directory.is_relative() ||
-      config.data_directory.filename() != own_data_directory ||
-      config.network_path != config.data_directory / kNetworkFileName || !fs::exists(directory / own_data_directory)) {
-    return false;
+  return fs::equivalent(first, second, error);
+}
+
+// Returns the owner of `data_directory`, unless it has none or that is `directory`.
+std::optional<fs::path> find_other_owner(const fs::path& directory, const fs::path& data_directory) {
+  if (!fs::exists(data_directory / kOwnerFileName)) {
+    const fs::path owner = find_containing_directory(data_directory);
+    return owner.empty() || is_same_directory(owner, directory) ? std::nullopt : std::optional(owner);
   }
-  // A moved directory cannot be distinguished from an outdated copy of the data on a disk that is not mounted.
-  if (!fs::exists(config.data_directory)) {
-    throw InputError(
-        "the data_directory {} does not exist. Mount its disk, or if {} is the newest data, delete the prefix {}/ from "
-        "the paths in {}",
-        config.data_directory.string(), (directory / own_data_directory).string(), original.string(),
-        (directory / kConfigFileName).string());
+  const std::string record = read_file(data_directory / kOwnerFileName);
+  std::istringstream lines(record);
+  for (std::string line; std::getline(lines, line);) {
+    boost::algorithm::trim(line);
+    if (is_same_directory(line, directory) || line == get_directory_id(directory)) return std::nullopt;
   }
-  if (!fs::equivalent(config.data_directory, directory / own_data_directory)) {
-    if (!fs::exists(original / kConfigFileName)) {
-      return false;
-    }
-    // Another cluster may have been created where this one was.
-    const bool is_same_cluster = load_site_config(original).cluster_id == config.cluster_id;
-    if (is_same_cluster && is_edited_since_last_run(directory, config.data_directory)) {
-      return false;
-    }
-    if (is_same_cluster && may_have_run_since_copy(directory, original, config)) {
-      throw InputError(
-          "{0} is a copy of {1}. If it has run on the data in {2}, which its logs do not rule out, its own {3} is "
-          "outdated. "
-          "Replace {3} with a copy of "
-          "{2}, or keep it to continue from the time of the copy; then delete the prefix {1}/ from the paths in {4}. "
-          "To keep using {2} instead, delete {5}",
-          directory.string(), original.string(), config.data_directory.string(),
-          (directory / own_data_directory).string(), (directory / kConfigFileName).string(),
-          (original / kConfigFileName).string());
-    }
+  return record.substr(0, record.find('\n'));
+}
+
+// Every start of every release writes its process IDs to the client file. If the files are equal, one directory is a
+// copy of the other and neither has started since. Returns the data directory of the last start in that case.
+std::optional<fs::path> find_data_of_shared_start(const fs::path& first, const fs::path& second) {
+  if (!fs::exists(first / kClientFileName) || !fs::exists(second / kClientFileName) ||
+      read_file(first / kClientFileName) != read_file(second / kClientFileName)) {
+    return std::nullopt;
   }
-  spdlog::warn("using {} instead of the data_directory {}, which an earlier release has made absolute",
-               (directory / own_data_directory).string(), config.data_directory.string());
-  const auto make_relative = [&original](fs::path& path) {
-    if (const fs::path relative = path.lexically_relative(original); !relative.empty() && *relative.begin() != "..") {
+  return load_used_data_directory(first / kClientFileName);
+}
+
+bool is_exact_copy(const fs::path& directory, const fs::path& original, const ClusterConfig& config) {
+  return find_data_of_shared_start(directory, original) == config.data_directory &&
+         !fs::exists(config.data_directory / kOwnerFileName) &&
+         fs::exists(directory / config.data_directory.filename()) && fs::exists(original / kConfigFileName) &&
+         load_site_config(original).data_directory == config.data_directory;
+}
+
+void remove_path_prefix(const fs::path& prefix, ClusterConfig& config) {
+  const auto make_relative = [&prefix](fs::path& path) {
+    if (const fs::path relative = path.lexically_relative(prefix); !relative.empty() && *relative.begin() != "..") {
       path = relative;
     }
   };
@@ -105,23 +91,77 @@ bool restore_relative_paths(const fs::path& directory, ClusterConfig& config) {
     make_relative(config.tls->certificate);
     make_relative(config.tls->private_key);
   }
-  return true;
 }
 
-void mark_paths_checked(const fs::path& directory) {
-  if (!fs::exists(directory / kMarkerFileName)) {
-    write_file_atomically(directory / kMarkerFileName, "", {.is_durable = true});
-  }
+// Is empty unless `directory` has data that its configuration does not name.
+std::string describe_own_data(const fs::path& directory, const ClusterConfig& config) {
+  const fs::path own_data = directory / ClusterConfig().data_directory;
+  if (!fs::exists(own_data) || is_same_directory(own_data, directory / config.data_directory)) return "";
+  return fmt::format(
+      " To use {} instead, which lacks whatever was written to {} after they were copied, set data_directory = 'data' "
+      "in {} and delete the prefix {}/ from its other paths.",
+      own_data.string(), config.data_directory.string(), (directory / kConfigFileName).string(),
+      config.data_directory.parent_path().string());
 }
 
+// All nodes share the data directory, so without it they would start a new, empty log.
 void check_data_present(const fs::path& directory, const ClusterConfig& config) {
   const fs::path data_directory = directory / config.data_directory;
   const auto has_entry = [&](std::string_view name) { return fs::exists(data_directory / name); };
   const bool has_run = fs::exists(directory / kClientFileName) || fs::exists(directory / "logs");
   if (has_run && !has_entry(kNetworkFileName) && std::ranges::none_of(config.nodes, has_entry, &NodeConfig::name)) {
-    throw InputError("the data_directory {} {}. Mount its disk, copy the cluster's data there, or correct {}",
+    throw InputError("the data_directory {} {}. Mount its disk, copy the cluster's data there, or correct {}.{}",
                      data_directory.string(), fs::exists(data_directory) ? "has no data" : "does not exist",
-                     (directory / kConfigFileName).string());
+                     (directory / kConfigFileName).string(), describe_own_data(directory, config));
+  }
+}
+
+void check_data_owner(const fs::path& directory, const ClusterConfig& config) {
+  const fs::path data_directory = directory / config.data_directory;
+  const auto owner = fs::exists(data_directory) ? find_other_owner(directory, data_directory) : std::nullopt;
+  if (!owner) return;
+  // A copy of `directory` that has never started owns nothing yet: the operator has moved the data with it.
+  if (const auto used_data = find_data_of_shared_start(directory, *owner);
+      used_data && is_same_directory(used_data->parent_path(), directory) &&
+      !fs::exists(data_directory / kOwnerFileName)) {
+    return;
+  }
+  throw InputError(
+      "the data_directory {0} belongs to {1}, of which {2} may be a copy.{3} To run on the data in {0} and exclude "
+      "any other directory from it, write the line {2} to {4}",
+      data_directory.string(), owner->string(), fs::canonical(directory).string(), describe_own_data(directory, config),
+      (data_directory / kOwnerFileName).string());
+}
+
+}  // namespace
+
+bool select_data_directory(const fs::path& directory, ClusterConfig& config) {
+  const fs::path prefix = config.data_directory.parent_path();
+  const bool should_remove_prefix =
+      prefix.is_absolute() && (is_same_directory(prefix, directory) || is_exact_copy(directory, prefix, config));
+  if (should_remove_prefix) {
+    spdlog::warn("using {} instead of the data_directory {}, which an earlier release has made absolute",
+                 (directory / config.data_directory.filename()).string(), config.data_directory.string());
+    remove_path_prefix(prefix, config);
+  }
+  check_data_present(directory, config);
+  check_data_owner(directory, config);
+  return should_remove_prefix;
+}
+
+void record_data_owner(const fs::path& directory, const ClusterConfig& config) {
+  const fs::path data_directory = directory / config.data_directory;
+  const fs::path path = data_directory / kOwnerFileName;
+  const std::string record = fmt::format("{}\n{}\n", fs::canonical(directory).string(), get_directory_id(directory));
+  try {
+    fs::create_directories(data_directory);
+    if (is_same_directory(find_containing_directory(data_directory), directory)) {
+      fs::remove(path);
+    } else if (!fs::exists(path) || read_file(path) != record) {
+      write_file_atomically(path, record, {.is_durable = true});
+    }
+  } catch (const std::system_error& error) {  // A cluster with a full or read-only disk still serves reads.
+    spdlog::warn("{}", error.what());
   }
 }
 

@@ -8,9 +8,21 @@ import pytest
 
 def write_absolute_paths(directory):
     """Do what resuming with an option did up to release 0.2.0."""
-    (directory / "paths_checked").unlink(missing_ok=True)
     path = directory / "cluster.toml"
     path.write_text(re.sub(r"(?m)^(data_directory|network) = '", rf"\g<0>{directory}/", path.read_text()))
+
+
+def assert_start_is_refused(run_gridse, directory, owner):
+    # The mismatch of --period-ms ends the command if it has accepted the data_directory.
+    process = run_gridse("up", "--data-dir", directory, "--period-ms", 123, check=False)
+    assert f"belongs to {owner}," in process.stderr
+    assert process.returncode == 2
+
+
+def delete_prefix_after_refusal(run_gridse, directory, owner):
+    assert_start_is_refused(run_gridse, directory, owner)
+    path = directory / "cluster.toml"
+    path.write_text(path.read_text().replace(f"{owner}/", ""))
 
 
 @pytest.mark.parametrize("has_absolute_paths", [False, True])
@@ -40,19 +52,19 @@ def test_copy_that_has_run_on_the_original_data_is_refused(start_cluster, run_gr
     original.stop_process()
     write_absolute_paths(original.directory)
     copy = shutil.copytree(original.directory, tmp_path / "copy")
-    with (copy / "logs/store-0.log").open("a") as log:
-        log.write("{}\n")
-    process = run_gridse("up", "--data-dir", copy, "--period-ms", 123, check=False)
+    client_file = copy / "cluster.json"
+    client_file.write_text(client_file.read_text().replace('"pid": ', '"pid": 1'))  # Every start changes these.
+    assert_start_is_refused(run_gridse, copy, original.directory)
     shutil.rmtree(copy)
-    assert f"has run on the data in {original.directory}/data" in process.stderr
 
 
-def test_moved_directory_ignores_a_new_cluster_at_its_old_path(start_cluster, tmp_path):
+def test_moved_directory_ignores_a_new_cluster_at_its_old_path(start_cluster, run_gridse, tmp_path):
     moved = start_cluster("--workers", 2)
     moved.stop_process()
     write_absolute_paths(moved.directory)
     directory = moved.directory.rename(tmp_path / "moved")
     start_cluster("--workers", 2).stop_process()
+    delete_prefix_after_refusal(run_gridse, directory, moved.directory)
     start_cluster(name="moved")
     assert "data_directory = 'data'" in (directory / "cluster.toml").read_text()
 
@@ -82,17 +94,18 @@ def test_paths_that_were_edited_to_name_a_copy_are_kept(start_cluster, tmp_path)
     assert path.read_text() == expected
 
 
-def test_copy_uses_its_own_data_after_the_original_was_upgraded(start_cluster, tmp_path):
+def test_copy_uses_its_own_data_after_the_original_was_upgraded(start_cluster, run_gridse, tmp_path):
     original = start_cluster("--workers", 2)
     original.stop_process()
     write_absolute_paths(original.directory)
     copy = shutil.copytree(original.directory, tmp_path / "copy")
     start_cluster().stop_process()
+    delete_prefix_after_refusal(run_gridse, copy, original.directory)
     start_cluster(name="copy")
     assert "data_directory = 'data'" in (copy / "cluster.toml").read_text()
 
 
-def test_copy_uses_its_own_data_after_the_original_was_edited(start_cluster, tmp_path):
+def test_copy_uses_its_own_data_after_the_original_was_edited(start_cluster, run_gridse, tmp_path):
     original = start_cluster("--workers", 2)
     original.stop_process()
     path = original.directory / "cluster.toml"
@@ -100,6 +113,7 @@ def test_copy_uses_its_own_data_after_the_original_was_edited(start_cluster, tmp
     write_absolute_paths(original.directory)
     copy = shutil.copytree(original.directory, tmp_path / "copy")
     path.write_text(relative_text)
+    delete_prefix_after_refusal(run_gridse, copy, original.directory)
     start_cluster(name="copy")
     assert "data_directory = 'data'" in (copy / "cluster.toml").read_text()
 
@@ -144,21 +158,19 @@ def test_upgrade_keeps_edited_paths_that_have_been_in_use(start_cluster, run_gri
     if not are_logs_linked:
         for log_path in log_directory.iterdir():
             log_path.write_text("")  # As logrotate's copytruncate does.
-    (cluster.directory / "paths_checked").unlink()  # Release 0.2.0 did not write it.
-    # The mismatch of --period-ms ends the command after it has selected the data_directory.
-    process = run_gridse("up", "--data-dir", cluster.directory, "--period-ms", 123, check=False)
+    (copy / "data/owner").unlink(missing_ok=True)  # Release 0.2.0 did not write it.
+    assert_start_is_refused(run_gridse, cluster.directory, copy)
+    (copy / "data/owner").write_text(f"{cluster.directory}\n")
+    start_cluster().stop_process()
+    assert_start_is_refused(run_gridse, copy, cluster.directory)
     shutil.rmtree(copy / "data")
-    if f"instead of the data_directory {copy}/data" in process.stderr:
-        pytest.fail(process.stderr)
+    assert path.read_text() == expected
 
 
-OUTDATED_MARKER = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="paths_checked outlasts the checked cluster.toml"
-)
-
-
-@pytest.mark.parametrize("starts_original", [True, pytest.param(False, marks=OUTDATED_MARKER)])
-def test_copy_uses_its_own_data_after_a_rollback_and_a_second_upgrade(start_cluster, tmp_path, starts_original):
+@pytest.mark.parametrize("starts_original", [True, False])
+def test_copy_uses_its_own_data_after_a_rollback_and_a_second_upgrade(
+    start_cluster, run_gridse, tmp_path, starts_original
+):
     original = start_cluster("--workers", 2)
     original.stop_process()
     write_absolute_paths(original.directory)
@@ -170,5 +182,22 @@ def test_copy_uses_its_own_data_after_a_rollback_and_a_second_upgrade(start_clus
         start_cluster().stop_process()
     copy = shutil.copytree(original.directory, tmp_path / "copy")
     start_cluster(name="copy")
-    if f"data_directory = '{original.directory}/data'" in (copy / "cluster.toml").read_text():
-        pytest.fail(f"the copy runs on {original.directory}/data")
+    assert "data_directory = 'data'" in (copy / "cluster.toml").read_text()
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_data_on_another_disk_follows_a_move_but_not_a_copy(start_cluster, run_gridse, tmp_path, is_linked):
+    original = start_cluster("--workers", 2)
+    original.stop_process()
+    disk = (original.directory / "data").rename(tmp_path / "disk")
+    if is_linked:
+        (original.directory / "data").symlink_to(disk)
+    else:
+        path = original.directory / "cluster.toml"
+        path.write_text(path.read_text().replace("'data", f"'{disk}"))
+    start_cluster().stop_process()
+    copy = shutil.copytree(original.directory, tmp_path / "copy", symlinks=True)
+    original.directory.rename(tmp_path / "moved")
+    assert_start_is_refused(run_gridse, copy, original.directory)
+    start_cluster(name="moved").stop_process()
+    shutil.rmtree(disk)
