@@ -19,8 +19,8 @@ Cost: up to five small messages and unsynced writes per second and store. While 
 
 - With three machines of which one lagged, one is down and one was restored whole, no reachable disk has evidence. That is the expected failure `test_continuing_on_an_old_disk_keeps_the_estimates`,
   which now restores the store's directory too.
-- A store that starts later than those 2 s is not awaited, and a member whose etcd still runs reports no position to compare.
-- Under `disks_never_restored`, and after a rollback in place that keeps the boot record (K3), the members resume without the command. Asking the stores first would make every such
-  recovery wait for a store that is down. That was not built.
+- A store that starts later than those 2 s is not awaited.
+
+[Running members and added stores](bug-store-evidence-ignored.md) and [unattended resumes](bug-resume-on-old-disk.md) were covered later.
 
 Tests: `test_store_shows_that_a_consensus_disk_is_old` and `ExclusionEffectTest`.

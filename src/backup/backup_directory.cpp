@@ -157,10 +157,27 @@ class BackupUpdate {
         previous->mutable_omissions()->set_first_retained_snapshot_id(
             std::max(limit, get_first_retained_id(*previous)));
         write_checkpoint_files(*previous);
-        disk_->delete_segments_between(head.snapshot_id(), first_retained_id_);  // Failed runs have left these.
+        if (head.snapshot_id() < first_retained_id_) {  // Failed runs may have left segments that have expired too.
+          disk_->delete_segments_between(find_last_referenced_id(*previous), first_retained_id_);
+        }
       }
     }
     disk_->delete_snapshots_before(limit);
+  }
+
+  // The result can exceed the last snapshot of `checkpoint`, because the snapshot_id of a shared blob is its expiry.
+  protocol::SnapshotId find_last_referenced_id(const Checkpoint& checkpoint) {
+    protocol::SnapshotId last_id = protocol::kPermanentSnapshotId;
+    const auto read_blobs = [this](const std::vector<BlobReference>& references) {
+      std::vector<BlobReference> absent_references;
+      return read_saved_blobs(references, absent_references);
+    };
+    const auto record_reference = [&last_id](const TypedReference& entry) {
+      last_id = std::max(last_id, entry.reference.snapshot_id());
+      return entry.type == nullptr;
+    };
+    traverse_blobs(checkpoint, {read_blobs, [](const auto&) {}, [](const auto&) {}, record_reference});
+    return last_id;
   }
 
   std::optional<std::string> read_intact_blob(const BlobReference& reference) {
@@ -168,9 +185,9 @@ class BackupUpdate {
     return content && compute_digest(*content) == reference.digest() ? std::move(content) : std::nullopt;
   }
 
-  std::vector<Blob> fetch_blobs(const std::vector<BlobReference>& references) {
+  std::vector<Blob> read_saved_blobs(const std::vector<BlobReference>& references,
+                                     std::vector<BlobReference>& absent_references) {
     std::vector<Blob> blobs;
-    std::vector<BlobReference> absent_references;
     for (const BlobReference& reference : references) {
       if (std::optional<std::string> content = read_intact_blob(reference)) {
         blobs.push_back(pair_with_content(reference, std::move(*content)));
@@ -178,6 +195,12 @@ class BackupUpdate {
         absent_references.push_back(reference);
       }
     }
+    return blobs;
+  }
+
+  std::vector<Blob> fetch_blobs(const std::vector<BlobReference>& references) {
+    std::vector<BlobReference> absent_references;
+    std::vector<Blob> blobs = read_saved_blobs(references, absent_references);
     for (Blob& blob : absent_references.empty() ? std::vector<Blob>() : source_.read_blobs(absent_references)) {
       unwritten_keys_.insert(blob.reference().SerializeAsString());
       blobs.push_back(std::move(blob));

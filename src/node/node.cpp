@@ -15,6 +15,7 @@
 #include "node/model_directory.h"
 #include "node/process_environment.h"
 #include "node/resources.h"
+#include "node/saved_membership.h"
 #include "node/site_comparison.h"
 #include "protocol/coordinator/coordinator.h"
 #include "protocol/coordinator/report_relay.h"
@@ -106,15 +107,16 @@ std::shared_ptr<protocol::BlobDisk> open_store_disk(const ClusterConfig& config,
 
 storage::ConsensusOptions make_consensus_options(const ClusterConfig& config, const std::string& name,
                                                  const net::TlsFiles& tls) {
-  storage::ConsensusOptions options{.name = name,
-                                    .cluster_id = config.cluster_id,
-                                    .data_directory = config.data_directory / name,
-                                    .boot_record_path = fmt::format("/dev/shm/gridse-{}-{}", config.cluster_id, name),
-                                    .are_disks_never_restored = config.are_disks_never_restored,
-                                    .etcd_path = config.etcd_path,
-                                    .tls = tls,
-                                    .period = config.period,
-                                    .configured_stores = config.describe_cluster().get_node_names(NodeRole::kStore)};
+  storage::ConsensusOptions options{
+      .name = name,
+      .cluster_id = config.cluster_id,
+      .data_directory = config.data_directory / name,
+      .boot_record_path = fmt::format("/dev/shm/gridse-{}-{}", config.cluster_id, name),
+      .vote_record_path = config.path.parent_path() / fmt::format("voted.{}.{}", name, config.cluster_id),
+      .are_disks_never_restored = config.are_disks_never_restored,
+      .etcd_path = config.etcd_path,
+      .tls = tls,
+      .period = config.period};
   for (const NodeConfig& node : config.nodes) {
     if (node.role == NodeRole::kConsensus) {
       options.members.push_back({.name = node.name,
@@ -194,10 +196,22 @@ class Node {
         return protocol::make_store_role(environment_, node.name, cluster_.get_node_names(NodeRole::kStore),
                                          open_store_disk(config, node.name), config.period);
       case NodeRole::kConsensus:
-        return storage::make_consensus_role(
-            loop, environment_, make_consensus_options(config, node.name, environment_.get_etcd_tls_files()));
+        return make_consensus_role(loop, config, node);
     }
     throw std::logic_error("invalid NodeRole");
+  }
+
+  // Without a quorum, only the saved membership has the stores that `gridse add` has registered.
+  std::unique_ptr<protocol::Role> make_consensus_role(net::EventLoop& loop, const ClusterConfig& config,
+                                                      const NodeConfig& node) {
+    storage::ConsensusOptions options = make_consensus_options(config, node.name, environment_.get_etcd_tls_files());
+    const protocol::MembershipRecord saved = load_saved_membership(options.data_directory);
+    environment_.update_peers(saved);
+    protocol::ClusterDescription cluster = cluster_;
+    cluster.nodes = protocol::apply_membership(cluster.nodes, saved);
+    options.configured_stores = cluster.get_node_names(NodeRole::kStore);
+    save_membership_updates(environment_, options.data_directory);
+    return storage::make_consensus_role(loop, environment_, std::move(options));
   }
 
   protocol::ClusterDescription cluster_;

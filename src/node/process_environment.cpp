@@ -115,16 +115,7 @@ ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig
       random_engine_(generate_seed()),
       compute_pool_(make_compute_pool(config, node)),
       disk_pool_(std::make_unique<ThreadPool>(kDiskThreadCount)) {
-  membership_.add_observer([this] {
-    for (const auto& member : membership_.get_record().value().members()) {
-      if (!member.host().empty()) {
-        transport_.add_peer(member.name(), {member.host(), static_cast<std::uint16_t>(member.port())});
-      }
-      if (member.state() == protocol::MembershipRecord::REMOVED) {
-        transport_.release_peer(member.name());
-      }
-    }
-  });
+  membership_.add_observer([this] { update_peers(membership_.get_record().value()); });
   for (const NodeConfig& peer : config.nodes) {
     if (should_connect_in_advance(node.role, peer.role, config.nodes.size())) {
       transport_.connect_peer(peer.name);
@@ -133,6 +124,17 @@ ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig
 }
 
 ProcessEnvironment::~ProcessEnvironment() = default;
+
+void ProcessEnvironment::update_peers(const protocol::MembershipRecord& record) {
+  for (const auto& member : record.members()) {
+    if (!member.host().empty()) {
+      transport_.add_peer(member.name(), {member.host(), static_cast<std::uint16_t>(member.port())});
+    }
+    if (member.state() == protocol::MembershipRecord::REMOVED) {
+      transport_.release_peer(member.name());
+    }
+  }
+}
 
 void ProcessEnvironment::stop_tasks() {
   compute_pool_->stop_threads();

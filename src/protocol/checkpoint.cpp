@@ -93,6 +93,43 @@ class Restore : public std::enable_shared_from_this<Restore> {
   std::size_t step_count_ = 0;
 };
 
+// Keeps the lost versions of `stored` that `restored` lacks too.
+BackupOmissions intersect_lost_versions(BackupOmissions stored, const BackupOmissions& restored) {
+  for (const BackupOmissions::VersionRange& first : std::exchange(*stored.mutable_lost_versions(), {})) {
+    for (const BackupOmissions::VersionRange& second : restored.lost_versions()) {
+      BackupOmissions::VersionRange range;
+      range.set_first_version(std::max(first.first_version(), second.first_version()));
+      range.set_last_version(std::min(first.last_version(), second.last_version()));
+      if (range.first_version() <= range.last_version()) {
+        *stored.add_lost_versions() = range;
+      }
+    }
+  }
+  return stored;
+}
+
+// A repeated restore may have supplied lost versions. An append that skips their request IDs compares kOmissionsKey,
+// so none succeeds after this update. Returns true.
+Future<bool> update_lost_versions(Environment& environment, const BackupOmissions& restored) {
+  return run_transaction(environment, {.on_success = {RangeOperation{kOmissionsKey}, PutOperation{kBarrierKey}}})
+      .then([&environment, restored](const TransactionResult& read) {
+        if (read.ranges.at(0).empty()) {
+          return Future(true);
+        }
+        const KeyValue& stored = read.ranges.at(0).front();
+        const std::string value =
+            encode_record(intersect_lost_versions(decode_record<BackupOmissions>(stored.value), restored));
+        if (value == stored.value) {
+          return Future(true);
+        }
+        return run_transaction(environment, {.comparisons = {{kOmissionsKey, stored.mod_revision}},
+                                             .on_success = {PutOperation{kOmissionsKey, value}}})
+            .then([&environment, restored](const TransactionResult& write) {
+              return write.succeeded ? Future(true) : update_lost_versions(environment, restored);
+            });
+      });
+}
+
 }  // namespace
 
 Future<Checkpoint> read_checkpoint(Environment& environment) {
@@ -112,7 +149,11 @@ Future<Checkpoint> read_checkpoint(Environment& environment) {
 }
 
 Future<bool> restore_checkpoint(Environment& environment, const Checkpoint& checkpoint) {
-  return std::make_shared<Restore>(environment, checkpoint)->run_step({.on_success = {PutOperation{kBarrierKey}}});
+  return std::make_shared<Restore>(environment, checkpoint)
+      ->run_step({.on_success = {PutOperation{kBarrierKey}}})
+      .then([&environment, omissions = checkpoint.omissions()](bool is_restored) {
+        return is_restored ? update_lost_versions(environment, omissions) : Future(false);
+      });
 }
 
 std::string compute_checkpoint_digest(Checkpoint checkpoint) {

@@ -8,6 +8,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <utility>
 
+#include "common/file_io.h"
 #include "common/input_error.h"
 #include "net/tls_loader.h"
 #include "protocol/idle_phase.h"
@@ -62,6 +63,7 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     create_durable_directory(options_.data_directory);
     disk_.check_member_count(options_.members.size());
     disk_.remove_exclusion_request();  // It was meant for an earlier outage.
+    has_voted_ = std::filesystem::exists(options_.vote_record_path);
     upgrade_log();
     std::vector<std::string> member_names;
     std::ranges::transform(options_.members, std::back_inserter(member_names), &ConsensusMember::name);
@@ -73,7 +75,7 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     if (message.has_consensus()) {
       supervisor_->handle_message(sender, message.consensus());
     } else if (message.has_applied_position()) {
-      store_positions_[sender] = message.applied_position();
+      record_store_position(sender, message);
     }
   }
 
@@ -111,6 +113,14 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     if (view.list_serving_members().empty()) {
       description += fmt::format(" ({})", view.describe_members());
     }
+    if (const MemberReports& reports = view.get_reports(); view.get_state().log().has_voted() &&
+                                                           reports.size() == options_.members.size() &&
+                                                           !can_force_recovery(reports, reports.size())) {
+      description += fmt::format(
+          ". This cluster has run before, but no member has a log. Mount the disks of the data_directory {}. To create "
+          "an empty cluster instead, delete {} and the same file of each other member, and restart them",
+          options_.data_directory.parent_path().string(), options_.vote_record_path.string());
+    }
     if (const std::vector<std::string> names = view.list_blocking_members(); !names.empty()) {
       const ExclusionEffect effect = describe_exclusion_effect(view.get_reports(), store_positions_);
       description += fmt::format(
@@ -147,9 +157,12 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     if (is_voting()) {
       wait_tick_count_ = 0;
       store_positions_.clear();
+      next_log_read_tick_ = 0;
       announce_applied_position();
+      record_first_vote();
       return;
     }
+    report_running_position();
     protocol::Envelope query;
     query.set_applied_position_query(true);
     broadcast_message(environment_, list_stores(), query);
@@ -170,6 +183,47 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     return membership.get_record() ? names : options_.configured_stores;
   }
 
+  // The reply is relayed, because another member may not know this store, or have no link to it.
+  void record_store_position(const std::string& sender, protocol::Envelope message) {
+    if (message.applied_position().store_name().empty()) {
+      message.mutable_applied_position()->set_store_name(sender);
+      send_to_other_members(message);
+    }
+    store_positions_[message.applied_position().store_name()] = message.applied_position();
+  }
+
+  // One store may be on the machine that is down.
+  [[nodiscard]] std::optional<AppliedPositions> get_store_positions() const override {
+    const auto is_silent = [this](const std::string& name) { return !store_positions_.contains(name); };
+    const bool is_complete =
+        wait_tick_count_ >= kStoreReplyTicks || std::ranges::count_if(list_stores(), is_silent) <= 1;
+    return is_complete ? std::optional(store_positions_) : std::nullopt;
+  }
+
+  // Without a quorum, the log does not grow. The read is repeated in case there was a leader between two polls.
+  void report_running_position() try {
+    if (run_ && !supervisor_->get_view().has_active_quorum() && wait_tick_count_ >= next_log_read_tick_) {
+      next_log_read_tick_ = wait_tick_count_ + kWaitReportTicks;
+      supervisor_->set_running_position(disk_.summarize_running_log());
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot read the log of the running etcd: {}", error.what());
+  }
+
+  void record_first_vote() {
+    if (options_.vote_record_path.empty() || std::exchange(has_voted_, true)) {
+      return;
+    }
+    const auto write_record = [path = options_.vote_record_path] {
+      try {
+        write_file_atomically(path, "", {.is_durable = true});
+      } catch (const std::system_error& error) {
+        spdlog::warn("a start without the data_directory will not be noticed: {}", error.what());
+      }
+    };
+    environment_.run_disk_task(write_record, [] {});
+  }
+
   void announce_applied_position() {
     if (run_ && run_->get_applied_position().index() > 0 &&
         std::exchange(announced_index_, run_->get_applied_position().index()) != run_->get_applied_position().index()) {
@@ -182,8 +236,8 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
   // The command waits for the effect, which waits for the stores' positions.
   void publish_exclusion_effect() {
     const MemberView& view = supervisor_->get_view();
-    const bool is_blocked = !view.list_blocking_members().empty() &&
-                            (wait_tick_count_ >= kStoreReplyTicks || store_positions_.size() >= list_stores().size());
+    const bool is_blocked =
+        !view.list_blocking_members().empty() && (wait_tick_count_ >= kStoreReplyTicks || list_stores().empty());
     if (std::exchange(has_exclusion_effect_, is_blocked) || is_blocked) {
       disk_.write_exclusion_effect(
           is_blocked ? std::optional(describe_exclusion_effect(view.get_reports(), store_positions_)) : std::nullopt);
@@ -199,6 +253,10 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
   void broadcast_state(const protocol::ConsensusMessage& message) override {
     protocol::Envelope envelope;
     *envelope.mutable_consensus() = message;
+    send_to_other_members(envelope);
+  }
+
+  void send_to_other_members(const protocol::Envelope& envelope) {
     for (const ConsensusMember& member : options_.members) {
       if (member.name != options_.name) {
         environment_.send_message(member.name, envelope);
@@ -209,6 +267,7 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
   protocol::LogSummary read_log() override {
     protocol::LogSummary log = disk_.summarize_log();
     log.set_is_current(continuity_.verify_log(log));
+    log.set_has_voted(has_voted_);
     return log;
   }
 
@@ -274,6 +333,8 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
   Digest certificate_digest_;         // Of etcd's copy, which follows the machine's file with a delay.
   bool has_exclusion_effect_ = true;  // An earlier process may have left the file.
   std::int64_t wait_tick_count_ = 0;  // Since the member last voted.
+  std::int64_t next_log_read_tick_ = 0;
+  bool has_voted_ = false;
 };
 
 }  // namespace

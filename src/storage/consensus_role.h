@@ -31,6 +31,9 @@ struct ConsensusOptions {
   std::filesystem::path data_directory;  // The node's own; created if absent.
   // A file of this node's own that the machine's next boot deletes. See consensus/log_continuity.h.
   std::filesystem::path boot_record_path;
+  // A file outside `data_directory`, which is created when the member first votes. With it, the member creates no new
+  // cluster. Empty for none.
+  std::filesystem::path vote_record_path;
   // A log stays current across boots. See ClusterConfig::are_disks_never_restored.
   bool are_disks_never_restored = false;
   // Default: libexec/etcd in the directory of the running executable.

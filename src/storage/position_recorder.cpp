@@ -25,8 +25,13 @@ PositionRecorder::PositionRecorder(protocol::Environment& environment, const std
 
 bool PositionRecorder::handle_message(const std::string& sender, const protocol::Envelope& message) {
   if (message.has_applied_position()) {
-    position_ = message.applied_position();
-    write_position();
+    // A leader that was paused or cut off can still send an older position.
+    if (const protocol::AppliedPosition& position = message.applied_position();
+        position.cluster_id() != position_.cluster_id() ||
+        std::pair(position.term(), position.index()) > std::pair(position_.term(), position_.index())) {
+      position_ = position;
+      write_position();
+    }
   } else if (message.has_applied_position_query()) {
     protocol::Envelope reply;
     *reply.mutable_applied_position() = position_;

@@ -255,9 +255,9 @@ Json describe_source(const std::string& name, const SourceHealth& health) {
 
 net::HttpResponse make_status_response(Services& services, const ClusterStatus& status) {
   std::vector<std::string> problems = list_problems(services, status);
+  std::ranges::copy(list_dense_meshes(status), std::back_inserter(problems));
   const bool are_nodes_healthy = problems.empty();
   std::ranges::move(list_telemetry_problems(status), std::back_inserter(problems));
-  std::ranges::copy(list_dense_meshes(status), std::back_inserter(problems));
   Json json = {{"healthy", problems.empty()},
                {"nodes_healthy", are_nodes_healthy},
                {"problems", problems},

@@ -50,6 +50,9 @@ void append_records(CoordinatorContext& context, const Log<Record>& log, std::ve
   const LogHeads known_heads = context.view.get_heads();
   Transaction transaction{.comparisons = {compare_head(kCommitLog, known_heads.commit)},
                           .on_failure = make_head_reads()};
+  if constexpr (std::is_same_v<Record, TopologyRecord>) {
+    context.omissions.add_comparison(transaction);
+  }
   transaction.on_failure.emplace_back(RangeOperation{kRetentionKey});
   if (compares_topology) {
     transaction.comparisons.push_back(compare_head(kTopologyLog, known_heads.topology));
@@ -79,6 +82,7 @@ void append_records(CoordinatorContext& context, const Log<Record>& log, std::ve
         head = decode_entry<Record>(notice.record(), result->revision);
       } else {
         context.retention.apply_read(result->ranges.back());
+        context.omissions.apply_read(*result);
       }
       check_no_record_lost(known_heads, heads);
       // The loser of a race notifies too, because the winner may have failed before it could.

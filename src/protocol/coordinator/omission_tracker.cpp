@@ -20,10 +20,26 @@ void OmissionTracker::read_record() {
                                [this](const std::optional<TransactionResult>& result) {
                                  if (!result) {
                                    environment_.set_timer(kResendDelay, [this] { read_record(); });
-                                 } else if (!result->ranges.at(0).empty()) {
-                                   omissions_ = decode_record<BackupOmissions>(result->ranges.at(0).front().value);
+                                 } else {
+                                   apply_read(*result);
                                  }
                                });
+}
+
+void OmissionTracker::add_comparison(Transaction& append) const {
+  if (!omissions_.lost_versions().empty()) {
+    append.comparisons.push_back({kOmissionsKey, revision_});
+    append.on_failure.emplace_back(RangeOperation{kOmissionsKey});
+  }
+}
+
+void OmissionTracker::apply_read(const TransactionResult& result) {
+  for (const std::vector<KeyValue>& pairs : result.ranges) {
+    if (!pairs.empty() && pairs.front().key == kOmissionsKey) {
+      omissions_ = decode_record<BackupOmissions>(pairs.front().value);
+      revision_ = pairs.front().mod_revision;
+    }
+  }
 }
 
 void OmissionTracker::apply_expiry(CommitRecord& head) const {

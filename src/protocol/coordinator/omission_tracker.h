@@ -1,6 +1,6 @@
 #pragma once
 
-// Knows what the backup lacked that this cluster was restored from. That record never changes.
+// Knows what the backup lacked that this cluster was restored from. A later restore can remove lost versions.
 
 #include "protocol/checkpoint.pb.h"
 #include "protocol/cluster.h"
@@ -15,6 +15,11 @@ class OmissionTracker {
 
   // Idempotent. The logs must exist, because a restore writes the record with their heads.
   void start_loading();
+  // Makes `append` fail and read the record if a restore has supplied a version whose request ID was skipped.
+  void add_comparison(Transaction& append) const;
+  // Takes the record if `result` has it.
+  void apply_read(const TransactionResult& result);
+  [[nodiscard]] std::int64_t get_revision() const { return revision_; }
   // Raises the first_retained_snapshot_id of `head` to that of the backup.
   void apply_expiry(CommitRecord& head) const;
   // Returns the last version of the lost archive that had `version`, if there is one.
@@ -26,6 +31,7 @@ class OmissionTracker {
   Environment& environment_;
   // Empty until it is loaded.
   BackupOmissions omissions_;
+  std::int64_t revision_ = 0;
   bool has_started_ = false;
 };
 

@@ -19,25 +19,12 @@ void RequestIndex::add_record(const TopologyRecord& record, Duration monotonic_t
 }
 
 void RequestIndex::skip_versions(TopologyVersion last_version, Duration monotonic_time) {
-  if (get_next_version() <= last_version) {
-    skipped_ranges_.emplace_back(get_next_version(), last_version);
-  }
   TopologyRecord record;
   record.set_first_recognized_version(first_version_);
   while (get_next_version() <= last_version) {
     record.set_version(get_next_version());
     add_record(record, monotonic_time);
   }
-}
-
-std::vector<TopologyVersion> RequestIndex::list_skipped_range_starts() const {
-  std::vector<TopologyVersion> versions;
-  for (const auto& [first_version, last_version] : skipped_ranges_) {
-    if (last_version >= first_version_) {
-      versions.push_back(std::max(first_version, first_version_));
-    }
-  }
-  return versions;
 }
 
 void RequestIndex::discard_old_versions(const TopologyRecord& head) {

@@ -8,7 +8,6 @@
 
 #include <deque>
 #include <unordered_map>
-#include <vector>
 
 #include "protocol/topology_record.h"
 
@@ -24,8 +23,6 @@ class RequestIndex {
   void add_record(const TopologyRecord& record, Duration monotonic_time);
   // Adds the versions up to `last_version` without their request IDs.
   void skip_versions(TopologyVersion last_version, Duration monotonic_time);
-  // Returns the first version that the index still has of each skipped range.
-  [[nodiscard]] std::vector<TopologyVersion> list_skipped_range_starts() const;
   // Keeps the window of every arrival that is not outdated at `head`.
   void discard_old_versions(const TopologyRecord& head);
 
@@ -46,8 +43,6 @@ class RequestIndex {
   std::deque<Entry> entries_;
   TopologyVersion first_version_ = 0;
   std::unordered_map<std::string, TopologyVersion> versions_;
-  // The first and the last version of each.
-  std::vector<std::pair<TopologyVersion, TopologyVersion>> skipped_ranges_;
 };
 
 }  // namespace gridse::protocol

@@ -95,7 +95,6 @@ void TopologyWriter::advance_writer() {
   const TopologyRecord& head = heads.topology->record;
   requests_.remove_expired_requests(head);
   index_new_versions(head);
-  probe_skipped_versions();
   answer_repeated_requests();
   adopt_model(head);
   layouts_.advance_publisher(head, heads.commit->record);
@@ -174,10 +173,13 @@ void TopologyWriter::index_new_versions(const TopologyRecord& head) {
   for (const RequestQueue::Entry& entry : requests_.get_entries()) {
     first_version = std::min(first_version, entry.request.arrival().first_recognized_version());
   }
+  if (std::exchange(omissions_revision_, context_.omissions.get_revision()) != context_.omissions.get_revision()) {
+    index_ = {};
+  }
   index_.discard_old_versions(head);
   index_.require_version(std::max(first_version, kInitialTopologyVersion));
-  // The read comes first, because another copy of the backup may have supplied the archive.
-  if (unreadable_version_ == index_.get_next_version() && !probed_versions_.contains(index_.get_next_version())) {
+  // The read comes first, because an interrupted restore of another copy may have supplied the archive.
+  if (unreadable_version_ == index_.get_next_version()) {
     if (const auto last_version = context_.omissions.find_last_lost_version(index_.get_next_version());
         last_version && index_.get_next_version() < head.version()) {
       spdlog::warn("skipping the lost topology versions {} to {}", index_.get_next_version(), *last_version);
@@ -202,25 +204,6 @@ void TopologyWriter::index_new_versions(const TopologyRecord& head) {
       archiver_.archive_old_records();
     }
   });
-}
-
-// A readable version stays in `probed_versions_`, so that a later outage does not skip it again.
-void TopologyWriter::probe_skipped_versions() {
-  for (const TopologyVersion version : index_.list_skipped_range_starts()) {
-    if (!probed_versions_.insert(version).second) {
-      continue;
-    }
-    context_.view.read_versions(version, version, [this, version](const auto& records) {
-      if (records.empty()) {
-        probed_versions_.erase(version);
-      } else {
-        spdlog::info("topology version {} is readable again; rebuilding the index of request IDs", version);
-        index_ = {};
-        unreadable_version_.reset();
-      }
-      context_.trigger.schedule_run(records.empty() ? kRetryDelay : Duration(0));
-    });
-  }
 }
 
 void TopologyWriter::answer_repeated_requests() {

@@ -40,8 +40,6 @@ class TopologyWriter {
   void create_initial_version();
   void adopt_model(const TopologyRecord& head);
   void index_new_versions(const TopologyRecord& head);
-  // Restarts the index if a later restore has supplied versions that it has skipped.
-  void probe_skipped_versions();
   void answer_repeated_requests();
   void serve_requests(const TopologyRecord& head, const CommitRecord& commit_head);
   [[nodiscard]] bool is_waiting_activation(const TopologyRequest& request) const;
@@ -84,7 +82,8 @@ class TopologyWriter {
   bool is_indexing_ = false;
   // The version that the last read for the index has failed to return.
   std::optional<TopologyVersion> unreadable_version_;
-  std::set<TopologyVersion> probed_versions_;
+  // Of the omissions whose lost versions the index may have skipped.
+  std::int64_t omissions_revision_ = 0;
   bool is_reading_repeated_requests_ = false;
 };
 

@@ -90,6 +90,12 @@ LogSummary MemberDisk::summarize_log() const {
   return summary;
 }
 
+LogSummary MemberDisk::summarize_running_log() const {
+  LogSummary summary = read_log_summary(get_etcd_directory());
+  summary.set_last_vote_time_ms(read_progress(directory_ / kProgressName).wall_time_ms);
+  return summary;
+}
+
 void MemberDisk::prepare_log(const LogSummary& log, const LogTarget& target) {
   switch (choose_log_action(log, target)) {
     case LogAction::kKeep:

@@ -33,6 +33,8 @@ class MemberDisk {
   [[nodiscard]] std::filesystem::path get_etcd_directory() const { return directory_ / kEtcdDirectoryName; }
   [[nodiscard]] std::filesystem::path get_output_path() const { return directory_ / "etcd.log"; }
 
+  // Changes no file, and does not compare the log with the database.
+  [[nodiscard]] protocol::LogSummary summarize_running_log() const;
   // Call these three only while etcd is stopped. The summary's `is_current` is false. A log that ends before an
   // entry that the member has applied is CORRUPT.
   [[nodiscard]] protocol::LogSummary summarize_log() const;

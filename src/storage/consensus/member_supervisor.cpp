@@ -86,11 +86,20 @@ void MemberSupervisor::handle_status(const RunStatus& status) {
   }
   if (status.has_leader) {
     state_.mutable_log()->mutable_history()->set_cluster_id(status.cluster_id);
+    set_running_position({});
     stalled_tick_count_ = 0;
   }
   state_.set_has_leader(status.has_leader);
   state_.set_is_leader(status.is_leader);
   advance_state();
+}
+
+void MemberSupervisor::set_running_position(const LogSummary& log) {
+  LogSummary& reported = *state_.mutable_log();
+  reported.set_term(log.term());
+  reported.set_last_term(log.last_term());
+  reported.set_last_index(log.last_index());
+  reported.set_last_vote_time_ms(log.last_vote_time_ms());
 }
 
 void MemberSupervisor::handle_exit(ExitCause cause) {
@@ -143,6 +152,14 @@ bool MemberSupervisor::is_stalled() const {
                                         kStallTimeoutTicks << std::clamp(stall_count_ - 1, 0, kMaxStallDoublingCount));
 }
 
+// Members that lack a commit could elect one of themselves, so they leave the start to a plan. If none is possible,
+// each reachable member is needed for the quorum, and one that has the commit suffices.
+bool MemberSupervisor::could_resume_lose_commits(const AppliedPositions& positions) const {
+  return find_newer_store(view_.can_recover() ? MemberReports{{view_.get_name(), state_}} : view_.get_reports(),
+                          positions)
+      .has_value();
+}
+
 // An etcd that could not start again keeps running, because it can vote when an unreachable member returns.
 bool MemberSupervisor::should_stop_etcd() const {
   if (is_serving(state_)) {
@@ -184,13 +201,17 @@ void MemberSupervisor::advance_waiting() {
   if (state_.has_plan() && !view_.is_plan_viable(state_.plan())) {
     renew_nonce();
   }
+  const std::vector<std::string> serving_names = view_.list_serving_members();
+  // An old copy can pass for current after a rollback in place, or if disks_never_restored is untrue.
+  const std::optional<AppliedPositions> positions =
+      serving_names.empty() ? host_.get_store_positions() : AppliedPositions();
+  const bool has_newer_store = positions && could_resume_lose_commits(*positions);
   // After a resume has failed, the other ways to start take precedence.
   state_.set_can_resume(state_.log().is_current() && !view_.is_superseded() &&
-                        (failed_run_count_ <= 1 || !can_rejoin_or_recover()));
+                        (failed_run_count_ <= 1 || !can_rejoin_or_recover()) && !has_newer_store);
   state_.clear_planner_nonce();
-  const std::vector<std::string> serving_names = view_.list_serving_members();
   if (state_.can_resume() && (view_.has_active_quorum() || !serving_names.empty())) {
-    if (start_delay_tick_count_ == 0 && view_.is_admitted()) {
+    if (positions && start_delay_tick_count_ == 0 && view_.is_admitted()) {
       start_etcd({.kind = StartOrder::Kind::kResume});
     }
     return;

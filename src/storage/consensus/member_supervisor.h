@@ -69,6 +69,8 @@ class MemberHost {
   virtual void broadcast_state(const protocol::ConsensusMessage& message) = 0;
   // Called only while etcd is stopped.
   virtual protocol::LogSummary read_log() = 0;
+  // Returns what the stores have reported since this member last voted, or nothing while their replies are awaited.
+  [[nodiscard]] virtual std::optional<AppliedPositions> get_store_positions() const { return AppliedPositions(); }
   // Durably ends the log's being current, and makes an empty log UNUSED if `is_bootstrap`. Returns false on failure.
   virtual bool record_plan(bool is_bootstrap) = 0;
   // The log is current from a kRejoin on, and once etcd has caught up.
@@ -97,6 +99,8 @@ class MemberSupervisor {
   // `result` is empty if the barrier failed.
   void handle_barrier(const std::optional<BarrierResult>& result);
   void handle_status(const RunStatus& status);
+  // Reports the end of `log` as that of the running etcd, until that has a leader.
+  void set_running_position(const protocol::LogSummary& log);
   void handle_exit(ExitCause cause);
   void handle_scrub(bool is_conclusive);
   void handle_corrupt_values();
@@ -118,6 +122,7 @@ class MemberSupervisor {
   [[nodiscard]] bool is_running() const { return state_.phase() != protocol::ConsensusMessage::WAITING; }
   // Whether this member could start without a current log.
   [[nodiscard]] bool can_rejoin_or_recover() const;
+  [[nodiscard]] bool could_resume_lose_commits(const AppliedPositions& positions) const;
   [[nodiscard]] bool is_stalled() const;
   [[nodiscard]] bool should_stop_etcd() const;
 

@@ -43,6 +43,9 @@ std::size_t count_required_voters(const MemberReports& reports, std::size_t memb
 
 // A corrupt log is no obstacle if all others are UNUSED: without a second member, it cannot have had a committed entry.
 bool is_new_cluster(const MemberReports& reports, std::size_t member_count) {
+  if (count_logs(reports, &LogSummary::has_voted) > 0) {
+    return false;
+  }
   const auto count_conditions = [&reports](LogSummary::Condition condition) {
     return count_logs(reports, [condition](const LogSummary& log) { return log.condition() == condition; });
   };
@@ -69,15 +72,31 @@ LogPosition find_fork_position(const LogHistory& first, const LogHistory& second
 // only within one history, but a fork's term exceeds all earlier ones.
 bool is_position_lost(const protocol::AppliedPosition& position, const LogSummary& newest_log,
                       const MemberReports& reports) {
-  const auto is_waiting = [](const auto& report) { return report.second.phase() == ConsensusMessage::WAITING; };
-  if (!std::ranges::all_of(reports, is_waiting)) {
-    return false;  // The summary of a running member has no position.
+  const auto has_position = [](const auto& report) {
+    return report.second.phase() == ConsensusMessage::WAITING || report.second.log().last_index() > 0;
+  };
+  if (!std::ranges::all_of(reports, has_position)) {
+    return false;  // A running member reports its position only while it lacks a quorum.
   }
   return count_logs(reports, [&](const LogSummary& log) { return log.term() >= position.term(); }) == 0 ||
          (position.cluster_id() == newest_log.history().cluster_id() && position.index() > newest_log.last_index());
 }
 
+const MemberReports::value_type& get_newest_report(const MemberReports& reports) {
+  return *std::ranges::max_element(reports, {},
+                                   [](const auto& report) { return get_last_position(report.second.log()); });
+}
+
 }  // namespace
+
+std::optional<std::string> find_newer_store(const MemberReports& reports, const AppliedPositions& positions) {
+  for (const auto& [name, position] : positions) {
+    if (is_position_lost(position, get_newest_report(reports).second.log(), reports)) {
+      return name;
+    }
+  }
+  return std::nullopt;
+}
 
 bool is_log_lost(const LogSummary& log) {
   return log.condition() == LogSummary::EMPTY || log.condition() == LogSummary::CORRUPT;
@@ -151,8 +170,7 @@ ExclusionEffect describe_exclusion_effect(const MemberReports& reports, const Ap
   const auto format_time = [](std::int64_t time_ms) {
     return time_ms == 0 ? "an unknown time" : fmt::format("{:%F %T} UTC", fmt::gmtime(std::time_t{time_ms / 1000}));
   };
-  const auto& [newest_name, newest_message] =
-      *std::ranges::max_element(reports, {}, [](const auto& report) { return get_last_position(report.second.log()); });
+  const auto& [newest_name, newest_message] = get_newest_report(reports);
   ExclusionEffect effect{
       .description =
           fmt::format("Continuing drops every estimate and topology change that the log of {} lacks. That member "
@@ -166,14 +184,11 @@ ExclusionEffect describe_exclusion_effect(const MemberReports& reports, const Ap
                                         format_time(message.log().last_vote_time_ms()));
     }
   }
-  const auto later = std::ranges::find_if(positions, [&log = newest_message.log(), &reports](const auto& entry) {
-    return is_position_lost(entry.second, log, reports);
-  });
-  if (later != positions.end()) {
+  if (const std::optional<std::string> store = find_newer_store(reports, positions)) {
     effect.has_lost_log = true;
     effect.description +=
         fmt::format(". That log lacks committed records, as an old copy does: {} has seen the cluster commit until {}",
-                    later->first, format_time(later->second.wall_time_ms()));
+                    *store, format_time(positions.at(*store).wall_time_ms()));
   }
   return effect;
 }

@@ -15,6 +15,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "protocol/store/consensus.pb.h"
@@ -52,6 +53,9 @@ struct ExclusionEffect {
 
 // By the name of the store that has recorded it.
 using AppliedPositions = std::map<std::string, protocol::AppliedPosition>;
+
+// Returns a store that has seen a commit which all of `reports` lack.
+std::optional<std::string> find_newer_store(const MemberReports& reports, const AppliedPositions& positions);
 
 // `reports` satisfy can_force_recovery.
 ExclusionEffect describe_exclusion_effect(const MemberReports& reports, const AppliedPositions& positions);

@@ -37,7 +37,9 @@ def test_status_names_a_mesh_that_switching_has_made_too_dense(start_cluster, tm
         snapshot_id = max((int(time.time() * 1000) // PERIOD_MS + 3) * PERIOD_MS, first_snapshot_id)
         cluster.send_request("POST", f"/v1/snapshots/{snapshot_id}/streams/default", json=frame)
         outcome = cluster.exchange_json("GET", f"/v1/estimates/{snapshot_id}?wait_ms=30000")
-        problems = cluster.send_request("GET", "/v1/status").json()["problems"]
+        status = cluster.send_request("GET", "/v1/status").json()
+        problems = status["problems"]
+        assert status["nodes_healthy"] == (not problems)  # The cluster has no telemetry.
         stale_flags = {zone["status"] == "stale" for zone in outcome.get("zones", [])}
         return stale_flags, any("too densely meshed" in problem for problem in problems)
 

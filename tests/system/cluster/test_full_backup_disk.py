@@ -2,10 +2,13 @@
 
 import os
 import shutil
+import struct
 import subprocess
 import tarfile
 
 import pytest
+
+from faults.deployment import CLOCK_OFFSET_SOURCE
 
 from .harness import wait_until
 from .release_fixture import FIXTURE_DIRECTORY, PRESET, run_cluster
@@ -98,4 +101,33 @@ def test_expired_segment_of_a_failed_run_is_deleted(gridse_binary, run_gridse, t
         wait_until(has_expired, "the segment has expired")
         assert "has no space" in create_backup_on_full_disk(cluster, RESERVED_BYTES // 10, tmp_path / "failed").stderr
     assert not (tmp_path / f"failed/store/blobs-v3/{unreferenced_id}.blobs").exists()
+    run_gridse("backup", "verify", tmp_path / "failed")
+
+
+def test_failed_run_keeps_the_plans_of_the_previous_backup(start_cluster, run_gridse, tmp_path, monkeypatch):
+    """At the default period, the plans of a switching are in a later segment than the estimates that use them."""
+    library, offset_file = tmp_path / "clock_offset.so", tmp_path / "clock-offset"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, CLOCK_OFFSET_SOURCE], check=True)
+    offset_file.write_bytes(struct.pack("q", -7200))
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(library))
+        patch.setenv("CLOCK_OFFSET_FILE", str(offset_file))
+        cluster = start_cluster("--workers", 2)
+
+        def has_switched():
+            response = cluster.send_request("GET", "/v1/estimates/latest")
+            return response.ok and cluster.count_requested_changes(response.json()["topology_version"]) >= 2
+
+        with cluster.start_replay("--switch-every", 1):
+            wait_until(has_switched, "an estimate follows two changes")
+        run_gridse("backup", "create", cluster.directory / "backup", "--cluster", cluster.cluster_file)
+        last_id = cluster.exchange_json("GET", "/v1/snapshots")["last_snapshot_id"]
+        cluster.stop_process()
+    cluster = start_cluster("--retention", "1s")
+    with cluster.start_replay():
+        wait_until(
+            lambda: cluster.exchange_json("GET", "/v1/snapshots")["first_retained_snapshot_id"] > last_id + 3_600_000,
+            "the plans have expired",
+        )
+    assert "has no space" in create_backup_on_full_disk(cluster, RESERVED_BYTES // 10, tmp_path / "failed").stderr
     run_gridse("backup", "verify", tmp_path / "failed")

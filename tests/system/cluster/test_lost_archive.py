@@ -73,13 +73,6 @@ def test_intact_copy_restores_the_request_ids(lost_change, run_gridse, tmp_path)
     cluster, update, version = lost_change
     post_change(cluster, "new", update)
     run_gridse("backup", "restore", tmp_path / "backup", "--cluster", cluster.cluster_file)
-    log_paths = [cluster.directory / f"logs/coordinator-{index}.log" for index in range(2)]
-
-    def has_indexed_archive(path):
-        text = path.read_text()
-        return text.rfind("is readable again") >= text.rfind("skipping the lost topology versions")
-
-    wait_until(lambda: all(map(has_indexed_archive, log_paths)), "no coordinator skips the archive")
     assert post_change(cluster, "lost", update) == version
 
 
