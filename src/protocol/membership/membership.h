@@ -17,6 +17,8 @@
 namespace gridse::protocol {
 
 inline constexpr const char* kMembershipKey = "gridse/membership";
+// Without a record. It differs from that of the initial record, which relocates the copies of a restored cluster.
+inline constexpr std::int64_t kUnknownStoreVersion = -1;
 
 // Appends the added nodes that `nodes` lacks, sets every state, and drops the removed nodes.
 std::vector<NodeDescription> apply_membership(std::vector<NodeDescription> nodes, const MembershipRecord& record);
@@ -38,7 +40,9 @@ class Membership {
   [[nodiscard]] const std::vector<NodeDescription>& get_nodes() const { return nodes_; }
   [[nodiscard]] const std::optional<MembershipRecord>& get_record() const { return record_; }
   [[nodiscard]] const std::vector<NodeDescription>& get_stores() const { return stores_; }
-  [[nodiscard]] std::int64_t get_store_version() const { return record_ ? record_->store_version() : 0; }
+  [[nodiscard]] std::int64_t get_store_version() const {
+    return record_ ? record_->store_version() : kUnknownStoreVersion;
+  }
   // True for every name before the first update.
   [[nodiscard]] bool is_active_store(const std::string& name) const;
 

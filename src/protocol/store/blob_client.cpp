@@ -112,7 +112,7 @@ class GetBlobsOperation final : public StoreOperation {
 
   // Such a blob may be on any store: one that was added under a name from a restored backup is still empty.
   void add_fallback_stores(Read& read) const {
-    if (store_version_ == 0 || !is_absent_from_majority(read)) {
+    if (store_version_ <= 0 || !is_absent_from_majority(read)) {
       return;
     }
     const Membership& membership = channel_.get_environment().get_membership();

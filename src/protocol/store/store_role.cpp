@@ -47,7 +47,6 @@ class StoreRole final : public Role {
 
   void start() override {
     environment_.get_membership().add_observer([this] { apply_membership(); });
-    repairer_.set_peers(list_neighbors(kNeighborDistance));
     reader_.start_scrubbing();
     run_maintenance();
   }
@@ -124,6 +123,13 @@ class StoreRole final : public Role {
     return neighbors;
   }
 
+  // The repair starts with the first membership record, without which this store does not know which blobs it must
+  // hold.
+  [[nodiscard]] std::vector<std::string> list_unsynchronized_stores() const {
+    return store_version_ == kUnknownStoreVersion ? list_neighbors(kNeighborDistance)
+                                                  : repairer_.get_unsynchronized_peers();
+  }
+
   // After a drain or a restore, blobs are also shared with stores that are not neighbors. The store that holds such a
   // blob polls the others, which makes them poll it, even if they have lost their disks.
   void add_peer(const std::string& name) {
@@ -183,7 +189,7 @@ class StoreRole final : public Role {
   }
 
   void fill_status(StoreStatus& status) const {
-    for (const std::string& name : repairer_.get_unsynchronized_peers()) {
+    for (const std::string& name : list_unsynchronized_stores()) {
       status.add_unsynchronized_stores(name);
     }
     status.set_store_version(store_version_);
@@ -252,7 +258,7 @@ class StoreRole final : public Role {
   }
 
   void log_synchronization() {
-    const std::vector<std::string> peer_names = repairer_.get_unsynchronized_peers();
+    const std::vector<std::string> peer_names = list_unsynchronized_stores();
     if (std::exchange(is_synchronized_, peer_names.empty()) == peer_names.empty()) {
       return;
     }
@@ -268,7 +274,7 @@ class StoreRole final : public Role {
   std::string name_;
   // This store, and the others that have joined.
   std::vector<std::string> store_names_;
-  std::int64_t store_version_ = 0;
+  std::int64_t store_version_ = kUnknownStoreVersion;
   bool accepts_writes_ = false;
   Duration period_;
   FrameWitness frame_witness_{environment_, period_};

@@ -36,11 +36,34 @@ class StoreTest : public testing::Test {
     return nodes;
   }
 
-  void start_store(const std::string& name, const MemoryBlobDisk& disk) {
+  void start_store_without_membership(const std::string& name, const MemoryBlobDisk& disk) {
     disks_[name] = std::make_shared<MemoryBlobDisk>(disk);
     SimulatedNode& node = simulation_.start_node(name);
     node.add_role(make_store_role(node, name, stores_, disks_[name]));
-    node.get_membership().update_record(describe_stores(), {});
+  }
+
+  void set_initial_membership(const std::string& name) {
+    simulation_.get_node(name).get_membership().update_record(describe_stores(), {});
+  }
+
+  void start_store(const std::string& name, const MemoryBlobDisk& disk) {
+    start_store_without_membership(name, disk);
+    set_initial_membership(name);
+  }
+
+  // Restarts the cluster as the three `replicas_` without a membership record. Their blobs name the stores of another
+  // cluster, as after a restore, and "a" has an empty disk.
+  std::vector<Blob> start_restored_stores() {
+    stores_ = std::exchange(replicas_, {"x", "y", "z"});
+    const std::vector<Blob> blobs = make_blobs(30);
+    MemoryBlobDisk disk;
+    for (const Blob& blob : blobs) {
+      disk.write_blobs({&blob});
+    }
+    for (const std::string& name : stores_) {
+      start_store_without_membership(name, name == "a" ? MemoryBlobDisk() : disk);
+    }
+    return blobs;
   }
 
   // Returns new blobs, spread over several snapshots and the permanent ID.
@@ -416,6 +439,31 @@ TEST_F(StoreTest, SurvivesTheLossOfEveryDiskInTurn) {
     EXPECT_EQ(get_status(name).repaired_blob_count(), blobs.size());
   }
   EXPECT_EQ(disks_["d"]->get_blob_count(), 0);
+}
+
+TEST_F(StoreTest, EmptyDiskOfARestoredClusterIsRepairedAlthoughTheMembershipArrivesLate) {
+  const auto blobs = start_restored_stores();
+  for (const std::string& name : stores_) {
+    simulation_.run_for(3s);
+    EXPECT_THAT(get_status("a").unsynchronized_stores(), testing::Not(IsEmpty()));
+    set_initial_membership(name);
+  }
+  wait_until_synchronized("a");
+  EXPECT_TRUE(has_intact_copies("a", blobs));
+}
+
+TEST_F(StoreTest, PendingOperationsOfARestoredClusterFollowTheFirstMembership) {
+  const Blob blob = start_restored_stores().front();
+  std::ranges::for_each(stores_, [this](const std::string& name) { set_initial_membership(name); });
+  Contents contents;
+  bool is_written = false;
+  client_.get_blobs({blob.reference()}, 30s, [&](Contents result) { contents = std::move(result); });
+  client_.put_blobs(make_blobs(1), 30s, [&](bool result) { is_written = result; });
+  simulation_.run_for(1s);
+  set_initial_membership("client");
+  simulation_.run_for(3s);
+  EXPECT_THAT(contents, ElementsAre(blob.content()));
+  EXPECT_TRUE(is_written);
 }
 
 TEST_F(StoreTest, RepairsOnlyInTheIdlePhase) {
