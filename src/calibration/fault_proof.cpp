@@ -98,9 +98,7 @@ bool FaultProof::is_fault_proven(std::size_t index) {
 
 std::vector<Id> list_unproven_voltages(grid::FeederPlan plan, const Sample& sample) {
   const Layout layout(std::move(plan));
-  History history;
-  history.clear_samples(layout);
-  history.add_sample(layout, sample);
+  const History history = start_history(layout, sample);
   MeanSnapshot snapshot(layout, history, history.window);
   // The published borders rest on the rejections that are in question.
   std::ranges::fill(snapshot.boundary_readings, std::array<grid::Reading, 2>());

@@ -21,13 +21,21 @@ grid::FeederPlan copy_plan(const Sample& sample) {
   return {sample.zones[0].feeder_id, {sample.zones.begin(), sample.zones.end()}};
 }
 
-// Returns the proposal that keeps only the wrong taps and shunts and the proven faults, if that is a change.
+// Returns the proposal that keeps only the proven faults, and the wrong taps and shunts that `sample` does not
+// contradict, if that is a change.
 std::optional<Proposal> withdraw_calibration(const Sample& sample) {
   const grid::FeederPlan plan = copy_plan(sample);
   const Proposal current = extract_calibration(plan);
   Proposal proposal = current;
   std::erase_if(proposal.calibration.branches,
                 [](const BranchEntry& entry) { return entry.correction.tap_offset == 0; });
+  if (!proposal.calibration.branches.empty() || !proposal.calibration.shunts.empty()) {
+    const auto is_contradicted = [ids = list_contradicted_states(plan, sample)](const auto& entry) {
+      return std::ranges::binary_search(ids, entry.id);
+    };
+    std::erase_if(proposal.calibration.branches, is_contradicted);
+    std::erase_if(proposal.calibration.shunts, is_contradicted);
+  }
   std::erase_if(proposal.calibration.sensors, [](const SensorEntry& entry) { return !entry.correction.is_faulty; });
   if (!proposal.calibration.sensors.empty()) {
     const std::vector<Id> unproven_ids = list_unproven_voltages(remove_calibration(plan), sample);

@@ -287,6 +287,13 @@ bool History::close_window(const Layout& layout) {
   return has_changed;
 }
 
+History start_history(const Layout& layout, const Sample& sample) {
+  History history;
+  history.clear_samples(layout);
+  history.add_sample(layout, sample);
+  return history;
+}
+
 Complex compute_flow_value(SensorKind kind, Complex voltage, Complex current) {
   if (kind == SensorKind::kGlobalCurrent) return current;
   return (kind == SensorKind::kLocalCurrent ? estimation::normalize(voltage) : voltage) * std::conj(current);

@@ -135,6 +135,9 @@ struct History {
   std::vector<RepeatRate> repeat_rates = std::vector<RepeatRate>(kSensorKindCount);
 };
 
+// Returns a history whose window has only `sample`.
+History start_history(const Layout& layout, const Sample& sample);
+
 // Returns what a flow sensor of `kind` measures.
 Complex compute_flow_value(grid::SensorKind kind, Complex voltage, Complex current);
 

@@ -98,6 +98,13 @@ void choose_verdicts(const grid::SensorCorrection& current, const grid::SensorCo
 
 }  // namespace
 
+std::vector<Id> list_contradicted_states(const grid::FeederPlan& plan, const Sample& sample) {
+  const Layout layout(remove_calibration(plan));
+  const History history = start_history(layout, sample);
+  return list_contradicted_states(layout, plan, MeanSnapshot(layout, history, history.window),
+                                  restore_fault_probabilities(sample.tolerances));
+}
+
 Validation validate_candidate(const Layout& layout, const History& history, const grid::FeederPlan& plan,
                               const std::optional<Proposal>& candidate, const grid::Tolerances& tolerances) {
   const grid::Tolerances prior = restore_fault_probabilities(tolerances);

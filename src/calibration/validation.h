@@ -20,6 +20,9 @@ struct Validation {
   std::optional<Proposal> proposal;
 };
 
+// Returns, ascending, the taps and shunts whose state in `plan`, the calibrated plan of `sample`, that sample rejects.
+std::vector<Id> list_contradicted_states(const grid::FeederPlan& plan, const Sample& sample);
+
 // `plan` has the calibration in force.
 Validation validate_candidate(const Layout& layout, const History& history, const grid::FeederPlan& plan,
                               const std::optional<Proposal>& candidate, const grid::Tolerances& tolerances);
