@@ -1,14 +1,15 @@
-# A rollback does not restore a tap that the wrong model has reset
+# A rollback did not restore a tap that the wrong model had reset
 
-**Found by** a tester, operator6-6. **Open.**
+**Found by** a tester, operator6-6.
 
-**How it shows.** A tap is changed to 7. A model with the wrong range -2 to 2 resets it to the file's 0, as documented. After the rollback it is still 0, and the busbar is 1.051 ± 0.005 pu for 0.963.
+**How it showed.** A tap was changed to 7. A model with the wrong range -2 to 2 reset it to the file's 0, as documented. After the rollback it was still 0, and the busbar was 1.051 ± 0.005 pu for 0.963.
 
 **Cause.** A rollback keeps the current states, and the reset is one.
 
-| Option, none built | Objection |
-|---|---|
-| Restore the last position outside the active range, unless a later change set the tap | If the tap has really moved to 0 meanwhile, an operator had no reason to enter that. The rollback would then set a wrong 7 |
-| Refuse an activation that resets a changed tap | It breaks the documented replacement of a transformer |
+**Fix.** The gateway follows each tap back through the models since the one that returns. If a range has reset it, and no topology change has set it since, the rollback restores the position from before the reset.
+A change to the same position counts, so an operator can confirm the reset. The coordinator keeps a tap that moves while the model loads.
+A rollback now parses each of those models, and reads their changes if a tap was reset. The range test is now in one place, `TapRange::contains`.
 
-**Test.** `test_tap_rollback.py`, an expected failure.
+**Rejected.** Refusing an activation that resets a changed tap would break the documented replacement of a transformer.
+
+**Test.** `test_tap_rollback.py`. Its three cases that expect a restored position fail without the fix.

@@ -124,7 +124,7 @@ Json compare_settings(const grid::Network& current, const grid::Network& next) {
 
 Json compare_models(grid::Network current, grid::Network next, const grid::TopologyChange& restored) {
   grid::TopologyChange retained = grid::compute_retained_states(current, next);
-  retained.insert(retained.end(), restored.begin(), restored.end());
+  grid::merge_tap_positions(restored, retained);
   grid::apply_topology_change(retained, grid::ElementIndex(next), next);
   const Model current_model(std::move(current));
   const Model next_model(std::move(next));

@@ -24,8 +24,7 @@ template <typename Element>
 std::optional<int> find_retained_tap(const Element& current, const Element& next) {
   if constexpr (requires { current.tap_pos; }) {
     const int position = current.tap_pos.value_or(current.tap_nom);
-    const auto [lowest, highest] = std::minmax(next.tap_min, next.tap_max);
-    if (position != next.tap_pos.value_or(next.tap_nom) && position >= lowest && position <= highest) {
+    if (position != next.tap_pos.value_or(next.tap_nom) && get_tap_range(next).contains(position)) {
       return position;
     }
   }

@@ -21,10 +21,9 @@ void validate_live_change(const ElementChange& change, const Network& network, E
   if (change == ElementChange{change.id, change.component} && violations.get_violations().empty()) {
     violations.add(change.component, change.id, "", "sets neither a status nor tap_pos");
   }
-  if (const std::optional<TapRange> range = find_tap_range(network, location);
-      range && change.tap_pos && (*change.tap_pos < range->first || *change.tap_pos > range->second)) {
+  if (const std::optional<TapRange> range = find_violated_tap_range(change, network, location)) {
     violations.add(change.component, change.id, "tap_pos",
-                   fmt::format("expected {} to {}, got {}", range->first, range->second, *change.tap_pos));
+                   fmt::format("expected {} to {}, got {}", range->lowest, range->highest, change.tap_pos.value_or(0)));
   }
 }
 
@@ -68,15 +67,31 @@ void swap_sensor_status(ElementChange& change, std::set<Id>& excluded_sensors) {
 
 }  // namespace
 
-std::optional<TapRange> find_tap_range(const Network& network, ElementLocation location) {
-  const auto get_range = [](const auto& transformer) -> TapRange {
-    return std::minmax(transformer.tap_min, transformer.tap_max);
+void merge_tap_positions(const TopologyChange& source, TopologyChange& target) {
+  boost::unordered_flat_map<Id, std::size_t> indices;
+  for (const ElementChange& element : target) {
+    indices.emplace(element.id, indices.size());
+  }
+  for (const ElementChange& element : source) {
+    if (const auto index = indices.find(element.id); index == indices.end()) {
+      target.push_back(element);
+    } else {
+      target[index->second].tap_pos = element.tap_pos;
+    }
+  }
+}
+
+std::optional<TapRange> find_violated_tap_range(const ElementChange& change, const Network& network,
+                                                ElementLocation location) {
+  const auto find_range = [&change](const auto& transformer) {
+    const TapRange range = get_tap_range(transformer);
+    return change.tap_pos && !range.contains(*change.tap_pos) ? std::optional(range) : std::nullopt;
   };
   switch (location.component) {
     case Component::kTransformer:
-      return get_range(network.transformers[location.index]);
+      return find_range(network.transformers[location.index]);
     case Component::kThreeWindingTransformer:
-      return get_range(network.three_winding_transformers[location.index]);
+      return find_range(network.three_winding_transformers[location.index]);
     default:
       return std::nullopt;
   }

@@ -28,11 +28,25 @@ struct ElementChange {
 // At most one entry per element.
 using TopologyChange = std::vector<ElementChange>;
 
-// The lowest and the highest valid tap_pos.
-using TapRange = std::pair<int, int>;
+// The valid values of tap_pos.
+struct TapRange {
+  int lowest = 0;
+  int highest = 0;
 
-// Returns std::nullopt unless the element is a transformer.
-std::optional<TapRange> find_tap_range(const Network& network, ElementLocation location);
+  [[nodiscard]] bool contains(int position) const { return position >= lowest && position <= highest; }
+};
+
+template <typename AnyTransformer>
+TapRange get_tap_range(const AnyTransformer& transformer) {
+  return {std::min(transformer.tap_min, transformer.tap_max), std::max(transformer.tap_min, transformer.tap_max)};
+}
+
+// Returns the range of the transformer at `location` if `change` sets a tap_pos outside it.
+std::optional<TapRange> find_violated_tap_range(const ElementChange& change, const Network& network,
+                                                ElementLocation location);
+
+// Appends the entries of `source` to `target`. For an element that has an entry there, only the tap_pos is replaced.
+void merge_tap_positions(const TopologyChange& source, TopologyChange& target);
 
 using ElementFinder = std::function<std::optional<ElementLocation>(Id)>;
 

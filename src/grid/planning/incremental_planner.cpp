@@ -9,8 +9,7 @@ namespace {
 
 // Only a model's file can set a tap outside its range. No valid change does.
 ElementChange remove_invalid_tap(ElementChange state, const NetworkGraph& graph, ElementLocation location) {
-  if (const std::optional<TapRange> range = find_tap_range(graph.nameplates, location);
-      range && (state.tap_pos < range->first || state.tap_pos > range->second)) {
+  if (find_violated_tap_range(state, graph.nameplates, location)) {
     state.tap_pos.reset();
   }
   return state;
@@ -83,6 +82,25 @@ TopologyChange IncrementalPlanner::compute_retained_states(const IncrementalPlan
     }
   }
   return retained;
+}
+
+std::set<Id> IncrementalPlanner::list_moved_taps(const TopologyChange& start_states) const {
+  std::map<Id, std::optional<int>> start_positions;
+  for (const auto& [id, state] : initial_states_) {
+    start_positions[id] = state.tap_pos;
+  }
+  for (const ElementChange& state : start_states) {
+    if (state.tap_pos) {
+      start_positions[state.id] = state.tap_pos;
+    }
+  }
+  std::set<Id> ids;
+  for (const auto& [id, position] : start_positions) {
+    if (topology_.graph.get_state(find_element(id).value()).tap_pos != position) {
+      ids.insert(id);
+    }
+  }
+  return ids;
 }
 
 std::optional<PlannedFeeder> IncrementalPlanner::plan_feeder(Id feeder_id) const {

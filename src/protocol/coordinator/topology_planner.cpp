@@ -137,12 +137,19 @@ std::vector<Blob> TopologyPlanner::plan_activation(TopologyPlanner& previous,
   ModelActivation activation = merge_changed_streams(
       previous_activation, grid::find_changed_streams(previous.list_stream_sensors(), list_stream_sensors()));
   grid::TopologyChange retained = planner_.compute_retained_states(previous.planner_);
-  for (const grid::ElementChange& restored : parse_update(planner_, restored_update_json)) {
-    if (const auto location = previous.planner_.find_element(restored.id);
-        !location || location->component != restored.component) {
-      retained.push_back(restored);
+  // A change that was recorded while the model loaded is newer than the restored states.
+  const std::set<Id> moved_ids =
+      previous.planner_.list_moved_taps(parse_update(previous.planner_, previous_activation.update_json()));
+  grid::TopologyChange restored;
+  for (const grid::ElementChange& state : parse_update(planner_, restored_update_json)) {
+    if (const auto location = previous.planner_.find_element(state.id);
+        !location || location->component != state.component) {
+      restored.push_back(state);
+    } else if (state.tap_pos && !moved_ids.contains(state.id)) {
+      restored.push_back({.id = state.id, .component = state.component, .tap_pos = state.tap_pos});
     }
   }
+  grid::merge_tap_positions(restored, retained);
   activation.set_update_json(format_update(retained));
   std::vector blobs{make_blob(encode_record(std::move(activation)), kPermanentSnapshotId,
                               select_writable_stores(options.stores, options.unwritable_stores, 0))};

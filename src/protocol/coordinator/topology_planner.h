@@ -38,7 +38,8 @@ class TopologyPlanner {
   std::vector<Blob> plan_version(TopologyVersion version, TopologyVersion stored_version,
                                  const NetworkLayout& stored_layout, const LayoutOptions& options);
   // The same for this model with the states that it retains from the last version of `previous`, preceded by the
-  // ModelActivation. `restored_update_json` applies to the elements that `previous` lacks.
+  // ModelActivation. `restored_update_json` applies to the elements that `previous` lacks, and to the taps that have
+  // not moved since `previous_activation`.
   std::vector<Blob> plan_activation(TopologyPlanner& previous, const ModelActivation& previous_activation,
                                     std::string_view restored_update_json, const NetworkLayout& stored_layout,
                                     const LayoutOptions& options);
