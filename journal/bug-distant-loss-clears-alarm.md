@@ -6,9 +6,11 @@
 
 **Cause.** The substation at the from end reports the line, and the [exposure](alarm-exposure.md) covered only the feeders adjacent to that one.
 
-**Fix.** For a branch between two feeders, it covers those adjacent to either. Their inputs were already read.
+**Fix.** Four more columns of the propagation put a flow as large as the capacity on each border of the solved feeders. If that moves a value by over the default deadband, the gateway solves the whole area for it, and then also the two nearest areas.
+That replaces a first fix, which took the feeders around both ends of the branch. No alarm of the 40,000-bus preset needs a larger scope, at any loading limit that was tried (0.05, 0.5, 1).
 
-**Test.** `LostReadingTest.LossInAFeederDoesNotClearTheAlarmOfTheLineToItsSubstation`.
+**Rejected, by reasoning.** Always solving the area would make one alarm cost as much as all, and give each the load ratio of the area's most unusual load.
 
-**What remains.** A loss beyond those two substations, or in another area, is not seen: `LossBeyondTheNextSubstationDoesNotClear` is the expected failure.
-Covering it needs the inputs and one factorization of the whole network in each snapshot with such an alarm. That was not built.
+**Tests.** `LossBeyondTheNextSubstationDoesNotClear` and `OnlyAFlowSensorShowsARecoveryAfterADistantLoss`. With the gateways: `LossInADistantSubstationDoesNotClear` and `LossInAnAdjacentAreaDoesNotClear`. All fail without the fix.
+
+**What remains.** A loss beyond those three areas is not seen: `LossInADistantAreaDoesNotClear` is the expected failure. More areas would make a gateway's memory grow with the network.

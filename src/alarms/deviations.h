@@ -2,20 +2,30 @@
 
 // What measured readings have shown against the model. The estimate reverts to the model when those readings are lost.
 
-#include <cmath>
+#include <complex>
 #include <cstdint>
 #include <map>
 
 namespace gridse::alarms {
 
-// Per unit, by estimation::Variable::get_key: the error of a branch's voltage drop, or the apparent power of a load or
-// generator whose specified power is a placeholder.
-using Deviations = std::map<std::uint64_t, float>;
+// Per unit, by estimation::Variable::get_key:
+// - the error of a branch's voltage drop, for a line at a flow equal to its capacity;
+// - the power that a shunt consumes beyond that of its status;
+// - the apparent power of a load or generator whose specified power is a placeholder.
+// And by get_held_value_key: the residual of a held value.
+using Deviations = std::map<std::uint64_t, std::complex<float>>;
 
-// Keeps the value with the larger magnitude.
-inline void merge_deviation(std::uint64_t key, double value, Deviations& deviations) {
-  if (float& stored = deviations[key]; std::abs(value) > std::abs(stored)) {
-    stored = static_cast<float>(value);
+inline constexpr std::uint64_t kHeldValueHashCount = 512;
+
+// The keys of one sensor are consecutive. Each depends on the value, so a deviation does not apply to a newer one.
+inline std::uint64_t get_held_value_key(std::uint32_t sensor_id, std::uint64_t value_hash) {
+  return (((std::uint64_t{1} << 32U) + sensor_id) * kHeldValueHashCount) + (value_hash % kHeldValueHashCount);
+}
+
+// Keeps the value with the larger magnitude. A `value` of 0 ends the deviation.
+inline void merge_deviation(std::uint64_t key, std::complex<double> value, Deviations& deviations) {
+  if (std::complex<float>& stored = deviations[key]; value == 0.0 || std::norm(value) > std::norm(stored)) {
+    stored = value;
   }
 }
 

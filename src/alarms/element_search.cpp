@@ -41,6 +41,53 @@ std::set<std::size_t> add_border_owners(const Estimate& estimate, std::set<std::
   return indices;
 }
 
+// `indices` refer to estimate.feeders.
+Future<Estimate> add_feeder_inputs(protocol::Reader& reader, const Estimate& estimate, std::set<std::size_t> indices) {
+  std::erase_if(indices, [&](std::size_t index) { return estimate.feeders[index].inputs != nullptr; });
+  if (indices.empty()) {
+    return Future(estimate);
+  }
+  Estimate hosts{estimate.manifest};
+  for (const std::size_t index : indices) {
+    hosts.feeders.push_back(estimate.feeders[index]);
+  }
+  return reader.estimates.add_inputs(hosts).then([result = estimate, indices](const Estimate& loaded) mutable {
+    for (auto feeder = loaded.feeders.begin(); const std::size_t index : indices) {
+      result.feeders[index] = *feeder++;
+    }
+    return result;
+  });
+}
+
+Future<Estimate> add_host_inputs(protocol::Reader& reader, const AlarmState& state, const Estimate& estimate) {
+  AbsentElements elements = list_open_elements(state);
+  std::set<std::size_t> indices;
+  for (std::size_t index = 0; index < estimate.feeders.size(); ++index) {
+    if (elements.remove_elements_of(*estimate.feeders[index].plan)) {
+      indices.insert(index);
+    }
+  }
+  return add_feeder_inputs(reader, estimate, add_border_owners(estimate, add_border_owners(estimate, indices)));
+}
+
+// Areas with close numbers are neighbors.
+Future<Estimate> add_adjacent_areas(protocol::Reader& reader, const protocol::Publication& publication, Id area,
+                                    const Estimate& estimate) {
+  const Id center = std::max(std::min(area, estimate.manifest->areas_size() - 2), 1);
+  return reader.estimates
+      .load_estimate(publication, {.allows_absent_ids = true, .area_ids = {center - 1, center, center + 1}})
+      .then([result = estimate](const Estimate& loaded) mutable {
+        std::unordered_set<Id> feeder_ids;
+        for (const protocol::FeederEstimate& feeder : result.feeders) {
+          feeder_ids.insert(feeder.manifest->feeder_id());
+        }
+        std::ranges::copy_if(
+            loaded.feeders, std::back_inserter(result.feeders),
+            [&](const protocol::FeederEstimate& feeder) { return !feeder_ids.contains(feeder.manifest->feeder_id()); });
+        return result;
+      });
+}
+
 class ElementSearch : public std::enable_shared_from_this<ElementSearch> {
  public:
   ElementSearch(protocol::Reader& reader, protocol::Publication publication, Id area, const AlarmState& state,
@@ -149,29 +196,16 @@ bool AbsentElements::remove_elements_of(const protocol::GroupPlan& plan) {
   return node_ids_.size() + branch_ids_.size() < count;
 }
 
-Future<Estimate> add_host_inputs(protocol::Reader& reader, const AlarmState& state, const Estimate& estimate) {
-  AbsentElements elements = list_open_elements(state);
-  std::set<std::size_t> indices;
-  for (std::size_t index = 0; index < estimate.feeders.size(); ++index) {
-    if (elements.remove_elements_of(*estimate.feeders[index].plan)) {
-      indices.insert(index);
-    }
+Future<Estimate> add_exposure_inputs(protocol::Reader& reader, const protocol::Publication& publication, Id area,
+                                     const AlarmState& state, InputScope scope, const Estimate& estimate) {
+  if (scope == InputScope::kAdjacentFeeders) {
+    return add_host_inputs(reader, state, estimate);
   }
-  indices = add_border_owners(estimate, add_border_owners(estimate, indices));
-  std::erase_if(indices, [&](std::size_t index) { return estimate.feeders[index].inputs != nullptr; });
-  if (indices.empty()) {
-    return Future(estimate);
-  }
-  Estimate hosts{estimate.manifest};
-  for (const std::size_t index : indices) {
-    hosts.feeders.push_back(estimate.feeders[index]);
-  }
-  return reader.estimates.add_inputs(hosts).then([result = estimate, indices](const Estimate& loaded) mutable {
-    for (auto feeder = loaded.feeders.begin(); const std::size_t index : indices) {
-      result.feeders[index] = *feeder++;
-    }
-    return result;
-  });
+  return (scope == InputScope::kArea ? Future(estimate) : add_adjacent_areas(reader, publication, area, estimate))
+      .then([&reader](const Estimate& extended) {
+        const auto indices = std::views::iota(std::size_t{0}, extended.feeders.size());
+        return add_feeder_inputs(reader, extended, {indices.begin(), indices.end()});
+      });
 }
 
 Future<Estimate> load_alarm_estimate(protocol::Reader& reader, const protocol::Publication& publication, Id area,

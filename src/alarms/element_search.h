@@ -5,6 +5,7 @@
 #include <unordered_set>
 
 #include "alarms/alarms.pb.h"
+#include "alarms/input_scope.h"
 #include "protocol/reader/reader.h"
 
 namespace gridse::alarms {
@@ -27,12 +28,16 @@ class AbsentElements {
 };
 
 // Adds the inputs of the feeders that have an element of an open alarm of `state`, and of those within two borders.
-protocol::Future<protocol::Estimate> add_host_inputs(protocol::Reader& reader, const AlarmState& state,
-                                                     const protocol::Estimate& estimate);
+// Beyond InputScope::kAdjacentFeeders it adds those of all feeders, and for kAdjacentAreas the feeders of the two areas
+// whose numbers are nearest to `area`.
+protocol::Future<protocol::Estimate> add_exposure_inputs(protocol::Reader& reader,
+                                                         const protocol::Publication& publication, Id area,
+                                                         const AlarmState& state, InputScope scope,
+                                                         const protocol::Estimate& estimate);
 
 // Returns the feeders of `area`, and those of other areas that have an open alarm of `state` or one of its elements.
 // `host_feeder_ids` caches the latter between calls, because a search reads the plans of one area after another. It
-// must outlive the result. The result has the inputs of add_host_inputs.
+// must outlive the result.
 protocol::Future<protocol::Estimate> load_alarm_estimate(protocol::Reader& reader,
                                                          const protocol::Publication& publication, Id area,
                                                          const AlarmState& state, std::set<Id>& host_feeder_ids);

@@ -1,7 +1,7 @@
 #pragma once
 
 // Solves the linearized least-squares problem of adjacent feeders, with each column of their rows' errors as the right
-// side. The held and pseudo voltages and flows get no weight, so kSubstituteColumn gives the shift that they cause.
+// side. The pseudo voltages and flows get no weight, so kSubstituteColumn gives the shift that they cause.
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <unordered_set>
@@ -14,11 +14,9 @@ namespace gridse::alarms {
 inline constexpr double kVoltageLevelError = 0.1;
 
 struct PropagatedErrors {
-  using Matrix = Eigen::Matrix<double, Eigen::Dynamic, kColumnCount, Eigen::RowMajor>;
-
-  // By Variable::get_key: the row of `values` with its real part. The next one has its imaginary part.
-  boost::unordered_flat_map<std::uint64_t, int> row_indices;
-  Matrix values;
+  // By Variable::get_key: the index into `values`.
+  boost::unordered_flat_map<std::uint64_t, int> indices;
+  std::vector<ErrorPair> values;
 };
 
 PropagatedErrors propagate_errors(std::span<const LinearizedFeeder* const> feeders,

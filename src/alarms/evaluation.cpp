@@ -37,11 +37,16 @@ struct Tracker {
   std::size_t observed_count = 0;
   std::optional<Observation> worst;
   Deviations deviations;
+  // The results of ExposureSolver::find_deviations that `deviations` includes.
+  std::set<const Deviations*> merged_deviations;
 };
 
 void read_deviations(const Alarm& alarm, Deviations& deviations) {
-  for (int index = 0; index < std::min(alarm.deviation_keys_size(), alarm.deviation_values_size()); ++index) {
-    merge_deviation(alarm.deviation_keys(index), alarm.deviation_values(index), deviations);
+  const int count = std::min(
+      {alarm.deviation_keys_size(), alarm.deviation_real_parts_size(), alarm.deviation_imaginary_parts_size()});
+  for (int index = 0; index < count; ++index) {
+    merge_deviation(alarm.deviation_keys(index),
+                    {alarm.deviation_real_parts(index), alarm.deviation_imaginary_parts(index)}, deviations);
   }
 }
 
@@ -55,14 +60,20 @@ Deviations collect_open_deviations(const AlarmState& state) {
 
 // Stores the largest `count_limit` of them.
 void write_deviations(const Deviations& deviations, std::size_t count_limit, Alarm& alarm) {
-  std::vector<std::pair<std::uint64_t, float>> entries(deviations.begin(), deviations.end());
-  std::ranges::stable_sort(entries, std::greater(), [](const auto& entry) { return std::abs(entry.second); });
+  std::vector<std::pair<std::uint64_t, std::complex<float>>> entries(deviations.begin(), deviations.end());
+  std::erase_if(entries, [](const auto& entry) { return entry.second == 0.0F; });
+  std::ranges::stable_sort(entries, std::greater(), [](const auto& entry) {
+    // Those of held values end by themselves, and must not evict those of the model.
+    return std::pair(entry.first < get_held_value_key(0, 0), std::norm(entry.second));
+  });
   entries.resize(std::min(entries.size(), count_limit));
   alarm.clear_deviation_keys();
-  alarm.clear_deviation_values();
+  alarm.clear_deviation_real_parts();
+  alarm.clear_deviation_imaginary_parts();
   for (const auto& [key, value] : entries) {
     alarm.add_deviation_keys(key);
-    alarm.add_deviation_values(value);
+    alarm.add_deviation_real_parts(value.real());
+    alarm.add_deviation_imaginary_parts(value.imag());
   }
 }
 
@@ -105,19 +116,38 @@ void append_cleared_alarm(Alarm alarm, AlarmState& state) {
 
 class Evaluation {
  public:
-  Evaluation(const protocol::Estimate& estimate, Index area, AlarmState& state, const ForeignAlarms& foreign)
+  Evaluation(const protocol::Estimate& estimate, Index area, AlarmState& state, const ForeignAlarms& foreign,
+             bool observes_recoveries)
       : snapshot_id_(estimate.manifest->snapshot_id()),
         exposures_(estimate, collect_open_deviations(state)),
         area_(area),
         settings_(complete_settings(state.settings())),
         state_(state),
-        foreign_(foreign) {
+        foreign_(foreign),
+        observes_recoveries_(observes_recoveries) {
     std::ranges::for_each(state.open_alarms(), std::bind_front(&Evaluation::add_tracker, this));
     state.clear_open_alarms();
     state.clear_untracked_element_count();
     state.clear_foreign_element_count();
   }
 
+  InputScope apply_estimate(const protocol::Estimate& estimate) && {
+    for (const protocol::FeederEstimate& feeder : estimate.feeders) {
+      for (std::size_t index = 0; index < feeder.plan->zones.size(); ++index) {
+        const estimation::ZoneResult& result = feeder.shard->result.zones.at(index);
+        if (result.status != estimation::ZoneStatus::kStale) {
+          observe_zone(feeder.plan->zones[index], result, feeder.area);
+        }
+      }
+    }
+    remove_absent_elements(estimate);
+    for (const std::size_t deviation_limit = compute_deviation_limit(); auto& [key, tracker] : trackers_) {
+      store_alarm(tracker, deviation_limit);
+    }
+    return exposures_.get_required_scope();
+  }
+
+ private:
   void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& result, Index area) {
     const bool is_suspect = result.suspicion.has_value();
     const auto observe_value = std::bind_front(&Evaluation::observe_element, this, plan.feeder_id, area);
@@ -165,13 +195,6 @@ class Evaluation {
     }
   }
 
-  void store_alarms() {
-    for (auto& [key, tracker] : trackers_) {
-      store_alarm(tracker);
-    }
-  }
-
- private:
   [[nodiscard]] ForeignAlarms::Rank get_rank(const Alarm& alarm) const {
     return {!alarm.has_id(), alarm.first_snapshot_id(), area_};
   }
@@ -213,6 +236,9 @@ class Evaluation {
 
   void observe_element(Id feeder_id, Index area, const Observation& observation) {
     const bool is_violation = shows_violation(feeder_id, observation);
+    if (!observes_recoveries_ && (!is_violation || observation.is_undetermined)) {
+      return;
+    }
     const auto& tracked = trackers_by_element_[observation.kind];
     Tracker* tracker = nullptr;
     if (const auto entry = tracked.find(observation.element_id); entry == tracked.end()) {
@@ -240,7 +266,10 @@ class Evaluation {
   void record_exposure(Id feeder_id, const Observation& observation, Tracker& tracker) {
     Exposure exposure = exposures_.compute_exposure(feeder_id, observation.element_id);
     exposure.is_undetermined = observation.is_undetermined;
-    exposures_.collect_deviations(feeder_id, observation.element_id, tracker.deviations);
+    if (const Deviations* const deviations = exposures_.find_deviations(feeder_id, observation.element_id);
+        deviations != nullptr && tracker.merged_deviations.insert(deviations).second) {
+      merge_deviations(*deviations, tracker.deviations);
+    }
     const float ratio = std::max(tracker.alarm.load_ratio(), exposure.load_ratio);
     tracker.alarm.set_load_ratio(ratio);
     Exposure& smallest = tracker.elements[observation.element_id];
@@ -311,7 +340,20 @@ class Evaluation {
     return &trackers_.try_emplace(key, std::move(created)).first->second;
   }
 
-  void store_alarm(Tracker& tracker) {
+  // Returns the largest limit per alarm with which all deviations fit into kDeviationLimit.
+  [[nodiscard]] std::size_t compute_deviation_limit() const {
+    std::multiset<std::size_t> counts;
+    for (const auto& [key, tracker] : trackers_) {
+      counts.insert(tracker.deviations.size());
+    }
+    std::size_t remaining_count = kDeviationLimit;
+    while (!counts.empty() && *counts.begin() * counts.size() <= remaining_count) {
+      remaining_count -= counts.extract(counts.begin()).value();
+    }
+    return counts.empty() ? kDeviationLimit : remaining_count / counts.size();
+  }
+
+  void store_alarm(Tracker& tracker, std::size_t deviation_limit) {
     Alarm& alarm = tracker.alarm;
     alarm.clear_element_ids();
     alarm.clear_element_exposures();
@@ -322,7 +364,7 @@ class Evaluation {
         alarm.add_element_exposures(encode_exposure(exposure));
       }
     }
-    write_deviations(tracker.deviations, tracker.elements.empty() ? 0 : kDeviationLimit / trackers_.size(), alarm);
+    write_deviations(tracker.deviations, tracker.elements.empty() ? 0 : deviation_limit, alarm);
     alarm.set_data_missing(tracker.observed_count < tracker.elements.size());
     if (tracker.worst) {
       record_worst(*tracker.worst, snapshot_id_, alarm);
@@ -347,6 +389,7 @@ class Evaluation {
   Settings settings_;
   AlarmState& state_;
   const ForeignAlarms& foreign_;
+  bool observes_recoveries_;
   std::map<std::pair<Id, Kind>, Tracker> trackers_;  // by feeder ID and kind
   // By kind and element ID: the alarm that held the element before this estimate.
   std::array<std::unordered_map<Id, Tracker*>, Kind_ARRAYSIZE> trackers_by_element_;
@@ -355,19 +398,14 @@ class Evaluation {
 
 }  // namespace
 
-void evaluate_estimate(const protocol::Estimate& estimate, Index area, AlarmState& state,
-                       const ForeignAlarms& foreign) {
-  Evaluation evaluation(estimate, area, state, foreign);
-  for (const protocol::FeederEstimate& feeder : estimate.feeders) {
-    for (std::size_t index = 0; index < feeder.plan->zones.size(); ++index) {
-      const estimation::ZoneResult& result = feeder.shard->result.zones.at(index);
-      if (result.status != estimation::ZoneStatus::kStale) {
-        evaluation.observe_zone(feeder.plan->zones[index], result, feeder.area);
-      }
-    }
-  }
-  evaluation.remove_absent_elements(estimate);
-  evaluation.store_alarms();
+InputScope evaluate_estimate(const protocol::Estimate& estimate, Index area, AlarmState& state,
+                             const ForeignAlarms& foreign) {
+  return Evaluation(estimate, area, state, foreign, /*observes_recoveries=*/true).apply_estimate(estimate);
+}
+
+void evaluate_violations(const protocol::Estimate& estimate, Index area, AlarmState& state,
+                         const ForeignAlarms& foreign) {
+  Evaluation(estimate, area, state, foreign, /*observes_recoveries=*/false).apply_estimate(estimate);
 }
 
 }  // namespace gridse::alarms

@@ -7,6 +7,7 @@
 // alarm, even if switching has moved its elements to another feeder.
 
 #include "alarms/foreign_alarms.h"
+#include "alarms/input_scope.h"
 #include "protocol/reader/estimate.h"
 
 namespace gridse::alarms {
@@ -14,12 +15,17 @@ namespace gridse::alarms {
 // These keep an AlarmState below etcd's default request limit of 1.5 MiB.
 inline constexpr std::size_t kOpenAlarmLimit = 2500;
 inline constexpr std::size_t kTrackedElementLimit = 100'000;
-inline constexpr std::size_t kDeviationLimit = 10'000;
+inline constexpr std::size_t kDeviationLimit = 7500;
 inline constexpr int kClearedAlarmLimit = 200;
 
 // `estimate` must be a result of load_alarm_estimate, and be newer than every estimate that `state` reflects. The
-// feeders of other areas raise no alarm; they only update the open ones.
-void evaluate_estimate(const protocol::Estimate& estimate, Index area, AlarmState& state,
-                       const ForeignAlarms& foreign = {});
+// feeders of other areas raise no alarm; they only update the open ones. Returns the scope of the inputs that
+// `estimate` must have for the result to be final.
+InputScope evaluate_estimate(const protocol::Estimate& estimate, Index area, AlarmState& state,
+                             const ForeignAlarms& foreign = {});
+
+// The same without exposures, so `estimate` needs no inputs. A value that is no violation counts as missing.
+void evaluate_violations(const protocol::Estimate& estimate, Index area, AlarmState& state,
+                         const ForeignAlarms& foreign = {});
 
 }  // namespace gridse::alarms

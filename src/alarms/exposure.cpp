@@ -4,6 +4,7 @@
 #include <map>
 
 #include "alarms/error_propagation.h"
+#include "alarms/settings.h"
 #include "grid/planning/branch_model.h"
 #include "protocol/slices.h"
 #include "protocol/tolerance_record.h"
@@ -12,28 +13,35 @@
 namespace gridse::alarms {
 namespace {
 
-using Exposures = std::unordered_map<Id, Exposure>;
-using ErrorPair = Eigen::Matrix<double, 2, kColumnCount>;
+struct ScopedExposure {
+  Exposure exposure;
+  // The flows at the borders of the solved feeders can change the value by more than the default deadband.
+  bool depends_on_outside = false;
+};
+
+using Exposures = boost::unordered_flat_map<Id, ScopedExposure>;
 
 constexpr std::uint32_t kUndeterminedBit = 1U << 31U;
 
 // A de-energized bus and an open branch have no variable, and no error.
 ErrorPair get_variable_errors(const PropagatedErrors& errors, const estimation::Variable& variable) {
-  const auto index = errors.row_indices.find(variable.get_key());
-  return index == errors.row_indices.end() ? ErrorPair::Zero() : ErrorPair(errors.values.middleRows<2>(index->second));
+  const auto index = errors.indices.find(variable.get_key());
+  return index == errors.indices.end() ? ErrorPair::Zero() : errors.values[index->second];
 }
 
-Exposure summarize_errors(const Eigen::Matrix<double, 1, kColumnCount>& errors) {
-  return {static_cast<float>(errors.head<kSampleCount>().norm() / std::sqrt(kSampleCount)),
-          static_cast<float>(errors.tail<kColumnCount - kSampleCount>().lpNorm<1>())};
+ScopedExposure summarize_errors(const Eigen::Matrix<double, 1, kColumnCount>& errors, double deadband) {
+  return {{static_cast<float>(errors.head<kSampleCount>().norm() / std::sqrt(kSampleCount)),
+           static_cast<float>(errors(Eigen::seq(kUnknownFlowColumn, kDeviationColumn)).lpNorm<1>())},
+          errors.tail<kOutsideSampleCount>().lpNorm<Eigen::Infinity>() > deadband};
 }
 
 void insert_zone_exposures(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
                            const PropagatedErrors& errors, Exposures& exposures) {
   for (const grid::PlanNode& node : plan.get_owned_nodes()) {
     const double angle = result.buses.at(node.bus).u_angle;
-    Exposure& exposure = exposures[node.id] = summarize_errors(Eigen::RowVector2d(std::cos(angle), std::sin(angle)) *
-                                                               get_variable_errors(errors, {plan.buses[node.bus].id}));
+    const Eigen::RowVector2d direction(std::cos(angle), std::sin(angle));
+    auto& [exposure, depends_on_outside] = exposures[node.id] = summarize_errors(
+        direction.lazyProduct(get_variable_errors(errors, {plan.buses[node.bus].id})), kDefaultVoltageDeadband);
     // Without a measured voltage, the shift by the substitutes is arbitrary.
     exposure.other_error = std::min(exposure.other_error, static_cast<float>(kVoltageLevelError));
   }
@@ -45,13 +53,13 @@ void insert_zone_exposures(const grid::ZonePlan& plan, const estimation::ZoneRes
         branch.kind == grid::BranchKind::kLine ? grid::compute_base_current(branch.ends[1].u_rated) : kBasePower;
     const estimation::Variable current{branch.id, estimation::VariableKind::kBranchCurrent,
                                        static_cast<std::uint8_t>(branch.kind)};
-    ErrorPair current_errors = get_variable_errors(errors, current);
-    // The error of an impedance's drop shrinks with the load, which must not count as a current around a loop.
-    current_errors.col(kDropColumn).setZero();
-    const Exposure own = summarize_errors(current_errors.colwise().norm() * base / *branch.rating);
+    const auto [own, depends_on_outside] = summarize_errors(
+        get_variable_errors(errors, current).colwise().norm() * (base / *branch.rating), kDefaultLoadingDeadband);
     // The legs of a three-winding transformer share one ID.
-    Exposure& exposure = exposures.try_emplace(branch.id, own).first->second;
-    exposure = {std::max(exposure.load_error, own.load_error), std::max(exposure.other_error, own.other_error)};
+    ScopedExposure& largest = exposures.try_emplace(branch.id, own).first->second;
+    largest = {{std::max(largest.exposure.load_error, own.load_error),
+                std::max(largest.exposure.other_error, own.other_error)},
+               largest.depends_on_outside || depends_on_outside};
   }
 }
 
@@ -69,7 +77,6 @@ class ExposureSolver::Implementation {
         feeders_[plan->id] = {&group, plan, results, first_sensor};
         for (const grid::ZonePlan& zone : plan->zones) {
           index_buses(zone, group.shard->result.zones.at(first_zone++), group.inputs != nullptr);
-          index_far_buses(zone, feeders_.at(plan->id));
           first_sensor += zone.sensors.size();
         }
       }
@@ -77,57 +84,57 @@ class ExposureSolver::Implementation {
   }
 
   Exposure compute_exposure(Id feeder_id, Id element_id) {
-    if (!select_feeders(feeder_id, element_id)) {
+    Solution* const solution = select_solution(feeder_id, element_id);
+    if (solution == nullptr) {
       return {};
     }
     // An exposure is compared with stored ones, so it gets their rounding.
-    Exposure exposure = decode_exposure(encode_exposure(exposures_[element_id]));
-    exposure.load_ratio = static_cast<float>(load_ratio_);
+    Exposure exposure = decode_exposure(encode_exposure(solution->exposures[element_id].exposure));
+    exposure.load_ratio = static_cast<float>(solution->load_ratio);
     return exposure;
   }
 
-  void collect_deviations(Id feeder_id, Id element_id, Deviations& deviations) {
-    if (select_feeders(feeder_id, element_id)) {
-      merge_deviations(deviations_, deviations);
-    }
+  const Deviations* find_deviations(Id feeder_id, Id element_id) {
+    const Solution* const solution = select_solution(feeder_id, element_id);
+    return solution == nullptr ? nullptr : &solution->deviations;
   }
 
+  [[nodiscard]] InputScope get_required_scope() const { return required_scope_; }
+
  private:
+  struct Solution {
+    Exposures exposures;
+    double load_ratio = 0;
+    Deviations deviations;
+  };
+
   struct Feeder {
     const protocol::FeederEstimate* group = nullptr;
     std::shared_ptr<const grid::FeederPlan> plan;
     std::span<const estimation::ZoneResult> results;
     std::size_t first_sensor = 0;  // index into the readings of `group`
     std::optional<LinearizedFeeder> rows;
-    std::unordered_map<Id, Id> far_bus_ids;  // by the ID of a rated branch that leaves its reporting zone
+    std::map<InputScope, std::shared_ptr<Solution>> solutions;
   };
 
-  static void index_far_buses(const grid::ZonePlan& plan, Feeder& feeder) {
-    for (const grid::PlanBranch& branch : plan.branches) {
-      for (const grid::BranchEnd& end : branch.ends) {
-        if (end.bus >= plan.owned_bus_count && results::reports_loading(plan, branch)) {
-          feeder.far_bus_ids[branch.id] = plan.buses[*end.bus].id;
-        }
+  // Returns null if the feeder has no inputs.
+  Solution* select_solution(Id feeder_id, Id element_id) {
+    Feeder& feeder = feeders_.at(feeder_id);
+    if (!feeder.group->inputs) {
+      return nullptr;
+    }
+    Solution* solution = nullptr;
+    for (const InputScope scope : {InputScope::kAdjacentFeeders, InputScope::kArea, InputScope::kAdjacentAreas}) {
+      required_scope_ = std::max(required_scope_, scope);
+      if (!feeder.solutions.contains(scope)) {
+        solve_scope(feeder, scope);
+      }
+      solution = feeder.solutions.at(scope).get();
+      if (!solution->exposures[element_id].depends_on_outside) {
+        break;
       }
     }
-  }
-
-  // Solves the feeders around the element, which are those of both ends for a branch between two. Returns false if the
-  // feeder has no inputs.
-  bool select_feeders(Id feeder_id, Id element_id) {
-    const Feeder& feeder = feeders_.at(feeder_id);
-    if (!feeder.group->inputs) {
-      return false;
-    }
-    Id far_feeder_id = feeder_id;
-    if (const auto bus = feeder.far_bus_ids.find(element_id);
-        bus != feeder.far_bus_ids.end() && owner_ids_.contains(bus->second)) {
-      far_feeder_id = owner_ids_.at(bus->second);
-    }
-    if (const std::pair ids(feeder_id, far_feeder_id); std::exchange(solved_feeder_ids_, ids) != ids) {
-      solve_feeder(feeder, add_adjacent_feeders({feeder_id, far_feeder_id}));
-    }
-    return true;
+    return solution;
   }
 
   void index_buses(const grid::ZonePlan& plan, const estimation::ZoneResult& result, bool has_inputs) {
@@ -175,17 +182,25 @@ class ExposureSolver::Implementation {
     return rows;
   }
 
-  void solve_feeder(const Feeder& feeder, const std::set<Id>& feeder_ids) {
-    // The head branches of a substation usually need the same feeders.
-    if (const std::pair scope(feeder.plan->id, feeder_ids); std::exchange(solved_scope_, scope) == scope) {
-      return;
+  [[nodiscard]] std::set<Id> list_scope_feeders(const Feeder& feeder, InputScope scope) const {
+    std::set<Id> ids = add_adjacent_feeders({feeder.plan->id});
+    for (std::set<Id> added = ids; scope != InputScope::kAdjacentFeeders && !added.empty();) {
+      added = add_adjacent_feeders(added);
+      std::erase_if(added, [&](Id id) {
+        return ids.contains(id) || (scope == InputScope::kArea && feeders_.at(id).group->area != feeder.group->area);
+      });
+      ids.insert(added.begin(), added.end());
     }
+    return ids;
+  }
+
+  void solve_scope(const Feeder& feeder, InputScope scope) {
+    const std::set<Id> feeder_ids = list_scope_feeders(feeder, scope);
     std::vector<const LinearizedFeeder*> rows = load_feeders(feeder_ids);
-    load_ratio_ = 0;
-    deviations_.clear();
+    const auto solution = std::make_shared<Solution>();
     for (const LinearizedFeeder* member : rows) {
-      load_ratio_ = std::max(load_ratio_, member->load_ratio);
-      merge_deviations(member->deviations, deviations_);
+      solution->load_ratio = std::max(solution->load_ratio, member->load_ratio);
+      merge_deviations(member->deviations, solution->deviations);
     }
     constexpr auto kWeight = &LinearizedFeeder::measured_voltage_weight;
     // Without a measured voltage here, the level can come from another feeder of the busbar.
@@ -196,10 +211,17 @@ class ExposureSolver::Implementation {
       }
     }
     const PropagatedErrors errors = propagate_errors(rows, stale_bus_ids_);
-    exposures_.clear();
-    for (std::size_t zone = 0; zone < feeder.results.size(); ++zone) {
-      if (feeder.results[zone].status != estimation::ZoneStatus::kStale) {
-        insert_zone_exposures(feeder.plan->zones[zone], feeder.results[zone], errors, exposures_);
+    // The feeders of a larger scope share its solution.
+    for (const Id id : scope == InputScope::kAdjacentFeeders ? std::set{feeder.plan->id} : feeder_ids) {
+      Feeder& member = feeders_.at(id);
+      if (scope == InputScope::kArea && member.group->area != feeder.group->area) {
+        continue;
+      }
+      member.solutions.try_emplace(scope, solution);
+      for (std::size_t zone = 0; zone < member.results.size(); ++zone) {
+        if (member.results[zone].status != estimation::ZoneStatus::kStale) {
+          insert_zone_exposures(member.plan->zones[zone], member.results[zone], errors, solution->exposures);
+        }
       }
     }
   }
@@ -209,12 +231,7 @@ class ExposureSolver::Implementation {
   std::unordered_map<Id, Id> owner_ids_;  // feeder IDs by border bus ID
   std::unordered_set<Id> stale_bus_ids_;
   std::map<const protocol::FeederEstimate*, std::vector<grid::Reading>> readings_;
-  // The evaluation visits one feeder after another, so only the last one's exposures are kept.
-  std::optional<std::pair<Id, Id>> solved_feeder_ids_;
-  std::pair<Id, std::set<Id>> solved_scope_;
-  Exposures exposures_;
-  double load_ratio_ = 0;
-  Deviations deviations_;
+  InputScope required_scope_ = InputScope::kAdjacentFeeders;
 };
 
 ExposureSolver::ExposureSolver(const protocol::Estimate& estimate, Deviations earlier_deviations)
@@ -226,9 +243,11 @@ Exposure ExposureSolver::compute_exposure(Id feeder_id, Id element_id) {
   return implementation_->compute_exposure(feeder_id, element_id);
 }
 
-void ExposureSolver::collect_deviations(Id feeder_id, Id element_id, Deviations& deviations) {
-  implementation_->collect_deviations(feeder_id, element_id, deviations);
+const Deviations* ExposureSolver::find_deviations(Id feeder_id, Id element_id) {
+  return implementation_->find_deviations(feeder_id, element_id);
 }
+
+InputScope ExposureSolver::get_required_scope() const { return implementation_->get_required_scope(); }
 
 std::uint32_t encode_exposure(const Exposure& exposure) {
   const auto encode_error = [](float error) -> std::uint32_t {

@@ -1,6 +1,6 @@
 #pragma once
 
-// The exposure of a voltage or loading is the error that results in it if priors, held values and pseudo values are
+// The exposure of a voltage or loading is the error that results in it if priors and pseudo values are
 // wrong (docs/alarms.md#lost-readings). It follows from the estimate's sensitivity to those rows, so it holds in any
 // topology. Unlike a standard deviation, it has no part from the errors of measured readings or from tolerances.
 
@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "alarms/deviations.h"
+#include "alarms/input_scope.h"
 #include "protocol/reader/estimate.h"
 
 namespace gridse::alarms {
@@ -36,11 +37,14 @@ class ExposureSolver {
   ExposureSolver& operator=(const ExposureSolver&) = delete;
   ~ExposureSolver();
 
-  // `element_id` is a node or a branch of the feeder. The result is unknown if the feeder has no `inputs`. It uses
-  // those of the feeders within two borders too.
+  // `element_id` is a node or a branch of the feeder. The result is unknown if the feeder has no `inputs`. It covers
+  // the smallest InputScope on whose borders the element does not depend, without the feeders that lack `inputs`.
   Exposure compute_exposure(Id feeder_id, Id element_id);
-  // Adds the deviations of this estimate in the feeders that the element's exposure covers.
-  void collect_deviations(Id feeder_id, Id element_id, Deviations& deviations);
+  // Returns the deviations of this estimate in the feeders that the element's exposure covers, or null if that is
+  // unknown. The solver owns them.
+  const Deviations* find_deviations(Id feeder_id, Id element_id);
+  // The largest scope that the exposures so far have needed.
+  [[nodiscard]] InputScope get_required_scope() const;
 
  private:
   class Implementation;

@@ -1,9 +1,13 @@
 #include "alarms/linearized_feeder.h"
 
+#include <bit>
 #include <numbers>
+#include <numeric>
 
+#include "alarms/settings.h"
 #include "common/digest.h"
 #include "estimation/error_model/constants.h"
+#include "estimation/report/rounding.h"
 #include "estimation/rows/zone_problems.h"
 
 namespace gridse::alarms {
@@ -17,8 +21,6 @@ using Samples = Eigen::Matrix<double, 1, kSampleCount>;
 
 // The power of an appliance without a specified one, or of a branch, per unit of its capacity.
 constexpr Complex kUsualPowerDirection{0.95, 0.31};
-// In pu. Equal to the default voltage_deadband_pu.
-constexpr double kSmallestDropDeviation = 0.005;
 
 Eigen::Vector2d convert_complex(Complex value) { return {value.real(), value.imag()}; }
 
@@ -33,6 +35,19 @@ Samples generate_signs(Id id) {
   const Digest digest = compute_digest(std::to_string(id));
   return Samples::NullaryExpr([&digest](Eigen::Index index) { return digest.at(index) % 2 != 0 ? 1.0 : -1.0; });
 }
+
+// Returns unit vectors that depend only on `id`. Those of two IDs do not cancel in all columns.
+Eigen::Matrix<double, 2, kOutsideSampleCount> generate_directions(Id id) {
+  const Digest digest = compute_digest(std::to_string(id));
+  Eigen::Matrix<double, 2, kOutsideSampleCount> directions;
+  for (int column = 0; column < kOutsideSampleCount; ++column) {
+    directions.col(column) = convert_complex(std::polar<double>(1, digest.at(column)));
+  }
+  return directions;
+}
+
+// Equal on all gateways and in all releases. The modulus is the largest prime below kHeldValueHashCount.
+std::uint64_t compute_value_hash(double value) { return std::bit_cast<std::uint64_t>(value) % 509; }
 
 bool is_load_or_generator(const RowSource& source) {
   return source.appliance_kind == grid::ApplianceKind::kLoad ||
@@ -59,9 +74,12 @@ class FeederLinearizer {
         results_(results),
         earlier_deviations_(earlier_deviations),
         readings_(readings.begin(), readings.end()),
+        held_value_keys_(readings.size()),
         voltages_(model_->tree.vertices.size()) {
     for (std::size_t zone = 0; zone < results.size(); ++zone) {
+      relabel_held_values(zone);
       remove_unused_readings(zone);
+      collect_line_capacities(zone);
       meter_count_ += std::ranges::count_if(model_->circuits[zone].rows, [&](const RowSource& source) {
         return is_load_or_generator(source) && is_measured(zone, source);
       });
@@ -71,11 +89,14 @@ class FeederLinearizer {
 
   LinearizedFeeder linearize_zones(const grid::Tolerances& tolerances) && {
     std::vector<estimation::Problem> problems = estimation::build_zone_problems(model_, readings_, {tolerances});
+    feeder_.rows.reserve(std::transform_reduce(problems.begin(), problems.end(), std::size_t{0}, std::plus(),
+                                               [](const estimation::Problem& problem) { return problem.rows.size(); }));
     for (std::size_t zone = 0; zone < problems.size(); ++zone) {
       if (results_[zone].status == estimation::ZoneStatus::kStale) {
         continue;
       }
       set_published_values(zone, problems[zone]);
+      held_injection_residuals_ = compute_held_injection_residuals(zone, problems[zone]);
       for (std::size_t index = 0; const RowSource& source : model_->circuits[zone].rows) {
         add_row(zone, problems[zone], source, problems[zone].rows[index++]);
       }
@@ -92,6 +113,12 @@ class FeederLinearizer {
     double actual = 0;
     double nominal = 0;
     bool is_measured = false;
+  };
+
+  // What a row lacks of its earlier deviation.
+  struct LostDeviation {
+    Complex error;
+    Complex impedance;  // of a line, which gives a change of its current a further error
   };
 
   // The ratio of a placeholder says nothing about the other appliances, so its power becomes a deviation instead.
@@ -111,10 +138,152 @@ class FeederLinearizer {
     }
   }
 
-  // Returns the earlier deviation of `key` minus `value`, or 0 if there is none.
-  [[nodiscard]] double compute_lost_deviation(std::uint64_t key, double value) const {
+  // Returns 0 if there is none.
+  [[nodiscard]] Complex get_earlier_deviation(std::uint64_t key) const {
     const auto earlier = earlier_deviations_.find(key);
-    return earlier == earlier_deviations_.end() ? 0 : earlier->second - value;
+    return earlier == earlier_deviations_.end() ? 0 : earlier->second;
+  }
+
+  // Returns the earlier deviation of `key` times `scale`, minus `value`, or 0 if there is none.
+  [[nodiscard]] Complex compute_lost_deviation(std::uint64_t key, Complex value, Complex scale = 1) const {
+    const Complex earlier = get_earlier_deviation(key);
+    return earlier == Complex() ? 0 : (earlier * scale) - value;
+  }
+
+  // Returns the power that the shunt consumes in the estimate beyond that of its status in the plan.
+  [[nodiscard]] Complex compute_shunt_deviation(std::size_t zone, const RowSource& source) const {
+    const estimation::ZoneResult& result = results_[zone];
+    const std::vector<grid::PlanAppliance>& appliances = model_->plan->zones[zone].appliances;
+    const Index index =
+        std::ranges::find(appliances, source.appliance_id, &grid::PlanAppliance::id) - appliances.begin();
+    Complex power;
+    if (appliances[index].has_wrong_status != std::ranges::binary_search(result.wrong_status_shunts, index)) {
+      power = -source.specified_power * estimation::square(result.buses[source.bus].u_pu);
+    }
+    for (const auto& error :
+         std::ranges::equal_range(result.shunt_errors, index, {}, &estimation::ShuntError::appliance)) {
+      power += error.power;
+    }
+    return power;
+  }
+
+  // These three record the row's deviation in this estimate, and return what it has lost of the earlier one.
+  LostDeviation track_shunt_deviation(const RowSource& source, Complex residual) {
+    if (std::abs(residual) > estimation::kShuntPowerSpread * std::abs(source.specified_power)) {
+      merge_deviation(get_appliance_key(source), residual, feeder_.deviations);
+    }
+    return {compute_lost_deviation(get_appliance_key(source), residual)};
+  }
+
+  LostDeviation track_held_deviation(std::uint64_t key, const Row& row, estimation::Vector2 residual) {
+    const Complex value(row.is_delivered(0) ? residual[0] : 0, row.is_delivered(1) ? residual[1] : 0);
+    if (std::abs(value) > (row.kind == RowKind::kVoltage ? kDefaultVoltageDeadband
+                                                         : kDefaultLoadingDeadband * compute_apparent_power(row))) {
+      merge_deviation(key, value, feeder_.deviations);
+    }
+    return {compute_lost_deviation(key, value)};
+  }
+
+  LostDeviation track_drop_deviation(std::size_t zone, const estimation::Problem& problem, const RowSource& source,
+                                     const Row& row, Complex residual) {
+    const std::span terms = problem.get_terms(row);
+    const std::uint64_t key = model_->circuits[zone].variables[terms.back().variable].get_key();
+    const double impedance = estimation::compute_magnitude(terms.back().coefficient);
+    // A current around a loop matters in proportion to the capacity of its weakest branch.
+    const double capacity =
+        row.is_transformer() ? row.capacity : smallest_line_capacities_.at(get_rated_voltage(zone, source));
+    const double size = estimation::compute_magnitude(residual);
+    const double rounding_error = 2 * estimation::get_voltage_step(results_[zone].buses[source.bus].u_sigma_pu);
+    const bool is_relevant =
+        size - rounding_error > std::min(kDefaultVoltageDeadband, kDefaultLoadingDeadband * capacity * impedance);
+    if (row.is_transformer()) {
+      if (is_relevant) {
+        merge_deviation(key, residual, feeder_.deviations);
+      }
+      return {compute_lost_deviation(key, residual)};
+    }
+    // The error of an impedance's drop is proportional to the flow. That of a ratio is constant.
+    const Complex flow = std::conj(problem.values[terms.front().variable]) * problem.values[terms.back().variable];
+    const Complex loading = flow / double{row.capacity};
+    if (is_relevant && flow != Complex()) {
+      // Near a flow of 0, the residual says nothing about the impedance. So its error is at most 100%.
+      merge_deviation(key, residual / loading * std::min(1.0, impedance * std::abs(flow) / size), feeder_.deviations);
+    }
+    return {compute_lost_deviation(key, residual, loading), get_earlier_deviation(key) / double{row.capacity}};
+  }
+
+  [[nodiscard]] double get_rated_voltage(std::size_t zone, const RowSource& source) const {
+    return model_->plan->zones[zone].branches[source.branch].ends[1].u_rated;
+  }
+
+  void collect_line_capacities(std::size_t zone) {
+    for (const RowSource& source : model_->circuits[zone].rows) {
+      if (source.kind == RowKind::kDrop && source.branch != kNoIndex && !source.is_transformer) {
+        float& smallest =
+            smallest_line_capacities_.try_emplace(get_rated_voltage(zone, source), source.capacity).first->second;
+        smallest = std::min(smallest, source.capacity);
+      }
+    }
+  }
+
+  // A held value is a measurement. It can hide a violation only if other readings have contradicted it then.
+  void relabel_held_values(std::size_t zone) {
+    for (std::size_t index = model_->first_sensors[zone];
+         const grid::PlanSensor& sensor : model_->plan->zones[zone].sensors) {
+      grid::Reading& reading = readings_[index];
+      std::uint64_t& key = held_value_keys_[index++];
+      if (reading.origin == grid::Origin::kPseudo || (!reading.is_usable(0) && !reading.is_usable(1))) {
+        continue;
+      }
+      if (std::exchange(reading.origin, grid::Origin::kMeasured) == grid::Origin::kHeld) {
+        key = get_held_value_key(sensor.id, compute_value_hash(reading.value[reading.is_usable(0) ? 0 : 1]));
+      }
+      const std::uint64_t first_key = get_held_value_key(sensor.id, 0);
+      for (auto earlier = earlier_deviations_.lower_bound(first_key);
+           earlier != earlier_deviations_.end() && earlier->first < first_key + kHeldValueHashCount; ++earlier) {
+        if (earlier->first != key) {
+          merge_deviation(earlier->first, 0, feeder_.deviations);
+        }
+      }
+    }
+  }
+
+  // Returns 0 unless the row has an accepted held value.
+  [[nodiscard]] std::uint64_t find_held_value_key(std::size_t zone, const RowSource& source) const {
+    return source.sensor == kNoIndex ? 0 : held_value_keys_[model_->first_sensors[zone] + source.sensor];
+  }
+
+  void record_rejected_held_values(std::size_t zone) {
+    for (const estimation::RejectedValue& rejected : results_[zone].rejected_values) {
+      const std::vector<RowSource>& rows = model_->circuits[zone].rows;
+      const auto source = std::ranges::find(rows, rejected.sensor, &RowSource::sensor);
+      if (source != rows.end() && rejected.expected && find_held_value_key(zone, *source) != 0) {
+        const double residual = source->sign * (rejected.measured - *rejected.expected);
+        feeder_.deviations[find_held_value_key(zone, *source)] +=
+            rejected.component == 0 ? Complex(residual) : Complex(0, residual);
+      }
+    }
+  }
+
+  // Returns, by bus, an equal share for each held injection of the residual of all its injections.
+  [[nodiscard]] std::vector<Complex> compute_held_injection_residuals(std::size_t zone,
+                                                                      const estimation::Problem& problem) const {
+    const std::vector<RowSource>& sources = model_->circuits[zone].rows;
+    std::vector<double> counts(results_[zone].buses.size());
+    for (const RowSource& source : sources) {
+      counts[source.bus] += source.kind == RowKind::kInjection && find_held_value_key(zone, source) != 0 ? 1 : 0;
+    }
+    std::vector<Complex> residuals(counts.size());
+    for (std::size_t index = 0; const RowSource& source : sources) {
+      const Row& row = problem.rows[index++];
+      if (source.kind == RowKind::kInjection && counts[source.bus] > 0 && results_[zone].buses[source.bus].u_pu > 0) {
+        const bool is_shunt = source.appliance_kind == grid::ApplianceKind::kShunt;
+        residuals[source.bus] += (estimation::to_complex(problem.linearize(row).residual) -
+                                  (is_shunt ? compute_shunt_deviation(zone, source) : 0)) /
+                                 counts[source.bus];
+      }
+    }
+    return residuals;
   }
 
   void remove_unused_readings(std::size_t zone) {
@@ -123,8 +292,10 @@ class FeederLinearizer {
     if (results_[zone].status == estimation::ZoneStatus::kStale) {
       std::ranges::fill(readings, grid::Reading());
     }
+    record_rejected_held_values(zone);
     for (const estimation::RejectedValue& rejected : results_[zone].rejected_values) {
       readings[rejected.sensor] = {};
+      held_value_keys_[model_->first_sensors[zone] + rejected.sensor] = 0;
     }
   }
 
@@ -197,20 +368,19 @@ class FeederLinearizer {
     return Samples::Constant(1 + level_error) + (signs / std::numbers::sqrt2);
   }
 
-  [[nodiscard]] Eigen::Matrix2Xd compute_balance_errors(std::size_t zone, const RowSource& source,
-                                                        const Row& row) const {
+  void add_balance_errors(std::size_t zone, const RowSource& source, const Row& row, LinearizedRow& result) const {
     const bool is_metered_source = source.appliance_kind == grid::ApplianceKind::kSource && source.sensor != kNoIndex;
     if (!is_load_or_generator(source) && !is_metered_source && row.kind != RowKind::kBoundary) {
-      return {};
+      return;
     }
     Eigen::Vector2d power = convert_complex(get_nominal_power(source));
     for (int component = 0; component < 2; ++component) {
       power[component] *= is_measured(zone, source) && row.is_delivered(component) ? 0 : 1;
     }
     if (power.isZero(0)) {
-      return {};
+      return;
     }
-    Eigen::Matrix2Xd errors = Eigen::Matrix2Xd::Zero(2, kColumnCount);
+    ErrorPair& errors = result.get_or_create_errors();
     if (is_load_or_generator(source)) {
       errors.leftCols<kSampleCount>() = power * sample_relative_errors(zone, source, row);
       if (!is_measured(zone, source)) {
@@ -221,7 +391,36 @@ class FeederLinearizer {
     } else {
       errors.col(kUnknownFlowColumn) = power;
     }
-    return errors;
+    if (row.kind == RowKind::kBoundary) {
+      errors.rightCols<kOutsideSampleCount>() =
+          source.capacity * generate_directions(model_->plan->zones[zone].branches[source.branch].id);
+    }
+  }
+
+  // Returns 0 for a terminal or a balance, unless it is that of a shunt or of a held injection.
+  [[nodiscard]] estimation::Vector2 compute_residual(std::size_t zone, const RowSource& source,
+                                                     const estimation::Linearization& linearization) const {
+    if (source.appliance_kind == grid::ApplianceKind::kShunt) {
+      return estimation::to_vector(compute_shunt_deviation(zone, source));
+    }
+    if (source.kind == RowKind::kInjection && find_held_value_key(zone, source) != 0) {
+      return estimation::to_vector(held_injection_residuals_[source.bus]);
+    }
+    const bool is_known =
+        source.kind == RowKind::kVoltage || (source.kind != RowKind::kBoundary && source.branch != kNoIndex);
+    return is_known ? linearization.residual : estimation::Vector2{};
+  }
+
+  LostDeviation track_deviation(std::size_t zone, const estimation::Problem& problem, const RowSource& source,
+                                const Row& row, estimation::Vector2 residual) {
+    if (source.appliance_kind == grid::ApplianceKind::kShunt) {
+      return track_shunt_deviation(source, estimation::to_complex(residual));
+    }
+    if (row.kind == RowKind::kDrop && has_voltages(zone, source.branch)) {
+      return track_drop_deviation(zone, problem, source, row, estimation::to_complex(residual));
+    }
+    const std::uint64_t key = find_held_value_key(zone, source);
+    return key == 0 ? LostDeviation() : track_held_deviation(key, row, residual);
   }
 
   // Precedes add_variables for `zone`.
@@ -242,38 +441,34 @@ class FeederLinearizer {
       return;
     }
     const estimation::Linearization linearization = problem.linearize(row);
-    // The residual at a terminal is unknown.
-    const bool has_residual = row.kind == RowKind::kVoltage || (!row.is_balance() && source.branch != kNoIndex);
-    const estimation::Vector2 residual = has_residual ? linearization.residual : estimation::Vector2{};
+    const estimation::Vector2 residual = compute_residual(zone, source, linearization);
+    const LostDeviation lost = track_deviation(zone, problem, source, row, residual);
     // No result lists a reading or branch in doubt. Its residual beyond 4 sigma shows the weight that it has lost.
     const estimation::Vector2 unexplained =
         (residual * residual) - (16 * problem.compute_covariance(row).get_diagonal());
-    row.total_variance += unexplained > 0 ? unexplained : estimation::Vector2{};
+    const estimation::Vector2 fault_variance = is_measured(zone, source) ? row.fault_variance : estimation::Vector2{};
+    row.total_variance += unexplained > 0 ? unexplained + fault_variance : estimation::Vector2{};
     LinearizedRow& result = feeder_.rows.emplace_back();
     result.kind = row.kind;
-    if (row.kind == RowKind::kDrop && has_voltages(zone, source.branch)) {
-      const std::uint64_t key = model_->circuits[zone].variables[problem.get_terms(row).back().variable].get_key();
-      if (std::abs(residual[0]) > kSmallestDropDeviation) {
-        merge_deviation(key, residual[0], feeder_.deviations);
-      }
+    if (lost.error != Complex()) {
       // With this variance, any reading that shows the end of the deviation outweighs it.
-      if (const double error = compute_lost_deviation(key, residual[0]); error != 0) {
-        row.total_variance[0] += error * error;
-        result.errors = Eigen::Matrix2Xd::Zero(2, kColumnCount);
-        result.errors(0, kDropColumn) = error;
-      }
+      row.total_variance += estimation::to_vector(lost.error) * estimation::to_vector(lost.error);
+      result.get_or_create_errors().col(kDeviationColumn) = convert_complex(lost.error);
     }
     result.weight = convert_matrix(problem.compute_weight(row));
     for (std::size_t index = 0; const estimation::Term& term : problem.get_terms(row)) {
       result.terms.push_back({static_cast<Index>(feeder_.variables.size() + term.variable),
                               convert_matrix(linearization.differentiate(problem.get_terms(row), index++))});
     }
+    if (lost.impedance != Complex()) {
+      result.terms.back().derivative += convert_matrix(
+          linearization.by_sum * estimation::Matrix2::create_product(estimation::to_vector(lost.impedance)));
+    }
     if (row.is_balance()) {
-      result.errors = compute_balance_errors(zone, source, row);
+      add_balance_errors(zone, source, row, result);
     } else if (row.is_observation() && !is_measured(zone, source)) {
       result.is_substitute = true;
-      result.errors = Eigen::Matrix2Xd::Zero(2, kColumnCount);
-      result.errors.col(kSubstituteColumn) = convert_complex(estimation::to_complex(residual));
+      result.get_or_create_errors().col(kSubstituteColumn) = convert_complex(estimation::to_complex(residual));
     } else if (row.kind == RowKind::kVoltage) {
       feeder_.measured_voltage_weight += result.weight(0, 0);
     }
@@ -288,8 +483,11 @@ class FeederLinearizer {
   const Deviations& earlier_deviations_;
   std::vector<AppliancePower> appliance_powers_;
   std::vector<grid::Reading> readings_;
-  std::vector<Complex> voltages_;   // by vertex of the feeder's tree
-  std::ptrdiff_t meter_count_ = 0;  // of the loads and generators with a measured reading
+  std::vector<std::uint64_t> held_value_keys_;        // by reading; 0 unless it is held and accepted
+  std::map<double, float> smallest_line_capacities_;  // by rated voltage
+  std::vector<Complex> voltages_;                     // by vertex of the feeder's tree
+  std::ptrdiff_t meter_count_ = 0;                    // of the loads and generators with a measured reading
+  std::vector<Complex> held_injection_residuals_;     // by bus of the current zone
   LinearizedFeeder feeder_;
 };
 

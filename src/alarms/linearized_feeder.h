@@ -20,13 +20,25 @@ namespace gridse::alarms {
 inline constexpr int kSampleCount = 32;
 // The unknown powers of stale zones, and of sources and deviating appliances whose sensor has no measured reading.
 inline constexpr int kUnknownFlowColumn = kSampleCount;
-// The residuals of the held and pseudo voltages and flows.
+// The residuals of the pseudo voltages and flows.
 inline constexpr int kSubstituteColumn = kSampleCount + 1;
 // A common error of all voltage magnitudes.
 inline constexpr int kVoltageLevelColumn = kSampleCount + 2;
-// The deviations of branches that the estimate no longer has.
-inline constexpr int kDropColumn = kSampleCount + 3;
-inline constexpr int kColumnCount = kSampleCount + 4;
+// The deviations of branches and shunts that the estimate no longer has.
+inline constexpr int kDeviationColumn = kSampleCount + 3;
+// The last columns are no part of an exposure. They are samples of a flow as large as the capacity at each border to a
+// feeder outside the problem, and show whether a value depends on such a feeder.
+inline constexpr int kOutsideSampleCount = 4;
+inline constexpr int kColumnCount = kDeviationColumn + 1 + kOutsideSampleCount;
+
+// The errors of both components of a row or a variable.
+using ErrorPair = Eigen::Matrix<double, 2, kColumnCount, Eigen::RowMajor>;
+
+inline void add_product(const Eigen::Matrix2d& factor, const ErrorPair& source, ErrorPair& target) {
+  for (int row = 0; row < 2; ++row) {
+    target.row(row) += (factor(row, 0) * source.row(0)) + (factor(row, 1) * source.row(1));
+  }
+}
 
 // The published value of a bus's voltage or of a current, per unit.
 struct LinearizedVariable {
@@ -41,13 +53,20 @@ struct LinearizedRow {
   };
 
   estimation::RowKind kind = estimation::RowKind::kVoltage;
-  // A held or pseudo voltage or flow.
+  // A pseudo voltage or flow.
   bool is_substitute = false;
   // The first is a voltage. The last of a drop or a boundary is its branch's current.
   boost::container::small_vector<Term, 3> terms;
   Eigen::Matrix2d weight;
-  // Has kColumnCount columns, or none if the row has no error.
-  Eigen::Matrix2Xd errors;
+  // Null if the row has no error.
+  std::unique_ptr<ErrorPair> errors;
+
+  ErrorPair& get_or_create_errors() {
+    if (!errors) {
+      errors = std::make_unique<ErrorPair>(ErrorPair::Zero());
+    }
+    return *errors;
+  }
 };
 
 struct LinearizedFeeder {

@@ -15,6 +15,8 @@ constexpr Duration kMinPollInterval{250};
 // Each poll interval, about this many areas are synchronized with etcd.
 constexpr int kAreasPerPoll = 10;
 constexpr int kTakeoverPollCount = 2;
+// A single slow evaluation can be a pause of the process.
+constexpr int kSlowEvaluationLimit = 2;
 constexpr std::size_t kRecordsPerPoll = 32;
 // Older snapshots count as missing data, so an unreadable estimate cannot block the alarms indefinitely.
 constexpr std::int64_t kBacklogSnapshotLimit = 64;
@@ -243,15 +245,18 @@ Future<AlarmState> Monitor::evaluate_backlog(Id area, const AlarmState& initial,
       std::max(initial.evaluated_snapshot_id(), decided_id - (kBacklogSnapshotLimit * period_.count()));
   const auto apply_records = [this, area, initial](const std::vector<protocol::CommitRecord>& records) {
     Future state(initial);
+    auto remaining_count = std::ranges::count_if(records, protocol::is_published);
     for (const protocol::CommitRecord& record : records) {
-      state = state.then(std::bind_front(&Monitor::apply_record, this, area, record));
+      remaining_count -= protocol::is_published(record) ? 1 : 0;
+      state = state.then(std::bind_front(&Monitor::apply_record, this, area, record, remaining_count > 0));
     }
     return state;
   };
   return reader_.log.read_commits(after_id + 1, kRecordsPerPoll).then(apply_records);
 }
 
-Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& record, AlarmState state) {
+Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& record, bool has_successor,
+                                         AlarmState state) {
   const bool is_published = protocol::is_published(record);
   const bool is_expired = record.snapshot_id() < reader_.log.get_first_retained_id();
   const protocol::SnapshotId last_omitted_id =
@@ -265,26 +270,61 @@ Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& 
     }
     return Future(std::move(state));
   }
+  return load_alarm_estimate(reader_, record.last_publication(), area, state, areas_[area].host_feeder_ids)
+      .then([=, this](const protocol::Estimate& estimate) {
+        return apply_estimate(area, record.last_publication(), has_successor, state, estimate)
+            .then([is_removed = area >= estimate.manifest->areas_size()](AlarmState next_state) {
+              next_state.set_is_retired(is_removed && next_state.open_alarms().empty());
+              return next_state;
+            });
+      });
+}
+
+Future<AlarmState> Monitor::apply_estimate(Id area, const protocol::Publication& publication, bool has_successor,
+                                           const AlarmState& state, const protocol::Estimate& estimate) {
   AreaProgress& progress = areas_[area];
-  const auto compute_next_state = [this, area, state, foreign = progress.foreign](const protocol::Estimate& estimate) {
-    return reader_.tasks.run_task([estimate, area, next_state = state, foreign]() mutable {
-      evaluate_estimate(estimate, area, next_state, *foreign);
-      next_state.set_is_retired(area >= estimate.manifest->areas_size() && next_state.open_alarms().empty());
+  // Only recoveries need the exposures, whose cost must not delay the violations.
+  if (has_successor && progress.slow_evaluation_count >= kSlowEvaluationLimit) {
+    return reader_.tasks.run_task([estimate, area, next_state = state, foreign = progress.foreign]() mutable {
+      evaluate_violations(estimate, area, next_state, *foreign);
       return next_state;
     });
-  };
-  // Only the evaluation finds a feeder's first violation, whose exposure needs that feeder's inputs.
-  const auto repeat_with_new_inputs = [=, this](const protocol::Estimate& estimate, const AlarmState& next_state) {
-    return add_host_inputs(reader_, next_state, estimate).then([=](const protocol::Estimate& extended) {
-      const auto inputs = &protocol::FeederEstimate::inputs;
-      return std::ranges::equal(estimate.feeders, extended.feeders, {}, inputs, inputs) ? Future(next_state)
-                                                                                        : compute_next_state(extended);
-    });
-  };
-  return load_alarm_estimate(reader_, record.last_publication(), area, state, progress.host_feeder_ids)
-      .then([=](const protocol::Estimate& estimate) {
-        return compute_next_state(estimate).then(std::bind_front(repeat_with_new_inputs, estimate));
+  }
+  const Duration start_time = reader_.environment.get_monotonic_time();
+  return add_exposure_inputs(reader_, publication, area, state, progress.input_scope, estimate)
+      .then(std::bind_front(&Monitor::evaluate_with_exposures, this, area, publication, state))
+      .then([this, start_time, &progress](const AlarmState& next_state) {
+        const bool is_slow =
+            !next_state.open_alarms().empty() && reader_.environment.get_monotonic_time() - start_time > period_ / 2;
+        progress.slow_evaluation_count =
+            is_slow ? std::min(progress.slow_evaluation_count + 1, kSlowEvaluationLimit) : 0;
+        return next_state;
       });
+}
+
+Future<AlarmState> Monitor::evaluate_with_exposures(Id area, const protocol::Publication& publication,
+                                                    const AlarmState& state, const protocol::Estimate& estimate) {
+  AreaProgress& progress = areas_[area];
+  // Only the evaluation finds a feeder's first violation, and the feeders that its exposure depends on.
+  const auto repeat_with_new_inputs = [=, this, &progress](const std::pair<AlarmState, InputScope>& result) {
+    const bool has_scope_grown = result.second > progress.input_scope;
+    // Without the inputs of its own area, an exposure seems to depend on the other areas too.
+    progress.input_scope =
+        has_scope_grown && progress.input_scope == InputScope::kAdjacentFeeders ? InputScope::kArea : result.second;
+    return add_exposure_inputs(reader_, publication, area, result.first, progress.input_scope, estimate)
+        .then([=, this](const protocol::Estimate& extended) {
+          const auto inputs = &protocol::FeederEstimate::inputs;
+          return !has_scope_grown && std::ranges::equal(estimate.feeders, extended.feeders, {}, inputs, inputs)
+                     ? Future(result.first)
+                     : evaluate_with_exposures(area, publication, state, extended);
+        });
+  };
+  return reader_.tasks
+      .run_task([estimate, area, next_state = state, foreign = progress.foreign]() mutable {
+        const InputScope scope = evaluate_estimate(estimate, area, next_state, *foreign);
+        return std::pair(std::move(next_state), scope);
+      })
+      .then(repeat_with_new_inputs);
 }
 
 // The range starts after the last evaluated snapshot. It is empty for an area that did not exist then.

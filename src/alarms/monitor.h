@@ -6,6 +6,7 @@
 
 #include "alarms/alarm_store.h"
 #include "alarms/foreign_alarms.h"
+#include "alarms/input_scope.h"
 #include "protocol/reader/reader.h"
 
 namespace gridse::alarms {
@@ -30,6 +31,10 @@ class Monitor {
     std::shared_ptr<const ForeignAlarms> foreign = std::make_shared<const ForeignAlarms>();
     // For load_alarm_estimate.
     std::set<Id> host_feeder_ids;
+    // What the last evaluation required.
+    InputScope input_scope = InputScope::kAdjacentFeeders;
+    // Consecutive evaluations with exposures that took over half a period.
+    int slow_evaluation_count = 0;
   };
 
   void poll_removed_areas();
@@ -46,7 +51,13 @@ class Monitor {
   // Returns `initial` if another area has claimed a part of the result.
   Future<AlarmState> evaluate_with_other_areas(Id area, const AlarmState& initial, protocol::SnapshotId decided_id);
   Future<AlarmState> evaluate_backlog(Id area, const AlarmState& initial, protocol::SnapshotId decided_id);
-  Future<AlarmState> apply_record(Id area, const protocol::CommitRecord& record, AlarmState state);
+  Future<AlarmState> apply_record(Id area, const protocol::CommitRecord& record, bool has_successor, AlarmState state);
+  // `estimate` has the inputs of the area's `input_scope`. Adds more and repeats while the result requires that.
+  Future<AlarmState> evaluate_with_exposures(Id area, const protocol::Publication& publication, const AlarmState& state,
+                                             const protocol::Estimate& estimate);
+  // `has_successor`: a later estimate is applied before the state is stored.
+  Future<AlarmState> apply_estimate(Id area, const protocol::Publication& publication, bool has_successor,
+                                    const AlarmState& state, const protocol::Estimate& estimate);
   void record_unevaluated_range(protocol::SnapshotId last_id, AlarmState& state) const;
 
   protocol::Reader& reader_;

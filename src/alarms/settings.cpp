@@ -14,8 +14,7 @@ namespace {
 constexpr std::string_view kDefaultSettings = R"({
   "voltage_levels": [{"min_u_rated": 0, "low_pu": 0.95, "high_pu": 1.05},
                      {"min_u_rated": 60000, "low_pu": 0.9, "high_pu": 1.1}],
-  "voltage_deadband_pu": 0.005, "loading_limit": 1, "loading_deadband": 0.05, "delay_ms": 10000,
-  "significance_sigmas": 4})";
+  "loading_limit": 1, "delay_ms": 10000, "significance_sigmas": 4})";
 
 Settings decode_json(std::string_view json) {
   Settings settings;
@@ -69,6 +68,8 @@ void check_settings(const Settings& settings) {
 Settings complete_settings(const Settings& settings) {
   static const Settings defaults = decode_json(kDefaultSettings);
   Settings complete = defaults;
+  complete.set_voltage_deadband_pu(kDefaultVoltageDeadband);
+  complete.set_loading_deadband(kDefaultLoadingDeadband);
   if (!settings.voltage_levels().empty()) {
     complete.clear_voltage_levels();
   }

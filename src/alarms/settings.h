@@ -6,6 +6,9 @@
 
 namespace gridse::alarms {
 
+inline constexpr double kDefaultVoltageDeadband = 0.005;
+inline constexpr double kDefaultLoadingDeadband = 0.05;
+
 // Returns `settings` with the default in each absent field.
 Settings complete_settings(const Settings& settings);
 

@@ -48,7 +48,6 @@ def check_alarm_stays_active(start_cluster, tmp_path):
     return check_loss
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the deviations omit a shunt's status")
 def test_overvoltage_from_an_unreported_shunt_outlasts_its_voltmeters(check_alarm_stays_active):
     builder = NetworkBuilder()
     node = builder.add_node(10e3)
@@ -65,7 +64,6 @@ def test_overvoltage_from_an_unreported_shunt_outlasts_its_voltmeters(check_alar
     check_alarm_stays_active(builder.dataset, truth, sensor_ids)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a loading's exposure omits lost deviations")
 def test_overload_from_a_wrong_parallel_tap_outlasts_its_flow_sensors(check_alarm_stays_active):
     builder = NetworkBuilder()
     primary, secondary = builder.add_node(), builder.add_node(400)

@@ -87,6 +87,10 @@ class AlarmScenario {
 
   Id add_voltmeter(Id node_id) { return add_sensor(node_id, grid::TerminalType::kNode, 0.002); }
 
+  Id add_flow_sensor(Id branch_id, double sigma) {
+    return add_sensor(branch_id, grid::TerminalType::kBranchFrom, sigma);
+  }
+
   void set_levels(const std::vector<Id>& load_ids, double level) {
     std::ranges::for_each(load_ids, [&](Id id) { levels_[id] = level; });
   }
@@ -131,6 +135,8 @@ class AlarmScenario {
   std::vector<Id> stale_feeder_ids;
   // The true secondary voltage of each transformer over that of the model, as from a wrong tap.
   double ratio_factor = 1;
+  // Turns a copy of the model into the true network.
+  std::function<void(grid::Network&)> modify_true_network;
   // The period is 1 ms.
   std::uint32_t delay_ms = 0;
 
@@ -222,6 +228,9 @@ class AlarmScenario {
     for (grid::Transformer& transformer : actual.transformers) {
       transformer.u2 *= ratio_factor;
     }
+    if (modify_true_network) {
+      modify_true_network(actual);
+    }
     synthetic::OperatingPoint point;
     for (const grid::SymLoadOrGenerator& load : actual.sym_loads) {
       point.load_powers.push_back(nominal_powers_.at(load.id) * levels_.at(load.id) * (1 + draw_noise(0.03)));
@@ -239,7 +248,8 @@ class AlarmScenario {
       } else if (sensor.measured_terminal_type == grid::TerminalType::kLoad) {
         update_reading(sensor, point.load_powers[object] / kBasePower, *reading++);
       } else {
-        update_reading(sensor, voltages[0] * std::conj(compute_current(sensor.measured_object)), *reading++);
+        const Index node = power_flow.get_branch(index.get_element(sensor.measured_object)).nodes[0];
+        update_reading(sensor, voltages[node] * std::conj(compute_current(sensor.measured_object)), *reading++);
       }
     }
     const auto [lowest, highest] = std::ranges::minmax(

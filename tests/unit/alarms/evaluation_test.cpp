@@ -257,6 +257,11 @@ TEST_P(StateSizeTest, LargestStateFitsIntoAnEtcdRequest) {
   for (Alarm& alarm : *state.mutable_open_alarms()) {
     ASSERT_EQ(alarm.element_ids_size(), elements_per_alarm);
     maximize_scalar_fields(alarm);
+    while (alarm.deviation_keys_size() < static_cast<int>(kDeviationLimit / kOpenAlarmLimit)) {
+      alarm.add_deviation_keys(std::uint64_t{1} << 37U);
+      alarm.add_deviation_real_parts(1);
+      alarm.add_deviation_imaginary_parts(1);
+    }
   }
   while (state.cleared_alarms_size() < kClearedAlarmLimit) {
     maximize_scalar_fields(*state.add_cleared_alarms());

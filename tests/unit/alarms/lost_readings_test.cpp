@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "alarm_scenario.h"
@@ -235,14 +234,32 @@ TEST_F(LostReadingTest, LossInAFeederDoesNotClearTheAlarmOfTheLineToItsSubstatio
   EXPECT_FALSE(evaluate_snapshot());
 }
 
-// Expected failure: the exposure covers only the adjacent feeders (journal/bug-distant-loss-clears-alarm.md).
 TEST_F(LostReadingTest, LossBeyondTheNextSubstationDoesNotClear) {
   get_line(cable_id).i_n = 350;
   get_line(add_transmission_lines(2).back()).i_n = 20;
   ASSERT_TRUE(evaluate_snapshot());
   lose_feeder_readings();
-  const bool is_active = evaluate_snapshot();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_active), "is_active");
+  EXPECT_TRUE(evaluate_snapshot());
+}
+
+TEST_F(LostReadingTest, OnlyAFlowSensorShowsARecoveryAfterADistantLoss) {
+  get_line(cable_id).i_n = 350;
+  const std::vector line_ids = add_transmission_lines(6);
+  get_line(line_ids[3]).i_n = 20;
+  for (const Id line_id : line_ids) {
+    const Id sensor_id = add_flow_sensor(line_id, 0.05);
+    set_origins(own.meter_ids, kMeasured);
+    set_levels(own.load_ids, 1);
+    ASSERT_TRUE(evaluate_snapshot());
+    lose_feeder_readings();
+    set_origins({sensor_id}, std::nullopt);
+    ASSERT_TRUE(evaluate_snapshot());
+    EXPECT_FALSE(has_active_alarm(state_without_exposures, OVERLOAD));
+    set_origins({sensor_id}, kMeasured);
+    set_levels(own.load_ids, 0.1);
+    EXPECT_FALSE(evaluate_snapshot());
+    set_origins({sensor_id}, std::nullopt);
+  }
 }
 
 TEST_F(LostReadingTest, PlaceholderPowerDoesNotScaleTheErrorsOfOtherLoads) {

@@ -120,6 +120,10 @@ SnapshotId SubstationCluster::publish_snapshots(int count) {
         } else {
           const double power = kLoadPower + (kPowerSigma * noise(random));
           frame.push_back({id, grid::Component::kSymPowerSensor, {{.measured = {power, kPowerSigma * noise(random)}}}});
+          if (pseudo_stream_names.contains(stream)) {
+            frame.back().phases[0].measured[0] = power / 10;
+            frame.back().origin = grid::Origin::kPseudo;
+          }
         }
       }
       // The stream of a substation that the model lacks is refused.

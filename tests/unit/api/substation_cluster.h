@@ -51,6 +51,8 @@ class SubstationCluster : public ServiceCluster {
   // The voltage meters with an error of 4%, and the sensors that deliver nothing.
   std::set<Id> faulty_meter_ids;
   std::set<Id> silent_sensor_ids;
+  // Their load meters deliver pseudo values of a tenth of the power.
+  std::set<std::string> pseudo_stream_names;
   std::mt19937 random;
 
  private:

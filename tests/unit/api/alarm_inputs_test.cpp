@@ -1,0 +1,107 @@
+// How a gateway reads the inputs that the exposures of alarms need.
+
+#include <gtest/gtest-spi.h>
+
+#include "unit/api/substation_cluster.h"
+
+namespace gridse::api {
+namespace {
+
+class AlarmInputsTest : public testing::Test, public SubstationCluster {
+ public:
+  static constexpr Id kSourceNodeId = 100;
+
+  // One source supplies a chain of 110 kV lines. Only the first line has a rating, which the loads exceed by 13%.
+  void start_chain(Index area_size, const std::set<int>& substations = {0, 2, 4}) {
+    grid::Network model = make_network(substations);
+    for (grid::Line& line : model.lines) {
+      line.i_n.reset();
+    }
+    model.nodes.push_back({kSourceNodeId, 110e3});
+    for (Id node_id = kSourceNodeId; const grid::Source& source : model.sources) {
+      node_id += 10;
+      model.nodes.push_back({node_id, 110e3});
+      model.lines.push_back({.id = node_id + 1, .from_node = node_id - 10, .to_node = node_id, .r1 = 1, .x1 = 2});
+      model.transformers.push_back({.id = node_id + 2,
+                                    .from_node = node_id,
+                                    .to_node = source.node,
+                                    .u1 = 110e3,
+                                    .u2 = 10e3,
+                                    .sn = 40e6,
+                                    .uk = 0.1,
+                                    .pk = 1e5});
+    }
+    std::ranges::find(model.lines, kSourceNodeId, &grid::Line::from_node)->i_n =
+        2.23 * static_cast<double>(substations.size());
+    model.sources = {{.id = 1, .node = kSourceNodeId, .u_ref = 1}};
+    start_substations(model, area_size);
+    put_settings({{"delay_ms", 0}});
+  }
+
+  void expect_only_measured_recovery_clears() {
+    publish_snapshots(1);
+    pseudo_stream_names = {"4"};
+    const auto alarms = settle_alarms();
+    ASSERT_EQ(alarms.size(), 1);
+    EXPECT_EQ(alarms.begin()->second.at("state"), "active");
+    EXPECT_EQ(alarms.begin()->second.at("data_missing"), true);
+    pseudo_stream_names.clear();
+    put_settings({{"loading_limit", 1.25}});
+    EXPECT_EQ(settle_alarms().begin()->second.at("state"), "cleared");
+  }
+};
+
+TEST_F(AlarmInputsTest, LossInADistantSubstationDoesNotClear) {
+  start_chain(10 * kSubstationBusCount);
+  ASSERT_EQ(get_json("/v1/areas").at("areas").size(), 1);
+  expect_only_measured_recovery_clears();
+}
+
+TEST_F(AlarmInputsTest, LossInAnAdjacentAreaDoesNotClear) {
+  start_chain(kSubstationBusCount);
+  ASSERT_EQ(get_json("/v1/areas").at("areas").size(), 3);
+  expect_only_measured_recovery_clears();
+}
+
+// Expected failure: an exposure covers three areas (journal/bug-distant-loss-clears-alarm.md).
+TEST_F(AlarmInputsTest, LossInADistantAreaDoesNotClear) {
+  start_chain(kSubstationBusCount, {0, 2, 4, 6});
+  ASSERT_EQ(get_json("/v1/areas").at("areas").size(), 4);
+  ASSERT_EQ(settle_alarms().size(), 1);
+  pseudo_stream_names = {"6"};
+  const bool is_active = settle_alarms().begin()->second.at("state") == "active";
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_active), "is_active");
+}
+
+TEST_F(AlarmInputsTest, EvaluationKeepsUpWhileInputsTakeLongerThanAPeriod) {
+  start_substations(make_network({0}));
+  put_settings({{"delay_ms", 0}});
+  ASSERT_EQ(settle_alarms().size(), 2);
+  std::set<std::string> decoding_nodes;
+  protocol::FaultModel& faults = simulation.get_fault_model();
+  faults.get_message_delays = [&](const auto&, const std::string& receiver, const protocol::Envelope& message) {
+    for (const protocol::Blob& blob : message.store().get_reply().blobs()) {
+      if (protocol::FeederInputs inputs; receiver.starts_with("gateway") && inputs.ParseFromString(blob.content()) &&
+                                         inputs.estimator_version() != 0) {
+        decoding_nodes.insert(receiver);
+      }
+    }
+    return std::vector{Duration(1)};
+  };
+  faults.get_compute_duration = [&](const std::string& node) {
+    return decoding_nodes.erase(node) > 0 ? cluster.period * 3 / 2 : Duration(1);
+  };
+  const SnapshotId last_id = publish_snapshots(40);
+  EXPECT_GE(get_json("/v1/alarms").at("complete_snapshot_id"), last_id - (5 * cluster.period.count()));
+  for (const auto& [loading_limit, state] : {std::pair(100, "cleared"), {1, "active"}}) {
+    put_settings({{"delay_ms", 0}, {"loading_limit", loading_limit}});
+    const SnapshotId snapshot_id = publish_snapshots(6);
+    const Json list = get_json("/v1/alarms");
+    EXPECT_GE(list.at("complete_snapshot_id"), snapshot_id - (5 * cluster.period.count()));
+    EXPECT_EQ(list.at("unevaluated_snapshots"), nullptr);
+    EXPECT_EQ(list.at("alarms").at(0).at("state"), state);
+  }
+}
+
+}  // namespace
+}  // namespace gridse::api
