@@ -6,7 +6,7 @@
 
 **Cause.** An alarm stored the [deviations](bug-wrong-tap-clears-alarm.md) of branches only. The estimate reverts to a shunt's reported status too.
 
-**Fix.** It also stores a shunt's power beyond that of its status. So each row of the model that readings can move has a deviation. They are now complex, and an area keeps 7,500 instead of 10,000,
+**Fix.** It also stores a shunt's power beyond that of its status. So each row of the model that readings can move has a deviation. They are now complex, and an area keeps 4,500 instead of 10,000,
 which `LargestStateFitsIntoAnEtcdRequest` now includes.
 
 **Tests.** `test_overvoltage_from_an_unreported_shunt_outlasts_its_voltmeters`, and `ModelErrorTest`, which compares lost sensors and repairs with a power flow. They fail without the fix.

@@ -212,8 +212,7 @@ Future<Estimate> load_alarm_estimate(protocol::Reader& reader, const protocol::P
                                      const AlarmState& state, std::set<Id>& host_feeder_ids) {
   const auto search = std::make_shared<ElementSearch>(reader, publication, area, state, host_feeder_ids);
   return reader.estimates.load_estimate(publication, {.allows_absent_ids = true, .area_ids = {area}})
-      .then(std::bind_front(&ElementSearch::extend_estimate, search))
-      .then(std::bind_front(add_host_inputs, std::ref(reader), state));
+      .then(std::bind_front(&ElementSearch::extend_estimate, search));
 }
 
 }  // namespace gridse::alarms

@@ -39,7 +39,25 @@ struct Tracker {
   Deviations deviations;
   // The results of ExposureSolver::find_deviations that `deviations` includes.
   std::set<const Deviations*> merged_deviations;
+  bool has_current_nominal_powers = false;  // in `alarm`
 };
+
+// The exposures and the load ratio are per unit of the nominal powers, which an activation can change.
+void convert_to_nominal_powers(const NominalPowers& later, Tracker& tracker) {
+  const NominalPowers earlier = std::exchange(*tracker.alarm.mutable_nominal_powers(), later);
+  tracker.has_current_nominal_powers = true;
+  if (earlier.model_version() == later.model_version() || earlier.total() == later.total() ||
+      std::min(earlier.total(), later.total()) == 0) {
+    return;
+  }
+  const float total_factor = later.total() / earlier.total();
+  tracker.alarm.set_load_ratio(tracker.alarm.load_ratio() / total_factor);
+  // After a loss of readings, the unmeasured powers are those of other appliances.
+  const bool is_comparable = later.measured_count() >= earlier.measured_count() && earlier.unmeasured() > 0;
+  for (auto& [element_id, exposure] : tracker.elements) {
+    exposure.load_error *= is_comparable ? later.unmeasured() / earlier.unmeasured() : total_factor;
+  }
+}
 
 void read_deviations(const Alarm& alarm, Deviations& deviations) {
   const int count = std::min(
@@ -241,7 +259,11 @@ class Evaluation {
     }
     const auto& tracked = trackers_by_element_[observation.kind];
     Tracker* tracker = nullptr;
-    if (const auto entry = tracked.find(observation.element_id); entry == tracked.end()) {
+    const auto entry = tracked.find(observation.element_id);
+    if (entry != tracked.end()) {
+      update_nominal_powers(feeder_id, *entry->second);
+    }
+    if (entry == tracked.end()) {
       tracker = is_violation ? select_tracker(feeder_id, area, observation) : nullptr;
     } else if (!is_violation && rests_on_lost_readings(feeder_id, *entry->second, observation)) {
       return;
@@ -262,9 +284,17 @@ class Evaluation {
     }
   }
 
+  void update_nominal_powers(Id feeder_id, Tracker& tracker) {
+    if (const auto powers =
+            tracker.has_current_nominal_powers ? std::nullopt : exposures_.sum_nominal_powers(feeder_id)) {
+      convert_to_nominal_powers(*powers, tracker);
+    }
+  }
+
   // Keeps the smallest exposure of the element's violations.
   void record_exposure(Id feeder_id, const Observation& observation, Tracker& tracker) {
     Exposure exposure = exposures_.compute_exposure(feeder_id, observation.element_id);
+    update_nominal_powers(feeder_id, tracker);
     exposure.is_undetermined = observation.is_undetermined;
     if (const Deviations* const deviations = exposures_.find_deviations(feeder_id, observation.element_id);
         deviations != nullptr && tracker.merged_deviations.insert(deviations).second) {
@@ -378,6 +408,7 @@ class Evaluation {
     if (!tracker.elements.empty()) {
       *state_.add_open_alarms() = std::move(alarm);
     } else if (alarm.has_id()) {
+      alarm.clear_nominal_powers();
       alarm.set_cleared_snapshot_id(snapshot_id_);
       append_cleared_alarm(std::move(alarm), state_);
     }

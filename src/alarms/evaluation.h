@@ -15,7 +15,7 @@ namespace gridse::alarms {
 // These keep an AlarmState below etcd's default request limit of 1.5 MiB.
 inline constexpr std::size_t kOpenAlarmLimit = 2500;
 inline constexpr std::size_t kTrackedElementLimit = 100'000;
-inline constexpr std::size_t kDeviationLimit = 7500;
+inline constexpr std::size_t kDeviationLimit = 4500;
 inline constexpr int kClearedAlarmLimit = 200;
 
 // `estimate` must be a result of load_alarm_estimate, and be newer than every estimate that `state` reflects. The

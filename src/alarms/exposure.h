@@ -7,6 +7,7 @@
 #include <limits>
 #include <unordered_map>
 
+#include "alarms/alarms.pb.h"
 #include "alarms/deviations.h"
 #include "alarms/input_scope.h"
 #include "protocol/reader/estimate.h"
@@ -43,6 +44,8 @@ class ExposureSolver {
   // Returns the deviations of this estimate in the feeders that the element's exposure covers, or null if that is
   // unknown. The solver owns them.
   const Deviations* find_deviations(Id feeder_id, Id element_id);
+  // Returns std::nullopt if the feeder has no `inputs`, or holds a stale bus.
+  std::optional<NominalPowers> sum_nominal_powers(Id feeder_id);
   // The largest scope that the exposures so far have needed.
   [[nodiscard]] InputScope get_required_scope() const;
 

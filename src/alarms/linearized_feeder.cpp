@@ -3,6 +3,7 @@
 #include <bit>
 #include <numbers>
 #include <numeric>
+#include <ranges>
 
 #include "alarms/settings.h"
 #include "common/digest.h"
@@ -80,9 +81,7 @@ class FeederLinearizer {
       relabel_held_values(zone);
       remove_unused_readings(zone);
       collect_line_capacities(zone);
-      meter_count_ += std::ranges::count_if(model_->circuits[zone].rows, [&](const RowSource& source) {
-        return is_load_or_generator(source) && is_measured(zone, source);
-      });
+      count_appliances(zone);
     }
     collect_voltages();
   }
@@ -96,7 +95,7 @@ class FeederLinearizer {
         continue;
       }
       set_published_values(zone, problems[zone]);
-      held_injection_residuals_ = compute_held_injection_residuals(zone, problems[zone]);
+      bus_residuals_ = compute_bus_residuals(zone, problems[zone]);
       for (std::size_t index = 0; const RowSource& source : model_->circuits[zone].rows) {
         add_row(zone, problems[zone], source, problems[zone].rows[index++]);
       }
@@ -216,6 +215,18 @@ class FeederLinearizer {
     return model_->plan->zones[zone].branches[source.branch].ends[1].u_rated;
   }
 
+  void count_appliances(std::size_t zone) {
+    for (const RowSource& source : model_->circuits[zone].rows | std::views::filter(is_load_or_generator)) {
+      const double power = estimation::compute_magnitude(get_nominal_power(source));
+      feeder_.nominal_power += power;
+      if (is_measured(zone, source)) {
+        ++feeder_.measured_count;
+      } else {
+        feeder_.unmeasured_nominal_power += power;
+      }
+    }
+  }
+
   void collect_line_capacities(std::size_t zone) {
     for (const RowSource& source : model_->circuits[zone].rows) {
       if (source.kind == RowKind::kDrop && source.branch != kNoIndex && !source.is_transformer) {
@@ -265,22 +276,36 @@ class FeederLinearizer {
     }
   }
 
-  // Returns, by bus, an equal share for each held injection of the residual of all its injections.
-  [[nodiscard]] std::vector<Complex> compute_held_injection_residuals(std::size_t zone,
-                                                                      const estimation::Problem& problem) const {
+  // Returns the weight by which the injections of a bus share its residual. A fresh reading has none.
+  [[nodiscard]] double compute_residual_weight(std::size_t zone, const RowSource& source) const {
+    const bool is_appliance =
+        source.appliance_kind.value_or(grid::ApplianceKind::kShunt) != grid::ApplianceKind::kShunt;
+    const bool is_fresh = is_measured(zone, source) && find_held_value_key(zone, source) == 0;
+    return is_appliance && !is_fresh ? estimation::compute_magnitude(get_nominal_power(source)) : 0;
+  }
+
+  // Returns, by bus, the residual of all its injections per unit of compute_residual_weight.
+  [[nodiscard]] std::vector<Complex> compute_bus_residuals(std::size_t zone, const estimation::Problem& problem) const {
     const std::vector<RowSource>& sources = model_->circuits[zone].rows;
-    std::vector<double> counts(results_[zone].buses.size());
+    std::vector<double> weights(results_[zone].buses.size());
     for (const RowSource& source : sources) {
-      counts[source.bus] += source.kind == RowKind::kInjection && find_held_value_key(zone, source) != 0 ? 1 : 0;
+      weights[source.bus] += compute_residual_weight(zone, source);
     }
-    std::vector<Complex> residuals(counts.size());
+    // The balance of a bus is unknown if the current of one of its branches is.
+    for (const RowSource& source : sources) {
+      if (source.kind == RowKind::kDrop && source.branch != kNoIndex && !has_voltages(zone, source.branch)) {
+        const auto& [from, to] = model_->plan->zones[zone].branches[source.branch].ends;
+        weights[*from.bus] = weights[*to.bus] = 0;
+      }
+    }
+    std::vector<Complex> residuals(weights.size());
     for (std::size_t index = 0; const RowSource& source : sources) {
       const Row& row = problem.rows[index++];
-      if (source.kind == RowKind::kInjection && counts[source.bus] > 0 && results_[zone].buses[source.bus].u_pu > 0) {
+      if (source.kind == RowKind::kInjection && weights[source.bus] > 0) {
         const bool is_shunt = source.appliance_kind == grid::ApplianceKind::kShunt;
-        residuals[source.bus] += (estimation::to_complex(problem.linearize(row).residual) -
-                                  (is_shunt ? compute_shunt_deviation(zone, source) : 0)) /
-                                 counts[source.bus];
+        const Complex shunt_power = is_shunt ? compute_shunt_deviation(zone, source) : 0;
+        residuals[source.bus] +=
+            (estimation::to_complex(problem.linearize(row).residual) - shunt_power) / weights[source.bus];
       }
     }
     return residuals;
@@ -364,7 +389,7 @@ class FeederLinearizer {
     const Samples signs = generate_signs(source.appliance_id) +
                           generate_signs(transformer == nullptr ? model_->plan->id : transformer->id);
     // The level of the priors rests on the feeder's meters.
-    const double level_error = row.has_soft_prior ? 1 / (1 + static_cast<double>(meter_count_)) : 0;
+    const double level_error = row.has_soft_prior ? 1 / (1 + static_cast<double>(feeder_.measured_count)) : 0;
     return Samples::Constant(1 + level_error) + (signs / std::numbers::sqrt2);
   }
 
@@ -397,14 +422,14 @@ class FeederLinearizer {
     }
   }
 
-  // Returns 0 for a terminal or a balance, unless it is that of a shunt or of a held injection.
+  // Returns 0 for a terminal, a boundary, a zero injection and a fresh reading of an injection.
   [[nodiscard]] estimation::Vector2 compute_residual(std::size_t zone, const RowSource& source,
                                                      const estimation::Linearization& linearization) const {
     if (source.appliance_kind == grid::ApplianceKind::kShunt) {
       return estimation::to_vector(compute_shunt_deviation(zone, source));
     }
-    if (source.kind == RowKind::kInjection && find_held_value_key(zone, source) != 0) {
-      return estimation::to_vector(held_injection_residuals_[source.bus]);
+    if (source.kind == RowKind::kInjection) {
+      return estimation::to_vector(bus_residuals_[source.bus] * compute_residual_weight(zone, source));
     }
     const bool is_known =
         source.kind == RowKind::kVoltage || (source.kind != RowKind::kBoundary && source.branch != kNoIndex);
@@ -421,6 +446,19 @@ class FeederLinearizer {
     }
     const std::uint64_t key = find_held_value_key(zone, source);
     return key == 0 ? LostDeviation() : track_held_deviation(key, row, residual);
+  }
+
+  // No result lists a reading, branch or shunt in doubt. Its residual beyond 4 sigma shows the weight that it has lost.
+  void add_unexplained_variance(std::size_t zone, const estimation::Problem& problem, const RowSource& source,
+                                estimation::Vector2 residual, Row& row) const {
+    const bool has_reading = is_measured(zone, source);
+    if (row.is_balance() && !has_reading && source.appliance_kind != grid::ApplianceKind::kShunt) {
+      return;
+    }
+    const estimation::Vector2 unexplained =
+        (residual * residual) - (16 * problem.compute_covariance(row).get_diagonal());
+    const estimation::Vector2 fault_variance = has_reading ? row.fault_variance : estimation::Vector2{};
+    row.total_variance += unexplained > 0 ? unexplained + fault_variance : estimation::Vector2{};
   }
 
   // Precedes add_variables for `zone`.
@@ -443,11 +481,7 @@ class FeederLinearizer {
     const estimation::Linearization linearization = problem.linearize(row);
     const estimation::Vector2 residual = compute_residual(zone, source, linearization);
     const LostDeviation lost = track_deviation(zone, problem, source, row, residual);
-    // No result lists a reading or branch in doubt. Its residual beyond 4 sigma shows the weight that it has lost.
-    const estimation::Vector2 unexplained =
-        (residual * residual) - (16 * problem.compute_covariance(row).get_diagonal());
-    const estimation::Vector2 fault_variance = is_measured(zone, source) ? row.fault_variance : estimation::Vector2{};
-    row.total_variance += unexplained > 0 ? unexplained + fault_variance : estimation::Vector2{};
+    add_unexplained_variance(zone, problem, source, residual, row);
     LinearizedRow& result = feeder_.rows.emplace_back();
     result.kind = row.kind;
     if (lost.error != Complex()) {
@@ -473,8 +507,10 @@ class FeederLinearizer {
       feeder_.measured_voltage_weight += result.weight(0, 0);
     }
     if (is_load_or_generator(source)) {
-      appliance_powers_.push_back({get_appliance_key(source), compute_apparent_power(row),
-                                   std::abs(get_nominal_power(source)), is_measured(zone, source)});
+      appliance_powers_.push_back(
+          {get_appliance_key(source),
+           std::max(compute_apparent_power(row), std::abs(estimation::to_complex(row.get_target() - residual))),
+           std::abs(get_nominal_power(source)), is_measured(zone, source)});
     }
   }
 
@@ -486,8 +522,7 @@ class FeederLinearizer {
   std::vector<std::uint64_t> held_value_keys_;        // by reading; 0 unless it is held and accepted
   std::map<double, float> smallest_line_capacities_;  // by rated voltage
   std::vector<Complex> voltages_;                     // by vertex of the feeder's tree
-  std::ptrdiff_t meter_count_ = 0;                    // of the loads and generators with a measured reading
-  std::vector<Complex> held_injection_residuals_;     // by bus of the current zone
+  std::vector<Complex> bus_residuals_;                // by bus of the current zone
   LinearizedFeeder feeder_;
 };
 

@@ -76,6 +76,10 @@ struct LinearizedFeeder {
   double measured_voltage_weight = 0;
   // See Exposure::load_ratio.
   double load_ratio = 0;
+  // See NominalPowers. These include stale zones.
+  double nominal_power = 0;
+  double unmeasured_nominal_power = 0;
+  std::uint32_t measured_count = 0;
   Deviations deviations;  // of this estimate
 };
 

@@ -106,6 +106,11 @@ class AlarmScenario {
     offline::SnapshotEstimator estimator(network, {.estimator = {.stale_feeder_ids = stale_feeder_ids}});
     protocol::Estimate estimate =
         protocol::convert_offline_estimate(estimator.estimate_snapshot(readings_), ++snapshot_id_);
+    for (protocol::FeederEstimate& feeder : estimate.feeders) {
+      const auto inputs = std::make_shared<protocol::FeederInputs>(*feeder.inputs);
+      inputs->set_model_version(model_version);
+      feeder.inputs = inputs;
+    }
     state.mutable_settings()->set_delay_ms(delay_ms);
     evaluate_estimate(estimate, 0, state);
     std::ranges::for_each(estimate.feeders, [](protocol::FeederEstimate& feeder) { feeder.inputs = nullptr; });
@@ -137,6 +142,7 @@ class AlarmScenario {
   double ratio_factor = 1;
   // Turns a copy of the model into the true network.
   std::function<void(grid::Network&)> modify_true_network;
+  std::int64_t model_version = 1;
   // The period is 1 ms.
   std::uint32_t delay_ms = 0;
 

@@ -13,6 +13,15 @@ constexpr std::array<Replacement, 3> kReplacements = {kHeld, kPseudo, std::nullo
 
 class LostReadingTest : public testing::Test, public AlarmScenario {
  public:
+  // Activates a model with other specified powers in the own feeder.
+  void scale_specified_powers(double factor) {
+    for (grid::SymLoadOrGenerator& load : std::span(network.sym_loads).first(own.load_ids.size())) {
+      load.p_specified = factor * load.p_specified.value_or(0);
+      load.q_specified = factor * load.q_specified.value_or(0);
+    }
+    ++model_version;
+  }
+
   // Leaves the own feeder with pseudo values of a tenth of its load.
   void lose_feeder_readings() {
     std::ranges::for_each(own.meter_ids, [this](Id id) { pseudo_levels[id] = 0.1; });
@@ -259,6 +268,39 @@ TEST_F(LostReadingTest, OnlyAFlowSensorShowsARecoveryAfterADistantLoss) {
     set_levels(own.load_ids, 0.1);
     EXPECT_FALSE(evaluate_snapshot());
     set_origins({sensor_id}, std::nullopt);
+  }
+}
+
+TEST_F(LostReadingTest, LossOfTheSensorsAroundUnderspecifiedLoadsDoesNotClear) {
+  scale_specified_powers(0.2);
+  set_origins(own.meter_ids, std::nullopt);
+  const Id sensor_id = add_flow_sensor(cable_id, 0.01);
+  ASSERT_TRUE(evaluate_snapshot());
+  lose_feeder_readings();
+  set_origins({sensor_id}, std::nullopt);
+  EXPECT_TRUE(evaluate_snapshot());
+  EXPECT_FALSE(has_active_alarm(state_without_exposures, OVERLOAD));
+}
+
+TEST_F(LostReadingTest, ActivationOfOtherSpecifiedPowersIsNeitherALossNorARecovery) {
+  set_origins({own.head_sensor_id, own.end_voltmeter_id}, std::nullopt);
+  set_origins({own.meter_ids.begin(), own.meter_ids.begin() + 10}, kPseudo);
+  const std::vector meter_ids(own.meter_ids.begin() + 10, own.meter_ids.end());
+  std::ranges::for_each(meter_ids, [this](Id id) { pseudo_levels[id] = 0.1; });
+  for (const bool has_loss : {false, true}) {
+    for (const double factor : {0.125, 8.0}) {
+      SCOPED_TRACE(fmt::format("has_loss={} factor={}", has_loss, factor));
+      set_levels(own.load_ids, 1.4);
+      ASSERT_TRUE(evaluate_snapshot());
+      scale_specified_powers(factor);
+      if (has_loss) {
+        set_origins(meter_ids, kPseudo);
+        EXPECT_TRUE(evaluate_snapshot());
+        set_origins(meter_ids, kMeasured);
+      }
+      set_levels(own.load_ids, 0.55);
+      EXPECT_FALSE(evaluate_snapshot());
+    }
   }
 }
 
