@@ -21,4 +21,4 @@ because its passes remain. It now waits as long as it took, up to the factor cut
 Cost: one more attempt, in a first snapshot or after a slow one, if frames pause and then go on. A cluster that becomes slow in the very snapshot that lacks a stream loses that one, since nothing precedes it.
 A burst of switching is limited by the planner's speed, which is unchanged.
 
-Tests: `FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream` and `SnapshotAfterAnInterruptedAttemptIsPublishedWithoutADeadStream`. `ProvisionalAttemptTest` guards the late frames.
+Tests: `FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream` and `SnapshotAfterAnInterruptedAttemptIsPublishedWithoutADeadStream`, which fail without the provisional attempt. `ProvisionalAttemptTest` guards the late frames.

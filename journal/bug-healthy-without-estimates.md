@@ -9,4 +9,4 @@ also reports the age of its oldest compute task. One above 10 s is a problem whi
 
 **Cost.** Such a planning makes a cluster without sources unhealthy until it ends.
 
-**Tests.** `StallStatusTest`.
+**Tests.** `StallStatusTest`; both fail with the checks disabled.

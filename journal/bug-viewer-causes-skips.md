@@ -29,4 +29,4 @@ A pool with a lower priority of the kernel was not built: on a shared machine an
 **Cost.** A response can start one encoding later. Readers of a costlier media type than another reader's get late estimates instead of skips.
 Readers still share the gateway's cores, and an area's only reader still counts, since [an overload must shed or skip](bug-overloaded-gateways.md).
 
-**Tests.** `FurtherMediaTypesCauseNoSkip`, `RandomViewerTest` and `TaskPriorityTest`.
+**Tests.** `FurtherMediaTypesCauseNoSkip`, `RandomViewerTest` and `TaskPriorityTest`. Each fails with its part of the fix disabled.

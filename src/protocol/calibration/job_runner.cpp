@@ -14,6 +14,7 @@ void CalibrationJobRunner::add_jobs(const std::string& coordinator, const Calibr
       coordinator_ = coordinator;
       received_feeder_ids_.clear();
       jobs_.clear();
+      wait_start_time_.reset();
     }
     if (job.snapshot_id() == snapshot_id_ && received_feeder_ids_.insert(job.state().feeder_id()).second) {
       jobs_.push_back(job);
@@ -144,9 +145,12 @@ void CalibrationJobRunner::finish_job() {
   }
 }
 
+// Snapshots that overlap leave no idle time. Once a whole period has shown that, the steps run beside them.
 void CalibrationJobRunner::run_in_idle_phase(Callback callback, Duration delay) {
   const auto on_idle = [this, callback = std::move(callback)]() mutable {
-    if (is_snapshot_in_flight_()) {
+    const Duration time = context_.environment.get_monotonic_time();
+    wait_start_time_ = is_snapshot_in_flight_() ? std::optional(wait_start_time_.value_or(time)) : std::nullopt;
+    if (wait_start_time_ && time - *wait_start_time_ < context_.cluster.period) {
       run_in_idle_phase(std::move(callback), kRetryDelay);
     } else {
       callback();

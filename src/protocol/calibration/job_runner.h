@@ -36,6 +36,8 @@ class CalibrationJobRunner {
   WorkerContext& context_;
   EstimatorCache& estimators_;
   std::function<bool()> is_snapshot_in_flight_;
+  // Since this monotonic time, every step has found a snapshot in flight.
+  std::optional<Duration> wait_start_time_;
   // These five are of the newest round.
   CancellationScope scope_{context_.environment};
   SnapshotId snapshot_id_ = 0;

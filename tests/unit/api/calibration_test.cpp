@@ -227,6 +227,28 @@ TEST_F(ServiceTest, InvalidCalibrationRequestAddsNoVersion) {
 }
 
 // Replaces the workers' reports with ones that have new proposals whenever the job allows them.
+TEST(CalibrationTimingTest, JobsRunAlthoughASnapshotIsAlwaysInFlight) {
+  ServiceCluster service;
+  service.cluster = protocol::describe_test_cluster(Duration(100));
+  service.start_services(service.network.get_network());
+  int report_count = 0;
+  service.lose_messages([&report_count](const std::string&, const protocol::Envelope& message) {
+    report_count += message.has_calibration_report() ? 1 : 0;
+    return false;
+  });
+  for (int count = 0; count < 90; ++count) {
+    const SnapshotId time_ms = service.begin_snapshot();
+    // Each stream is one period later than the previous one.
+    for (int index = 0; index < ThreeFeederNetwork::kFeederCount; ++index) {
+      const std::string stream = ThreeFeederNetwork::get_stream_name(index);
+      const SnapshotId snapshot_id = time_ms - (index * service.cluster.period.count());
+      const auto body = net::share_bytes(grid::encode_binary_frame(service.network.make_frame(stream, snapshot_id)));
+      service.start_request({"POST", fmt::format("/v1/snapshots/{}/streams/{}", snapshot_id, stream), {}, body}, 0);
+    }
+  }
+  EXPECT_GE(report_count, ThreeFeederNetwork::kFeederCount);
+}
+
 TEST(CalibrationLimitTest, FeederThatAlwaysWinsStoresOnlyItsBurst) {
   ServiceCluster service;
   service.cluster.periods_per_calibration_sample = service.cluster.samples_per_calibration_round = 1;
