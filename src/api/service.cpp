@@ -46,6 +46,9 @@ class RoutedService final : public Service {
     services_.reader.handle_message(sender, message);
     services_.backup_blobs.handle_message(sender, message);
     services_.ingest->handle_message(sender, message);
+    if (message.has_held_values() && services_.telemetry) {
+      services_.telemetry->handle_message(sender, message.held_values());
+    }
     if (message.has_proposed_publication()) {
       const protocol::Publication& publication = message.proposed_publication().publication();
       services_.encoder.prefetch_estimate(publication)

@@ -23,24 +23,17 @@ TimeRange get_event_time_range(std::int64_t device_time_ms, std::int64_t known_t
   return {device_time_ms, std::clamp(known_time_ms, device_time_ms + 1, device_time_ms + kSecondMs)};
 }
 
-// `outage_time_ms` is the start of this gateway's outage, or 0 if it had none.
-bool covers_outage(TimeRange peer_range, std::int64_t outage_time_ms) {
-  return outage_time_ms != 0 && peer_range.earliest_ms <= outage_time_ms &&
-         peer_range.latest_ms > outage_time_ms + kOutageTimeToleranceMs;
-}
-
 }  // namespace
 
 Collector::Collector(const TelemetryModel& model, Timing timing, std::int64_t time_ms, Handlers handlers)
     : model_(model),
       timing_(timing),
       handlers_(std::move(handlers)),
-      continuities_(model.config.sources.size()),
       power_addresses_(model.config.sources.size()),
       point_states_(model.map.points.size()),
       live_reports_(model.config.sources.size()),
       monitor_(model, statuses_, timing.period),
-      substitutes_(model, timing.period),
+      substitutes_(model, statuses_, timing.period),
       assembler_(model, substitutes_, statuses_, timing, time_ms, handlers_.on_frame) {
   for (const SourceConfig& source : model.config.sources) statuses_.emplace_back(source.name);
   if (model.max_hold.count() > 0) graph_.emplace(model.network, model.map);
@@ -50,6 +43,11 @@ void Collector::handle_message(Index source, const Message& message, std::int64_
   static const PointGroup unmapped_group;
   const auto entry = model_.groups[source].find(message.group);
   const PointGroup& group = entry == model_.groups[source].end() ? unmapped_group : entry->second;
+  if (message.is_withheld) {
+    // Another gateway may have these values, so the frames must continue to wait for them.
+    for (const auto& [key, point] : group.points_by_key) assembler_.record_arrival(point, *message.time_ms);
+    return;
+  }
   SourceStatus& status = statuses_[source];
   status.increment_counter("messages");
   monitor_.record_message(source, arrival_time_ms);
@@ -58,7 +56,9 @@ void Collector::handle_message(Index source, const Message& message, std::int64_
     arrival.metadata.emplace(message, *options, power_addresses_[source]);
   }
 
-  for (const Match& match : match_samples(arrival)) handle_match(arrival, match);
+  const std::vector<Match> matches = match_samples(arrival);
+  if (arrival.metadata) arrival.message_time_ms = arrival.metadata->find_message_time_ms();
+  for (const Match& match : matches) handle_match(arrival, match);
   confirm_unchanged_values(arrival);
   if (arrival.fetch_mode && handlers_.request_retained_message) {
     handlers_.request_retained_message(source, message.group, *arrival.fetch_mode);
@@ -84,68 +84,31 @@ void Collector::handle_match(Arrival& arrival, const Match& match) {
     if (!is_superseded(arrival, match.point)) add_measurement(arrival, match);
   } else if (is_measurement) {
     status.increment_counter("retained_values_without_time");
-    if (model_.map.points[match.point].hold && !is_superseded(arrival, match.point)) {
-      substitutes_.record_undated_value(match.point, match.get_number());
+    if (model_.map.points[match.point].hold && !is_superseded(arrival, match.point) &&
+        substitutes_.record_undated_value(match.point, match.get_number(), arrival.time_ms)) {
+      monitor_.record_invalid_value(match.point);
     }
   } else if (match.value) {
     add_switch_report(arrival, match);
-  } else {
+  } else if (!is_superseded(arrival, match.point)) {
+    switch_histories_[match.point].last_value.reset();
     record_unknown_state(arrival, match.point);
   }
 }
 
 void Collector::handle_progress(Index source, std::int64_t time_ms) {
-  const std::uint32_t interruption_count = statuses_[source].get_interruption_count();
   add_postponed_reports(source, time_ms);
   report_progress(source, time_ms);
-  if (!statuses_[source].is_connected()) return;
-  Continuity& continuity = continuities_[source];
-  if (continuity.interruption_count != interruption_count) {
-    continuity = {interruption_count, {time_ms, time_ms}, continuity.range.latest_ms, {0, time_ms}};
-  } else if (time_ms - continuity.range.latest_ms > kOutageTimeToleranceMs) {
-    continuity.last_stall = {continuity.range.latest_ms, time_ms};
-  }
-  continuity.range.latest_ms = time_ms;
-  substitutes_.mark_source_current(source, time_ms);
+  if (statuses_[source].is_connected()) substitutes_.record_progress(source, time_ms);
 }
 
-std::int64_t Collector::get_uninterrupted_start_ms(Index source) const {
-  const Continuity& continuity = continuities_[source];
-  return continuity.interruption_count == statuses_[source].get_interruption_count()
-             ? continuity.range.earliest_ms
-             : std::numeric_limits<std::int64_t>::max();
-}
-
-bool Collector::needs_peer_ranges(std::int64_t time_ms) const {
-  for (Index source = 0; graph_ && source < continuities_.size(); ++source) {
-    const auto& [interruption_count, range, previous_end_ms, last_stall, discarded_count] = continuities_[source];
-    if (interruption_count && interruption_count != statuses_[source].get_interruption_count()) return true;
-    if (interruption_count && !statuses_[source].is_delivering()) return true;
-    if (previous_end_ms > 0 && time_ms - range.earliest_ms < kPeerQueryDurationMs) return true;
-    if (last_stall.earliest_ms > 0 && Milliseconds(time_ms - last_stall.latest_ms) < timing_.period) return true;
+void Collector::merge_hold_state(Index point, const HoldState& state, std::int64_t time_ms) {
+  if (!substitutes_.merge_state(point, state)) return;
+  if (state.records.empty() || !state.records.back().value) {
+    monitor_.record_invalid_value(point);
+  } else {
+    monitor_.record_measurement(point, state.records.back().confirmation_time_ms, time_ms);
   }
-  return false;
-}
-
-void Collector::handle_peer_range(Index source, TimeRange range) {
-  const std::uint32_t interruption_count = statuses_[source].get_interruption_count();
-  Continuity& continuity = continuities_[source];
-  if (!statuses_[source].is_delivering() && covers_outage(range, continuity.range.latest_ms)) {
-    substitutes_.mark_source_behind(source, std::numeric_limits<std::int64_t>::max());
-  }
-  const std::int64_t outage_time_ms =
-      continuity.interruption_count == interruption_count ? continuity.previous_end_ms : continuity.range.latest_ms;
-  if (!covers_outage(range, outage_time_ms)) return;
-  if (std::exchange(continuity.discarded_interruption_count, interruption_count) == interruption_count) return;
-  for (Index point = 0; point < model_.map.points.size(); ++point) {
-    if (model_.point_sources[point] != source || !model_.map.points[point].hold) continue;
-    substitutes_.discard_interrupted_values(point, interruption_count);
-  }
-}
-
-void Collector::handle_peer_timely_range(Index source, TimeRange range) {
-  const TimeRange stall = continuities_[source].last_stall;
-  if (covers_outage(range, stall.earliest_ms)) substitutes_.mark_source_behind(source, stall.latest_ms);
 }
 
 void Collector::handle_changes(const std::vector<LoggedChange>& changes, std::int64_t time_ms) {
@@ -424,14 +387,13 @@ void Collector::set_unapplied_points(const std::set<Index>& points) {
 }
 
 void Collector::confirm_unchanged_values(const Arrival& arrival) {
-  SourceStatus& status = statuses_[arrival.source];
   for (const Index point : arrival.group.on_change_points) {
     std::optional<std::int64_t> device_time_ms;
     try {
       device_time_ms = arrival.metadata->find_time_ms(model_.map.points[point], arrival.time_ms);
       // The value's own time may be that of its last change.
       if (device_time_ms && model_.map.points[point].get_encoding().time_key.empty())
-        device_time_ms = std::max(device_time_ms, arrival.metadata->find_message_time_ms());
+        device_time_ms = std::max(device_time_ms, arrival.message_time_ms);
       arrival.metadata->check_quality(model_.map.points[point]);
     } catch (const InputError&) {
       continue;
@@ -440,7 +402,7 @@ void Collector::confirm_unchanged_values(const Arrival& arrival) {
     const std::int64_t time_ms = arrival.get_time_range(device_time_ms).earliest_ms;
     if (Milliseconds(time_ms - arrival.time_ms) > timing_.wait) {
       if (!arrival.message.is_retained) substitutes_.end_confirmation(point);
-    } else if (substitutes_.confirm_value(point, time_ms, status.get_interruption_count())) {
+    } else if (substitutes_.confirm_value(point, time_ms, arrival.time_ms)) {
       monitor_.record_measurement(point, time_ms, arrival.time_ms);
     }
   }
@@ -558,7 +520,12 @@ void Collector::add_measurement(const Arrival& arrival, const Match& match) {
   const Point& point = model_.map.points[match.point];
   SourceStatus& status = statuses_[source];
   if (point.hold) {
-    substitutes_.record_value(match.point, time, match.get_number(), status.get_interruption_count());
+    Substitutes::Delivery delivery{arrival.get_time_range(std::nullopt), arrival.message.is_retained};
+    if (arrival.message_time_ms && point.get_encoding().time_key.empty()) {
+      delivery.message_time_ms = std::min(*arrival.message_time_ms, arrival.time_ms);
+    }
+    substitutes_.record_value(
+        match.point, {match.get_number(), time.latest_ms, time.earliest_ms, match.time_ms.has_value()}, delivery);
   }
   const auto* options = std::get_if<mqtt::ClientOptions>(&model_.config.sources[source].options);
   const std::int64_t snapshot_id = timing_.get_next_snapshot_id(time_ms - timing_.period.count() / 2);

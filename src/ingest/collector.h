@@ -93,28 +93,15 @@ class Collector {
   void set_holds_suspended(bool is_suspended);
   // Call it after rebind_points. Passes on the newest reports that the previous tap ranges excluded.
   void report_refused_taps();
-  // Another gateway has received all of the source's messages in `range`. If that covers an outage of this gateway, the
-  // values from before the outage may be obsolete and are not needed, so they are no longer held.
-  void handle_peer_range(Index source, TimeRange range);
-  // Another gateway had no stall either in `range`. If that covers a stall of this gateway, only the other one knows
-  // which values to hold for the snapshots during it.
-  void handle_peer_timely_range(Index source, TimeRange range);
+  // `state` is another gateway's.
+  void merge_hold_state(Index point, const HoldState& state, std::int64_t time_ms);
   std::int64_t release_due_frames(std::int64_t time_ms);
   // Replaces the set of points whose newest report the topology log does not reflect.
   void set_unapplied_points(const std::set<Index>& points);
 
   // By source index.
   [[nodiscard]] std::vector<SourceStatus>& get_statuses() { return statuses_; }
-  // The newest time range in which all of the source's messages were received.
-  [[nodiscard]] TimeRange get_complete_range(Index source) const { return continuities_[source].range; }
-  // The start of its part without a stall.
-  [[nodiscard]] std::int64_t get_timely_start_ms(Index source) const {
-    return continuities_[source].last_stall.latest_ms;
-  }
-  // Returns the start of that range, or the maximum if the source has been interrupted since.
-  [[nodiscard]] std::int64_t get_uninterrupted_start_ms(Index source) const;
-  // Whether another gateway's ranges may have an effect that they have not had yet.
-  [[nodiscard]] bool needs_peer_ranges(std::int64_t time_ms) const;
+  [[nodiscard]] const Substitutes& get_substitutes() const { return substitutes_; }
   [[nodiscard]] FrameAssembler& get_assembler() { return assembler_; }
   [[nodiscard]] const DeliveryMonitor& get_monitor() const { return monitor_; }
   // Names the first point whose newest sample is an undeclared status. Empty if there is none.
@@ -142,19 +129,13 @@ class Collector {
     const PointGroup& group;
     std::int64_t time_ms = 0;
     std::optional<mqtt::MessageMetadata> metadata;
-    std::vector<SwitchReport> reports;    // to pass on
-    std::optional<FetchMode> fetch_mode;  // if the topic's retained message is needed
+    std::optional<std::int64_t> message_time_ms;  // at the root of an MQTT payload
+    std::vector<SwitchReport> reports;            // to pass on
+    std::optional<FetchMode> fetch_mode;          // if the topic's retained message is needed
 
     [[nodiscard]] TimeRange get_time_range(std::optional<std::int64_t> device_time_ms) const {
       return {device_time_ms.value_or(time_ms - message.max_delay.count()), device_time_ms.value_or(time_ms)};
     }
-  };
-  struct Continuity {
-    std::optional<std::uint32_t> interruption_count;  // during `range`
-    TimeRange range;
-    std::int64_t previous_end_ms = 0;                           // of the range before it
-    TimeRange last_stall;                                       // within `range`, or from 0 to its start
-    std::optional<std::uint32_t> discarded_interruption_count;  // at which the earlier values were discarded
   };
   struct SwitchHistory {
     SwitchReport newest;  // by the device's time
@@ -208,8 +189,7 @@ class Collector {
   Timing timing_;
   Handlers handlers_;
   std::vector<SourceStatus> statuses_;
-  std::vector<Continuity> continuities_;                                // by source index
-  std::vector<mqtt::MessageMetadata::PowerAddresses> power_addresses_;  // likewise
+  std::vector<mqtt::MessageMetadata::PowerAddresses> power_addresses_;  // by source index
   std::vector<PointState> point_states_;
   boost::unordered_flat_map<Index, SwitchHistory> switch_histories_;  // by point index
   // By source and point index: the first of its consecutive live reports with a time and its current value.

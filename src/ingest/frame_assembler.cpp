@@ -87,7 +87,6 @@ FrameAssembler::FrameAssembler(const TelemetryModel& model, const Substitutes& s
       entries_[index].last_snapshot_id = first_open_snapshot_id_ - timing.period.count();
       entries_[index].interval_ms = timing.period.count();
       stream.sources.insert(*source);
-      if (point.hold) stream.hold_sources.insert(*source);
     }
   }
 }
@@ -131,8 +130,9 @@ std::int64_t FrameAssembler::release_due_frames(std::int64_t time_ms) {
   // After a pause, the messages that the overdue frames lack are still unread, and the frames would be late anyway.
   // The upper bound applies after the clock has been set back.
   const std::int64_t last_delay_ms = timing_.get_last_release_delay().count();
-  const std::int64_t first_timely_id = timing_.get_next_snapshot_id(time_ms - 2 * last_delay_ms);
-  record_outages(time_ms, /*was_paused=*/first_open_snapshot_id_ < first_timely_id);
+  const bool was_paused = first_open_snapshot_id_ < timing_.get_next_snapshot_id(time_ms - 2 * last_delay_ms);
+  const std::int64_t first_timely_id = timing_.get_next_snapshot_id(time_ms - (was_paused ? 1 : 2) * last_delay_ms);
+  record_outages(time_ms, was_paused);
   first_open_snapshot_id_ = std::clamp(first_open_snapshot_id_, first_timely_id, timing_.get_next_snapshot_id(time_ms));
   std::int64_t next_time_ms = timing_.get_next_snapshot_id(time_ms);
   for (std::int64_t snapshot_id = first_open_snapshot_id_; snapshot_id <= time_ms;
@@ -153,43 +153,12 @@ std::int64_t FrameAssembler::release_due_frames(std::int64_t time_ms) {
   return next_time_ms;
 }
 
-std::set<Index> FrameAssembler::find_slow_sources() const {
-  std::set<Index> sources;
-  for (Index point = 0; point < entries_.size(); ++point) {
-    if (entries_[point].interval_ms > timing_.period.count() && is_expected(point, first_open_snapshot_id_)) {
-      sources.insert(*model_.point_sources[point]);
-    }
-  }
-  return sources;
-}
-
-void FrameAssembler::record_peer_without_slow_point(Index source, std::int64_t time_ms) {
-  if (time_ms != 0) source_states_[source].peer_no_slow_point_time_ms = time_ms;
-}
-
-bool FrameAssembler::may_peer_expect_slow_point(Index source) const {
-  const SourceState& state = source_states_[source];
-  return state.peer_no_slow_point_time_ms < state.outage_snapshot_id + timing_.period.count();
-}
-
-void FrameAssembler::record_peers(const std::vector<Peer>& peers,
-                                  const std::map<Index, std::int64_t>& complete_from_ms) {
-  for (Index index = 0; index < streams_.size(); ++index) {
-    Stream& stream = streams_[index];
-    const auto get_start_time_ms = [&stream](const std::map<Index, std::int64_t>& times_ms) {
-      std::int64_t time_ms = 0;
-      for (const Index source : stream.hold_sources) time_ms = std::max(time_ms, times_ms.at(source));
-      return time_ms;
-    };
-    stream.has_peer_with_all_sensors = stream.may_have_earlier_peer = false;
-    for (const Peer& peer : peers) {
-      if (!std::ranges::includes(std::views::keys(peer.complete_from_ms), stream.sources)) continue;
-      const bool has_all_sensors = !peer.incomplete_streams.contains(model_.network.catalog.get_stream_names()[index]);
-      stream.has_peer_with_all_sensors |= has_all_sensors;
-      stream.may_have_earlier_peer |=
-          (has_all_sensors || stream.has_skipped_sensor) &&
-          get_start_time_ms(peer.complete_from_ms) + kOutageTimeToleranceMs < get_start_time_ms(complete_from_ms);
-    }
+void FrameAssembler::record_peers(const std::vector<Peer>& peers) {
+  for (const Index stream : model_.map.incomplete_streams) {
+    streams_[stream].has_peer_with_all_sensors = std::ranges::any_of(peers, [&](const Peer& peer) {
+      return std::ranges::includes(peer.connected_sources, streams_[stream].sources) &&
+             !peer.incomplete_streams.contains(model_.network.catalog.get_stream_names()[stream]);
+    });
   }
 }
 
@@ -197,12 +166,9 @@ void FrameAssembler::record_outages(std::int64_t time_ms, bool was_paused) {
   const std::int64_t snapshot_id = timing_.get_next_snapshot_id(time_ms) - timing_.period.count();
   for (Index source = 0; source < source_states_.size(); ++source) {
     const SourceStatus& status = statuses_[source];
-    auto& [interruption_count, outage_snapshot_id, peer_no_slow_point_time_ms] = source_states_[source];
-    const bool has_outage =
-        was_paused || !status.is_delivering() || interruption_count != status.get_interruption_count();
-    if (interruption_count && has_outage) {
-      for (Stream& stream : streams_) stream.may_have_earlier_peer |= stream.hold_sources.contains(source);
-    }
+    auto& [interruption_count, outage_snapshot_id] = source_states_[source];
+    const bool has_outage = was_paused || incomplete_sources_.contains(source) || !status.is_delivering() ||
+                            interruption_count != status.get_interruption_count();
     // The minimum applies after the clock has been set back.
     outage_snapshot_id = has_outage ? snapshot_id : std::min(outage_snapshot_id, snapshot_id);
     interruption_count = status.is_delivering() ? std::optional(status.get_interruption_count()) : std::nullopt;
@@ -244,26 +210,13 @@ bool FrameAssembler::is_due(std::int64_t snapshot_id, Milliseconds age, const St
           stream.sources, [&](Index source) { return source_states_[source].outage_snapshot_id >= snapshot_id; })) {
     return false;
   }
-  // The other gateway may know a longer interval of a missing point without a hold, and then takes the whole wait.
-  const auto may_peer_wait = [&](Index point) {
-    return model_.point_sources[point] && !frame.slots[entries_[point].slot].has_arrived &&
-           !model_.map.points[point].hold && may_peer_expect_slow_point(*model_.point_sources[point]);
-  };
-  if (age + frame.saved_wait >= timing_.get_last_release_delay() &&
-      (!stream.may_have_earlier_peer || std::ranges::none_of(stream.points, may_peer_wait))) {
-    return true;
-  }
+  if (age + frame.saved_wait >= timing_.get_last_release_delay()) return true;
   if (stream.has_skipped_sensor) return false;
   FrameRank rank = FrameRank::kHeld;
   for (std::size_t slot = 0; slot < stream.points.size(); ++slot) {
     const Index point = stream.points[slot];
     const std::optional<Index> source = model_.point_sources[point];
     if (frame.slots[slot].has_arrived || !source) continue;
-    if (stream.may_have_earlier_peer &&
-        substitutes_.may_lack_value(point, snapshot_id, statuses_[*source].get_interruption_count(),
-                                    source_states_[*source].outage_snapshot_id + timing_.period.count())) {
-      return false;
-    }
     const std::optional<LabelledValue> substitute = substitutes_.find_substitute(point, snapshot_id);
     if (!substitute || substitute->origin != grid::Origin::kHeld) rank = FrameRank::kIncomplete;
   }

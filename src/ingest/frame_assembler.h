@@ -10,10 +10,9 @@
 // arrived. An outage of this gateway says nothing about a point, since the other gateway may have received it. So the
 // snapshots of an outage have the whole wait and the last rank, and a point's missed intervals count from its end.
 //
-// A frame also has the last rank if it may lack a value that the other gateway holds, unless that one has not received
-// the sources for longer. So one gateway always has the ordinary rank. If a sensor's row is invalid, its arrival cannot
-// be observed. The frame then takes the whole wait if the other gateway has a valid row. Otherwise it takes half, which
-// covers a gateway that has just restarted with corrected files, and leaves the other half for delivering the frame.
+// If a sensor's row is invalid, its arrival cannot be observed. The frame then takes the whole wait if the other
+// gateway has a valid row. Otherwise it takes half, which covers a gateway that has just restarted with corrected
+// files, and leaves the other half for delivering the frame.
 
 #include "grid/frame.h"
 #include "ingest/substitutes.h"
@@ -52,13 +51,9 @@ struct StreamFrame {
   std::vector<grid::SensorUpdate> updates;  // not empty
 };
 
-// Two gateways that lose or reach a broker together disagree on that time by less than this.
-inline constexpr std::int64_t kOutageTimeToleranceMs = 500;
-
 // Another gateway that connects to the sources.
 struct Peer {
-  // By the index of each connected source: since when it has received all messages, or 0 if that is unknown.
-  std::map<Index, std::int64_t> complete_from_ms;
+  std::set<Index> connected_sources;
   std::set<std::string> incomplete_streams;  // with an invalid row
 };
 
@@ -81,24 +76,18 @@ class FrameAssembler {
   // Releases the frames that are due. Returns the time at which to call it again.
   std::int64_t release_due_frames(std::int64_t time_ms);
 
-  // Returns the sources of the expected slow points, whose interval is above the period.
-  [[nodiscard]] std::set<Index> find_slow_sources() const;
-  // The other gateway expected no slow point of `source` at `time_ms`.
-  void record_peer_without_slow_point(Index source, std::int64_t time_ms);
-  // Whether the other gateway may have learned a point's interval before this one's start or during its outage.
-  [[nodiscard]] bool may_peer_expect_slow_point(Index source) const;
-  // `peers` are all other running gateways. `complete_from_ms` is this gateway's, for every source.
-  void record_peers(const std::vector<Peer>& peers, const std::map<Index, std::int64_t>& complete_from_ms);
+  // The outages of these sources continue, because another gateway may hold values that this one lacks.
+  void set_incomplete_sources(std::set<Index> sources) { incomplete_sources_ = std::move(sources); }
+  // `peers` are all other running gateways.
+  void record_peers(const std::vector<Peer>& peers);
 
  private:
   struct Stream {
     std::vector<Index> points;      // ascending, so a sensor's points are adjacent
     std::size_t awaited_count = 0;  // of the points with an address
     std::set<Index> sources;
-    std::set<Index> hold_sources;  // of the points with a hold
     bool has_skipped_sensor = false;
     bool has_peer_with_all_sensors = false;
-    bool may_have_earlier_peer = true;  // which has received hold_sources without an interruption for longer
   };
   struct Slot {
     bool is_expected = false;
@@ -124,7 +113,6 @@ class FrameAssembler {
   struct SourceState {
     std::optional<std::uint32_t> interruption_count;  // when it was last seen; empty if it was not delivering
     std::int64_t outage_snapshot_id = 0;              // the newest snapshot whose values may have been lost
-    std::int64_t peer_no_slow_point_time_ms = 0;
   };
 
   void record_outages(std::int64_t time_ms, bool was_paused);
@@ -143,6 +131,7 @@ class FrameAssembler {
   std::vector<Stream> streams_;             // by the catalog's stream index
   std::vector<PointEntry> entries_;         // by point index
   std::vector<SourceState> source_states_;  // by source index
+  std::set<Index> incomplete_sources_;
   std::int64_t first_open_snapshot_id_;
   std::map<std::int64_t, std::vector<PendingFrame>> pending_frames_;  // by snapshot ID, then by stream
 };

@@ -49,6 +49,7 @@ struct Message {
   std::optional<std::chrono::steady_clock::time_point> read_time;  // if another thread read it
   Milliseconds max_delay{};        // how long it may have waited before it was read, beyond the link's latency
   bool is_unsynchronized = false;  // the device states that its clock may be wrong
+  bool is_withheld = false;        // its samples were sent, but this gateway cannot use them
 };
 
 class SourceStatus {

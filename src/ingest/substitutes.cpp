@@ -4,58 +4,168 @@
 #include <ranges>
 
 namespace gridse::ingest {
+namespace {
 
-void Substitutes::record_value(Index point, TimeRange time, std::optional<double> value,
-                               std::uint32_t interruption_count) {
-  auto& records = histories_[point].records;
-  Record record{value, time.latest_ms, time.earliest_ms, interruption_count};
-  if (!records.empty() && record.time_ms < records.back().time_ms && value != records.back().value) {
+// For two states of which either may lack messages. `other` has records.
+bool is_covered(const HoldState& own, const HoldState& other) {
+  if (own.records.empty()) return own.arrival_time_ms == 0 || own.undated_value == other.records.back().value;
+  if (own.is_retained || other.is_retained) return other.records.back().time_ms > own.records.back().time_ms;
+  return other.known_until_ms >= own.arrival_time_ms;
+}
+
+}  // namespace
+
+std::uint32_t Substitutes::get_interruption_count(Index point) const {
+  return statuses_[*model_.point_sources[point]].get_interruption_count();
+}
+
+std::int64_t Substitutes::get_known_until_ms(Index point, const History& history) const {
+  const Continuity& continuity = continuities_[*model_.point_sources[point]];
+  return std::max(history.state.known_until_ms,
+                  history.current_count == continuity.interruption_count ? continuity.range.latest_ms : 0);
+}
+
+void Substitutes::record_value(Index point, HoldRecord record, const Delivery& delivery) {
+  History& history = histories_[point];
+  HoldState& state = history.state;
+  if (delivery.is_retained && history.current_count == get_interruption_count(point)) return;
+  bool is_known = false;
+  if (!state.records.empty()) {
+    const HoldRecord& last = state.records.back();
+    if (!last.value && record.time_ms <= last.time_ms) {
+      // An unchanged value can return after a withdrawal.
+      const bool is_ordered_by_arrival = !delivery.is_retained && !last.has_device_time;
+      record.time_ms = std::max(
+          record.time_ms, delivery.message_time_ms.value_or(is_ordered_by_arrival ? delivery.arrival.latest_ms : 0));
+    }
+    is_known = delivery.is_retained && record.time_ms <= last.time_ms;
+    if (is_known && record.value != last.value) return;
+  }
+  if (state.records.empty() || record.time_ms >= state.records.back().time_ms) {
+    history.confirmable_count = get_interruption_count(point);
+  }
+  if (is_known) return;
+  insert_record(record, state);
+  Continuity& continuity = continuities_[*model_.point_sources[point]];
+  continuity.arrival_time_ms = history.update_time_ms = state.arrival_time_ms = delivery.arrival.latest_ms;
+  state.is_retained = delivery.is_retained;
+  if (delivery.is_retained) return;
+  history.current_count = get_interruption_count(point);
+  state.known_until_ms = delivery.arrival.earliest_ms - kArrivalToleranceMs;
+}
+
+void Substitutes::insert_record(HoldRecord record, HoldState& state) const {
+  auto& records = state.records;
+  if (!records.empty() && record.time_ms < records.back().time_ms && record.value != records.back().value) {
     // Either this value was delayed, or it is the current one and the device's clock was set back.
     records.back().is_replaced = true;
-    if (!value) record.time_ms = records.back().time_ms;
+    if (!record.has_device_time) record.time_ms = records.back().time_ms;
   }
   // A withdrawal that has waited may be from before a snapshot, and the next value may replace its record.
-  for (Record& earlier : records) {
-    if (!value && earlier.time_ms <= record.time_ms)
-      earlier.end_time_ms = std::min(earlier.end_time_ms, time.earliest_ms);
+  for (HoldRecord& earlier : records) {
+    if (!record.value && earlier.time_ms <= record.time_ms) {
+      earlier.end_time_ms = std::min(earlier.end_time_ms, record.confirmation_time_ms);
+    }
   }
-  const auto get_snapshot_index = [this](const Record& entry) {
+  const auto get_snapshot_index = [this](const HoldRecord& entry) {
     return (entry.time_ms + period_.count() - 1) / period_.count();
   };
   const auto entry = std::ranges::lower_bound(records, get_snapshot_index(record), {}, get_snapshot_index);
   if (entry != records.end() && get_snapshot_index(*entry) == get_snapshot_index(record)) {
-    if (record.time_ms == entry->time_ms && value == entry->value) {
+    if (record.time_ms == entry->time_ms && record.value == entry->value) {
       record.confirmation_time_ms = std::max(record.confirmation_time_ms, entry->confirmation_time_ms);
     }
     if (record.time_ms >= entry->time_ms) *entry = record;
-  } else if (records.size() < kRecordCount) {
+  } else if (records.size() < HoldState::kRecordCount) {
     records.insert(entry, record);
   } else if (entry != records.begin()) {
     *std::move(records.begin() + 1, entry, records.begin()) = record;
   }
 }
 
-bool Substitutes::confirm_value(Index point, std::int64_t time_ms, std::uint32_t interruption_count) {
+bool Substitutes::confirm_value(Index point, std::int64_t time_ms, std::int64_t arrival_time_ms) {
   History& history = histories_[point];
   history.heartbeat_time_ms = std::max(history.heartbeat_time_ms, time_ms);
-  if (history.records.empty()) return false;
-  Record& record = history.records.back();
-  if (!record.value || record.is_replaced || record.interruption_count != interruption_count) return false;
+  if (history.state.records.empty() || history.confirmable_count != get_interruption_count(point)) return false;
+  HoldRecord& record = history.state.records.back();
+  if (!record.value || record.is_replaced) return false;
   record.confirmation_time_ms = std::max(record.confirmation_time_ms, time_ms);
+  history.update_time_ms = arrival_time_ms;
   return true;
 }
 
 void Substitutes::end_confirmation(Index point) {
-  if (auto& records = histories_[point].records; !records.empty()) records.back().is_replaced = true;
+  if (auto& records = histories_[point].state.records; !records.empty()) records.back().is_replaced = true;
 }
 
-void Substitutes::record_undated_value(Index point, std::optional<double> value) {
-  if (auto& records = histories_[point].records; !records.empty() && records.back().value != value) records.clear();
+bool Substitutes::record_undated_value(Index point, std::optional<double> value, std::int64_t arrival_time_ms) {
+  History& history = histories_[point];
+  const bool has_records = !history.state.records.empty();
+  if (history.current_count == get_interruption_count(point) ||
+      (has_records && history.state.records.back().value == value)) {
+    return false;
+  }
+  history.state = {.arrival_time_ms = arrival_time_ms, .is_retained = true, .undated_value = value};
+  history.update_time_ms = arrival_time_ms;
+  return has_records;
 }
 
-void Substitutes::discard_interrupted_values(Index point, std::uint32_t interruption_count) {
-  auto& records = histories_[point].records;
-  if (!records.empty() && records.back().interruption_count != interruption_count) records.clear();
+void Substitutes::record_progress(Index source, std::int64_t time_ms) {
+  Continuity& continuity = continuities_[source];
+  if (continuity.interruption_count != statuses_[source].get_interruption_count()) {
+    for (auto& [point, history] : histories_) history.state.known_until_ms = get_known_until_ms(point, history);
+    continuity = {statuses_[source].get_interruption_count(), {time_ms, time_ms}, {0, time_ms}};
+  } else if (time_ms - continuity.range.latest_ms > kArrivalToleranceMs) {
+    continuity.last_outage = {continuity.range.latest_ms, time_ms};
+  }
+  continuity.range.latest_ms = time_ms;
+}
+
+Outage Substitutes::get_last_outage(Index source) const {
+  const Continuity& continuity = continuities_[source];
+  const bool is_interrupted = continuity.interruption_count != statuses_[source].get_interruption_count();
+  if (!is_interrupted && statuses_[source].is_delivering()) return continuity.last_outage;
+  return {is_interrupted ? 0 : continuity.range.latest_ms, kUnboundedTimeMs, continuity.arrival_time_ms};
+}
+
+std::optional<HoldState> Substitutes::find_state(Index point, std::int64_t since_ms) const {
+  const auto entry = histories_.find(point);
+  if (entry == histories_.end() || entry->second.state.arrival_time_ms == 0 ||
+      entry->second.update_time_ms < since_ms) {
+    return std::nullopt;
+  }
+  HoldState state = entry->second.state;
+  state.known_until_ms = get_known_until_ms(point, entry->second);
+  return state;
+}
+
+// The times of two gateways' records cannot order messages that have waited, so the state that is known for longer
+// wins.
+bool Substitutes::merge_state(Index point, const HoldState& state) {
+  History& history = histories_[point];
+  const std::int64_t known_until_ms = get_known_until_ms(point, history);
+  if (state.records.empty()) {
+    return state.arrival_time_ms > std::max(known_until_ms, history.state.arrival_time_ms) &&
+           record_undated_value(point, state.undated_value, state.arrival_time_ms);
+  }
+  const std::uint32_t interruption_count = get_interruption_count(point);
+  const Continuity& continuity = continuities_[*model_.point_sources[point]];
+  const bool was_current = history.current_count == interruption_count;
+  const bool is_current = was_current || (continuity.interruption_count == interruption_count &&
+                                          state.known_until_ms >= continuity.range.earliest_ms);
+  if (was_current && state.is_retained) return false;
+  if (is_current == was_current && !is_covered(history.state, state)) return false;
+  const bool has_same_value =
+      !history.state.records.empty() && history.state.records.back().value == state.records.back().value;
+  history.state = state;
+  history.state.known_until_ms = std::max(known_until_ms, state.known_until_ms);
+  if (is_current) {
+    history.current_count = history.confirmable_count = interruption_count;
+  } else if (!has_same_value) {
+    history.confirmable_count.reset();
+  }
+  confirm_value(point, history.heartbeat_time_ms, history.update_time_ms);
+  return true;
 }
 
 void Substitutes::record_switching(Index point, TimeRange time) {
@@ -77,19 +187,6 @@ void Substitutes::extend_switchings(TimeRange time) {
   }
 }
 
-bool Substitutes::may_lack_value(Index point, std::int64_t snapshot_id, std::uint32_t interruption_count,
-                                 std::int64_t outage_time_ms) const {
-  const std::optional<HoldRule>& hold = model_.map.points[point].hold;
-  if (!hold) return false;
-  std::int64_t missed_time_ms = outage_time_ms;
-  if (const auto entry = histories_.find(point); entry != histories_.end()) {
-    const auto& records = entry->second.records;
-    if (!records.empty() && records.back().interruption_count == interruption_count) return false;
-    missed_time_ms = std::max(missed_time_ms, entry->second.heartbeat_time_ms);
-  }
-  return snapshot_id - missed_time_ms <= hold->age_limit.count();
-}
-
 std::optional<LabelledValue> Substitutes::find_substitute(Index point, std::int64_t snapshot_id) const {
   const std::optional<LabelledValue> held = find_held_value(point, snapshot_id);
   return held ? held : find_pseudo_value(point, snapshot_id);
@@ -106,15 +203,11 @@ std::optional<LabelledValue> Substitutes::find_pseudo_value(Index point, std::in
 std::optional<LabelledValue> Substitutes::find_held_value(Index point_index, std::int64_t snapshot_id) const {
   const auto entry = histories_.find(point_index);
   if (entry == histories_.end() || are_holds_suspended_) return std::nullopt;
-  if (const std::optional<Index> source = model_.point_sources[point_index];
-      source && snapshot_id < first_hold_times_ms_[*source]) {
-    return std::nullopt;
-  }
   const History& history = entry->second;
-  const auto& records = history.records;
-  const auto later_record = std::ranges::upper_bound(records, snapshot_id, {}, &Record::time_ms);
+  const auto& records = history.state.records;
+  const auto later_record = std::ranges::upper_bound(records, snapshot_id, {}, &HoldRecord::time_ms);
   if (later_record == records.begin()) return std::nullopt;
-  const Record& record = *std::prev(later_record);
+  const HoldRecord& record = *std::prev(later_record);
   if (record.end_time_ms <= snapshot_id) return std::nullopt;
   const auto [switching_start_ms, switching_end_ms] = history.last_switching;
   if (record.confirmation_time_ms < history.earlier_switching_time_ms ||

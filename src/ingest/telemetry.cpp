@@ -7,6 +7,7 @@
 
 #include "common/error_context.h"
 #include "grid/network_json.h"
+#include "ingest/hold_replicator.h"
 #include "ingest/peer_report.h"
 #include "ingest/points/row_parser.h"
 #include "ingest/receiver.h"
@@ -14,6 +15,7 @@
 #include "ingest/switch_publisher.h"
 #include "ingest/text.h"
 #include "protocol/gateway/ingest.h"
+#include "protocol/messages.pb.h"
 #include "protocol/reader/reader.h"
 
 namespace gridse::ingest {
@@ -23,7 +25,6 @@ constexpr std::size_t kDefaultGatewayCount = 2;
 constexpr Milliseconds kModelRetryDelay{100};
 constexpr Milliseconds kClockSampleInterval{100};
 constexpr Milliseconds kReportInterval{1000};
-constexpr Milliseconds kRangeInterval{50};
 
 struct SensorSearch {
   SensorCells cells;  // not found yet
@@ -114,6 +115,12 @@ class Telemetry::Implementation {
   [[nodiscard]] bool is_starting() const { return is_starting_; }
   [[nodiscard]] const protocol::TelemetryReport& get_report() const { return report_; }
 
+  void handle_message(const std::string& sender, const protocol::HeldValuesMessage& message) {
+    loop_.post([this, sender, message] {
+      if (replicator_) replicator_->handle_message(sender, message, get_time_ms());
+    });
+  }
+
   void read_status(std::function<void(std::string)> callback) {
     loop_.post([this, callback = std::move(callback)]() mutable {
       main_loop_.post(std::bind_front(std::move(callback),
@@ -132,6 +139,7 @@ class Telemetry::Implementation {
   void run_thread() {
     pthread_setname_np(pthread_self(), "telemetry");
     loop_.run();
+    replicator_.reset();
     receiver_.reset();
   }
 
@@ -155,10 +163,7 @@ class Telemetry::Implementation {
     const std::vector<std::string> gateways = select_gateways(load_telemetry_config(options_.config_path), cluster_);
     if (const auto gateway = std::ranges::find(gateways, options_.gateway_name); gateway != gateways.end()) {
       gateway_index_ = gateway - gateways.begin();
-      main_loop_.post([this, gateways] {
-        std::erase_if(gateways_.nodes, [&](const auto& node) { return std::ranges::count(gateways, node.name) == 0; });
-        load_active_model();
-      });
+      main_loop_.post([this] { load_active_model(); });
     } else {
       post_start_completion();
     }
@@ -266,7 +271,7 @@ class Telemetry::Implementation {
                                           post_early_report});
     receiver_->get_collector().set_holds_suspended(true);
     post_report();
-    if (model_->max_hold.count() > 0) exchange_ranges();
+    start_replicator();
     post_start_completion();
   }
 
@@ -359,41 +364,41 @@ class Telemetry::Implementation {
     protocol::TelemetryReport report = make_telemetry_report(summarize_sources());
     report.set_configuration_error(binding_error_.empty() ? receiver_->get_collector().describe_configuration_error()
                                                           : binding_error_);
-    add_peer_fields(*model_, receiver_->get_collector(), get_time_ms(), report);
+    add_incomplete_streams(*model_, report);
     main_loop_.post([this, report = std::move(report)] { report_ = report; });
-    if (model_->max_hold.count() > 0 || !model_->map.incomplete_streams.empty()) {
-      main_loop_.post([this] { read_peer_reports(protocol::ProbeScope::kCoordinators); });
-    }
+    if (!model_->map.incomplete_streams.empty()) main_loop_.post([this] { read_peer_reports(); });
     loop_.post_after(kReportInterval, [this] { post_report(); });
   }
 
-  // After an outage starts, the other gateway's ranges are needed before the next frame leaves.
-  void exchange_ranges() {
-    protocol::TelemetryReport ranges = make_range_report(*model_, receiver_->get_collector());
-    main_loop_.post([this, ranges = std::move(ranges)] { merge_range_report(ranges, report_); });
-    if (receiver_->get_collector().needs_peer_ranges(get_time_ms())) {
-      main_loop_.post([this] { read_peer_reports(protocol::ProbeScope::kPingsOnly); });
-    }
-    loop_.post_after(kRangeInterval, [this] { exchange_ranges(); });
+  void read_peer_reports() {
+    reader_.status.probe_cluster(cluster_, protocol::ProbeScope::kCoordinators).on_ready([this](const auto& status) {
+      if (status.get_value().reports.empty()) return;
+      std::vector<Peer> peers;
+      for (const auto& [name, report] : status.get_value().reports) {
+        if (name != options_.gateway_name && !report.telemetry().sources().empty()) {
+          peers.push_back(parse_peer_report(*model_, report.telemetry()));
+        }
+      }
+      loop_.post([this, peers = std::move(peers)] { receiver_->get_collector().get_assembler().record_peers(peers); });
+    });
   }
 
-  void read_peer_reports(protocol::ProbeScope scope) {
-    // The coordinators also know a gateway that this one cannot reach.
-    const bool is_relayed = scope == protocol::ProbeScope::kCoordinators;
-    reader_.status.probe_cluster(is_relayed ? cluster_ : gateways_, scope)
-        .on_ready([this, is_relayed](const auto& status) {
-          std::vector<protocol::TelemetryReport> reports;
-          for (const auto& [name, report] : status.get_value().reports) {
-            if (name != options_.gateway_name && !report.telemetry().sources().empty())
-              reports.push_back(report.telemetry());
-          }
-          const bool has_all_peers = is_relayed && !status.get_value().reports.empty();
-          loop_.post([this, reports = std::move(reports), has_all_peers] {
-            for (const protocol::TelemetryReport& report : reports)
-              apply_peer_report(*model_, report, receiver_->get_collector());
-            if (has_all_peers) compare_with_peers(*model_, reports, receiver_->get_collector());
-          });
+  void start_replicator() {
+    std::vector<std::string> peers = select_gateways(model_->config, cluster_);
+    std::erase(peers, options_.gateway_name);
+    replicator_.emplace(
+        *model_, receiver_->get_collector(), peers, [this](const std::string& peer, const auto& message) {
+          protocol::Envelope envelope;
+          *envelope.mutable_held_values() = message;
+          main_loop_.post(
+              [this, peer, envelope = std::move(envelope)] { reader_.environment.send_message(peer, envelope); });
         });
+    run_replicator_tick();
+  }
+
+  void run_replicator_tick() {
+    replicator_->handle_tick(get_time_ms());
+    loop_.post_after(HoldReplicator::kTickInterval, [this] { run_replicator_tick(); });
   }
 
   const TelemetryOptions options_;
@@ -406,7 +411,6 @@ class Telemetry::Implementation {
   net::EventLoop& main_loop_;
   protocol::Ingest& ingest_;
   protocol::Reader& reader_;
-  protocol::ClusterDescription gateways_ = cluster_;  // reduced to those that connect to the sources
   net::Timer clock_timer_;
   net::Timer model_timer_;
   std::optional<SwitchPublisher> switch_publisher_;
@@ -424,6 +428,7 @@ class Telemetry::Implementation {
   std::string binding_error_;
   std::deque<std::function<void()>> log_tasks_;  // the first has run
   std::optional<Receiver> receiver_;
+  std::optional<HoldReplicator> replicator_;
   std::jthread thread_;  // last, so that it is joined first
 };
 
@@ -436,6 +441,10 @@ Telemetry::~Telemetry() = default;
 bool Telemetry::is_starting() const { return implementation_->is_starting(); }
 
 const protocol::TelemetryReport& Telemetry::get_report() const { return implementation_->get_report(); }
+
+void Telemetry::handle_message(const std::string& sender, const protocol::HeldValuesMessage& message) {
+  implementation_->handle_message(sender, message);
+}
 
 void Telemetry::read_status(std::function<void(std::string)> callback) {
   implementation_->read_status(std::move(callback));

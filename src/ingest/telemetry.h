@@ -14,6 +14,7 @@
 #include "protocol/cluster.h"
 
 namespace gridse::protocol {
+class HeldValuesMessage;
 class Ingest;
 class TelemetryReport;
 struct Reader;
@@ -38,6 +39,7 @@ class Telemetry {
             protocol::Ingest& ingest, protocol::Reader& reader);
   ~Telemetry();
 
+  void handle_message(const std::string& sender, const protocol::HeldValuesMessage& message);
   // Whether it is still loading its configuration or the model.
   [[nodiscard]] bool is_starting() const;
   // It is at most a second old.

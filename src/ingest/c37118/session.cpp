@@ -258,6 +258,7 @@ void Session::handle_data(const Frame& frame) {
     } else if (!track_change_bit(pmu.id, block.status, time_us)) {
       status_.increment_counter("withheld_blocks");
       state.withheld_block = WithheldBlock{block, quality, time_ms, is_aligned};
+      if (is_aligned) on_message_({.group = std::to_string(pmu.id), .time_ms = time_ms, .is_withheld = true});
     } else if (is_aligned || block.digital_words != state.digital_words) {
       deliver_block(pmu, block, quality, time_ms, is_aligned);
     }

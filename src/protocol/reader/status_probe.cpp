@@ -34,10 +34,7 @@ std::optional<std::size_t> ClusterStatus::count_workers_per_feeder(const Cluster
 Future<ClusterStatus> StatusProbe::probe_cluster(const ClusterDescription& cluster, ProbeScope scope) {
   if (!probes_.contains(scope)) {
     Probe& probe = probes_[scope] = {environment_.generate_random_number(), cluster.nodes.size()};
-    std::vector parts =
-        scope == ProbeScope::kPingsOnly
-            ? std::vector{ping_nodes(probe, cluster)}
-            : std::vector{request_reports(probe, cluster), read_heads(probe), read_placement_and_retention(probe)};
+    std::vector parts = {request_reports(probe, cluster), read_heads(probe), read_placement_and_retention(probe)};
     if (scope == ProbeScope::kAllNodes) {
       parts.insert(parts.end(), {ping_nodes(probe, cluster), query_stores(probe, cluster)});
     }

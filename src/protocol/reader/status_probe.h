@@ -15,8 +15,6 @@ enum class ProbeScope : std::uint8_t {
   kCoordinators,
   // Also asks every node, which needs a connection to each.
   kAllNodes,
-  // Only pings the nodes, and so fills only ClusterStatus::reports and reachable_nodes.
-  kPingsOnly,
 };
 
 struct ClusterStatus {

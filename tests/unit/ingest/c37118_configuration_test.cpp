@@ -179,6 +179,7 @@ TEST_F(SessionTest, UnsolicitedStreamIsWithheldAfterAGapInItsFrames) {
   EXPECT_THAT(send_data(make_data_body()), ElementsAre("1", "2"));
   elapsed_seconds_ = 64;
   EXPECT_THAT(send_data(make_data_body()), IsEmpty());
+  EXPECT_EQ(withheld_messages_.size(), 2);
   send_configuration();
   EXPECT_THAT(send_data(make_data_body()), ElementsAre("1", "2"));
 }

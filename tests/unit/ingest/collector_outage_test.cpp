@@ -53,49 +53,6 @@ TEST_F(CollectorTest, FrameOfAStalledSourceKeepsTheLastRank) {
   EXPECT_THAT(release_times_, ElementsAre(350, 2350, 4350, 6350, 8350));
 }
 
-TEST_F(CollectorTest, HoldEndsOnlyIfAnotherGatewayWasCompleteThroughTheOutage) {
-  start_collector("hold_s", "mq/t,20,V,60");
-  collector_->handle_progress(kBroker, kSnapshotId - 1100);
-  publish_payload(-1000, "1");
-  collector_->handle_progress(kBroker, kSnapshotId - 900);
-  EXPECT_FALSE(collector_->needs_peer_ranges(kSnapshotId));
-  collector_->get_statuses()[kBroker].mark_disconnected("test");
-  EXPECT_TRUE(collector_->needs_peer_ranges(kSnapshotId));
-  collector_->handle_peer_range(kBroker, {kSnapshotId - 5000, kSnapshotId - 850});
-  collector_->handle_peer_range(kBroker, {kSnapshotId - 500, kSnapshotId});
-  advance_time(1000);
-  collector_->handle_peer_range(kBroker, {kSnapshotId - 5000, kSnapshotId});
-  advance_time(3000);
-  EXPECT_THAT(frames_, ElementsAre(Key(0)));
-}
-
-TEST_F(CollectorTest, HoldEndsEvenIfItIsOlderThanTheOtherGatewaysRange) {
-  start_collector("hold_s", "mq/t,20,V,60");
-  publish_payload(-1400, "1");
-  collector_->handle_progress(kBroker, kSnapshotId - 900);
-  collector_->get_statuses()[kBroker].mark_disconnected("test");
-  advance_time(1000);
-  collector_->handle_peer_range(kBroker, {kSnapshotId - 1000, kSnapshotId + 1000});
-  advance_time(3000);
-  EXPECT_THAT(frames_, ElementsAre(Key(0)));
-}
-
-TEST_F(CollectorTest, StalledSourceHoldsNothingWhileAnotherGatewayIsAhead) {
-  start_collector("hold_s", "mq/t,20,V,60");
-  publish_payload(-1000, "1");
-  collector_->handle_progress(kBroker, kSnapshotId - 900);
-  collector_->get_statuses()[kBroker].set_stalled(true);
-  EXPECT_TRUE(collector_->needs_peer_ranges(kSnapshotId));
-  collector_->handle_peer_range(kBroker, {kSnapshotId - 5000, kSnapshotId - 850});
-  advance_time(1000);
-  collector_->handle_peer_range(kBroker, {kSnapshotId - 5000, kSnapshotId + 1000});
-  advance_time(3000);
-  collector_->get_statuses()[kBroker].set_stalled(false);
-  collector_->handle_progress(kBroker, kSnapshotId + 3000);
-  advance_time(5000);
-  EXPECT_THAT(frames_, ElementsAre(Key(0), Key(4000)));
-}
-
 TEST_F(CollectorTest, SwitchingEndsAHoldFromItsTimeUntilTheNextValue) {
   start_collector("hold_s", "mq/t,23,A,60");
   publish_payload(-1000, "1");
@@ -265,6 +222,12 @@ TEST_F(FetchedStateTest, DoesNotRevertAnEventOfTheSameSecond) {
 TEST_F(FetchedStateTest, DoesNotRefuteAnEventWithAnOlderTime) {
   publish_status(kClosed);
   publish_status(R"({"s": 0, "ts": 1799999989})");
+  EXPECT_FALSE(fetch_after_gap(kClosed));
+}
+
+TEST_F(FetchedStateTest, DoesNotRefuteALaterBadQuality) {
+  publish_status(kClosed);
+  publish_status(R"({"s": 1, "ts": 1799999991, "quality": "invalid"})");
   EXPECT_FALSE(fetch_after_gap(kClosed));
 }
 

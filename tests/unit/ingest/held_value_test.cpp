@@ -37,58 +37,6 @@ TEST_F(CollectorTest, InvalidValueForTheSnapshotIsNotReplacedByAHeldOne) {
   EXPECT_TRUE(frames_.empty());
 }
 
-TEST_F(CollectorTest, RestartedGatewayHasTheLastRankWhileAnotherMayHoldAValue) {
-  start_collector("hold_s", "mq/t#u,20,V\nmq/t#p,1022,W,9");
-  for (std::int64_t time_ms = 0; time_ms <= 10'000; time_ms += 2000) publish_payload(time_ms + 10, R"({"u": 1})");
-  advance_time(11'000);
-  EXPECT_THAT(release_times_, ElementsAre(350, 2350, 4350, 6075, 8075, 10'050));
-}
-
-TEST_F(CollectorTest, RestartedGatewayTakesTheWholeWaitWhileAnotherMayExpectASlowPoint) {
-  start_collector("hold_s", "mq/t#u,20,V\nmq/t#p,1022,W,60\nmq/t#i,23,A");
-  for (std::int64_t time_ms = 0; time_ms <= 10'000; time_ms += 2000) publish_payload(time_ms + 10, R"({"u": 1})");
-  advance_time(11'000);
-  EXPECT_EQ(release_times_.back(), 10'350);
-}
-
-TEST_F(CollectorTest, StoppedPointIsNotAwaitedOnceAnotherGatewayReportsNoSlowPoint) {
-  start_collector("hold_s", "mq/t#u,20,V\nmq/t#p,1022,W,60\nmq/t#i,23,A");
-  FrameAssembler& assembler = collector_->get_assembler();
-  for (std::int64_t time_ms = 0; time_ms <= 6000; time_ms += 2000) {
-    // This report may be from before the end of the outage.
-    assembler.record_peer_without_slow_point(kBroker, kSnapshotId - 1600);
-    publish_payload(time_ms + 10, R"({"u": 1})");
-  }
-  advance_time(7000);
-  assembler.record_peer_without_slow_point(kPhasorSource, kSnapshotId + 7000);
-  EXPECT_TRUE(assembler.may_peer_expect_slow_point(kBroker));
-  assembler.record_peer_without_slow_point(kBroker, kSnapshotId + 7000);
-  EXPECT_FALSE(assembler.may_peer_expect_slow_point(kBroker));
-  publish_payload(8010, R"({"u": 1})");
-  advance_time(9000);
-  EXPECT_THAT(release_times_, ElementsAre(350, 2350, 4350, 6350, 8075));
-}
-
-TEST_F(CollectorTest, SourceIsSlowWhileAPointWithALongIntervalIsExpected) {
-  start_collector("", "mq/t,20,V");
-  publish_payload(0, "1");
-  EXPECT_TRUE(collector_->get_assembler().find_slow_sources().empty());
-  publish_payload(4000, "1");
-  advance_time(15'000);
-  EXPECT_THAT(collector_->get_assembler().find_slow_sources(), ElementsAre(kBroker));
-  advance_time(17'000);
-  EXPECT_TRUE(collector_->get_assembler().find_slow_sources().empty());
-}
-
-TEST_F(CollectorTest, HeldValueFromBeforeAnOutageHasTheLastRank) {
-  start_collector("hold_s", "mq/t,20,V,60");
-  publish_payload(-1000, "1");
-  collector_->get_statuses()[kBroker].mark_interrupted();
-  publish_payload(5000, "2");
-  advance_time(7000);
-  EXPECT_THAT(release_times_, ElementsAre(350, 2350, 4350, 6300));
-}
-
 TEST_F(CollectorTest, RetainedValueWithoutATimeEndsTheHoldOfAnother) {
   start_collector("hold_s", "mq/t,20,V,60");
   publish_payload(-1000, "1");
@@ -106,6 +54,50 @@ TEST_F(CollectorTest, KeepsWaitingForAPointWhoseValuesAreLate) {
     publish_payload(time_ms + 1000, "1", time_ms);
   }
   EXPECT_EQ(release_times_.back(), 10'325);
+}
+
+TEST_F(CollectorTest, KeepsWaitingForAPmuWhoseBlocksAreWithheld) {
+  start_collector("", "pdc/1#V,20,V\nmq/t,1022,W");
+  for (std::int64_t time_ms = 0; time_ms <= 10'000; time_ms += 2000) {
+    publish_payload(time_ms, "1");
+    collector_->handle_message(kPhasorSource, {.group = "1", .time_ms = kSnapshotId + time_ms, .is_withheld = true},
+                               kSnapshotId + time_ms);
+  }
+  advance_time(11'000);
+  EXPECT_EQ(release_times_.back(), 10'325);
+}
+
+TEST_F(CollectorTest, ValueWithTheTimeOfItsLastChangeReturnsAfterAWithdrawal) {
+  start_collector("hold_s,on_change", "mq/t#u.v,20,V,60,yes");
+  constexpr std::string_view kValue = R"({"u": {"v": 1, "t": 1799999990}})";
+  publish_payload(-1000, kValue, -1000);
+  publish_payload(1000, "offline");
+  publish_payload(1100, kValue, 900);
+  publish_payload(3000, kValue, 3000);
+  publish_payload(5000, "offline");
+  publish_payload(7000, kValue);
+  advance_time(9000);
+  EXPECT_THAT(frames_, ElementsAre(testing::Key(0), testing::Key(4000), testing::Key(8000)));
+}
+
+TEST_F(CollectorTest, OlderInvalidSampleDoesNotEndANewerHold) {
+  start_collector("hold_s", "mq/t,20,V,60");
+  publish_payload(-1000, "1", -1000);
+  publish_payload(-900, "null", -3'600'000);
+  publish_payload(1000, "2", 1200);
+  publish_payload(1100, "null");
+  advance_time(3000);
+  EXPECT_THAT(frames_, ElementsAre(testing::Key(0)));
+}
+
+TEST_F(CollectorTest, RetainedValueDoesNotUndoItsSuccessorAfterAGap) {
+  start_collector("hold_s", "mq/t,20,V,60");
+  publish_payload(-1000, "1", -1000);
+  publish_payload(-900, "null", -1000);
+  collector_->get_statuses()[kBroker].mark_interrupted();
+  publish_payload(-800, "1", -1000, /*is_retained=*/true);
+  advance_time(1000);
+  EXPECT_TRUE(frames_.empty());
 }
 
 TEST_F(CollectorTest, OlderDifferentValueEndsTheConfirmation) {

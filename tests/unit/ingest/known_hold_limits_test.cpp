@@ -20,14 +20,15 @@ TEST_F(KnownHoldLimitTest, RetainedValueFromBeforeAnUnloggedReclosingIsNotHeld) 
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(frames_.empty()), "frames_");
 }
 
-// Only the other gateway receives the withdrawal at -700 ms. It sends no frame, and its report follows the snapshot.
-TEST_F(KnownHoldLimitTest, WithdrawnValueIsNotHeldBeforeTheOtherGatewaysReport) {
+// Only the other gateway receives the withdrawal at -700 ms. It sends no frame, and its answer follows the snapshot.
+TEST_F(KnownHoldLimitTest, WithdrawnValueIsNotHeldBeforeTheOtherGatewaysAnswer) {
   start_collector("hold_s", "mq/t,20,V,60");
   publish_payload(-1000, "1");
   collector_->handle_progress(kBroker, kSnapshotId - 900);
   collector_->get_statuses()[kBroker].set_stalled(true);
   advance_time(500);
-  collector_->handle_peer_range(kBroker, {kSnapshotId - 5000, kSnapshotId});
+  collector_->merge_hold_state(0, {{{std::nullopt, kSnapshotId - 700}}, kSnapshotId - 700, kSnapshotId},
+                               kSnapshotId + 500);
   advance_time(3000);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(frames_.contains(0)), "frames_");
 }

@@ -12,7 +12,7 @@ class SessionTest : public testing::Test {
   void start_session() {
     session_.emplace(
         options_, Milliseconds(2000), status_, [this](Command command) { commands_.push_back(command); },
-        [this](const Message& message) { messages_.push_back(message); });
+        [this](const Message& message) { (message.is_withheld ? withheld_messages_ : messages_).push_back(message); });
   }
 
   void send_configuration(const Configuration& configuration = make_configuration()) {
@@ -42,6 +42,7 @@ class SessionTest : public testing::Test {
   SourceStatus status_{"test"};
   std::vector<Command> commands_;
   std::vector<Message> messages_;
+  std::vector<Message> withheld_messages_;
   std::optional<Session> session_;
 };
 

@@ -1,0 +1,162 @@
+#include "ingest/hold_replicator.h"
+
+#include <fmt/format.h>
+
+#include "common/digest.h"
+#include "protocol/timeouts.h"
+
+namespace gridse::ingest {
+namespace {
+
+using protocol::HeldPoint;
+using protocol::HeldValuesMessage;
+
+constexpr Milliseconds kResendInterval = 10 * HoldReplicator::kTickInterval;
+constexpr std::size_t kRowDigestSize = 12;
+
+// A value from a row that has since been corrected must not be copied.
+std::string compute_row_digest(const Point& point) {
+  const PointEncoding& encoding = point.get_encoding();
+  return compute_digest(fmt::format("{:?} {} {} {} {} {} {:?} {:?} {:?}", format_point_address(*point.address),
+                                    point.element_id, static_cast<int>(point.kind), point.scale, point.is_inverted,
+                                    point.angle_offset, encoding.quality_key, format_value_set(encoding.good_values),
+                                    encoding.time_key))
+      .substr(0, kRowDigestSize);
+}
+
+HeldPoint encode_state(const HoldState& state, const std::string& row_digest) {
+  HeldPoint point;
+  point.set_row_digest(row_digest);
+  for (const HoldRecord& record : state.records) {
+    HeldPoint::Record& entry = *point.add_records();
+    if (record.value) entry.set_value(*record.value);
+    entry.set_time_ms(record.time_ms);
+    entry.set_confirmation_time_ms(record.confirmation_time_ms);
+    entry.set_has_device_time(record.has_device_time);
+    entry.set_is_replaced(record.is_replaced);
+    entry.set_end_time_ms(record.end_time_ms);
+  }
+  point.set_arrival_time_ms(state.arrival_time_ms);
+  point.set_known_until_ms(state.known_until_ms);
+  point.set_is_retained(state.is_retained);
+  if (state.undated_value) point.set_undated_value(*state.undated_value);
+  return point;
+}
+
+HoldState decode_state(const HeldPoint& point) {
+  HoldState state{{}, point.arrival_time_ms(), point.known_until_ms(), point.is_retained()};
+  if (point.has_undated_value()) state.undated_value = point.undated_value();
+  for (const HeldPoint::Record& entry : point.records()) {
+    state.records.push_back({entry.has_value() ? std::optional(entry.value()) : std::nullopt, entry.time_ms(),
+                             entry.confirmation_time_ms(), entry.has_device_time(), entry.is_replaced(),
+                             entry.end_time_ms()});
+  }
+  return state;
+}
+
+}  // namespace
+
+HoldReplicator::HoldReplicator(const TelemetryModel& model, Collector& collector, const std::vector<std::string>& peers,
+                               MessageSender send_message, int page_size)
+    : model_(model), collector_(collector), send_message_(std::move(send_message)), page_size_(page_size) {
+  for (Index point = 0; point < model.map.points.size(); ++point) {
+    const std::optional<Index> source = model.point_sources[point];
+    if (!source || !model.map.points[point].hold) continue;
+    auto& points = points_by_source_[model.config.sources[*source].name];
+    if (points.empty()) {
+      for (const std::string& peer : peers) transfers_.push_back({peer, *source});
+    }
+    points_by_digest_[points.emplace_back(point, compute_row_digest(model.map.points[point])).second] = point;
+  }
+}
+
+void HoldReplicator::handle_tick(std::int64_t time_ms) {
+  std::set<Index> incomplete_sources;
+  for (Transfer& transfer : transfers_) {
+    record_outage(transfer);
+    if (!transfer.missing_since_ms) continue;
+    send_request(transfer, time_ms);
+    if (!transfer.has_full_pass && transfer.reply_delay < protocol::kFailureTimeout)
+      incomplete_sources.insert(transfer.source);
+  }
+  collector_.get_assembler().set_incomplete_sources(std::move(incomplete_sources));
+}
+
+void HoldReplicator::record_outage(Transfer& transfer) {
+  const Outage outage = collector_.get_substitutes().get_last_outage(transfer.source);
+  if (std::exchange(transfer.outage, outage) == outage) return;
+  const std::int64_t since_ms = std::max<std::int64_t>(outage.start_time_ms - kArrivalToleranceMs, 0);
+  transfer.missing_since_ms = std::min(transfer.missing_since_ms.value_or(since_ms), since_ms);
+  transfer.needs_full_pass = true;
+  transfer.has_full_pass = false;
+}
+
+void HoldReplicator::send_request(Transfer& transfer, std::int64_t time_ms) {
+  if (transfer.reply_delay) {
+    *transfer.reply_delay += kTickInterval;
+  } else {
+    transfer.reply_delay = Milliseconds(0);
+    transfer.request.set_source(model_.config.sources[transfer.source].name);
+    // The time keeps it above those of this gateway's previous run.
+    transfer.request.set_request_id(std::max<std::uint64_t>(transfer.request.request_id() + 1, time_ms));
+    if (transfer.request.request().cursor() == 0) {
+      transfer.is_full_pass = std::exchange(transfer.needs_full_pass, false);
+      transfer.request.mutable_request()->set_since_ms(
+          transfer.is_full_pass ? *transfer.missing_since_ms : std::max<std::int64_t>(transfer.peer_progress_ms, 1));
+    }
+  }
+  if (*transfer.reply_delay % kResendInterval == Milliseconds(0)) send_message_(transfer.peer, transfer.request);
+}
+
+void HoldReplicator::handle_message(const std::string& sender, const HeldValuesMessage& message, std::int64_t time_ms) {
+  if (message.has_request()) send_message_(sender, make_reply(message));
+  for (Transfer& transfer : transfers_) {
+    if (message.has_reply() && transfer.reply_delay && transfer.peer == sender &&
+        transfer.request.source() == message.source() && transfer.request.request_id() == message.request_id()) {
+      handle_reply(transfer, message.reply(), time_ms);
+    }
+  }
+}
+
+HeldValuesMessage HoldReplicator::make_reply(const HeldValuesMessage& message) const {
+  HeldValuesMessage answer = message;
+  protocol::HeldValuesReply& reply = *answer.mutable_reply();
+  const auto entry = points_by_source_.find(message.source());
+  if (entry == points_by_source_.end()) {
+    reply.set_progress_time_ms(kUnboundedTimeMs);
+    return answer;
+  }
+  const auto& points = entry->second;
+  const Substitutes& substitutes = collector_.get_substitutes();
+  reply.set_progress_time_ms(substitutes.get_progress_time_ms(*model_.point_sources[points.front().first]));
+  std::size_t cursor = message.request().cursor();
+  for (; cursor < points.size() && reply.points_size() < page_size_; ++cursor) {
+    const auto& [point, row_digest] = points[cursor];
+    if (const auto state = substitutes.find_state(point, message.request().since_ms())) {
+      *reply.add_points() = encode_state(*state, row_digest);
+    }
+  }
+  reply.set_next_cursor(cursor < points.size() ? cursor : 0);
+  return answer;
+}
+
+void HoldReplicator::handle_reply(Transfer& transfer, const protocol::HeldValuesReply& reply, std::int64_t time_ms) {
+  for (const HeldPoint& point : reply.points()) {
+    const auto entry = points_by_digest_.find(point.row_digest());
+    if (entry != points_by_digest_.end()) collector_.merge_hold_state(entry->second, decode_state(point), time_ms);
+  }
+  transfer.reply_delay.reset();
+  if (transfer.request.request().cursor() == 0) transfer.peer_progress_ms = reply.progress_time_ms();
+  transfer.request.mutable_request()->set_cursor(reply.next_cursor());
+  record_outage(transfer);
+  if (reply.next_cursor() != 0 || transfer.needs_full_pass) return;
+  transfer.has_full_pass = true;
+  if (transfer.peer_progress_ms < transfer.outage->end_time_ms) return;
+  if (transfer.is_full_pass) {
+    transfer.missing_since_ms.reset();
+  } else {
+    transfer.needs_full_pass = true;
+  }
+}
+
+}  // namespace gridse::ingest

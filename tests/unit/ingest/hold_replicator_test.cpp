@@ -1,0 +1,225 @@
+// Two gateways with random faults. The oracle is the list of the published messages, and of who has received them.
+
+#include "ingest/hold_replicator.h"
+
+#include <deque>
+#include <random>
+
+#include "unit/ingest/collector_fixture.h"
+
+namespace gridse::ingest {
+namespace {
+
+constexpr std::int64_t kTickMs = HoldReplicator::kTickInterval.count();
+constexpr Timing kTiming{Milliseconds(2000), Milliseconds(912), Milliseconds(950)};
+// The first has no time, the second has one and is sometimes retained, and the third is retained without a time.
+constexpr std::array<Id, 3> kSensorIds = {20, 23, 1022};
+constexpr std::string_view kPointMap = "address,sensor,unit,hold_s\nmq/20,20,V,900\nmq/23,23,A,900\nmq/1022,1022,W,900";
+
+enum class Fault : std::uint8_t { kNone, kStall, kDisconnect, kCrash };
+
+using Values = std::map<Id, double>;
+
+struct Gateway {
+  TelemetryModel model = make_sample_model(kPointMap);
+  std::optional<Collector> collector;
+  std::optional<HoldReplicator> replicator;
+  Fault fault = Fault::kNone;
+  std::int64_t latency_ms = 0;
+  std::int64_t progress_time_ms = 0;
+  std::deque<std::pair<std::int64_t, Message>> backlog;  // with the times of publication
+  std::vector<protocol::HeldValuesMessage> inbox;
+  std::map<std::int64_t, Values> frames;
+  Milliseconds release_delay{};  // of the last frame
+};
+
+class HoldSimulation {
+ public:
+  std::array<Gateway, 2> gateways;
+  std::int64_t time_ms = kSnapshotId;
+  int message_count = 0;  // between the gateways
+
+  void publish_payload(Id sensor_id, const std::string& payload, bool is_retained = false) {
+    Message message = mqtt::decode_payload(payload);
+    message.group = std::to_string(sensor_id);
+    if (sensor_id == kSensorIds[1]) message.time_ms = time_ms;
+    for (Gateway& gateway : gateways) gateway.backlog.emplace_back(time_ms, message);
+    message.is_retained = true;
+    if (is_retained) retained_messages_[sensor_id] = message;
+  }
+
+  void advance_time(std::int64_t duration_ms) {
+    for (const std::int64_t end_time_ms = time_ms + duration_ms; time_ms < end_time_ms; time_ms += kTickMs) {
+      run_tick(gateways[0], gateways[1]);
+      run_tick(gateways[1], gateways[0]);
+    }
+  }
+
+  // Returns the values of the newest snapshot whose wait is over.
+  Values get_values(std::size_t index) {
+    return gateways.at(index).frames[kTiming.get_next_snapshot_id(time_ms - 3000)];
+  }
+
+ private:
+  void start_gateway(Gateway& gateway, Gateway& peer) {
+    const auto on_frame = [this, &gateway](const StreamFrame& frame) {
+      for (const auto& update : frame.updates)
+        gateway.frames[frame.snapshot_id][update.id] = *update.phases[0].measured[0];
+      gateway.release_delay = Milliseconds(release_time_ms_ - frame.snapshot_id);
+    };
+    gateway.collector.emplace(gateway.model, kTiming, time_ms, Collector::Handlers{on_frame});
+    const auto send_message = [this, &peer](const std::string&, const auto& message) {
+      peer.inbox.push_back(message);
+      ++message_count;
+    };
+    gateway.replicator.emplace(gateway.model, *gateway.collector, std::vector<std::string>{"peer"}, send_message,
+                               /*page_size=*/2);
+  }
+
+  void run_tick(Gateway& gateway, Gateway& peer) {
+    const auto messages = std::exchange(gateway.inbox, {});
+    if (gateway.fault == Fault::kCrash) {
+      gateway.replicator.reset();
+      return;
+    }
+    if (!gateway.replicator) start_gateway(gateway, peer);
+    deliver_messages(gateway);
+    for (const auto& message : messages) gateway.replicator->handle_message("peer", message, time_ms);
+    gateway.replicator->handle_tick(time_ms);
+    for (release_time_ms_ = time_ms; release_time_ms_ < time_ms + kTickMs;) {
+      release_time_ms_ = gateway.collector->release_due_frames(release_time_ms_);
+    }
+  }
+
+  void deliver_messages(Gateway& gateway) {
+    SourceStatus& status = gateway.collector->get_statuses()[kBroker];
+    if (gateway.fault == Fault::kDisconnect) status.mark_disconnected("test");
+    status.set_stalled(gateway.fault == Fault::kStall && time_ms - gateway.latency_ms - gateway.progress_time_ms > 500);
+    if (gateway.fault != Fault::kNone) return;
+    if (!status.is_connected()) {
+      gateway.backlog.clear();
+      for (const auto& [id, message] : retained_messages_) gateway.collector->handle_message(kBroker, message, time_ms);
+      status.mark_connected();
+      gateway.progress_time_ms = time_ms + 1;
+    }
+    for (; !gateway.backlog.empty() && gateway.backlog.front().first + gateway.latency_ms <= time_ms;
+         gateway.backlog.pop_front()) {
+      Message& message = gateway.backlog.front().second;
+      const std::int64_t lag_ms = time_ms - gateway.latency_ms - gateway.progress_time_ms;
+      message.max_delay = Milliseconds(lag_ms > 3 * kTickMs ? lag_ms : 0);
+      gateway.collector->handle_message(kBroker, message, time_ms);
+    }
+    gateway.progress_time_ms = std::max(gateway.progress_time_ms, time_ms - gateway.latency_ms);
+    gateway.collector->handle_progress(kBroker, gateway.progress_time_ms);
+  }
+
+  std::map<Id, Message> retained_messages_;
+  std::int64_t release_time_ms_ = 0;
+};
+
+// Each step starts 1 s before a snapshot, changes the faults, publishes messages, and checks that snapshot's frames.
+class RandomHoldRun {
+ public:
+  explicit RandomHoldRun(unsigned seed) : random_(seed) {
+    simulation_.gateways[0].latency_ms = seed % 3 * kTickMs;
+    simulation_.advance_time(3000);
+  }
+
+  void run_step() {
+    auto& gateways = simulation_.gateways;
+    const std::size_t index = random_() % 2;
+    Fault& fault = gateways.at(index).fault;
+    fault = fault == Fault::kNone || random_() % 4 == 0 ? static_cast<Fault>(random_() % 4) : Fault::kNone;
+    if (fault == Fault::kCrash && gateways.at(1 - index).fault == Fault::kCrash) fault = Fault::kDisconnect;
+    // So one gateway always knows the last message.
+    const bool has_receiver = std::ranges::count(gateways, Fault::kNone, &Gateway::fault) > 0;
+    for (int tick = 0; tick < 40; ++tick) {
+      if (has_receiver && tick > 0 && tick < 15 && random_() % 8 == 0) publish_value();
+      simulation_.advance_time(kTickMs);
+    }
+    for (std::size_t checked = 0; checked < 2; ++checked) {
+      if (gateways.at(checked).fault == Fault::kCrash) continue;
+      ASSERT_EQ(simulation_.get_values(checked), expected_values_) << "gateway " << checked;
+    }
+  }
+
+ private:
+  void publish_value() {
+    const Id sensor_id = kSensorIds.at(random_() % kSensorIds.size());
+    const bool is_withdrawn = random_() % 4 == 0;
+    expected_values_[sensor_id] = ++value_;
+    if (is_withdrawn) expected_values_.erase(sensor_id);
+    const bool is_retained = sensor_id == kSensorIds[2] || (sensor_id == kSensorIds[1] && random_() % 2 == 0);
+    simulation_.publish_payload(sensor_id, is_withdrawn ? "null" : std::to_string(value_), is_retained);
+  }
+
+  std::mt19937 random_;
+  HoldSimulation simulation_;
+  Values expected_values_;
+  int value_ = 0;
+};
+
+TEST(HoldReplicatorTest, EveryRunningGatewayHoldsExactlyTheLastValues) {
+  for (unsigned seed = 0; seed < 300; ++seed) {
+    RandomHoldRun run(seed);
+    for (int step = 0; step < 40; ++step) {
+      ASSERT_NO_FATAL_FAILURE(run.run_step()) << "seed " << seed << ", step " << step;
+    }
+  }
+}
+
+TEST(HoldReplicatorTest, SendsNothingWithoutAnOutage) {
+  HoldSimulation simulation;
+  simulation.advance_time(3000);
+  simulation.message_count = 0;
+  simulation.publish_payload(20, "1");
+  simulation.advance_time(4000);
+  EXPECT_EQ(simulation.message_count, 0);
+}
+
+TEST(HoldReplicatorTest, FramesHaveTheLastRankUntilThePeerAnswersOrCountsAsFailed) {
+  for (const Fault fault : {Fault::kNone, Fault::kCrash}) {
+    HoldSimulation simulation;
+    simulation.time_ms += 1000;
+    simulation.gateways[1].fault = fault;
+    simulation.publish_payload(23, "1", /*is_retained=*/true);
+    for (const bool is_waiting : {fault == Fault::kCrash, false}) {
+      simulation.advance_time(2000);
+      EXPECT_EQ(simulation.gateways[0].release_delay,
+                kTiming.get_release_delay(is_waiting ? FrameRank::kDisconnected : FrameRank::kIncomplete));
+    }
+  }
+}
+
+TEST(HoldReplicatorTest, ValueOfAChangedRowIsNotCopied) {
+  HoldSimulation simulation;
+  simulation.gateways[1].model = make_sample_model("address,sensor,unit,hold_s\nmq/23,23,A,600\nmq/20,20,kV,900");
+  simulation.gateways[1].fault = Fault::kDisconnect;
+  simulation.advance_time(1000);
+  for (const Id sensor_id : kSensorIds) simulation.publish_payload(sensor_id, "1");
+  simulation.advance_time(2000);
+  EXPECT_EQ(simulation.get_values(1), (Values{{23, 1}}));
+}
+
+TEST(HoldReplicatorTest, HeartbeatsConfirmAValueUntilBothGatewaysHaveAnOutageAtOnce) {
+  HoldSimulation simulation;
+  for (Gateway& gateway : simulation.gateways)
+    gateway.model = make_sample_model("address,sensor,unit,hold_s,on_change\nmq/20,20,V,3,yes");
+  simulation.advance_time(1000);
+  simulation.publish_payload(20, "1");
+  const auto run_faults = [&](Fault first, Fault second) {
+    for (int period = 0; period < 5; ++period) {
+      simulation.gateways[0].fault = period < 2 ? first : Fault::kNone;
+      simulation.gateways[1].fault = period < 2 ? second : Fault::kNone;
+      simulation.publish_payload(20, "{}");
+      simulation.advance_time(2000);
+    }
+    return simulation.get_values(0).size() + simulation.get_values(1).size();
+  };
+  EXPECT_EQ(run_faults(Fault::kCrash, Fault::kNone), 2);
+  EXPECT_EQ(run_faults(Fault::kNone, Fault::kDisconnect), 2);
+  EXPECT_EQ(run_faults(Fault::kDisconnect, Fault::kDisconnect), 0);
+}
+
+}  // namespace
+}  // namespace gridse::ingest
