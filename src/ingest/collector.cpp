@@ -524,8 +524,8 @@ void Collector::add_measurement(const Arrival& arrival, const Match& match) {
     if (arrival.message_time_ms && point.get_encoding().time_key.empty()) {
       delivery.message_time_ms = std::min(*arrival.message_time_ms, arrival.time_ms);
     }
-    substitutes_.record_value(
-        match.point, {match.get_number(), time.latest_ms, time.earliest_ms, match.time_ms.has_value()}, delivery);
+    const HoldRecord record{match.get_number(), time.latest_ms, time.earliest_ms, match.time_ms.has_value()};
+    if (!substitutes_.record_value(match.point, record, delivery)) return;
   }
   const auto* options = std::get_if<mqtt::ClientOptions>(&model_.config.sources[source].options);
   const std::int64_t snapshot_id = timing_.get_next_snapshot_id(time_ms - timing_.period.count() / 2);

@@ -25,10 +25,10 @@ std::int64_t Substitutes::get_known_until_ms(Index point, const History& history
                   history.current_count == continuity.interruption_count ? continuity.range.latest_ms : 0);
 }
 
-void Substitutes::record_value(Index point, HoldRecord record, const Delivery& delivery) {
+bool Substitutes::record_value(Index point, HoldRecord record, const Delivery& delivery) {
   History& history = histories_[point];
   HoldState& state = history.state;
-  if (delivery.is_retained && history.current_count == get_interruption_count(point)) return;
+  if (delivery.is_retained && history.current_count == get_interruption_count(point)) return false;
   bool is_known = false;
   if (!state.records.empty()) {
     const HoldRecord& last = state.records.back();
@@ -39,19 +39,20 @@ void Substitutes::record_value(Index point, HoldRecord record, const Delivery& d
           record.time_ms, delivery.message_time_ms.value_or(is_ordered_by_arrival ? delivery.arrival.latest_ms : 0));
     }
     is_known = delivery.is_retained && record.time_ms <= last.time_ms;
-    if (is_known && record.value != last.value) return;
+    if (is_known && record.value != last.value) return false;
   }
   if (state.records.empty() || record.time_ms >= state.records.back().time_ms) {
     history.confirmable_count = get_interruption_count(point);
   }
-  if (is_known) return;
+  if (is_known) return true;
   insert_record(record, state);
   Continuity& continuity = continuities_[*model_.point_sources[point]];
   continuity.arrival_time_ms = history.update_time_ms = state.arrival_time_ms = delivery.arrival.latest_ms;
   state.is_retained = delivery.is_retained;
-  if (delivery.is_retained) return;
+  if (delivery.is_retained) return true;
   history.current_count = get_interruption_count(point);
   state.known_until_ms = delivery.arrival.earliest_ms - kArrivalToleranceMs;
+  return true;
 }
 
 void Substitutes::insert_record(HoldRecord record, HoldState& state) const {

@@ -70,8 +70,9 @@ class Substitutes {
   Substitutes(const TelemetryModel& model, const std::vector<SourceStatus>& statuses, Milliseconds period)
       : model_(model), statuses_(statuses), period_(period), continuities_(model.config.sources.size()) {}
 
-  // Of two values with the same time, the later arrival stands unless it is retained.
-  void record_value(Index point, HoldRecord record, const Delivery& delivery);
+  // Of two values with the same time, the later arrival stands unless it is retained. Returns false for a retained
+  // value that a known message has superseded.
+  bool record_value(Index point, HoldRecord record, const Delivery& delivery);
   // States that the point's value has not changed up to `time_ms`. Has no effect if its source was interrupted since
   // the value arrived, because the message with a change may be lost. Returns whether it had an effect.
   bool confirm_value(Index point, std::int64_t time_ms, std::int64_t arrival_time_ms);

@@ -108,7 +108,7 @@ std::optional<std::string> Session::handle_tick() {
   }
   // Some devices answer only while they are stopped, and some ignore two commands that arrive together. So the stop
   // command is sent between two requests.
-  if (!is_configuration_valid_ && request_delay_ > Milliseconds(0)) send_command_(Command::kStop);
+  if (!is_configuration_valid_ && request_delay_ > Milliseconds(0) && may_stop_stream()) send_command_(Command::kStop);
   if (needs_configuration_) {
     request_configuration();
   } else if (-request_delay_ >= options_.timeout &&
@@ -125,6 +125,12 @@ std::optional<std::string> Session::handle_tick() {
   }
   return fmt::format("no valid configuration for {} ms; a device ignores commands unless stream_id ({}) is its IDCODE",
                      silence_ms, options_.stream_id);
+}
+
+// A stream to a listen address may have other receivers, so only a device that streams instead of answering is stopped.
+bool Session::may_stop_stream() const {
+  return options_.listen_addresses.empty() ||
+         (data_time_us_ != 0 && unanswered_request_count_ * kRequestInterval > options_.timeout / 2);
 }
 
 Milliseconds Session::get_frame_interval() const {

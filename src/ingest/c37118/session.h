@@ -61,6 +61,7 @@ class Session {
   };
 
   void request_configuration();
+  [[nodiscard]] bool may_stop_stream() const;
   [[nodiscard]] Milliseconds get_frame_interval() const;
   void handle_configuration(const Frame& frame, Configuration configuration);
   // Returns whether this CFG-2 is used although the options prefer CFG-3.

@@ -138,3 +138,13 @@ def test_restart_revives_no_value_from_a_reclosing_that_arrived_at_once(telemetr
         pass
     site.wait_for_power(site.meters[0], 100)
     assert site.meters[-1] not in site.read_next_readings()
+
+
+def test_unretained_value_survives_a_restart_of_each_gateway(telemetry_site, broker):
+    site = telemetry_site
+    site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900"])
+    broker.publish_json("load", {"p": 100})
+    for index in GATEWAY_INDICES:
+        site.wait_for_state("meters/load#p", is_known=True)
+        site.restart_gateway(index)
+    site.wait_for_power(site.meters[0], 100, count=3)

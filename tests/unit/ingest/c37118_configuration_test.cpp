@@ -293,6 +293,18 @@ TEST_F(SessionTest, StopsADeviceThatIgnoresRequestsWhileItStreams) {
   EXPECT_THAT(commands_, Contains(kStop));
 }
 
+TEST_F(SessionTest, StopsASharedStreamOnlyIfItsDeviceStreamsInsteadOfAnswering) {
+  options_.listen_addresses = {net::Address()};
+  for (const bool has_data : {false, true}) {
+    start_session();
+    if (has_data) send_data(make_data_body());
+    run_ticks(8);
+    EXPECT_THAT(commands_, testing::Not(Contains(kStop)));
+    run_ticks(8);
+    EXPECT_EQ(std::ranges::count(commands_, kStop) > 0, has_data);
+  }
+}
+
 TEST_F(SessionTest, RepeatsTheRequestWhileTheChangeBitIsSet) {
   send_configuration();
   send_data(make_data_body(0x0400));

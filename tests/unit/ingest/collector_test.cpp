@@ -128,7 +128,7 @@ TEST_F(CollectorTest, TopicConfirmsAnOnChangeValueUntilAMessageMayBeLost) {
   collector_->get_statuses()[kBroker].mark_interrupted();
   publish_payload(5000, "{}");
   advance_time(7000);
-  EXPECT_THAT(release_times_, ElementsAre(300, 2300, 4350));
+  EXPECT_THAT(release_times_, ElementsAre(300, 2300, 4300));
   EXPECT_EQ(get_origin(4000), kHeld);
 }
 
@@ -456,7 +456,7 @@ TEST_F(CollectorTest, FrameOfAReconnectedSourceHasTheLastRank) {
   collector_->get_statuses()[kBroker].mark_disconnected("test");
   collector_->get_statuses()[kBroker].mark_connected();
   advance_time(5000);
-  EXPECT_THAT(release_times_, ElementsAre(0, 2350, 4350));
+  EXPECT_THAT(release_times_, ElementsAre(0, 2350, 4300));
 }
 
 TEST_F(CollectorTest, AwaitsThePointsOfASourceAgainAfterItsOutage) {

@@ -98,6 +98,7 @@ TEST_F(CollectorTest, RetainedValueDoesNotUndoItsSuccessorAfterAGap) {
   publish_payload(-800, "1", -1000, /*is_retained=*/true);
   advance_time(1000);
   EXPECT_TRUE(frames_.empty());
+  EXPECT_EQ(get_delivery().missing_points.size(), 1);
 }
 
 TEST_F(CollectorTest, OlderDifferentValueEndsTheConfirmation) {
