@@ -11,3 +11,5 @@ Options: never auditing large topics loses their states on a fast link too. A lo
 
 Tests: `RetainedAuditTest.LargeMessageThatDelaysTheLinkPostponesOnlyLargeTopics` and `LargeTopicsShareASlowLinkEqually`. Cost: in the tester's case, a drop is
 found within 5 minutes instead of 5 s, and each audit can still cost one gateway the readings of a snapshot.
+
+The unit tests of the fix fail with its lines reverted.

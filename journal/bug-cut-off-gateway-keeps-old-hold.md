@@ -6,3 +6,5 @@
 - **Fix.** It discards every value from before an outage that the peer covers. [The release times](bug-silent-meter-delays-stream.md) differ too.
 - **Cost.** After these two faults, a value that the broker does not retain is missing until the meter's next report.
 - **Test.** `CollectorTest.HoldEndsEvenIfItIsOlderThanTheOtherGatewaysRange`.
+
+The rules for held values and their unit tests were later replaced by [copying the values](held-value-replication.md) and `HoldReplicatorTest`.

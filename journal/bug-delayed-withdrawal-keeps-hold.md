@@ -9,3 +9,5 @@
 
 A tester's lead: the next value of the same period replaced the withdrawal's record, and the hold returned. The withdrawn record now keeps its own end
 (`ValueInThePeriodOfADelayedWithdrawalDoesNotReviveTheHold`).
+
+The unit tests of the fix fail with its lines reverted.

@@ -6,3 +6,5 @@
 - **Fix.** The collector keeps an early report while it is its point's last message, and repeats it once the source has progressed to its time without a gap.
   Fetching it instead would miss unretained reports. The oracle of `EarlyReportTest` checks that it overrides no later statement.
 - **Tests.** `EarlyTapTest.ReportIsAppliedAndKnownOnceItsTimeHasCome`, `test_early_report_is_applied_once_its_time_has_come`.
+
+The unit tests of the fix fail with its lines reverted.

@@ -7,3 +7,5 @@
 - **Open.** If the clock is slow and the stream is also late, the first of two operations that another gateway has logged arrives like a third one. Nothing in the stream shows
   its delay, and the log has only the times of arrival.
 - **Tests.** `PhasorBreakerTest.DelayedUnsynchronizedStreamDoesNotSettle`, `ChangeOfAnUnsynchronizedUnitSettlesUnlessItWasInAGap`.
+
+The unit tests of the fix fail with its lines reverted.

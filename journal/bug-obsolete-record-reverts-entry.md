@@ -10,3 +10,5 @@ from the newer log. Undoing the repetition afterwards would still publish a wron
 
 Tests: `TopologyLogTest.ConditionalChangeBecomesItsRequiredVersionOrIsRefused`, `test_record_of_an_obsolete_early_report_reverts_no_entry`.
 Cost: a field in `TopologyRequest`, which a coordinator of 0.2.0 ignores during an upgrade. Such records are written one at a time, and wait during a burst of changes.
+
+The unit tests of the fix fail with its lines reverted.

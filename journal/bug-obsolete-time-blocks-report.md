@@ -4,3 +4,5 @@
 - **Symptom.** Another state with the same timestamp was never applied, which is likely with whole seconds.
 - **Cause and fix.** The [record in the log](bug-early-report-after-restart.md) had only the time. Its request ID now has the value too.
 - **Test.** `EarlyTapTest.ObsoleteReportDoesNotBlockAnotherValueWithItsTime`.
+
+The unit tests of the fix fail with its lines reverted.

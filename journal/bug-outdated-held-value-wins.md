@@ -13,3 +13,5 @@ retained value without a time ends a hold too.
 Test: `test_gateway_that_missed_a_withdrawal_stops_holding_the_value` and
 `CollectorTest.HeldValueFromBeforeAnOutageHasTheLastRank`. Cost: the reports take a few seconds, in which only the rank protects.
 Until its next report, a meter's value is then held by one gateway only.
+
+The rules for held values and their unit tests were later replaced by [copying the values](held-value-replication.md) and `HoldReplicatorTest`.

@@ -13,3 +13,5 @@ Disabling the rule after the first activation disables it for most of a cluster'
 
 Tests: `PointMapTest.RowOfARemovedSensorStopsOnlyASuccessor`, `test_row_of_a_removed_sensor_stops_no_neighbor`. Cost: with such a row, a gateway's start parses
 each model back to the removal, and the map twice. For a mistyped row it parses all models. If one is unreadable, the row counts as mistyped.
+
+The unit tests of the fix fail with its lines reverted.

@@ -11,3 +11,5 @@
 - **Fix.** The log is evaluated by period. Reported transitions wait until it has been read. A state without a time only extends the recorded switchings.
 - **Cost.** A start searches the network twice per period with a change within `hold_s`. Messages and frames are handled in between, and values are held afterwards.
 - **Tests.** `test_rolling_restart_keeps_a_held_power_from_between_two_changes`, `RestartedHoldTest`.
+
+The unit tests of the fix fail with its lines reverted.

@@ -11,3 +11,5 @@ conflicts.
 
 Test: `CollectorTest.RestartedGatewayHasTheLastRankWhileAnotherMayHoldAValue`. Cost: if both gateways start together, a stream
 with a held point that has not reported takes the whole wait for up to `hold_s`.
+
+The rules for held values and their unit tests were later replaced by [copying the values](held-value-replication.md) and `HoldReplicatorTest`.

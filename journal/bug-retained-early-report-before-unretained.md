@@ -7,3 +7,5 @@
 - **Options.** Recording a range of times would refuse correct reports. The prototype fetched the topic at once, which doubles the traffic of periodic devices with fast clocks.
 - **Cost.** A gateway must run for one round of the audit after the second report.
 - **Tests.** `EarlyReportTest.RetainedEarlyReportBeforeAnUnretainedOneIsNotApplied`, `test_retained_early_report_does_not_override_an_unretained_one_after_a_restart`.
+
+The unit tests of the fix fail with its lines reverted.

@@ -9,3 +9,5 @@
 - **Open.** If no gateway received the opening, the broker has only `closed` with a new time, exactly as for a device that repeats its state. No rule serves both.
 - **Tests.** `test_restart_revives_no_value_from_a_reclosing_that_arrived_at_once`, `SwitchReconcilerTest.ReversedStateIsLoggedOnceUnlessTheLogHasIt`.
   `KnownHoldLimitTest.RetainedValueFromBeforeAnUnloggedReclosingIsNotHeld` is the expected failure.
+
+The unit tests of the fix fail with its lines reverted.

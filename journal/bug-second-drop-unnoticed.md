@@ -8,3 +8,5 @@ closed, and the state counted as known.
 It now forgets the payload once the broker has retained it, or a fetch has delivered the retained message.
 
 Test: `RetainedAuditTest.ReturnToTheLastLivePayloadAfterAFetchIsAGap`. Cost: a broker that retains a message only after answering a later fetch causes one more gap.
+
+The unit tests of the fix fail with its lines reverted.

@@ -1,4 +1,4 @@
-# A silent meter still delays a stream that also has a stopped point (partly open)
+# A silent meter still delays a stream that also has a stopped point
 
 - **Found by** a developer, as the remainder of [connectors8-2](bug-silent-meter-delays-stream.md).
 - **Symptom.** A stream with a silent `hold_s` meter or an invalid row leaves 14 ms before the input cutoff if it also lacks a point
@@ -8,7 +8,6 @@
 - **Measured.** With one such meter and one stopped point in a stream of 118,000 points, 6 of 6 estimates lacked it. Release 0.2.0 lost none.
 - **Fix.** Each gateway reports when it expected no point of a source with an interval above the period. After such a report from after
   its own last outage, the other one knows that both await the same points, and ends its wait early. Until then, it reads the reports every second.
-- **Open.** The delay remains without such a report, and in a stream without an expected point.
-- **Left to try.** Reporting each stream's held points to the other gateway, so that equally informed gateways omit the last rank.
-- **Tests.** `CollectorTest.StoppedPointIsNotAwaitedOnceAnotherGatewayReportsNoSlowPoint`.
-  The three tests of `KnownHoldLimitTest` with `Delay` in their names, as expected failures.
+  That left the delay without such a report, and in a stream without an expected point.
+- **Final fix.** The gateways [copy their held values](held-value-replication.md), so a silent meter delays nothing. The report is deleted.
+- **Tests.** The three of `PeerReportTest` with `Delay` in their names, which were expected failures.

@@ -10,3 +10,5 @@
   for it. So a stream that also lacks a point without `hold_s` needs [the other gateway's report](bug-silent-meter-and-stopped-point.md).
 - **Not changed.** A frame that lacks an expected point still takes the whole wait, as in the three snapshots after an outage.
 - **Tests.** `CollectorTest.RestartedGatewayHasTheLastRankWhileAnotherMayHoldAValue` and `FrameWithoutASkippedSensorTakesHalfTheWait`.
+
+The rules for held values and their unit tests were later replaced by [copying the values](held-value-replication.md) and `HoldReplicatorTest`.

@@ -7,3 +7,5 @@
 - **Open.** With a scale of 1000, `kW` is right for a device that counts in W and a map for CFG-2, and also for a device that counts in kW and a map for CFG-3. A ratio or an
   angle offset is ambiguous in the same way. The frames and the files are equal, and the right values differ, so those rows need `configuration`, as the changelog says.
 - **Tests.** `UnsolicitedStreamTest.SingleConfiguration3IsUsedByARowThatCannotIncludeItsScale`, and `DISABLED_OnlyConfiguration3IsUsedAtOnce` as the expected failure.
+
+The unit tests of the fix fail with its lines reverted.

@@ -13,3 +13,5 @@ Option: a limit of one minute for every PMU is simpler, but trusts a fast PMU th
 
 Test: the three of `SlowPmuTest`. Cost: one configuration request per block of a slow PMU. In an unsolicited stream, a slow PMU that changes without
 the bit is misread until the next configuration frame, and one with an interval of a minute or more needs a larger `timeout_ms`.
+
+The unit tests of the fix fail with its lines reverted.

@@ -11,3 +11,5 @@
 - **The tester's lead** was right too: a concentrator that answers only while it is stopped was stopped after each block of a slow PMU. After the first such stop, the
   session treats it like an unsolicited stream, whose filler blocks bridge a minute. That costs the first block of each connection.
 - **Tests.** `test_slow_pmu_delivers_after_a_fallback_to_configuration_2`, `FallbackTest`, `SlowPmuTest.DeviceThatAnswersOnlyWhileStoppedIsStoppedOnce`.
+
+The unit tests of the fix fail with its lines reverted.

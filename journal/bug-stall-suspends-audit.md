@@ -10,3 +10,5 @@
   Comparing different topics would miss a large message between smaller ones.
 - **Cost.** A link that becomes slow is delayed twice before the audit backs off. Stalls during two consecutive requests of one topic equal a slow link.
 - **Tests.** `test_dropped_state_is_fetched_after_a_stall_of_a_fast_link`, `RetainedAuditTest.DelayPostponesLargeTopicsOnlyIfItRecurs`.
+
+The unit tests of the fix fail with its lines reverted.

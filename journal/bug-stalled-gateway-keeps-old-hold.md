@@ -7,3 +7,5 @@
   It does not discard them, because a stall loses no message.
 - **Cost.** A value that only the stalled gateway has is missing meanwhile. The [first seconds](bug-hold-before-peer-report.md) remain open.
 - **Test.** `CollectorTest.StalledSourceHoldsNothingWhileAnotherGatewayIsAhead`.
+
+The rules for held values and their unit tests were later replaced by [copying the values](held-value-replication.md) and `HoldReplicatorTest`.

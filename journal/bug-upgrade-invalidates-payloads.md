@@ -8,3 +8,5 @@
 - **No fix is possible** for the rest, which has upgrade steps. An empty heartbeat equals the [withdrawal](bug-empty-payload-keeps-hold.md) of inputs-16, and 0.2.0
   skipped it without renewing the value. A `q` that has only been an integer equals the bad quality of inputs-9. The tester's script thus has two of its three sensors back.
 - **Tests.** `CollectorTest.TextHeartbeatRenewsAnUnchangedValue`, `ShortKeyThatHasHadAFractionIsNoQuality`.
+
+The unit tests of the fix fail with its lines reverted.
