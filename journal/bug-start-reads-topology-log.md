@@ -13,4 +13,7 @@ Tests: `tests/system/console/test_long_topology_log.py`.
 **A gateway with switch telemetry** is still open. `SwitchPublisher` starts at the initial version, because the order of reports and entries depends on the times and the kind of each
 switch's last changes. Checkpoints have only the states. Starting from one would let an old report revert a later entry, so no fix was built.
 
+From the start of both gateways to the logging of a retained state, a small network took 0.15 to 0.30 s after 10 changes, 0.35 to 0.55 s after 5,000, and 0.89 to 0.94 s
+after 30,000 (three runs each, three cores). A second reader that starts at a checkpoint could serve only live reports, and would parse the model again. A full fix needs those times and kinds in the checkpoints.
+
 Expected to fail: `SwitchPublisherTest.StartReadsOnlyRecentChanges`.

@@ -28,7 +28,17 @@ Points are matched by a digest of their rows. A rolling restart that corrects a 
 `HoldReplicatorTest.EveryRunningGatewayHoldsExactlyTheLastValues` stalls, disconnects and crashes two gateways with different latencies in 300 seeds, and compares each frame of
 each with the published messages. It fails without the merge, and without the rule for retained messages.
 
-MEASURED
+A tester's randomized script ran on real processes with three seeds of 150 s, about 4,200 checks in all. Its faults had their own generator, so that the builds got the same ones.
+
+| Build | Outdated | Missing |
+|---|---|---|
+| 0.2.0, which ends no hold at a switching | 532 | 42 |
+| Discarding | 4 | 44 |
+| Discarding, with `f93e38ff` | 5 | 40 |
+| Copying | 0 | 0 |
+
+With `f93e38ff`, every missing value had no time, and both gateways had had a fault since it was sent. The five outdated ones were in the snapshot 1 s before the end of a long pause.
+A gateway that resumes from such a pause now drops its overdue frames.
 
 ## Cost
 
