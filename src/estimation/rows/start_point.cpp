@@ -17,6 +17,8 @@ struct VertexState {
   Gaussian power;
   Gaussian reading{0, kInfinity};
   Gaussian injection;  // without any reading of a flow
+  // The largest squared distance in the subtree between an injection's possible reading and its prior.
+  double squared_ambiguity = 0;
   Complex voltage{1};
   Complex current;
   Complex losses;  // that the subtree's injections cause in its branches
@@ -35,6 +37,12 @@ bool measures_branch_power(const RowSource& source) {
   return (source.kind == RowKind::kPower || source.kind == RowKind::kLocalCurrent) && source.branch != kNoIndex;
 }
 
+double compute_squared_ambiguity(const Row& injection) {
+  if (injection.prior_odds == 0 || injection.prior_odds > kHighestPriorOdds) return 0;
+  const Vector2 distance = injection.variance < kInfinity ? injection.value - injection.fallback : Vector2{};
+  return sum_entries(distance * distance);
+}
+
 void collect_powers(const FeederModel& model, std::span<Problem> problems, std::span<VertexState> states) {
   visit_rows(model, problems, [&](const Row& row, const RowSource& source, std::size_t zone) {
     if (source.kind == RowKind::kInjection) {
@@ -42,6 +50,7 @@ void collect_powers(const FeederModel& model, std::span<Problem> problems, std::
       state.inner.mean += to_complex(row.get_target()) - std::conj(problems[zone].get_terms(row)[0].coefficient);
       state.inner.variance += sum_entries(row.total_variance) / 2;
       state.injection = state.inner;
+      state.squared_ambiguity = std::max(state.squared_ambiguity, compute_squared_ambiguity(row));
     } else if (measures_branch_power(source)) {
       const Index vertex = model.tree.branch_vertices[zone][source.branch];
       const double variance = sum_entries(row.total_variance) / 2;
@@ -72,6 +81,7 @@ void smooth_powers(const FeederTree& tree, std::span<VertexState> states) {
     parent.inner = {parent.inner.mean + state.power.mean, parent.inner.variance + state.power.variance};
     parent.injection.mean += state.injection.mean;
     parent.injection.variance += state.injection.variance;
+    parent.squared_ambiguity = std::max(parent.squared_ambiguity, state.squared_ambiguity);
   }
   for (std::size_t index = 0; index < states.size(); ++index) {
     const FeederTree::Vertex& vertex = tree.vertices[index];
@@ -199,8 +209,11 @@ void set_start_point(const FeederModel& model, std::span<Problem> problems) {
     }
     // What supplies the zone follows from its own rows, so a prior there would count them twice.
     const bool is_downstream = vertex == model.tree.bus_vertices[zone][source.bus];
-    const double variance =
-        std::min(square(kTieFlowSigma * row.capacity), is_downstream ? states[vertex].injection.variance : kInfinity);
+    const double tie_variance = square(kTieFlowSigma * row.capacity);
+    double variance = std::min(tie_variance, is_downstream ? states[vertex].injection.variance : kInfinity);
+    // The flow of the start rests on such a reading or on its prior, so it must not decide between them.
+    if (vertex != kNoIndex && states[vertex].squared_ambiguity > tie_variance)
+      variance += states[vertex].squared_ambiguity;
     row.value = -problems[zone].linearize(row).residual;
     row.total_variance = row.variance =
         Vector2{} + variance + (square(kStartUncertainty) * sum_entries(row.value * row.value));

@@ -37,8 +37,8 @@ Tolerance get_instrument_tolerance(const RowSource& source) {
 // An overload is far from its prior too. So only other readings may reject an injection that the bus's branches can
 // carry. The arguments are the squares of its ratios to the capacity and to the specified power.
 double get_odds_limit(double squared_loading, double squared_ratio) {
-  if (squared_ratio > square(kLargestLoadRatio)) return squared_loading < 1 ? kHighestPriorOdds : kInfinity;
-  return squared_loading < square(kHighestMeteredLoading) ? kPlausibleOdds : kInfinity;
+  if (!(squared_loading < square(kHighestMeteredLoading))) return kInfinity;
+  return squared_ratio > square(kLargestLoadRatio) ? kHighestPriorOdds : kPlausibleOdds;
 }
 
 void correct_reading(const CorrectedSensor& sensor, Reading& reading) {
