@@ -23,6 +23,6 @@ For sensors spread evenly along a line, that divides the mean of `d²` by four. 
 **Cost.** The factor of a feeder with several borders has up to one more variable. At 40,000 buses with urban meshing, four snapshots took 1.8 to 2.4 s of CPU time against 2.2 to 2.4 s, in three pairs of runs on a loaded machine.
 One of the three misses is new: with a late change, stale feeders and one stream left, one bus's sigma is 15% too small.
 
-**Left.** The far end of a long tie without sensors still turns by the whole angle. The factors of groups and areas have no such center. The two cases with sparse metering did not change.
+**Left.** The far end of a long tie without sensors still turns by the whole angle. The factors of groups and areas got such a center [later](bug-tie-flow-turns-group.md). The two cases with sparse metering did not change.
 
 **Tests.** `test_one_pass_holds_for_an_unmeasured_flow_between_two_substations`, and seed 107 in `test_estimator_limits.py`, which was an expected failure. Each file has one for what is left.

@@ -110,6 +110,7 @@ Problem Reduction::sweep_factors(std::span<const BorderFactor* const> factors, P
   Problem problem = stack_factors(factors);
   local_partition_ = partitions.get_partition(problem, Scope::kLocal);
   run_sweeps(problem, local_partition_);
+  select_anchors(problem, local_partition_);
   return problem;
 }
 

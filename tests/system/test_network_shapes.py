@@ -118,6 +118,17 @@ def test_zones_of_a_mesh_are_linearized_near_the_solution(case):
     assert case.estimate_files("--weights")[-1].find_disagreements(snapshot.dataset) == {}
 
 
+def generate_partial_snapshot(case, topology_index, snapshot_index, streams):
+    case.generate_files("--scale", "0.02", "--snapshots=61", "--switch-every=2")
+    sensor_ids = json.loads((case.directory / "input.json").read_bytes())["gridse"]["streams"]
+    silent_ids = {sensor_id for stream, ids in sensor_ids.items() if stream not in streams for sensor_id in ids}
+    updates = read_scenarios(case.directory / "updates.json")
+    update = updates[topology_index] | {name: rows for name, rows in updates[snapshot_index].items() if name in SENSORS}
+    network = apply_snapshot(case.read_network(), remove_elements(update, silent_ids))
+    case.tolerances = EXACT_MODEL
+    return network
+
+
 LARGE_ROTATION = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the far end of the tie turns too far for one linearization"
 )
@@ -132,15 +143,20 @@ LARGE_ROTATION = pytest.mark.xfail(
     ],
 )
 def test_one_pass_holds_for_an_unmeasured_flow_between_two_substations(case, topology_index, snapshot_index, streams):
-    case.generate_files("--scale", "0.02", "--snapshots=61", "--switch-every=2")
-    sensor_ids = json.loads((case.directory / "input.json").read_bytes())["gridse"]["streams"]
-    silent_ids = {sensor_id for stream, ids in sensor_ids.items() if stream not in streams for sensor_id in ids}
-    updates = read_scenarios(case.directory / "updates.json")
-    update = updates[topology_index] | {name: rows for name, rows in updates[snapshot_index].items() if name in SENSORS}
-    network = apply_snapshot(case.read_network(), remove_elements(update, silent_ids))
-    case.tolerances = EXACT_MODEL
+    network = generate_partial_snapshot(case, topology_index, snapshot_index, streams)
 
     assert case.estimate_network(network, "--weights").find_disagreements(network) == {}
+
+
+def test_one_pass_holds_for_an_unmeasured_flow_between_two_areas(case):
+    network = generate_partial_snapshot(case, 29, 29, ["Almora-F02-meters", "Almora-F03-meters", "Belvara-rtu"])
+    case.write_files(network, [{}])
+    path = case.directory / "updates.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"gridse": {"areas": [[349386820], [950552033]]}}))
+
+    (estimate,) = case.estimate_files("--weights", "--keep-unlisted-values")
+
+    assert estimate.find_disagreements(network) == {}
 
 
 @pytest.mark.parametrize("seed", [1, 5])

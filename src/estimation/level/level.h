@@ -19,6 +19,11 @@ void prepare_sweeps(Problem& problem);
 // moves the linearization point and reweights the rows.
 void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partition, const std::stop_token& stop = {});
 
+// For a level above the feeders, after its sweeps: marks the anchor (rows/anchors.h) of each fragment that a flow can
+// cross. The unknown flows widen each magnitude with its distance from the voltage readings, so the most precise one is
+// their center.
+void select_anchors(Problem& problem, const std::shared_ptr<const Partition>& partition);
+
 // Marks the fragments that have a voltage reading or a phasor among the rows that this level eliminates.
 void mark_frames(Problem& problem);
 

@@ -243,11 +243,16 @@ class PartitionBuilder {
   std::vector<Index> junction_rows_;
 };
 
-// A zone's rows never change, so its deferred rows identify a partition. A coordinator's depend on its children.
+// A zone's rows never change, so its deferred rows identify a partition. A coordinator's depend on its children and its
+// anchors.
 void describe_structure(const Problem& problem, Scope scope, std::vector<std::uint64_t>& key) {
   key.assign(1, static_cast<std::uint64_t>(scope));
   for (Index index = 0; index < problem.rows.size() && scope == Scope::kFactor; ++index) {
     if (problem.rows[index].is_deferred) key.push_back((2 * index) + (problem.rows[index].is_disputed ? 1 : 0));
+  }
+  key.push_back(kNoIndex);
+  for (Index index = 0; index < problem.variables.size() && !problem.children.empty(); ++index) {
+    if (scope == Scope::kFactor && problem.variables[index].is_anchor) key.push_back(index);
   }
   for (const Child& child : problem.children) {
     const BorderFactor& factor = *child.factor;

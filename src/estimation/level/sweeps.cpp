@@ -211,6 +211,34 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
   if (problem.settings.is_repetition) problem.values = start_values;
 }
 
+void select_anchors(Problem& problem, const std::shared_ptr<const Partition>& partition) {
+  const std::vector<Boundaries> boundaries = count_boundaries(problem);
+  std::vector<Index> candidates;
+  for (const Child& child : problem.children) {
+    std::ranges::copy_if(child.get_columns(), std::back_inserter(candidates), [&](Index index) {
+      const Variable& variable = problem.variables[index];
+      const Fragment& fragment = problem.fragments[variable.fragment];
+      return variable.kind == VariableKind::kBusVoltage && boundaries[variable.fragment].count > 1 &&
+             fragment.has_voltage_reading && !fragment.has_frame;
+    });
+  }
+  if (candidates.empty()) return;
+  LinearSystem system;
+  Posterior posterior;
+  system.eliminate(problem, partition);
+  system.solve(problem, {}, Detail::kAll, posterior);
+  std::ranges::stable_sort(candidates, {}, [&](Index index) {
+    return std::fmin(posterior.covariances[index].compute_quadratic_form(to_vector(normalize(problem.values[index]))),
+                     kInfinity);
+  });
+  std::vector<bool> has_anchor(problem.fragments.size());
+  for (const Index index : candidates) {
+    Variable& variable = problem.variables[index];
+    variable.is_anchor |= !has_anchor[variable.fragment];
+    has_anchor[variable.fragment] = true;
+  }
+}
+
 void mark_frames(Problem& problem) {
   for (const Row& row : problem.rows) {
     if (row.kind != RowKind::kVoltage || row.is_weightless() || row.is_deferred || row.is_rejected()) continue;

@@ -28,7 +28,7 @@ struct Variable {
   bool is_angle_reference = false;
   // The zone that owns the bus has delivered a reading.
   bool has_live_owner = false;
-  // The first column of its zone's factor and of its feeder's (rows/anchors.h). The flag ends at the feeder.
+  // The first column of its zone's factor and of its feeder's (rows/anchors.h). Each higher level selects its own.
   bool is_anchor = false;
   Index fragment = 0;
   float systematic_sigma = 0;  // of the bus, from the zone that owns it
