@@ -116,6 +116,16 @@ def test_meter_of_an_overload_is_not_listed(case):
     assert history.calibrate_network(case) == {}
 
 
+def test_high_meter_that_other_readings_refute_is_listed(case):
+    meter = 545261251
+    case.generate_files("--seed=86", "--scale=0.03", "--conditions=field", "--snapshots=60", "--snapshot-step=30")
+    assert meter in next(case.iterate_generated_snapshots()).bad_sensor_ids
+
+    findings = {finding["id"]: finding["kind"] for finding in case.calibrate_files()["findings"]}
+
+    assert findings.get(meter) == "faulty_sensor"
+
+
 def test_flow_that_contradicts_the_priors_of_silent_meters_is_not_listed(case):
     grid = EventGrid(Metering.DENSE)
     village = grid.villages[0]

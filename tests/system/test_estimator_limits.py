@@ -10,7 +10,9 @@ from gridse_check.case import EXACT_MODEL
 from gridse_check.estimate import get_node_column
 from gridse_check.event_grid import EventGrid, Metering
 from gridse_check.events import EventScenario
+from gridse_check.random_network import generate_random_network
 from gridse_check.reference.dataset import apply_update
+from gridse_check.reference.error_model import STARTING_TOLERANCES
 from gridse_check.simulation import PowerFlow
 from small_networks import Feeder
 
@@ -45,6 +47,13 @@ def test_benchmark_meets_its_limits_on_a_difficult_network(pytestconfig, gridse_
     process = subprocess.run([sys.executable, script, *options], capture_output=True, text=True)
 
     assert "FAILED" not in process.stdout
+
+
+def test_checker_accepts_the_weights_of_a_network_of_mostly_unmeasured_taps(case):
+    network = generate_random_network(270)
+    case.tolerances = STARTING_TOLERANCES._asdict()
+
+    assert case.estimate_network(network, "--weights").find_disagreements(network) == {}
 
 
 @mark_known_failure("frozen meters that are not labelled held outvote the one flow that shows their outage")

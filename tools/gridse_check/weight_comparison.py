@@ -298,10 +298,13 @@ class WeightComparison:
                 branch, buses, *_ = self._network.closed_branches[row.terms[0][0] - self._network.bus_count]
                 if buses[0] == buses[1]:  # Closed links join its ends, so the estimator has no row for it.
                     continue
-                listed = self._weights.get((branch.id, branch.leg), NO_WEIGHT).total_variance
-                ratios[branch.id] = math.sqrt(listed / (variances[index - 1] + variances[index])) / abs(
-                    self._state[row.bus]
-                )
+                listed = self._weights.get((branch.id, branch.leg), NO_WEIGHT)
+                squared_voltage = abs(self._state[row.bus]) ** 2
+                variance = (variances[index - 1] + variances[index]) * squared_voltage
+                # Only a tap whose step the other rows could not show has this further variance.
+                tap_variance = listed.fault_probability * (branch.tap_step * squared_voltage) ** 2
+                candidates = [math.sqrt(listed.total_variance / (variance + extra)) for extra in (0, tap_variance)]
+                ratios[branch.id] = min(candidates, key=lambda ratio: abs(ratio - 1))
         wrong_ids = [key for key, ratio in ratios.items() if math.isinf(ratio)]
         wrong_ids += [branch.id for branch in self._network.open_branches if (branch.id, branch.leg) in self._weights]
         if wrong_ids:
