@@ -60,6 +60,8 @@ inline constexpr double kNegligibleFaultOdds = 0.05;
 inline constexpr double kHighestPriorOdds = 0.75;
 // The same for evidence of an overload. They leave the error bars narrow enough for it to be published.
 inline constexpr double kPlausibleOdds = 0.05;
+// The same for an overload above kLargestLoadRatio. It is rejected with wide error bars, until any reading confirms it.
+inline constexpr double kImplausibleOdds = 1 / kHighestPriorOdds;
 // An explanation that no independent reading refutes stays within this many standard deviations of the estimate.
 inline constexpr double kAlternativeSigmaCount = 4.5;
 // A less precise voltage reading refutes no such explanation.

@@ -38,7 +38,7 @@ bool measures_branch_power(const RowSource& source) {
 }
 
 double compute_squared_ambiguity(const Row& injection) {
-  if (injection.prior_odds == 0 || injection.prior_odds > kHighestPriorOdds) return 0;
+  if (injection.prior_odds == 0 || injection.prior_odds > kImplausibleOdds) return 0;
   const Vector2 distance = injection.variance < kInfinity ? injection.value - injection.fallback : Vector2{};
   return sum_entries(distance * distance);
 }

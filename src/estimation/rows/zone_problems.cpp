@@ -38,7 +38,8 @@ Tolerance get_instrument_tolerance(const RowSource& source) {
 // carry. The arguments are the squares of its ratios to the capacity and to the specified power.
 double get_odds_limit(double squared_loading, double squared_ratio) {
   if (!(squared_loading < square(kHighestMeteredLoading))) return kInfinity;
-  return squared_ratio > square(kLargestLoadRatio) ? kHighestPriorOdds : kPlausibleOdds;
+  if (!(squared_ratio > square(kLargestLoadRatio))) return kPlausibleOdds;
+  return squared_loading < 1 ? kHighestPriorOdds : kImplausibleOdds;
 }
 
 void correct_reading(const CorrectedSensor& sensor, Reading& reading) {
