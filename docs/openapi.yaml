@@ -1152,6 +1152,7 @@ components:
                 properties:
                   current: {type: array, items: {type: string}}
                   previous: {type: array, items: {type: string}}
+                  revocation_count: {type: integer, description: That of its cluster.toml}
               telemetry_sha256: {type: string, description: Of the telemetry files with which a gateway started}
               feeder_ids: *ids
               store:

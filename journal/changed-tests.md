@@ -92,3 +92,9 @@ Every test that a bug's entry names exists, apart from two outdated names that w
 In `test_directory_copy.py`, three tests expected a silent switch to the directory's own data where only the logs or another cluster ID suggested it. They now require the refusal, apply its remedy,
 and make the same final check. `test_copy_that_has_run_on_the_original_data_is_refused` simulates that run in `cluster.json` instead of a log.
 `test_upgrade_keeps_edited_paths_that_have_been_in_use` is stricter: it requires the refusal and follows the other remedy.
+
+## Release fixtures and lost archives
+
+`compute_response_digest` repeats a request after 503. Every read needs a synced write of etcd within 1 s, and 503 is its documented answer otherwise, which a loaded machine caused. The digests are compared as before.
+`test_intact_copy_restores_the_request_ids` no longer waits for the coordinators. `test_console_can_read_the_current_model`, an expected failure, became
+`test_current_model_and_its_bus_history_are_readable` and a test with the real console.

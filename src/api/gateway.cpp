@@ -28,7 +28,9 @@ class Gateway final : public protocol::Role {
         fingerprint_key_(options.fingerprint_key),
         token_report_(list_token_fingerprints(options.tokens, fingerprint_key_)),
         service_(std::move(service)),
-        server_(loop, complete_options(options.server), std::bind_front(&Service::handle_request, service_.get())) {}
+        server_(loop, complete_options(options.server), std::bind_front(&Service::handle_request, service_.get())) {
+    token_report_.set_revocation_count(options.revocation_count);
+  }
 
   void start() override {
     service_->start();
@@ -56,6 +58,7 @@ class Gateway final : public protocol::Role {
         if (reload->new_tokens) {
           service_->set_tokens(*reload->new_tokens);
           token_report_ = list_token_fingerprints(*reload->new_tokens, fingerprint_key_);
+          token_report_.set_revocation_count(reload->revocation_count);
           spdlog::info("loaded {} access tokens", reload->new_tokens->size());
         }
         token_report_.set_has_reload_failed(reload->has_failed);

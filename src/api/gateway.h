@@ -7,6 +7,7 @@ namespace gridse::api {
 struct TokenReload {
   std::optional<std::vector<AccessToken>> new_tokens;
   bool has_failed = false;
+  std::int64_t revocation_count = 0;  // of `new_tokens`
 };
 
 // Must not throw.
@@ -16,6 +17,7 @@ struct GatewayOptions {
   std::string cluster_id;
   net::HttpServerOptions server;
   std::vector<AccessToken> tokens;  // the newest secret of a name comes first
+  std::int64_t revocation_count = 0;
   std::string fingerprint_key;
   TokenReloader reload_tokens;  // called every second, on a disk thread
   std::optional<ingest::TelemetryOptions> telemetry;

@@ -48,7 +48,8 @@ Json describe_retention(const protocol::ClusterDescription& cluster, const proto
 void add_setting_digests(const protocol::NodeReport& report, Json& node) {
   if (report.has_tokens()) {
     node["token_fingerprints"] = {{"current", report.tokens().current_fingerprints()},
-                                  {"previous", report.tokens().previous_fingerprints()}};
+                                  {"previous", report.tokens().previous_fingerprints()},
+                                  {"revocation_count", report.tokens().revocation_count()}};
   }
   if (!report.telemetry_files_digest().empty()) {
     node["telemetry_sha256"] = encode_hex(report.telemetry_files_digest());

@@ -98,10 +98,13 @@ class BackupUpdate {
   void copy_blobs(const Checkpoint& checkpoint, bool should_verify) {
     first_retained_id_ = get_first_retained_id(checkpoint);
     should_verify = should_verify || !missing_.is_exhaustive();
-    std::vector<TypedReference> retried_blobs;
+    std::vector<TypedReference> reachable_blobs;
+    std::vector<TypedReference> other_blobs;
     std::set<std::string> retried_digests;
     for (const MissingBlobList::Entry& entry : std::exchange(*missing_.mutable_entries(), {})) {
-      retried_blobs.push_back({entry.reference(), find_content_type(entry.content_type())});
+      // A verification finds the reachable ones by itself.
+      (should_verify || entry.is_unreachable() ? other_blobs : reachable_blobs)
+          .push_back({entry.reference(), find_content_type(entry.content_type())});
       retried_digests.insert(entry.reference().digest());
     }
     // Archives are always followed, which finds the snapshots of a segment file that was lost.
@@ -110,20 +113,30 @@ class BackupUpdate {
              !retried_digests.contains(entry.reference.digest()) && disk_->contains_blob(entry.reference);
     };
     summary_.missing_blobs = {};
-    traverse_blobs(
-        checkpoint,
-        {std::bind_front(&BackupUpdate::fetch_blobs, this), std::bind_front(&BackupUpdate::write_fetched_blobs, this),
-         std::bind_front(&BackupUpdate::add_missing_blob, this), should_skip},
-        retried_blobs);
-    missing_.set_is_exhaustive(true);
+    BlobVisitor visitor{std::bind_front(&BackupUpdate::fetch_blobs, this),
+                        std::bind_front(&BackupUpdate::write_fetched_blobs, this),
+                        std::bind_front(&BackupUpdate::add_missing_blob, this, /*is_reachable=*/true), should_skip};
+    traverse_blobs(checkpoint, visitor, reachable_blobs);
+
+    std::set<std::string> missing_keys;
+    for (const MissingBlobList::Entry& entry : missing_.entries()) {
+      missing_keys.insert(entry.reference().SerializeAsString());
+    }
+    std::erase_if(other_blobs, [&](const TypedReference& blob) {
+      return missing_keys.contains(blob.reference.SerializeAsString());
+    });
+    visitor.handle_missing_blob = std::bind_front(&BackupUpdate::add_missing_blob, this, /*is_reachable=*/false);
+    traverse_references(other_blobs, visitor, first_retained_id_);
     save_missing_blobs();
+    missing_.set_is_exhaustive(true);
   }
 
   // Without a permanent blob, a checkpoint may reach less than the previous one, or be unable to start a cluster.
   [[nodiscard]] bool lacks_further_permanent_blob() const {
     const std::set<std::string> accepted(missing_.accepted_digests().begin(), missing_.accepted_digests().end());
     return std::ranges::any_of(missing_.entries(), [&](const MissingBlobList::Entry& entry) {
-      return is_permanent(entry.reference()) && !accepted.contains(entry.reference().digest());
+      return is_permanent(entry.reference()) && !entry.is_unreachable() &&
+             !accepted.contains(entry.reference().digest());
     });
   }
 
@@ -134,7 +147,7 @@ class BackupUpdate {
     write_file_atomically(directory_ / kNetworkFileName, network_json, kWriteOptions);
     missing_.clear_accepted_digests();
     for (const MissingBlobList::Entry& entry : missing_.entries()) {
-      if (is_permanent(entry.reference())) {
+      if (is_permanent(entry.reference()) && !entry.is_unreachable()) {
         missing_.add_accepted_digests(entry.reference().digest());
       }
     }
@@ -223,11 +236,14 @@ class BackupUpdate {
     summary_.add_blobs(blobs);
   }
 
-  void add_missing_blob(const TypedReference& blob) {
+  void add_missing_blob(bool is_reachable, const TypedReference& blob) {
     MissingBlobList::Entry& entry = *missing_.add_entries();
     *entry.mutable_reference() = blob.reference;
     entry.set_content_type(blob.type == nullptr ? "" : blob.type->name());
-    summary_.missing_blobs.add_blob(blob.reference);
+    entry.set_is_unreachable(!is_reachable);
+    if (is_reachable) {
+      summary_.missing_blobs.add_blob(blob.reference);
+    }
     if (missing_.is_exhaustive()) {
       missing_.set_is_exhaustive(false);
       save_missing_blobs();

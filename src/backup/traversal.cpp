@@ -169,7 +169,12 @@ void traverse_blobs(const Checkpoint& checkpoint, const BlobVisitor& visitor,
       }
     }
   }
-  Traversal(visitor, get_first_retained_id(checkpoint)).visit_references(references);
+  traverse_references(references, visitor, get_first_retained_id(checkpoint));
+}
+
+void traverse_references(const std::vector<TypedReference>& roots, const BlobVisitor& visitor,
+                         protocol::SnapshotId first_retained_id) {
+  Traversal(visitor, first_retained_id).visit_references(roots);
 }
 
 const protobuf::Descriptor* find_content_type(const std::string& name) {

@@ -58,6 +58,9 @@ protocol::SnapshotId get_first_retained_id(const Checkpoint& checkpoint);
 // Visits older snapshots first. Also starts from `additional_roots`.
 void traverse_blobs(const Checkpoint& checkpoint, const BlobVisitor& visitor,
                     const std::vector<TypedReference>& additional_roots = {});
+// The same for `roots` alone.
+void traverse_references(const std::vector<TypedReference>& roots, const BlobVisitor& visitor,
+                         protocol::SnapshotId first_retained_id);
 
 // Returns nullptr for an empty `name`. Throws std::logic_error for an unknown one.
 const google::protobuf::Descriptor* find_content_type(const std::string& name);

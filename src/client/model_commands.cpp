@@ -90,7 +90,10 @@ void roll_back_model(const ModelOptions& options, std::optional<std::int64_t> to
       return;
     }
     if (models.size() == 1) {
-      throw InputError("the active model is the initial one, so there is no earlier model");
+      throw InputError("{}", models.front().at("topology_version") == 1
+                                 ? "the active model is the initial one, so there is no earlier model"
+                                 : "the previous model is unknown, because the restored backup lacked an archive of "
+                                   "the log; activate its file");
     }
     // A repeated activation replaces the model with itself.
     const auto replaced = std::ranges::find_if(
@@ -116,8 +119,9 @@ void list_models(const ModelOptions& options) {
   fmt::print(kRowFormat, "VERSION", "FROM (UTC)", "SHA-256", "AUTHOR");
   for (const Json& model : result.at("models")) {
     const std::int64_t snapshot_id = model.at("effective_snapshot_id");
+    const char* start_without_time = model.at("topology_version") == 1 ? "creation" : "unknown";
     fmt::print(kRowFormat, model.at("topology_version").dump(),
-               snapshot_id == 0 ? "creation" : fmt::format("{:%F %T}", fmt::gmtime(snapshot_id / 1000)),
+               snapshot_id == 0 ? start_without_time : fmt::format("{:%F %T}", fmt::gmtime(snapshot_id / 1000)),
                model.at("model_sha256").get<std::string>(), model.value("author", ""));
   }
 }

@@ -75,28 +75,32 @@ void SwitchPublisher::record_read_result(bool is_successful) {
 }
 
 protocol::Future<bool> SwitchPublisher::read_page(const TopologyRecord& head) {
-  if (model_version_ >= head.model_version()) return read_changes(head.version());
+  if (model_version_ >= head.model_version()) return read_changes(head, head.version());
   const std::int64_t oldest_time_ms =
       ingest_.get_cluster_time_ms().value_or(get_wall_time_ms()) - history_duration_.count();
   return reader_.networks.read_activations(std::numeric_limits<std::size_t>::max(), oldest_time_ms)
-      .then([this](std::vector<TopologyRecord> activations) {
+      .then([this, head](std::vector<TopologyRecord> activations) {
         std::erase_if(activations, [this](const TopologyRecord& record) { return record.version() <= model_version_; });
         const TopologyRecord& next = activations.at(activations.size() - 1);
-        return recorded_version_ < next.version() ? read_changes(next.version())
+        return recorded_version_ < next.version() ? read_changes(head, next.version())
                                                   : read_network(next, /*is_newest=*/activations.size() == 1);
       })
       .then([](bool /*has_reached_activation*/) { return false; });
 }
 
-protocol::Future<bool> SwitchPublisher::read_changes(std::int64_t last_version) {
+protocol::Future<bool> SwitchPublisher::read_changes(const TopologyRecord& head, std::int64_t last_version) {
   const auto page = reader_.log.read_topologies(recorded_version_ + 1, last_version)
                         .then([this, last_version](const std::vector<TopologyRecord>& records) {
                           record_changes(records);
                           return recorded_version_ >= last_version;
                         });
-  return catch_lost_versions(page, [this, last_version](const protocol::LostVersionsError& error) {
-    return reader_.log.read_topologies(error.get_last_version() + 1, last_version)
-        .then(std::bind_front(&SwitchPublisher::skip_lost_versions, this, error.get_last_version()));
+  return catch_lost_versions(page, [this, head](const protocol::LostVersionsError& error) {
+    const std::int64_t last_lost_version = error.get_last_version();
+    return reader_.log.read_first_complete_topology(last_lost_version, last_lost_version + 1, head.version())
+        .then([this, last_lost_version, model_version = head.model_version()](const TopologyRecord& complete) {
+          return reader_.log.read_topologies(last_lost_version + 1, complete.version())
+              .then(std::bind_front(&SwitchPublisher::skip_lost_versions, this, complete, model_version));
+        });
   });
 }
 
@@ -118,22 +122,17 @@ void SwitchPublisher::record_changes(const std::vector<TopologyRecord>& records)
   if (!changes.empty()) handlers_.on_changes(std::move(changes));
 }
 
-protocol::Future<bool> SwitchPublisher::skip_lost_versions(std::int64_t last_lost_version,
+protocol::Future<bool> SwitchPublisher::skip_lost_versions(const TopologyRecord& complete,
+                                                           std::int64_t newest_model_version,
                                                            std::vector<TopologyRecord> records) {
-  const auto independent_record = std::ranges::find_if(records, [=](const TopologyRecord& record) {
-    return std::max(record.checkpoint_version(), record.model_version()) >= last_lost_version;
-  });
-  if (independent_record == records.end()) {
-    throw protocol::UnavailableError(
-        fmt::format("no checkpoint follows the lost topology version {}", last_lost_version));
-  }
-  records.erase(independent_record + 1, records.end());
-  return load_network(records.back()).then([this, last_lost_version, records](const auto& network) {
-    const TopologyRecord& last = records.back();
-    reconciler_.record_lost_versions(last_lost_version);
+  if (records.back().version() < complete.version()) records = {complete};
+  return load_network(complete).then([this, complete, newest_model_version, records](const auto& network) {
+    reconciler_.record_lost_versions(records.front().version() - 1);
     record_changes(records);
-    reconciler_.record_network(*network, last.version(), last.recorded_time_ms());
-    handlers_.on_activation({network, last.recorded_time_ms(), last.effective_snapshot_id(), /*is_newest=*/false});
+    reconciler_.record_network(*network, complete.version(), complete.recorded_time_ms());
+    const bool is_new_model = std::exchange(model_version_, complete.model_version()) != complete.model_version();
+    handlers_.on_activation({network, complete.recorded_time_ms(), complete.effective_snapshot_id(),
+                             /*is_newest=*/is_new_model && model_version_ == newest_model_version});
     return false;
   });
 }

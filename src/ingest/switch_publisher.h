@@ -52,11 +52,11 @@ class SwitchPublisher {
   // Returns whether the reconciler has reached `head`.
   protocol::Future<bool> read_page(const protocol::TopologyRecord& head);
   // Returns whether it has reached `last_version`.
-  protocol::Future<bool> read_changes(std::int64_t last_version);
+  protocol::Future<bool> read_changes(const protocol::TopologyRecord& head, std::int64_t last_version);
   void record_changes(const std::vector<protocol::TopologyRecord>& records);
-  // Takes the states that the lost versions set from the first checkpoint in `records`, which follow them. Returns
-  // false.
-  protocol::Future<bool> skip_lost_versions(std::int64_t last_lost_version,
+  // Takes the model and the states of `complete`, the first version that needs no lost one. `records` follow the lost
+  // versions; unless they reach `complete`, they are skipped too. Returns false.
+  protocol::Future<bool> skip_lost_versions(const protocol::TopologyRecord& complete, std::int64_t newest_model_version,
                                             std::vector<protocol::TopologyRecord> records);
   protocol::Future<std::shared_ptr<const IndexedNetwork>> load_network(const protocol::TopologyRecord& record);
   protocol::Future<bool> read_network(const protocol::TopologyRecord& activation, bool is_newest);

@@ -16,6 +16,7 @@
 #include "ingest/text.h"
 #include "protocol/gateway/ingest.h"
 #include "protocol/messages.pb.h"
+#include "protocol/reader/lost_versions_error.h"
 #include "protocol/reader/reader.h"
 
 namespace gridse::ingest {
@@ -183,11 +184,13 @@ class Telemetry::Implementation {
   void load_active_model() {
     reader_.log.read_topology(std::nullopt)
         .then([this](const protocol::TopologyRecord& record) {
-          return read_has_activation(record.model_version()).then([this, record](bool has_activation) {
-            is_model_activated_ = has_activation;
-            model_version_ = record.model_version();
-            return reader_.networks.load_model(record);
-          });
+          const auto assume_activation = [](const protocol::LostVersionsError&) { return true; };
+          return catch_lost_versions(read_has_activation(record.model_version()), assume_activation)
+              .then([this, record](bool has_activation) {
+                is_model_activated_ = has_activation;
+                model_version_ = record.model_version();
+                return reader_.networks.load_model(record);
+              });
         })
         .on_ready([this](const auto& model_json) {
           if (model_json.get_error()) {

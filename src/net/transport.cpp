@@ -57,7 +57,10 @@ struct Peer {
   bool is_backing_off = false;
   Timer reconnect_timer;
   Duration reconnect_delay = kMinReconnectDelay;
-  std::string last_error;
+  std::string last_error;  // Empty while a connection is established.
+  // Of the failures since then.
+  Clock::time_point first_failure_time;
+  Clock::time_point last_failure_time;
 };
 
 }  // namespace
@@ -145,6 +148,10 @@ struct Transport::State : PeerConnection::Observer {
     }
     std::erase(peer.established, &connection);
     if (peer.established.empty()) {
+      peer.last_failure_time = Clock::now();
+      if (peer.last_error.empty()) {
+        peer.first_failure_time = peer.last_failure_time;
+      }
       if (std::exchange(peer.last_error, reason) != reason) {
         spdlog::info("no connection to {} at {}: {}", peer.name, format_address(peer.address), reason);
       }
@@ -193,6 +200,19 @@ void Transport::send_message(const std::string& peer_name, SharedBytes payload) 
   peer.queue.push_back({.payload = std::move(payload), .expiry_time = Clock::now() + options.queue_timeout});
   peer.flush_queue();
   state_->connect_if_needed(peer);
+}
+
+std::vector<std::string> Transport::list_unreachable_peers(Duration timeout) const {
+  std::vector<std::string> names;
+  const Clock::time_point time = Clock::now();
+  for (const auto& [name, peer] : state_->peers) {
+    if (!peer.last_error.empty() && peer.last_failure_time - peer.first_failure_time >= timeout &&
+        time - peer.last_failure_time < timeout) {
+      names.push_back(name);
+    }
+  }
+  std::ranges::sort(names);
+  return names;
 }
 
 void Transport::add_peer(const std::string& peer_name, const Address& address) {

@@ -14,6 +14,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "net/address.h"
 #include "net/event_loop.h"
@@ -55,6 +56,8 @@ class Transport {
 
   // Never blocks. `peer_name` may be this node's name. A message to a name that is not in `addresses` is lost.
   void send_message(const std::string& peer_name, SharedBytes payload);
+  // Returns the peers to which connections have failed for `timeout`, most recently within `timeout`.
+  [[nodiscard]] std::vector<std::string> list_unreachable_peers(Duration timeout) const;
   // Adds an entry to `addresses`. Does nothing if the name has one.
   void add_peer(const std::string& peer_name, const Address& address);
   // Keeps a connection open from now on, so that the first message does not wait for a handshake.

@@ -77,6 +77,8 @@ struct ClusterConfig {
   std::string retention = kUnlimitedRetention;
   // The value from the status that permits `retention` to be shorter than the cluster's.
   std::string retention_confirmation;
+  // The number of times that `gridse rotate token --revoke-old` has changed the site's file.
+  std::int64_t revocation_count = 0;
   // The `retention` of `gridse init`. Empty if the site is of an earlier release, so that its former values are
   // unknown.
   std::string initial_retention;

@@ -128,6 +128,9 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
   if (root.contains("retention_confirmation")) {
     config.retention_confirmation = take_string(root, "retention_confirmation");
   }
+  if (root.contains("revocation_count")) {
+    config.revocation_count = take_integer<std::int32_t>(root, "revocation_count", 0);
+  }
   config.are_disks_never_restored =
       root.contains("disks_never_restored") && take_value<bool>(root, "disks_never_restored", "true or false").get();
   config.should_await_restore =
@@ -205,6 +208,9 @@ void save_config(const fs::path& path, const ClusterConfig& config) {
   }
   if (!config.retention_confirmation.empty()) {
     root.insert("retention_confirmation", config.retention_confirmation);
+  }
+  if (config.revocation_count > 0) {
+    root.insert("revocation_count", config.revocation_count);
   }
   if (config.should_pin_threads) {
     root.insert("pin_threads", true);

@@ -23,6 +23,7 @@
 #include "protocol/membership/membership_follower.h"
 #include "protocol/messages.pb.h"
 #include "protocol/store/store_role.h"
+#include "protocol/timeouts.h"
 #include "protocol/worker/worker.h"
 #include "storage/blob_disk.h"
 #include "storage/consensus_role.h"
@@ -34,7 +35,8 @@ namespace {
 api::TokenReloader make_token_reloader(const std::filesystem::path& config_path) {
   return [watcher = ConfigWatcher(config_path)]() mutable {
     const std::optional<ClusterConfig> config = watcher.reload_config();
-    return api::TokenReload{config ? std::optional(config->list_tokens()) : std::nullopt, watcher.has_error()};
+    return api::TokenReload{config ? std::optional(config->list_tokens()) : std::nullopt, watcher.has_error(),
+                            config ? config->revocation_count : 0};
   };
 }
 
@@ -46,6 +48,7 @@ api::GatewayOptions make_gateway_options(const ClusterConfig& config, const Node
   api::GatewayOptions options{.cluster_id = config.cluster_id,
                               .server = std::move(server),
                               .tokens = config.list_tokens(),
+                              .revocation_count = config.revocation_count,
                               .fingerprint_key = config.secret,
                               .reload_tokens = make_token_reloader(config.path)};
   if (config.telemetry_path) {
@@ -160,6 +163,9 @@ class Node {
     report.set_release(GRIDSE_VERSION);
     report.set_has_sent_reports(has_sent_reports_);
     report.set_oldest_compute_task_age_ms(environment_.get_oldest_compute_task_age().count());
+    for (const std::string& name : environment_.get_transport().list_unreachable_peers(protocol::kFailureTimeout)) {
+      report.add_unreachable_peers(name);
+    }
     report.set_telemetry_files_digest(telemetry_files_digest_);
     if (tls_) {
       const net::LoadedTlsFiles& files = tls_->load_files();

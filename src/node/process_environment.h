@@ -31,6 +31,7 @@ class ProcessEnvironment : public protocol::Environment {
   void stop_tasks();
   // Adds the addresses of the added nodes, and stops connecting to the removed ones.
   void update_peers(const protocol::MembershipRecord& record);
+  [[nodiscard]] const net::Transport& get_transport() const { return transport_; }
   [[nodiscard]] const net::TlsFiles& get_etcd_tls_files() const { return etcd_credentials_.get_files(); }
   // Since the submission of the oldest unfinished one, or 0.
   [[nodiscard]] protocol::Duration get_oldest_compute_task_age() const;

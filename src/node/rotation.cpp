@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 constexpr std::string_view kTrustedFileName = "rotation-trusted.crt";
 constexpr std::string_view kIssuedFileName = "rotation-issued.crt";
 constexpr std::string_view kNextAuthorityFileName = "rotation.key";
-// Each line has the fingerprint of a revoked token, and that of its grant.
+// Each line has the fingerprint of a revoked token, and the members of its Revocation.
 constexpr std::string_view kRevokedFileName = "revoked_fingerprints";
 
 // The secrets of one name replace each other, which those of different roles cannot.
@@ -78,13 +78,14 @@ std::size_t revoke_old_secrets(const fs::path& site, const std::string& name) {
   const auto is_old = [&name, newest_secret = get_newest_secret(config, name)](const api::AccessToken& token) {
     return token.name == name && token.secret != newest_secret;
   };
-  if (is_site(site)) {
+  if (is_site(site) && std::ranges::any_of(config.access_tokens, is_old)) {
+    ++config.revocation_count;
     const fs::path path = site / kRevokedFileName;
     std::string text = fs::exists(path) ? read_file(path) : "";
     for (const api::AccessToken& token : config.access_tokens) {
       if (is_old(token)) {
-        text += fmt::format("{} {}\n", api::compute_token_fingerprint(token, config.secret),
-                            compute_grant_fingerprint(token, config.secret));
+        text += fmt::format("{} {} {}\n", api::compute_token_fingerprint(token, config.secret),
+                            compute_grant_fingerprint(token, config.secret), config.revocation_count);
       }
     }
     write_file_atomically(path, text, {.is_durable = true});
@@ -99,13 +100,14 @@ std::string compute_grant_fingerprint(api::AccessToken token, const std::string&
   return api::compute_token_fingerprint(token, cluster_secret);
 }
 
-std::map<std::string, std::string> read_revoked_fingerprints(const fs::path& site) {
+std::map<std::string, Revocation> read_revoked_fingerprints(const fs::path& site) {
   std::ifstream file(site / kRevokedFileName);
-  std::map<std::string, std::string> grants;
-  for (std::string fingerprint, grant; file >> fingerprint >> grant;) {
-    grants[fingerprint] = grant;
+  std::map<std::string, Revocation> revocations;
+  Revocation revocation;
+  for (std::string fingerprint; file >> fingerprint >> revocation.grant_fingerprint >> revocation.revocation_count;) {
+    revocations[fingerprint] = revocation;
   }
-  return grants;
+  return revocations;
 }
 
 AuthorityStep advance_authority_rotation(const fs::path& site, int validity_days) {

@@ -18,8 +18,15 @@ std::string add_token_secret(const std::filesystem::path& site, const std::strin
 std::size_t revoke_old_secrets(const std::filesystem::path& site, const std::string& name);
 // Identifies the name and the role of `token`.
 std::string compute_grant_fingerprint(api::AccessToken token, const std::string& cluster_secret);
-// Maps the fingerprint of each token that revoke_old_secrets has removed to that of its grant.
-std::map<std::string, std::string> read_revoked_fingerprints(const std::filesystem::path& site);
+
+struct Revocation {
+  std::string grant_fingerprint;
+  // Of the first cluster.toml without the secret.
+  std::int64_t revocation_count = 0;
+};
+
+// By the fingerprint of each token that revoke_old_secrets has removed.
+std::map<std::string, Revocation> read_revoked_fingerprints(const std::filesystem::path& site);
 
 enum class AuthorityStep : std::uint8_t { kTrustNewAuthority, kIssueCertificates, kDistrustOldAuthority };
 

@@ -39,12 +39,14 @@ bool is_behind_by_rotations_only(const std::filesystem::path& site, const Cluste
     validity_by_grant[compute_grant_fingerprint(token, config.secret)].push_back(
         fingerprints.erase(api::compute_token_fingerprint(token, config.secret)) > 0);
   }
-  const std::map<std::string, std::string> revoked_grants = read_revoked_fingerprints(site);
+  const std::map<std::string, Revocation> revocations = read_revoked_fingerprints(site);
   for (const std::string& fingerprint : fingerprints) {
-    if (!revoked_grants.contains(fingerprint)) {
+    // A file that has received the revocation can have the secret only by an edit.
+    if (!revocations.contains(fingerprint) ||
+        revocations.at(fingerprint).revocation_count <= reported.value("revocation_count", 0)) {
       return false;
     }
-    validity_by_grant[revoked_grants.at(fingerprint)].push_back(true);
+    validity_by_grant[revocations.at(fingerprint).grant_fingerprint].push_back(true);
   }
   // A gateway that has the newest secret but lacks an older one has revoked that.
   return std::ranges::all_of(validity_by_grant | std::views::values, [](const std::vector<bool>& is_valid) {

@@ -81,6 +81,7 @@ export interface TopologyChange {
   model_version: number;
   effective_snapshot_id: number;
   update: Update;
+  request_id?: string;
   author?: string;
   calibration_version?: number;
 }

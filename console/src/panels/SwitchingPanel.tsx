@@ -158,7 +158,9 @@ function RecentChanges({ model }: { model: Model }) {
           },
         ]}
       />
-      {hasEarlierChanges && <EarlierChangesButton key={startVersion} version={startVersion} />}
+      {hasEarlierChanges && !logStart.value.followsLostChanges && (
+        <EarlierChangesButton key={startVersion} version={startVersion} />
+      )}
     </Section>
   );
 }

@@ -72,7 +72,7 @@ async function refreshSession(): Promise<SessionDescription> {
   return description;
 }
 
-/** Returns the feeder ID of each bus at the model's activation. */
+/** Returns the feeder ID of each bus at `version`. */
 async function loadFeederIds(network: Network, version: number): Promise<(number | undefined)[]> {
   const { zones } = await getJson<{ zones: { feeder_id: number; bus_ids: number[] }[] }>(`topology/${version}`, {
     waitMs: NETWORK_WAIT_MS,
@@ -81,10 +81,22 @@ async function loadFeederIds(network: Network, version: number): Promise<(number
   return network.buses.map(({ id }) => feederIds.get(id));
 }
 
+/** Returns the network and a readable version of its model. If a restore lacked the activation, it has the file's states. */
+async function loadActivatedNetwork(version: number): Promise<[Network, number]> {
+  try {
+    return [await loadNetwork(version), version];
+  } catch (error) {
+    if (!hasStatus(error, 410)) throw error;
+    const latest = await getJson<TopologyChange>("topology/latest", { waitMs: NETWORK_WAIT_MS });
+    if (latest.model_version !== version) throw error;
+    return [await loadNetwork(latest.topology_version, "models"), latest.topology_version];
+  }
+}
+
 async function loadModel(): Promise<Model> {
   const version = (await getJson<{ models: TopologyChange[] }>("models")).models[0].model_version;
-  const network = await loadNetwork(version);
-  const feederIds = usesCoordinates(network) ? [] : await loadFeederIds(network, version);
+  const [network, readableVersion] = await loadActivatedNetwork(version);
+  const feederIds = usesCoordinates(network) ? [] : await loadFeederIds(network, readableVersion);
   const forest = buildSupplyForest(network, new Topology([]), feederIds);
   return { ...network, version, positions: computePositions(network, forest), supplyOrder: [...forest.keys()] };
 }

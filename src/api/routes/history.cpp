@@ -24,6 +24,14 @@ struct HistoryRow {
 // By model version: whether the model has the bus.
 using BusPresence = std::map<protocol::TopologyVersion, bool>;
 
+void check_model_known(const BusPresence& presence, protocol::TopologyVersion version) {
+  if (version < presence.begin()->first) {
+    throw protocol::UnavailableError(fmt::format(
+        "the models before topology version {} are unknown, because the restored backup lacked an archive of the log",
+        presence.begin()->first));
+  }
+}
+
 // Shared, because a Future copies its value into each Future that is chained to it.
 using HistoryRows = std::shared_ptr<const std::vector<HistoryRow>>;
 
@@ -88,6 +96,7 @@ class HistoryScan : public std::enable_shared_from_this<HistoryScan> {
         if (protocol::is_published(record)) {
           const protocol::TopologyVersion version = record.last_publication().topology_version();
           row.topology_version = version;
+          check_model_known(presence_, version);
           row.is_absent = !std::prev(presence_.upper_bound(version))->second;
           if (!row.is_absent) {
             publications.push_back(record.last_publication());
@@ -166,6 +175,7 @@ Future<BusPresence> load_presence(Services& services, Id bus_id, SnapshotId firs
           return Future(presence);
         }
         if (first_id <= 0) {
+          check_model_known(presence, protocol::kInitialTopologyVersion);
           throw protocol::NotFoundError(fmt::format("bus {} does not exist", bus_id));
         }
         return load_presence(services, bus_id, 0);

@@ -170,6 +170,12 @@ Future<net::HttpResponse> get_models(Services& services, const Request& /*reques
       .then([](const std::vector<TopologyRecord>& records) {
         Json::array_t models(records.size());
         std::ranges::transform(records, models.begin(), describe_topology_record);
+        if (const TopologyRecord& oldest = records.back();
+            oldest.version() > protocol::kInitialTopologyVersion && oldest.effective_snapshot_id() == 0) {
+          for (const char* key : {"request_id", "author", "recorded_time_ms"}) {
+            models.back().erase(key);
+          }
+        }
         return make_json_response({{"models", models}});
       });
 }

@@ -101,6 +101,13 @@ std::vector<std::string> list_cut_links(const ClusterStatus& status) {
       problems.push_back(fmt::format("{} receives no reports from {}", coordinator, fmt::join(silent_nodes, ", ")));
     }
   }
+  for (const auto& [name, report] : status.reports) {
+    std::vector<std::string> peers;
+    std::ranges::copy_if(report.unreachable_peers(), std::back_inserter(peers), is_running);
+    if (is_running(name) && !peers.empty()) {
+      problems.push_back(fmt::format("{} cannot connect to {}", name, fmt::join(peers, ", ")));
+    }
+  }
   return problems;
 }
 

@@ -16,6 +16,11 @@ using protocol::TopologyRecord;
 
 constexpr std::int64_t kChangesPerPage = 1000;
 
+template <typename Value>
+Future<Value> report_lost_versions(const Future<Value>& future) {
+  return catch_lost_versions(future, [](const std::exception& error) -> Value { throw HttpError(410, error.what()); });
+}
+
 void write_feeder(const protocol::Directory& directory, const protocol::VersionFeeder& feeder, JsonWriter& writer) {
   writer.begin_object();
   writer.write_member("id", feeder.plan->id);
@@ -128,8 +133,9 @@ Future<net::HttpResponse> get_topology(Services& services, const Request& reques
 }
 
 Future<net::HttpResponse> get_network(Services& services, const Request& request) {
-  return respond_with_body(services.reader.log.read_topology(request.get_integer_or_latest("version"))
-                               .then(std::bind_front(load_network, std::ref(services), "network")));
+  return respond_with_body(
+      report_lost_versions(services.reader.log.read_topology(request.get_integer_or_latest("version"))
+                               .then(std::bind_front(load_network, std::ref(services), "network"))));
 }
 
 net::HttpResponse make_area_response(const protocol::Directory& directory,
@@ -167,11 +173,8 @@ Future<net::HttpResponse> get_changes(Services& services, const Request& request
   protocol::Reader& reader = services.reader;
   return reader.log.read_topology(std::nullopt).then([&reader, after](const TopologyRecord& newest) {
     const auto page = reader.log.read_topologies(after + 1, std::min(newest.version(), after + kChangesPerPage));
-    const auto report_loss = [](const std::exception& error) -> std::vector<TopologyRecord> {
-      throw HttpError(410, error.what());
-    };
-    return catch_lost_versions(page, report_loss)
-        .then([&reader, newest_version = newest.version()](const std::vector<TopologyRecord>& records) {
+    return report_lost_versions(page).then(
+        [&reader, newest_version = newest.version()](const std::vector<TopologyRecord>& records) {
           return reader.bulk_tasks.run_task([=] {
             Json::array_t changes(records.size());
             std::ranges::transform(records, changes.begin(), describe_topology_record);

@@ -53,6 +53,7 @@ void PlannerDriver::read_next_versions() {
   is_reading_ = true;
   const auto keep_records = [this](std::vector<TopologyRecord> records) {
     is_reading_ = false;
+    unreadable_version_ = records.empty() ? std::optional(last_version_ + 1) : std::nullopt;
     context_.trigger.schedule_run(records.empty() ? kRetryDelay : Duration(0));
     const auto has_other_model = [this](const TopologyRecord& record) {
       return record.model_version() != model_version_;

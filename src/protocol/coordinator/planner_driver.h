@@ -45,6 +45,8 @@ class PlannerDriver {
   }
   // The driver must not be destroyed while this holds.
   [[nodiscard]] bool is_task_running() const { return is_task_running_; }
+  // Returns the version that the last read has failed to return.
+  [[nodiscard]] std::optional<TopologyVersion> get_unreadable_version() const { return unreadable_version_; }
 
  private:
   void read_next_versions();
@@ -60,6 +62,7 @@ class PlannerDriver {
   TopologyVersion last_version_;
   // They follow `last_version_`.
   std::vector<TopologyRecord> read_records_;
+  std::optional<TopologyVersion> unreadable_version_;
   bool is_task_running_ = false;
   bool is_reading_ = false;
   bool has_read_next_model_ = false;

@@ -79,6 +79,14 @@ void TopologyWriter::fill_report(NodeReport& report) const {
     report.add_problems(
         fmt::format("cannot read topology version {}, and accepts no change without it", index_.get_next_version()));
   }
+  for (const auto& [model_version, driver] : planners_) {
+    if (const auto version = driver.get_unreadable_version();
+        version && context_.omissions.find_last_lost_version(*version)) {
+      report.add_problems(fmt::format(
+          "the switch states are unknown without topology version {}; restore a copy of the backup that has it",
+          *version));
+    }
+  }
 }
 
 void TopologyWriter::advance_writer() {

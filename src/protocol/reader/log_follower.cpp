@@ -76,19 +76,26 @@ Future<std::monostate> append_topologies(LogReader& log_reader, TopologyVersion 
       });
 }
 
-// Returns the first version from `version` on that the restored backup, if there was one, did not lack.
-Future<TopologyVersion> find_restored_version(Environment& environment, TopologyVersion version) {
-  return run_transaction(environment, {.on_success = {RangeOperation{kOmissionsKey}}})
-      .then([version](const TransactionResult& result) mutable {
-        for (const KeyValue& pair : result.ranges.at(0)) {
-          const auto omissions = decode_record<BackupOmissions>(pair.value);
-          for (const BackupOmissions::VersionRange& range : omissions.lost_versions()) {
-            if (range.first_version() <= version) {
-              version = std::max(version, range.last_version() + 1);
-            }
+// Returns the last version up to `last_version` before any that the restored backup lacked. Fails with
+// LostVersionsError if it lacked `first_version`.
+Future<TopologyVersion> find_last_restored_version(Environment& environment, TopologyVersion first_version,
+                                                   TopologyVersion last_version) {
+  return run_transaction(environment, {.on_success = {RangeOperation{kOmissionsKey}, PutOperation{kBarrierKey}}})
+      .then([first_version, last_version](const TransactionResult& result) mutable {
+        const std::vector<KeyValue>& pairs = result.ranges.at(0);
+        const auto omissions = pairs.empty() ? BackupOmissions() : decode_record<BackupOmissions>(pairs.front().value);
+        TopologyVersion restored_version = first_version;
+        for (const BackupOmissions::VersionRange& range : omissions.lost_versions()) {
+          if (range.first_version() <= restored_version) {
+            restored_version = std::max(restored_version, range.last_version() + 1);
+          } else {
+            last_version = std::min(last_version, range.first_version() - 1);
           }
         }
-        return version;
+        if (restored_version != first_version) {
+          throw LostVersionsError(first_version, restored_version - 1);
+        }
+        return last_version;
       });
 }
 
@@ -173,6 +180,15 @@ Future<TopologyRecord> LogFollower::read_topology(std::optional<TopologyVersion>
 
 Future<std::vector<TopologyRecord>> LogFollower::read_topologies(TopologyVersion first_version,
                                                                  TopologyVersion last_version) {
+  if (!has_found_lost_versions_ || first_version > last_version) {
+    return read_stored_topologies(first_version, last_version);
+  }
+  return find_last_restored_version(environment_, first_version, last_version)
+      .then(std::bind_front(&LogFollower::read_stored_topologies, this, first_version));
+}
+
+Future<std::vector<TopologyRecord>> LogFollower::read_stored_topologies(TopologyVersion first_version,
+                                                                        TopologyVersion last_version) {
   const auto records = std::make_shared<std::vector<TopologyRecord>>();
   Future<std::vector<TopologyRecord>> result;
   append_topologies(log_reader_, first_version, last_version, 0, records).on_ready([=, this](const auto& read) {
@@ -180,19 +196,39 @@ Future<std::vector<TopologyRecord>> LogFollower::read_topologies(TopologyVersion
       result.set_result(std::move(*records));
       return;
     }
-    const TopologyVersion failed_version = first_version + std::ssize(*records);
-    const auto handle_failure = [records, failed_version, error = read.get_error()](TopologyVersion restored_version) {
-      if (restored_version == failed_version) {
+    const auto end_page = [=, this, error = read.get_error()](TopologyVersion last_restored_version) {
+      has_found_lost_versions_ |= last_restored_version < last_version;
+      if (last_restored_version >= first_version + std::ssize(*records)) {
         std::rethrow_exception(error);
-      }
-      if (records->empty()) {
-        throw LostVersionsError(failed_version, restored_version - 1);
       }
       return std::move(*records);
     };
-    result.set_result(find_restored_version(environment_, failed_version).then(handle_failure));
+    result.set_result(find_last_restored_version(environment_, first_version, last_version).then(end_page));
   });
-  return result;
+  return catch_lost_versions(result, [this](const LostVersionsError& error) -> std::vector<TopologyRecord> {
+    has_found_lost_versions_ = true;
+    throw error;
+  });
+}
+
+Future<TopologyRecord> LogFollower::read_first_complete_topology(TopologyVersion last_lost_version,
+                                                                 TopologyVersion first_version,
+                                                                 TopologyVersion last_version) {
+  const auto search =
+      read_topologies(first_version, last_version).then([=, this](const std::vector<TopologyRecord>& records) {
+        if (records.empty()) {
+          throw UnavailableError(fmt::format("no checkpoint follows the lost topology version {}", last_lost_version));
+        }
+        const auto record = std::ranges::find_if(records, [=](const TopologyRecord& candidate) {
+          return std::max(candidate.checkpoint_version(), candidate.model_version()) >= last_lost_version;
+        });
+        return record != records.end()
+                   ? Future(*record)
+                   : read_first_complete_topology(last_lost_version, records.back().version() + 1, last_version);
+      });
+  return catch_lost_versions(search, [=, this](const LostVersionsError& error) {
+    return read_first_complete_topology(error.get_last_version(), error.get_last_version() + 1, last_version);
+  });
 }
 
 Future<PlannedLayout> LogFollower::read_planned_layout(const TopologyRecord& record) {

@@ -51,10 +51,16 @@ class LogFollower {
   // Returns the versions from `first_version` to `last_version`, which must exist, or the first of them that reach
   // kLogPageBytes or precede a lost archive. Fails with LostVersionsError if that archive has `first_version`.
   Future<std::vector<TopologyRecord>> read_topologies(TopologyVersion first_version, TopologyVersion last_version);
+  // Returns the first version from `first_version` to `last_version` whose states can be loaded without any lost one.
+  // `last_lost_version` is the last that precedes them. Fails with UnavailableError if there is no such version.
+  Future<TopologyRecord> read_first_complete_topology(TopologyVersion last_lost_version, TopologyVersion first_version,
+                                                      TopologyVersion last_version);
   // Returns the newest planned version up to `record`. It is not a barrier.
   Future<PlannedLayout> read_planned_layout(const TopologyRecord& record);
 
  private:
+  Future<std::vector<TopologyRecord>> read_stored_topologies(TopologyVersion first_version,
+                                                             TopologyVersion last_version);
   void observe_commit(const CommitEntry& entry);
   void append_commit(const CommitEntry& entry);
   void fetch_next_commits();
@@ -73,6 +79,8 @@ class LogFollower {
   std::optional<SnapshotId> first_id_;
   SnapshotId first_retained_id_ = 0;
   bool is_fetching_ = false;
+  // From then on, a read first checks whether its versions are lost, so that it does not wait for the stores' timeout.
+  bool has_found_lost_versions_ = false;
   // By awaited snapshot ID and sequence number.
   std::map<std::pair<SnapshotId, std::uint64_t>, Future<std::monostate>> waiters_;
   std::uint64_t waiter_count_ = 0;

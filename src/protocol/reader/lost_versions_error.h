@@ -25,7 +25,7 @@ class LostVersionsError : public UnavailableError {
 
 // Returns `future`, or the result of `handler` if it fails with LostVersionsError.
 template <typename Value, typename Handler>
-Future<Value> catch_lost_versions(const Future<Value>& future, Handler handler) {
+Future<Value> catch_lost_versions(const Future<Value>& future, const Handler& handler) {
   Future<Value> result;
   future.on_ready([result, handler](const Future<Value>& ready) {
     if (!ready.get_error()) {

@@ -2,6 +2,7 @@
 
 #include "grid/network_json.h"
 #include "grid/topology_change.h"
+#include "protocol/reader/lost_versions_error.h"
 
 namespace gridse::protocol {
 namespace {
@@ -26,6 +27,21 @@ void read_updates(LogFollower& log, TopologyVersion first_version, TopologyVersi
       read_updates(log, end_version, last_version, updates, result);
     }
   });
+}
+
+// Returns what `record` shows of the activation of its model.
+TopologyRecord derive_activation(const TopologyRecord& record) {
+  TopologyRecord activation;
+  activation.set_version(record.model_version());
+  activation.set_model_version(record.model_version());
+  activation.set_period_ms(record.period_ms());
+  activation.set_network_digest(record.network_digest());
+  *activation.mutable_model() = record.model();
+  *activation.mutable_base_layout() = record.base_layout();
+  if (record.has_activation()) {
+    *activation.mutable_activation() = record.activation();
+  }
+  return activation;
 }
 
 }  // namespace
@@ -139,14 +155,18 @@ Future<std::vector<TopologyRecord>> NetworkLoader::append_activations(std::vecto
                                                                       std::optional<TopologyVersion> version,
                                                                       std::size_t limit, SnapshotId first_snapshot_id) {
   return log_.read_topology(version)
-      .then([this](const TopologyRecord& record) { return log_.read_topology(record.model_version()); })
+      .then([this](const TopologyRecord& record) {
+        return catch_lost_versions(log_.read_topology(record.model_version()),
+                                   [record](const LostVersionsError&) { return derive_activation(record); });
+      })
       .then([this, records = std::move(records), limit, first_snapshot_id](const TopologyRecord& activation) mutable {
         records.push_back(activation);
         if (!is_activation(activation) || records.size() >= limit ||
             activation.effective_snapshot_id() <= first_snapshot_id) {
           return Future(std::move(records));
         }
-        return append_activations(std::move(records), activation.version() - 1, limit, first_snapshot_id);
+        return catch_lost_versions(append_activations(records, activation.version() - 1, limit, first_snapshot_id),
+                                   [records](const LostVersionsError&) { return records; });
       });
 }
 

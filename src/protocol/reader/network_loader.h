@@ -40,7 +40,8 @@ class NetworkLoader {
   Future<NetworkSources> load_sources(const TopologyRecord& record);
   Future<PlannerSources> load_planner_sources(const TopologyRecord& record);
   // Returns the versions that activated a model, the initial one included, newest first. The list ends after `limit`
-  // entries, or with the model of `first_snapshot_id`.
+  // entries, or with the model of `first_snapshot_id`, or where a restored backup lacked a version. An activation that
+  // it lacked has no request_id, author or time, and a later base_layout of its model.
   Future<std::vector<TopologyRecord>> read_activations(std::size_t limit, SnapshotId first_snapshot_id = 0);
 
  private:

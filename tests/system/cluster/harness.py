@@ -109,14 +109,19 @@ class ClusterClient:
             url = cluster["gateways"][gateway_index] + path
             return session.request(method, url, headers=headers, timeout=TIMEOUT_S, **options)
 
-    def exchange_json(self, method, path, **options):
-        """Return the body of a successful response. Repeats the request after 503, which an etcd election can cause."""
+    def send_until_available(self, method, path, **options):
+        """Repeat the request after 503, which an election or a slow disk of etcd can cause."""
 
         def send_once():
             response = self.send_request(method, path, **options)
             return [response] * (response.status_code != 503)
 
         (response,) = wait_until(send_once, f"{method} {path} is available")
+        return response
+
+    def exchange_json(self, method, path, **options):
+        """Return the body of a successful response of send_until_available."""
+        response = self.send_until_available(method, path, **options)
         assert response.ok, response.text
         return response.json()
 

@@ -25,15 +25,17 @@ ARCHIVE_INTERVAL_S = 7
 ARCHIVED_PATHS = ("input.json", "responses.json", "alarms.json", "backup", "data/store-0", "data/consensus-0/etcd-v2")
 
 # A single etcd member can move to other ports; the members of a larger cluster cannot.
-# A snapshot without frames delays the next until feeders + 3 * (feeders - frames), which must be well before commit.
 CONFIG = """\
 format_version = 1
 cluster_id = "fixture"
 secret = "public-secret-of-the-fixture"
 token = "public-token-of-the-fixture"
-period_ms = 100
 network = "input.json"
 data_directory = "data"
+"""
+# A snapshot without frames delays the next until feeders + 3 * (feeders - frames), which must be well before commit.
+TIMING = """\
+period_ms = 100
 cutoffs_ms = {frames = 2000, zones = 2400, feeders = 2750, shards = 4250, skip = 7000, commit = 7000}
 """
 ROLE_PORTS = {
@@ -46,10 +48,10 @@ ROLE_PORTS = {
 
 
 @contextlib.contextmanager
-def run_cluster(binary, directory, backup=None, awaits_readiness=True):
+def run_cluster(binary, directory, backup=None, awaits_readiness=True, allows_missing=False, timing=TIMING):
     """Yield a cluster, which has the data of `backup` if that is given."""
     with reserve_ports() as base_port:
-        config = CONFIG + ("await_restore = true\n" if backup else "")
+        config = CONFIG + timing + ("await_restore = true\n" if backup else "")
         ports = itertools.count(base_port)
         for role, keys in ROLE_PORTS.items():
             config += f'[[node]]\nname = "{role}-0"\nrole = "{role}"\nmachine = "local"\nhost = "127.0.0.1"\n'
@@ -58,14 +60,15 @@ def run_cluster(binary, directory, backup=None, awaits_readiness=True):
         with contextlib.closing(Supervisor(binary, directory, ("up", "--data-dir", directory))) as cluster:
             if backup:
                 wait_until(cluster.cluster_file.exists, "cluster.json exists")
-                subprocess.run([binary, "backup", "restore", backup, "--cluster", cluster.cluster_file], check=True)
+                command = [binary, "backup", "restore", backup, "--cluster", cluster.cluster_file]
+                subprocess.run(command + ["--allow-missing"] * allows_missing, check=not allows_missing)
             if awaits_readiness:
                 cluster.wait_until_ready()
             yield cluster
 
 
 def compute_response_digest(cluster, media_type, path):
-    response = cluster.send_request("GET", path, headers={"Accept": media_type})
+    response = cluster.send_until_available("GET", path, headers={"Accept": media_type})
     assert response.ok, f"{path}: {response.text}"
     return hashlib.sha256(response.content).hexdigest()
 

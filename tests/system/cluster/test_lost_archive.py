@@ -18,26 +18,35 @@ def post_change(cluster, request_id, update):
     return cluster.exchange_json("POST", "/v1/topology/changes", json=change)["topology_version"]
 
 
+def back_up_first_archive(cluster, run_gridse, backup, update):
+    """Repeat `update` until the topology log has an archive, and return its content."""
+    for index in range(CHANGE_COUNT):
+        post_change(cluster, str(index), update)
+
+    def copy_archives():
+        run_gridse("backup", "create", backup, "--cluster", cluster.cluster_file)
+        return [blob for blob in read_segment(backup / PERMANENT_SEGMENT).values() if b"TopologyRecord" in blob]
+
+    return wait_until(copy_archives, "the backup has an archive of the topology log")[0]
+
+
 @pytest.fixture
 def restore_without_archive(start_cluster, run_gridse, tmp_path):
     """A function that repeats `update` until there is an archive, and returns the restored cluster."""
 
-    def run_restore(original, update, *options):
+    def run_restore(original, update, *options, has_checkpoints=True):
         backup = tmp_path / "backup"
-        for index in range(CHANGE_COUNT):
-            post_change(original, str(index), update)
-
-        def copy_archives():
-            run_gridse("backup", "create", backup, "--cluster", original.cluster_file)
-            return [blob for blob in read_segment(backup / PERMANENT_SEGMENT).values() if b"TopologyRecord" in blob]
-
-        archive, *_ = wait_until(copy_archives, "the backup has an archive of the topology log")
+        archive = back_up_first_archive(original, run_gridse, backup, update)
         restored = back_up_and_replace(original, start_cluster, run_gridse, backup, *options)
         incomplete = shutil.copytree(backup, tmp_path / "incomplete")
         corrupt_content(incomplete / PERMANENT_SEGMENT, archive)
+        for blob in () if has_checkpoints else read_segment(backup / PERMANENT_SEGMENT).values():
+            if b'{"sym_load":' in blob[:32]:
+                corrupt_content(incomplete / PERMANENT_SEGMENT, blob)
         command = ("backup", "restore", incomplete, "--allow-missing", "--cluster", restored.cluster_file)
         assert "Everything else is restored" in run_gridse(*command, check=False).stderr
-        restored.wait_until_ready()
+        if has_checkpoints:
+            restored.wait_until_ready()
         return restored
 
     return run_restore
@@ -76,15 +85,31 @@ def test_intact_copy_restores_the_request_ids(lost_change, run_gridse, tmp_path)
     assert post_change(cluster, "lost", update) == version
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="the record of the model's activation is in the archive")
-def test_console_can_read_the_current_model(lost_change):
-    cluster, _, _ = lost_change
-    if not cluster.send_request("GET", "/v1/models").ok:
-        raise LookupError("the activation is unreadable")
+@pytest.mark.parametrize("is_activated", [False, True])
+def test_current_model_and_its_bus_history_are_readable(
+    start_cluster, restore_without_archive, run_gridse, network_file, is_activated
+):
+    original = start_cluster("--workers", 2, PERIOD_OPTION)
+    if is_activated:
+        original.exchange_json("POST", "/v1/models?request_id=model", data=network_file.read_bytes())
+    expected = original.exchange_json("GET", "/v1/models")["models"][0]
+    load = list_loads(original)[0]
+    cluster = restore_without_archive(original, {"sym_load": [{"id": load["id"], "status": 1}]}, PERIOD_OPTION)
+    (model,) = cluster.exchange_json("GET", "/v1/models")["models"]
+    assert not model.pop("update", None)
+    known_keys = ("topology_version", "model_version", "model_sha256")
+    assert model == {key: expected[key] for key in known_keys} | {"effective_snapshot_id": 0}
+    with cluster.start_replay():
+        cluster.wait_for_next_estimate()
+    assert any(cluster.exchange_json("GET", f"/v1/buses/{load['node']}/history")["history"]["u_pu"])
+    if is_activated:
+        result = run_gridse("model", "rollback", "--cluster", cluster.cluster_file, check=False)
+        assert result.returncode != 0
 
 
+@pytest.mark.parametrize("is_activated", [False, True])
 def test_switch_telemetry_continues_from_the_current_states(
-    telemetry_site, broker, restore_without_archive, monkeypatch
+    telemetry_site, broker, restore_without_archive, monkeypatch, is_activated
 ):
     site = telemetry_site
     monkeypatch.setattr(harness, "TIMEOUT_S", harness.TIMEOUT_S + 64 * PERIOD_MS // 1000)  # See PERIOD_OPTION.
@@ -99,7 +124,16 @@ def test_switch_telemetry_continues_from_the_current_states(
 
     site.start_gateways([f"meters/bay#s,{site.breaker},from_status"])
     wait_for_status("open", 0)
+    if is_activated:
+        site.activate_model(site.dataset)
     update = {"line": [{"id": site.lines[0], "to_status": 1}]}
     options = ("--telemetry", site.directory / "telemetry.toml", "--period-ms", PERIOD_MS)
     site.cluster = restore_without_archive(site.cluster, update, *options)
     wait_for_status("closed", 1)
+
+
+def test_status_names_lost_changes_that_no_checkpoint_covers(start_cluster, restore_without_archive):
+    original = start_cluster("--workers", 2, PERIOD_OPTION)
+    update = {"sym_load": [{"id": list_loads(original)[0]["id"], "status": 0}]}
+    cluster = restore_without_archive(original, update, PERIOD_OPTION, has_checkpoints=False)
+    wait_until(lambda: "the switch states are unknown" in cluster.send_request("GET", "/v1/status").text, "it is named")

@@ -6,16 +6,20 @@ import tarfile
 
 import pytest
 
-from .release_fixture import FIXTURE_DIRECTORY, compute_response_digest, run_cluster
+from . import overload_fixture
+from .release_fixture import FIXTURE_DIRECTORY, TIMING, compute_response_digest, run_cluster
+
+PATHS = sorted([*FIXTURE_DIRECTORY.glob("*.tar.xz"), *FIXTURE_DIRECTORY.glob("overload/*.tar.xz")])
 
 
-@pytest.mark.parametrize("path", sorted(FIXTURE_DIRECTORY.glob("*.tar.xz")), ids=lambda path: path.name)
+@pytest.mark.parametrize("path", PATHS, ids=lambda path: str(path.relative_to(FIXTURE_DIRECTORY)))
 def test_old_continued_and_new_backups_restore_the_same_responses(path, gridse_binary, run_gridse, tmp_path):
+    timing = overload_fixture.TIMING if path.parent.name == "overload" else TIMING
     with tarfile.open(path) as archive:
         archive.extractall(tmp_path)
     expected = json.loads((tmp_path / "responses.json").read_text())
     backups = [tmp_path / "backup", shutil.copytree(tmp_path / "backup", tmp_path / "continued"), tmp_path / "new"]
-    with run_cluster(gridse_binary, tmp_path) as cluster:
+    with run_cluster(gridse_binary, tmp_path, timing=timing) as cluster:
         for backup in backups[1:]:
             run_gridse("backup", "create", backup, "--cluster", cluster.cluster_file)
     for backup in backups:
@@ -23,7 +27,7 @@ def test_old_continued_and_new_backups_restore_the_same_responses(path, gridse_b
         directory = tmp_path / f"restored-{backup.name}"
         directory.mkdir()
         shutil.copy(backup / "network.json", directory / "input.json")
-        with run_cluster(gridse_binary, directory, backup) as cluster:
+        with run_cluster(gridse_binary, directory, backup, timing=timing) as cluster:
             assert [[*request, compute_response_digest(cluster, *request)] for *request, _ in expected] == expected
             if (alarms_file := tmp_path / "alarms.json").exists():  # The fixture of 0.1.0 has none.
                 alarms = cluster.exchange_json("GET", "/v1/alarms")["alarms"]

@@ -192,6 +192,7 @@ def test_model_machines_secrets_backup_and_restore(site, create_site, network_fi
             lambda: all(site.client.send_request("GET", "/v1/timings", i, headers).status_code == 401 for i in (0, 1)),
             "both gateways refuse the leaked secret",
         )
+        site.rotate_and_copy("certificates")
         for _ in range(3):
             site.rotate_and_copy("authority")
         site.run_gridse("rotate", "verify", site.directory)

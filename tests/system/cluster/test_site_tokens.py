@@ -136,9 +136,6 @@ def test_both_steps_of_several_rotations_can_share_one_copy(deployment, run_grid
     wait_for_status_code(client, SECRET, 401)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=LookupError, reason="the gateways report the same as before the revocation's copy"
-)
 def test_rotation_notices_a_revoked_secret_that_was_added_again(deployment, run_gridse):
     client, machines = deployment
     add_desk_token(client)
@@ -150,5 +147,4 @@ def test_rotation_notices_a_revoked_secret_that_was_added_again(deployment, run_
         path = machine.directory / "cluster.toml"
         replace_file(path, path.read_text() + TOKEN_TABLE)
     wait_for_status_code(client, SECRET, 200)
-    if run_gridse("rotate", "certificates", client.directory, check=False).returncode == 0:
-        raise LookupError("the rotation has not noticed the secret")
+    assert_rotation_is_refused(run_gridse, client)

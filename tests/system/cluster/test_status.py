@@ -2,6 +2,7 @@
 
 import json
 import signal
+import tomllib
 
 from .harness import wait_until
 
@@ -23,3 +24,21 @@ def test_status_names_paused_nodes_without_etcd_quorum(cluster, run_gridse):
     assert {line.split()[0] for line in process.stdout.splitlines() if "UNREACHABLE" in line} == paused_names
     assert "no quorum of etcd" in process.stdout
     assert cluster.send_request("GET", "/v1/estimates/latest").status_code == 503
+
+
+def test_status_names_a_link_between_nodes_that_the_gateway_and_the_coordinators_reach(cluster):
+    path = cluster.directory / "cluster.toml"
+    text = path.read_text()
+    ports = {node["name"]: node["port"] for node in tomllib.loads(text)["node"]}
+
+    def read_status():
+        return cluster.send_request("GET", "/v1/status").json()
+
+    wait_until(lambda: read_status()["healthy"], "the cluster is healthy")
+    # Only the restarted worker reads the wrong port.
+    path.write_text(text.replace(f"port = {ports['store-2']}", f"port = {max(ports.values()) + 10}"))
+    cluster.kill_node("worker-0")
+    wait_until(lambda: "worker-0 cannot connect to store-2" in read_status()["problems"], "the link is named")
+    path.write_text(text)
+    cluster.kill_node("worker-0")
+    wait_until(lambda: read_status()["healthy"], "the cluster is healthy")

@@ -50,6 +50,14 @@ class FakeSource final : public BackupSource {
     }
   }
 
+  // Returns a function that reverts the log to its present state, as a restore does.
+  std::function<void()> save_log() {
+    return [this, head = head_, archives = archives_] {
+      head_ = head;
+      archives_ = archives;
+    };
+  }
+
   void expire_snapshots_before(SnapshotId snapshot_id) {
     head_.set_first_retained_snapshot_id(snapshot_id);
     disk.delete_snapshots_before(snapshot_id);
@@ -339,6 +347,27 @@ TEST_F(BackupTest, RestoresACheckpointOnceEvenIfRequestedConcurrently) {
   EXPECT_EQ(encode_record(get_result(protocol::read_checkpoint(node))), encode_record(checkpoint));
   add_entry(checkpoint, protocol::kPlacementKey, "");
   EXPECT_THROW(restore_checkpoint(node, checkpoint), InputError);
+}
+
+TEST_F(BackupTest, MissingBlobsOfAnUnsavedCheckpointDoNotAffectTheRestoredCluster) {
+  update_backup();
+  const std::uint64_t blob_count = verify_backup();
+  const auto restore_log = source_.save_log();
+  source_.publish_snapshots(2);
+  source_.is_unavailable = [](const BlobReference&) { return true; };
+  EXPECT_THROW(update_backup(), MissingBlobError);
+
+  restore_log();
+  for (const bool should_verify : {false, false, true}) {
+    EXPECT_NO_THROW(update_backup(should_verify));
+  }
+  EXPECT_EQ(verify_backup(), blob_count);
+
+  source_.publish_snapshots(2);
+  EXPECT_THROW(update_backup(), MissingBlobError);
+  source_.is_unavailable = [](const BlobReference&) { return false; };
+  update_backup();
+  EXPECT_EQ(count_missing_blobs(), 0);
 }
 
 }  // namespace
