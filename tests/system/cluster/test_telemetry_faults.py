@@ -6,13 +6,22 @@ import itertools
 import os
 import random
 import signal
+import threading
 import time
 
 import pytest
 
 from .harness import wait_until
 from .phasor_unit import CONFIGURATION_CHANGE, FRAME_INTERVAL_MS, TEST_MODE, PhasorUnit
-from .telemetry_site import GATEWAY_INDICES, PERIOD_MS, get_next_snapshot_id, get_time_ms, run_periodically, sleep_until
+from .telemetry_site import (
+    GATEWAY_INDICES,
+    PERIOD_MS,
+    Link,
+    get_next_snapshot_id,
+    get_time_ms,
+    run_periodically,
+    sleep_until,
+)
 
 HOLD_S = 3
 # The default tolerance_ms and the resolution of the delay bound, with a margin.
@@ -29,7 +38,7 @@ def count_operations(statuses):
 
 
 class FaultRun:
-    def __init__(self, site, seed, has_device_times):
+    def __init__(self, site, seed, has_device_times, *, has_phasor_breaker=False):
         self.site, self.random, self.has_device_times = site, random.Random(seed), has_device_times
         self.powers_kw = itertools.count(100)
         self.time_ranges_ms = {}  # by power: between which times it was measured, or reached the broker
@@ -43,7 +52,12 @@ class FaultRun:
             f"meters/slow#p,{site.meters[0]},kW,{HOLD_S}",
             f"meters/bay#s,{site.breaker},from_status",
         ]
-        source = ("[sources.pdc]", 'protocol = "c37.118"', f'address = "127.0.0.1:{self.unit.port}"', "stream_id = 9")
+        port = self.unit.port
+        if has_phasor_breaker:
+            self.phasor_link = site.exit_stack.enter_context(contextlib.closing(Link(port)))
+            self.switched_load, port = site.loads[site.nodes[-1]], self.phasor_link.port
+            rows.append(f"pdc/1#CB,{self.switched_load},status")
+        source = ("[sources.pdc]", 'protocol = "c37.118"', f'address = "127.0.0.1:{port}"', "stream_id = 9")
         site.start_gateways(rows, *source)
         self.link = site.insert_link(1)
         for schedule in (
@@ -148,6 +162,46 @@ class FaultRun:
         with self.unit.lock:
             self.unit.status, self.unit.volts_per_step = 0, 3 - self.unit.volts_per_step
 
+    def stall_phasor_link(self):
+        self.phasor_link.is_passing.clear()
+        self.operate_switch()
+        self.phasor_link.is_passing.set()
+
+    def restart_phasor_unit(self):
+        """It returns with another scale, and without the configuration change bit."""
+        with self.unit.lock:
+            self.unit.drop_connections()
+            self.unit.volts_per_step = 3 - self.unit.volts_per_step
+
+    def reconfigure_broker(self):
+        self.site.broker.stop_process()
+        self.site.broker.start_process("max_queued_messages 20")
+        self.site.wait_until_connected()
+        self.stall_link()
+
+    def reconfigure_gateways(self):
+        self.site.activate_model(self.site.dataset)
+        self.operate_switch()
+        self.site.restart_gateway(0)
+
+    def inject_faults_with_phasor_switching(self):
+        faults = [self.stall_phasor_link, self.restart_phasor_unit, self.reconfigure_broker, self.reconfigure_gateways]
+        faults += [self.pause_gateway, self.pause_phasor_unit, self.reconfigure_phasor_unit]
+        expected_statuses = []
+        for inject_fault in self.random.sample(faults, len(faults)):
+            expected_statuses.append(1 - self.unit.breaker_bit)
+            operation = threading.Timer(0.3, setattr, (self.unit, "breaker_bit", expected_statuses[-1]))
+            operation.start()
+            inject_fault()
+            operation.join()
+            wait_until(lambda: self.read_load_statuses() == expected_statuses, "each operation is logged once")
+            self.wait_for_switch()
+
+    def read_load_statuses(self):
+        changes = self.site.cluster.exchange_json("GET", "/v1/topology/changes")["changes"]
+        loads = [load for change in changes for load in (change.get("update") or {}).get("sym_load", [])]
+        return [status for status, _ in itertools.groupby(load["status"] for load in loads)]
+
     def inject_faults(self):
         faults = [self.pause_gateway, self.pause_gateway, self.stall_link, self.cut_link, self.restart_gateway]
         faults += [self.pause_broker, self.restart_broker, self.pause_phasor_unit, self.reconfigure_phasor_unit]
@@ -184,11 +238,16 @@ class FaultRun:
 
 
 @pytest.mark.parametrize("has_device_times", [False, True])
-def test_values_and_switch_states_stay_right_under_faults(telemetry_site, has_device_times):
+@pytest.mark.parametrize("has_phasor_breaker", [False, True])
+def test_values_and_switch_states_stay_right_under_faults(telemetry_site, has_device_times, has_phasor_breaker):
     site = telemetry_site
-    run = FaultRun(site, int(os.environ.get("GRIDSE_TELEMETRY_SEED", "1")), has_device_times)
+    seed = int(os.environ.get("GRIDSE_TELEMETRY_SEED", "1"))
+    run = FaultRun(site, seed, has_device_times, has_phasor_breaker=has_phasor_breaker)
     snapshot_ids = itertools.count(get_next_snapshot_id(), PERIOD_MS)
-    run.inject_faults()
+    if has_phasor_breaker:
+        run.inject_faults_with_phasor_switching()
+    else:
+        run.inject_faults()
     end_time_ms = get_time_ms() + 3 * PERIOD_MS
     origin_counts = collections.Counter()
 
