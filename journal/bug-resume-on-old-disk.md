@@ -12,8 +12,9 @@ and still has the last polled position. The two resumed, and acknowledged estima
 
 If no reachable log has a store's position, the members wait for the absent one, or for `continue-without --accept-loss`.
 
-The first version compared only the newest reachable log. When the third member returned, all three resumed, and the two old ones elected one of themselves. So while a plan is possible,
-no member resumes whose own log lacks the position.
+The first version compared only the newest reachable log. When the third member returned, all three resumed, and the two old ones elected one of themselves.
+The second let no member resume that lacked the position, if a plan was possible. A tester (core11-1) showed that a merely lagging member then forced a plan, which a read-only third disk
+made fail after it had invalidated two current logs. Now a member refuses only if it and the others that lack the position are a quorum, which cannot happen without an old copy.
 
 ## What remains
 
@@ -22,4 +23,4 @@ an unattended resume in that history, so no rule can refuse this one. That is th
 
 Cost: without a serving member, a resume waits for the stores' replies: one tick of 100 ms if they run, and at most 2 s.
 
-Tests: the other case of that test, and `test_store_prevents_a_resume_on_an_old_disk_that_was_never_to_be_restored`. Both failed before.
+Tests: `ResumeDecisionTest`, the other case of that test, and `test_store_prevents_a_resume_on_an_old_disk_that_was_never_to_be_restored`. The last two failed before.

@@ -19,6 +19,9 @@ template <>
 inline constexpr std::uint32_t kFormatVersionOf<TopologyRecord> = 2;
 template <>
 inline constexpr std::uint32_t kFormatVersionOf<FeederInputs> = 2;
+// Format 2 has publication_gaps. A coordinator that ignored them would expire estimates too early.
+template <>
+inline constexpr std::uint32_t kFormatVersionOf<CommitRecord> = 2;
 
 template <typename Record>
 std::string encode_record(Record record) {

@@ -152,12 +152,15 @@ bool MemberSupervisor::is_stalled() const {
                                         kStallTimeoutTicks << std::clamp(stall_count_ - 1, 0, kMaxStallDoublingCount));
 }
 
-// Members that lack a commit could elect one of themselves, so they leave the start to a plan. If none is possible,
-// each reachable member is needed for the quorum, and one that has the commit suffices.
+// Members that lack a commit can elect one of themselves only if they are a quorum, which takes an old copy among them.
 bool MemberSupervisor::could_resume_lose_commits(const AppliedPositions& positions) const {
-  return find_newer_store(view_.can_recover() ? MemberReports{{view_.get_name(), state_}} : view_.get_reports(),
-                          positions)
-      .has_value();
+  const auto could_vote_without_commit = [&positions](const MemberReports::value_type& report) {
+    return (report.second.phase() != ConsensusMessage::WAITING || report.second.log().is_current()) &&
+           find_newer_store({report}, positions).has_value();
+  };
+  return could_vote_without_commit({view_.get_name(), state_}) &&
+         std::cmp_greater_equal(std::ranges::count_if(view_.get_reports(), could_vote_without_commit),
+                                compute_quorum_size(view_.get_member_count()));
 }
 
 // An etcd that could not start again keeps running, because it can vote when an unreachable member returns.

@@ -1,0 +1,55 @@
+#include <gtest/gtest.h>
+
+#include "storage/consensus/member_supervisor.h"
+
+namespace gridse::storage {
+namespace {
+
+using protocol::ConsensusMessage;
+using protocol::LogSummary;
+
+constexpr std::uint64_t kStoreIndex = 20;
+
+LogSummary make_current_log(std::uint64_t last_index) {
+  LogSummary log;
+  log.set_condition(LogSummary::READABLE);
+  log.set_is_current(true);
+  log.set_last_index(last_index);
+  return log;
+}
+
+class LaggingHost final : public MemberHost {
+ public:
+  std::uint64_t generate_random_number() override { return 1; }
+  [[nodiscard]] std::int64_t get_wall_time_ms() const override { return 0; }
+  void broadcast_state(const ConsensusMessage& /*message*/) override {}
+  LogSummary read_log() override { return make_current_log(kStoreIndex - 1); }
+  [[nodiscard]] std::optional<AppliedPositions> get_store_positions() const override {
+    AppliedPositions positions;
+    positions["store-0"].set_index(kStoreIndex);
+    return positions;
+  }
+  bool record_plan(bool /*is_bootstrap*/) override { return true; }
+  void start_etcd(const StartOrder& /*order*/) override {}
+  void stop_etcd() override {}
+  void start_barrier(const std::string& /*leader_name*/, const std::string& /*successor_name*/) override {}
+  void cancel_barrier() override {}
+  bool start_scrub() override { return true; }
+};
+
+TEST(ResumeDecisionTest, LaggingMemberResumesUnlessAQuorumLacksTheCommit) {
+  for (const std::uint64_t peer_index : {kStoreIndex, kStoreIndex - 1}) {
+    LaggingHost host;
+    MemberSupervisor supervisor(host, "a", {"a", "b", "c"});
+    for (const auto& [name, last_index] : {std::pair{"b", peer_index}, {"c", kStoreIndex}}) {
+      ConsensusMessage message;
+      message.set_phase(ConsensusMessage::WAITING);
+      *message.mutable_log() = make_current_log(last_index);
+      supervisor.handle_message(name, message);
+    }
+    EXPECT_EQ(supervisor.get_view().get_state().can_resume(), peer_index == kStoreIndex);
+  }
+}
+
+}  // namespace
+}  // namespace gridse::storage
