@@ -48,14 +48,19 @@ ROLE_PORTS = {
 
 
 @contextlib.contextmanager
-def run_cluster(binary, directory, backup=None, awaits_readiness=True, allows_missing=False, timing=TIMING):
-    """Yield a cluster, which has the data of `backup` if that is given."""
+def run_cluster(
+    binary, directory, backup=None, awaits_readiness=True, allows_missing=False, timing=TIMING, node_counts=None
+):
+    """Yield a cluster, which has the data of `backup` if that is given. A role has one node by default."""
     with reserve_ports() as base_port:
         config = CONFIG + timing + ("await_restore = true\n" if backup else "")
         ports = itertools.count(base_port)
         for role, keys in ROLE_PORTS.items():
-            config += f'[[node]]\nname = "{role}-0"\nrole = "{role}"\nmachine = "local"\nhost = "127.0.0.1"\n'
-            config += "".join(f"{key} = {next(ports)}\n" for key in keys)
+            for index in range((node_counts or {}).get(role, 1)):
+                machine = f"local-{index}" if index else "local"
+                config += f'[[node]]\nname = "{role}-{index}"\nrole = "{role}"\n'
+                config += f'machine = "{machine}"\nhost = "127.0.0.1"\n'
+                config += "".join(f"{key} = {next(ports)}\n" for key in keys)
         (directory / "cluster.toml").write_text(config)
         with contextlib.closing(Supervisor(binary, directory, ("up", "--data-dir", directory))) as cluster:
             if backup:

@@ -1,17 +1,39 @@
 """A cluster under field conditions calibrates itself, and an operator inspects, backs up and rolls back the result."""
 
+import contextlib
 import io
 import json
+import shutil
 
 import gridse
 import pandas as pd
 import pytest
 
-from .harness import SMALL_PRESET, wait_until
+from .harness import SMALL_PRESET, TIMEOUT_S, wait_until
+from .release_fixture import run_cluster
 
 FIELD = ("--conditions", "field")
-# A round takes 60 periods.
-SHORT_PERIOD = ("--period-ms", 100)
+# The cluster's period is 100 ms. A round takes six samples, one every ten periods, so only those snapshots get frames.
+REPLAY_OPTIONS = (*FIELD, "--period-ms", 1000, "--deadline-ms", 7000)
+# Several etcd members keep no leader on a loaded machine.
+NODE_COUNTS = {"gateway": 2, "worker": 2, "coordinator": 2, "store": 3, "consensus": 1}
+
+
+@pytest.fixture
+def start_cluster(gridse_binary, tmp_path):
+    with contextlib.ExitStack() as stack:
+
+        def run_up(name, network, backup=None):
+            directory = tmp_path / name
+            directory.mkdir()
+            shutil.copy(network, directory / "input.json")
+            return stack.enter_context(run_cluster(gridse_binary, directory, backup, node_counts=NODE_COUNTS))
+
+        yield run_up
+
+
+def open_client(cluster):
+    return gridse.Client.from_cluster_file(cluster.cluster_file, timeout_s=TIMEOUT_S)
 
 
 @pytest.fixture
@@ -30,12 +52,12 @@ def wait_for_version(client, version):
 
 
 def test_calibration_is_found_exported_restored_and_rolled_back(start_cluster, field_network, run_gridse, tmp_path):
-    cluster = start_cluster(*SHORT_PERIOD, network=field_network)
+    cluster = start_cluster("cluster", field_network)
 
     def run_command(*arguments):
         return run_gridse(*arguments, "--cluster", cluster.cluster_file).stdout
 
-    with cluster.start_replay(*FIELD), gridse.Client.from_cluster_file(cluster.cluster_file) as client:
+    with cluster.start_replay(*REPLAY_OPTIONS), open_client(cluster) as client:
         wait_until(lambda: client.get_calibration_status()["round_snapshot_id"], "a round has finished")
         cluster.kill_node("worker-0")
         wait_until(lambda: client.get_calibration_status()["finding_count"], "the calibration has a finding")
@@ -68,11 +90,9 @@ def test_calibration_is_found_exported_restored_and_rolled_back(start_cluster, f
     backup = tmp_path / "backup"
     run_command("backup", "create", backup)
     cluster.stop_process()
-    cluster = start_cluster(*SHORT_PERIOD, "--await-restore", network=backup / "network.json", name="restored")
-    run_command("backup", "restore", backup)
-    cluster.wait_until_ready()
+    cluster = start_cluster("restored", backup / "network.json", backup)
     run_command("audit", estimate.snapshot_id)
-    with cluster.start_replay(*FIELD), gridse.Client.from_cluster_file(cluster.cluster_file) as client:
+    with cluster.start_replay(*REPLAY_OPTIONS), open_client(cluster) as client:
         assert client.get_calibration(version) == calibration
         assert client.get_calibration_status()["frozen"]
         assert client.get_calibration_status()["round_snapshot_id"]
