@@ -18,6 +18,6 @@
 On eight other networks, 1.2% of the zones were suspect, against 9.5% before and 0.9% uncalibrated. The accuracy and the findings of the calibration benchmark are unchanged.
 
 **What remains.** Under these conditions the calibrated RMS error is 1.12 and 1.16 times the uncalibrated one in the two sets, within its error bars. It was 1.08 and 1.06 times.
-Injections have no residuals, so their errors still count as noise.
+Injections have no residuals, so their errors still count as noise. Giving them the largest constant share of the other kinds changed no figure of the first set, so that is not the cause.
 
 **Tests.** `test_constant_errors_within_the_stated_sigmas_do_not_narrow_the_error_bars`, and `StoredFindingsTest.ReducedVarianceIsRestored`.

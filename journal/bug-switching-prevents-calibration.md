@@ -29,5 +29,4 @@ another test it. Old samples must not bring back a repaired fault. So a topology
 
 **Cost.** The state of a switched feeder, which expires, is up to eight times as large until it has had one window without switching. Not measured.
 
-**What remains.** A feeder that passes through more than eight topologies without six samples in any of them learns nothing new. Its estimates stay valid under the calibration that it has.
-The same test file has that as an expected failure.
+More than eight topologies have [their own entry](bug-new-topologies-prevent-calibration.md).

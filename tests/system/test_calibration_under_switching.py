@@ -53,9 +53,8 @@ def test_topology_that_returns_does_not_restore_a_repaired_fault(case):
         assert not finds_faulty_meter(case, village, history[:count]), count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="averages hold for one topology, and eight are kept")
-def test_faulty_meter_is_found_while_no_topology_recurs(case):
-    village = Village()
+def simulate_new_topologies(village, samples_per_state):
+    """Returns the snapshots of three cycles through 16 topologies."""
     load_ids = list(village.loads.values())[:4]
     history = []
     for index in range(48):
@@ -63,7 +62,24 @@ def test_faulty_meter_is_found_while_no_topology_recurs(case):
         network = copy.deepcopy(village.dataset)
         for change in changes:
             find_element(network, change["id"]).update(change)
-        history.append(PowerFlow(network).simulate_readings(village.rng) | {"sym_load": changes})
+        history += [update | {"sym_load": changes} for update in village.simulate_history(samples_per_state, network)]
+    return history
+
+
+@pytest.mark.parametrize("samples_per_state", [1, 4])
+def test_faulty_meter_is_found_while_no_topology_recurs(case, samples_per_state):
+    village = Village()
+    history = simulate_new_topologies(village, samples_per_state)
     change_voltages(history, village.meters[4], lambda voltage: 1.08 * voltage)
 
     assert finds_faulty_meter(case, village, history)
+    assert not finds_faulty_meter(case, village, history + simulate_new_topologies(village, samples_per_state))
+
+
+def test_spike_is_no_finding_while_no_topology_recurs(case):
+    village = Village()
+    correct_history = simulate_new_topologies(village, 1)
+    for first_index in range(7, 17):
+        history = copy.deepcopy(correct_history[: first_index + 10])
+        change_voltages(history[first_index : first_index + 2], village.meters[4], lambda voltage: 1.08 * voltage)
+        assert not finds_faulty_meter(case, village, history), first_index

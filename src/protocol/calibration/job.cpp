@@ -15,12 +15,27 @@
 namespace gridse::protocol {
 namespace {
 
-auto list_finding_keys(const calibration::Calibration& merged) {
-  std::set<std::pair<Id, calibration::FindingKind>> keys;
+// The element, the kind, and the offset of a wrong tap.
+using FindingKeys = std::set<std::tuple<Id, calibration::FindingKind, float>>;
+
+FindingKeys list_finding_keys(const calibration::Calibration& merged) {
+  FindingKeys keys;
   for (const calibration::Finding& finding : merged.findings) {
-    keys.emplace(finding.id, finding.kind);
+    keys.emplace(finding.id, finding.kind,
+                 finding.kind == calibration::FindingKind::kWrongTap ? finding.estimated.value_or(0) : 0);
   }
   return keys;
+}
+
+// Returns the proposal that removes the entries of the findings of `earlier` that `later` lacks.
+calibration::Proposal withdraw_findings(const FindingKeys& earlier, const FindingKeys& later) {
+  calibration::Proposal proposal;
+  for (const auto& key : earlier) {
+    if (!later.contains(key)) {
+      proposal.element_ids.push_back(std::get<Id>(key));
+    }
+  }
+  return proposal;
 }
 
 // Returns one proposal per feeder of `plan`. It lists all of its elements, so de-energized ones keep their entries.
@@ -128,14 +143,25 @@ void CalibrationComputation::list_selection(CalibrationReport& report) const {
 void CalibrationComputation::add_entry(CalibrationOutput& output) {
   const CalibrationJob& job = sources_.job;
   const grid::FeederPlan& plan = sources_.estimator->get_plan();
-  calibration::Calibration merged = std::move(calibration_);
-  const auto previous_keys = list_finding_keys(merged);
-  calibration::merge_proposals(new_proposals_, merged);
-  const Proposals proposals = split_calibration(merged, plan);
+  Proposals proposals;
   calibration::Calibration own;
-  calibration::merge_proposals(proposals, own);
-  if (!(list_finding_keys(own) == previous_keys ? job.allows_improvement() : job.allows_new_findings())) {
-    return;
+  const auto apply_proposals = [&](std::span<const calibration::Proposal> changes) {
+    calibration::Calibration merged = calibration_;
+    calibration::merge_proposals(changes, merged);
+    proposals = split_calibration(merged, plan);
+    own = {};
+    calibration::merge_proposals(proposals, own);
+  };
+  apply_proposals(new_proposals_);
+  const FindingKeys previous_keys = list_finding_keys(calibration_);
+  if (const FindingKeys keys = list_finding_keys(own);
+      !(keys == previous_keys ? job.allows_improvement() : job.allows_new_findings())) {
+    // An outdated correction gives wrong estimates. Each withdrawal ends a finding, so the limit bounds these too.
+    const calibration::Proposal withdrawal = withdraw_findings(previous_keys, keys);
+    if (withdrawal.element_ids.empty()) {
+      return;
+    }
+    apply_proposals({&withdrawal, 1});
   }
 
   CalibrationIndex::Entry& entry = *output.report.mutable_entry() = make_entry(plan);

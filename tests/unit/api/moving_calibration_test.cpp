@@ -92,6 +92,19 @@ TEST_P(MovingCalibrationTest, FindingOfAFeederThatNoLongerExistsEndsWithItsRepai
   expect_entry(meter_id, false);
 }
 
+TEST_P(MovingCalibrationTest, StorageLimitKeepsNoOutdatedFinding) {
+  int unlisted_count = 0;
+  for (int step = 0; step < 18; ++step) {
+    faulty_meter_ids = {get_meter_id(2, 0, 2 + (step % 7))};
+    publish_snapshots(5 * kSnapshotsPerRound);
+    const std::set<Id> ids = list_findings();
+    ASSERT_THAT(ids, testing::IsSubsetOf(faulty_meter_ids)) << step;
+    unlisted_count += ids.empty() ? 1 : 0;
+  }
+  EXPECT_GT(unlisted_count, 0) << "the storage limit was not reached";
+  EXPECT_LT(unlisted_count, 14);
+}
+
 TEST_P(MovingCalibrationTest, FindingOfARemovedSubstationEnds) {
   learn_faults({meter_id});
   activate_model(make_network({3, 4}));

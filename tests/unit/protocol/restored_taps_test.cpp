@@ -1,0 +1,42 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "grid/network_json.h"
+#include "protocol/compiled_model.h"
+#include "protocol/coordinator/topology_planner.h"
+#include "protocol/record_codec.h"
+#include "support/simulated_cluster.h"
+
+namespace gridse::protocol {
+namespace {
+
+TopologyPlanner create_planner(int tap_limit) {
+  grid::Network network;
+  network.nodes = {{1, 20e3}, {2, 400}};
+  network.sources.push_back({.id = 3, .node = 1, .u_ref = 1});
+  network.transformers.push_back(
+      {.id = 4, .from_node = 1, .to_node = 2, .u1 = 20e3, .u2 = 400, .sn = 1e6, .uk = 0.04, .pk = 1e3});
+  network.transformers[0].tap_max = tap_limit;
+  network.transformers[0].tap_size = 100;
+  return TopologyPlanner(make_model_blobs(compile_model(grid::format_network(network), {}),
+                                          describe_test_cluster().get_nodes(NodeRole::kStore), {}));
+}
+
+std::string format_tap_change(int position) {
+  return fmt::format(R"({{"transformer":[{{"id":4,"tap_pos":{}}}]}})", position);
+}
+
+TEST(RestoredTapsTest, ChangeWhileTheModelLoadsOverridesTheRestoredPosition) {
+  for (const auto& [update_json, expected_position] : {std::pair(std::string(), 7), {format_tap_change(1), 1}}) {
+    TopologyPlanner previous = create_planner(2);
+    previous.set_first_version(1, "");
+    previous.add_next_version(update_json);
+    const std::vector<Blob> blobs = create_planner(9).plan_activation(
+        previous, {}, format_tap_change(7), {}, {.stores = describe_test_cluster().get_nodes(NodeRole::kStore)});
+    EXPECT_THAT(decode_record<ModelActivation>(blobs.front().content()).update_json(),
+                testing::HasSubstr(fmt::format(R"("tap_pos":{})", expected_position)));
+  }
+}
+
+}  // namespace
+}  // namespace gridse::protocol
