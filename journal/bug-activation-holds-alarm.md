@@ -6,8 +6,11 @@
 
 **Cause.** The stored exposures and load ratio are per unit of the nominal powers, and were compared with those of the new model.
 
-**Fix.** An alarm keeps the sums of all and of the unmeasured nominal powers around its feeder. At a new model it converts both by the change of those sums. If meters are lost in the same snapshot, it uses only the first sum, so the loss still shows.
-The conversion is exact if the measured and the unmeasured powers each change by one factor.
+**Fix.** An alarm keeps the number of the nominal powers around its feeder, their sum, and that of their square roots. If those show that a new model scales all powers alike, it converts both by that factor.
+
+**What failed.** Converting by the sums after any change: an unrelated load then held an alarm (core12-1) or cleared one (core12-3). `ActivationThatAddsAnUnrelatedLoadDoesNotClear` covers the second.
+
+**What remains.** By reasoning, raising only some unmetered loads' powers can still hold an alarm.
 
 **Rejected, by reasoning.** Taking new exposures at each activation would clear an alarm whose sensors that activation removes.
 

@@ -13,3 +13,5 @@ A rollback now parses each of those models, and reads their changes if a tap was
 **Rejected.** Refusing an activation that resets a changed tap would break the documented replacement of a transformer.
 
 **Test.** `test_tap_rollback.py`. Its three cases that expect a restored position fail without the fix.
+
+**Open** (a tester, core12-2). If the right file is uploaded again before the rollback, the search ends at that model, and the tap stays reset. The test has that case as an expected failure.

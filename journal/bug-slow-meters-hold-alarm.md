@@ -15,3 +15,5 @@
 | A third exposure per element, for held values | It does not fit into an etcd request |
 
 **Tests.** `HeldValueTest`, against a power flow. Both of its tests fail without the fix, and pass with 1,200 seeds.
+
+At first a held voltage of another feeder could set the level, without its deviation, and clear an alarm (a tester, core12-4). Only a fresh one does now: `OldHeldVoltageOfAnotherFeederDoesNotClear`.

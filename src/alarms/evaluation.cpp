@@ -51,11 +51,16 @@ void convert_to_nominal_powers(const NominalPowers& later, Tracker& tracker) {
     return;
   }
   const float total_factor = later.total() / earlier.total();
+  // The sums say nothing about one element, unless all powers have changed by about the same factor.
+  constexpr float kFactorTolerance = 0.02;
+  const float root_factor = later.square_root_total() / earlier.square_root_total();
+  if (later.appliance_count() != earlier.appliance_count() ||
+      std::abs((root_factor * root_factor / total_factor) - 1) > kFactorTolerance) {
+    return;
+  }
   tracker.alarm.set_load_ratio(tracker.alarm.load_ratio() / total_factor);
-  // After a loss of readings, the unmeasured powers are those of other appliances.
-  const bool is_comparable = later.measured_count() >= earlier.measured_count() && earlier.unmeasured() > 0;
   for (auto& [element_id, exposure] : tracker.elements) {
-    exposure.load_error *= is_comparable ? later.unmeasured() / earlier.unmeasured() : total_factor;
+    exposure.load_error *= total_factor;
   }
 }
 
@@ -98,6 +103,13 @@ void write_deviations(const Deviations& deviations, std::size_t count_limit, Ala
 // Includes the flows that depend on a prior.
 results::ZoneFlows compute_all_flows(const grid::ZonePlan& plan, estimation::ZoneResult result) {
   result.undetermined_branches.clear();
+  // With the priors, the ends of each closed branch are in one angle frame.
+  for (estimation::BusEstimate& bus : result.buses) {
+    if (results::has_magnitude(bus)) {
+      bus.status = estimation::BusStatus::kEstimated;
+      bus.reason = estimation::StatusReason::kNone;
+    }
+  }
   return results::compute_branch_flows(plan, result);
 }
 

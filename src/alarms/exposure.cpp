@@ -112,8 +112,8 @@ class ExposureSolver::Implementation {
     powers.set_model_version(feeder.group->inputs->model_version());
     for (const LinearizedFeeder* member : load_feeders(add_adjacent_feeders({feeder_id}))) {
       powers.set_total(powers.total() + static_cast<float>(member->nominal_power));
-      powers.set_measured_count(powers.measured_count() + member->measured_count);
-      powers.set_unmeasured(powers.unmeasured() + static_cast<float>(member->unmeasured_nominal_power));
+      powers.set_appliance_count(powers.appliance_count() + member->appliance_count);
+      powers.set_square_root_total(powers.square_root_total() + static_cast<float>(member->nominal_square_root_total));
     }
     return powers;
   }

@@ -219,11 +219,9 @@ class FeederLinearizer {
     for (const RowSource& source : model_->circuits[zone].rows | std::views::filter(is_load_or_generator)) {
       const double power = estimation::compute_magnitude(get_nominal_power(source));
       feeder_.nominal_power += power;
-      if (is_measured(zone, source)) {
-        ++feeder_.measured_count;
-      } else {
-        feeder_.unmeasured_nominal_power += power;
-      }
+      feeder_.nominal_square_root_total += std::sqrt(power);
+      ++feeder_.appliance_count;
+      meter_count_ += is_measured(zone, source) ? 1 : 0;
     }
   }
 
@@ -389,7 +387,7 @@ class FeederLinearizer {
     const Samples signs = generate_signs(source.appliance_id) +
                           generate_signs(transformer == nullptr ? model_->plan->id : transformer->id);
     // The level of the priors rests on the feeder's meters.
-    const double level_error = row.has_soft_prior ? 1 / (1 + static_cast<double>(feeder_.measured_count)) : 0;
+    const double level_error = row.has_soft_prior ? 1 / (1 + static_cast<double>(meter_count_)) : 0;
     return Samples::Constant(1 + level_error) + (signs / std::numbers::sqrt2);
   }
 
@@ -503,7 +501,8 @@ class FeederLinearizer {
     } else if (row.is_observation() && !is_measured(zone, source)) {
       result.is_substitute = true;
       result.get_or_create_errors().col(kSubstituteColumn) = convert_complex(estimation::to_complex(residual));
-    } else if (row.kind == RowKind::kVoltage) {
+    } else if (row.kind == RowKind::kVoltage && find_held_value_key(zone, source) == 0) {
+      // The alarms of other feeders lack the deviation of a held voltage, so it must not give them their level.
       feeder_.measured_voltage_weight += result.weight(0, 0);
     }
     if (is_load_or_generator(source)) {
@@ -523,6 +522,7 @@ class FeederLinearizer {
   std::map<double, float> smallest_line_capacities_;  // by rated voltage
   std::vector<Complex> voltages_;                     // by vertex of the feeder's tree
   std::vector<Complex> bus_residuals_;                // by bus of the current zone
+  int meter_count_ = 0;                               // of the loads and generators with a measured reading
   LinearizedFeeder feeder_;
 };
 

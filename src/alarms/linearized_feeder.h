@@ -78,8 +78,8 @@ struct LinearizedFeeder {
   double load_ratio = 0;
   // See NominalPowers. These include stale zones.
   double nominal_power = 0;
-  double unmeasured_nominal_power = 0;
-  std::uint32_t measured_count = 0;
+  double nominal_square_root_total = 0;
+  std::uint32_t appliance_count = 0;
   Deviations deviations;  // of this estimate
 };
 

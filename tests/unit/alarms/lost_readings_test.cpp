@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "alarm_scenario.h"
@@ -302,6 +303,47 @@ TEST_F(LostReadingTest, ActivationOfOtherSpecifiedPowersIsNeitherALossNorARecove
       EXPECT_FALSE(evaluate_snapshot());
     }
   }
+}
+
+TEST_F(LostReadingTest, ActivationThatAddsAnUnrelatedLoadDoesNotClear) {
+  scale_specified_powers(0.25);
+  ASSERT_TRUE(evaluate_snapshot());
+  lose_feeder_readings();
+  ASSERT_TRUE(evaluate_snapshot());
+  add_metered_load(own.node_ids[1], 6e6);
+  ++model_version;
+  EXPECT_TRUE(evaluate_snapshot());
+}
+
+TEST_F(LostReadingTest, OldHeldVoltageOfAnotherFeederDoesNotClear) {
+  ASSERT_FALSE(evaluate_snapshot(UNDERVOLTAGE));
+  set_origins({other.end_voltmeter_id}, kHeld);
+  network.sources[0].u_ref = 0.93;
+  ASSERT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+  set_origins({busbar_voltmeter_id, own.end_voltmeter_id}, std::nullopt);
+  // The other feeder's alarm would share its deviations.
+  for (Alarm& alarm : *state.mutable_open_alarms()) {
+    alarm.clear_deviation_keys();
+  }
+  EXPECT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+}
+
+// Expected failure: a newly undetermined loading counts as missing (journal/bug-small-meter-holds-overload.md).
+TEST_F(LostReadingTest, LossOfASmallMeterDoesNotHideARecovery) {
+  const Id meter_id = add_metered_load(own.node_ids[20], 1e3).second;
+  set_origins({own.head_sensor_id, own.end_voltmeter_id}, std::nullopt);
+  ASSERT_TRUE(evaluate_snapshot());
+  set_origins({meter_id}, std::nullopt);
+  set_levels(own.load_ids, 0.3);
+  const bool is_active = evaluate_snapshot();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_active), "is_active");
+}
+
+TEST_F(LostReadingTest, UndeterminedLoadingOfAHeadLineRaisesAnAlarm) {
+  std::swap(get_line(cable_id).i_n, get_line(own.line_ids[0]).i_n);
+  add_transmission_lines(0);
+  set_origins({own.small_meter_id, own.head_sensor_id, own.end_voltmeter_id}, std::nullopt);
+  EXPECT_TRUE(evaluate_snapshot());
 }
 
 TEST_F(LostReadingTest, PlaceholderPowerDoesNotScaleTheErrorsOfOtherLoads) {
