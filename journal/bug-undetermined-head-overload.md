@@ -8,4 +8,4 @@
 
 **Fix.** For the flows that depend on priors, all buses with a magnitude count as being in one frame.
 
-**Test.** `UndeterminedLoadingOfAHeadLineRaisesAnAlarm`.
+**Test.** `UndeterminedLoadingOfAHeadLineRaisesAnAlarm`, which fails without the fix.
