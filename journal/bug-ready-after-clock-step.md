@@ -11,6 +11,7 @@ The outage itself remains. An outcome is final once a client may have read it, s
 |---|---|
 | Ignore a step that the monotonic clock does not share | A suspended VM, and the correction of a clock that was behind, look the same. A wrong clock at boot shows no step |
 | Skip nothing until a frame of a later snapshot arrives | Sources that share the clock send one. And an outage of all sources would no longer be reported as skips |
+| The same, only after a step | A switch during the step starts its version at the wrong time, and no later version can start earlier. Estimates would resume under an outdated topology, which is worse than the outage |
 
 Test: `tests/unit/api/clock_step_test.cpp`. `tests/system/faults/test_clock_step.py` has the outage as an expected failure. The tester's script
 can no longer finish, because it waits for a healthy status after the restart.

@@ -1,4 +1,4 @@
-# A viewer's requests made the cluster skip snapshots
+# A viewer's requests made the cluster skip snapshots: fixed in part
 
 **Found by** a developer's review of the [fix for overloaded gateways](bug-overloaded-gateways.md).
 
@@ -30,3 +30,28 @@ A pool with a lower priority of the kernel was not built: on a shared machine an
 Readers still share the gateway's cores, and an area's only reader still counts, since [an overload must shed or skip](bug-overloaded-gateways.md).
 
 **Tests.** `FurtherMediaTypesCauseNoSkip`, `RandomViewerTest` and `TaskPriorityTest`. Each fails with its part of the fix disabled.
+
+## Still open: shared cores
+
+Simulated threads share no core. Real ones do, so running responses still delay the delivery. With 120,000 buses, two clusters at once on three cores of a loaded machine:
+
+| Readers; gateways' duty cycle | Measure | Before | After |
+|---|---|---|---|
+| Binary; 0.12 | Skips | Not run | 0 |
+| Binary, JSON and CSV; 0.12 | Skips | 3 | 2 |
+| The same; 0.15 and 0.18 | Skips | 0 | 0 |
+| JSON and CSV; 0.055 ([connectors9-5](bug-skips-hide-readers.md)) | The JSON readers' longest wait, s | 16, 14, 17 | 25 |
+
+So these runs show no gain, and the last row a loss. Its cause is not isolated. Three variants did not remove it, and were not kept:
+
+| Variant | Longest wait, s |
+|---|---|
+| JSON counts instead of CSV, which costs about the same | 43, 18 |
+| Also the other media types count, one snapshot later | 29, 48 |
+| All media types count again, with the new priorities | 38, 26 |
+
+That leaves the priorities, which slow a reader that has fallen behind, or the script's variance.
+
+A fix must preempt a running response. The kernel's priorities do not under a CPU quota. Encoders that pause for the cluster's tasks were not built.
+
+Expected to fail: `ViewerThatSaturatesTheOnlyCoreCausesNoSkip`.

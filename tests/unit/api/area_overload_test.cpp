@@ -1,5 +1,7 @@
 // All gateways are slow, or those of one area among two.
 
+#include <gtest/gtest-spi.h>
+
 #include <random>
 #include <ranges>
 
@@ -138,6 +140,33 @@ TEST_F(GatewayOverloadTest, FurtherMediaTypesCauseNoSkip) {
   ASSERT_EQ(count_published(outcomes, 12), 12);
   media_types_ = {kJsonMediaType, "text/csv", kBinaryMediaType};
   EXPECT_EQ(count_published(outcomes, 12), 12);
+}
+
+// Expected failure: a running response is not preempted (journal/bug-viewer-causes-skips.md).
+TEST_F(GatewayOverloadTest, ViewerThatSaturatesTheOnlyCoreCausesNoSkip) {
+  const Exchange& outcomes = start_request({.target = "/v1/events"}, 0);
+  queries_ = {""};
+  ASSERT_GT(count_published(outcomes, 2), 0);
+  set_read_task_duration(kTaskDurationAtCapacity / 2);
+  // A task takes that much longer for each one that is running at its start.
+  auto& get_duration = simulation.get_fault_model().get_compute_duration;
+  get_duration = [this, get_cpu_duration = get_duration,
+                  end_times = std::map<std::string, std::multiset<Duration>>()](const std::string& name) mutable {
+    const Duration time(simulation.get_time_ms());
+    std::multiset<Duration>& running = end_times[name];
+    running.erase(running.begin(), running.upper_bound(time));
+    return *running.insert(time + (get_cpu_duration(name) * (std::ssize(running) + 1))) - time;
+  };
+  ASSERT_EQ(count_published(outcomes, 12), 12);
+  for (int index = 0; index < 240; ++index) {
+    simulation.schedule_event(Duration(100 * index), [this, bus_id = network.get_network().nodes.at(index).id] {
+      for (const int gateway : {0, 1}) {
+        start_request({.target = fmt::format("/v1/estimates/latest?bus={}", bus_id)}, gateway);
+      }
+    });
+  }
+  const bool has_no_skip = count_published(outcomes, 12) == 12;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_no_skip), "has_no_skip");
 }
 
 class RandomViewerTest : public GatewayOverloadTest, public testing::WithParamInterface<int> {};
