@@ -13,6 +13,8 @@ A tie, the heads and lines of both tied feeders and their substation's transform
 **Fix.** The odds are at most 0.05 up to five times the capacity, which replaces two limits by one. A meter with a large fault term is sent up beside its feeder's factor anyway.
 So each higher level solves its problem once more without those terms, and sends the result down with its branches' currents. A feeder takes it as the prior of its border flows, and linearizes at those flows.
 With those odds alone, four faulty meters at four times the capacity made the first sweep diverge, and `test_inconsistent_readings_do_not_affect_the_rest_of_the_feeder` failed. So a zone starts from the prior of a reading above twice the capacity.
+A tester (estimator3-4) then showed that a group without such a meter of its own skipped its second solution, and so missed the overload of its head. It now also runs if the level above has halved the variance of a border flow.
+`test_overload_that_a_meter_of_another_group_in_the_area_shows_is_significant` covers that.
 
 | 100 sparsely metered networks of 8,000 buses under `field`, from seed 61000 | Before | Limit of 3 | Limit of 5 |
 |---|---|---|---|
@@ -31,5 +33,6 @@ With dense metering, none of these changes. In 1,000 random networks with rating
 **Cost.** The table, and one more elimination in a level with a high, unchecked meter. A faulty lone meter that reads three to five times the capacity now raises an alarm.
 
 **Left.** Above five times the capacity, the prior rejects the meter. An area sends no meter up, so a tie between areas keeps its wide sigma.
+So does a weak tie between two substations in the test above. The meter's fault probability ends at 0.077 instead of 0.048 there, and the second solution keeps that difference.
 
 **Tests.** In `test_metered_overload.py`, the threefold and fourfold overloads and the six of the tied feeders fail without the fix.

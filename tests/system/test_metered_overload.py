@@ -1,6 +1,7 @@
 """An overload that only one meter shows exceeds the loading limit by the alarms' default `significance_sigmas`."""
 
 import copy
+import json
 from itertools import pairwise
 
 import numpy as np
@@ -176,7 +177,7 @@ def test_high_reading_that_a_voltage_contradicts_is_no_significant_overload(case
 class TiedFeeders(NetworkBuilder):
     """Two metered feeders without a flow sensor. A customer at their tie overloads the branch `branch_name` by 25%."""
 
-    def __init__(self, branch_name):
+    def __init__(self, branch_name, has_two_substations=False):
         super().__init__()
         high_node, busbar = self.add_node(110e3), self.add_node()
         self.add_source(high_node)
@@ -184,6 +185,11 @@ class TiedFeeders(NetworkBuilder):
         self.branches = {"transformer": self.add_transformer(high_node, busbar, 2e7)}
         ends = []
         for name in ("own", "other"):
+            if name == "other" and has_two_substations:
+                high_node, busbar = self.add_node(110e3), self.add_node()
+                self.add_source(high_node)
+                self.add_transformer(high_node, busbar, 2e7)
+                self.add_power_sensor(self.branches["own_head"], 1e4)
             nodes = [busbar, *(self.add_node() for _ in range(70))]
             lines = [self.add_line(*pair, 0.05, i_n=400) for pair in pairwise(nodes)]
             for node in nodes[1:]:
@@ -202,9 +208,11 @@ class TiedFeeders(NetworkBuilder):
         load = {"id": self.customer, "p_specified": customer_power.real, "q_specified": customer_power.imag}
         return PowerFlow(apply_update(self.dataset, switching | {"sym_load": [load]})).simulate_readings() | switching
 
-    def estimate_loading(self, case, snapshot):
+    def estimate_loading(self, case, snapshot, areas=()):
         case.tolerances = {"sensor_fault": 0.01}
         case.write_files(self.dataset, [snapshot])
+        path = case.directory / "updates.json"
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"gridse": {"areas": areas}}))
         branch = case.estimate_files()[0].elements[self.overloaded_branch]
         return branch.get("loading"), branch.get("loading_sigma")
 
@@ -216,6 +224,18 @@ def test_overload_that_one_meter_shows_is_significant_in_tied_feeders(case, bran
     loading, sigma = grid.estimate_loading(case, grid.simulate_snapshot())
 
     assert loading == pytest.approx(1.25, abs=0.07)
+    assert loading - SIGNIFICANCE_SIGMAS * sigma > 1
+
+
+RAISED_ODDS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the meter's odds end above their prior")
+
+
+@pytest.mark.parametrize("branch_name", [pytest.param("tie", marks=RAISED_ODDS), "other_head", "other_line"])
+def test_overload_that_a_meter_of_another_group_in_the_area_shows_is_significant(case, branch_name):
+    grid = TiedFeeders(branch_name, has_two_substations=True)
+
+    loading, sigma = grid.estimate_loading(case, grid.simulate_snapshot(), areas=[[], []])
+
     assert loading - SIGNIFICANCE_SIGMAS * sigma > 1
 
 

@@ -233,7 +233,11 @@ void add_metered_border_powers(const Problem& problem, const std::shared_ptr<con
            row.prior_odds <= kPlausibleOdds && !is_in_doubt(row);
   };
   const auto can_hide_overload = [&](const Row& row) {
-    return is_trusted_meter(row) && !row.is_checked && is_high_reading(row);
+    if (row.kind != RowKind::kBoundary) return is_trusted_meter(row) && !row.is_checked && is_high_reading(row);
+    // The fault terms of meters beyond the boundary are most of its variance.
+    const auto terms = problem.get_terms(row);
+    return 2 * square(compute_boundary_sigma(terms, solution.variables)) <
+           square(solution.variables[terms.back().variable].magnitude_sigma);
   };
   if (std::ranges::none_of(problem.rows, can_hide_overload)) return;
   Problem trusted = problem;

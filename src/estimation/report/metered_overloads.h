@@ -21,9 +21,9 @@ struct SweptZones {
 // the feeder above publishes that branch.
 void add_metered_head_power(const SweptZones& zones, Problem& feeder_problem);
 
-// On the way down, above the feeders: solves `problem` a second time if it has a high reading that nothing checks, and
-// records the powers of its branches in `solution`. That covers ties, and what a feeder's meters show in another
-// feeder.
+// On the way down, above the feeders: solves `problem` a second time if it depends on a high reading that nothing
+// checks, and records the powers of its branches in `solution`. That covers ties, and what a feeder's meters show in
+// another feeder.
 void add_metered_border_powers(const Problem& problem, const std::shared_ptr<const Partition>& local_partition,
                                LevelSolution& solution);
 
