@@ -147,6 +147,7 @@ void create_cluster(const LocalClusterOptions& options, const std::string& netwo
   config.should_pin_threads = options.should_pin_threads;
   config.nodes = lay_out_local_nodes(options.worker_count.value_or(kDefaultLocalWorkerCount),
                                      options.base_port.value_or(kDefaultBasePort));
+  check_new_data_directory(options.directory, config);
   check_local_ports(config.nodes);
   if (options.telemetry_path) {
     install_telemetry(options, network_json, config);

@@ -149,6 +149,14 @@ bool select_data_directory(const fs::path& directory, ClusterConfig& config) {
   return should_remove_prefix;
 }
 
+void check_new_data_directory(const fs::path& directory, const ClusterConfig& config) {
+  // Any other data is inside `directory`, which find_containing_directory does not recognize yet.
+  if (const fs::path path = directory / config.data_directory;
+      fs::is_symlink(path) || fs::exists(path / kOwnerFileName)) {
+    check_data_owner(directory, config);
+  }
+}
+
 void record_data_owner(const fs::path& directory, const ClusterConfig& config) {
   const fs::path data_directory = directory / config.data_directory;
   const fs::path path = data_directory / kOwnerFileName;

@@ -14,6 +14,9 @@ namespace gridse::node {
 // again in that directory and in an exact copy of it; the result is whether they did. Changes no file.
 bool select_data_directory(const std::filesystem::path& directory, ClusterConfig& config);
 
+// Throws InputError if the `config.data_directory` of a new cluster in `directory` leads to the data of another.
+void check_new_data_directory(const std::filesystem::path& directory, const ClusterConfig& config);
+
 // Makes `directory` the owner of `config.data_directory`, which select_data_directory has accepted.
 void record_data_owner(const std::filesystem::path& directory, const ClusterConfig& config);
 

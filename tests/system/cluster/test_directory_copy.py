@@ -201,3 +201,15 @@ def test_data_on_another_disk_follows_a_move_but_not_a_copy(start_cluster, run_g
     assert_start_is_refused(run_gridse, copy, original.directory)
     start_cluster(name="moved").stop_process()
     shutil.rmtree(disk)
+
+
+def test_new_directory_leaves_the_linked_data_of_another_unchanged(run_gridse, network_file, base_port, tmp_path):
+    disk, directory = tmp_path / "disk", tmp_path / "new"
+    for path in (disk, directory):
+        path.mkdir()
+    (disk / "owner").write_text(f"{tmp_path}/original\n")
+    (directory / "data").symlink_to(disk)
+    # The invalid telemetry file ends the command if it has accepted the data.
+    options = ("--network", network_file, "--base-port", base_port, "--telemetry", network_file)
+    assert f"belongs to {tmp_path}/original," in run_gridse("up", "--data-dir", directory, *options, check=False).stderr
+    assert [path.name for path in disk.iterdir()] == ["owner"]
