@@ -4,7 +4,7 @@ Found by a tester, operator9-1, and caused by [an earlier fix](bug-failed-backup
 
 That fix assumed that a checkpoint needs no segment after its last snapshot. But the `snapshot_id` of a plan is its expiry, which is hundreds of periods later.
 
-The deletion now starts after the last blob that a traversal of the previous checkpoint reaches, so it assumes nothing about any type of blob.
+The deletion now spares each segment that a traversal of the previous checkpoint reaches, so it assumes nothing about any type of blob.
 
 Cost: on a full disk, one traversal of the logs and of the one estimate that remains.
 

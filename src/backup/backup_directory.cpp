@@ -171,26 +171,29 @@ class BackupUpdate {
             std::max(limit, get_first_retained_id(*previous)));
         write_checkpoint_files(*previous);
         if (head.snapshot_id() < first_retained_id_) {  // Failed runs may have left segments that have expired too.
-          disk_->delete_segments_between(find_last_referenced_id(*previous), first_retained_id_);
+          delete_unreferenced_segments(*previous);
         }
       }
     }
     disk_->delete_snapshots_before(limit);
   }
 
-  // The result can exceed the last snapshot of `checkpoint`, because the snapshot_id of a shared blob is its expiry.
-  protocol::SnapshotId find_last_referenced_id(const Checkpoint& checkpoint) {
-    protocol::SnapshotId last_id = protocol::kPermanentSnapshotId;
+  // Keeps those that have not expired. `checkpoint` can refer to segments after its last snapshot, because the
+  // snapshot_id of a shared blob is its expiry.
+  void delete_unreferenced_segments(const Checkpoint& checkpoint) {
+    std::set<protocol::SnapshotId> kept_ids{protocol::kPermanentSnapshotId, first_retained_id_};
     const auto read_blobs = [this](const std::vector<BlobReference>& references) {
       std::vector<BlobReference> absent_references;
       return read_saved_blobs(references, absent_references);
     };
-    const auto record_reference = [&last_id](const TypedReference& entry) {
-      last_id = std::max(last_id, entry.reference.snapshot_id());
+    const auto record_reference = [&kept_ids](const TypedReference& entry) {
+      kept_ids.insert(entry.reference.snapshot_id());
       return entry.type == nullptr;
     };
     traverse_blobs(checkpoint, {read_blobs, [](const auto&) {}, [](const auto&) {}, record_reference});
-    return last_id;
+    for (auto id = kept_ids.begin(); *id < first_retained_id_; ++id) {
+      disk_->delete_segments_between(*id, *std::next(id));
+    }
   }
 
   std::optional<std::string> read_intact_blob(const BlobReference& reference) {

@@ -116,8 +116,18 @@ void check_data_present(const fs::path& directory, const ClusterConfig& config) 
   }
 }
 
-void check_data_owner(const fs::path& directory, const ClusterConfig& config) {
-  const fs::path data_directory = directory / config.data_directory;
+// Returns the data directory, and the nodes' directories that are links.
+std::vector<fs::path> list_data_locations(const fs::path& directory, const ClusterConfig& config) {
+  std::vector<fs::path> paths{directory / config.data_directory};
+  for (const NodeConfig& node : config.nodes) {
+    if (fs::path path = paths.front() / node.name; fs::is_symlink(path) && fs::exists(path)) {
+      paths.push_back(std::move(path));
+    }
+  }
+  return paths;
+}
+
+void check_data_owner(const fs::path& directory, const ClusterConfig& config, const fs::path& data_directory) {
   const auto owner = fs::exists(data_directory) ? find_other_owner(directory, data_directory) : std::nullopt;
   if (!owner) return;
   // A copy of `directory` that has never started owns nothing yet: the operator has moved the data with it.
@@ -127,7 +137,7 @@ void check_data_owner(const fs::path& directory, const ClusterConfig& config) {
     return;
   }
   throw InputError(
-      "the data_directory {0} belongs to {1}, of which {2} may be a copy.{3} To run on the data in {0} and exclude "
+      "the data in {0} belongs to {1}, of which {2} may be a copy.{3} To run on the data in {0} and exclude "
       "any other directory from it, write the line {2} to {4}",
       data_directory.string(), owner->string(), fs::canonical(directory).string(), describe_own_data(directory, config),
       (data_directory / kOwnerFileName).string());
@@ -145,31 +155,35 @@ bool select_data_directory(const fs::path& directory, ClusterConfig& config) {
     remove_path_prefix(prefix, config);
   }
   check_data_present(directory, config);
-  check_data_owner(directory, config);
+  for (const fs::path& path : list_data_locations(directory, config)) {
+    check_data_owner(directory, config, path);
+  }
   return should_remove_prefix;
 }
 
 void check_new_data_directory(const fs::path& directory, const ClusterConfig& config) {
   // Any other data is inside `directory`, which find_containing_directory does not recognize yet.
-  if (const fs::path path = directory / config.data_directory;
-      fs::is_symlink(path) || fs::exists(path / kOwnerFileName)) {
-    check_data_owner(directory, config);
+  for (const fs::path& path : list_data_locations(directory, config)) {
+    if (fs::is_symlink(path) || fs::exists(path / kOwnerFileName)) {
+      check_data_owner(directory, config, path);
+    }
   }
 }
 
 void record_data_owner(const fs::path& directory, const ClusterConfig& config) {
-  const fs::path data_directory = directory / config.data_directory;
-  const fs::path path = data_directory / kOwnerFileName;
   const std::string record = fmt::format("{}\n{}\n", fs::canonical(directory).string(), get_directory_id(directory));
-  try {
-    fs::create_directories(data_directory);
-    if (is_same_directory(find_containing_directory(data_directory), directory)) {
-      fs::remove(path);
-    } else if (!fs::exists(path) || read_file(path) != record) {
-      write_file_atomically(path, record, {.is_durable = true});
+  for (const fs::path& data_directory : list_data_locations(directory, config)) {
+    const fs::path path = data_directory / kOwnerFileName;
+    try {
+      fs::create_directories(data_directory);
+      if (is_same_directory(find_containing_directory(data_directory), directory)) {
+        fs::remove(path);
+      } else if (!fs::exists(path) || read_file(path) != record) {
+        write_file_atomically(path, record, {.is_durable = true});
+      }
+    } catch (const std::system_error& error) {  // A cluster with a full or read-only disk still serves reads.
+      spdlog::warn("{}", error.what());
     }
-  } catch (const std::system_error& error) {  // A cluster with a full or read-only disk still serves reads.
-    spdlog::warn("{}", error.what());
   }
 }
 

@@ -185,13 +185,15 @@ def test_copy_uses_its_own_data_after_a_rollback_and_a_second_upgrade(
     assert "data_directory = 'data'" in (copy / "cluster.toml").read_text()
 
 
-@pytest.mark.parametrize("is_linked", [False, True])
-def test_data_on_another_disk_follows_a_move_but_not_a_copy(start_cluster, run_gridse, tmp_path, is_linked):
+@pytest.mark.parametrize(("relative_path", "is_linked"), [("data", False), ("data", True), ("data/store-1", True)])
+def test_data_on_another_disk_follows_a_move_but_not_a_copy(
+    start_cluster, run_gridse, tmp_path, relative_path, is_linked
+):
     original = start_cluster("--workers", 2)
     original.stop_process()
-    disk = (original.directory / "data").rename(tmp_path / "disk")
+    disk = (original.directory / relative_path).rename(tmp_path / "disk")
     if is_linked:
-        (original.directory / "data").symlink_to(disk)
+        (original.directory / relative_path).symlink_to(disk)
     else:
         path = original.directory / "cluster.toml"
         path.write_text(path.read_text().replace("'data", f"'{disk}"))
@@ -213,3 +215,17 @@ def test_new_directory_leaves_the_linked_data_of_another_unchanged(run_gridse, n
     options = ("--network", network_file, "--base-port", base_port, "--telemetry", network_file)
     assert f"belongs to {tmp_path}/original," in run_gridse("up", "--data-dir", directory, *options, check=False).stderr
     assert [path.name for path in disk.iterdir()] == ["owner"]
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="the copy and the original have identical files")
+def test_copy_is_refused_before_the_first_start_on_another_disk(start_cluster, run_gridse, tmp_path):
+    original = start_cluster("--workers", 2)
+    original.stop_process()
+    disk = (original.directory / "data").rename(tmp_path / "disk")
+    path = original.directory / "cluster.toml"
+    path.write_text(path.read_text().replace("'data", f"'{disk}"))
+    copy = shutil.copytree(original.directory, tmp_path / "copy")
+    process = run_gridse("up", "--data-dir", copy, "--period-ms", 123, check=False)
+    shutil.rmtree(disk)
+    if "belongs to" not in process.stderr:
+        raise LookupError(f"the copy accepts {disk}")

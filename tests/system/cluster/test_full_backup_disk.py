@@ -1,10 +1,12 @@
 """A backup on a full disk deletes the estimates that have expired in the cluster."""
 
+import contextlib
 import os
 import shutil
 import struct
 import subprocess
 import tarfile
+import time
 
 import pytest
 
@@ -104,30 +106,84 @@ def test_expired_segment_of_a_failed_run_is_deleted(gridse_binary, run_gridse, t
     run_gridse("backup", "verify", tmp_path / "failed")
 
 
-def test_failed_run_keeps_the_plans_of_the_previous_backup(start_cluster, run_gridse, tmp_path, monkeypatch):
-    """At the default period, the plans of a switching are in a later segment than the estimates that use them."""
+@pytest.fixture
+def run_cluster_at(start_cluster, tmp_path, monkeypatch):
+    """A context manager that yields the cluster. Its wall clock, and that of any command, starts at `time_s`."""
     library, offset_file = tmp_path / "clock_offset.so", tmp_path / "clock-offset"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, CLOCK_OFFSET_SOURCE], check=True)
-    offset_file.write_bytes(struct.pack("q", -7200))
-    with monkeypatch.context() as patch:
-        patch.setenv("LD_PRELOAD", str(library))
-        patch.setenv("CLOCK_OFFSET_FILE", str(offset_file))
-        cluster = start_cluster("--workers", 2)
 
-        def has_switched():
-            response = cluster.send_request("GET", "/v1/estimates/latest")
-            return response.ok and cluster.count_requested_changes(response.json()["topology_version"]) >= 2
+    @contextlib.contextmanager
+    def run_with_offset(time_s, *options):
+        offset_file.write_bytes(struct.pack("q", int(time_s - time.time())))
+        with monkeypatch.context() as patch:
+            patch.setenv("LD_PRELOAD", str(library))
+            patch.setenv("CLOCK_OFFSET_FILE", str(offset_file))
+            cluster = start_cluster("--workers", 2, *options)
+            yield cluster
+            cluster.stop_process()
 
-        with cluster.start_replay("--switch-every", 1):
-            wait_until(has_switched, "an estimate follows two changes")
-        run_gridse("backup", "create", cluster.directory / "backup", "--cluster", cluster.cluster_file)
-        last_id = cluster.exchange_json("GET", "/v1/snapshots")["last_snapshot_id"]
-        cluster.stop_process()
+    return run_with_offset
+
+
+def back_up_after_switching(cluster, run_gridse):
+    def has_switched():
+        response = cluster.send_request("GET", "/v1/estimates/latest")
+        changes = cluster.exchange_json("GET", "/v1/topology/changes")["changes"]
+        versions = [change["topology_version"] for change in changes if change["author"] != "gridse"]
+        return response.ok and len(versions) >= 2 and response.json()["topology_version"] >= versions[1]
+
+    with cluster.start_replay("--switch-every", 1):
+        wait_until(has_switched, "an estimate follows two changes")
+    run_gridse("backup", "create", cluster.directory / "backup", "--cluster", cluster.cluster_file)
+
+
+def fail_backup_after_expiry(start_cluster, run_gridse, output_directory):
     cluster = start_cluster("--retention", "1s")
+    limit_ms = (time.time() - 600) * 1000
     with cluster.start_replay():
         wait_until(
-            lambda: cluster.exchange_json("GET", "/v1/snapshots")["first_retained_snapshot_id"] > last_id + 3_600_000,
+            lambda: cluster.exchange_json("GET", "/v1/snapshots")["first_retained_snapshot_id"] > limit_ms,
             "the plans have expired",
         )
-    assert "has no space" in create_backup_on_full_disk(cluster, RESERVED_BYTES // 10, tmp_path / "failed").stderr
-    run_gridse("backup", "verify", tmp_path / "failed")
+    assert "has no space" in create_backup_on_full_disk(cluster, RESERVED_BYTES // 10, output_directory).stderr
+    run_gridse("backup", "verify", output_directory)
+
+
+def test_failed_run_keeps_the_plans_of_the_previous_backup(start_cluster, run_cluster_at, run_gridse, tmp_path):
+    """At the default period, the plans of a switching are in a later segment than the estimates that use them."""
+    with run_cluster_at(time.time() - 7200) as cluster:
+        back_up_after_switching(cluster, run_gridse)
+    fail_backup_after_expiry(start_cluster, run_gridse, tmp_path / "failed")
+
+
+SHARED_SEGMENT = pytest.mark.xfail(strict=True, raises=LookupError, reason="only whole segments can be deleted")
+
+
+@pytest.mark.parametrize("offset_ms", [-SEGMENT_SPAN_MS, pytest.param(0, marks=SHARED_SEGMENT)])
+def test_failed_run_near_the_expiry_of_the_previous_plans_is_deleted(
+    start_cluster, run_cluster_at, run_gridse, tmp_path, offset_ms
+):
+    start_time_s = (time.time() // 3600 - 3) * 3600
+    with run_cluster_at(start_time_s + 10, "--period-ms", 3000) as cluster:
+        back_up_after_switching(cluster, run_gridse)
+    backup = cluster.directory / "backup"
+
+    def read_segment_sizes(directory):
+        return {int(path.stem): path.stat().st_size for path in directory.glob("store/*/*.blobs")}
+
+    sizes = read_segment_sizes(backup)
+    segment_id = max(sizes) + offset_ms
+    assert (segment_id in sizes) == (offset_ms == 0)
+    checkpoints = {path: path.read_bytes() for path in backup.glob("checkpoint*")}
+    with run_cluster_at(segment_id / 1000 + 10) as cluster, cluster.start_replay():
+        wait_until(
+            lambda: cluster.exchange_json("GET", "/v1/estimates/latest")["snapshot_id"] > segment_id,
+            "an estimate is published",
+        )
+        run_gridse("backup", "create", backup, "--cluster", cluster.cluster_file)
+    for path, content in checkpoints.items():  # As if that run had failed at its end.
+        path.write_bytes(content)
+    assert read_segment_sizes(backup)[segment_id] > sizes.get(segment_id, 0)
+    fail_backup_after_expiry(start_cluster, run_gridse, tmp_path / "failed")
+    if read_segment_sizes(tmp_path / "failed").get(segment_id, 0) > sizes.get(segment_id, 0):
+        raise LookupError(f"segment {segment_id} still has expired estimates")
