@@ -98,3 +98,7 @@ and make the same final check. `test_copy_that_has_run_on_the_original_data_is_r
 `compute_response_digest` repeats a request after 503. Every read needs a synced write of etcd within 1 s, and 503 is its documented answer otherwise, which a loaded machine caused. The digests are compared as before.
 `test_intact_copy_restores_the_request_ids` no longer waits for the coordinators. `test_console_can_read_the_current_model`, an expected failure, became
 `test_current_model_and_its_bus_history_are_readable` and a test with the real console.
+
+## Repair without a membership
+
+The stores of `BlobDiskTest.run_repair` had no membership record, which [a repair now needs](bug-restored-cluster-skips-repair.md). They get the initial one, as every real store does. The checks and seeds are unchanged.

@@ -73,6 +73,8 @@ class BlobDiskTest : public testing::Test {
     for (const std::string name : {"a", "b"}) {
       protocol::SimulatedNode& node = simulation.start_node(name);
       node.add_role(protocol::make_store_role(node, name, {"a", "b"}, name == "a" ? disk_ : peer_disk));
+      node.get_membership().update_record(
+          {{"a", protocol::NodeRole::kStore, "a"}, {"b", protocol::NodeRole::kStore, "b"}}, {});
     }
     simulation.run_for(std::chrono::seconds(30));
   }
