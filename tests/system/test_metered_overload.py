@@ -227,6 +227,15 @@ def test_overload_that_one_meter_shows_is_significant_in_tied_feeders(case, bran
     assert loading - SIGNIFICANCE_SIGMAS * sigma > 1
 
 
+def test_small_overload_that_a_meter_of_a_tied_feeder_shows_is_significant(case):
+    grid = TiedFeeders("other_line")
+    grid.elements[grid.overloaded_branch]["i_n"] = 58
+
+    loading, sigma = grid.estimate_loading(case, grid.simulate_snapshot())
+
+    assert 1 + SIGNIFICANCE_SIGMAS * sigma < loading < 1.15
+
+
 RAISED_ODDS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the meter's odds end above their prior")
 
 

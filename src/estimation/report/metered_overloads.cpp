@@ -37,6 +37,12 @@ double compute_boundary_sigma(std::span<const Term> terms, std::span<const Varia
                   compute_metered_sigma(current.evidence.metered_power, current, variables[terms[0].variable]));
 }
 
+// Whether those terms are most of the variance of the boundary's current.
+bool is_dominated_by_fault_terms(std::span<const Term> terms, std::span<const VariableSolution> variables) {
+  return 2 * square(compute_boundary_sigma(terms, variables)) <
+         square(variables[terms.back().variable].magnitude_sigma);
+}
+
 Vector2 compute_boundary_flow(std::span<const Term> terms, std::span<const VariableSolution> variables) {
   Complex current;
   for (const Term& term : terms) current += term.coefficient * variables[term.variable].value;
@@ -45,7 +51,9 @@ Vector2 compute_boundary_flow(std::span<const Term> terms, std::span<const Varia
 
 void set_estimated_flow(std::span<const Term> terms, std::span<const VariableSolution> variables, Row& boundary) {
   boundary.value = compute_boundary_flow(terms, variables);
-  const double sigma = kBoundarySigmaFactor * compute_boundary_sigma(terms, variables);
+  // No sensor determines such a flow, and the factor would hide the overload that the higher level has shown.
+  const double factor = is_dominated_by_fault_terms(terms, variables) ? 1 : kBoundarySigmaFactor;
+  const double sigma = factor * compute_boundary_sigma(terms, variables);
   boundary.total_variance = boundary.variance = Vector2{} + square(std::max(sigma, kBalanceFloor * boundary.capacity));
 }
 
@@ -234,10 +242,7 @@ void add_metered_border_powers(const Problem& problem, const std::shared_ptr<con
   };
   const auto can_hide_overload = [&](const Row& row) {
     if (row.kind != RowKind::kBoundary) return is_trusted_meter(row) && !row.is_checked && is_high_reading(row);
-    // The fault terms of meters beyond the boundary are most of its variance.
-    const auto terms = problem.get_terms(row);
-    return 2 * square(compute_boundary_sigma(terms, solution.variables)) <
-           square(solution.variables[terms.back().variable].magnitude_sigma);
+    return is_dominated_by_fault_terms(problem.get_terms(row), solution.variables);
   };
   if (std::ranges::none_of(problem.rows, can_hide_overload)) return;
   Problem trusted = problem;
