@@ -11,3 +11,7 @@
   That left the delay without such a report, and in a stream without an expected point.
 - **Final fix.** The gateways [copy their held values](held-value-replication.md), so a silent meter delays nothing. The report is deleted.
 - **Tests.** The three of `PeerReportTest` with `Delay` in their names, which were expected failures.
+
+The snapshots directly after an outage still take the whole wait, as in 0.2.0. With the reconnect at equal phases, both releases stopped waiting at the same snapshot (two phases, one
+run each). In that wait, the stream of 118,000 points on three loaded cores missed the last such snapshot in 5 of 6 runs. 0.2.0 had it in time in the one run that observed that snapshot.
+Whether this release is slower there is not established.
