@@ -6,19 +6,15 @@ So they moved only after three skips, and then by too little.
 An interrupted attempt now counts double, and the shorter of it and its predecessor applies. Following the first at once was the alternative; then any single pause would
 cost the next snapshot its late frames. Cost: after two such skips, one snapshot can have earlier cutoffs than it needs.
 
-Test: `StreamTimingTest.ClusterThatBecomesSlowLosesAtMostTwoSnapshots`.
+The first snapshots are still lost if a stream is also missing. Nothing is known of the cluster's speed then, and starting with the earliest cutoffs would cost every
+cluster its late frames instead. A burst of switching is limited by the planner's speed, which is unchanged.
 
-## The first snapshots
+Test: `StreamTimingTest.ClusterThatBecomesSlowLosesAtMostTwoSnapshots`. Expected to fail: `FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream`.
 
-They were still lost if a stream was also missing. Nothing is known of the cluster's speed then, and the earliest cutoffs would cost every cluster its late frames.
+## A provisional attempt, removed
 
-So the work starts early, and the decision does not. A provisional attempt runs at the cutoff that the last attempt alone suggests, or at the earliest. At the regular time it is used if no frame has come since.
-Running one in every snapshot would double the work and the stored shards of a cluster whose sources are spread out.
+Commit 6b1feec2 started the work early and kept the decision late. With an unknown or slow last attempt, one without the absent frames ran at the earlier cutoff, and was used
+at the regular time if no frame had come since. That passed the expected failure and the simulator.
 
-The first version published at once, 3 ms before a regular attempt would have, and so lost the frame of `UsesAFrameThatArrivesDuringAnAttemptWithoutADeadStream`. Discarding a fast provisional attempt did not help,
-because its passes remain. It now waits as long as it took, up to the factor cutoff.
-
-Cost: one more attempt, in a first snapshot or after a slow one, if frames pause and then go on. A cluster that becomes slow in the very snapshot that lacks a stream loses that one, since nothing precedes it.
-A burst of switching is limited by the planner's speed, which is unchanged.
-
-Tests: `FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream` and `SnapshotAfterAnInterruptedAttemptIsPublishedWithoutADeadStream`, which fail without the provisional attempt. `ProvisionalAttemptTest` guards the late frames.
+A tester, core11-L1, showed its cost on real processes. With workers at a duty cycle of 0.2, after a pause of the stores, frames at about 870 ms were missing from 4 of 8 estimates, and from none
+before the commit. The likely cause is that the extra passes and shards occupy the workers. Leaving out punctual frames is no better than the skips, so it was removed.

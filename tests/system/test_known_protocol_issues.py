@@ -7,6 +7,7 @@ import pytest
 REASONS = {
     "FirstEstimatesOfAnOverloadAreNotLate": "only an overloaded cluster waits for a gateway before the commit",
     "SlowerOfTwoOverloadedGatewaysHasABoundedBacklog": "only the faster gateway counts",
+    "FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream": "the cutoffs adapt only to earlier attempts",
     "SilentStreamThatReturnsBeforeTheInputCutoffIsUsed": "a silent stream is not awaited",
     "HintsStopGrowingWhileAStoreIsDown": "hints have no size limit",
     "OverloadedCoordinatorsShedFeeders": "shedding does not relieve a coordinator's main thread",

@@ -6,11 +6,6 @@ namespace {
 // The shortest of them counts, so that one slow snapshot costs the next one no late frame.
 constexpr int kAttemptDurationCount = 3;
 
-Duration compute_cutoff_shift(const Cutoffs& configured, Duration attempt_duration) {
-  return std::clamp(configured.factors + (attempt_duration * 3 / 2) - configured.commit, Duration(0),
-                    configured.inputs / 2);
-}
-
 }  // namespace
 
 void record_attempt_duration(const CommitRecord& previous, const SnapshotLoad& load, CommitRecord& record) {
@@ -36,14 +31,10 @@ Cutoffs adjust_cutoffs(const Cutoffs& configured, const CommitRecord& head) {
   if (head.attempt_durations_ms().empty()) {
     return configured;
   }
-  const Duration shift = compute_cutoff_shift(configured, Duration(std::ranges::min(head.attempt_durations_ms())));
+  const Duration reserved_duration = Duration(std::ranges::min(head.attempt_durations_ms())) * 3 / 2;
+  const Duration shift =
+      std::clamp(configured.factors + reserved_duration - configured.commit, Duration(0), configured.inputs / 2);
   return {configured.inputs - shift, configured.factors - shift, configured.commit};
-}
-
-Duration get_provisional_cutoff(const Cutoffs& configured, const CommitRecord& head) {
-  const auto& durations_ms = head.attempt_durations_ms();
-  return configured.inputs -
-         compute_cutoff_shift(configured, durations_ms.empty() ? configured.commit : Duration(*durations_ms.rbegin()));
 }
 
 }  // namespace gridse::protocol

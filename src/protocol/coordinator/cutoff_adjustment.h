@@ -11,7 +11,5 @@ namespace gridse::protocol {
 void record_attempt_duration(const CommitRecord& previous, const SnapshotLoad& load, CommitRecord& record);
 
 Cutoffs adjust_cutoffs(const Cutoffs& configured, const CommitRecord& head);
-// The input cutoff that the last attempt alone would give, or the earliest one if no attempt is known.
-Duration get_provisional_cutoff(const Cutoffs& configured, const CommitRecord& head);
 
 }  // namespace gridse::protocol

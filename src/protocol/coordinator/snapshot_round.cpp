@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "protocol/coordinator/cutoff_adjustment.h"
 #include "protocol/frame_witness.h"
 #include "protocol/placement.h"
 
@@ -13,7 +12,7 @@ void SnapshotRound::add_frame(const std::string& gateway, const FrameNotice& not
   if (admit_model(notice.model_version()) && slots_.add_frames(gateway, notice)) {
     record_progress();
     last_frame_time_ms_ = context_.get_time_ms();
-    if (!has_attempts()) {
+    if (attempts_.empty()) {
       frame_time_ = Duration(last_frame_time_ms_ - snapshot_id_);
     }
   }
@@ -70,7 +69,6 @@ void SnapshotRound::add_missing_passes(const MissingPasses& notice) {
 void SnapshotRound::add_shard(const ShardReport& report) {
   for (Attempt& attempt : attempts_) {
     if (attempt.add_shard(report)) {
-      last_shard_time_ms_ = context_.get_time_ms();
       record_progress();
     }
   }
@@ -121,15 +119,13 @@ void SnapshotRound::advance_round() {
   have_frames_ended_ = has_passed_input_cutoff_ && has_witness_quorum() &&
                        context_.check_time_reached(last_frame_time_ms_ + (get_resend_interval() / 2).count());
   const bool is_attempt_due =
-      !has_attempts()
+      attempts_.empty()
           ? are_all_feeders_settled() || context_.check_time_reached(get_factor_cutoff_time_ms())
           : exclude_unwritable_factors() || exclude_overdue_factors() ||
                 ((count_gaps(attempts_.back()).stale_zone_count > 0 || lacks_known_frame(attempts_.back())) &&
                  are_all_feeders_settled());
   if (is_attempt_due) {
     start_attempt();
-  } else if (!has_passed_input_cutoff_) {
-    advance_provisional_attempt();
   }
 }
 
@@ -138,7 +134,6 @@ void SnapshotRound::adopt_topology(Topology topology) {
   topology_ = std::move(topology);
   slots_.set_topology(topology_);
   attempts_.clear();
-  provisional_state_ = ProvisionalState::kNotDue;
   shedding_.reset();
   admitted_feeders_.clear();
   if (topology_.layout) {
@@ -234,8 +229,7 @@ void SnapshotRound::request_factors(const FeederPredicate& is_selected) {
     FactorRequest::Entry entry;
     *entry.mutable_feeder() = *feeder;
     for (const Index stream : feeder->streams()) {
-      if (has_passed_input_cutoff_ || silent_streams_.contains(stream) ||
-          (provisional_state_ == ProvisionalState::kAwaitingFactors && !slots_.has_frame(stream))) {
+      if (has_passed_input_cutoff_ || silent_streams_.contains(stream)) {
         entry.add_optional_streams(stream);
       }
       for (const std::string& gateway : slots_.get_gateways(stream)) {
@@ -259,11 +253,8 @@ void SnapshotRound::request_factors(const FeederPredicate& is_selected) {
 bool SnapshotRound::is_settled(const FeederLayout& feeder) const {
   const std::shared_ptr<const Factor> factor = slots_.select_factor(feeder);
   return factor && (slots_.count_gaps(feeder, factor.get(), silent_streams_) == Gaps() ||
-                    (have_frames_ended_ && lacks_only_unknown_frames(feeder, *factor)));
-}
-
-bool SnapshotRound::lacks_only_unknown_frames(const FeederLayout& feeder, const Factor& factor) const {
-  return factor.report.stale_zone_ids().empty() && slots_.has_all_known_frames(feeder, factor);
+                    (have_frames_ended_ && factor->report.stale_zone_ids().empty() &&
+                     slots_.has_all_known_frames(feeder, *factor)));
 }
 
 bool SnapshotRound::are_all_feeders_settled() {
@@ -313,53 +304,7 @@ bool SnapshotRound::exclude_unwritable_factors() {
   return has_excluded;
 }
 
-void SnapshotRound::advance_provisional_attempt() {
-  using enum ProvisionalState;
-  const std::optional<CommitEntry>& head = context_.view.get_heads().commit;
-  if (provisional_state_ >= kRunning || !head || last_frame_time_ms_ == 0) {
-    return;
-  }
-  const Duration cutoff = get_provisional_cutoff(context_.cluster.cutoffs, head->record);
-  // While frames keep arriving, the attempt would only compete with them.
-  if (cutoff >= context_.get_cutoffs().inputs ||
-      !context_.check_time_reached(
-          std::max(snapshot_id_ + cutoff.count(), last_frame_time_ms_ + get_resend_interval().count()))) {
-    return;
-  }
-  if (std::exchange(provisional_state_, kAwaitingFactors) == kNotDue) {
-    provisional_start_time_ms_ = context_.get_time_ms();
-    request_factors([this](const FeederLayout& feeder) {
-      return !std::ranges::all_of(feeder.streams(), std::bind_front(&FactorSlots::has_frame, &slots_));
-    });
-  }
-  const auto has_usable_factor = [this](const FeederLayout* feeder) {
-    const std::shared_ptr<const Factor> factor = slots_.select_factor(*feeder);
-    return factor && lacks_only_unknown_frames(*feeder, *factor);
-  };
-  if (std::ranges::all_of(admitted_feeders_, has_usable_factor) && add_attempt()) {
-    provisional_state_ = kRunning;
-  }
-}
-
 void SnapshotRound::start_attempt() {
-  if (std::exchange(provisional_state_, ProvisionalState::kEnded) == ProvisionalState::kRunning) {
-    if (count_gaps(attempts_.back()).stale_zone_count == 0 && !lacks_known_frame(attempts_.back())) {
-      // Late frames get the time that the replaced attempt would have taken, up to the factor cutoff.
-      const std::int64_t time_ms = context_.get_time_ms();
-      const std::int64_t end_time_ms = attempts_.back().has_all_shards() ? last_shard_time_ms_ : time_ms;
-      earliest_publication_time_ms_ =
-          std::min(time_ms + end_time_ms - provisional_start_time_ms_, get_factor_cutoff_time_ms());
-      announce_attempt();
-      return;
-    }
-    attempts_.clear();
-  }
-  if (add_attempt()) {
-    announce_attempt();
-  }
-}
-
-bool SnapshotRound::add_attempt() {
   FactorSelection selection;
   bool has_frames = false;
   for (const FeederLayout* feeder : admitted_feeders_) {
@@ -369,22 +314,18 @@ bool SnapshotRound::add_attempt() {
     }
   }
   if (!has_frames) {
-    return false;
+    return;
   }
   if (attempts_.empty()) {
     upward_duration_ = busy_duration_;
   }
-  attempts_.emplace_back(context_, snapshot_id_, topology_, std::move(selection), [this](Duration descent_duration) {
-    record_progress();
-    resend_time_ms_ += descent_duration.count();
-  });
+  const Gaps gaps = count_gaps(attempts_.emplace_back(context_, snapshot_id_, topology_, std::move(selection),
+                                                      [this](Duration descent_duration) {
+                                                        record_progress();
+                                                        resend_time_ms_ += descent_duration.count();
+                                                      }));
   record_progress();
-  return true;
-}
 
-// Two coordinators that can publish both reach a majority of the clock stores, so one of those connects them.
-void SnapshotRound::announce_attempt() {
-  const Gaps gaps = count_gaps(attempts_.back());
   Envelope message;
   AttemptNotice& notice = *message.mutable_attempt_notice();
   notice.set_snapshot_id(snapshot_id_);
@@ -393,6 +334,7 @@ void SnapshotRound::announce_attempt() {
   notice.set_missing_slice_count(gaps.missing_slice_count);
   notice.set_time_ms(context_.get_time_ms());
   broadcast_message(context_.environment, context_.twins, message);
+  // Two coordinators that can publish both reach a majority of the clock stores, so one of those connects them.
   if (gaps != Gaps() || attempts_.size() > 1) {
     notice.mutable_relay_recipients()->Assign(context_.twins.begin(), context_.twins.end());
     broadcast_message(context_.environment, context_.clock_stores, message);
@@ -411,9 +353,6 @@ Gaps SnapshotRound::count_gaps(const Attempt& attempt) const {
 }
 
 std::optional<Publication> SnapshotRound::prepare_publication(TwinTimeout& twin_timeout) {
-  if (!has_attempts() || !context_.check_time_reached(earliest_publication_time_ms_)) {
-    return std::nullopt;
-  }
   std::map<Gaps, Publication> publications;
   for (Attempt& attempt : attempts_) {
     const Duration delay = get_publication_delay(attempt);

@@ -10,9 +10,6 @@
 // - An attempt is published at once if it is complete. So is one than which nothing better is known, if the twins have
 //   announced theirs or it lacks only frames that the witnesses lack too. Any other waits for a TwinTimeout, which ends
 //   later for a worse attempt.
-//
-// If the input cutoff may leave too little time, a provisional attempt runs while frames are still awaited. It is
-// neither announced nor published. When the first attempt is due, it replaces that one if it has every known frame.
 
 #include <list>
 
@@ -44,16 +41,12 @@ class SnapshotRound {
   // Reports that of the newest attempt with all its shards, if there is one.
   void report_evidence(ToleranceUpdater& updater) const;
 
-  [[nodiscard]] bool has_attempts() const {
-    return !attempts_.empty() && provisional_state_ != ProvisionalState::kRunning;
-  }
+  [[nodiscard]] bool has_attempts() const { return !attempts_.empty(); }
   [[nodiscard]] SnapshotLoad measure_load() const;
   [[nodiscard]] SkipReason describe_failure() const;
 
  private:
   using FeederPredicate = std::function<bool(const FeederLayout&)>;
-  // In the state kRunning, `attempts_` has only the provisional attempt.
-  enum class ProvisionalState : std::uint8_t { kNotDue, kAwaitingFactors, kRunning, kEnded };
 
   // Returns false for an outdated model. A newer model discards all frames, factors and attempts.
   bool admit_model(TopologyVersion model_version);
@@ -70,15 +63,10 @@ class SnapshotRound {
   [[nodiscard]] bool needs_factor_request(const FeederLayout& feeder) const;
   void request_factors(const FeederPredicate& is_selected);
   [[nodiscard]] bool is_settled(const FeederLayout& feeder) const;
-  [[nodiscard]] bool lacks_only_unknown_frames(const FeederLayout& feeder, const Factor& factor) const;
   bool are_all_feeders_settled();
   bool exclude_overdue_factors();
   bool exclude_unwritable_factors();
-  void advance_provisional_attempt();
-  // Returns false if no factor has a frame.
-  bool add_attempt();
   void start_attempt();
-  void announce_attempt();
   [[nodiscard]] SkipReason describe_last_stage() const;
   [[nodiscard]] Gaps count_gaps(const Attempt& attempt) const;
   [[nodiscard]] double compute_gap_share(const Gaps& gaps) const;
@@ -98,7 +86,6 @@ class SnapshotRound {
   // Has no layout while the snapshot's version is unknown. Every attempt belongs to this version.
   Topology topology_;
   std::list<Attempt> attempts_;
-  ProvisionalState provisional_state_ = ProvisionalState::kNotDue;
   // Of the attempt that each twin announced last, by topology version and twin.
   std::map<TopologyVersion, std::map<std::string, Gaps>> twin_gaps_;
   // Of each twin's newest notice.
@@ -120,9 +107,6 @@ class SnapshotRound {
   std::int64_t adoption_time_ms_ = 0;
   std::int64_t resend_time_ms_ = 0;
   std::int64_t last_frame_time_ms_ = 0;
-  std::int64_t last_shard_time_ms_ = 0;
-  std::int64_t provisional_start_time_ms_ = 0;
-  std::int64_t earliest_publication_time_ms_ = 0;
   std::int64_t activity_time_ms_ = context_.get_time_ms();
   Duration busy_duration_{0};
   // Its value at the start of the first attempt.

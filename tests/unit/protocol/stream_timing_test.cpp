@@ -201,42 +201,6 @@ TEST_F(StreamTimingTest, ClusterThatBecomesSlowLosesAtMostTwoSnapshots) {
   EXPECT_TRUE(is_published(run_snapshot(2).record));
 }
 
-TEST_F(StreamTimingTest, FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream) {
-  start_cluster();
-  simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
-    return name.starts_with("coordinator") ? 500ms : 1ms;
-  };
-  EXPECT_TRUE(is_published(run_snapshot(2).record));
-}
-
-TEST_F(StreamTimingTest, SnapshotAfterAnInterruptedAttemptIsPublishedWithoutADeadStream) {
-  start_cluster();
-  for (int count = 0; count < 3; ++count) {
-    run_snapshot();
-  }
-  simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
-    return name.starts_with("coordinator") ? 600ms : 1ms;
-  };
-  run_snapshot(2);
-  EXPECT_TRUE(is_published(run_snapshot(2).record));
-}
-
-class ProvisionalAttemptTest : public ClusterTest, public testing::WithParamInterface<int> {};
-
-TEST_P(ProvisionalAttemptTest, CostsNoFrameBeforeTheInputCutoff) {
-  start_cluster();
-  simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
-    return name.starts_with("coordinator") ? 300ms : 1ms;
-  };
-  const SnapshotId snapshot_id = begin_snapshot();
-  send_frames(snapshot_id, 2);
-  simulation.run_for(Duration(GetParam()));
-  send_frames(snapshot_id);
-  expect_complete_estimate(wait_for_outcome(snapshot_id), cluster.cutoffs.commit);
-}
-
-INSTANTIATE_TEST_SUITE_P(FrameDelaysMs, ProvisionalAttemptTest, testing::Values(470, 478, 600, 785, 940));
-
 TEST_F(StreamTimingTest, OutageOfTheStoresCostsTheNextSnapshotNoLateFrame) {
   start_cluster();
   run_snapshot();
