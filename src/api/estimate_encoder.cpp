@@ -107,55 +107,33 @@ void EstimateEncoder::record_query(protocol::SnapshotId snapshot_id, const Estim
 
 Future<std::vector<net::SharedBytes>> EstimateEncoder::prefetch_estimate(const protocol::Publication& publication) {
   if (publication.snapshot_id() <= newest_snapshot_id_) {
-    return delivery_;
+    return standard_bodies_;
   }
   newest_snapshot_id_ = publication.snapshot_id();
   // No request holds a quota for a prefetch, so they must not accumulate.
   const bool has_backlog = pending_prefetch_count_ > 0;
   std::vector<Future<net::SharedBytes>> bodies;
-  const std::set<std::string> delivery_keys = select_delivery();
-  std::ranges::transform(delivery_keys, std::back_inserter(bodies), [&](const std::string& key) {
-    return find_or_encode(publication, live_queries_.at(key).query, /*is_delivery=*/true);
-  });
   for (const auto& [key, live_query] : std::exchange(live_queries_, {})) {
     const EstimateQuery& query = live_query.query;
-    // A reader that has fallen behind asks less than once per snapshot, and its backlog must count.
-    if (is_standard(query) &&
-        reader_.environment.get_monotonic_time() - live_query.time < protocol::Duration(kBulkReadAgeMs)) {
-      live_queries_.try_emplace(key, live_query);
-    }
-    if (!has_backlog && !delivery_keys.contains(key)) {
+    if (is_standard(query)) {
+      // A reader that has fallen behind asks less than once per snapshot, and its backlog must count.
+      if (reader_.environment.get_monotonic_time() - live_query.time < protocol::Duration(kBulkReadAgeMs)) {
+        live_queries_.try_emplace(key, live_query);
+      }
+      const Future<net::SharedBytes> body = find_or_encode(publication, query);
+      if (!query.filter.area_ids.empty() ||
+          std::ssize(reader_.plans.get_own_areas()) == reader_.plans.get_area_count()) {
+        bodies.push_back(body);
+      }
+    } else if (!has_backlog) {
       ++pending_prefetch_count_;
       prefetch_limiter_.wait_for_slot()
           .then([this, publication, query](std::monostate) { return find_or_encode(publication, query); })
           .on_ready([this](const auto&) { --pending_prefetch_count_; });
     }
   }
-  delivery_ = join_futures(bodies);
-  return delivery_;
-}
-
-std::set<std::string> EstimateEncoder::select_delivery() const {
-  // By cost rank, with the areas before the whole network.
-  std::set<std::tuple<int, bool, std::string>> candidates;
-  for (const auto& [key, live_query] : live_queries_) {
-    if (const EstimateQuery& query = live_query.query; is_standard(query)) {
-      candidates.emplace(query.format.cost_rank, query.filter.area_ids.empty(), key);
-    }
-  }
-  const int area_count = reader_.plans.get_area_count();
-  std::set<Id> covered_areas;
-  std::set<std::string> keys;
-  for (const auto& [cost_rank, is_whole_network, key] : candidates) {
-    if (!is_whole_network) {
-      if (covered_areas.insert(*live_queries_.at(key).query.filter.area_ids.begin()).second) {
-        keys.insert(key);
-      }
-    } else if (std::ssize(reader_.plans.get_own_areas()) == area_count && std::ssize(keys) < area_count) {
-      return {key};
-    }
-  }
-  return keys;
+  standard_bodies_ = join_futures(bodies);
+  return standard_bodies_;
 }
 
 bool EstimateEncoder::is_standard(const EstimateQuery& query) const {
@@ -170,33 +148,32 @@ bool EstimateEncoder::is_live(protocol::SnapshotId snapshot_id) const {
 }
 
 Future<net::SharedBytes> EstimateEncoder::find_or_encode(const protocol::Publication& publication,
-                                                         const EstimateQuery& query, bool is_delivery) {
-  using enum protocol::ReadTaskPriority;
+                                                         const EstimateQuery& query) {
   if (!is_standard(query)) {
-    return find_or_load_body(publication, query, kCustomResponse);
+    return find_or_load_body(publication, query);
   }
   // Standard queries with the same response share one encoding, or a reader could multiply the delivery's work.
-  return check_areas(reader_.plans, publication, query.filter).then([=, this](int area_count) {
+  return check_areas(reader_.plans, publication, query.filter).then([this, publication, query](int area_count) {
     EstimateQuery canonical = query;
     canonical.filter = {.allows_absent_ids = true, .area_ids = query.filter.area_ids};
     if (area_count == 1) {
       canonical.filter.area_ids.erase(0);
     }
-    return find_or_load_body(publication, canonical, is_delivery ? kDelivery : kStandardResponse);
+    return find_or_load_body(publication, canonical);
   });
 }
 
 Future<net::SharedBytes> EstimateEncoder::find_or_load_body(const protocol::Publication& publication,
-                                                            const EstimateQuery& query,
-                                                            protocol::ReadTaskPriority priority) {
+                                                            const EstimateQuery& query) {
   using enum protocol::ReadTaskPriority;
   return bodies_.find_or_load(publication.manifest().digest() + format_query(query), [&] {
     const bool is_bulk = !is_live(publication.snapshot_id());
-    const bool is_urgent = !is_bulk && priority != kCustomResponse;
-    const auto load = [&reader = reader_, publication, query, is_bulk, priority] {
+    const bool is_urgent = !is_bulk && is_standard(query);
+    const auto load = [&reader = reader_, publication, query, is_bulk, is_urgent] {
       return check_areas(reader.plans, publication, query.filter).then([=, &reader](int) {
         return is_bulk ? load_body(reader.bulk_estimates, reader.bulk_tasks, publication, query, kCustomResponse)
-                       : load_body(reader.estimates, reader.tasks, publication, query, priority);
+                       : load_body(reader.estimates, reader.tasks, publication, query,
+                                   is_urgent ? kStandardResponse : kCustomResponse);
       });
     };
     return is_urgent ? load() : (is_bulk ? reader_.bulk_reads : custom_reads_).run_read(load, query.client_name);

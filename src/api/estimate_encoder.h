@@ -51,7 +51,9 @@ class EstimateEncoder {
   // includes a skipped snapshot, or a gateway would seem to have no readers during skips.
   void record_query(protocol::SnapshotId snapshot_id, const EstimateQuery& query);
   // Starts the encodings that readers requested of the previous estimate. `publication` need not be committed: they are
-  // cached by manifest digest, so a reader reaches them only through a commit record. Returns the newest delivery.
+  // cached by manifest digest, so a reader reaches them only through a commit record. Returns the newest such
+  // encodings of standard queries within this gateway's areas. Others do not count as the delivery, or any reader
+  // could make the cluster shed feeders.
   Future<std::vector<net::SharedBytes>> prefetch_estimate(const protocol::Publication& publication);
 
  private:
@@ -67,13 +69,8 @@ class EstimateEncoder {
   // The voltages of the network, or of one of this gateway's areas. There are few such queries, so they need no queue.
   [[nodiscard]] bool is_standard(const EstimateQuery& query) const;
   [[nodiscard]] bool is_live(protocol::SnapshotId snapshot_id) const;
-  // Returns the keys of the live queries that form the delivery: one encoding of each of this gateway's areas, in the
-  // cheapest format that a reader uses. If others counted too, any reader could make the cluster shed or skip.
-  [[nodiscard]] std::set<std::string> select_delivery() const;
-  Future<net::SharedBytes> find_or_encode(const protocol::Publication& publication, const EstimateQuery& query,
-                                          bool is_delivery = false);
-  Future<net::SharedBytes> find_or_load_body(const protocol::Publication& publication, const EstimateQuery& query,
-                                             protocol::ReadTaskPriority priority);
+  Future<net::SharedBytes> find_or_encode(const protocol::Publication& publication, const EstimateQuery& query);
+  Future<net::SharedBytes> find_or_load_body(const protocol::Publication& publication, const EstimateQuery& query);
 
   protocol::Reader& reader_;
   BodyCache& bodies_;
@@ -82,7 +79,7 @@ class EstimateEncoder {
   // Standard queries stay a few seconds longer.
   protocol::SnapshotId newest_snapshot_id_ = 0;
   std::map<std::string, LiveQuery> live_queries_;
-  Future<std::vector<net::SharedBytes>> delivery_{std::vector<net::SharedBytes>()};
+  Future<std::vector<net::SharedBytes>> standard_bodies_{std::vector<net::SharedBytes>()};
   int pending_prefetch_count_ = 0;
   // Of live estimates.
   protocol::ReadQueue custom_reads_{reader_.environment, kRunningCustomReadLimit};

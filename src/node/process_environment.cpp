@@ -17,8 +17,7 @@ using protocol::Duration;
 
 // Increment it for any change of protocol/messages.proto that an older node would misread.
 constexpr std::uint32_t kProtocolVersion = 3;
-// A gateway's read path can occupy four, and frames need another.
-constexpr std::ptrdiff_t kMinComputeThreadCount = 5;
+constexpr std::ptrdiff_t kMinComputeThreadCount = 4;
 // Leaves threads for the downward pass while the upward passes are at their limit.
 constexpr std::ptrdiff_t kMinWorkerThreadCount = 8;
 constexpr std::size_t kDiskThreadCount = 4;

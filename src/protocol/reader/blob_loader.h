@@ -20,19 +20,17 @@ using BlobContents = std::vector<std::optional<std::string>>;
 template <typename Decode, typename Result = std::invoke_result_t<Decode, const BlobContents&>>
 Future<Result> read_and_decode_blobs(BlobClient& blobs, TaskQueue& tasks, std::vector<BlobReference> references,
                                      const Decode& decode, const std::optional<ElementFilter>& filter = std::nullopt,
-                                     ReadPurpose purpose = ReadPurpose::kDefault,
-                                     ReadTaskPriority priority = ReadTaskPriority::kCluster) {
+                                     ReadPurpose purpose = ReadPurpose::kDefault) {
   Future<Result> result;
-  const auto decode_contents = [&tasks, result, decode, priority](BlobContents contents) {
-    auto task = [decode, contents = std::move(contents)] {
+  const auto decode_contents = [&tasks, result, decode](BlobContents contents) {
+    result.set_result(tasks.run_task([decode, contents = std::move(contents)] {
       try {
         return decode(contents);
       } catch (const InputError& error) {
         // Not the reader's input, so not an InputError.
         throw std::runtime_error(fmt::format("cannot decode a stored blob: {}", error.what()));
       }
-    };
-    result.set_result(tasks.run_task(std::move(task), priority));
+    }));
   };
   if (filter) {
     blobs.get_filtered_blobs(std::move(references), *filter, kForegroundTransferTimeout, decode_contents);
@@ -66,7 +64,7 @@ class BlobLoader {
   void set_capacity(std::size_t capacity_bytes) { cache_.set_capacity(capacity_bytes); }
 
   // Fails with UnavailableError if no store returns the blob.
-  Future<Pointer> load_blob(const BlobReference& reference, ReadTaskPriority priority = ReadTaskPriority::kCluster) {
+  Future<Pointer> load_blob(const BlobReference& reference) {
     // A digest may be stored under several snapshot IDs, of which only some are available.
     const Digest& digest = reference.digest();
     const auto pending = pending_snapshot_ids_.find(digest);
@@ -76,7 +74,7 @@ class BlobLoader {
       if (pending_snapshot_ids_.try_emplace(digest, reference.snapshot_id()).second) {
         future.on_ready([this, digest](const auto&) { pending_snapshot_ids_.erase(digest); });
       }
-      misses_.add_item({reference, future, priority});
+      misses_.add_item({reference, future});
       return future;
     });
   }
@@ -102,12 +100,11 @@ class BlobLoader {
 
   // Returns `items` with `member` of each set to the blob that find_reference(item) points to, unless that is null.
   template <typename Item, typename Function>
-  Future<std::vector<Item>> attach_blobs(std::vector<Item> items, Pointer Item::* member, Function find_reference,
-                                         const auto& get_priority) {
+  Future<std::vector<Item>> attach_blobs(std::vector<Item> items, Pointer Item::* member, Function find_reference) {
     std::vector<Future<Pointer>> blobs;
     for (const Item& item : items) {
       const BlobReference* reference = find_reference(item);
-      blobs.push_back(reference != nullptr ? load_blob(*reference, get_priority(item)) : Future(item.*member));
+      blobs.push_back(reference != nullptr ? load_blob(*reference) : Future(item.*member));
     }
     return join_futures(blobs).then([items = std::move(items), member](const std::vector<Pointer>& values) mutable {
       for (std::size_t index = 0; index < values.size(); ++index) {
@@ -121,26 +118,14 @@ class BlobLoader {
   struct Miss {
     BlobReference reference;
     Future<SizedValue<Pointer>> future;
-    ReadTaskPriority priority = ReadTaskPriority::kCluster;
   };
   using Batch = std::vector<SizedValue<Pointer>>;
 
   void read_blobs(const std::vector<Miss>& misses) {
-    std::map<ReadTaskPriority, std::vector<Miss>> batches;
-    for (const Miss& miss : misses) {
-      batches[miss.priority].push_back(miss);
-    }
-    for (const auto& [priority, batch] : batches) {
-      read_batch(batch, priority);
-    }
-  }
-
-  void read_batch(const std::vector<Miss>& misses, ReadTaskPriority priority) {
     std::vector<BlobReference> references(misses.size());
     std::ranges::transform(misses, references.begin(), &Miss::reference);
-    const Future<Batch> batch =
-        read_and_decode_blobs(blobs_, tasks_, std::move(references), std::bind_front(decode_blobs, decoder_),
-                              std::nullopt, purpose_, priority);
+    const Future<Batch> batch = read_and_decode_blobs(blobs_, tasks_, std::move(references),
+                                                      std::bind_front(decode_blobs, decoder_), std::nullopt, purpose_);
     for (std::size_t index = 0; index < misses.size(); ++index) {
       misses[index].future.set_result(batch.then([index, reference = misses[index].reference](const Batch& values) {
         if (!values[index].value) {

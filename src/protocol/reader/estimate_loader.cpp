@@ -76,11 +76,7 @@ Future<Estimate> EstimateLoader::load_estimate(const Publication& publication, c
     const auto find_shard = [](const FeederEstimate& feeder) {
       return feeder.manifest->has_shard() ? &feeder.manifest->shard() : nullptr;
     };
-    const auto get_priority = [&own_areas = plans_.get_own_areas()](const FeederEstimate& feeder) {
-      return own_areas.contains(static_cast<Id>(feeder.area)) ? ReadTaskPriority::kCluster
-                                                              : ReadTaskPriority::kOnDemandDecoding;
-    };
-    return shards_.attach_blobs(estimate.feeders, &FeederEstimate::shard, find_shard, get_priority)
+    return shards_.attach_blobs(estimate.feeders, &FeederEstimate::shard, find_shard)
         .then(std::bind_front(replace_feeders, Estimate{estimate.manifest}));
   };
   return plans_.load_plans(publication.layout(), filter)
@@ -115,8 +111,7 @@ Future<Estimate> EstimateLoader::add_inputs(const Estimate& estimate) {
   const auto find_inputs = [](const FeederEstimate& feeder) {
     return feeder.manifest->has_shard() ? &feeder.shard->inputs : nullptr;
   };
-  const auto get_priority = [](const FeederEstimate&) { return ReadTaskPriority::kOnDemandDecoding; };
-  return inputs_.attach_blobs(estimate.feeders, &FeederEstimate::inputs, find_inputs, get_priority)
+  return inputs_.attach_blobs(estimate.feeders, &FeederEstimate::inputs, find_inputs)
       .then(std::bind_front(replace_feeders, estimate));
 }
 

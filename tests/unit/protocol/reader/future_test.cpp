@@ -55,37 +55,6 @@ TEST(TaskQueueTest, LimitsConcurrencyAndQueueLength) {
   EXPECT_EQ(started_count, 4);
 }
 
-struct TaskPriorityTest : testing::Test {
-  using enum ReadTaskPriority;
-
-  // The task takes `duration` if it starts at once.
-  Future<int> submit_task(ReadTaskPriority priority, Duration duration) {
-    simulation.get_fault_model().get_compute_duration = [duration](const auto&) { return duration; };
-    Future<int> result = queue.run_task([] { return 0; }, priority);
-    simulation.run_for(Duration(5));
-    return result;
-  }
-
-  Simulation simulation;
-  TaskQueue queue{simulation.start_node("node"), 2};
-};
-
-TEST_F(TaskPriorityTest, ClusterTasksDoNotWaitForRunningResponses) {
-  submit_task(kStandardResponse, Duration(1000));
-  submit_task(kOnDemandDecoding, Duration(1000));
-  EXPECT_TRUE(submit_task(kCluster, Duration(1)).is_ready());
-  EXPECT_TRUE(submit_task(kDelivery, Duration(1)).is_ready());
-  EXPECT_FALSE(submit_task(kStandardResponse, Duration(1)).is_ready());
-}
-
-TEST_F(TaskPriorityTest, ResponseYieldsToOnlyOneDelivery) {
-  submit_task(kDelivery, Duration(1000));
-  const Future<int> response = submit_task(kCustomResponse, Duration(1));
-  EXPECT_FALSE(response.is_ready());
-  submit_task(kDelivery, Duration(1));
-  EXPECT_TRUE(response.is_ready());
-}
-
 struct FutureCacheTest : testing::Test {
   // Returns whether the lookup was a miss.
   bool look_up_key(const std::string& key) {
