@@ -14,4 +14,4 @@ A rollback now parses each of those models, and reads their changes if a tap was
 
 **Test.** `test_tap_rollback.py`. Its three cases that expect a restored position fail without the fix.
 
-**Open** (a tester, core12-2). If the right file is uploaded again before the rollback, the search ends at that model, and the tap stays reset. The test has that case as an expected failure.
+At first the search ended at the newest model with an equal file, so uploading the right file before the rollback kept the reset (a tester, core12-2). It now ends at the requested version, which the last case of the test shows.

@@ -9,3 +9,5 @@
 **Fix.** It also takes the estimated power. The appliances of a bus that have no fresh reading share its residual by their nominal powers.
 
 **Test.** `LossOfTheSensorsAroundUnderspecifiedLoadsDoesNotClear`, which fails without the fix.
+
+At first that applied to loads without a specified power too, which held 3 alarms in 15,000 random scenarios: `TieClearsTheAlarmOfLoadsWithoutSpecifiedPowers`.

@@ -12,7 +12,7 @@ namespace gridse::alarms {
 // - the error of a branch's voltage drop, for a line at a flow equal to its capacity;
 // - the power that a shunt consumes beyond that of its status;
 // - the apparent power of a load or generator whose specified power is a placeholder.
-// And by get_held_value_key: the residual of a held value.
+// And by get_held_value_key: the residual of a held value, or of a contradicted fresh voltage.
 using Deviations = std::map<std::uint64_t, std::complex<float>>;
 
 inline constexpr std::uint64_t kHeldValueHashCount = 512;

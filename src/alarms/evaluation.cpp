@@ -334,7 +334,11 @@ class Evaluation {
     const Exposure exposure = exposures_.compute_exposure(feeder_id, observation.element_id);
     const float ratio = std::max(tracker.alarm.load_ratio(), exposure.load_ratio);
     // It is NaN if either exposure is unknown.
-    const double growth = exposure.compute_total(ratio) - element->second.compute_total(ratio);
+    double growth = exposure.compute_total(ratio) - element->second.compute_total(ratio);
+    // The shift by pseudo flows ends with the meters that contradict them, which must not offset the loss of those.
+    if (observation.kind == OVERLOAD) {
+      growth += std::max(element->second.other_error - exposure.other_error, 0.0F);
+    }
     return growth > get_deadband(observation.kind) && observation.get_excess() + growth > 0;
   }
 

@@ -36,14 +36,15 @@ ScopedExposure summarize_errors(const Eigen::Matrix<double, 1, kColumnCount>& er
 }
 
 void insert_zone_exposures(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
-                           const PropagatedErrors& errors, Exposures& exposures) {
+                           const PropagatedErrors& errors, bool has_voltage_reading, Exposures& exposures) {
   for (const grid::PlanNode& node : plan.get_owned_nodes()) {
     const double angle = result.buses.at(node.bus).u_angle;
     const Eigen::RowVector2d direction(std::cos(angle), std::sin(angle));
     auto& [exposure, depends_on_outside] = exposures[node.id] = summarize_errors(
         direction.lazyProduct(get_variable_errors(errors, {plan.buses[node.bus].id})), kDefaultVoltageDeadband);
     // Without a measured voltage, the shift by the substitutes is arbitrary.
-    exposure.other_error = std::min(exposure.other_error, static_cast<float>(kVoltageLevelError));
+    constexpr auto kLimit = static_cast<float>(kVoltageLevelError);
+    exposure.other_error = has_voltage_reading ? std::min(exposure.other_error, kLimit) : kLimit;
   }
   for (const grid::PlanBranch& branch : plan.branches) {
     if (!branch.rating || !results::reports_loading(plan, branch)) {
@@ -230,6 +231,7 @@ class ExposureSolver::Implementation {
       }
     }
     const PropagatedErrors errors = propagate_errors(rows, stale_bus_ids_);
+    const bool has_voltage_reading = std::ranges::any_of(rows, &LinearizedFeeder::has_voltage_reading);
     // The feeders of a larger scope share its solution.
     for (const Id id : scope == InputScope::kAdjacentFeeders ? std::set{feeder.plan->id} : feeder_ids) {
       Feeder& member = feeders_.at(id);
@@ -239,7 +241,8 @@ class ExposureSolver::Implementation {
       member.solutions.try_emplace(scope, solution);
       for (std::size_t zone = 0; zone < member.results.size(); ++zone) {
         if (member.results[zone].status != estimation::ZoneStatus::kStale) {
-          insert_zone_exposures(member.plan->zones[zone], member.results[zone], errors, solution->exposures);
+          insert_zone_exposures(member.plan->zones[zone], member.results[zone], errors, has_voltage_reading,
+                                solution->exposures);
         }
       }
     }

@@ -249,7 +249,7 @@ class FeederLinearizer {
       }
       const std::uint64_t first_key = get_held_value_key(sensor.id, 0);
       for (auto earlier = earlier_deviations_.lower_bound(first_key);
-           earlier != earlier_deviations_.end() && earlier->first < first_key + kHeldValueHashCount; ++earlier) {
+           earlier != earlier_deviations_.end() && earlier->first < first_key + kHeldValueHashCount - 1; ++earlier) {
         if (earlier->first != key) {
           merge_deviation(earlier->first, 0, feeder_.deviations);
         }
@@ -262,14 +262,42 @@ class FeederLinearizer {
     return source.sensor == kNoIndex ? 0 : held_value_keys_[model_->first_sensors[zone] + source.sensor];
   }
 
-  void record_rejected_held_values(std::size_t zone) {
+  [[nodiscard]] bool is_transformer_voltage(std::size_t zone, const RowSource& source) const {
+    return source.kind == RowKind::kVoltage &&
+           std::ranges::any_of(model_->plan->zones[zone].branches, [&](const grid::PlanBranch& branch) {
+             return (branch.ends[0].bus == source.bus || branch.ends[1].bus == source.bus) &&
+                    estimation::is_transformer(branch);
+           });
+  }
+
+  // No value has this hash, so the deviation applies to all fresh readings of the sensor.
+  [[nodiscard]] std::uint64_t get_fresh_voltage_key(std::size_t zone, const RowSource& source) const {
+    return get_held_value_key(model_->plan->zones[zone].sensors[source.sensor].id, kHeldValueHashCount - 1);
+  }
+
+  // The estimator can blame a right voltage reading for a wrong tap. The deviation ends if a violation confirms it.
+  LostDeviation track_fresh_voltage(std::uint64_t key, const Row& row, double residual) {
+    if (std::abs(residual) >
+        std::max(kDefaultVoltageDeadband, estimation::kVisibleSigmaCount * std::sqrt(row.variance[0]))) {
+      merge_deviation(key, residual, feeder_.deviations);
+    } else if (earlier_deviations_.contains(key)) {
+      merge_deviation(key, 0, feeder_.deviations);
+    }
+    return {compute_lost_deviation(key, residual)};
+  }
+
+  void record_rejected_values(std::size_t zone) {
     for (const estimation::RejectedValue& rejected : results_[zone].rejected_values) {
       const std::vector<RowSource>& rows = model_->circuits[zone].rows;
       const auto source = std::ranges::find(rows, rejected.sensor, &RowSource::sensor);
-      if (source != rows.end() && rejected.expected && find_held_value_key(zone, *source) != 0) {
-        const double residual = source->sign * (rejected.measured - *rejected.expected);
-        feeder_.deviations[find_held_value_key(zone, *source)] +=
-            rejected.component == 0 ? Complex(residual) : Complex(0, residual);
+      if (source == rows.end() || !rejected.expected) {
+        continue;
+      }
+      const double residual = source->sign * (rejected.measured - *rejected.expected);
+      if (const std::uint64_t key = find_held_value_key(zone, *source); key != 0) {
+        feeder_.deviations[key] += rejected.component == 0 ? Complex(residual) : Complex(0, residual);
+      } else if (is_transformer_voltage(zone, *source) && rejected.component == 0) {
+        merge_deviation(get_fresh_voltage_key(zone, *source), residual, feeder_.deviations);
       }
     }
   }
@@ -315,7 +343,7 @@ class FeederLinearizer {
     if (results_[zone].status == estimation::ZoneStatus::kStale) {
       std::ranges::fill(readings, grid::Reading());
     }
-    record_rejected_held_values(zone);
+    record_rejected_values(zone);
     for (const estimation::RejectedValue& rejected : results_[zone].rejected_values) {
       readings[rejected.sensor] = {};
       held_value_keys_[model_->first_sensors[zone] + rejected.sensor] = 0;
@@ -443,6 +471,9 @@ class FeederLinearizer {
       return track_drop_deviation(zone, problem, source, row, estimation::to_complex(residual));
     }
     const std::uint64_t key = find_held_value_key(zone, source);
+    if (key == 0 && is_transformer_voltage(zone, source) && is_measured(zone, source)) {
+      return track_fresh_voltage(get_fresh_voltage_key(zone, source), row, residual[0]);
+    }
     return key == 0 ? LostDeviation() : track_held_deviation(key, row, residual);
   }
 
@@ -501,15 +532,17 @@ class FeederLinearizer {
     } else if (row.is_observation() && !is_measured(zone, source)) {
       result.is_substitute = true;
       result.get_or_create_errors().col(kSubstituteColumn) = convert_complex(estimation::to_complex(residual));
-    } else if (row.kind == RowKind::kVoltage && find_held_value_key(zone, source) == 0) {
+    } else if (row.kind == RowKind::kVoltage) {
+      feeder_.has_voltage_reading = true;
       // The alarms of other feeders lack the deviation of a held voltage, so it must not give them their level.
-      feeder_.measured_voltage_weight += result.weight(0, 0);
+      const bool is_trusted = find_held_value_key(zone, source) == 0 && lost.error == Complex();
+      feeder_.measured_voltage_weight += is_trusted ? result.weight(0, 0) : 0;
     }
     if (is_load_or_generator(source)) {
-      appliance_powers_.push_back(
-          {get_appliance_key(source),
-           std::max(compute_apparent_power(row), std::abs(estimation::to_complex(row.get_target() - residual))),
-           std::abs(get_nominal_power(source)), is_measured(zone, source)});
+      // A capacity is no usual power, so its ratio to an estimate would only inflate the exposures.
+      const Complex estimate = source.has_specified_power ? estimation::to_complex(row.get_target() - residual) : 0;
+      appliance_powers_.push_back({get_appliance_key(source), std::max(compute_apparent_power(row), std::abs(estimate)),
+                                   std::abs(get_nominal_power(source)), is_measured(zone, source)});
     }
   }
 

@@ -74,6 +74,7 @@ struct LinearizedFeeder {
   std::vector<LinearizedVariable> variables;
   std::vector<LinearizedRow> rows;
   double measured_voltage_weight = 0;
+  bool has_voltage_reading = false;  // also a held or an earlier contradicted one
   // See Exposure::load_ratio.
   double load_ratio = 0;
   // See NominalPowers. These include stale zones.

@@ -28,12 +28,12 @@ struct TapHistory {
 using ChangedTaps = std::vector<std::set<Id>>;
 
 struct Search {
-  std::shared_ptr<const std::string> model_json;
+  protocol::TopologyVersion model_version = 0;
   grid::Network model;
   // The elements of `model` that a network so far has had.
   boost::unordered_flat_map<Id, bool> is_found;
   grid::TopologyChange restored;
-  // The last version of each model, newest first, up to the one with `model_json`.
+  // The last version of each model, newest first, up to `model_version`.
   std::vector<TopologyRecord> last_records;
   bool has_reached_model = false;
   std::map<Id, TapHistory> taps;
@@ -130,7 +130,7 @@ Future<grid::TopologyChange> search_models(protocol::Reader& reader, const std::
           const grid::Network network = sources.build_network();
           if (!search->has_reached_model) {
             add_tap_states(network, record, *search);
-            search->has_reached_model = *sources.model_json == *search->model_json;
+            search->has_reached_model = record.model_version() <= search->model_version;
           }
           return add_network(network, is_base, *search) && (search->has_reached_model || search->taps.empty());
         });
@@ -148,9 +148,11 @@ Future<grid::TopologyChange> search_models(protocol::Reader& reader, const std::
 
 Future<grid::TopologyChange> load_restored_states(protocol::Reader& reader,
                                                   const std::shared_ptr<const std::string>& model_json,
-                                                  const TopologyRecord& base) {
+                                                  protocol::TopologyVersion model_version, const TopologyRecord& base) {
   return reader.bulk_tasks
-      .run_task([model_json] { return std::make_shared<Search>(Search{model_json, grid::parse_network(*model_json)}); })
+      .run_task([model_json, model_version] {
+        return std::make_shared<Search>(Search{model_version, grid::parse_network(*model_json)});
+      })
       .then(
           [&reader, base](const std::shared_ptr<Search>& search) { return search_models(reader, search, true, base); });
 }

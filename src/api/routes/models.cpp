@@ -19,8 +19,8 @@ constexpr protocol::Duration kStoreTimeout{30'000};
 
 struct ModelFile {
   net::SharedBytes json;
-  // It is that of an earlier version, so its elements return with their last states.
-  bool is_rollback = false;
+  // Set for a rollback, whose elements return with their last states.
+  std::optional<protocol::TopologyVersion> earlier_model_version;
 };
 
 // Returns std::nullopt for a dry run.
@@ -39,7 +39,9 @@ std::optional<protocol::TopologyChangeRequest> parse_activation_request(const Se
 
 Future<grid::TopologyChange> load_returning_states(Services& services, const ModelFile& file,
                                                    const TopologyRecord& base) {
-  return file.is_rollback ? load_restored_states(services.reader, file.json, base) : Future(grid::TopologyChange());
+  return file.earlier_model_version
+             ? load_restored_states(services.reader, file.json, *file.earlier_model_version, base)
+             : Future(grid::TopologyChange());
 }
 
 Future<Json> load_difference(Services& services, const ModelFile& file, const TopologyRecord& base) {
@@ -159,9 +161,11 @@ Future<net::HttpResponse> post_model(Services& services, const Request& request)
 
 Future<net::HttpResponse> post_reactivation(Services& services, const Request& request) {
   return services.reader.log.read_topology(request.find_integer("version"))
-      .then([&services](const TopologyRecord& record) { return services.reader.networks.load_model(record); })
-      .then([&services, change = parse_activation_request(services, request)](const net::SharedBytes& json) {
-        return handle_activation(services, change, {.json = json, .is_rollback = true});
+      .then([&services, change = parse_activation_request(services, request)](const TopologyRecord& record) {
+        return services.reader.networks.load_model(record).then(
+            [&services, change, version = record.model_version()](const net::SharedBytes& json) {
+              return handle_activation(services, change, {.json = json, .earlier_model_version = version});
+            });
       });
 }
 

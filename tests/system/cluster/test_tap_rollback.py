@@ -16,11 +16,7 @@ from gridse_check.reference.dataset import parse_scenarios, write_dataset
         ([7, (-2, 2), 1], 1),
         ([7, (-2, 2), 0], 0),
         ([7, (-2, 2), 0, (-3, 3)], 0),
-        pytest.param(
-            [7, (-2, 2), (-2, 9)],
-            7,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search ends at an equal file"),
-        ),
+        ([7, (-2, 2), (-2, 9)], 7),
     ],
     ids=str,
 )

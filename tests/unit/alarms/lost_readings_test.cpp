@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "alarm_scenario.h"
+#include "alarms/exposure.h"
 
 namespace gridse::alarms {
 namespace {
@@ -346,6 +347,42 @@ TEST_F(LostReadingTest, UndeterminedLoadingOfAHeadLineRaisesAnAlarm) {
   EXPECT_TRUE(evaluate_snapshot());
 }
 
+TEST_F(LostReadingTest, VoltmeterThatTheViolationContradictedDoesNotClear) {
+  add_transmission_lines(0);
+  add_voltmeter(network.sources[0].node);
+  const std::vector voltmeter_ids{busbar_voltmeter_id, own.end_voltmeter_id, other.end_voltmeter_id};
+  ratio_factor = 0.92;
+  ASSERT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+  set_origins(voltmeter_ids, std::nullopt);
+  EXPECT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+  EXPECT_FALSE(has_active_alarm(state_without_exposures, UNDERVOLTAGE));
+  ratio_factor = 1;
+  set_origins({busbar_voltmeter_id}, kMeasured);
+  EXPECT_FALSE(evaluate_snapshot(UNDERVOLTAGE));
+}
+
+TEST_F(LostReadingTest, LineChargingDoesNotShowTheVoltageLevel) {
+  std::ranges::for_each(own.line_ids, [this](Id id) { get_line(id).c1 = 5e-8; });
+  set_levels(own.load_ids, 0.4);
+  network.sources[0].u_ref = 0.935;
+  ASSERT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+  set_origins({busbar_voltmeter_id, own.end_voltmeter_id, other.end_voltmeter_id}, kPseudo);
+  sigmas[own.head_sensor_id] = 0.02;
+  const int alarm_count = state.open_alarms_size();
+  for (int index = 0; index < 100; ++index) {
+    evaluate_snapshot(UNDERVOLTAGE);
+    ASSERT_EQ(state.open_alarms_size(), alarm_count) << index;
+  }
+}
+
+TEST_F(LostReadingTest, SmallerShiftByPseudoValuesDoesNotOffsetALoss) {
+  ASSERT_TRUE(evaluate_snapshot());
+  // As after a violation whose meters contradicted pseudo flows.
+  state.mutable_open_alarms(0)->set_element_exposures(0, encode_exposure({.load_error = 0, .other_error = 3}));
+  lose_feeder_readings();
+  EXPECT_TRUE(evaluate_snapshot());
+}
+
 TEST_F(LostReadingTest, PlaceholderPowerDoesNotScaleTheErrorsOfOtherLoads) {
   network.sym_loads[0].p_specified = network.sym_loads[0].q_specified = 1;
   set_origins({own.head_sensor_id}, std::nullopt);
@@ -511,6 +548,13 @@ TEST(RandomLostReadingTest, AlarmFollowsThePowerFlow) {
   }
   EXPECT_GT(kept_count, kSeedCount / 200);
   EXPECT_GT(cleared_count, kSeedCount / 20);
+}
+
+TEST(RandomLostReadingTest, TieClearsTheAlarmOfLoadsWithoutSpecifiedPowers) {
+  RandomScenario scenario(14850, UNDERVOLTAGE);
+  ASSERT_TRUE(scenario.evaluate_snapshot(UNDERVOLTAGE));
+  scenario.apply_remedy();
+  EXPECT_FALSE(scenario.evaluate_snapshot(UNDERVOLTAGE));
 }
 
 TEST(RandomLostReadingTest, PseudoVoltageThatOverridesTheModelDoesNotClear) {
