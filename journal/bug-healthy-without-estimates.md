@@ -10,3 +10,5 @@ also reports the age of its oldest compute task. One above 10 s is a problem whi
 **Cost.** Such a planning makes a cluster without sources unhealthy until it ends.
 
 **Tests.** `StallStatusTest`; both fail with the checks disabled.
+
+**Still open.** The log's head has only the newest skip's cause, so the problem disappears after each snapshot without frames. Expected to fail: `SnapshotWithoutFramesDoesNotHideLastingSkips`.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/api/service_fixture.h"
 
 namespace gridse::api {
@@ -27,6 +29,18 @@ TEST_F(StallStatusTest, LastingSkipsOfSnapshotsWithFramesAreAProblem) {
   simulation.get_fault_model() = {};
   simulation.run_for(20s);
   EXPECT_THAT(read_status("problems"), Not(HasSubstr("nothing is published")));
+}
+
+// Expected failure: only the newest outcome is judged (journal/bug-healthy-without-estimates.md).
+TEST_F(StallStatusTest, SnapshotWithoutFramesDoesNotHideLastingSkips) {
+  lose_messages([](const std::string&, const protocol::Envelope& message) { return message.has_factor_batch(); });
+  for (int count = 0; count < 7; ++count) {
+    publish_snapshot();
+  }
+  ASSERT_THAT(read_status("problems"), HasSubstr("nothing is published"));
+  simulation.run_for(cluster.period);
+  const bool names_skips = read_status("problems").find("nothing is published") != std::string::npos;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(names_skips), "names_skips");
 }
 
 TEST_F(StallStatusTest, OldComputeTaskIsAWarningUntilPublicationStopsAndThenAProblem) {
