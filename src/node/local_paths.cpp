@@ -10,6 +10,7 @@
 #include "common/file_io.h"
 #include "common/input_error.h"
 #include "node/config_file.h"
+#include "storage/directory.h"
 
 namespace gridse::node {
 namespace {
@@ -116,12 +117,14 @@ void check_data_present(const fs::path& directory, const ClusterConfig& config) 
   }
 }
 
-// Returns the data directory, and the nodes' directories that are links.
+// Returns the data directory, and the links among the directories of its nodes, their blobs and their logs.
 std::vector<fs::path> list_data_locations(const fs::path& directory, const ClusterConfig& config) {
   std::vector<fs::path> paths{directory / config.data_directory};
   for (const NodeConfig& node : config.nodes) {
-    if (fs::path path = paths.front() / node.name; fs::is_symlink(path) && fs::exists(path)) {
-      paths.push_back(std::move(path));
+    const fs::path node_directory = paths.front() / node.name;
+    for (const fs::path& path :
+         {node_directory, node_directory / storage::kBlobDirectoryName, node_directory / storage::kEtcdDirectoryName}) {
+      if (fs::is_symlink(path) && fs::exists(path)) paths.push_back(path);
     }
   }
   return paths;

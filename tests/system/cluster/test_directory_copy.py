@@ -185,7 +185,16 @@ def test_copy_uses_its_own_data_after_a_rollback_and_a_second_upgrade(
     assert "data_directory = 'data'" in (copy / "cluster.toml").read_text()
 
 
-@pytest.mark.parametrize(("relative_path", "is_linked"), [("data", False), ("data", True), ("data/store-1", True)])
+@pytest.mark.parametrize(
+    ("relative_path", "is_linked"),
+    [
+        ("data", False),
+        ("data", True),
+        ("data/store-1", True),
+        ("data/store-1/blobs-v3", True),
+        ("data/consensus-1/etcd-v2", True),
+    ],
+)
 def test_data_on_another_disk_follows_a_move_but_not_a_copy(
     start_cluster, run_gridse, tmp_path, relative_path, is_linked
 ):

@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+import requests
 
 from . import harness
 from .harness import wait_until
@@ -132,8 +133,22 @@ def test_switch_telemetry_continues_from_the_current_states(
     wait_for_status("closed", 1)
 
 
-def test_status_names_lost_changes_that_no_checkpoint_covers(start_cluster, restore_without_archive):
+@pytest.fixture
+def cluster_without_states(start_cluster, restore_without_archive):
     original = start_cluster("--workers", 2, PERIOD_OPTION)
     update = {"sym_load": [{"id": list_loads(original)[0]["id"], "status": 0}]}
-    cluster = restore_without_archive(original, update, PERIOD_OPTION, has_checkpoints=False)
+    return restore_without_archive(original, update, PERIOD_OPTION, has_checkpoints=False)
+
+
+def test_status_names_lost_changes_that_no_checkpoint_covers(cluster_without_states):
+    cluster = cluster_without_states
     wait_until(lambda: "the switch states are unknown" in cluster.send_request("GET", "/v1/status").text, "it is named")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=(requests.Timeout, AssertionError), reason="an activation retains the states, which are unknown"
+)
+def test_activation_replaces_lost_changes_that_no_checkpoint_covers(cluster_without_states, network_file, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(harness, "TIMEOUT_S", 15)
+        cluster_without_states.exchange_json("POST", "/v1/models?request_id=model", data=network_file.read_bytes())
