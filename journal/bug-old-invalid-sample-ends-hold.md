@@ -1,9 +1,7 @@
-# An old invalid sample ended a newer hold
+# An old invalid sample ended a newer hold (open)
 
 - **Found by** a tester, connectors11-10.
 - **Symptom.** A backlog sample from an hour ago removed a current value.
 - **Cause.** Every older withdrawal was moved to the newest record's time, in case the clock had been set back.
-- **Fix.** Only a message without a time is moved. An older one ends only the confirmations, like an older value, so after a clock reset the hold lasts up to `hold_s`.
-- **Test.** `CollectorTest.OlderInvalidSampleDoesNotEndANewerHold`.
-
-The unit tests of the fix fail with its lines reverted.
+- **Failed.** Ignoring older withdrawals [kept a value after a last will](bug-timed-last-will-keeps-hold.md), which is the same message and a wrong answer. That was undone.
+- **Test.** `KnownHoldLimitTest.OlderInvalidSampleDoesNotEndANewerHold`, an expected failure.

@@ -39,12 +39,17 @@ HeldPoint encode_state(const HoldState& state, const std::string& row_digest) {
   point.set_arrival_time_ms(state.arrival_time_ms);
   point.set_known_until_ms(state.known_until_ms);
   point.set_is_retained(state.is_retained);
+  point.set_switching_start_ms(state.last_switching.earliest_ms);
+  point.set_switching_end_ms(state.last_switching.latest_ms);
+  point.set_earlier_switching_time_ms(state.earlier_switching_time_ms);
   if (state.undated_value) point.set_undated_value(*state.undated_value);
   return point;
 }
 
 HoldState decode_state(const HeldPoint& point) {
   HoldState state{{}, point.arrival_time_ms(), point.known_until_ms(), point.is_retained()};
+  state.last_switching = {point.switching_start_ms(), point.switching_end_ms()};
+  state.earlier_switching_time_ms = point.earlier_switching_time_ms();
   if (point.has_undated_value()) state.undated_value = point.undated_value();
   for (const HeldPoint::Record& entry : point.records()) {
     state.records.push_back({entry.has_value() ? std::optional(entry.value()) : std::nullopt, entry.time_ms(),

@@ -9,7 +9,8 @@ namespace {
 // For two states of which either may lack messages. `other` has records.
 bool is_covered(const HoldState& own, const HoldState& other) {
   if (own.records.empty()) return own.arrival_time_ms == 0 || own.undated_value == other.records.back().value;
-  if (own.is_retained || other.is_retained) return other.records.back().time_ms > own.records.back().time_ms;
+  if (own.is_retained && !other.is_retained) return other.records.back().time_ms >= own.records.back().time_ms;
+  if (other.is_retained) return other.records.back().time_ms > own.records.back().time_ms;
   return other.known_until_ms >= own.arrival_time_ms;
 }
 
@@ -32,12 +33,7 @@ bool Substitutes::record_value(Index point, HoldRecord record, const Delivery& d
   bool is_known = false;
   if (!state.records.empty()) {
     const HoldRecord& last = state.records.back();
-    if (!last.value && record.time_ms <= last.time_ms) {
-      // An unchanged value can return after a withdrawal.
-      const bool is_ordered_by_arrival = !delivery.is_retained && !last.has_device_time;
-      record.time_ms = std::max(
-          record.time_ms, delivery.message_time_ms.value_or(is_ordered_by_arrival ? delivery.arrival.latest_ms : 0));
-    }
+    order_after_withdrawal(record, delivery, history);
     is_known = delivery.is_retained && record.time_ms <= last.time_ms;
     if (is_known && record.value != last.value) return false;
   }
@@ -55,12 +51,27 @@ bool Substitutes::record_value(Index point, HoldRecord record, const Delivery& d
   return true;
 }
 
+// An unchanged value or a backlog can follow a withdrawal, although its time precedes it.
+void Substitutes::order_after_withdrawal(HoldRecord& record, const Delivery& delivery, History& history) {
+  const HoldRecord& last = history.state.records.back();
+  const std::int64_t sample_time_ms = record.time_ms;
+  if (sample_time_ms > last.time_ms) return;
+  if (!last.value) {
+    const bool is_ordered_by_arrival = !delivery.is_retained && !last.has_device_time;
+    record.time_ms = std::max(
+        sample_time_ms, delivery.message_time_ms.value_or(is_ordered_by_arrival ? delivery.arrival.latest_ms : 0));
+  } else if (history.moved_record.latest_ms == last.time_ms && sample_time_ms > history.moved_record.earliest_ms) {
+    record.time_ms = last.time_ms;
+  }
+  if (record.time_ms >= last.time_ms) history.moved_record = {sample_time_ms, record.time_ms};
+}
+
 void Substitutes::insert_record(HoldRecord record, HoldState& state) const {
   auto& records = state.records;
   if (!records.empty() && record.time_ms < records.back().time_ms && record.value != records.back().value) {
     // Either this value was delayed, or it is the current one and the device's clock was set back.
     records.back().is_replaced = true;
-    if (!record.has_device_time) record.time_ms = records.back().time_ms;
+    if (!record.value || !record.has_device_time) record.time_ms = records.back().time_ms;
   }
   // A withdrawal that has waited may be from before a snapshot, and the next value may replace its record.
   for (HoldRecord& earlier : records) {
@@ -137,6 +148,8 @@ std::optional<HoldState> Substitutes::find_state(Index point, std::int64_t since
   }
   HoldState state = entry->second.state;
   state.known_until_ms = get_known_until_ms(point, entry->second);
+  state.last_switching = entry->second.last_switching;
+  state.earlier_switching_time_ms = entry->second.earlier_switching_time_ms;
   return state;
 }
 
@@ -144,6 +157,8 @@ std::optional<HoldState> Substitutes::find_state(Index point, std::int64_t since
 // wins.
 bool Substitutes::merge_state(Index point, const HoldState& state) {
   History& history = histories_[point];
+  if (state.last_switching.latest_ms > history.last_switching.latest_ms) record_switching(point, state.last_switching);
+  history.earlier_switching_time_ms = std::max(history.earlier_switching_time_ms, state.earlier_switching_time_ms);
   const std::int64_t known_until_ms = get_known_until_ms(point, history);
   if (state.records.empty()) {
     return state.arrival_time_ms > std::max(known_until_ms, history.state.arrival_time_ms) &&

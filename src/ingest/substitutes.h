@@ -47,6 +47,9 @@ struct HoldState {
   std::int64_t known_until_ms = 0;      // no later message was sent before this time
   bool is_retained = false;             // its last message was fetched, and so may have an unretained successor
   std::optional<double> undated_value;  // without records: that of a retained message without a time
+  // Only in a copy for another gateway, because the log lacks a report that confirms an entry.
+  TimeRange last_switching;
+  std::int64_t earlier_switching_time_ms = 0;
 };
 
 // The time in which a source's messages were lost or late. It starts at 0 if the connection was interrupted.
@@ -103,6 +106,7 @@ class Substitutes {
  private:
   struct History {
     HoldState state;
+    TimeRange moved_record;  // from its sample's time to the one that order_after_withdrawal gave it
     // The interruption counts of its source during which it has the point's last message, and can be confirmed.
     std::optional<std::uint32_t> current_count;
     std::optional<std::uint32_t> confirmable_count;
@@ -122,6 +126,7 @@ class Substitutes {
 
   [[nodiscard]] std::uint32_t get_interruption_count(Index point) const;
   [[nodiscard]] std::int64_t get_known_until_ms(Index point, const History& history) const;
+  static void order_after_withdrawal(HoldRecord& record, const Delivery& delivery, History& history);
   void insert_record(HoldRecord record, HoldState& state) const;
   [[nodiscard]] std::optional<LabelledValue> find_held_value(Index point_index, std::int64_t snapshot_id) const;
   [[nodiscard]] double compute_profile_factor(const std::string& profile, std::int64_t time_ms) const;

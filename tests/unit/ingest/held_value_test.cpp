@@ -80,14 +80,45 @@ TEST_F(CollectorTest, ValueWithTheTimeOfItsLastChangeReturnsAfterAWithdrawal) {
   EXPECT_THAT(frames_, ElementsAre(testing::Key(0), testing::Key(4000), testing::Key(8000)));
 }
 
-TEST_F(CollectorTest, OlderInvalidSampleDoesNotEndANewerHold) {
+TEST_F(CollectorTest, WithdrawalWithAnOlderTimeOrNoneEndsAHold) {
   start_collector("hold_s", "mq/t,20,V,60");
   publish_payload(-1000, "1", -1000);
   publish_payload(-900, "null", -3'600'000);
   publish_payload(1000, "2", 1200);
   publish_payload(1100, "null");
   advance_time(3000);
-  EXPECT_THAT(frames_, ElementsAre(testing::Key(0)));
+  EXPECT_TRUE(frames_.empty());
+}
+
+TEST_F(CollectorTest, NewestSampleOfABacklogIsHeldAfterAWithdrawal) {
+  start_collector("hold_s", "mq/t#u.v,20,V,60");
+  publish_payload(-1000, "offline");
+  for (const int value : {1, 3, 2}) {
+    publish_payload(time_ms_ + 10, fmt::format(R"({{"u": {{"v": {0}, "t": 179999999{0}}}}})", value));
+  }
+  advance_time(1000);
+  EXPECT_EQ(get_values(0).measured[0], 3);
+}
+
+TEST_F(CollectorTest, CopiedValueKeepsTheSwitchingThatEndedItsHold) {
+  start_collector("hold_s", "mq/t#i,23,A,60\nmq/t#s,13,status");
+  publish_payload(-1400, R"({"i": 1})");
+  publish_payload(-1300, R"({"s": 0})", -1300);
+  advance_time(-1200);
+  const HoldState state = collector_->get_substitutes().find_state(1, 0).value();
+  start_collector("hold_s", "mq/t#i,23,A,60");
+  collector_->merge_hold_state(0, state, kSnapshotId + time_ms_);
+  advance_time(1000);
+  EXPECT_TRUE(frames_.empty());
+}
+
+TEST_F(CollectorTest, CopiedWithdrawalReplacesAFetchedValueWithItsTime) {
+  start_collector("hold_s", "mq/t,20,V,60");
+  publish_payload(-1400, "1", -5000, /*is_retained=*/true);
+  collector_->merge_hold_state(0, {{{std::nullopt, kSnapshotId - 5000}}, kSnapshotId - 700, kSnapshotId - 600},
+                               kSnapshotId - 500);
+  advance_time(1000);
+  EXPECT_TRUE(frames_.empty());
 }
 
 TEST_F(CollectorTest, RetainedValueDoesNotUndoItsSuccessorAfterAGap) {

@@ -9,6 +9,39 @@ namespace {
 
 using KnownHoldLimitTest = CollectorTest;
 
+TEST_F(KnownHoldLimitTest, OlderInvalidSampleDoesNotEndANewerHold) {
+  start_collector("hold_s", "mq/t,20,V,60");
+  publish_payload(-1000, "1", -1000);
+  publish_payload(-900, "null", -3'600'000);
+  advance_time(1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(frames_.contains(0)), "frames_");
+}
+
+TEST_F(KnownHoldLimitTest, RestartedGatewayWaitsForASlowPoint) {
+  start_collector("", "mq/t#u,20,V\nmq/t#p,1022,W");
+  for (std::int64_t time_ms = 0; time_ms <= 10'000; time_ms += 2000) publish_payload(time_ms, R"({"u": 1})");
+  publish_payload(10'200, R"({"p": 1})", 10'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frames_.at(10'000).size(), 2), "frames_");
+}
+
+// Another gateway needs this time to continue the confirmations after its outage.
+TEST_F(KnownHoldLimitTest, FetchedValueIsKnownUntilTheSourcesProgress) {
+  start_collector("hold_s,on_change", "mq/t,20,V,60,yes");
+  publish_payload(-1400, "1", -5000, /*is_retained=*/true);
+  collector_->handle_progress(kBroker, kSnapshotId);
+  const HoldState state = collector_->get_substitutes().find_state(0, 0).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state.known_until_ms, kSnapshotId), "known_until_ms");
+}
+
+TEST_F(KnownHoldLimitTest, PeriodicEarlyReportIsPassedOn) {
+  start_collector("", "mq/t,13,status");
+  for (std::int64_t time_ms = 0; time_ms <= 10'000; time_ms += 2000) {
+    publish_payload(time_ms, "open", time_ms + 3000);
+    collector_->handle_progress(kBroker, kSnapshotId + time_ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reports_.empty()), "reports_");
+}
+
 // The switch was open from -2900 to -2100 ms, before the gateway started, and the log has neither change.
 TEST_F(KnownHoldLimitTest, RetainedValueFromBeforeAnUnloggedReclosingIsNotHeld) {
   start_collector("hold_s", "mq/t#i,23,A,60\nmq/bay#s,13,status");
