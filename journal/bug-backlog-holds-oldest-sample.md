@@ -4,3 +4,5 @@
 - **Cause.** The first sample was [moved to its arrival](bug-unchanged-value-lost-after-withdrawal.md), so the newer ones preceded it.
 - **Fix.** Later samples are compared with that sample's own time.
 - **Test.** `CollectorTest.NewestSampleOfABacklogIsHeldAfterAWithdrawal`.
+
+The test of the fix fails with its lines reverted.

@@ -4,3 +4,5 @@
 - **Cause.** Its time is that of the connection, so it passed for [an old sample](bug-old-invalid-sample-ends-hold.md).
 - **Fix.** That change is undone.
 - **Test.** `CollectorTest.WithdrawalWithAnOlderTimeOrNoneEndsAHold`.
+
+The test of the fix fails with its lines reverted.

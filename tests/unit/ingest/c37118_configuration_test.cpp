@@ -1,5 +1,7 @@
 // A configuration that may have changed is read again, and a poorer one is not used.
 
+#include <gtest/gtest-spi.h>
+
 #include "common/input_error.h"
 #include "unit/ingest/sample_model.h"
 #include "unit/ingest/session_fixture.h"
@@ -303,6 +305,15 @@ TEST_F(SessionTest, StopsASharedStreamOnlyIfItsDeviceStreamsInsteadOfAnswering) 
     run_ticks(8);
     EXPECT_EQ(std::ranges::count(commands_, kStop) > 0, has_data);
   }
+}
+
+// An open bug, so the last expectation must fail.
+TEST_F(SessionTest, RestartsASharedStreamIfStoppingItBringsNoAnswer) {
+  options_.listen_addresses = {net::Address()};
+  start_session();
+  send_data(make_data_body());
+  ASSERT_TRUE(run_ticks(40));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(commands_, Contains(kStart)), "commands_");
 }
 
 TEST_F(SessionTest, RepeatsTheRequestWhileTheChangeBitIsSet) {
