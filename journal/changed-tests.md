@@ -102,3 +102,7 @@ and make the same final check. `test_copy_that_has_run_on_the_original_data_is_r
 ## Repair without a membership
 
 The stores of `BlobDiskTest.run_repair` had no membership record, which [a repair now needs](bug-restored-cluster-skips-repair.md). They get the initial one, as every real store does. The checks and seeds are unchanged.
+
+## The count of revocations
+
+`test_token_rotates_without_a_miss` required that a rotation changes only the secret. A revocation now also writes `revocation_count`, so the comparison omits that one line.

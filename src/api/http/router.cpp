@@ -38,14 +38,15 @@ net::RequestQuota make_quota(std::optional<AccessRole> role) {
 
 }  // namespace
 
-Route::Handler limit_concurrency(int limit, Route::Handler handler) {
-  return [limit, handler = std::move(handler), active_count = std::make_shared<int>(0)](const Request& request) {
-    if (*active_count == limit) {
+Route::Handler limit_concurrency(int limit, Route::Handler handler, bool has_reserve) {
+  return [limit, has_reserve, handler = std::move(handler),
+          active_names = std::make_shared<std::multiset<std::string>>()](const Request& request) {
+    if (std::ssize(*active_names) >= limit && (!has_reserve || active_names->contains(request.client_name))) {
       throw HttpError(429, fmt::format("the limit of {} concurrent requests to this route is reached", limit));
     }
     Future<net::HttpResponse> response = handler(request);
-    ++*active_count;
-    response.on_ready([active_count](const Future<net::HttpResponse>&) { --*active_count; });
+    response.on_ready(
+        [active_names, entry = active_names->insert(request.client_name)](const auto&) { active_names->erase(entry); });
     return response;
   };
 }

@@ -32,8 +32,9 @@ struct Route {
   bool ignores_query = false;
 };
 
-// Returns a handler that answers 429 while `limit` of its requests are in progress.
-Route::Handler limit_concurrency(int limit, Route::Handler handler);
+// Returns a handler that answers 429 while `limit` of its requests are in progress. With `has_reserve`, it still admits
+// one request per token name.
+Route::Handler limit_concurrency(int limit, Route::Handler handler, bool has_reserve = false);
 
 class Router {
  public:

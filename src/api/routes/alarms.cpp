@@ -222,7 +222,7 @@ void add_alarm_routes(Router& router, Services& services) {
                       path,
                       AccessRole::kOperator,
                       {},
-                      limit_concurrency(kConcurrentUpdateLimit, std::move(handler)),
+                      limit_concurrency(kConcurrentUpdateLimit, std::move(handler), /*has_reserve=*/true),
                       kUpdateSizeLimit});
   };
   router.add_route({"GET", "/v1/alarms", AccessRole::kViewer, {}, bind_services(get_alarms, services)});

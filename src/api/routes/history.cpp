@@ -223,11 +223,12 @@ Future<net::HttpResponse> get_history(Services& services, const Request& request
 }  // namespace
 
 void add_history_routes(Router& router, Services& services) {
-  router.add_route({"GET",
-                    "/v1/buses/{bus_id}/history",
-                    AccessRole::kViewer,
-                    {"from", "to"},
-                    limit_concurrency(kConcurrentHistoryLimit, bind_services(get_history, services))});
+  router.add_route(
+      {"GET",
+       "/v1/buses/{bus_id}/history",
+       AccessRole::kViewer,
+       {"from", "to"},
+       limit_concurrency(kConcurrentHistoryLimit, bind_services(get_history, services), /*has_reserve=*/true)});
 }
 
 }  // namespace gridse::api

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "api/http/response.h"
+
 namespace gridse::api {
 namespace {
 
@@ -25,6 +27,24 @@ TEST(RouterTest, RequestsForOneRouteWithoutATokenLeaveTheReserveOfAnother) {
   }
 
   EXPECT_TRUE(acquire_reserve("/readyz"));
+}
+
+TEST(ConcurrencyLimitTest, OneTokenNameCannotUseUpARouteWithAReserve) {
+  std::vector<Future<net::HttpResponse>> responses;
+  const Route::Handler handler =
+      limit_concurrency(2, [&responses](const Request&) { return responses.emplace_back(); }, /*has_reserve=*/true);
+  const auto start_request = [&handler](const char* client_name) {
+    Request request({.target = "/"});
+    request.client_name = client_name;
+    handler(request);
+  };
+  start_request("noisy");
+  start_request("noisy");
+  EXPECT_THROW(start_request("noisy"), HttpError);
+  ASSERT_NO_THROW(start_request("quiet"));
+  EXPECT_THROW(start_request("quiet"), HttpError);
+  responses.back().set_result(net::HttpResponse());
+  EXPECT_NO_THROW(start_request("quiet"));
 }
 
 }  // namespace
