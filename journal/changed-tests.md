@@ -99,6 +99,20 @@ and make the same final check. `test_copy_that_has_run_on_the_original_data_is_r
 `test_intact_copy_restores_the_request_ids` no longer waits for the coordinators. `test_console_can_read_the_current_model`, an expected failure, became
 `test_current_model_and_its_bus_history_are_readable` and a test with the real console.
 
+## Second reading of the estimator's changes
+
+A tester, estimator4, read these changes.
+
+| Commit | Verdict |
+|---|---|
+| 8a19cd30, the checker's "listed branch" | The old check was wrong, since the manual documents the variance of an unchecked tap. The new one was less strict: it took the probability from the estimator's listing, so an inflated variance passed with a matching probability. As the reader asked, that probability is now at most `tap_fault`. The checker still accepts either variance for every tap |
+| f91865da | Accepted: no assertion changed. The scenario is weaker, with one etcd member, cutoffs of 2 to 7 s and frames for one snapshot in ten, so it cannot show rounds that continuous frames starve. 7ea57ef5 has a unit test of that. The reader did not reproduce the old test's failure |
+| 2f568623, `test_network_shapes.py` | As strict: it only extracts a function |
+| ca7e4c80, `lost_readings_test.cpp` | Stricter: an expected failure became an assertion |
+| 7e174f5a, 9b865197 | No existing test changed |
+
+After that reading, `test_high_meter_that_other_readings_refute_is_listed` became an expected failure with the same assertion, because its fix was [undone](bug-idle-loads-list-good-meter.md).
+
 ## Repair without a membership
 
 The stores of `BlobDiskTest.run_repair` had no membership record, which [a repair now needs](bug-restored-cluster-skips-repair.md). They get the initial one, as every real store does. The checks and seeds are unchanged.

@@ -9,14 +9,9 @@
 namespace gridse::calibration {
 namespace {
 
-// The prior of an appliance is against the reading of a real overload too. So the other readings must raise the odds of
-// its fault by this factor, which takes about 4 standard deviations. From kHighestPriorOdds, that gives 0.99.
-constexpr double kOverloadLikelihoodRatio = 132;
-
-bool is_overload_refuted(const estimation::RowWeight& weight) {
-  const double odds = kOverloadLikelihoodRatio * std::min<double>(weight.prior_odds, estimation::kHighestPriorOdds);
-  return weight.fault_probability > odds / (1 + odds);
-}
+// The prior of an appliance is against the reading of a real overload too. From the highest prior odds of such a
+// reading, it takes other readings that contradict it by about 4 standard deviations to reach this probability.
+constexpr double kListedOverloadFaultProbability = 0.99;
 
 // The row of a rejected injection has the mean of its prior.
 bool exceeds_prior(const grid::Reading& reading, const estimation::RowWeight& weight) {
@@ -93,7 +88,9 @@ bool FaultProof::is_fault_proven(std::size_t index) {
   if (weight == nullptr || weight->fault_probability <= kListedFaultProbability ||
       suspects_switch_state(estimate_.zones) || estimate_.is_unproven(sensor.id))
     return false;
-  if (is_injection(sensor)) return is_overload_refuted(*weight) || !exceeds_prior(snapshot_.readings[index], *weight);
+  if (is_injection(sensor))
+    return weight->fault_probability > kListedOverloadFaultProbability ||
+           !exceeds_prior(snapshot_.readings[index], *weight);
   if (!is_flow(sensor)) return !is_covered_by_published_sigma(index);
   if (!estimate_with_ties_) estimate_with_ties_ = estimate_with_ties(layout_, snapshot_, tolerances_);
   return estimate_with_ties_->get_fault_probability(sensor.id) > kListedFaultProbability;

@@ -144,7 +144,6 @@ struct RowWeight {
   std::array<double, 2> mean{};
   std::array<float, 3> covariance{};  // the entries 00, 01 and 11
   float fault_probability = 0;
-  float prior_odds = 0;  // of a fault; not listed
 };
 
 struct FeederResult {

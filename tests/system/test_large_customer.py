@@ -83,3 +83,20 @@ def test_faulty_meter_loses_against_flows(case, grid, reading):
     assert estimate.suspect_zones == []
     assert not grid.has_significant_overload(estimate)
     assert largest_error < 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one meter outvotes two ammeters that agree")
+def test_faulty_meter_loses_against_two_ammeters(case):
+    grid = CustomerGrid(3e5, 100, flow_names=[])
+    grid.add_current_sensor(grid.head, 1)
+    grid.add_current_sensor(grid.dataset["transformer"][0]["id"], 2, branch_end=1)
+    readings = PowerFlow(grid.dataset).simulate_readings(np.random.default_rng(1))
+    for reading in readings["sym_current_sensor"]:
+        del reading["i_angle_measured"]
+    find_element(readings, grid.meter).update(p_measured=3e6, q_measured=9e5)
+    case.tolerances = {"sensor_fault": 0.01}
+
+    estimate = case.estimate_network(apply_update(grid.dataset, readings))
+
+    assert estimate.rejected_sensor_ids == {grid.meter}
+    assert not grid.has_significant_overload(estimate)

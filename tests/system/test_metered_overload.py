@@ -248,6 +248,17 @@ def test_overload_that_a_meter_of_another_group_in_the_area_shows_is_significant
     assert loading - SIGNIFICANCE_SIGMAS * sigma > 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an area sends no meter to the root")
+@pytest.mark.parametrize("branch_name", ["other_head", "other_line"])
+def test_overload_that_a_meter_of_another_area_shows_is_significant(case, branch_name):
+    grid = TiedFeeders(branch_name, has_two_substations=True)
+    areas = [[branch["from_node"], branch["to_node"]] for branch in grid.dataset["transformer"]]
+
+    loading, sigma = grid.estimate_loading(case, grid.simulate_snapshot(), areas)
+
+    assert loading - SIGNIFICANCE_SIGMAS * sigma > 1
+
+
 def test_high_reading_that_the_flow_of_another_feeder_contradicts_is_no_significant_overload(case):
     grid = TiedFeeders("tie")
     grid.add_power_sensor(grid.branches["other_line"], 2e4)

@@ -10,17 +10,17 @@ from small_networks import Feeder, find_element
 
 
 class LongFeeder(Feeder):
-    """Has a voltage sensor at the source, a meter at each load, and a drop of about 0.1 pu."""
+    """Has a voltage sensor at the source, a meter at each load, and by default a drop of about 0.1 pu."""
 
-    def __init__(self):
-        super().__init__(node_count=33)
+    def __init__(self, node_count=33):
+        super().__init__(node_count)
         self.add_voltage_sensor(self.nodes[0], 0.002)
         for load in self.loads.values():
             self.add_power_sensor(load)
 
-    def estimate_snapshot(self, case, pseudo_values, *options):
+    def estimate_snapshot(self, case, pseudo_values, *options, true_update=None):
         """`pseudo_values` has, by sensor ID, the attributes that replace the true reading."""
-        readings = PowerFlow(self.dataset).simulate_readings()
+        readings = PowerFlow(apply_update(self.dataset, true_update or {})).simulate_readings()
         for sensor, values in pseudo_values.items():
             find_element(readings, sensor).update(values)
         case.write_files(apply_update(self.dataset, readings), [readings])
@@ -66,3 +66,38 @@ def test_pseudo_voltage_that_nothing_contradicts_keeps_its_weight(case, has_meas
 
     feeder.assert_accurate_estimate(estimate)
     assert estimate.elements[feeder.nodes[-1]]["u_sigma_pu"] < 0.00202
+
+
+def assert_head_power_outvotes_pseudo_loads(case, has_pseudo_label, has_other_flow=False):
+    """The pseudo values of the loads are their specified powers, and a third of their true ones."""
+    feeder = LongFeeder(node_count=4)
+    values = {}
+    for meter in feeder.dataset["sym_power_sensor"]:
+        meter.update(p_sigma=6e4, q_sigma=2e4)
+        values[meter["id"]] = {"p_measured": 3e5, "q_measured": 1e5}
+    sensor = feeder.add_power_sensor(feeder.lines[0])
+    if has_pseudo_label:
+        values[sensor] = {}
+    if has_other_flow:
+        node = feeder.add_node()
+        feeder.add_load(node, 1e4 + 3e3j)
+        feeder.add_power_sensor(feeder.add_line(feeder.nodes[-1], node))
+    loads = [{"id": load, "p_specified": 9e5} for load in feeder.loads.values()]
+    case.tolerances = {"sensor_fault": 0.01}
+
+    estimate = feeder.estimate_snapshot(case, values, true_update={"sym_load": loads})
+
+    assert estimate.elements[feeder.lines[0]].get("p_from") == pytest.approx(2.7e6, rel=0.1)
+
+
+OTHER_FLOW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="any measured flow lets assumptions test it")
+
+
+@pytest.mark.parametrize("has_other_flow", [False, pytest.param(True, marks=OTHER_FLOW)])
+def test_pseudo_loads_do_not_outvote_a_flow_with_a_pseudo_component(case, has_other_flow):
+    assert_head_power_outvotes_pseudo_loads(case, has_pseudo_label=True, has_other_flow=has_other_flow)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pseudo injection neither widens nor can be faulty")
+def test_pseudo_loads_do_not_outvote_a_measured_flow(case):
+    assert_head_power_outvotes_pseudo_loads(case, has_pseudo_label=False)

@@ -302,7 +302,8 @@ class WeightComparison:
                 squared_voltage = abs(self._state[row.bus]) ** 2
                 variance = (variances[index - 1] + variances[index]) * squared_voltage
                 # Only a tap whose step the other rows could not show has this further variance.
-                tap_variance = listed.fault_probability * (branch.tap_step * squared_voltage) ** 2
+                probability = min(listed.fault_probability, self._model.tolerances.tap_fault)
+                tap_variance = probability * (branch.tap_step * squared_voltage) ** 2
                 candidates = [math.sqrt(listed.total_variance / (variance + extra)) for extra in (0, tap_variance)]
                 ratios[branch.id] = min(candidates, key=lambda ratio: abs(ratio - 1))
         wrong_ids = [key for key, ratio in ratios.items() if math.isinf(ratio)]

@@ -10,8 +10,7 @@ void append_row_weights(const ZoneSolution& solution, std::vector<RowWeight>& we
     RowWeight weight{.mean = {source.sign * (verdict.estimate[0] + verdict.residual[0]),
                               source.sign * (verdict.estimate[1] + verdict.residual[1])},
                      .covariance = verdict.covariance,
-                     .fault_probability = verdict.fault_probability,
-                     .prior_odds = static_cast<float>(solution.rows[index].prior_odds)};
+                     .fault_probability = verdict.fault_probability};
     if (source.sensor != kNoIndex) {
       weight.id = solution.plan->sensors[source.sensor].id;
     } else if (source.branch != kNoIndex) {

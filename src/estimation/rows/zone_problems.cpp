@@ -107,6 +107,22 @@ void average_phasors(Problem& problem) {
   }
 }
 
+// Whether the feeder has a measured or held reading of a flow, or of every load and generator. Otherwise assumptions
+// would test a pseudo flow, which may have one measured component.
+bool has_flow_evidence(const FeederModel& model, std::span<const Reading> feeder_readings) {
+  bool is_fully_metered = true;
+  for (std::size_t zone = 0; zone < model.circuits.size(); ++zone) {
+    const auto readings = model.select_readings(feeder_readings, zone);
+    for (const RowSource& source : model.circuits[zone].rows) {
+      const bool is_measured = source.sensor != kNoIndex && is_delivered(readings[source.sensor]) &&
+                               readings[source.sensor].origin != Origin::kPseudo;
+      if (is_measured && source.kind != RowKind::kVoltage && source.kind < RowKind::kInjection) return true;
+      if (!is_measured && is_load_or_generator(source)) is_fully_metered = false;
+    }
+  }
+  return is_fully_metered;
+}
+
 class ProblemBuilder {
  public:
   ProblemBuilder(const FeederModel& model, std::span<const Reading> readings, const PassSettings& settings)
@@ -117,6 +133,7 @@ class ProblemBuilder {
         section_sizes_(kGroupsPerSection * model.tree.vertices.size()) {
     remove_uninformative_values();
     if (!settings.is_plain) fit_profiles();
+    has_flow_evidence_ = has_flow_evidence(model, readings_);
   }
 
   void fill_problem(std::size_t zone, Problem& problem) {
@@ -277,8 +294,8 @@ class ProblemBuilder {
     if (source.is_faulty) row.prior_odds = kInfinity;
     if (reading.origin != Origin::kPseudo) return;
     row.prior_odds = 0;
-    row.has_soft_prior =
-        row.kind < RowKind::kCurrentMagnitude && !settings_.is_plain && !settings_.trusts_pseudo_values;
+    row.has_soft_prior = row.kind < RowKind::kCurrentMagnitude && !settings_.is_plain &&
+                         !settings_.trusts_pseudo_values && (!row.is_flow() || has_flow_evidence_);
   }
 
   void fill_voltage(const RowSource& source, const Reading& reading, Fragment& fragment, Row& row) const {
@@ -390,6 +407,7 @@ class ProblemBuilder {
   std::vector<Reading> informative_readings_;  // a copy, only if a value has been removed
   const PassSettings& settings_;
   double floor_factor_;
+  bool has_flow_evidence_ = false;
   std::array<LoadProfile, 2> profiles_;  // of loads and of generators
   std::vector<double> section_sizes_;
   std::vector<SharedRow> shared_rows_;

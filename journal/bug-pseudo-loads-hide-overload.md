@@ -1,0 +1,9 @@
+# Pseudo loads hide a measured overload
+
+**Found** by a tester, estimator4-3. 0.2.0 has it too. **Open.**
+
+**How it showed.** A good head sensor measured a loading of 1.33, and the loads had pseudo values. The sensor was rejected, and 0.61 was published without an alarm or a suspect zone.
+
+**Cause.** Only the prior of an injection without a reading widens. A pseudo injection neither widens nor can be faulty.
+
+**Test.** `test_pseudo_loads_do_not_outvote_a_measured_flow` is a strict expected failure.
