@@ -85,7 +85,6 @@ def test_faulty_meter_loses_against_flows(case, grid, reading):
     assert largest_error < 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one meter outvotes two ammeters that agree")
 def test_faulty_meter_loses_against_two_ammeters(case):
     grid = CustomerGrid(3e5, 100, flow_names=[])
     grid.add_current_sensor(grid.head, 1)

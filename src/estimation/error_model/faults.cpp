@@ -94,7 +94,7 @@ bool test_tap(const Problem& problem, Row& row, const Prediction& prediction, st
 
 // The row of a current's magnitude is linear along one direction. Its error grows with the uncertainty of the current
 // across that direction, and with the probability of the opposite one. That error is no fault of the sensor.
-bool test_ammeter(const Problem& problem, Row& row, const RowStatistics& statistics) {
+bool test_ammeter(const Problem& problem, Row& row, const RowStatistics& statistics, bool has_other_ammeter) {
   if (row.prior_odds == 0) return std::exchange(row.total_variance, row.variance)[0] > row.variance[0];
   const auto [error, covariance] = predict_row(statistics, problem.compute_weight(row));
   const Complex current = to_complex(row.get_target() - error);
@@ -114,6 +114,14 @@ bool test_ammeter(const Problem& problem, Row& row, const RowStatistics& statist
   TestOutcome<double> outcome = create_test(widened, prediction, compute_good_covariance(problem, widened))
                                     .compute_outcome(problem.settings.tolerances[grid::Tolerance::kSensorFault]);
   if (linearization_variance > square(kVisibleSigmaCount) * row.variance[0]) outcome.check_margin = 0;
+  // It has had no weight so far. Before a rejection it gets one sweep with the starting weight of any other flow, so
+  // that ammeters can confirm each other.
+  if (!std::exchange(row.is_admitted, true) && has_other_ammeter && !problem.settings.is_repetition &&
+      outcome.fault_probability > 0.5) {
+    row.total_variance = widened.variance;
+    row.total_variance[0] += square(kStartUncertainty * prediction.error[0]);
+    return true;
+  }
   return apply_outcome(outcome, row);
 }
 
@@ -378,7 +386,8 @@ bool reweight_rows(Problem& problem, const Posterior& posterior) {
   admit_pseudo_observations(problem, pseudo_observations, posterior);
   has_changed |= !pseudo_observations.empty();
   has_changed |= widen_priors(problem, soft_priors, posterior);
-  for (const Index index : ammeters) has_changed |= test_ammeter(problem, problem.rows[index], posterior.rows[index]);
+  for (const Index index : ammeters)
+    has_changed |= test_ammeter(problem, problem.rows[index], posterior.rows[index], ammeters.size() > 1);
   std::vector<Prediction> voltage_predictions;
   if (!doubted_taps.empty()) std::ranges::transform(readings[0], std::back_inserter(voltage_predictions), predict);
   run_vectorized([&]<std::size_t kLaneCount>() {

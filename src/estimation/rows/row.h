@@ -89,7 +89,7 @@ struct Row {
   // An assumption, which widens if the other rows contradict it: the prior of an injection without a reading that rests
   // on a specified power, or an observation with a pseudo value.
   bool has_soft_prior = false;
-  // Of a pseudo observation: its level has tested it and given it its weight.
+  // Of a pseudo observation or an ammeter: its level has tested it and given it its weight.
   bool is_admitted = false;
   // Of a tap: the consecutive sweeps in which the other rows have shown an error of more than one step.
   std::uint8_t large_error_count = 0;
