@@ -7,6 +7,7 @@
 
 #include "common/file_io.h"
 #include "common/input_error.h"
+#include "node/local_paths.h"
 #include "storage/directory.h"
 
 namespace gridse::node {
@@ -26,7 +27,7 @@ void move_foreign_data(const std::vector<fs::path>& entries, const fs::path& mar
   storage::create_durable_directory(output_directory);
   for (const fs::path& entry : entries) {
     if (entry != marker && !entry.filename().string().starts_with(kForeignDirectoryPrefix) &&
-        entry.filename() != "lost+found") {
+        entry.filename() != "lost+found" && entry.filename() != kOwnerFileName) {
       fs::rename(entry, output_directory / entry.filename());
     }
   }

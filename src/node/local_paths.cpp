@@ -17,9 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Exists only in data outside its owner. Each line identifies the owner, by its path or by get_directory_id.
-constexpr std::string_view kOwnerFileName = "owner";
-
 // A rename keeps the result, and a copy has another.
 std::string get_directory_id(const fs::path& directory) {
   struct stat status{};
@@ -44,11 +41,13 @@ bool is_same_directory(const fs::path& first, const fs::path& second) {
 
 // Returns the owner of `data_directory`, unless it has none or that is `directory`.
 std::optional<fs::path> find_other_owner(const fs::path& directory, const fs::path& data_directory) {
-  if (!fs::exists(data_directory / kOwnerFileName)) {
+  const std::string record =
+      fs::exists(data_directory / kOwnerFileName) ? read_file(data_directory / kOwnerFileName) : "";
+  // A corrupt record names no owner.
+  if (!fs::path(boost::algorithm::trim_copy(record)).is_absolute()) {
     const fs::path owner = find_containing_directory(data_directory);
     return owner.empty() || is_same_directory(owner, directory) ? std::nullopt : std::optional(owner);
   }
-  const std::string record = read_file(data_directory / kOwnerFileName);
   std::istringstream lines(record);
   for (std::string line; std::getline(lines, line);) {
     boost::algorithm::trim(line);

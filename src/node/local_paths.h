@@ -9,6 +9,9 @@
 
 namespace gridse::node {
 
+// Exists only in data outside its owner. Each line identifies the owner, by its path or by its inode.
+inline constexpr std::string_view kOwnerFileName = "owner";
+
 // Throws InputError, with the remedies, if `config.data_directory` is absent or belongs to another directory. `config`
 // is the result of load_site_config(directory). Releases up to 0.2.0 made its paths absolute. They become relative
 // again in that directory and in an exact copy of it; the result is whether they did. Changes no file.

@@ -200,9 +200,12 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     return is_complete ? std::optional(store_positions_) : std::nullopt;
   }
 
-  // Without a quorum, the log does not grow. The read is repeated in case there was a leader between two polls.
+  // Without a leader, the log does not grow. The read is repeated in case there was a leader between two polls.
   void report_running_position() try {
-    if (run_ && !supervisor_->get_view().has_active_quorum() && wait_tick_count_ >= next_log_read_tick_) {
+    const MemberView& view = supervisor_->get_view();
+    const bool is_needed =
+        !view.has_active_quorum() || (view.list_serving_members().empty() && !view.select_waiting_members().empty());
+    if (run_ && is_needed && wait_tick_count_ >= next_log_read_tick_) {
       next_log_read_tick_ = wait_tick_count_ + kWaitReportTicks;
       supervisor_->set_running_position(disk_.summarize_running_log());
     }

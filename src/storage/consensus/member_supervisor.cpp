@@ -153,10 +153,14 @@ bool MemberSupervisor::is_stalled() const {
 }
 
 // Members that lack a commit can elect one of themselves only if they are a quorum, which takes an old copy among them.
-bool MemberSupervisor::could_resume_lose_commits(const AppliedPositions& positions) const {
-  const auto could_vote_without_commit = [&positions](const MemberReports::value_type& report) {
-    return (report.second.phase() != ConsensusMessage::WAITING || report.second.log().is_current()) &&
-           find_newer_store({report}, positions).has_value();
+bool MemberSupervisor::could_resume_lose_commits(const AppliedPositions& positions,
+                                                 bool counts_unknown_positions) const {
+  const auto could_vote_without_commit = [&](const MemberReports::value_type& report) {
+    const bool is_peer_running = report.second.phase() != ConsensusMessage::WAITING;
+    if (is_peer_running && report.second.log().last_index() == 0) {
+      return counts_unknown_positions;
+    }
+    return (is_peer_running || report.second.log().is_current()) && find_newer_store({report}, positions).has_value();
   };
   return could_vote_without_commit({view_.get_name(), state_}) &&
          std::cmp_greater_equal(std::ranges::count_if(view_.get_reports(), could_vote_without_commit),
@@ -208,13 +212,15 @@ void MemberSupervisor::advance_waiting() {
   // An old copy can pass for current after a rollback in place, or if disks_never_restored is untrue.
   const std::optional<AppliedPositions> positions =
       serving_names.empty() ? host_.get_store_positions() : AppliedPositions();
-  const bool has_newer_store = positions && could_resume_lose_commits(*positions);
+  const bool has_newer_store = positions && could_resume_lose_commits(*positions, /*counts_unknown_positions=*/false);
   // After a resume has failed, the other ways to start take precedence.
   state_.set_can_resume(state_.log().is_current() && !view_.is_superseded() &&
                         (failed_run_count_ <= 1 || !can_rejoin_or_recover()) && !has_newer_store);
   state_.clear_planner_nonce();
   if (state_.can_resume() && (view_.has_active_quorum() || !serving_names.empty())) {
-    if (positions && start_delay_tick_count_ == 0 && view_.is_admitted()) {
+    // An unknown position only delays the start, because its member reports it while this one waits.
+    if (positions && !could_resume_lose_commits(*positions, /*counts_unknown_positions=*/true) &&
+        start_delay_tick_count_ == 0 && view_.is_admitted()) {
       start_etcd({.kind = StartOrder::Kind::kResume});
     }
     return;
@@ -307,6 +313,9 @@ void MemberSupervisor::start_etcd(StartOrder order) {
   state_.mutable_log()->set_condition(LogSummary::READABLE);
   *state_.mutable_log()->mutable_history() =
       order.kind == StartOrder::Kind::kResume ? order.log.history() : order.target.history;
+  if (order.kind == StartOrder::Kind::kResume) {
+    set_running_position(order.log);
+  }
   state_.set_phase(ConsensusMessage::STARTING);
   state_.set_can_resume(false);
   stalled_tick_count_ = 0;

@@ -122,7 +122,7 @@ class MemberSupervisor {
   [[nodiscard]] bool is_running() const { return state_.phase() != protocol::ConsensusMessage::WAITING; }
   // Whether this member could start without a current log.
   [[nodiscard]] bool can_rejoin_or_recover() const;
-  [[nodiscard]] bool could_resume_lose_commits(const AppliedPositions& positions) const;
+  [[nodiscard]] bool could_resume_lose_commits(const AppliedPositions& positions, bool counts_unknown_positions) const;
   [[nodiscard]] bool is_stalled() const;
   [[nodiscard]] bool should_stop_etcd() const;
 

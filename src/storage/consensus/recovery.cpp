@@ -76,7 +76,7 @@ bool is_position_lost(const protocol::AppliedPosition& position, const LogSummar
     return report.second.phase() == ConsensusMessage::WAITING || report.second.log().last_index() > 0;
   };
   if (!std::ranges::all_of(reports, has_position)) {
-    return false;  // A running member reports its position only while it lacks a quorum.
+    return false;  // A running member reports its position only while it lacks a leader.
   }
   return count_logs(reports, [&](const LogSummary& log) { return log.term() >= position.term(); }) == 0 ||
          (position.cluster_id() == newest_log.history().cluster_id() && position.index() > newest_log.last_index());

@@ -5,6 +5,8 @@ import shutil
 
 import pytest
 
+from .harness import wait_until
+
 
 def write_absolute_paths(directory):
     """Do what resuming with an option did up to release 0.2.0."""
@@ -238,3 +240,33 @@ def test_copy_is_refused_before_the_first_start_on_another_disk(start_cluster, r
     shutil.rmtree(disk)
     if "belongs to" not in process.stderr:
         raise LookupError(f"the copy accepts {disk}")
+
+
+@pytest.fixture
+def linked_store(start_cluster, tmp_path):
+    """The directory of a stopped cluster, and the disk of its store-1, which it owns."""
+    cluster = start_cluster("--workers", 2)
+    cluster.stop_process()
+    disk = (cluster.directory / "data/store-1").rename(tmp_path / "disk")
+    (cluster.directory / "data/store-1").symlink_to(disk)
+    start_cluster().stop_process()
+    return cluster.directory, disk
+
+
+def test_corrupt_owner_file_is_replaced(linked_store, start_cluster):
+    directory, disk = linked_store
+    (disk / "owner").write_bytes(bytes(100))
+    start_cluster().stop_process()
+    assert (disk / "owner").read_text().startswith(f"{directory}\n")
+
+
+def test_restore_onto_a_used_disk_keeps_its_owner(linked_store, start_cluster, tmp_path):
+    _, disk = linked_store
+    directory = tmp_path / "restored"
+    (directory / "data").mkdir(parents=True)
+    (directory / "data/store-1").symlink_to(disk)
+    (disk / "owner").write_text(f"{directory}\n")
+    cluster = start_cluster("--workers", 2, "--await-restore", name="restored")
+    wait_until(lambda: list(disk.glob("other-cluster-*/cluster-id.*")), "the old data is moved")
+    cluster.stop_process()
+    assert (disk / "owner").read_text().startswith(f"{directory}\n")

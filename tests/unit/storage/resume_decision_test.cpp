@@ -30,11 +30,13 @@ class LaggingHost final : public MemberHost {
     return positions;
   }
   bool record_plan(bool /*is_bootstrap*/) override { return true; }
-  void start_etcd(const StartOrder& /*order*/) override {}
+  void start_etcd(const StartOrder& /*order*/) override { has_started_etcd = true; }
   void stop_etcd() override {}
   void start_barrier(const std::string& /*leader_name*/, const std::string& /*successor_name*/) override {}
   void cancel_barrier() override {}
   bool start_scrub() override { return true; }
+
+  bool has_started_etcd = false;
 };
 
 TEST(ResumeDecisionTest, LaggingMemberResumesUnlessAQuorumLacksTheCommit) {
@@ -48,6 +50,20 @@ TEST(ResumeDecisionTest, LaggingMemberResumesUnlessAQuorumLacksTheCommit) {
       supervisor.handle_message(name, message);
     }
     EXPECT_EQ(supervisor.get_view().get_state().can_resume(), peer_index == kStoreIndex);
+  }
+}
+
+// An index of 0 is that of a running member that has not reported its position.
+TEST(ResumeDecisionTest, LaggingMemberWaitsForThePositionOfARunningMemberWithoutALeader) {
+  for (const std::uint64_t peer_index : {std::uint64_t{0}, kStoreIndex - 1, kStoreIndex}) {
+    LaggingHost host;
+    MemberSupervisor supervisor(host, "a", {"a", "b", "c"});
+    ConsensusMessage message;
+    message.set_phase(ConsensusMessage::STARTING);
+    *message.mutable_log() = make_current_log(peer_index);
+    supervisor.handle_message("b", message);
+    EXPECT_EQ(host.has_started_etcd, peer_index == kStoreIndex) << peer_index;
+    EXPECT_EQ(supervisor.get_view().get_state().log().last_index(), kStoreIndex - 1) << peer_index;
   }
 }
 
