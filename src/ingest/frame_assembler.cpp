@@ -124,6 +124,23 @@ void FrameAssembler::record_arrival(Index point, std::int64_t snapshot_id) {
   // A slow point with a hold is not worth a wait in every snapshot: the next one uses its value.
   if (!model_.map.points[point].hold) entry.interval_ms = snapshot_id - entry.last_snapshot_id;
   entry.last_snapshot_id = snapshot_id;
+  entry.has_arrived = true;
+}
+
+std::optional<ArrivalInterval> FrameAssembler::find_slow_interval(Index point, std::int64_t since_ms) const {
+  const PointEntry& entry = entries_[point];
+  if (entry.interval_ms <= timing_.period.count() || entry.last_snapshot_id + timing_.period.count() < since_ms ||
+      !is_expected(point, first_open_snapshot_id_)) {
+    return std::nullopt;
+  }
+  return ArrivalInterval{entry.last_snapshot_id - entry.interval_ms, entry.last_snapshot_id};
+}
+
+void FrameAssembler::merge_interval(Index point, ArrivalInterval interval) {
+  PointEntry& entry = entries_[point];
+  entry.interval_ms = std::max(entry.interval_ms, interval.last_snapshot_id - interval.previous_snapshot_id);
+  entry.last_snapshot_id = std::max(entry.has_arrived ? entry.last_snapshot_id : 0, interval.last_snapshot_id);
+  entry.has_arrived = true;
 }
 
 std::int64_t FrameAssembler::release_due_frames(std::int64_t time_ms) {

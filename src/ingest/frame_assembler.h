@@ -57,6 +57,12 @@ struct Peer {
   std::set<std::string> incomplete_streams;  // with an invalid row
 };
 
+// The snapshots for which a point last arrived.
+struct ArrivalInterval {
+  std::int64_t previous_snapshot_id = 0;
+  std::int64_t last_snapshot_id = 0;
+};
+
 class FrameAssembler {
  public:
   using FrameHandler = std::function<void(StreamFrame)>;
@@ -76,6 +82,10 @@ class FrameAssembler {
   // Releases the frames that are due. Returns the time at which to call it again.
   std::int64_t release_due_frames(std::int64_t time_ms);
 
+  // Empty unless the point is expected, has an interval above the period, and may have arrived since `since_ms`.
+  [[nodiscard]] std::optional<ArrivalInterval> find_slow_interval(Index point, std::int64_t since_ms) const;
+  // Expects a point without a hold for at least as long as the gateway that observed `interval`.
+  void merge_interval(Index point, ArrivalInterval interval);
   // The outages of these sources continue, because another gateway may hold values that this one lacks.
   void set_incomplete_sources(std::set<Index> sources) { incomplete_sources_ = std::move(sources); }
   // `peers` are all other running gateways.
@@ -108,6 +118,7 @@ class FrameAssembler {
     Index slot = 0;
     std::int64_t last_snapshot_id = 0;  // for which the point arrived
     std::int64_t interval_ms = 0;
+    bool has_arrived = false;  // otherwise last_snapshot_id is the one before this gateway's start
   };
   // In an outage, the source is disconnected or stalled, or has lost messages, or this gateway is paused.
   struct SourceState {

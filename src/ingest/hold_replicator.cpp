@@ -16,6 +16,11 @@ constexpr std::size_t kRowDigestSize = 12;
 
 // A value from a row that has since been corrected must not be copied.
 std::string compute_row_digest(const Point& point) {
+  if (!point.hold) {
+    // An interval does not depend on how the value is converted.
+    return compute_digest(fmt::format("{} {}", format_point_address(*point.address), point.element_id))
+        .substr(0, kRowDigestSize);
+  }
   const PointEncoding& encoding = point.get_encoding();
   return compute_digest(fmt::format("{:?} {} {} {} {} {} {:?} {:?} {:?}", format_point_address(*point.address),
                                     point.element_id, static_cast<int>(point.kind), point.scale, point.is_inverted,
@@ -24,9 +29,8 @@ std::string compute_row_digest(const Point& point) {
       .substr(0, kRowDigestSize);
 }
 
-HeldPoint encode_state(const HoldState& state, const std::string& row_digest) {
+HeldPoint encode_state(const HoldState& state) {
   HeldPoint point;
-  point.set_row_digest(row_digest);
   for (const HoldRecord& record : state.records) {
     HeldPoint::Record& entry = *point.add_records();
     if (record.value) entry.set_value(*record.value);
@@ -66,10 +70,17 @@ HoldReplicator::HoldReplicator(const TelemetryModel& model, Collector& collector
     : model_(model), collector_(collector), send_message_(std::move(send_message)), page_size_(page_size) {
   for (Index point = 0; point < model.map.points.size(); ++point) {
     const std::optional<Index> source = model.point_sources[point];
-    if (!source || !model.map.points[point].hold) continue;
-    auto& points = points_by_source_[model.config.sources[*source].name];
+    if (!source || !model.map.points[point].is_measurement()) continue;
+    const SourceConfig& config = model.config.sources[*source];
+    const bool has_hold = model.map.points[point].hold.has_value();
+    if (!has_hold && !std::holds_alternative<mqtt::ClientOptions>(config.options)) continue;
+    const std::string name = has_hold ? config.name : config.name + "/intervals";
+    auto& points = points_by_source_[name];
     if (points.empty()) {
-      for (const std::string& peer : peers) transfers_.push_back({peer, *source});
+      for (const std::string& peer : peers) {
+        transfers_.push_back({peer, *source, has_hold});
+        transfers_.back().request.set_source(name);
+      }
     }
     points_by_digest_[points.emplace_back(point, compute_row_digest(model.map.points[point])).second] = point;
   }
@@ -81,7 +92,7 @@ void HoldReplicator::handle_tick(std::int64_t time_ms) {
     record_outage(transfer);
     if (!transfer.missing_since_ms) continue;
     send_request(transfer, time_ms);
-    if (!transfer.has_full_pass && transfer.reply_delay < protocol::kFailureTimeout)
+    if (transfer.has_holds && !transfer.has_full_pass && transfer.reply_delay < protocol::kFailureTimeout)
       incomplete_sources.insert(transfer.source);
   }
   collector_.get_assembler().set_incomplete_sources(std::move(incomplete_sources));
@@ -101,7 +112,6 @@ void HoldReplicator::send_request(Transfer& transfer, std::int64_t time_ms) {
     *transfer.reply_delay += kTickInterval;
   } else {
     transfer.reply_delay = Milliseconds(0);
-    transfer.request.set_source(model_.config.sources[transfer.source].name);
     // The time keeps it above those of this gateway's previous run.
     transfer.request.set_request_id(std::max<std::uint64_t>(transfer.request.request_id() + 1, time_ms));
     if (transfer.request.request().cursor() == 0) {
@@ -137,18 +147,40 @@ HeldValuesMessage HoldReplicator::make_reply(const HeldValuesMessage& message) c
   std::size_t cursor = message.request().cursor();
   for (; cursor < points.size() && reply.points_size() < page_size_; ++cursor) {
     const auto& [point, row_digest] = points[cursor];
-    if (const auto state = substitutes.find_state(point, message.request().since_ms())) {
-      *reply.add_points() = encode_state(*state, row_digest);
+    if (std::optional<HeldPoint> copy = encode_point(point, message.request().since_ms())) {
+      copy->set_row_digest(row_digest);
+      *reply.add_points() = std::move(*copy);
     }
   }
   reply.set_next_cursor(cursor < points.size() ? cursor : 0);
   return answer;
 }
 
+std::optional<HeldPoint> HoldReplicator::encode_point(Index point, std::int64_t since_ms) const {
+  if (model_.map.points[point].hold) {
+    const std::optional<HoldState> state = collector_.get_substitutes().find_state(point, since_ms);
+    return state ? std::optional(encode_state(*state)) : std::nullopt;
+  }
+  const std::optional<ArrivalInterval> interval = collector_.get_assembler().find_slow_interval(point, since_ms);
+  if (!interval) return std::nullopt;
+  HeldPoint copy;
+  copy.add_records()->set_time_ms(interval->previous_snapshot_id);
+  copy.add_records()->set_time_ms(interval->last_snapshot_id);
+  return copy;
+}
+
+void HoldReplicator::merge_point(Index point, const HeldPoint& copy, std::int64_t time_ms) {
+  if (model_.map.points[point].hold) {
+    collector_.merge_hold_state(point, decode_state(copy), time_ms);
+  } else if (copy.records_size() == 2) {
+    collector_.get_assembler().merge_interval(point, {copy.records(0).time_ms(), copy.records(1).time_ms()});
+  }
+}
+
 void HoldReplicator::handle_reply(Transfer& transfer, const protocol::HeldValuesReply& reply, std::int64_t time_ms) {
   for (const HeldPoint& point : reply.points()) {
     const auto entry = points_by_digest_.find(point.row_digest());
-    if (entry != points_by_digest_.end()) collector_.merge_hold_state(entry->second, decode_state(point), time_ms);
+    if (entry != points_by_digest_.end()) merge_point(entry->second, point, time_ms);
   }
   transfer.reply_delay.reset();
   if (transfer.request.request().cursor() == 0) transfer.peer_progress_ms = reply.progress_time_ms();

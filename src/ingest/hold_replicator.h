@@ -6,6 +6,10 @@
 // During an outage of a source, which includes the time before its start, a gateway polls each peer for the points that
 // have had a message. It stops after a pass that the peer began with all messages up to the end of that outage. Until a
 // first pass is complete, the outage continues for the frames' ranks, unless the peer does not answer.
+//
+// A second transfer, whose source is named SOURCE/intervals, copies the intervals of a broker's slow points without a
+// hold. Each is a HeldPoint with two records that have only a time. It does not affect the ranks, because every point
+// is expected in the three snapshots after an outage.
 
 #include "ingest/collector.h"
 #include "protocol/held_values.pb.h"
@@ -34,6 +38,7 @@ class HoldReplicator {
   struct Transfer {
     std::string peer;
     Index source = 0;
+    bool has_holds = false;  // otherwise it copies intervals
     std::optional<Outage> outage;
     std::optional<std::int64_t> missing_since_ms;  // empty once nothing is missing
     bool needs_full_pass = false;  // which selects by missing_since_ms; the others select by peer_progress_ms
@@ -47,6 +52,8 @@ class HoldReplicator {
   void record_outage(Transfer& transfer);
   void send_request(Transfer& transfer, std::int64_t time_ms);
   [[nodiscard]] protocol::HeldValuesMessage make_reply(const protocol::HeldValuesMessage& message) const;
+  [[nodiscard]] std::optional<protocol::HeldPoint> encode_point(Index point, std::int64_t since_ms) const;
+  void merge_point(Index point, const protocol::HeldPoint& copy, std::int64_t time_ms);
   void handle_reply(Transfer& transfer, const protocol::HeldValuesReply& reply, std::int64_t time_ms);
 
   const TelemetryModel& model_;

@@ -221,5 +221,49 @@ TEST(HoldReplicatorTest, HeartbeatsConfirmAValueUntilBothGatewaysHaveAnOutageAtO
   EXPECT_EQ(run_faults(Fault::kDisconnect, Fault::kDisconnect), 0);
 }
 
+// Sensor 20 reports at every snapshot. Sensor 23 has no hold either, and its messages take 300 ms.
+class SlowPointTest : public testing::Test {
+ protected:
+  static constexpr int kPeriodsPerInterval = 6;
+
+  SlowPointTest() {
+    for (Gateway& gateway : simulation_.gateways)
+      gateway.model = make_sample_model("address,sensor,unit\nmq/20,20,V\nmq/23,23,A");
+    for (int period = 0; period <= kPeriodsPerInterval; ++period) run_period(period == kPeriodsPerInterval);
+  }
+
+  void run_period(bool has_slow_value, std::optional<std::size_t> restarted_index = {}) {
+    simulation_.publish_payload(20, "1");
+    simulation_.advance_time(300);
+    if (has_slow_value) {
+      simulation_.publish_payload(23, "2");
+      for (Gateway& gateway : simulation_.gateways) gateway.backlog.back().second.time_ms = simulation_.time_ms - 300;
+    }
+    simulation_.advance_time(900);
+    if (restarted_index) simulation_.gateways.at(*restarted_index).replicator.reset();
+    simulation_.advance_time(800);
+  }
+
+  HoldSimulation simulation_;
+};
+
+TEST_F(SlowPointTest, RestartedGatewayWaitsForASlowPoint) {
+  std::mt19937 random(1);
+  for (int period = 1; period <= 600; ++period) {
+    const bool has_slow_value = period % kPeriodsPerInterval == 0;
+    run_period(has_slow_value, random() % 8 == 0 ? std::optional<std::size_t>(random() % 2) : std::nullopt);
+    for (std::size_t index = 0; index < 2; ++index) {
+      ASSERT_EQ(simulation_.get_values(index).contains(23), has_slow_value) << "period " << period;
+    }
+  }
+}
+
+TEST_F(SlowPointTest, RestartedGatewayDoesNotCopyTheIntervalOfAStoppedPoint) {
+  for (int period = 0; period < 4 * kPeriodsPerInterval; ++period) run_period(/*has_slow_value=*/false);
+  run_period(/*has_slow_value=*/false, /*restarted_index=*/0);
+  for (int period = 0; period < 4; ++period) run_period(/*has_slow_value=*/false);
+  EXPECT_LT(simulation_.gateways[0].release_delay, kTiming.wait);
+}
+
 }  // namespace
 }  // namespace gridse::ingest

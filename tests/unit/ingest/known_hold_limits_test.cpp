@@ -17,13 +17,6 @@ TEST_F(KnownHoldLimitTest, OlderInvalidSampleDoesNotEndANewerHold) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(frames_.contains(0)), "frames_");
 }
 
-TEST_F(KnownHoldLimitTest, RestartedGatewayWaitsForASlowPoint) {
-  start_collector("", "mq/t#u,20,V\nmq/t#p,1022,W");
-  for (std::int64_t time_ms = 0; time_ms <= 10'000; time_ms += 2000) publish_payload(time_ms, R"({"u": 1})");
-  publish_payload(10'200, R"({"p": 1})", 10'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frames_.at(10'000).size(), 2), "frames_");
-}
-
 // Another gateway needs this time to continue the confirmations after its outage.
 TEST_F(KnownHoldLimitTest, FetchedValueIsKnownUntilTheSourcesProgress) {
   start_collector("hold_s,on_change", "mq/t,20,V,60,yes");
