@@ -1,6 +1,8 @@
-# A periodic report with a fast clock is never applied (open)
+# A periodic report with a fast clock was never applied
 
 - **Found by** a tester, connectors12-6.
-- **Cause.** Each message replaces the postponed report before its time.
-- **Left to try.** Keeping the first of equal reports.
-- **Test.** `KnownHoldLimitTest.PeriodicEarlyReportIsPassedOn`, an expected failure.
+- **Symptom.** A breaker whose clock was 3 s fast repeated `open` every 2 s, and stayed closed in the log.
+- **Cause.** Each message replaced the postponed report before its time.
+- **Fix.** The first and the last report of the current value are both kept. The first alone would lose a repetition that follows an operator's entry.
+- **Not changed.** Each further early report makes the state count as unknown again, until the next postponed one is due.
+- **Tests.** `EarlyTapTest.PeriodicReportIsAppliedAtTheTimeOfTheFirst` fails without the fix. `RepetitionsBeforeAnEntryDoNotOverrideIt` and `RepetitionAfterAnEntryIsApplied` check that the order against entries is unchanged.

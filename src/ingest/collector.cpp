@@ -74,9 +74,12 @@ void Collector::handle_match(Arrival& arrival, const Match& match) {
   const bool is_measurement = model_.map.points[match.point].is_measurement();
   const std::int64_t time_ms = match.time_ms.value_or(arrival.time_ms);
   if (!message.is_retained) point_states_[match.point].live_interruption_count = status.get_interruption_count();
-  if (!is_measurement && !is_superseded(arrival, match.point)) postponed_reports_.erase(match.point);
   // A switching operation may be announced as early as the topology log accepts it.
-  if (Milliseconds(time_ms - arrival.time_ms) > (is_measurement ? timing_.wait : timing_.period)) {
+  const bool is_early = Milliseconds(time_ms - arrival.time_ms) > (is_measurement ? timing_.wait : timing_.period);
+  if (!is_measurement && (!is_early || !match.value) && !is_superseded(arrival, match.point)) {
+    postponed_reports_.erase(match.point);
+  }
+  if (is_early) {
     status.increment_counter("early_values");
     if (!is_measurement) record_early_report(arrival, match);
     if (model_.map.points[match.point].hold) substitutes_.end_confirmation(match.point);
@@ -236,7 +239,7 @@ void Collector::record_early_report(Arrival& arrival, const Match& match) {
   record_unknown_state(arrival, match.point);
   if (!arrival.metadata || !match.time_ms || !match.value) return;
   const SwitchReport report = make_switch_report(arrival, match);
-  if (!is_superseded(arrival, report.point)) postponed_reports_[report.point] = report;
+  if (!is_superseded(arrival, report.point)) postpone_report(report);
   if (report.early_arrival_time_ms) {
     if (report.is_retained && handlers_.on_early_report) handlers_.on_early_report(report);
     return;
@@ -247,20 +250,39 @@ void Collector::record_early_report(Arrival& arrival, const Match& match) {
   if (handlers_.on_early_report) handlers_.on_early_report(report);
 }
 
-// An early report whose time has come is handled as if its device had repeated it.
+// A repetition does not replace the first report, because a periodic one would then never become due.
+void Collector::postpone_report(const SwitchReport& report) {
+  std::vector<SwitchReport>& reports = postponed_reports_[report.point];
+  std::erase_if(reports, [&report](const SwitchReport& earlier) {
+    return earlier.value != report.value || earlier.time_ms >= report.time_ms ||
+           earlier.is_retained != report.is_retained || earlier.interruption_count != report.interruption_count;
+  });
+  if (reports.size() > 1) reports.pop_back();
+  reports.push_back(report);
+}
+
 void Collector::add_postponed_reports(Index source, std::int64_t time_ms) {
-  for (auto entry = postponed_reports_.begin(); entry != postponed_reports_.end();) {
-    const SwitchReport report = entry++->second;
-    if (model_.point_sources[report.point] != source || report.time_ms > time_ms) continue;
-    postponed_reports_.erase(report.point);
-    if (report.interruption_count != statuses_[source].get_interruption_count()) continue;
-    const Message message{.group = model_.map.points[report.point].address->group, .is_retained = report.is_retained};
-    Arrival arrival{source, message, model_.groups[source].at(message.group), time_ms};
-    arrival.metadata.emplace(message, std::get<mqtt::ClientOptions>(model_.config.sources[source].options),
-                             power_addresses_[source]);
-    add_switch_report(arrival, {report.point, nullptr, PointValue{static_cast<double>(report.value)}, report.time_ms});
-    if (!arrival.reports.empty()) handlers_.on_switch_reports(std::move(arrival.reports));
+  for (auto& [point, reports] : postponed_reports_) {
+    if (model_.point_sources[point] != source) continue;
+    for (; !reports.empty() && reports.front().time_ms <= time_ms; reports.erase(reports.begin())) {
+      add_postponed_report(source, reports.front(), time_ms);
+    }
   }
+  std::erase_if(postponed_reports_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+// An early report whose time has come is handled as if its device had repeated it.
+void Collector::add_postponed_report(Index source, const SwitchReport& report, std::int64_t time_ms) {
+  if (report.interruption_count != statuses_[source].get_interruption_count()) return;
+  // Its repetitions may have evicted the time of its first arrival.
+  switch_histories_[report.point].early_reports.add_report(
+      report.time_ms, report.value, report.early_arrival_time_ms.value_or(report.arrival.latest_ms));
+  const Message message{.group = model_.map.points[report.point].address->group, .is_retained = report.is_retained};
+  Arrival arrival{source, message, model_.groups[source].at(message.group), time_ms};
+  arrival.metadata.emplace(message, std::get<mqtt::ClientOptions>(model_.config.sources[source].options),
+                           power_addresses_[source]);
+  add_switch_report(arrival, {report.point, nullptr, PointValue{static_cast<double>(report.value)}, report.time_ms});
+  if (!arrival.reports.empty()) handlers_.on_switch_reports(std::move(arrival.reports));
 }
 
 void Collector::add_switch_report(Arrival& arrival, const Match& match) {

@@ -170,6 +170,8 @@ class Collector {
   [[nodiscard]] SwitchReport make_switch_report(const Arrival& arrival, const Match& match);
   void record_new_value(const Arrival& arrival, const SwitchReport& report);
   void record_early_report(Arrival& arrival, const Match& match);
+  void postpone_report(const SwitchReport& report);
+  void add_postponed_report(Index source, const SwitchReport& report, std::int64_t time_ms);
   void add_postponed_reports(Index source, std::int64_t time_ms);
   void add_switch_report(Arrival& arrival, const Match& match);
   // Compares a valid report with the point's earlier ones.
@@ -194,8 +196,9 @@ class Collector {
   boost::unordered_flat_map<Index, SwitchHistory> switch_histories_;  // by point index
   // By source and point index: the first of its consecutive live reports with a time and its current value.
   std::vector<boost::unordered_flat_map<Index, SwitchReport>> live_reports_;
-  std::map<Index, SwitchReport> refused_taps_;       // outside the range, which a model activation may extend
-  std::map<Index, SwitchReport> postponed_reports_;  // early, and their point's last
+  std::map<Index, SwitchReport> refused_taps_;  // outside the range, which a model activation may extend
+  // By point: the first and the last early report of its current value, ascending by time.
+  std::map<Index, std::vector<SwitchReport>> postponed_reports_;
   std::set<Index> undeclared_status_points_;
   std::optional<SwitchingGraph> graph_;  // if a point has a hold
   // By element ID and SwitchAttribute::index.

@@ -184,5 +184,33 @@ TEST_F(EarlyTapTest, ObsoleteReportDoesNotBlockAnotherValueWithItsTime) {
   EXPECT_EQ(advance_time(kEarlyTimeMs + 100), (std::vector{1, 1, 2}));
 }
 
+TEST_F(EarlyTapTest, PeriodicReportIsAppliedAtTheTimeOfTheFirst) {
+  while (time_ms_ < kEarlyTimeMs) {
+    ASSERT_TRUE(log_.empty());
+    publish_position(2, time_ms_ + 60'000);
+    advance_time(time_ms_ + 1000);
+  }
+  EXPECT_EQ(advance_time(time_ms_), std::vector{2});
+}
+
+TEST_F(EarlyTapTest, RepetitionsBeforeAnEntryDoNotOverrideIt) {
+  // More than RecentReports keeps.
+  for (int count = 0; count < 40; ++count) {
+    publish_position(2, time_ms_ + 60'000);
+    advance_time(time_ms_ + 1000);
+  }
+  log_.push_back({2, time_ms_, {{.id = 11, .tap_pos = 1}}});
+  while (time_ms_ < kEarlyTimeMs + 60'000) ASSERT_EQ(std::ranges::count(advance_time(time_ms_ + 1000), 2), 0);
+}
+
+TEST_F(EarlyTapTest, RepetitionAfterAnEntryIsApplied) {
+  publish_position(2, kEarlyTimeMs);
+  log_.push_back({2, time_ms_ + 1000, {{.id = 11, .tap_pos = 1}}});
+  advance_time(time_ms_ + kStepMs);
+  publish_position(2, kEarlyTimeMs + kStepMs);
+  EXPECT_EQ(advance_time(kEarlyTimeMs).back(), 1);
+  EXPECT_EQ(advance_time(kEarlyTimeMs + kStepMs).back(), 2);
+}
+
 }  // namespace
 }  // namespace gridse::ingest

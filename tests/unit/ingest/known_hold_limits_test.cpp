@@ -26,15 +26,6 @@ TEST_F(KnownHoldLimitTest, FetchedValueIsKnownUntilTheSourcesProgress) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state.known_until_ms, kSnapshotId), "known_until_ms");
 }
 
-TEST_F(KnownHoldLimitTest, PeriodicEarlyReportIsPassedOn) {
-  start_collector("", "mq/t,13,status");
-  for (std::int64_t time_ms = 0; time_ms <= 10'000; time_ms += 2000) {
-    publish_payload(time_ms, "open", time_ms + 3000);
-    collector_->handle_progress(kBroker, kSnapshotId + time_ms);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reports_.empty()), "reports_");
-}
-
 // The switch was open from -2900 to -2100 ms, before the gateway started, and the log has neither change.
 TEST_F(KnownHoldLimitTest, RetainedValueFromBeforeAnUnloggedReclosingIsNotHeld) {
   start_collector("hold_s", "mq/t#i,23,A,60\nmq/bay#s,13,status");
