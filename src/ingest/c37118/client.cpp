@@ -49,7 +49,7 @@ class Client final : public Source {
     }
     const bool has_configuration_3 = session_ && session_->has_configuration_3();
     session_.emplace(options_, period_, status_, std::bind_front(&Client::send_command, this), on_message_,
-                     has_configuration_3);
+                     has_configuration_3, session_ ? session_->get_stop_backoff() : StopBackoff());
     schedule_tick();
   }
 

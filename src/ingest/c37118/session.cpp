@@ -1,6 +1,7 @@
 #include "ingest/c37118/session.h"
 
 #include <algorithm>
+#include <array>
 #include <numbers>
 
 #include "common/input_error.h"
@@ -15,6 +16,15 @@ constexpr Milliseconds kFallbackDuration = kConfiguration3AttemptCount * kReques
 constexpr std::chrono::minutes kChangeBitDuration{1};
 // Covers the rounding of FRACSEC, and is well below the interval between frames at any rate.
 constexpr std::int64_t kAlignmentToleranceUs = 1000;
+
+struct StopAttempt {
+  Milliseconds duration;
+  Milliseconds retry_delay;
+};
+// The second follows soon, because another gateway's start command may have ended the first. The last one repeats.
+constexpr std::array<StopAttempt, 3> kStopAttempts = {{{kRequestInterval, std::chrono::seconds(1)},
+                                                       {2 * kRequestInterval, std::chrono::seconds(30)},
+                                                       {4 * kRequestInterval, std::chrono::minutes(5)}}};
 
 std::int64_t get_second_us(const Frame& frame) {
   return std::chrono::microseconds(std::chrono::seconds(frame.second)).count();
@@ -65,13 +75,14 @@ std::vector<Sample> list_measurements(const PmuConfiguration& pmu, const PmuData
 }  // namespace
 
 Session::Session(const ClientOptions& options, Milliseconds period, SourceStatus& status, CommandSender send_command,
-                 MessageHandler on_message, bool has_configuration_3)
+                 MessageHandler on_message, bool has_configuration_3, StopBackoff stop_backoff)
     : options_(options),
       period_(period),
       status_(status),
       send_command_(std::move(send_command)),
       on_message_(std::move(on_message)),
-      has_configuration_3_(has_configuration_3) {
+      has_configuration_3_(has_configuration_3),
+      stop_backoff_(stop_backoff) {
   request_configuration();
 }
 
@@ -99,6 +110,8 @@ void Session::handle_frame(const Frame& frame) {
 
 std::optional<std::string> Session::handle_tick() {
   request_delay_ -= kTickInterval;
+  stop_backoff_.delay -= kTickInterval;
+  if (restart_delay_) *restart_delay_ -= kTickInterval;
   silence_ += kTickInterval;
   status_.set_stalled(silence_ > 2 * kTickInterval + get_frame_interval());
   if (options_.address && unanswered_request_count_ * kRequestInterval > options_.timeout + kFallbackDuration) {
@@ -108,7 +121,7 @@ std::optional<std::string> Session::handle_tick() {
   }
   // Some devices answer only while they are stopped, and some ignore two commands that arrive together. So the stop
   // command is sent between two requests.
-  if (!is_configuration_valid_ && request_delay_ > Milliseconds(0) && may_stop_stream()) send_command_(Command::kStop);
+  if (!is_configuration_valid_ && request_delay_ > Milliseconds(0)) stop_or_restart_stream();
   if (needs_configuration_) {
     request_configuration();
   } else if (-request_delay_ >= options_.timeout &&
@@ -117,7 +130,7 @@ std::optional<std::string> Session::handle_tick() {
     request_delay_ = kRequestInterval;
     send_command_(has_configuration_3_ ? Command::kSendConfiguration3 : Command::kSendConfiguration2);
   }
-  if (silence_ <= options_.timeout + get_frame_interval()) return std::nullopt;
+  if (restart_delay_ || silence_ <= options_.timeout + get_frame_interval()) return std::nullopt;
   const auto silence_ms = std::exchange(silence_, {}).count();
   if (is_configuration_valid_) return fmt::format("no data frame for {} ms", silence_ms);
   if (has_configuration_3_) {
@@ -128,9 +141,21 @@ std::optional<std::string> Session::handle_tick() {
 }
 
 // A stream to a listen address may have other receivers, so only a device that streams instead of answering is stopped.
-bool Session::may_stop_stream() const {
-  return options_.listen_addresses.empty() ||
-         (data_time_us_ != 0 && unanswered_request_count_ * kRequestInterval > options_.timeout / 2);
+// It is started again even if that brings no answer.
+void Session::stop_or_restart_stream() {
+  const StopAttempt& attempt = kStopAttempts.at(stop_backoff_.attempt_index);
+  if (options_.listen_addresses.empty()) {
+    send_command_(Command::kStop);
+  } else if (restart_delay_) {
+    if (*restart_delay_ > Milliseconds(0)) return;
+    restart_delay_.reset();
+    stop_backoff_ = {std::min(stop_backoff_.attempt_index + 1, kStopAttempts.size() - 1), attempt.retry_delay};
+    send_command_(Command::kStart);
+  } else if (options_.address && data_time_us_ != 0 && stop_backoff_.delay <= Milliseconds(0) &&
+             unanswered_request_count_ * kRequestInterval > options_.timeout / 2) {
+    restart_delay_ = attempt.duration;
+    send_command_(Command::kStop);
+  }
 }
 
 Milliseconds Session::get_frame_interval() const {
@@ -192,6 +217,7 @@ bool Session::accept_fallback(const Configuration& configuration) {
   if (!std::exchange(has_answered_, true) || has_changed) {
     unanswered_request_count_ = 0;
     request_delay_ = {};
+    if (restart_delay_) *restart_delay_ += kFallbackDuration + kRequestInterval;
     request_configuration();
     return false;
   }
@@ -233,6 +259,8 @@ void Session::apply_configuration(Configuration configuration) {
   pmu_states_ = std::move(pmu_states);
   is_configuration_valid_ = true;
   needs_configuration_ = false;
+  restart_delay_.reset();
+  stop_backoff_ = {};
   unanswered_request_count_ = 0;
 }
 

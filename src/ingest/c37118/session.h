@@ -24,22 +24,29 @@ namespace gridse::ingest::c37118 {
 // By PMU ID and sample index: the quotient of a channel's scales in CFG-3 and CFG-2.
 using ChannelScales = std::map<std::pair<std::uint16_t, std::size_t>, double>;
 
+// Limits how often a stream with other receivers is stopped without an answer. It outlasts a session.
+struct StopBackoff {
+  std::size_t attempt_index = 0;
+  Milliseconds delay{0};  // until the next attempt is permitted
+};
+
 class Session {
  public:
   using CommandSender = std::function<void(Command)>;
 
   static constexpr Milliseconds kTickInterval{250};
 
-  // `options` and `status` must outlive the session. Requests the configuration. `has_configuration_3` is that of the
-  // device's previous session.
+  // `options` and `status` must outlive the session. Requests the configuration. The last two arguments are those of
+  // the device's previous session.
   Session(const ClientOptions& options, Milliseconds period, SourceStatus& status, CommandSender send_command,
-          MessageHandler on_message, bool has_configuration_3 = false);
+          MessageHandler on_message, bool has_configuration_3 = false, StopBackoff stop_backoff = {});
 
   void handle_frame(const Frame& frame);
   // Call it every kTickInterval. Returns the reason to reconnect, if there is one.
   [[nodiscard]] std::optional<std::string> handle_tick();
   // Whether the device has ever sent a CFG-3, and the options prefer it.
   [[nodiscard]] bool has_configuration_3() const { return has_configuration_3_; }
+  [[nodiscard]] StopBackoff get_stop_backoff() const { return stop_backoff_; }
 
  private:
   struct WithheldBlock {
@@ -61,7 +68,7 @@ class Session {
   };
 
   void request_configuration();
-  [[nodiscard]] bool may_stop_stream() const;
+  void stop_or_restart_stream();
   [[nodiscard]] Milliseconds get_frame_interval() const;
   void handle_configuration(const Frame& frame, Configuration configuration);
   // Returns whether this CFG-2 is used although the options prefer CFG-3.
@@ -102,6 +109,8 @@ class Session {
   int queued_request_count_ = 0;      // which a slow device may still answer before it starts
   Milliseconds request_delay_{0};     // until the next request is permitted
   Milliseconds silence_{0};           // since the last decodable data frame
+  StopBackoff stop_backoff_;
+  std::optional<Milliseconds> restart_delay_;  // while this session has stopped a stream to a listen address
 };
 
 }  // namespace gridse::ingest::c37118

@@ -1,7 +1,5 @@
 // A configuration that may have changed is read again, and a poorer one is not used.
 
-#include <gtest/gtest-spi.h>
-
 #include "common/input_error.h"
 #include "unit/ingest/sample_model.h"
 #include "unit/ingest/session_fixture.h"
@@ -307,13 +305,41 @@ TEST_F(SessionTest, StopsASharedStreamOnlyIfItsDeviceStreamsInsteadOfAnswering) 
   }
 }
 
-// An open bug, so the last expectation must fail.
 TEST_F(SessionTest, RestartsASharedStreamIfStoppingItBringsNoAnswer) {
   options_.listen_addresses = {net::Address()};
   start_session();
   send_data(make_data_body());
   ASSERT_TRUE(run_ticks(40));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(commands_, Contains(kStart)), "commands_");
+  EXPECT_THAT(commands_, Contains(kStart));
+  EXPECT_EQ(std::ranges::count(commands_, kStart), std::ranges::count(commands_, kStop));
+}
+
+TEST_F(SessionTest, SharedStreamStaysStoppedUntilTheFallbackToConfiguration2) {
+  options_.listen_addresses = {net::Address()};
+  options_.prefers_configuration_3 = true;
+  start_session();
+  send_data(make_data_body());
+  while (commands_.back() != kStop) ASSERT_FALSE(run_ticks(1));
+  run_ticks(1);
+  send_configuration();
+  run_ticks(4);
+  EXPECT_THAT(commands_, testing::Not(Contains(kStart)));
+  send_configuration();
+  EXPECT_EQ(commands_.back(), kStart);
+}
+
+TEST_F(SessionTest, StopsOfASharedStreamBackOffAcrossSessions) {
+  options_.listen_addresses = {net::Address()};
+  start_session();
+  for (Milliseconds time{0}; time < std::chrono::minutes(7); time += Session::kTickInterval) {
+    send_data(make_data_body());
+    if (!run_ticks(1)) continue;
+    ASSERT_EQ(std::ranges::count(commands_, kStart), std::ranges::count(commands_, kStop));
+    session_.emplace(
+        options_, Milliseconds(2000), status_, [this](Command command) { commands_.push_back(command); },
+        MessageHandler(), /*has_configuration_3=*/false, session_->get_stop_backoff());
+  }
+  EXPECT_EQ(std::ranges::count(commands_, kStop), 4);
 }
 
 TEST_F(SessionTest, RepeatsTheRequestWhileTheChangeBitIsSet) {
