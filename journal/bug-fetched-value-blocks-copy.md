@@ -1,8 +1,10 @@
-# A disconnected gateway kept a fetched value despite the other one's withdrawal (partly open)
+# A fetched value was not updated from the other gateway (partly open)
 
 - **Found by** a tester, connectors12-2.
-- **Cause.** A copy needed a later time than the fetched value.
-- **Fix.** A live message wins at an equal time. Open, not attempted: a fetched `on_change` value is not confirmed after an outage of each gateway.
-- **Test.** `CollectorTest.CopiedWithdrawalReplacesAFetchedValueWithItsTime`, and `KnownHoldLimitTest.FetchedValueIsKnownUntilTheSourcesProgress` as the expected failure.
-
-The test of the fix fails with its lines reverted.
+- **Symptoms.** A disconnected gateway kept a withdrawn value. An `on_change` value whose key was no longer retained expired after one reset of each gateway.
+- **Causes.** A copy needed a later time than the fetched value. A fetched value's copy did not say until when its gateway had had no gap.
+- **Fixes.** A live message wins at an equal time. A fetched value's copy has its source's progress while it can be confirmed, and a gateway with the same record
+  continues the confirmations if that reaches its own connection. The value does not become current by that, because it may have an unretained successor.
+- **Open, not attempted.** A live value that is fetched again after a common outage keeps the time until which it was known before, which orders the copies.
+  Its confirmations need a second time in the message. `KnownHoldLimitTest.RefetchedLiveValueIsKnownUntilTheSourcesProgress` is the expected failure.
+- **Tests.** `CollectorTest.CopiedWithdrawalReplacesAFetchedValueWithItsTime` and `HoldReplicatorTest.HeartbeatsConfirmAFetchedValueUntilBothGatewaysHaveAnOutageAtOnce`. Each fails without its fix.

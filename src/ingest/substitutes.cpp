@@ -148,17 +148,44 @@ std::optional<HoldState> Substitutes::find_state(Index point, std::int64_t since
   }
   HoldState state = entry->second.state;
   state.known_until_ms = get_known_until_ms(point, entry->second);
+  if (state.is_retained) {
+    const Continuity& continuity = continuities_[*model_.point_sources[point]];
+    state.known_until_ms =
+        entry->second.confirmable_count == continuity.interruption_count ? continuity.range.latest_ms : 0;
+  }
   state.last_switching = entry->second.last_switching;
   state.earlier_switching_time_ms = entry->second.earlier_switching_time_ms;
   return state;
 }
 
-// The times of two gateways' records cannot order messages that have waited, so the state that is known for longer
-// wins.
 bool Substitutes::merge_state(Index point, const HoldState& state) {
   History& history = histories_[point];
   if (state.last_switching.latest_ms > history.last_switching.latest_ms) record_switching(point, state.last_switching);
   history.earlier_switching_time_ms = std::max(history.earlier_switching_time_ms, state.earlier_switching_time_ms);
+  const bool has_merged_records = merge_records(point, state);
+  return merge_confirmation(point, state) || has_merged_records;
+}
+
+bool Substitutes::merge_confirmation(Index point, const HoldState& state) {
+  History& history = histories_[point];
+  if (!state.is_retained || state.records.empty() || history.state.records.empty()) return false;
+  HoldRecord& own = history.state.records.back();
+  const HoldRecord& other = state.records.back();
+  if (own.time_ms != other.time_ms || own.value != other.value || own.is_replaced || other.is_replaced) return false;
+  const Continuity& continuity = continuities_[*model_.point_sources[point]];
+  if (continuity.is_complete_since(state.known_until_ms, get_interruption_count(point))) {
+    history.confirmable_count = get_interruption_count(point);
+    confirm_value(point, history.heartbeat_time_ms, history.update_time_ms);
+  }
+  if (other.confirmation_time_ms <= own.confirmation_time_ms) return false;
+  own.confirmation_time_ms = other.confirmation_time_ms;
+  return true;
+}
+
+// The times of two gateways' records cannot order messages that have waited, so the state that is known for longer
+// wins.
+bool Substitutes::merge_records(Index point, const HoldState& state) {
+  History& history = histories_[point];
   const std::int64_t known_until_ms = get_known_until_ms(point, history);
   if (state.records.empty()) {
     return state.arrival_time_ms > std::max(known_until_ms, history.state.arrival_time_ms) &&
@@ -167,14 +194,15 @@ bool Substitutes::merge_state(Index point, const HoldState& state) {
   const std::uint32_t interruption_count = get_interruption_count(point);
   const Continuity& continuity = continuities_[*model_.point_sources[point]];
   const bool was_current = history.current_count == interruption_count;
-  const bool is_current = was_current || (continuity.interruption_count == interruption_count &&
-                                          state.known_until_ms >= continuity.range.earliest_ms);
+  // A fetched value may have had an unretained successor before the fetch.
+  const std::int64_t other_known_until_ms = state.is_retained ? 0 : state.known_until_ms;
+  const bool is_current = was_current || continuity.is_complete_since(other_known_until_ms, interruption_count);
   if (was_current && state.is_retained) return false;
   if (is_current == was_current && !is_covered(history.state, state)) return false;
   const bool has_same_value =
       !history.state.records.empty() && history.state.records.back().value == state.records.back().value;
   history.state = state;
-  history.state.known_until_ms = std::max(known_until_ms, state.known_until_ms);
+  history.state.known_until_ms = std::max(known_until_ms, other_known_until_ms);
   if (is_current) {
     history.current_count = history.confirmable_count = interruption_count;
   } else if (!has_same_value) {

@@ -44,7 +44,7 @@ struct HoldState {
   // Ascending by time; the newest of each period that ends with a snapshot.
   boost::container::small_vector<HoldRecord, kRecordCount> records;
   std::int64_t arrival_time_ms = 0;     // of its last message
-  std::int64_t known_until_ms = 0;      // no later message was sent before this time
+  std::int64_t known_until_ms = 0;      // no later message was sent before this time; if retained, since the fetch
   bool is_retained = false;             // its last message was fetched, and so may have an unretained successor
   std::optional<double> undated_value;  // without records: that of a retained message without a time
   // Only in a copy for another gateway, because the log lacks a report that confirms an entry.
@@ -122,10 +122,18 @@ class Substitutes {
     TimeRange range;                                  // in which all messages were received
     Outage last_outage;                               // that has ended
     std::int64_t arrival_time_ms = 0;                 // of the last value
+
+    // Whether every message since `time_ms` was received. `current_count` is the source's interruption count.
+    [[nodiscard]] bool is_complete_since(std::int64_t time_ms, std::uint32_t current_count) const {
+      return interruption_count == current_count && time_ms >= range.earliest_ms;
+    }
   };
 
   [[nodiscard]] std::uint32_t get_interruption_count(Index point) const;
   [[nodiscard]] std::int64_t get_known_until_ms(Index point, const History& history) const;
+  bool merge_records(Index point, const HoldState& state);
+  // Continues the confirmations of a value that another gateway has fetched. Returns whether `state` has a later one.
+  bool merge_confirmation(Index point, const HoldState& state);
   static void order_after_withdrawal(HoldRecord& record, const Delivery& delivery, History& history);
   void insert_record(HoldRecord record, HoldState& state) const;
   [[nodiscard]] std::optional<LabelledValue> find_held_value(Index point_index, std::int64_t snapshot_id) const;

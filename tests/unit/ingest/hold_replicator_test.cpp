@@ -221,6 +221,33 @@ TEST(HoldReplicatorTest, HeartbeatsConfirmAValueUntilBothGatewaysHaveAnOutageAtO
   EXPECT_EQ(run_faults(Fault::kDisconnect, Fault::kDisconnect), 0);
 }
 
+TEST(HoldReplicatorTest, HeartbeatsConfirmAFetchedValueUntilBothGatewaysHaveAnOutageAtOnce) {
+  HoldSimulation simulation;
+  for (Gateway& gateway : simulation.gateways)
+    gateway.model = make_sample_model("address,sensor,unit,hold_s,on_change\nmq/23#i,23,A,3,yes");
+  simulation.publish_payload(23, R"({"i": 1})", /*is_retained=*/true);
+  simulation.advance_time(1000);
+  const auto run_faults = [&](Fault first, Fault second) {
+    simulation.gateways[0].fault = first;
+    simulation.gateways[1].fault = second;
+    for (int period = 0; period < 3; ++period) {
+      simulation.publish_payload(23, "{}", /*is_retained=*/true);
+      simulation.advance_time(2000);
+    }
+    return simulation.get_values(0).size() + simulation.get_values(1).size();
+  };
+  for (const Fault fault : {Fault::kDisconnect, Fault::kCrash}) {
+    const std::size_t running_count = fault == Fault::kCrash ? 1 : 2;
+    EXPECT_EQ(run_faults(fault, Fault::kNone), running_count);
+    EXPECT_EQ(run_faults(Fault::kNone, Fault::kNone), 2);
+    EXPECT_EQ(run_faults(Fault::kNone, fault), running_count);
+    EXPECT_EQ(run_faults(Fault::kNone, Fault::kNone), 2);
+  }
+  run_faults(Fault::kDisconnect, Fault::kDisconnect);
+  EXPECT_EQ(run_faults(Fault::kNone, Fault::kDisconnect), 0);
+  EXPECT_EQ(run_faults(Fault::kNone, Fault::kNone), 0);
+}
+
 // Sensor 20 reports at every snapshot. Sensor 23 has no hold either, and its messages take 300 ms.
 class SlowPointTest : public testing::Test {
  protected:

@@ -18,9 +18,11 @@ TEST_F(KnownHoldLimitTest, OlderInvalidSampleDoesNotEndANewerHold) {
 }
 
 // Another gateway needs this time to continue the confirmations after its outage.
-TEST_F(KnownHoldLimitTest, FetchedValueIsKnownUntilTheSourcesProgress) {
+TEST_F(KnownHoldLimitTest, RefetchedLiveValueIsKnownUntilTheSourcesProgress) {
   start_collector("hold_s,on_change", "mq/t,20,V,60,yes");
-  publish_payload(-1400, "1", -5000, /*is_retained=*/true);
+  publish_payload(-1400, "1", -5000);
+  collector_->get_statuses()[kBroker].mark_interrupted();
+  publish_payload(-1000, "1", -5000, /*is_retained=*/true);
   collector_->handle_progress(kBroker, kSnapshotId);
   const HoldState state = collector_->get_substitutes().find_state(0, 0).value();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state.known_until_ms, kSnapshotId), "known_until_ms");
