@@ -132,9 +132,9 @@ class TelemetrySite(Feeder):
         self.exit_stack = contextlib.ExitStack()
         self.request_numbers = itertools.count()
 
-    def start_gateways(self, rows, *settings, has_voltage=True, streams=None):
+    def start_gateways(self, rows, *settings, has_voltage=True, streams=None, last_column="pseudo"):
         """Start the cluster. `rows` have the columns of `header`. The source's voltage is reported every period."""
-        header = "address,sensor,unit,hold_s,on_change,pseudo"
+        header = f"address,sensor,unit,hold_s,on_change,{last_column}"
         voltage_rows = [f"meters/source#u,{self.voltage_sensor},V,3600"] * has_voltage
         (self.directory / "points.csv").write_text("\n".join([header, *voltage_rows, *rows]))
         write_dataset(self.directory / "network.json", self.dataset)
