@@ -10,7 +10,7 @@
 
 **What failed.** Converting by the sums after any change: an unrelated load then held an alarm (core12-1) or cleared one (core12-3). `ActivationThatAddsAnUnrelatedLoadDoesNotClear` covers the second.
 
-**What remains.** By reasoning, raising only some unmetered loads' powers can still hold an alarm.
+**What remains.** Raising only some loads' powers can [still hold an alarm](bug-partial-power-correction-holds-alarm.md).
 
 **Rejected, by reasoning.** Taking new exposures at each activation would clear an alarm whose sensors that activation removes.
 

@@ -254,9 +254,8 @@ def test_finding_of_a_measured_shunt_ends_within_three_windows_of_its_repair(cas
     assert findings == [[(shunt, "wrong_shunt_status")], []]
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3])
-def test_constant_errors_within_the_stated_sigmas_do_not_narrow_the_error_bars(case, seed):
-    generate_minutes(case, 0, 1)
+def calibrate_constant_errors(case, seed):
+    """Writes three further snapshots, and returns the power flow and the calibration's sensor entries."""
     network, rng = case.read_network(), np.random.default_rng(seed)
     true_network = copy.deepcopy(network)
     for line in true_network["line"]:
@@ -273,6 +272,13 @@ def test_constant_errors_within_the_stated_sigmas_do_not_narrow_the_error_bars(c
     case.write_files(network, history[:48])
     sensors = case.calibrate_files()["sensors"]
     case.write_files(network, history[48:])
+    return truth, sensors
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_constant_errors_within_the_stated_sigmas_do_not_narrow_the_error_bars(case, seed):
+    generate_minutes(case, 0, 1)
+    truth, sensors = calibrate_constant_errors(case, seed)
 
     estimates = case.estimate_files(CALIBRATED)
 
@@ -284,6 +290,20 @@ def test_constant_errors_within_the_stated_sigmas_do_not_narrow_the_error_bars(c
         for series in (estimates, case.estimate_files())
     )
     assert coverage > uncalibrated_coverage - 0.03
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="the calibrated error exceeds the limit of 1.1")
+@pytest.mark.parametrize("seed", [18, 23])
+def test_constant_errors_within_the_stated_sigmas_do_not_raise_the_calibrated_error(case, seed):
+    case.generate_files("--scale=0.03", "--snapshots=1", f"--seed={seed}")
+    truth, _ = calibrate_constant_errors(case, seed)
+
+    def compute_rms_error(*options):
+        magnitudes = [get_node_column(estimate.output, "u_pu") for estimate in case.estimate_files(*options)]
+        return np.sqrt(np.nanmean(np.subtract(magnitudes, abs(truth.node_voltages)) ** 2))
+
+    if (ratio := compute_rms_error(CALIBRATED) / compute_rms_error()) > 1.1:
+        raise LookupError(f"the calibrated RMS error is {ratio:.2f} times the uncalibrated one")
 
 
 def test_biases_of_customer_meters_are_not_taken_for_errors_of_the_model(case):

@@ -83,3 +83,27 @@ def test_spike_is_no_finding_while_no_topology_recurs(case):
         history = copy.deepcopy(correct_history[: first_index + 10])
         change_voltages(history[first_index : first_index + 2], village.meters[4], lambda voltage: 1.08 * voltage)
         assert not finds_faulty_meter(case, village, history), first_index
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="the fit and its test have one sample each")
+def test_two_separate_spikes_are_no_finding_while_no_topology_recurs(case):
+    village = Village()
+    history = simulate_new_topologies(village, 4)[:72]
+    change_voltages([history[32], history[64]], village.meters[4], lambda voltage: 1.08 * voltage)
+
+    if finds_faulty_meter(case, village, history):
+        raise LookupError(f"2 spikes in {len(history)} samples have listed sensor {village.meters[4]} as faulty")
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="a window of one sample shows no repeated value")
+def test_frozen_meter_stays_listed_while_no_topology_recurs(case):
+    village = Village()
+    history = village.simulate_history(48) + simulate_new_topologies(village, 4)[:60] * 2
+    frozen_reading = history[0]["sym_power_sensor"][-2]
+    for update in history:
+        find_element(update, frozen_reading["id"]).update(frozen_reading)
+    finding = (frozen_reading["id"], "frozen_sensor")
+    assert finding in list_findings(calibrate_network(case, village, history[:48]))
+
+    if finding not in list_findings(calibrate_network(case, village, history)):
+        raise LookupError(f"switching has removed the finding {finding}")

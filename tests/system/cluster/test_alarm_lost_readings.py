@@ -15,9 +15,10 @@ from .harness import wait_until
 PERIOD_MS = 500
 
 
-def publish_readings(cluster, readings):
+def publish_readings(cluster, readings, **origins):
     """Send `readings` until an estimate has them, and return the alarms after its evaluation."""
     frame = {"version": "1.0", "type": "update", "is_batch": False, "attributes": {}, "data": readings}
+    frame["gridse"] = origins  # sensor IDs by origin, "held" or "pseudo"
 
     def publish_frame():
         snapshot_id = (int(time.time() * 1000) // PERIOD_MS + 2) * PERIOD_MS

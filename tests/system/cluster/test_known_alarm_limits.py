@@ -1,0 +1,119 @@
+"""Known cases in which an alarm clears during its violation, or outlasts it. Each raises LookupError."""
+
+import copy
+
+import numpy as np
+import pytest
+
+from gridse_check.network_builder import NetworkBuilder
+from gridse_check.reference.dataset import remove_elements, write_dataset
+from gridse_check.simulation import PowerFlow
+
+from .test_alarm_lost_readings import PERIOD_MS, publish_readings
+
+
+def mark_known_failure(value, reason):
+    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=LookupError, reason=reason))
+
+
+class Substation(NetworkBuilder):
+    def __init__(self):
+        super().__init__()
+        self.primary, self.busbar = self.add_node(110e3), self.add_node()
+        self.source = self.add_source(self.primary, u_ref=1)
+        self.transformer = self.add_transformer(self.primary, self.busbar, 4e7, uk=0.12, tap_max=9, tap_size=1375)
+
+    def add_feeder(self, line_length_km, meter_interval=1):
+        nodes = [self.add_node() for _ in range(35)]
+        for index, node in enumerate(nodes):
+            self.add_line(nodes[index - 1] if index else self.busbar, node, line_length_km, i_n=350)
+            load = self.add_load(node, 1e5 + 3e4j)
+            if index % meter_interval == 0:
+                self.add_power_sensor(load, 1.5e3)
+        return nodes
+
+    def simulate_readings(self, element_id, **attributes):
+        """Returns the readings of the network in which `element_id` has `attributes`."""
+        truth = copy.deepcopy(self.dataset)
+        next(row for rows in truth.values() for row in rows if row["id"] == element_id).update(attributes)
+        return PowerFlow(truth).simulate_readings(np.random.default_rng(1))
+
+
+def has_active_alarm(cluster, readings, **origins):
+    return any(alarm["state"] == "active" for alarm in publish_readings(cluster, readings, **origins))
+
+
+@pytest.fixture
+def start_alarmed_cluster(start_cluster, tmp_path):
+    def start_and_raise_alarm(model, readings, **origins):
+        write_dataset(tmp_path / "network.json", model)
+        cluster = start_cluster("--workers", 2, "--period-ms", PERIOD_MS, network=tmp_path / "network.json")
+        cluster.exchange_json("PUT", "/v1/alarms/settings", json={"delay_ms": 0})
+        publish_readings(cluster, readings, **origins)
+        assert has_active_alarm(cluster, readings, **origins)
+        return cluster
+
+    return start_and_raise_alarm
+
+
+@pytest.mark.parametrize(
+    "variant",
+    [
+        "fresh",
+        mark_known_failure("held", "the deviation of a fresh voltage does not apply to its held value"),
+        mark_known_failure("remote", "only a voltage at a transformer's bus gets a deviation"),
+    ],
+)
+def test_voltmeter_above_a_wrong_tap_does_not_clear_an_undervoltage(start_alarmed_cluster, variant):
+    grid = Substation()
+    nodes = grid.add_feeder(0.5)
+    sensor_node = grid.primary
+    if variant == "remote":
+        grid.add_line(grid.primary, sensor_node := grid.add_node(110e3), 0.1)
+        grid.elements[grid.source]["node"] = sensor_node
+    sensor_id = grid.add_voltage_sensor(sensor_node, 2e-3)
+    lost_ids = [grid.add_voltage_sensor(node, 2e-3) for node in (grid.busbar, nodes[14], nodes[-1])]
+    readings = grid.simulate_readings(grid.transformer, tap_pos=4)
+    cluster = start_alarmed_cluster(grid.dataset, readings)
+
+    held_ids = [sensor_id] if variant == "held" else []
+    if not has_active_alarm(cluster, remove_elements(readings, lost_ids), held=held_ids):
+        raise LookupError(f"the loss of the sensors {lost_ids} has cleared the alarm")
+
+
+@pytest.mark.parametrize(
+    "is_held", [False, mark_known_failure(True, "the violation stores the exposure of an unmeasured voltage level")]
+)
+def test_pseudo_voltage_in_another_feeder_does_not_clear_an_undervoltage(start_alarmed_cluster, is_held):
+    grid = Substation()
+    grid.add_feeder(0.8)
+    sensor_id = grid.add_voltage_sensor(grid.add_feeder(0.05)[5], 2e-3)
+    readings = grid.simulate_readings(grid.source, u_ref=0.925)
+    cluster = start_alarmed_cluster(grid.dataset, readings, held=[sensor_id] if is_held else [])
+
+    readings["sym_voltage_sensor"] = grid.simulate_readings(grid.source, u_ref=1.02)["sym_voltage_sensor"]
+    if not has_active_alarm(cluster, readings, pseudo=[sensor_id]):
+        raise LookupError(f"the pseudo value of sensor {sensor_id} has cleared the alarm")
+
+
+@pytest.mark.parametrize(
+    "load_interval", [1, mark_known_failure(2, "exposures are converted only if all specified powers scale alike")]
+)
+def test_alarm_clears_after_an_activation_has_corrected_specified_powers(
+    start_alarmed_cluster, run_gridse, tmp_path, load_interval
+):
+    grid = Substation()
+    grid.add_feeder(1.2, meter_interval=2)
+    for node in (grid.primary, grid.busbar):
+        grid.add_voltage_sensor(node, 2e-3)
+    model = copy.deepcopy(grid.dataset)
+    for load in model["sym_load"][load_interval - 1 :: load_interval]:
+        load.update(p_specified=load["p_specified"] / 3, q_specified=load["q_specified"] / 3)
+    cluster = start_alarmed_cluster(model, grid.simulate_readings(grid.source, u_ref=0.93))
+    write_dataset(tmp_path / "corrected.json", grid.dataset)
+    run_gridse("model", "activate", "--cluster", cluster.cluster_file, tmp_path / "corrected.json")
+
+    readings = grid.simulate_readings(grid.source, u_ref=1)
+    publish_readings(cluster, readings)
+    if has_active_alarm(cluster, readings):
+        raise LookupError("the alarm is active after the recovery")
