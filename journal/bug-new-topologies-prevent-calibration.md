@@ -1,4 +1,4 @@
-# A feeder that passed through more than eight short-lived topologies was not calibrated
+# Open: a feeder that passes through more than eight short-lived topologies is not calibrated
 
 **Found** as the remainder of the fix for recurring topologies, with an expected-failure test.
 
@@ -6,7 +6,10 @@
 
 **Cause.** Averages hold for one topology, eight are kept, and a window needs six samples.
 
-**Fix.** If a new topology evicts one, and no kept one has had a window, its first sample is a window by itself. That occurs at most once in eight topologies, so a spike is not in both the fit and its test. Such a window discards no other topology's samples.
-It gives findings and follows repairs, but averages nothing.
+**What failed.** In 36630625, if a new topology evicted one, and no kept one had had a window, its first sample was a window by itself. That occurred at most once in eight topologies, so one spike was not in both the fit and its test.
+It gave findings and followed repairs, but averaged nothing. A tester then showed that [a frozen meter lost its finding](bug-switching-drops-frozen-finding.md) (core13-3),
+and that [two separate spikes listed a good sensor](bug-two-spikes-list-good-sensor.md) (core13-4). Those wrong findings, which release 0.2.0 does not have, are worse than learning nothing, so the change was removed.
 
-**Tests.** `test_faulty_meter_is_found_while_no_topology_recurs`, which fails without the fix, and `test_spike_is_no_finding_while_no_topology_recurs`.
+**What remains.** Such a feeder keeps the calibration that it has, and learns neither a fault nor a repair.
+
+**Test, expected to fail.** `test_faulty_meter_is_found_while_no_topology_recurs`. A fix must also pass `test_spike_is_no_finding_while_no_topology_recurs` and the tests of those two bugs.

@@ -1,4 +1,4 @@
-# Open: topologies that do not recur end the finding of a frozen meter
+# Topologies that did not recur ended the finding of a frozen meter
 
 **Found by** a tester, core13-3. It came with [windows of one sample](bug-new-topologies-prevent-calibration.md); release 0.2.0 keeps the finding.
 
@@ -6,4 +6,6 @@
 
 **Cause,** from reading the code. The first sample of a topology has no repeat count, so neither the fit nor its test shows the repetition. `validate_candidate` takes that for a repair.
 
-**Test, expected to fail.** `test_frozen_meter_stays_listed_while_no_topology_recurs`.
+**Fix.** Windows of one sample are removed. As a cost, such a feeder again [learns nothing new](bug-new-topologies-prevent-calibration.md).
+
+**Test.** `test_frozen_meter_stays_listed_while_no_topology_recurs`, which was a strict expected failure before the fix.

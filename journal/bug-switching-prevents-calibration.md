@@ -29,4 +29,4 @@ another test it. Old samples must not bring back a repaired fault. So a topology
 
 **Cost.** The state of a switched feeder, which expires, is up to eight times as large until it has had one window without switching. Not measured.
 
-More than eight topologies have [their own entry](bug-new-topologies-prevent-calibration.md).
+**What remains.** More than eight short-lived topologies [still prevent the calibration](bug-new-topologies-prevent-calibration.md).

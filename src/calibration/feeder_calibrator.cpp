@@ -74,23 +74,18 @@ class FeederCalibrator::State {
       return withdraw_calibration(sample);
     }
     if (state_.suspect_count > 0) --state_.suspect_count;
-    lacks_windows_ = false;
     update_layout(remove_calibration(copy_plan(sample)));
     if (!admit_readings(sample.readings)) return std::nullopt;
     if (state_.current.history.add_sample(*layout_, sample)) state_.current.remaining_sample_count = 0;
     --state_.current.remaining_sample_count;
     state_.current.last_snapshot_id = sample.snapshot_id;
-    if (!is_window_full() && !lacks_windows_) return std::nullopt;
+    if (state_.current.history.window.sample_count < static_cast<float>(options_.window_size)) return std::nullopt;
     return close_window(copy_plan(sample), sample.tolerances);
   }
 
   [[nodiscard]] const CalibratorState& get_state() const { return state_; }
 
  private:
-  [[nodiscard]] bool is_window_full() const {
-    return state_.current.history.window.sample_count >= static_cast<float>(options_.window_size);
-  }
-
   void clear_history() {
     state_.current.history.clear_samples(*layout_);
     state_.current.misfit = {};
@@ -108,10 +103,7 @@ class FeederCalibrator::State {
     next.history.repeat_rates = state_.current.history.repeat_rates;
     TopologyState previous = std::exchange(state_.current, std::move(next));
     if (!previous.plan_digest.empty()) state_.earlier.insert(state_.earlier.begin(), std::move(previous));
-    if (state_.earlier.size() <= kEarlierTopologyLimit) return;
-    state_.earlier.pop_back();
-    lacks_windows_ = std::ranges::all_of(
-        state_.earlier, [](const TopologyState& earlier) { return earlier.history.past.sample_count == 0; });
+    if (state_.earlier.size() > kEarlierTopologyLimit) state_.earlier.pop_back();
   }
 
   void update_layout(grid::FeederPlan plan) {
@@ -146,14 +138,10 @@ class FeederCalibrator::State {
       clear_history();
       return std::nullopt;
     }
-    if (is_window_full()) {
-      // Samples that are all older than this window could undo what it has shown.
-      std::erase_if(state_.earlier, [&](const TopologyState& earlier) {
-        return earlier.last_snapshot_id < history.window.first_snapshot_id;
-      });
-    } else {
-      state_.current.misfit = {};
-    }
+    // Samples that are all older than this window could undo what it has shown.
+    std::erase_if(state_.earlier, [&](const TopologyState& earlier) {
+      return earlier.last_snapshot_id < history.window.first_snapshot_id;
+    });
     // It is proposed again unless it has come into force by the end of the next window.
     state_.candidate = proposal;
     if (history.close_window(*layout_)) state_.current.remaining_sample_count = 0;
@@ -167,9 +155,6 @@ class FeederCalibrator::State {
   CalibratorState state_;
   CalibratorOptions options_;
   std::optional<Layout> layout_;
-  // The current sample has evicted a topology, and no kept one has had a window. That sample is then a window by
-  // itself.
-  bool lacks_windows_ = false;
 };
 
 std::vector<Sample> split_samples(std::int64_t snapshot_id, const grid::FeederPlan& plan,
