@@ -52,6 +52,7 @@ void turn_to_references(const Problem& problem, std::span<VariableSolution> vari
 
 std::vector<Correction> solve_substation(std::span<const BorderFactor* const> factors, const std::stop_token& stop) {
   Problem problem = stack_factors(factors);
+  problem.is_above_feeders = true;
   problem.is_root = true;
   problem.references = find_references(problem, close_boundaries(problem));
   const auto partition = std::make_shared<const Partition>(problem, Scope::kLocal);

@@ -13,6 +13,8 @@ namespace {
 constexpr int kSwitchContradictionCount = 4;
 // No sensor's fault explains a contradicted drop. Its cause is about as rare as two of those.
 constexpr Index kDropContradictionCount = 2;
+// In pu. A smaller linearization error of a magnitude makes no zone suspect.
+constexpr double kNonlinearMagnitudeError = 0.0025;
 
 double compute_trace(const Matrix2& matrix) { return sum_entries(matrix.get_diagonal()); }
 
@@ -157,6 +159,38 @@ void count_lost_disputes(const Problem& problem, LevelSolution& solution) {
   }
 }
 
+// If the sweeps have not converged, the last step still rotates voltages. That adds a second-order error to their
+// magnitudes, which neither the linear residuals nor the children see: to those it is a common factor.
+void count_nonlinear_steps(const Problem& problem, const Partition& partition, const Posterior& posterior,
+                           std::span<const std::pair<double, Complex>> scales, std::span<VariableSolution> variables) {
+  if (problem.children.empty()) return;
+  const auto is_nonlinear = [&](const Term& term) {
+    const Complex voltage = problem.values[term.variable];
+    const Complex result = (voltage + to_complex(posterior.steps[term.variable])) * std::conj(normalize(voltage));
+    const double variance = posterior.covariances[term.variable].compute_quadratic_form(to_vector(normalize(voltage)));
+    return square(compute_magnitude(result) - result.real()) > std::max(square(kNonlinearMagnitudeError), variance);
+  };
+  std::vector<bool> is_nonlinear_fragment;
+  // The scale of a fragment that measures its level is a pure rotation, apart from that error of the higher levels.
+  for (const auto& [origin_scale, scale] : scales) {
+    is_nonlinear_fragment.push_back(problem.fragments[is_nonlinear_fragment.size()].has_level &&
+                                    std::abs(compute_magnitude(scale) - 1) > kNonlinearMagnitudeError);
+  }
+  for (const Index index : partition.trunk_rows) {
+    const Row& row = problem.rows[index];
+    if (row.kind != RowKind::kDrop || std::ranges::none_of(problem.get_terms(row).first(2), is_nonlinear)) continue;
+    variables[problem.get_terms(row)[2].variable].contradiction_count += kSwitchContradictionCount;
+    is_nonlinear_fragment[problem.get_fragment(row)] = true;
+  }
+  if (!problem.is_above_feeders || problem.is_root) return;
+  // In a group or an area, either error shifts the voltage level of the whole fragment.
+  for (std::size_t index = 0; index < variables.size(); ++index) {
+    const Variable& variable = problem.variables[index];
+    if (variable.kind == VariableKind::kBranchCurrent && is_nonlinear_fragment[variable.fragment])
+      variables[index].contradiction_count += kSwitchContradictionCount;
+  }
+}
+
 // The neighbors of a child with a cluster of contradictions at one border may rest on its wrong values at another.
 void mark_contradicted_children(const Problem& problem, std::span<VariableSolution> variables) {
   const double fault_probability = problem.settings.tolerances[grid::Tolerance::kSensorFault];
@@ -281,6 +315,7 @@ LevelSolution Level::solve(const Correction& correction) const {
   });
   count_contradictions(problem_, partition.border, solution);
   count_lost_disputes(problem_, solution);
+  count_nonlinear_steps(problem_, partition, posterior, {scales.data(), scales.size()}, solution.variables);
   mark_contradicted_children(problem_, solution.variables);
   reject_overruled_injection(problem_, posterior, solution.verdicts);
   return solution;

@@ -12,6 +12,8 @@ constexpr double kNegligibleInformation = 1e-13;
 // Of a root's angle, in rad. Without a phasor it only selects the frame.
 constexpr double kFreeAngleSigma = 3;
 constexpr double kFixedAngleSigma = 1e-6;
+// Of the step of a damped current, as a fraction of its branch's capacity.
+constexpr double kDampedCurrentSigma = 0.5;
 
 void append_prior_row(Vector2 coefficients, double right_side, MatrixList<double>& blocks) {
   std::ranges::copy(std::array{coefficients[0], coefficients[1], right_side}, blocks.append_zero_rows(1).data);
@@ -39,6 +41,22 @@ Matrix2 compute_whitening(const Matrix2& covariance) {
   return {Matrix2::Entries{1 / std::sqrt(covariance(0, 0)), -share * second, 0, second}};
 }
 
+// Returns by variable the standard deviation of the prior on its step, or 0. It is empty if no current is damped.
+std::vector<double> compute_damping_sigmas(const Problem& problem, const Partition& partition) {
+  if (!problem.has_damped_currents) return {};
+  std::vector<int> child_counts(problem.variables.size());
+  for (const Child& child : problem.children) {
+    for (const Index variable : child.variables) ++child_counts[variable];
+  }
+  std::vector<double> sigmas(problem.variables.size());
+  for (const Index index : partition.trunk_rows) {
+    const Row& row = problem.rows[index];
+    const Index current = problem.get_terms(row).back().variable;
+    if (row.kind == RowKind::kDrop && child_counts[current] > 1) sigmas[current] = kDampedCurrentSigma * row.capacity;
+  }
+  return sigmas;
+}
+
 void append_priors(const Problem& problem, const Partition& partition, std::span<const NodeState> junctions,
                    MatrixList<double>& blocks) {
   thread_local std::vector<const NodeState*> laterals;
@@ -46,9 +64,14 @@ void append_priors(const Problem& problem, const Partition& partition, std::span
   for (const NodeState* state = junctions.data(); const Index row : partition.get_junction_rows()) {
     laterals[partition.trunk_indices[problem.get_terms(problem.rows[row])[0].variable]] = state++;
   }
+  const std::vector<double> damping_sigmas = compute_damping_sigmas(problem, partition);
   for (auto state = laterals.begin(); const Index variable : partition.trunk_variables) {
     blocks.append_matrix(0, kUnknownsPerVariable + 1);
     if (const NodeState* const sums = *state++) append_information(sums->matrix.top_left, sums->vector.top, blocks);
+    if (!damping_sigmas.empty() && damping_sigmas[variable] > 0) {
+      append_prior_row(Vector2{1, 0} / damping_sigmas[variable], 0, blocks);
+      append_prior_row(Vector2{0, 1} / damping_sigmas[variable], 0, blocks);
+    }
     const Index fragment = problem.variables[variable].fragment;
     if (partition.roots.empty() || partition.roots[fragment] != variable) continue;
     const Complex unit = normalize(problem.values[variable]);
@@ -147,6 +170,8 @@ void LinearSystem::complete_row_covariances(Posterior& posterior) const {
                               {first_block, first_block + partition_->trunk_rows.size(), 0, false});
   for (std::size_t index = 0; const Index row : partition_->trunk_rows)
     posterior.rows[row].covariance = covariance.get_row_covariance(index++);
+  for (std::size_t index = 0; const Index variable : partition_->trunk_variables)
+    posterior.covariances[variable] = covariance.get_variable_covariance(index++);
 }
 
 void LinearSystem::solve(const Problem& problem, const LinearSolution& columns, Detail detail,

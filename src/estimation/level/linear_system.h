@@ -13,7 +13,7 @@ class LinearSystem {
   // `problem` must not have changed since `eliminate`. Under kFaultTests, this thread must not have eliminated another
   // since.
   void solve(const Problem& problem, const LinearSolution& columns, Detail detail, Posterior& posterior) const;
-  // Adds the covariances of the trunk's rows that the last `solve` has left out.
+  // Adds the covariances of the trunk's rows and variables that the last `solve` has left out.
   void complete_row_covariances(Posterior& posterior) const;
 
   void prefetch_data() const {

@@ -12,6 +12,8 @@ constexpr double kFreeLevelSigma = 100;
 constexpr std::size_t kFactorEntriesPerRow = 64;
 // Pseudo voltages cannot check each other, and each that is deferred adds variables to a dense factor.
 constexpr std::size_t kDeferredPseudoLimit = 16;
+// In rad. A rectangular step that rotates a voltage by this angle adds 0.00125 pu to its magnitude.
+constexpr double kUndampedRotationLimit = 0.05;
 
 struct Boundaries {
   int count = 0;
@@ -59,6 +61,30 @@ double apply_step(Problem& problem, std::span<const Index> roots, Posterior& pos
                             (problem.values[index] + to_complex(posterior.steps[index] * scale));
   }
   return distance;
+}
+
+// Whether the step rotates a voltage against its fragment's root by more than kUndampedRotationLimit.
+bool has_large_rotation(const Problem& problem, std::span<const Index> roots, const Posterior& posterior) {
+  const auto get_rotation = [&](Index index) {
+    return (to_complex(posterior.steps[index]) / problem.values[index]).imag();
+  };
+  for (Index index = 0; index < problem.variables.size(); ++index) {
+    const Variable& variable = problem.variables[index];
+    if (variable.is_voltage() &&
+        std::abs(get_rotation(index) - get_rotation(roots[variable.fragment])) > kUndampedRotationLimit)
+      return true;
+  }
+  return false;
+}
+
+double compute_largest_angle_variance(const Problem& problem, const Partition& partition, const Posterior& posterior) {
+  double largest_variance = 0;
+  for (const Index index : partition.trunk_variables) {
+    if (!problem.variables[index].is_voltage()) continue;
+    const Vector2 gradient = to_vector(Complex(0, 1) / std::conj(problem.values[index]));
+    largest_variance = std::max(largest_variance, posterior.covariances[index].compute_quadratic_form(gradient));
+  }
+  return largest_variance;
 }
 
 Index count_contradicted_drops(const Problem& problem, const Partition& partition, const Posterior& posterior) {
@@ -191,6 +217,14 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
   for (int sweep = 0; sweep < kSweepLimit && !stop.stop_requested(); ++sweep) {
     system.eliminate(problem, partition);
     system.solve(problem, {}, Detail::kFaultTests, posterior);
+    // Between two sources, magnitudes hardly determine the flow that only rotates the voltages. Its Gauss-Newton step
+    // can be several times the capacity, and oscillates (journal/bug-tied-substations-diverge.md).
+    if (problem.is_above_feeders && !problem.settings.is_repetition && !problem.has_damped_currents &&
+        has_large_rotation(problem, partition->roots, posterior)) {
+      problem.has_damped_currents = true;
+      system.eliminate(problem, partition);
+      system.solve(problem, {}, Detail::kFaultTests, posterior);
+    }
     const bool has_changed = reweight_rows(problem, posterior);
     if (counts_drops) linearization_point = problem.values;
     const bool is_linear = apply_step(problem, partition->roots, posterior) < kLinearStep;
@@ -203,6 +237,7 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
   if (problem.is_root || stop.stop_requested()) return;
   if (counts_drops) {
     system.complete_row_covariances(posterior);
+    problem.largest_angle_variance = compute_largest_angle_variance(problem, *partition, posterior);
     // A drop's weight depends on its current, and must be the one that `posterior` was computed with.
     problem.values.swap(linearization_point);
     problem.contradicted_drop_count = count_contradicted_drops(problem, *partition, posterior);
