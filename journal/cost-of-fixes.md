@@ -42,3 +42,21 @@ The same method, with `--conditions field --switch-every 5` and 120 snapshots.
 
 The deadline holds, but the median CPU time is 54% higher and the memory 23%, mostly on the gateways. The [exposure of alarms](alarm-exposure.md) is the likely cause, and was not timed alone.
 In two runs the gateways were still busy after the last snapshot, so at this period of 250 ms the alarms' evaluation probably lags.
+
+## With the alarms' block solver
+
+The same options, with 300 snapshots.
+
+| | 22e56d9 | 7439b95b |
+|---|---|---|
+| Hits | 300, 300, 300 | 300, 300, 300 |
+| Wait: p50, ms | 58.6, 62.4, 57.5 | 68.4, 62.9, 66.2 |
+| p99, ms | 80.6, 81.3, 77.1 | 90.0, 84.5, 81.9 |
+| Maximum, ms | 295, 295, 292 | 298, 297, 302 |
+| CPU ms per snapshot | 646, 691, 637 | 887, 835, 863 |
+| Of that, gateways | 131, 138, 128 | 264, 254, 258 |
+| Memory, MB | 1,518, 1,492, 1,496 | 1,753, 1,775, 1,762 |
+| RMS error, pu | 5.4e-4 | 5.5e-4 |
+| Findings | 281, 281, 282 | 257, 253, 253 |
+
+The median CPU time is now 34% above that of 0.2.0, and the memory 18%.

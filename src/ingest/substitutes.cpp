@@ -60,7 +60,7 @@ void Substitutes::order_after_withdrawal(HoldRecord& record, const Delivery& del
     const bool is_ordered_by_arrival = !delivery.is_retained && !last.has_device_time;
     record.time_ms = std::max(
         sample_time_ms, delivery.message_time_ms.value_or(is_ordered_by_arrival ? delivery.arrival.latest_ms : 0));
-  } else if (history.moved_record.latest_ms == last.time_ms && sample_time_ms > history.moved_record.earliest_ms) {
+  } else if (history.moved_record.latest_ms == last.time_ms && sample_time_ms >= history.moved_record.earliest_ms) {
     record.time_ms = last.time_ms;
   }
   if (record.time_ms >= last.time_ms) history.moved_record = {sample_time_ms, record.time_ms};

@@ -105,6 +105,7 @@ Message decode_payload(std::string_view payload) {
 bool is_heartbeat(const Sample& sample) {
   static const ValueSet heartbeat_words{
       .words = {"alive", "connected", "heartbeat", "keepalive", "ok", "online", "ping"}};
+  if (sample.kind == SampleKind::kBoolean && sample.value == 0.0) return false;  // A usual last will.
   return sample.kind == SampleKind::kEmptyContainer ||
          (sample.key.empty() && (sample.value || heartbeat_words.contains(sample)));
 }

@@ -93,9 +93,13 @@ def test_report_that_confirms_an_entry_ends_a_disconnected_gateways_hold(telemet
     check_power(site, site.head_meter, None)
 
 
-@mark_open_bug("only a strictly newer sample that follows a valid one is moved behind the last will")
 @pytest.mark.parametrize(
-    "samples", [[(1, 200), (2, None), (3, 50)], [(1, 200), (1, 50)]], ids=["invalid_sample", "equal_times"]
+    "samples",
+    [
+        pytest.param([(1, 200), (2, None), (3, 50)], marks=mark_open_bug("no sample is moved behind an invalid one")),
+        [(1, 200), (1, 50)],
+    ],
+    ids=["invalid_sample", "equal_times"],
 )
 def test_last_sample_of_a_backlog_is_held_after_a_last_will(telemetry_site, broker, samples):
     site = telemetry_site
@@ -127,7 +131,7 @@ def test_gateway_that_restarts_during_a_backlog_holds_its_last_sample(telemetry_
     ("key", "payload", "expected_kw"),
     [
         pytest.param("", "alive", 100, marks=mark_open_bug("a heartbeat word is read as the plain value")),
-        pytest.param("#p", "false", None, marks=mark_open_bug("a boolean counts as a number, and so as a heartbeat")),
+        ("#p", "false", None),
         pytest.param("#p", "", 100, marks=mark_open_bug("an empty heartbeat equals a withdrawal")),
     ],
 )
