@@ -37,8 +37,10 @@ struct Tracker {
   std::size_t observed_count = 0;
   std::optional<Observation> worst;
   Deviations deviations;
-  // The results of ExposureSolver::find_deviations that `deviations` includes.
-  std::set<const Deviations*> merged_deviations;
+  // The results of ExposureSolver::find_deviations for the current violations.
+  std::set<const Deviations*> current_deviations;
+  // The exposure of one of those has grown by more than the deadband.
+  bool has_lost_readings = false;
   bool has_current_nominal_powers = false;  // in `alarm`
 };
 
@@ -81,19 +83,24 @@ Deviations collect_open_deviations(const AlarmState& state) {
   return deviations;
 }
 
-// Stores the largest `count_limit` of them.
-void write_deviations(const Deviations& deviations, std::size_t count_limit, Alarm& alarm) {
-  std::vector<std::pair<std::uint64_t, std::complex<float>>> entries(deviations.begin(), deviations.end());
-  std::erase_if(entries, [](const auto& entry) { return entry.second == 0.0F; });
-  std::ranges::stable_sort(entries, std::greater(), [](const auto& entry) {
-    // Those of held values end by themselves, and must not evict those of the model.
-    return std::pair(entry.first < get_held_value_key(0, 0), std::norm(entry.second));
-  });
-  entries.resize(std::min(entries.size(), count_limit));
+void update_deviations(Tracker& tracker) {
+  for (const Deviations* const deviations : tracker.current_deviations) {
+    for (const auto& [key, value] : *deviations) {
+      // Without the readings that contradicted a voltmeter, the estimate agrees with it in any case.
+      if (value != 0.0F || !is_voltmeter_key(key) || !tracker.has_lost_readings) {
+        merge_deviation(key, value, tracker.deviations);
+      }
+    }
+  }
+  std::erase_if(tracker.deviations,
+                [&](const auto& entry) { return entry.second == 0.0F || tracker.elements.empty(); });
+}
+
+void write_deviations(const Deviations& deviations, Alarm& alarm) {
   alarm.clear_deviation_keys();
   alarm.clear_deviation_real_parts();
   alarm.clear_deviation_imaginary_parts();
-  for (const auto& [key, value] : entries) {
+  for (const auto& [key, value] : deviations) {
     alarm.add_deviation_keys(key);
     alarm.add_deviation_real_parts(value.real());
     alarm.add_deviation_imaginary_parts(value.imag());
@@ -171,8 +178,14 @@ class Evaluation {
       }
     }
     remove_absent_elements(estimate);
-    for (const std::size_t deviation_limit = compute_deviation_limit(); auto& [key, tracker] : trackers_) {
-      store_alarm(tracker, deviation_limit);
+    std::vector<Deviations*> deviations;
+    for (auto& [key, tracker] : trackers_) {
+      update_deviations(tracker);
+      deviations.push_back(&tracker.deviations);
+    }
+    limit_deviations(deviations, kDeviationLimit);
+    for (auto& [key, tracker] : trackers_) {
+      store_alarm(tracker);
     }
     return exposures_.get_required_scope();
   }
@@ -309,13 +322,15 @@ class Evaluation {
     update_nominal_powers(feeder_id, tracker);
     exposure.is_undetermined = observation.is_undetermined;
     if (const Deviations* const deviations = exposures_.find_deviations(feeder_id, observation.element_id);
-        deviations != nullptr && tracker.merged_deviations.insert(deviations).second) {
-      merge_deviations(*deviations, tracker.deviations);
+        deviations != nullptr) {
+      tracker.current_deviations.insert(deviations);
     }
     const float ratio = std::max(tracker.alarm.load_ratio(), exposure.load_ratio);
     tracker.alarm.set_load_ratio(ratio);
     Exposure& smallest = tracker.elements[observation.element_id];
-    if (std::isnan(smallest.load_error) || exposure.compute_total(ratio) < smallest.compute_total(ratio)) {
+    const double growth = exposure.compute_total(ratio) - smallest.compute_total(ratio);
+    tracker.has_lost_readings |= growth > get_deadband(observation.kind);
+    if (std::isnan(smallest.load_error) || growth < 0) {
       smallest = exposure;
     }
   }
@@ -386,20 +401,7 @@ class Evaluation {
     return &trackers_.try_emplace(key, std::move(created)).first->second;
   }
 
-  // Returns the largest limit per alarm with which all deviations fit into kDeviationLimit.
-  [[nodiscard]] std::size_t compute_deviation_limit() const {
-    std::multiset<std::size_t> counts;
-    for (const auto& [key, tracker] : trackers_) {
-      counts.insert(tracker.deviations.size());
-    }
-    std::size_t remaining_count = kDeviationLimit;
-    while (!counts.empty() && *counts.begin() * counts.size() <= remaining_count) {
-      remaining_count -= counts.extract(counts.begin()).value();
-    }
-    return counts.empty() ? kDeviationLimit : remaining_count / counts.size();
-  }
-
-  void store_alarm(Tracker& tracker, std::size_t deviation_limit) {
+  void store_alarm(Tracker& tracker) {
     Alarm& alarm = tracker.alarm;
     alarm.clear_element_ids();
     alarm.clear_element_exposures();
@@ -410,7 +412,7 @@ class Evaluation {
         alarm.add_element_exposures(encode_exposure(exposure));
       }
     }
-    write_deviations(tracker.deviations, tracker.elements.empty() ? 0 : deviation_limit, alarm);
+    write_deviations(tracker.deviations, alarm);
     alarm.set_data_missing(tracker.observed_count < tracker.elements.size());
     if (tracker.worst) {
       record_worst(*tracker.worst, snapshot_id_, alarm);

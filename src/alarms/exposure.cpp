@@ -3,6 +3,7 @@
 #include <bit>
 #include <map>
 
+#include "alarms/deviation_tracker.h"
 #include "alarms/error_propagation.h"
 #include "alarms/settings.h"
 #include "grid/planning/branch_model.h"
@@ -134,6 +135,7 @@ class ExposureSolver::Implementation {
     std::span<const estimation::ZoneResult> results;
     std::size_t first_sensor = 0;  // index into the readings of `group`
     std::optional<LinearizedFeeder> rows;
+    std::optional<Deviations> voltage_deviations;
     std::map<InputScope, std::shared_ptr<Solution>> solutions;
   };
 
@@ -167,18 +169,29 @@ class ExposureSolver::Implementation {
     }
   }
 
+  std::span<const grid::Reading> load_readings(const Feeder& feeder) {
+    const auto [readings, is_new] = readings_.try_emplace(feeder.group);
+    if (is_new) {
+      readings->second = protocol::assemble_readings(*feeder.group->inputs, feeder.group->plan->zones);
+    }
+    return std::span(readings->second).subspan(feeder.first_sensor);
+  }
+
   const LinearizedFeeder& load_rows(Feeder& feeder) {
     if (!feeder.rows) {
-      const protocol::FeederInputs& inputs = *feeder.group->inputs;
-      const auto [readings, is_new] = readings_.try_emplace(feeder.group);
-      if (is_new) {
-        readings->second = protocol::assemble_readings(inputs, feeder.group->plan->zones);
-      }
       feeder.rows =
-          linearize_feeder(feeder.plan, feeder.results, std::span(readings->second).subspan(feeder.first_sensor),
-                           protocol::decode_tolerances(inputs.tolerances()), earlier_deviations_);
+          linearize_feeder(feeder.plan, feeder.results, load_readings(feeder),
+                           protocol::decode_tolerances(feeder.group->inputs->tolerances()), earlier_deviations_);
     }
     return *feeder.rows;
+  }
+
+  const Deviations& load_voltage_deviations(Feeder& feeder) {
+    if (!feeder.voltage_deviations) {
+      feeder.voltage_deviations =
+          find_voltage_deviations(*feeder.plan, feeder.results, load_readings(feeder), earlier_deviations_);
+    }
+    return *feeder.voltage_deviations;
   }
 
   // Returns `feeder_ids` and the owners of their border buses.
@@ -222,11 +235,17 @@ class ExposureSolver::Implementation {
       solution->load_ratio = std::max(solution->load_ratio, member->load_ratio);
       merge_deviations(member->deviations, solution->deviations);
     }
-    constexpr auto kWeight = &LinearizedFeeder::measured_voltage_weight;
-    // Without a measured voltage here, the level can come from another feeder of the busbar.
-    if (std::ranges::max(rows, {}, kWeight)->*kWeight == 0) {
-      if (const auto* best = std::ranges::max(load_feeders(add_adjacent_feeders(feeder_ids)), {}, kWeight);
-          best->*kWeight > 0) {
+    // Without a measured voltage here, the level can come from another feeder of the busbar, now or after a later loss.
+    const std::set<Id> level_feeder_ids = add_adjacent_feeders(feeder_ids);
+    for (const Id id : level_feeder_ids) {
+      merge_deviations(load_voltage_deviations(feeders_.at(id)), solution->deviations);
+    }
+    const auto rank_level = [](const LinearizedFeeder* member) {
+      return std::pair(member->measured_voltage_weight, member->has_voltage_reading);
+    };
+    if (const auto own_rank = rank_level(std::ranges::max(rows, {}, rank_level)); own_rank.first == 0) {
+      if (const auto* best = std::ranges::max(load_feeders(level_feeder_ids), {}, rank_level);
+          rank_level(best) > own_rank) {
         rows.push_back(best);
       }
     }

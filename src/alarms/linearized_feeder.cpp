@@ -1,11 +1,10 @@
 #include "alarms/linearized_feeder.h"
 
-#include <bit>
 #include <numbers>
 #include <numeric>
 #include <ranges>
 
-#include "alarms/settings.h"
+#include "alarms/deviation_tracker.h"
 #include "common/digest.h"
 #include "estimation/error_model/constants.h"
 #include "estimation/report/rounding.h"
@@ -47,9 +46,6 @@ Eigen::Matrix<double, 2, kOutsideSampleCount> generate_directions(Id id) {
   return directions;
 }
 
-// Equal on all gateways and in all releases. The modulus is the largest prime below kHeldValueHashCount.
-std::uint64_t compute_value_hash(double value) { return std::bit_cast<std::uint64_t>(value) % 509; }
-
 bool is_load_or_generator(const RowSource& source) {
   return source.appliance_kind == grid::ApplianceKind::kLoad ||
          source.appliance_kind == grid::ApplianceKind::kGenerator;
@@ -73,12 +69,12 @@ class FeederLinearizer {
                    std::span<const grid::Reading> readings, const Deviations& earlier_deviations)
       : model_(std::make_shared<estimation::FeederModel>(plan)),
         results_(results),
-        earlier_deviations_(earlier_deviations),
+        deviations_(earlier_deviations),
         readings_(readings.begin(), readings.end()),
         held_value_keys_(readings.size()),
         voltages_(model_->tree.vertices.size()) {
     for (std::size_t zone = 0; zone < results.size(); ++zone) {
-      relabel_held_values(zone);
+      collect_held_value_keys(zone);
       remove_unused_readings(zone);
       collect_line_capacities(zone);
       count_appliances(zone);
@@ -102,6 +98,7 @@ class FeederLinearizer {
       add_variables(zone, problems[zone]);
     }
     compute_load_ratio();
+    feeder_.deviations = std::move(deviations_).release_deviations();
     return std::move(feeder_);
   }
 
@@ -112,12 +109,6 @@ class FeederLinearizer {
     double actual = 0;
     double nominal = 0;
     bool is_measured = false;
-  };
-
-  // What a row lacks of its earlier deviation.
-  struct LostDeviation {
-    Complex error;
-    Complex impedance;  // of a line, which gives a change of its current a further error
   };
 
   // The ratio of a placeholder says nothing about the other appliances, so its power becomes a deviation instead.
@@ -132,21 +123,9 @@ class FeederLinearizer {
       if (power.actual <= ratio_limit * power.nominal) {
         feeder_.load_ratio = std::fmax(feeder_.load_ratio, power.actual / power.nominal);
       } else if (power.is_measured) {
-        merge_deviation(power.key, power.actual, feeder_.deviations);
+        deviations_.record_placeholder(power.key, power.actual);
       }
     }
-  }
-
-  // Returns 0 if there is none.
-  [[nodiscard]] Complex get_earlier_deviation(std::uint64_t key) const {
-    const auto earlier = earlier_deviations_.find(key);
-    return earlier == earlier_deviations_.end() ? 0 : earlier->second;
-  }
-
-  // Returns the earlier deviation of `key` times `scale`, minus `value`, or 0 if there is none.
-  [[nodiscard]] Complex compute_lost_deviation(std::uint64_t key, Complex value, Complex scale = 1) const {
-    const Complex earlier = get_earlier_deviation(key);
-    return earlier == Complex() ? 0 : (earlier * scale) - value;
   }
 
   // Returns the power that the shunt consumes in the estimate beyond that of its status in the plan.
@@ -166,49 +145,16 @@ class FeederLinearizer {
     return power;
   }
 
-  // These three record the row's deviation in this estimate, and return what it has lost of the earlier one.
-  LostDeviation track_shunt_deviation(const RowSource& source, Complex residual) {
-    if (std::abs(residual) > estimation::kShuntPowerSpread * std::abs(source.specified_power)) {
-      merge_deviation(get_appliance_key(source), residual, feeder_.deviations);
-    }
-    return {compute_lost_deviation(get_appliance_key(source), residual)};
-  }
-
-  LostDeviation track_held_deviation(std::uint64_t key, const Row& row, estimation::Vector2 residual) {
-    const Complex value(row.is_delivered(0) ? residual[0] : 0, row.is_delivered(1) ? residual[1] : 0);
-    if (std::abs(value) > (row.kind == RowKind::kVoltage ? kDefaultVoltageDeadband
-                                                         : kDefaultLoadingDeadband * compute_apparent_power(row))) {
-      merge_deviation(key, value, feeder_.deviations);
-    }
-    return {compute_lost_deviation(key, value)};
-  }
-
-  LostDeviation track_drop_deviation(std::size_t zone, const estimation::Problem& problem, const RowSource& source,
-                                     const Row& row, Complex residual) {
+  [[nodiscard]] BranchDrop describe_drop(std::size_t zone, const estimation::Problem& problem, const RowSource& source,
+                                         const Row& row, Complex residual) const {
     const std::span terms = problem.get_terms(row);
-    const std::uint64_t key = model_->circuits[zone].variables[terms.back().variable].get_key();
-    const double impedance = estimation::compute_magnitude(terms.back().coefficient);
-    // A current around a loop matters in proportion to the capacity of its weakest branch.
-    const double capacity =
-        row.is_transformer() ? row.capacity : smallest_line_capacities_.at(get_rated_voltage(zone, source));
-    const double size = estimation::compute_magnitude(residual);
-    const double rounding_error = 2 * estimation::get_voltage_step(results_[zone].buses[source.bus].u_sigma_pu);
-    const bool is_relevant =
-        size - rounding_error > std::min(kDefaultVoltageDeadband, kDefaultLoadingDeadband * capacity * impedance);
-    if (row.is_transformer()) {
-      if (is_relevant) {
-        merge_deviation(key, residual, feeder_.deviations);
-      }
-      return {compute_lost_deviation(key, residual)};
-    }
-    // The error of an impedance's drop is proportional to the flow. That of a ratio is constant.
-    const Complex flow = std::conj(problem.values[terms.front().variable]) * problem.values[terms.back().variable];
-    const Complex loading = flow / double{row.capacity};
-    if (is_relevant && flow != Complex()) {
-      // Near a flow of 0, the residual says nothing about the impedance. So its error is at most 100%.
-      merge_deviation(key, residual / loading * std::min(1.0, impedance * std::abs(flow) / size), feeder_.deviations);
-    }
-    return {compute_lost_deviation(key, residual, loading), get_earlier_deviation(key) / double{row.capacity}};
+    return {.key = model_->circuits[zone].variables[terms.back().variable].get_key(),
+            .residual = residual,
+            .rounding_error = 2 * estimation::get_voltage_step(results_[zone].buses[source.bus].u_sigma_pu),
+            .impedance = estimation::compute_magnitude(terms.back().coefficient),
+            .flow = std::conj(problem.values[terms.front().variable]) * problem.values[terms.back().variable],
+            .loop_capacity =
+                row.is_transformer() ? row.capacity : smallest_line_capacities_.at(get_rated_voltage(zone, source))};
   }
 
   [[nodiscard]] double get_rated_voltage(std::size_t zone, const RowSource& source) const {
@@ -236,23 +182,13 @@ class FeederLinearizer {
   }
 
   // A held value is a measurement. It can hide a violation only if other readings have contradicted it then.
-  void relabel_held_values(std::size_t zone) {
+  void collect_held_value_keys(std::size_t zone) {
     for (std::size_t index = model_->first_sensors[zone];
          const grid::PlanSensor& sensor : model_->plan->zones[zone].sensors) {
-      grid::Reading& reading = readings_[index];
+      const grid::Reading& reading = readings_[index];
       std::uint64_t& key = held_value_keys_[index++];
-      if (reading.origin == grid::Origin::kPseudo || (!reading.is_usable(0) && !reading.is_usable(1))) {
-        continue;
-      }
-      if (std::exchange(reading.origin, grid::Origin::kMeasured) == grid::Origin::kHeld) {
-        key = get_held_value_key(sensor.id, compute_value_hash(reading.value[reading.is_usable(0) ? 0 : 1]));
-      }
-      const std::uint64_t first_key = get_held_value_key(sensor.id, 0);
-      for (auto earlier = earlier_deviations_.lower_bound(first_key);
-           earlier != earlier_deviations_.end() && earlier->first < first_key + kHeldValueHashCount - 1; ++earlier) {
-        if (earlier->first != key) {
-          merge_deviation(earlier->first, 0, feeder_.deviations);
-        }
+      if (is_measured_or_held(reading)) {
+        key = deviations_.track_sensor_value(sensor.id, reading);
       }
     }
   }
@@ -262,42 +198,16 @@ class FeederLinearizer {
     return source.sensor == kNoIndex ? 0 : held_value_keys_[model_->first_sensors[zone] + source.sensor];
   }
 
-  [[nodiscard]] bool is_transformer_voltage(std::size_t zone, const RowSource& source) const {
-    return source.kind == RowKind::kVoltage &&
-           std::ranges::any_of(model_->plan->zones[zone].branches, [&](const grid::PlanBranch& branch) {
-             return (branch.ends[0].bus == source.bus || branch.ends[1].bus == source.bus) &&
-                    estimation::is_transformer(branch);
-           });
-  }
-
-  // No value has this hash, so the deviation applies to all fresh readings of the sensor.
-  [[nodiscard]] std::uint64_t get_fresh_voltage_key(std::size_t zone, const RowSource& source) const {
-    return get_held_value_key(model_->plan->zones[zone].sensors[source.sensor].id, kHeldValueHashCount - 1);
-  }
-
-  // The estimator can blame a right voltage reading for a wrong tap. The deviation ends if a violation confirms it.
-  LostDeviation track_fresh_voltage(std::uint64_t key, const Row& row, double residual) {
-    if (std::abs(residual) >
-        std::max(kDefaultVoltageDeadband, estimation::kVisibleSigmaCount * std::sqrt(row.variance[0]))) {
-      merge_deviation(key, residual, feeder_.deviations);
-    } else if (earlier_deviations_.contains(key)) {
-      merge_deviation(key, 0, feeder_.deviations);
-    }
-    return {compute_lost_deviation(key, residual)};
-  }
-
   void record_rejected_values(std::size_t zone) {
     for (const estimation::RejectedValue& rejected : results_[zone].rejected_values) {
       const std::vector<RowSource>& rows = model_->circuits[zone].rows;
       const auto source = std::ranges::find(rows, rejected.sensor, &RowSource::sensor);
-      if (source == rows.end() || !rejected.expected) {
+      if (source == rows.end() || source->kind == RowKind::kVoltage || !rejected.expected) {
         continue;
       }
       const double residual = source->sign * (rejected.measured - *rejected.expected);
       if (const std::uint64_t key = find_held_value_key(zone, *source); key != 0) {
-        feeder_.deviations[key] += rejected.component == 0 ? Complex(residual) : Complex(0, residual);
-      } else if (is_transformer_voltage(zone, *source) && rejected.component == 0) {
-        merge_deviation(get_fresh_voltage_key(zone, *source), residual, feeder_.deviations);
+        deviations_.record_rejected_component(key, rejected.component == 0 ? Complex(residual) : Complex(0, residual));
       }
     }
   }
@@ -354,8 +264,7 @@ class FeederLinearizer {
     if (source.sensor == kNoIndex) {
       return false;
     }
-    const grid::Reading& reading = model_->select_readings(readings_, zone)[source.sensor];
-    return reading.origin == grid::Origin::kMeasured && (reading.is_usable(0) || reading.is_usable(1));
+    return is_measured_or_held(model_->select_readings(readings_, zone)[source.sensor]);
   }
 
   [[nodiscard]] bool has_voltages(std::size_t zone, std::size_t branch) const {
@@ -437,7 +346,7 @@ class FeederLinearizer {
       if (!is_measured(zone, source)) {
         errors.col(kUnknownFlowColumn) =
             convert_complex(kUsualPowerDirection) *
-            std::abs(compute_lost_deviation(get_appliance_key(source), compute_apparent_power(row)));
+            std::abs(deviations_.compute_lost_deviation(get_appliance_key(source), compute_apparent_power(row)));
       }
     } else {
       errors.col(kUnknownFlowColumn) = power;
@@ -465,16 +374,19 @@ class FeederLinearizer {
   LostDeviation track_deviation(std::size_t zone, const estimation::Problem& problem, const RowSource& source,
                                 const Row& row, estimation::Vector2 residual) {
     if (source.appliance_kind == grid::ApplianceKind::kShunt) {
-      return track_shunt_deviation(source, estimation::to_complex(residual));
+      return deviations_.track_shunt(get_appliance_key(source), source.specified_power,
+                                     estimation::to_complex(residual));
     }
     if (row.kind == RowKind::kDrop && has_voltages(zone, source.branch)) {
-      return track_drop_deviation(zone, problem, source, row, estimation::to_complex(residual));
+      return deviations_.track_drop(row, describe_drop(zone, problem, source, row, estimation::to_complex(residual)));
+    }
+    if (row.kind == RowKind::kVoltage && is_measured(zone, source)) {
+      return deviations_.compute_lost_voltage(model_->plan->zones[zone].sensors[source.sensor].id,
+                                              model_->select_readings(readings_, zone)[source.sensor],
+                                              results_[zone].buses[source.bus]);
     }
     const std::uint64_t key = find_held_value_key(zone, source);
-    if (key == 0 && is_transformer_voltage(zone, source) && is_measured(zone, source)) {
-      return track_fresh_voltage(get_fresh_voltage_key(zone, source), row, residual[0]);
-    }
-    return key == 0 ? LostDeviation() : track_held_deviation(key, row, residual);
+    return key == 0 ? LostDeviation() : deviations_.track_held_power(key, row, residual);
   }
 
   // No result lists a reading, branch or shunt in doubt. Its residual beyond 4 sigma shows the weight that it has lost.
@@ -534,9 +446,7 @@ class FeederLinearizer {
       result.get_or_create_errors().col(kSubstituteColumn) = convert_complex(estimation::to_complex(residual));
     } else if (row.kind == RowKind::kVoltage) {
       feeder_.has_voltage_reading = true;
-      // The alarms of other feeders lack the deviation of a held voltage, so it must not give them their level.
-      const bool is_trusted = find_held_value_key(zone, source) == 0 && lost.error == Complex();
-      feeder_.measured_voltage_weight += is_trusted ? result.weight(0, 0) : 0;
+      feeder_.measured_voltage_weight += lost.error == Complex() ? result.weight(0, 0) : 0;
     }
     if (is_load_or_generator(source)) {
       // A capacity is no usual power, so its ratio to an estimate would only inflate the exposures.
@@ -548,9 +458,9 @@ class FeederLinearizer {
 
   std::shared_ptr<const estimation::FeederModel> model_;
   std::span<const estimation::ZoneResult> results_;
-  const Deviations& earlier_deviations_;
+  DeviationTracker deviations_;
   std::vector<AppliancePower> appliance_powers_;
-  std::vector<grid::Reading> readings_;
+  std::vector<grid::Reading> readings_;               // without the rejected ones
   std::vector<std::uint64_t> held_value_keys_;        // by reading; 0 unless it is held and accepted
   std::map<double, float> smallest_line_capacities_;  // by rated voltage
   std::vector<Complex> voltages_;                     // by vertex of the feeder's tree

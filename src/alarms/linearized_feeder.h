@@ -73,15 +73,15 @@ struct LinearizedFeeder {
   // Of the zones that are not stale. Each zone has its own copy of a shared variable or drop.
   std::vector<LinearizedVariable> variables;
   std::vector<LinearizedRow> rows;
-  double measured_voltage_weight = 0;
-  bool has_voltage_reading = false;  // also a held or an earlier contradicted one
+  double measured_voltage_weight = 0;  // of the readings that no violation has contradicted
+  bool has_voltage_reading = false;    // also a contradicted one
   // See Exposure::load_ratio.
   double load_ratio = 0;
   // See NominalPowers. These include stale zones.
   double nominal_power = 0;
   double nominal_square_root_total = 0;
   std::uint32_t appliance_count = 0;
-  Deviations deviations;  // of this estimate
+  Deviations deviations;  // of this estimate, without those of find_voltage_deviations
 };
 
 // `results` has one entry per zone of `plan`, and `readings` one per sensor.

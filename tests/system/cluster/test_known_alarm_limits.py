@@ -56,14 +56,7 @@ def start_alarmed_cluster(start_cluster, tmp_path):
     return start_and_raise_alarm
 
 
-@pytest.mark.parametrize(
-    "variant",
-    [
-        "fresh",
-        mark_known_failure("held", "the deviation of a fresh voltage does not apply to its held value"),
-        mark_known_failure("remote", "only a voltage at a transformer's bus gets a deviation"),
-    ],
-)
+@pytest.mark.parametrize("variant", ["fresh", "held", "remote"])
 def test_voltmeter_above_a_wrong_tap_does_not_clear_an_undervoltage(start_alarmed_cluster, variant):
     grid = Substation()
     nodes = grid.add_feeder(0.5)
@@ -81,9 +74,7 @@ def test_voltmeter_above_a_wrong_tap_does_not_clear_an_undervoltage(start_alarme
         raise LookupError(f"the loss of the sensors {lost_ids} has cleared the alarm")
 
 
-@pytest.mark.parametrize(
-    "is_held", [False, mark_known_failure(True, "the violation stores the exposure of an unmeasured voltage level")]
-)
+@pytest.mark.parametrize("is_held", [False, True])
 def test_pseudo_voltage_in_another_feeder_does_not_clear_an_undervoltage(start_alarmed_cluster, is_held):
     grid = Substation()
     grid.add_feeder(0.8)
@@ -94,6 +85,21 @@ def test_pseudo_voltage_in_another_feeder_does_not_clear_an_undervoltage(start_a
     readings["sym_voltage_sensor"] = grid.simulate_readings(grid.source, u_ref=1.02)["sym_voltage_sensor"]
     if not has_active_alarm(cluster, readings, pseudo=[sensor_id]):
         raise LookupError(f"the pseudo value of sensor {sensor_id} has cleared the alarm")
+
+
+def test_held_meters_that_pseudo_flows_outweigh_do_not_clear_an_overload(start_alarmed_cluster):
+    grid = Substation()
+    grid.add_feeder(0.1)
+    grid.add_voltage_sensor(grid.busbar, 2e-3)
+    meter_ids = [sensor["id"] for sensor in grid.dataset["sym_power_sensor"]]
+    cable = grid.dataset["line"][2]
+    cable["i_n"] = 75
+    sensor_id = grid.add_power_sensor(cable["id"], 3e5)
+    readings = grid.simulate_readings(grid.source)
+    next(row for row in readings["sym_power_sensor"] if row["id"] == sensor_id).update(p_measured=1.2e6, q_measured=4e5)
+    cluster = start_alarmed_cluster(grid.dataset, readings, pseudo=[sensor_id])
+
+    assert has_active_alarm(cluster, readings, pseudo=[sensor_id], held=meter_ids)
 
 
 @pytest.mark.parametrize(

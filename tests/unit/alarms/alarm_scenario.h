@@ -137,6 +137,10 @@ class AlarmScenario {
   std::map<Id, double> sigmas;
   // A load's pseudo value, as a fraction of its nominal power. By default it is the true value.
   std::map<Id, double> pseudo_levels;
+  // The pseudo values of flow sensors, as a fraction of the true value. By default they have none.
+  std::map<Id, double> pseudo_flow_factors;
+  // The errors of faulty voltmeters in pu, by sensor ID.
+  std::map<Id, double> voltage_offsets;
   std::vector<Id> stale_feeder_ids;
   // The true secondary voltage of each transformer over that of the model, as from a wrong tap.
   double ratio_factor = 1;
@@ -197,7 +201,7 @@ class AlarmScenario {
 
   double draw_noise(double sigma) { return std::normal_distribution<double>(0, sigma)(generator_); }
 
-  // A pseudo voltage is 1 pu, and a flow has no pseudo value.
+  // A pseudo voltage is 1 pu.
   void update_reading(const grid::Sensor& sensor, Complex value, grid::Reading& reading) {
     const std::optional<grid::Origin> origin = origins_.at(sensor.id);
     const bool is_voltage = sensor.measured_terminal_type == grid::TerminalType::kNode;
@@ -208,6 +212,8 @@ class AlarmScenario {
     }
     if (origin == grid::Origin::kMeasured) {
       value += Complex{draw_noise(sigma), draw_noise(sigma)};
+    } else if (origin && pseudo_flow_factors.contains(sensor.id)) {
+      value *= pseudo_flow_factors.at(sensor.id);
     } else if (!origin || sensor.measured_terminal_type == grid::TerminalType::kBranchFrom) {
       reading = {};
       return;
@@ -250,7 +256,7 @@ class AlarmScenario {
     for (auto reading = readings_.begin(); const grid::Sensor& sensor : actual.sensors) {
       const Index object = index.get_element(sensor.measured_object).index;
       if (sensor.measured_terminal_type == grid::TerminalType::kNode) {
-        update_reading(sensor, std::abs(voltages[object]), *reading++);
+        update_reading(sensor, std::abs(voltages[object]) + voltage_offsets[sensor.id], *reading++);
       } else if (sensor.measured_terminal_type == grid::TerminalType::kLoad) {
         update_reading(sensor, point.load_powers[object] / kBasePower, *reading++);
       } else {

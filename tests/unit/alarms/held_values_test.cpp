@@ -1,6 +1,7 @@
 // Alarms in a feeder whose sensors report in turn, and are held in between. A power flow is the truth.
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "alarm_scenario.h"
@@ -96,6 +97,59 @@ TEST(HeldValueTest, ValuesFromBeforeTheViolationDoNotClear) {
     EXPECT_FALSE(scenario.evaluate_slow_snapshots(kReportInterval + 1));
   }
   EXPECT_GT(hidden_count, kSeedCount / 3);
+}
+
+// The meters show a violation against pseudo flows and a pseudo voltage. Returns whether it has raised an alarm.
+bool raise_alarm_against_pseudo_values(unsigned seed, SlowSensorScenario& scenario) {
+  const auto draw_number = [&](double low, double high) {
+    return std::uniform_real_distribution(low, high)(scenario.choices);
+  };
+  const double factor = draw_number(0.1, 0.6);
+  for (const int line_index : {0, 2, 8, 15}) {
+    const Id id = line_index == 0 ? scenario.own.head_sensor_id
+                                  : scenario.add_flow_sensor(scenario.own.line_ids[line_index], 0.02);
+    scenario.sigmas[id] = std::pow(10, draw_number(-2, -0.3));
+    scenario.pseudo_flow_factors[id] = factor;
+    scenario.set_origins({id}, draw_number(0, 1) < 0.6 ? std::optional(grid::Origin::kPseudo) : std::nullopt);
+  }
+  scenario.set_origins({scenario.own.end_voltmeter_id}, grid::Origin::kPseudo);
+  const double meter_factor = draw_number(1, 8);
+  const double unmetered_share = draw_number(-0.3, 0.3);
+  for (const Id id : scenario.own.meter_ids) {
+    scenario.sigmas[id] *= meter_factor;
+    if (draw_number(0, 1) < unmetered_share) {
+      std::erase(scenario.slow_sensor_ids, id);
+      scenario.set_origins({id}, seed % 4 < 2 ? std::optional(grid::Origin::kPseudo) : std::nullopt);
+    }
+  }
+  scenario.set_levels(scenario.own.load_ids, draw_number(0.95, 1.3));
+  return scenario.evaluate_snapshot(scenario.kind);
+}
+
+TEST(HeldValueTest, HoldingTheMetersThatContradictPseudoValuesDoesNotClear) {
+  unsigned hidden_count = 0;
+  for (unsigned seed = 0; seed < 5 * kSeedCount; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    SlowSensorScenario scenario(seed);
+    if (raise_alarm_against_pseudo_values(seed, scenario)) {
+      scenario.set_origins(scenario.slow_sensor_ids, grid::Origin::kHeld);
+      EXPECT_TRUE(scenario.evaluate_snapshot(scenario.kind));
+      hidden_count += AlarmScenario::has_active_alarm(scenario.state_without_exposures, scenario.kind) ? 0 : 1;
+    }
+  }
+  EXPECT_GT(hidden_count, kSeedCount / 2);
+}
+
+// Expected failure: the violation stores a larger shift than the later estimate has
+// (journal/bug-held-meters-clear-overload.md).
+TEST(HeldValueTest, ShiftThatTheViolationHadTooDoesNotHideIt) {
+  constexpr unsigned kSeed = 4528;
+  SlowSensorScenario scenario(kSeed);
+  ASSERT_TRUE(raise_alarm_against_pseudo_values(kSeed, scenario));
+  scenario.set_origins(scenario.slow_sensor_ids, grid::Origin::kHeld);
+  const bool is_active = scenario.evaluate_snapshot(scenario.kind);
+  ASSERT_GT(scenario.true_excesses[OVERLOAD], 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_active), "is_active");
 }
 
 }  // namespace

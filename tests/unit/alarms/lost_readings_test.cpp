@@ -24,6 +24,13 @@ class LostReadingTest : public testing::Test, public AlarmScenario {
     ++model_version;
   }
 
+  void remove_other_alarms() {
+    auto& alarms = *state.mutable_open_alarms();
+    alarms.erase(std::remove_if(alarms.begin(), alarms.end(),
+                                [this](const Alarm& alarm) { return alarm.feeder_id() != own.line_ids[0]; }),
+                 alarms.end());
+  }
+
   // Leaves the own feeder with pseudo values of a tenth of its load.
   void lose_feeder_readings() {
     std::ranges::for_each(own.meter_ids, [this](Id id) { pseudo_levels[id] = 0.1; });
@@ -323,10 +330,38 @@ TEST_F(LostReadingTest, OldHeldVoltageOfAnotherFeederDoesNotClear) {
   ASSERT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
   set_origins({busbar_voltmeter_id, own.end_voltmeter_id}, std::nullopt);
   // The other feeder's alarm would share its deviations.
-  for (Alarm& alarm : *state.mutable_open_alarms()) {
-    alarm.clear_deviation_keys();
-  }
+  remove_other_alarms();
   EXPECT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+}
+
+TEST_F(LostReadingTest, ContradictedVoltmeterOfAnotherFeederDoesNotClear) {
+  const Id voltmeter_id = add_voltmeter(own.node_ids[20]);
+  network.sources[0].u_ref = 0.93;
+  voltage_offsets[other.end_voltmeter_id] = 0.07;
+  ASSERT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+  set_origins({busbar_voltmeter_id, own.end_voltmeter_id, voltmeter_id}, std::nullopt);
+  remove_other_alarms();
+  EXPECT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+}
+
+TEST_F(LostReadingTest, HeldVoltageOfAnotherFeederIsAMeasuredLevel) {
+  set_origins({busbar_voltmeter_id, own.end_voltmeter_id}, std::nullopt);
+  network.sources[0].u_ref = 0.9;
+  ASSERT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+  state.Clear();
+  set_origins({other.end_voltmeter_id}, kHeld);
+  ASSERT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+  remove_other_alarms();
+  set_origins({other.end_voltmeter_id}, kPseudo);
+  EXPECT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+  // Only the held copy of the next report is evaluated.
+  const AlarmState active_state = state;
+  network.sources[0].u_ref = 0.99;
+  set_origins({other.end_voltmeter_id}, kMeasured);
+  evaluate_snapshot();
+  state = active_state;
+  set_origins({other.end_voltmeter_id}, kHeld);
+  EXPECT_FALSE(evaluate_snapshot(UNDERVOLTAGE));
 }
 
 // Expected failure: a newly undetermined loading counts as missing (journal/bug-small-meter-holds-overload.md).
@@ -359,6 +394,31 @@ TEST_F(LostReadingTest, VoltmeterThatTheViolationContradictedDoesNotClear) {
   ratio_factor = 1;
   set_origins({busbar_voltmeter_id}, kMeasured);
   EXPECT_FALSE(evaluate_snapshot(UNDERVOLTAGE));
+}
+
+TEST_F(LostReadingTest, HeldValueOfAContradictedVoltmeterDoesNotClear) {
+  add_transmission_lines(0);
+  const Id voltmeter_id = add_voltmeter(network.sources[0].node);
+  ratio_factor = 0.92;
+  ASSERT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+  set_origins({busbar_voltmeter_id, own.end_voltmeter_id, other.end_voltmeter_id}, std::nullopt);
+  for (const grid::Origin origin : {kHeld, kMeasured, kHeld}) {
+    set_origins({voltmeter_id}, origin);
+    EXPECT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+  }
+}
+
+TEST_F(LostReadingTest, ViolationWithoutTheContradictingVoltmetersConfirmsNoVoltmeter) {
+  add_transmission_lines(0);
+  add_voltmeter(network.sources[0].node);
+  ratio_factor = 0.92;
+  ASSERT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+  set_origins({busbar_voltmeter_id, own.end_voltmeter_id, other.end_voltmeter_id}, std::nullopt);
+  // During this sag, the 110 kV voltmeter alone shows a violation.
+  network.sources[0].u_ref = 0.85;
+  ASSERT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+  network.sources[0].u_ref = 1;
+  EXPECT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
 }
 
 TEST_F(LostReadingTest, LineChargingDoesNotShowTheVoltageLevel) {
