@@ -1,10 +1,10 @@
-# A fetched value was not updated from the other gateway (partly open)
+# A fetched value was not updated from the other gateway
 
 - **Found by** a tester, connectors12-2.
 - **Symptoms.** A disconnected gateway kept a withdrawn value. An `on_change` value whose key was no longer retained expired after one reset of each gateway.
 - **Causes.** A copy needed a later time than the fetched value. A fetched value's copy did not say until when its gateway had had no gap.
 - **Fixes.** A live message wins at an equal time. A fetched value's copy has its source's progress while it can be confirmed, and a gateway with the same record
   continues the confirmations if that reaches its own connection. The value does not become current by that, because it may have an unretained successor.
-- **Open, not attempted.** A live value that is fetched again after a common outage keeps the time until which it was known before, which orders the copies.
-  Its confirmations need a second time in the message. `KnownHoldLimitTest.RefetchedLiveValueIsKnownUntilTheSourcesProgress` is the expected failure.
+  That progress has its own field, `confirmable_until_ms`, so it also covers a live value that was fetched again after a common outage.
+  `HoldScenarioTest.HeartbeatsConfirmALiveValueThatWasFetchedAgain` fails without it, and replaces an expected failure that read the field `known_until_ms`.
 - **Tests.** `CollectorTest.CopiedWithdrawalReplacesAFetchedValueWithItsTime` and `HoldReplicatorTest.HeartbeatsConfirmAFetchedValueUntilBothGatewaysHaveAnOutageAtOnce`. Each fails without its fix.

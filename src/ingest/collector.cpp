@@ -9,8 +9,6 @@ namespace gridse::ingest {
 namespace {
 
 constexpr int kSettlingPeriodCount = 3;
-// After an outage, this is enough for another gateway's report to arrive several times.
-constexpr std::int64_t kPeerQueryDurationMs = 10'000;
 
 std::string format_point_error(const Point& point, std::string_view error) {
   return fmt::format("row {}, {:?}: {}", point.row_number, format_point_address(*point.address), error);
@@ -105,13 +103,28 @@ void Collector::handle_progress(Index source, std::int64_t time_ms) {
   if (statuses_[source].is_connected()) substitutes_.record_progress(source, time_ms);
 }
 
-void Collector::merge_hold_state(Index point, const HoldState& state, std::int64_t time_ms) {
+void Collector::merge_hold_state(Index point, const HoldCopy& state, std::int64_t time_ms) {
   if (!substitutes_.merge_state(point, state)) return;
   if (state.records.empty() || !state.records.back().value) {
     monitor_.record_invalid_value(point);
   } else {
     monitor_.record_measurement(point, state.records.back().confirmation_time_ms, time_ms);
   }
+}
+
+std::vector<std::string> Collector::list_power_keys(Index point) const {
+  std::vector<std::string> keys;
+  if (model_.map.points[point].get_encoding().good_values.numbers.empty()) return keys;
+  const std::string& topic = model_.map.points[point].address->group;
+  const auto& addresses = power_addresses_[*model_.point_sources[point]];
+  for (auto entry = addresses.lower_bound({topic, ""}); entry != addresses.end() && entry->first == topic; ++entry) {
+    keys.push_back(entry->second);
+  }
+  return keys;
+}
+
+void Collector::merge_power_key(Index point, const std::string& key) {
+  power_addresses_[*model_.point_sources[point]].emplace(model_.map.points[point].address->group, key);
 }
 
 void Collector::handle_changes(const std::vector<LoggedChange>& changes, std::int64_t time_ms) {
@@ -448,6 +461,11 @@ std::vector<Collector::Match> Collector::match_samples(Arrival& arrival) {
       if (handlers_.on_unmapped_sample) handlers_.on_unmapped_sample(source, message.group, sample);
       continue;
     }
+    // A heartbeat word is no value of a plain measurement.
+    if (!sample.value && mqtt::is_heartbeat(sample) && sample.key.empty() &&
+        model_.map.points[entry->second].is_measurement()) {
+      continue;
+    }
     matches.push_back({entry->second, &sample});
     // A message's points are scattered over the map, and each would otherwise stall on its own cache miss.
     __builtin_prefetch(&model_.map.points[entry->second].kind);
@@ -543,9 +561,7 @@ void Collector::add_measurement(const Arrival& arrival, const Match& match) {
   SourceStatus& status = statuses_[source];
   if (point.hold) {
     Substitutes::Delivery delivery{arrival.get_time_range(std::nullopt), arrival.message.is_retained};
-    if (arrival.message_time_ms && point.get_encoding().time_key.empty()) {
-      delivery.message_time_ms = std::min(*arrival.message_time_ms, arrival.time_ms);
-    }
+    if (point.get_encoding().time_key.empty()) delivery.message_time_ms = arrival.message_time_ms;
     const HoldRecord record{match.get_number(), time.latest_ms, time.earliest_ms, match.time_ms.has_value()};
     if (!substitutes_.record_value(match.point, record, delivery)) return;
   }

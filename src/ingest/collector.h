@@ -94,7 +94,11 @@ class Collector {
   // Call it after rebind_points. Passes on the newest reports that the previous tap ranges excluded.
   void report_refused_taps();
   // `state` is another gateway's.
-  void merge_hold_state(Index point, const HoldState& state, std::int64_t time_ms);
+  void merge_hold_state(Index point, const HoldCopy& state, std::int64_t time_ms);
+  // The unmapped keys `q` of the point's topic that have had a fraction. Empty unless its row lists numeric qualities.
+  [[nodiscard]] std::vector<std::string> list_power_keys(Index point) const;
+  // `key` is from another gateway's list_power_keys.
+  void merge_power_key(Index point, const std::string& key);
   std::int64_t release_due_frames(std::int64_t time_ms);
   // Replaces the set of points whose newest report the topology log does not reflect.
   void set_unapplied_points(const std::set<Index>& points);

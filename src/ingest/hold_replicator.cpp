@@ -29,8 +29,7 @@ std::string compute_row_digest(const Point& point) {
       .substr(0, kRowDigestSize);
 }
 
-HeldPoint encode_state(const HoldState& state) {
-  HeldPoint point;
+void encode_state(const HoldCopy& state, HeldPoint& point) {
   for (const HoldRecord& record : state.records) {
     HeldPoint::Record& entry = *point.add_records();
     if (record.value) entry.set_value(*record.value);
@@ -39,26 +38,32 @@ HeldPoint encode_state(const HoldState& state) {
     entry.set_has_device_time(record.has_device_time);
     entry.set_is_replaced(record.is_replaced);
     entry.set_end_time_ms(record.end_time_ms);
+    entry.set_sample_time_ms(record.sample_time_ms);
+    entry.set_message_time_ms(record.message_time_ms);
   }
   point.set_arrival_time_ms(state.arrival_time_ms);
   point.set_known_until_ms(state.known_until_ms);
   point.set_is_retained(state.is_retained);
-  point.set_switching_start_ms(state.last_switching.earliest_ms);
-  point.set_switching_end_ms(state.last_switching.latest_ms);
-  point.set_earlier_switching_time_ms(state.earlier_switching_time_ms);
   if (state.undated_value) point.set_undated_value(*state.undated_value);
-  return point;
+  const PointFacts& facts = state.facts;
+  point.set_switching_start_ms(facts.last_switching.earliest_ms);
+  point.set_switching_end_ms(facts.last_switching.latest_ms);
+  point.set_earlier_switching_time_ms(facts.earlier_switching_time_ms);
+  point.mutable_withdrawal_times_ms()->Assign(facts.withdrawal_times_ms.begin(), facts.withdrawal_times_ms.end());
+  point.set_confirmable_until_ms(state.confirmable_until_ms);
 }
 
-HoldState decode_state(const HeldPoint& point) {
-  HoldState state{{}, point.arrival_time_ms(), point.known_until_ms(), point.is_retained()};
-  state.last_switching = {point.switching_start_ms(), point.switching_end_ms()};
-  state.earlier_switching_time_ms = point.earlier_switching_time_ms();
+HoldCopy decode_state(const HeldPoint& point) {
+  HoldCopy state{{{}, point.arrival_time_ms(), point.known_until_ms(), point.is_retained()}};
+  state.facts = {{point.switching_start_ms(), point.switching_end_ms()},
+                 point.earlier_switching_time_ms(),
+                 {point.withdrawal_times_ms().begin(), point.withdrawal_times_ms().end()}};
+  state.confirmable_until_ms = point.confirmable_until_ms();
   if (point.has_undated_value()) state.undated_value = point.undated_value();
   for (const HeldPoint::Record& entry : point.records()) {
     state.records.push_back({entry.has_value() ? std::optional(entry.value()) : std::nullopt, entry.time_ms(),
                              entry.confirmation_time_ms(), entry.has_device_time(), entry.is_replaced(),
-                             entry.end_time_ms()});
+                             entry.end_time_ms(), entry.sample_time_ms(), entry.message_time_ms()});
   }
   return state;
 }
@@ -68,21 +73,21 @@ HoldState decode_state(const HeldPoint& point) {
 HoldReplicator::HoldReplicator(const TelemetryModel& model, Collector& collector, const std::vector<std::string>& peers,
                                MessageSender send_message, int page_size)
     : model_(model), collector_(collector), send_message_(std::move(send_message)), page_size_(page_size) {
+  std::map<Index, bool> has_holds_by_source;
   for (Index point = 0; point < model.map.points.size(); ++point) {
     const std::optional<Index> source = model.point_sources[point];
     if (!source || !model.map.points[point].is_measurement()) continue;
     const SourceConfig& config = model.config.sources[*source];
-    const bool has_hold = model.map.points[point].hold.has_value();
-    if (!has_hold && !std::holds_alternative<mqtt::ClientOptions>(config.options)) continue;
-    const std::string name = has_hold ? config.name : config.name + "/intervals";
-    auto& points = points_by_source_[name];
-    if (points.empty()) {
-      for (const std::string& peer : peers) {
-        transfers_.push_back({peer, *source, has_hold});
-        transfers_.back().request.set_source(name);
-      }
-    }
+    if (!std::holds_alternative<mqtt::ClientOptions>(config.options)) continue;
+    has_holds_by_source[*source] |= model.map.points[point].hold.has_value();
+    auto& points = points_by_source_[config.name];
     points_by_digest_[points.emplace_back(point, compute_row_digest(model.map.points[point])).second] = point;
+  }
+  for (const auto& [source, has_holds] : has_holds_by_source) {
+    for (const std::string& peer : peers) {
+      transfers_.push_back({peer, source, has_holds});
+      transfers_.back().request.set_source(model.config.sources[source].name);
+    }
   }
 }
 
@@ -157,24 +162,28 @@ HeldValuesMessage HoldReplicator::make_reply(const HeldValuesMessage& message) c
 }
 
 std::optional<HeldPoint> HoldReplicator::encode_point(Index point, std::int64_t since_ms) const {
-  if (model_.map.points[point].hold) {
-    const std::optional<HoldState> state = collector_.get_substitutes().find_state(point, since_ms);
-    return state ? std::optional(encode_state(*state)) : std::nullopt;
-  }
-  const std::optional<ArrivalInterval> interval = collector_.get_assembler().find_slow_interval(point, since_ms);
-  if (!interval) return std::nullopt;
+  const bool has_hold = model_.map.points[point].hold.has_value();
+  const auto state = has_hold ? collector_.get_substitutes().find_state(point, since_ms) : std::nullopt;
+  const auto interval = has_hold ? std::nullopt : collector_.get_assembler().find_slow_interval(point, since_ms);
+  const auto power_keys = since_ms == 0 ? collector_.list_power_keys(point) : std::vector<std::string>();
+  if (!state && !interval && power_keys.empty()) return std::nullopt;
   HeldPoint copy;
-  copy.add_records()->set_time_ms(interval->previous_snapshot_id);
-  copy.add_records()->set_time_ms(interval->last_snapshot_id);
+  if (state) encode_state(*state, copy);
+  if (interval) {
+    copy.mutable_interval()->set_previous_snapshot_id(interval->previous_snapshot_id);
+    copy.mutable_interval()->set_last_snapshot_id(interval->last_snapshot_id);
+  }
+  copy.mutable_power_keys()->Assign(power_keys.begin(), power_keys.end());
   return copy;
 }
 
 void HoldReplicator::merge_point(Index point, const HeldPoint& copy, std::int64_t time_ms) {
-  if (model_.map.points[point].hold) {
-    collector_.merge_hold_state(point, decode_state(copy), time_ms);
-  } else if (copy.records_size() == 2) {
-    collector_.get_assembler().merge_interval(point, {copy.records(0).time_ms(), copy.records(1).time_ms()});
+  if (copy.arrival_time_ms() != 0) collector_.merge_hold_state(point, decode_state(copy), time_ms);
+  if (copy.has_interval()) {
+    collector_.get_assembler().merge_interval(
+        point, {copy.interval().previous_snapshot_id(), copy.interval().last_snapshot_id()});
   }
+  for (const std::string& key : copy.power_keys()) collector_.merge_power_key(point, key);
 }
 
 void HoldReplicator::handle_reply(Transfer& transfer, const protocol::HeldValuesReply& reply, std::int64_t time_ms) {

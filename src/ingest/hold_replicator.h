@@ -7,9 +7,8 @@
 // have had a message. It stops after a pass that the peer began with all messages up to the end of that outage. Until a
 // first pass is complete, the outage continues for the frames' ranks, unless the peer does not answer.
 //
-// A second transfer, whose source is named SOURCE/intervals, copies the intervals of a broker's slow points without a
-// hold. Each is a HeldPoint with two records that have only a time. It does not affect the ranks, because every point
-// is expected in the three snapshots after an outage.
+// A transfer also copies the intervals of slow points without a hold, and the keys that are no quality codes. A source
+// without holds does not affect the ranks, because every point is expected in the three snapshots after an outage.
 
 #include "ingest/collector.h"
 #include "protocol/held_values.pb.h"
@@ -38,7 +37,7 @@ class HoldReplicator {
   struct Transfer {
     std::string peer;
     Index source = 0;
-    bool has_holds = false;  // otherwise it copies intervals
+    bool has_holds = false;
     std::optional<Outage> outage;
     std::optional<std::int64_t> missing_since_ms;  // empty once nothing is missing
     bool needs_full_pass = false;  // which selects by missing_since_ms; the others select by peer_progress_ms

@@ -1,4 +1,4 @@
-"""Open bugs of telemetry values. Each test states the correct behavior, and raises LookupError while its bug exists."""
+"""Last wills, backlogs and heartbeats. A test of an open bug states the correct behavior, and raises LookupError."""
 
 import contextlib
 import socket
@@ -49,7 +49,6 @@ def disconnect_links(site, links):
     site.wait_until_connected()
 
 
-@mark_open_bug("a fetched message with an older time is ignored")
 def test_last_will_from_a_disconnect_ends_a_hold(telemetry_site, broker):
     site, last_will = telemetry_site, {"p": None, "time_ms": get_time_ms()}
     site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900"])
@@ -61,7 +60,6 @@ def test_last_will_from_a_disconnect_ends_a_hold(telemetry_site, broker):
     check_power(site, site.meters[0], None)
 
 
-@mark_open_bug("the last will gets the sample's time, and the fetched value its message's later time")
 def test_reconnect_revives_no_value_after_a_last_will(telemetry_site, broker):
     site, last_will = telemetry_site, {"power": None, "time_ms": get_time_ms()}
     site.start_gateways([f"meters/load#power.p,{site.meters[0]},kW,900"])
@@ -75,7 +73,6 @@ def test_reconnect_revives_no_value_after_a_last_will(telemetry_site, broker):
     check_power(site, site.meters[0], None)
 
 
-@mark_open_bug("an incremental copy omits a point of which only the switching time has changed")
 def test_report_that_confirms_an_entry_ends_a_disconnected_gateways_hold(telemetry_site, broker):
     site = telemetry_site
     rows = [f"meters/head#p,{site.head_meter},kW,900", f"meters/bay#s,{site.breaker},from_status"]
@@ -95,10 +92,7 @@ def test_report_that_confirms_an_entry_ends_a_disconnected_gateways_hold(telemet
 
 @pytest.mark.parametrize(
     "samples",
-    [
-        pytest.param([(1, 200), (2, None), (3, 50)], marks=mark_open_bug("no sample is moved behind an invalid one")),
-        [(1, 200), (1, 50)],
-    ],
+    [[(1, 200), (2, None), (3, 50)], [(1, 200), (1, 50)]],
     ids=["invalid_sample", "equal_times"],
 )
 def test_last_sample_of_a_backlog_is_held_after_a_last_will(telemetry_site, broker, samples):
@@ -113,7 +107,6 @@ def test_last_sample_of_a_backlog_is_held_after_a_last_will(telemetry_site, brok
     check_power(site, site.meters[0], 50)
 
 
-@mark_open_bug("a copy lacks the original time of a sample that was moved behind the last will")
 def test_gateway_that_restarts_during_a_backlog_holds_its_last_sample(telemetry_site, broker):
     site, time_ms = telemetry_site, get_time_ms()
     site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900,,measured_at"], last_column="time_key")
@@ -130,7 +123,7 @@ def test_gateway_that_restarts_during_a_backlog_holds_its_last_sample(telemetry_
 @pytest.mark.parametrize(
     ("key", "payload", "expected_kw"),
     [
-        pytest.param("", "alive", 100, marks=mark_open_bug("a heartbeat word is read as the plain value")),
+        ("", "alive", 100),
         ("#p", "false", None),
         pytest.param("#p", "", 100, marks=mark_open_bug("an empty heartbeat equals a withdrawal")),
     ],
@@ -144,8 +137,9 @@ def test_only_a_heartbeat_keeps_an_unchanged_value(telemetry_site, broker, key, 
     check_power(site, site.meters[0], expected_kw)
 
 
-@mark_open_bug("an integer q equals a bad quality, unless this process has received a fraction")
-@pytest.mark.parametrize("has_earlier_fraction", [False, True])
+@pytest.mark.parametrize(
+    "has_earlier_fraction", [pytest.param(False, marks=mark_open_bug("an integer q equals a bad quality")), True]
+)
 def test_integer_reactive_power_is_no_quality(telemetry_site, broker, has_earlier_fraction):
     site = telemetry_site
     site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900,,192"], last_column="good_values")

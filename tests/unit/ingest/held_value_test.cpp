@@ -100,12 +100,41 @@ TEST_F(CollectorTest, NewestSampleOfABacklogIsHeldAfterAWithdrawal) {
   EXPECT_EQ(get_values(0).measured[0], 3);
 }
 
+TEST_F(CollectorTest, InvalidSampleDoesNotDiscardTheRestOfABacklog) {
+  start_collector("hold_s", "mq/t#u.v,20,V,60");
+  publish_payload(-1000, "offline");
+  publish_payload(-990, R"({"u": {"v": 1, "t": 1799999991}})");
+  publish_payload(-980, R"({"u": {"v": null, "t": 1799999992}})");
+  publish_payload(-970, R"({"u": {"v": 3, "t": 1799999993}})");
+  advance_time(1000);
+  EXPECT_EQ(get_values(0).measured[0], 3);
+}
+
+TEST_F(CollectorTest, FetchedLastSampleOfABacklogReplacesAnEarlierOne) {
+  start_collector("hold_s", "mq/t#u.v,20,V,60");
+  publish_payload(-1000, "offline");
+  publish_payload(-990, R"({"u": {"v": 1, "t": 1799999991}})");
+  collector_->get_statuses()[kBroker].mark_interrupted();
+  publish_payload(-500, R"({"u": {"v": 2, "t": 1799999992}})", std::nullopt, /*is_retained=*/true);
+  advance_time(1000);
+  EXPECT_EQ(get_values(0).measured[0], 2);
+}
+
+TEST_F(CollectorTest, SampleFromBeforeAWithdrawnValueIsNotHeld) {
+  start_collector("hold_s", "mq/t,20,V,60");
+  publish_payload(-1000, "1", -1000);
+  publish_payload(-900, "null", -9000);
+  publish_payload(-800, "2", -8000);
+  advance_time(1000);
+  EXPECT_TRUE(frames_.empty());
+}
+
 TEST_F(CollectorTest, CopiedValueKeepsTheSwitchingThatEndedItsHold) {
   start_collector("hold_s", "mq/t#i,23,A,60\nmq/t#s,13,status");
   publish_payload(-1400, R"({"i": 1})");
   publish_payload(-1300, R"({"s": 0})", -1300);
   advance_time(-1200);
-  const HoldState state = collector_->get_substitutes().find_state(1, 0).value();
+  const HoldCopy state = collector_->get_substitutes().find_state(1, 0).value();
   start_collector("hold_s", "mq/t#i,23,A,60");
   collector_->merge_hold_state(0, state, kSnapshotId + time_ms_);
   advance_time(1000);
@@ -115,7 +144,7 @@ TEST_F(CollectorTest, CopiedValueKeepsTheSwitchingThatEndedItsHold) {
 TEST_F(CollectorTest, CopiedWithdrawalReplacesAFetchedValueWithItsTime) {
   start_collector("hold_s", "mq/t,20,V,60");
   publish_payload(-1400, "1", -5000, /*is_retained=*/true);
-  collector_->merge_hold_state(0, {{{std::nullopt, kSnapshotId - 5000}}, kSnapshotId - 700, kSnapshotId - 600},
+  collector_->merge_hold_state(0, {{{{std::nullopt, kSnapshotId - 5000}}, kSnapshotId - 700, kSnapshotId - 600}},
                                kSnapshotId - 500);
   advance_time(1000);
   EXPECT_TRUE(frames_.empty());

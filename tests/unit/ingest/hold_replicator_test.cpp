@@ -42,7 +42,7 @@ class HoldSimulation {
   void publish_payload(Id sensor_id, const std::string& payload, bool is_retained = false) {
     Message message = mqtt::decode_payload(payload);
     message.group = std::to_string(sensor_id);
-    if (sensor_id == kSensorIds[1]) message.time_ms = time_ms;
+    if (sensor_id == kSensorIds[1] && !message.time_ms) message.time_ms = time_ms;
     for (Gateway& gateway : gateways) gateway.backlog.emplace_back(time_ms, message);
     message.is_retained = true;
     if (is_retained) retained_messages_[sensor_id] = message;
@@ -67,7 +67,7 @@ class HoldSimulation {
         gateway.frames[frame.snapshot_id][update.id] = *update.phases[0].measured[0];
       gateway.release_delay = Milliseconds(release_time_ms_ - frame.snapshot_id);
     };
-    gateway.collector.emplace(gateway.model, kTiming, time_ms, Collector::Handlers{on_frame});
+    gateway.collector.emplace(gateway.model, kTiming, time_ms, Collector::Handlers{on_frame, [](const auto&) {}});
     const auto send_message = [this, &peer](const std::string&, const auto& message) {
       peer.inbox.push_back(message);
       ++message_count;
@@ -246,6 +246,246 @@ TEST(HoldReplicatorTest, HeartbeatsConfirmAFetchedValueUntilBothGatewaysHaveAnOu
   run_faults(Fault::kDisconnect, Fault::kDisconnect);
   EXPECT_EQ(run_faults(Fault::kNone, Fault::kDisconnect), 0);
   EXPECT_EQ(run_faults(Fault::kNone, Fault::kNone), 0);
+}
+
+// Each step takes two periods.
+class HoldScenarioTest : public testing::Test {
+ protected:
+  void start_gateways(std::string_view point_map) {
+    for (Gateway& gateway : simulation_.gateways) gateway.model = make_sample_model(point_map);
+    simulation_.advance_time(3000);
+  }
+
+  void run_faults(Fault first, Fault second) {
+    simulation_.gateways[0].fault = first;
+    simulation_.gateways[1].fault = second;
+    simulation_.advance_time(4000);
+  }
+
+  void publish_payload(const std::string& payload, bool is_retained = false, Id sensor_id = 20) {
+    simulation_.publish_payload(sensor_id, payload, is_retained);
+    simulation_.advance_time(4000);
+  }
+
+  void expect_values(const Values& expected) {
+    for (std::size_t index = 0; index < 2; ++index) EXPECT_EQ(simulation_.get_values(index), expected) << index;
+  }
+
+  [[nodiscard]] std::string format_payload(std::string_view value) const {
+    return fmt::format(R"({{"u": {}, "time_ms": {}}})", value, simulation_.time_ms);
+  }
+
+  HoldSimulation simulation_;
+};
+
+// The faults of gateway 0 during the last will, and of gateway 1 after it.
+class FetchedLastWillTest : public HoldScenarioTest, public testing::WithParamInterface<std::tuple<Fault, Fault>> {
+ protected:
+  FetchedLastWillTest() { start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900"); }
+
+  void fetch_after_outage(const std::optional<std::string>& retained_payload) {
+    run_faults(std::get<0>(GetParam()), Fault::kDisconnect);
+    if (retained_payload) publish_payload(*retained_payload, /*is_retained=*/true);
+    run_faults(Fault::kNone, std::get<1>(GetParam()));
+  }
+};
+
+TEST_P(FetchedLastWillTest, EndsTheHoldOfANewerValueEachTime) {
+  const std::string last_will = format_payload("null");
+  simulation_.advance_time(2000);
+  for (const bool is_live : {false, true, false}) {
+    run_faults(Fault::kNone, Fault::kNone);
+    publish_payload(format_payload("null"));
+    publish_payload(format_payload("1"), /*is_retained=*/true);
+    expect_values({{20, 1}});
+    if (is_live) {
+      publish_payload(last_will, /*is_retained=*/true);
+    } else {
+      fetch_after_outage(last_will);
+    }
+    expect_values({});
+  }
+}
+
+TEST_P(FetchedLastWillTest, InvalidSampleThatWasReceivedBeforeDoesNotEndAHold) {
+  publish_payload(format_payload("null"), /*is_retained=*/true);
+  publish_payload(format_payload("1"));
+  fetch_after_outage(std::nullopt);
+  expect_values({{20, 1}});
+}
+
+INSTANTIATE_TEST_SUITE_P(AllFaults, FetchedLastWillTest,
+                         testing::Combine(testing::Values(Fault::kDisconnect, Fault::kCrash),
+                                          testing::Values(Fault::kNone, Fault::kDisconnect)));
+
+TEST_F(HoldScenarioTest, OldLastWillDoesNotEndAHoldWhileOneGatewayIsConnected) {
+  start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900");
+  const std::string last_will = format_payload("null");
+  simulation_.advance_time(2000);
+  publish_payload(last_will, /*is_retained=*/true);
+  publish_payload(format_payload("1"));
+  for (const Fault fault : {Fault::kDisconnect, Fault::kCrash}) {
+    for (const auto& [first, second] : {std::pair(fault, Fault::kNone), std::pair(Fault::kNone, fault)}) {
+      run_faults(first, second);
+      run_faults(Fault::kNone, Fault::kNone);
+      expect_values({{20, 1}});
+    }
+  }
+}
+
+TEST_F(HoldScenarioTest, FetchRevivesAnUnchangedValueOnlyIfItWasSentAfterTheLastWill) {
+  start_gateways("address,sensor,unit,hold_s\nmq/20#u.v,20,V,900");
+  // The value's last change is before or after the connection, which is the time of the last will.
+  for (const std::int64_t change_offset_ms : {-1000, 1000}) {
+    const std::string last_will = format_payload("null");
+    const std::string value = fmt::format(R"({{"v": 1, "t": {}}})", simulation_.time_ms + change_offset_ms);
+    simulation_.advance_time(2000);
+    publish_payload(format_payload(value), /*is_retained=*/true);
+    publish_payload(last_will);
+    for (const bool is_repeated : {false, true}) {
+      run_faults(Fault::kCrash, Fault::kDisconnect);
+      if (is_repeated) publish_payload(format_payload(value), /*is_retained=*/true);
+      run_faults(Fault::kDisconnect, Fault::kDisconnect);
+      run_faults(Fault::kNone, Fault::kNone);
+      expect_values(is_repeated ? Values{{20, 1}} : Values{});
+    }
+  }
+}
+
+TEST_F(HoldScenarioTest, StalledGatewayHoldsNoValueThatTheOtherHasFetchedASuccessorOf) {
+  start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900");
+  for (const bool has_time : {false, true}) {
+    publish_payload(format_payload("1"), /*is_retained=*/true);
+    run_faults(Fault::kStall, Fault::kDisconnect);
+    publish_payload(has_time ? format_payload("null") : "offline", /*is_retained=*/true);
+    run_faults(Fault::kStall, Fault::kNone);
+    expect_values({});
+    publish_payload(format_payload("2"));
+    run_faults(Fault::kNone, Fault::kNone);
+    expect_values({{20, 2}});
+  }
+}
+
+TEST_F(HoldScenarioTest, ValueThatHasWaitedBehindALastWillIsHeld) {
+  start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900");
+  run_faults(Fault::kStall, Fault::kStall);
+  publish_payload("offline");
+  publish_payload(format_payload("1"));
+  run_faults(Fault::kNone, Fault::kNone);
+  expect_values({{20, 1}});
+}
+
+TEST_F(HoldScenarioTest, RestartedGatewayHoldsTheLastSampleOfABacklog) {
+  start_gateways("address,sensor,unit,hold_s\nmq/20#u.v,20,V,900");
+  publish_payload("offline");
+  publish_payload(R"({"u": {"v": 1, "t": 1799999991}})");
+  run_faults(Fault::kCrash, Fault::kNone);
+  run_faults(Fault::kNone, Fault::kNone);
+  publish_payload(R"({"u": {"v": 2, "t": 1799999992}})");
+  expect_values({{20, 2}});
+  run_faults(Fault::kCrash, Fault::kDisconnect);
+  publish_payload(R"({"u": {"v": 3, "t": 1799999993}})", /*is_retained=*/true);
+  run_faults(Fault::kNone, Fault::kDisconnect);
+  expect_values({{20, 3}});
+}
+
+TEST_F(HoldScenarioTest, DisconnectedGatewayCopiesASwitchingThatTheLogLacks) {
+  start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900\nmq/13#u,13,status");
+  publish_payload(format_payload("1"), /*is_retained=*/false, /*sensor_id=*/13);
+  publish_payload(format_payload("1"));
+  run_faults(Fault::kNone, Fault::kDisconnect);
+  expect_values({{20, 1}});
+  publish_payload(format_payload("0"), /*is_retained=*/false, /*sensor_id=*/13);
+  expect_values({});
+}
+
+TEST_F(HoldScenarioTest, HeartbeatsConfirmALiveValueThatWasFetchedAgain) {
+  start_gateways("address,sensor,unit,hold_s,on_change\nmq/20#u,20,V,9,yes");
+  publish_payload(format_payload("1"), /*is_retained=*/true);
+  run_faults(Fault::kDisconnect, Fault::kDisconnect);
+  for (const auto& [first, second] :
+       {std::pair(Fault::kNone, Fault::kNone), std::pair(Fault::kDisconnect, Fault::kNone),
+        std::pair(Fault::kNone, Fault::kNone), std::pair(Fault::kNone, Fault::kCrash),
+        std::pair(Fault::kNone, Fault::kNone)}) {
+    run_faults(first, second);
+    for (int count = 0; count < 3; ++count) publish_payload("{}", /*is_retained=*/true);
+  }
+  expect_values({{20, 1}});
+}
+
+TEST_F(HoldScenarioTest, RestartedGatewayKnowsThatAKeyIsNoQuality) {
+  start_gateways("address,sensor,unit,hold_s,good_values\nmq/20#u,20,V,900,192");
+  publish_payload(R"({"u": 1, "q": 39.1})");
+  publish_payload(R"({"u": 2, "q": 0})", /*is_retained=*/true);
+  run_faults(Fault::kCrash, Fault::kNone);
+  run_faults(Fault::kNone, Fault::kNone);
+  expect_values({{20, 2}});
+  publish_payload(R"({"u": 3, "q": 0})");
+  expect_values({{20, 3}});
+}
+
+// A meter that retains all of its messages, so that they can also be sent while no gateway is connected.
+class RandomLastWillRun {
+ public:
+  explicit RandomLastWillRun(unsigned seed)
+      : random_(seed), has_sample_time_(seed % 2 == 1), has_timed_will_(seed % 4 >= 2) {
+    for (Gateway& gateway : simulation_.gateways)
+      gateway.model = make_sample_model("address,sensor,unit,hold_s\nmq/20#u.v,20,V,900");
+    // A last will without a time has that of its arrival, which a latency can put after the next value's.
+    if (has_timed_will_) simulation_.gateways[0].latency_ms = seed % 3 * kTickMs;
+    simulation_.advance_time(3000);
+  }
+
+  void run_step() {
+    auto& gateways = simulation_.gateways;
+    Fault& fault = gateways.at(random_() % 2).fault;
+    fault = fault == Fault::kNone || random_() % 4 == 0 ? static_cast<Fault>(random_() % 4) : Fault::kNone;
+    for (int tick = 0; tick < 40; ++tick) {
+      if (tick > 0 && tick < 15 && random_() % 12 == 0) publish_message();
+      simulation_.advance_time(kTickMs);
+    }
+    if (std::ranges::count(gateways, Fault::kNone, &Gateway::fault) == 0) return;
+    for (std::size_t checked = 0; checked < 2; ++checked) {
+      // A frame without the value loses against that of the connected gateway.
+      if (gateways.at(checked).fault != Fault::kNone && simulation_.get_values(checked).empty()) continue;
+      ASSERT_EQ(simulation_.get_values(checked), expected_values_) << "gateway " << checked;
+    }
+  }
+
+ private:
+  void publish_message() {
+    const std::int64_t time_ms = simulation_.time_ms;
+    std::string payload = has_timed_will_ ? fmt::format(R"({{"u": null, "time_ms": {}}})", will_time_ms_) : "offline";
+    const bool was_online = std::exchange(is_online_, !is_online_ || random_() % 3 != 0);
+    expected_values_.clear();
+    if (is_online_) {
+      if (!was_online && random_() % 2 == 0) will_time_ms_ = time_ms - 1;
+      if (value_ == 0 || random_() % 2 == 0) std::tie(value_, change_time_ms_) = std::pair(value_ + 1, time_ms);
+      payload = fmt::format(R"({{"u": {{"v": {}, "t": {}}}, "time_ms": {}}})", value_,
+                            has_sample_time_ ? change_time_ms_ : time_ms, time_ms);
+      expected_values_[20] = value_;
+    }
+    simulation_.publish_payload(20, payload, /*is_retained=*/true);
+  }
+
+  std::mt19937 random_;
+  bool has_sample_time_;  // that of the value's last change
+  bool has_timed_will_;
+  HoldSimulation simulation_;
+  Values expected_values_;
+  bool is_online_ = false;
+  int value_ = 0;
+  std::int64_t change_time_ms_ = 0;
+  std::int64_t will_time_ms_ = kSnapshotId;
+};
+
+TEST(HoldReplicatorTest, HoldsExactlyTheLastValueOfAMeterWithALastWill) {
+  for (unsigned seed = 0; seed < 1000; ++seed) {
+    RandomLastWillRun run(seed);
+    for (int step = 0; step < 16; ++step) {
+      ASSERT_NO_FATAL_FAILURE(run.run_step()) << "seed " << seed << ", step " << step;
+    }
+  }
 }
 
 // Sensor 20 reports at every snapshot. Sensor 23 has no hold either, and its messages take 300 ms.

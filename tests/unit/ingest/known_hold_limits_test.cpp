@@ -17,15 +17,13 @@ TEST_F(KnownHoldLimitTest, OlderInvalidSampleDoesNotEndANewerHold) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(frames_.contains(0)), "frames_");
 }
 
-// Another gateway needs this time to continue the confirmations after its outage.
-TEST_F(KnownHoldLimitTest, RefetchedLiveValueIsKnownUntilTheSourcesProgress) {
-  start_collector("hold_s,on_change", "mq/t,20,V,60,yes");
-  publish_payload(-1400, "1", -5000);
-  collector_->get_statuses()[kBroker].mark_interrupted();
-  publish_payload(-1000, "1", -5000, /*is_retained=*/true);
-  collector_->handle_progress(kBroker, kSnapshotId);
-  const HoldState state = collector_->get_substitutes().find_state(0, 0).value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state.known_until_ms, kSnapshotId), "known_until_ms");
+// The meter's clock is 200 ms slow.
+TEST_F(KnownHoldLimitTest, ValueDirectlyAfterALastWillWithoutATimeIsHeld) {
+  start_collector("hold_s", "mq/t,20,V,60");
+  publish_payload(-1000, "offline");
+  publish_payload(-900, "1", -1100);
+  advance_time(1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(frames_.contains(0)), "frames_");
 }
 
 // The switch was open from -2900 to -2100 ms, before the gateway started, and the log has neither change.
@@ -46,7 +44,7 @@ TEST_F(KnownHoldLimitTest, WithdrawnValueIsNotHeldBeforeTheOtherGatewaysAnswer) 
   collector_->handle_progress(kBroker, kSnapshotId - 900);
   collector_->get_statuses()[kBroker].set_stalled(true);
   advance_time(500);
-  collector_->merge_hold_state(0, {{{std::nullopt, kSnapshotId - 700}}, kSnapshotId - 700, kSnapshotId},
+  collector_->merge_hold_state(0, {{{{std::nullopt, kSnapshotId - 700}}, kSnapshotId - 700, kSnapshotId}},
                                kSnapshotId + 500);
   advance_time(3000);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(frames_.contains(0)), "frames_");

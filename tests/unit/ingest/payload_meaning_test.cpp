@@ -23,6 +23,14 @@ TEST_F(CollectorTest, TextHeartbeatRenewsAnUnchangedValue) {
   for (const char* heartbeat : {"alive", "Online\n", R"("OK")"}) EXPECT_TRUE(is_payload_used(heartbeat)) << heartbeat;
 }
 
+TEST_F(CollectorTest, TextHeartbeatRenewsAPlainValue) {
+  start_collector("hold_s,on_change", "mq/t,20,V,1,yes");
+  ASSERT_TRUE(is_payload_used("1"));
+  EXPECT_TRUE(is_payload_used("alive"));
+  EXPECT_FALSE(is_payload_used("offline"));
+  EXPECT_FALSE(is_payload_used("alive"));
+}
+
 TEST_F(CollectorTest, InvalidTimeMakesOnlyTheRowsThatUseItUnknown) {
   start_collector("time_key", "mq/t#a,10,status\nmq/t#b,13,status,none");
   publish_status(R"({"a": 1, "b": 1})");
