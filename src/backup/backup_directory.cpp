@@ -1,6 +1,7 @@
 #include "backup/backup_directory.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "backup/missing_blobs.pb.h"
@@ -170,29 +171,41 @@ class BackupUpdate {
         previous->mutable_omissions()->set_first_retained_snapshot_id(
             std::max(limit, get_first_retained_id(*previous)));
         write_checkpoint_files(*previous);
-        if (head.snapshot_id() < first_retained_id_) {  // Failed runs may have left segments that have expired too.
-          delete_unreferenced_segments(*previous);
+        if (head.snapshot_id() < first_retained_id_) {  // Failed runs may have left blobs that have expired too.
+          delete_unreferenced_blobs(*previous);
         }
       }
     }
     disk_->delete_snapshots_before(limit);
   }
 
-  // Keeps those that have not expired. `checkpoint` can refer to segments after its last snapshot, because the
-  // snapshot_id of a shared blob is its expiry.
-  void delete_unreferenced_segments(const Checkpoint& checkpoint) {
-    std::set<protocol::SnapshotId> kept_ids{protocol::kPermanentSnapshotId, first_retained_id_};
+  // Only in the segments that have expired whole. `checkpoint` can refer to segments after its last snapshot, because
+  // the snapshot_id of a shared blob is its expiry.
+  void delete_unreferenced_blobs(const Checkpoint& checkpoint) {
+    const protocol::SegmentId first_retained_segment = protocol::get_segment_id(first_retained_id_);
+    std::map<protocol::SegmentId, std::vector<BlobReference>> kept_blobs;
+    std::set<std::string> kept_keys;
     const auto read_blobs = [this](const std::vector<BlobReference>& references) {
       std::vector<BlobReference> absent_references;
       return read_saved_blobs(references, absent_references);
     };
-    const auto record_reference = [&kept_ids](const TypedReference& entry) {
-      kept_ids.insert(entry.reference.snapshot_id());
+    const auto record_reference = [&](const TypedReference& entry) {
+      if (const protocol::SegmentId id = protocol::get_segment_id(entry.reference.snapshot_id());
+          !is_permanent(entry.reference) && id < first_retained_segment &&
+          kept_keys.insert(entry.reference.SerializeAsString()).second) {
+        kept_blobs[id].push_back(entry.reference);
+      }
       return entry.type == nullptr;
     };
     traverse_blobs(checkpoint, {read_blobs, [](const auto&) {}, [](const auto&) {}, record_reference});
-    for (auto id = kept_ids.begin(); *id < first_retained_id_; ++id) {
-      disk_->delete_segments_between(*id, *std::next(id));
+    // Whole segments first, because a compaction needs space.
+    protocol::SnapshotId previous_id = protocol::kPermanentSnapshotId;
+    for (const auto& [id, references] : kept_blobs) {
+      disk_->delete_segments_between(std::exchange(previous_id, id), id);
+    }
+    disk_->delete_segments_between(previous_id, first_retained_id_);
+    for (const auto& [id, references] : kept_blobs) {
+      disk_->compact_segment(id, references);
     }
   }
 

@@ -1,14 +1,17 @@
 #include "storage/blob_disk.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <atomic>
 #include <limits>
 #include <map>
 #include <mutex>
+#include <set>
 #include <stdexcept>
 
+#include "common/digest.h"
 #include "protocol/store/blob_client.h"
 #include "storage/blob/integrity_ledger.h"
 #include "storage/blob/segment_pool.h"
@@ -142,6 +145,32 @@ class SegmentedBlobDisk final : public FileBlobDisk {
     }
   }
 
+  void compact_segment(SegmentId id, const std::vector<BlobReference>& kept_blobs) override {
+    std::set<std::string> kept_digests;
+    for (const BlobReference& reference : kept_blobs) {
+      kept_digests.insert(reference.digest());
+    }
+    bool has_other_blob = false;
+    visit_blobs(id, std::nullopt, [&](const BlobReference& reference) {
+      has_other_blob = !kept_digests.contains(reference.digest());
+      return !has_other_blob;
+    });
+    if (!has_other_blob) {
+      return;
+    }
+    try {
+      pool_.replace_log(id, [&](BlobLog& log) { copy_intact_blobs(kept_blobs, log); });
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::no_space_on_device) {
+        throw;
+      }
+      spdlog::warn("cannot delete the expired blobs of segment {}: {}", id, error.what());
+      return;
+    }
+    summaries_.erase_summary(id);
+    ledger_.erase_segment(id);
+  }
+
   void delete_snapshots_before(std::int64_t snapshot_id) override {
     delete_segments_between(protocol::kPermanentSnapshotId, snapshot_id);
     ledger_.erase_missing_blobs([snapshot_id](const BlobReference& reference) {
@@ -206,6 +235,17 @@ class SegmentedBlobDisk final : public FileBlobDisk {
  private:
   void use_segment_of(const BlobReference& reference, const SegmentPool::Action& action) {
     pool_.use_segment(get_segment_id(reference.snapshot_id()), action);
+  }
+
+  void copy_intact_blobs(const std::vector<BlobReference>& references, BlobLog& log) {
+    for (const BlobReference& reference : references) {
+      if (auto content = read_blob(reference); content && compute_digest(*content) == reference.digest()) {
+        Blob blob;
+        *blob.mutable_reference() = reference;
+        blob.set_content(std::move(*content));
+        log.append_blobs(std::array<const Blob*, 1>{&blob});
+      }
+    }
   }
 
   void cache_summary(const SegmentSummary& summary, const std::string& file_version) {

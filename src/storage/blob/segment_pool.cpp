@@ -16,6 +16,8 @@ namespace {
 
 // Each has a page cache of 2 MB.
 constexpr std::size_t kMaxIdleConnections = 8;
+// Of a log that belongs to no segment. The next deletion or replacement removes what a crash has left.
+constexpr const char* kTemporaryLogName = "expired";
 
 bool indicates_lost_segment(const SQLite::Exception& error) {
   // The statements are constant, so SQLITE_ERROR means a corrupt schema, and SQLITE_CONSTRAINT a corrupt key.
@@ -90,12 +92,31 @@ void SegmentPool::run_action(SegmentId id, const Action& action) {
 
 void SegmentPool::delete_segment(SegmentId id) {
   // Unlinking a large file is slow, so only the rename blocks other threads.
-  const std::string expired_path = directory_ / "expired";
+  const std::string expired_path = directory_ / kTemporaryLogName;
   {
     const std::scoped_lock lock(removal_mutex_, mutex_);
     move_segment_files(id, expired_path);
   }
   remove_segment_files(expired_path);
+}
+
+void SegmentPool::replace_log(SegmentId id, const std::function<void(BlobLog&)>& write_log) {
+  const std::string temporary_path = directory_ / kTemporaryLogName;
+  remove_segment_files(temporary_path);
+  try {
+    BlobLog log(temporary_path);
+    write_log(log);
+    // Either log is complete without an index, but the old index must never describe the new log.
+    const std::scoped_lock lock(removal_mutex_, mutex_);
+    remove_index_files(id);
+    sync_path(directory_);
+    std::filesystem::rename(temporary_path, get_path(id));
+    sync_path(directory_);
+  } catch (const std::exception&) {
+    remove_segment_files(temporary_path);
+    throw;
+  }
+  use_segment(id, &Segment::run_maintenance);
 }
 
 std::optional<SegmentId> SegmentPool::find_previous_segment(SegmentId id) const {
@@ -178,8 +199,12 @@ void SegmentPool::quarantine_segment(SegmentId id, std::uint64_t observed_loss_c
 
 void SegmentPool::delete_index(SegmentId id, const char* reason) {
   const std::scoped_lock lock(removal_mutex_, mutex_);
+  spdlog::warn("indexing segment {} again: {}", get_path(id).string(), reason);
+  remove_index_files(id);
+}
+
+void SegmentPool::remove_index_files(SegmentId id) {
   const std::string path = get_path(id);
-  spdlog::warn("indexing segment {} again: {}", path, reason);
   idle_connections_.remove_if([id](const Connection& connection) { return connection.id == id; });
   for (const std::string suffix : kSegmentFileSuffixes) {
     if (!suffix.empty()) {

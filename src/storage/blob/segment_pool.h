@@ -34,6 +34,8 @@ class SegmentPool {
   void use_segment(SegmentId id, const Action& action);
   void create_and_use_segment(SegmentId id, const Action& action);
   void delete_segment(SegmentId id);
+  // Atomically replaces the segment's log by the one that `write_log` fills, and indexes that.
+  void replace_log(SegmentId id, const std::function<void(BlobLog&)>& write_log);
 
   // Returns the highest existing ID below `id`.
   [[nodiscard]] std::optional<SegmentId> find_previous_segment(SegmentId id) const;
@@ -57,8 +59,9 @@ class SegmentPool {
   // A connection moves between lists, so that it is never opened or closed while `mutex_` is held.
   Connections acquire_connection(SegmentId id);
   void release_connection(Connections connection);
-  // Requires exclusive locks on `removal_mutex_` and `mutex_`.
+  // These two require exclusive locks on `removal_mutex_` and `mutex_`.
   void move_segment_files(SegmentId id, const std::string& new_path);
+  void remove_index_files(SegmentId id);
   void quarantine_segment(SegmentId id, std::uint64_t observed_loss_count, const char* reason);
   void delete_index(SegmentId id, const char* reason);
 

@@ -156,10 +156,7 @@ def test_failed_run_keeps_the_plans_of_the_previous_backup(start_cluster, run_cl
     fail_backup_after_expiry(start_cluster, run_gridse, tmp_path / "failed")
 
 
-SHARED_SEGMENT = pytest.mark.xfail(strict=True, raises=LookupError, reason="only whole segments can be deleted")
-
-
-@pytest.mark.parametrize("offset_ms", [-SEGMENT_SPAN_MS, pytest.param(0, marks=SHARED_SEGMENT)])
+@pytest.mark.parametrize("offset_ms", [-SEGMENT_SPAN_MS, 0])
 def test_failed_run_near_the_expiry_of_the_previous_plans_is_deleted(
     start_cluster, run_cluster_at, run_gridse, tmp_path, offset_ms
 ):
@@ -185,5 +182,4 @@ def test_failed_run_near_the_expiry_of_the_previous_plans_is_deleted(
         path.write_bytes(content)
     assert read_segment_sizes(backup)[segment_id] > sizes.get(segment_id, 0)
     fail_backup_after_expiry(start_cluster, run_gridse, tmp_path / "failed")
-    if read_segment_sizes(tmp_path / "failed").get(segment_id, 0) > sizes.get(segment_id, 0):
-        raise LookupError(f"segment {segment_id} still has expired estimates")
+    assert read_segment_sizes(tmp_path / "failed").get(segment_id, 0) <= sizes.get(segment_id, 0)

@@ -94,6 +94,36 @@ TEST_F(BlobDiskTest, ReadsAfterReopening) {
   EXPECT_TRUE(has_blobs(blobs));
 }
 
+TEST_F(BlobDiskTest, CompactionKeepsOnlyTheNamedBlobs) {
+  const std::vector blobs = make_blobs(kSnapshotId, 10);
+  write_blobs(*disk_, blobs);
+  disk_.reset();
+  write_file_atomically(segment_path_.parent_path() / "expired", read_file(segment_path_));  // Left by a crash.
+  open_blob_disk(directory_.get_path())->compact_segment(kSnapshotId, {blobs[3].reference(), blobs[7].reference()});
+  EXPECT_LT(fs::file_size(segment_path_), 3 * blobs[0].content().size());
+  EXPECT_FALSE(fs::exists(segment_path_.parent_path() / "expired"));
+  reopen_disk();
+  EXPECT_TRUE(has_blobs({blobs[3], blobs[7]}));
+  EXPECT_EQ(disk_->list_blobs(std::nullopt, blobs.size()).size(), 2);
+}
+
+TEST_F(BlobDiskTest, FailedCompactionKeepsEveryBlob) {
+  const std::vector blobs = make_blobs(kSnapshotId, 10);
+  const std::shared_ptr disk = open_blob_disk(directory_.get_path());
+  disk_ = disk;
+  write_blobs(*disk, blobs);
+  rlimit original_limit{};
+  getrlimit(RLIMIT_FSIZE, &original_limit);
+  const rlimit limit{.rlim_cur = 4000, .rlim_max = original_limit.rlim_max};
+  const auto original_handler = std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &limit);
+  EXPECT_THROW(disk->compact_segment(kSnapshotId, {blobs[3].reference(), blobs[7].reference()}), std::system_error);
+  setrlimit(RLIMIT_FSIZE, &original_limit);
+  std::ignore = std::signal(SIGXFSZ, original_handler);
+  EXPECT_FALSE(fs::exists(segment_path_.parent_path() / "expired"));
+  EXPECT_TRUE(has_blobs(blobs));
+}
+
 TEST_F(BlobDiskTest, DeletesOnlyCorruptBlobs) {
   auto blobs = make_blobs(kSnapshotId, 2);
   blobs[0].set_content("corrupt");
