@@ -19,6 +19,8 @@ Cost: up to five small messages and unsynced writes per second and store. While 
 
 - With three machines of which one lagged, one is down and one was restored whole, no reachable disk has evidence. That is the expected failure `test_continuing_on_an_old_disk_keeps_the_estimates`,
   which now restores the store's directory too.
+- A position beside `cluster.toml` would show a restore of the data directory alone, but not one of the machine. It was not built: a deliberate restore of all data
+  directories would then look like a loss too, and stop a cluster that starts today.
 - A store that starts later than those 2 s is not awaited.
 
 [Running members and added stores](bug-store-evidence-ignored.md) and [unattended resumes](bug-resume-on-old-disk.md) were covered later.

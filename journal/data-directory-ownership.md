@@ -18,7 +18,7 @@ The file also names the original. A copy with the original's paths then uses its
 
 Cost: a copy with the absolute paths of 0.2.0 needs one edit if its original has started since, as does a moved one. The logs used to decide some of those cases. The error names the edit.
 
-Limit: data on another disk has no owner until 0.3.0 first starts on it. Before that, a copy and its original have identical files, and the first to start gets the data.
+Limit: data on another disk has no owner until 0.3.0 first starts on it. Before that, only [creation times](bug-copy-takes-unowned-data.md) tell a copy from its original.
 
 Tests: `LocalPathsTest` runs random sequences of 40 copies, moves, edits and starts of both releases against a model of their history. Its 5,000 seeds found one bug of the new code,
 a copy that ignored an `owner` naming it; 200 are kept. `test_data_on_another_disk_follows_a_move_but_not_a_copy` failed before.

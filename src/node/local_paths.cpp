@@ -1,5 +1,6 @@
 #include "node/local_paths.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
@@ -26,6 +27,15 @@ std::string get_directory_id(const fs::path& directory) {
   return fmt::format("device {} inode {}", status.st_dev, status.st_ino);
 }
 
+// Returns std::nullopt if `path` is absent, or its file system does not record that time. No copy keeps it.
+std::optional<std::pair<std::int64_t, std::uint32_t>> find_birth_time(const fs::path& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0) {
+    return std::nullopt;
+  }
+  return std::pair(status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+}
+
 // Returns the innermost cluster directory that contains `path`, or an empty path.
 fs::path find_containing_directory(const fs::path& path) {
   for (fs::path parent = fs::canonical(path); parent.has_relative_path(); parent = parent.parent_path()) {
@@ -39,12 +49,17 @@ bool is_same_directory(const fs::path& first, const fs::path& second) {
   return fs::equivalent(first, second, error);
 }
 
-// Returns the owner of `data_directory`, unless it has none or that is `directory`.
-std::optional<fs::path> find_other_owner(const fs::path& directory, const fs::path& data_directory) {
+// Returns an empty string if the file is absent or corrupt.
+std::string read_owner_record(const fs::path& data_directory) {
   const std::string record =
       fs::exists(data_directory / kOwnerFileName) ? read_file(data_directory / kOwnerFileName) : "";
-  // A corrupt record names no owner.
-  if (!fs::path(boost::algorithm::trim_copy(record)).is_absolute()) {
+  return fs::path(boost::algorithm::trim_copy(record)).is_absolute() ? record : "";
+}
+
+// Returns the owner of `data_directory`, unless it has none or that is `directory`.
+std::optional<fs::path> find_other_owner(const fs::path& directory, const fs::path& data_directory) {
+  const std::string record = read_owner_record(data_directory);
+  if (record.empty()) {
     const fs::path owner = find_containing_directory(data_directory);
     return owner.empty() || is_same_directory(owner, directory) ? std::nullopt : std::optional(owner);
   }
@@ -129,6 +144,33 @@ std::vector<fs::path> list_data_locations(const fs::path& directory, const Clust
   return paths;
 }
 
+std::string describe_remedies(const fs::path& directory, const ClusterConfig& config, const fs::path& data_directory) {
+  return fmt::format("{} To run on the data in {} and exclude any other directory from it, write the line {} to {}",
+                     describe_own_data(directory, config), data_directory.string(), fs::canonical(directory).string(),
+                     (data_directory / kOwnerFileName).string());
+}
+
+// Data without an owner belongs to the directory that has created it, which is therefore older than its files.
+void check_data_age(const fs::path& directory, const ClusterConfig& config, const fs::path& data_directory) {
+  if (!fs::exists(data_directory) || !read_owner_record(data_directory).empty() ||
+      !find_containing_directory(data_directory).empty()) {
+    return;
+  }
+  for (const NodeConfig& node : config.nodes) {
+    const fs::path node_directory = directory / config.data_directory / node.name;
+    // A node creates one of these at its first start, and keeps it.
+    for (const fs::path& path : {node_directory / storage::kBlobDirectoryName / "0.blobs",
+                                 node_directory / storage::kEtcdDirectoryName / "member"}) {
+      if (const auto birth_time = find_birth_time(path); path.string().starts_with((data_directory / "").string()) &&
+                                                         birth_time && birth_time < find_birth_time(directory)) {
+        throw InputError("the data in {} is older than {}, so it may belong to a directory of which that is a copy.{}",
+                         data_directory.string(), fs::canonical(directory).string(),
+                         describe_remedies(directory, config, data_directory));
+      }
+    }
+  }
+}
+
 void check_data_owner(const fs::path& directory, const ClusterConfig& config, const fs::path& data_directory) {
   const auto owner = fs::exists(data_directory) ? find_other_owner(directory, data_directory) : std::nullopt;
   if (!owner) return;
@@ -138,11 +180,9 @@ void check_data_owner(const fs::path& directory, const ClusterConfig& config, co
       !fs::exists(data_directory / kOwnerFileName)) {
     return;
   }
-  throw InputError(
-      "the data in {0} belongs to {1}, of which {2} may be a copy.{3} To run on the data in {0} and exclude "
-      "any other directory from it, write the line {2} to {4}",
-      data_directory.string(), owner->string(), fs::canonical(directory).string(), describe_own_data(directory, config),
-      (data_directory / kOwnerFileName).string());
+  throw InputError("the data in {} belongs to {}, of which {} may be a copy.{}", data_directory.string(),
+                   owner->string(), fs::canonical(directory).string(),
+                   describe_remedies(directory, config, data_directory));
 }
 
 }  // namespace
@@ -159,6 +199,7 @@ bool select_data_directory(const fs::path& directory, ClusterConfig& config) {
   check_data_present(directory, config);
   for (const fs::path& path : list_data_locations(directory, config)) {
     check_data_owner(directory, config, path);
+    check_data_age(directory, config, path);
   }
   return should_remove_prefix;
 }

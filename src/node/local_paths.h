@@ -1,7 +1,8 @@
 #pragma once
 
 // Data belongs to one directory of `gridse up`, and no other directory runs on it. The owner is the directory that the
-// data's file `owner` names, or else the one that contains the data. See journal/data-directory-ownership.md.
+// data's file `owner` names, or else the one that contains the data. Other data is open only to a
+// directory that is older than it. See journal/data-directory-ownership.md.
 
 #include <filesystem>
 

@@ -27,6 +27,21 @@ def delete_prefix_after_refusal(run_gridse, directory, owner):
     path.write_text(path.read_text().replace(f"{owner}/", ""))
 
 
+def assert_runs_on_own_data(start_cluster, directory, other_directory):
+    def read_other_files():
+        return {path: path.stat().st_ctime_ns for path in other_directory.glob("data/**/*")}
+
+    expected = read_other_files()
+    assert expected
+    assert not list(directory.glob("data/store-*/blobs-v3/[1-9]*.blobs"))
+    cluster = start_cluster(name=directory.name)
+    with cluster.start_replay():
+        cluster.wait_for_first_estimate()
+    cluster.stop_process()
+    assert list(directory.glob("data/store-*/blobs-v3/[1-9]*.blobs"))
+    assert read_other_files() == expected
+
+
 @pytest.mark.parametrize("has_absolute_paths", [False, True])
 def test_copy_does_not_expire_the_original(start_cluster, tmp_path, has_absolute_paths):
     start_cluster("--workers", 2, "--period-ms", 1000).stop_process()
@@ -67,8 +82,7 @@ def test_moved_directory_ignores_a_new_cluster_at_its_old_path(start_cluster, ru
     directory = moved.directory.rename(tmp_path / "moved")
     start_cluster("--workers", 2).stop_process()
     delete_prefix_after_refusal(run_gridse, directory, moved.directory)
-    start_cluster(name="moved")
-    assert "data_directory = 'data'" in (directory / "cluster.toml").read_text()
+    assert_runs_on_own_data(start_cluster, directory, moved.directory)
 
 
 def test_start_without_the_data_disk_keeps_the_configuration(start_cluster, run_gridse, tmp_path):
@@ -103,8 +117,7 @@ def test_copy_uses_its_own_data_after_the_original_was_upgraded(start_cluster, r
     copy = shutil.copytree(original.directory, tmp_path / "copy")
     start_cluster().stop_process()
     delete_prefix_after_refusal(run_gridse, copy, original.directory)
-    start_cluster(name="copy")
-    assert "data_directory = 'data'" in (copy / "cluster.toml").read_text()
+    assert_runs_on_own_data(start_cluster, copy, original.directory)
 
 
 def test_copy_uses_its_own_data_after_the_original_was_edited(start_cluster, run_gridse, tmp_path):
@@ -116,8 +129,7 @@ def test_copy_uses_its_own_data_after_the_original_was_edited(start_cluster, run
     copy = shutil.copytree(original.directory, tmp_path / "copy")
     path.write_text(relative_text)
     delete_prefix_after_refusal(run_gridse, copy, original.directory)
-    start_cluster(name="copy")
-    assert "data_directory = 'data'" in (copy / "cluster.toml").read_text()
+    assert_runs_on_own_data(start_cluster, copy, original.directory)
 
 
 def test_paths_that_were_edited_before_the_copy_are_kept(start_cluster, tmp_path):
@@ -187,27 +199,32 @@ def test_copy_uses_its_own_data_after_a_rollback_and_a_second_upgrade(
     assert "data_directory = 'data'" in (copy / "cluster.toml").read_text()
 
 
-@pytest.mark.parametrize(
-    ("relative_path", "is_linked"),
-    [
-        ("data", False),
-        ("data", True),
-        ("data/store-1", True),
-        ("data/store-1/blobs-v3", True),
-        ("data/consensus-1/etcd-v2", True),
-    ],
-)
+DISK_LAYOUTS = [
+    ("data", False),
+    ("data", True),
+    ("data/store-1", True),
+    ("data/store-1/blobs-v3", True),
+    ("data/consensus-1/etcd-v2", True),
+]
+
+
+def move_to_disk(directory, relative_path, is_linked):
+    disk = (directory / relative_path).rename(directory.with_name("disk"))
+    if is_linked:
+        (directory / relative_path).symlink_to(disk)
+    else:
+        path = directory / "cluster.toml"
+        path.write_text(path.read_text().replace("'data", f"'{disk}"))
+    return disk
+
+
+@pytest.mark.parametrize(("relative_path", "is_linked"), DISK_LAYOUTS)
 def test_data_on_another_disk_follows_a_move_but_not_a_copy(
     start_cluster, run_gridse, tmp_path, relative_path, is_linked
 ):
     original = start_cluster("--workers", 2)
     original.stop_process()
-    disk = (original.directory / relative_path).rename(tmp_path / "disk")
-    if is_linked:
-        (original.directory / relative_path).symlink_to(disk)
-    else:
-        path = original.directory / "cluster.toml"
-        path.write_text(path.read_text().replace("'data", f"'{disk}"))
+    disk = move_to_disk(original.directory, relative_path, is_linked)
     start_cluster().stop_process()
     copy = shutil.copytree(original.directory, tmp_path / "copy", symlinks=True)
     original.directory.rename(tmp_path / "moved")
@@ -228,17 +245,33 @@ def test_new_directory_leaves_the_linked_data_of_another_unchanged(run_gridse, n
     assert [path.name for path in disk.iterdir()] == ["owner"]
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="the copy and the original have identical files")
-def test_copy_is_refused_before_the_first_start_on_another_disk(start_cluster, run_gridse, tmp_path):
+@pytest.mark.parametrize(("relative_path", "is_linked"), DISK_LAYOUTS)
+def test_copy_is_refused_before_the_first_start_on_another_disk(
+    start_cluster, run_gridse, tmp_path, relative_path, is_linked
+):
     original = start_cluster("--workers", 2)
     original.stop_process()
-    disk = (original.directory / "data").rename(tmp_path / "disk")
-    path = original.directory / "cluster.toml"
-    path.write_text(path.read_text().replace("'data", f"'{disk}"))
-    copy = shutil.copytree(original.directory, tmp_path / "copy")
+    disk = move_to_disk(original.directory, relative_path, is_linked)
+    copy = shutil.copytree(original.directory, tmp_path / "copy", symlinks=True)
+    process = run_gridse("up", "--data-dir", copy, "--period-ms", 123, check=False)
+    assert f"is older than {copy}," in process.stderr
+    assert not (disk / "owner").exists()
+    (disk / "owner").write_text(f"{copy}\n")
+    start_cluster(name="copy").stop_process()
+    shutil.rmtree(disk)
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="both directories are older than the data")
+def test_copy_into_an_older_directory_is_refused_before_the_first_start(start_cluster, run_gridse, tmp_path):
+    copy = tmp_path / "copy"
+    copy.mkdir()
+    original = start_cluster("--workers", 2)
+    original.stop_process()
+    disk = move_to_disk(original.directory, "data", is_linked=False)
+    shutil.copytree(original.directory, copy, dirs_exist_ok=True)
     process = run_gridse("up", "--data-dir", copy, "--period-ms", 123, check=False)
     shutil.rmtree(disk)
-    if "belongs to" not in process.stderr:
+    if "is older than" not in process.stderr:
         raise LookupError(f"the copy accepts {disk}")
 
 
