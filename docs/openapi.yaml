@@ -346,6 +346,10 @@ paths:
           schema: {type: string}
           example: gis-export-42
         - &dry_run {name: dry_run, in: query, schema: {type: boolean, default: false}}
+        - name: accept_loss
+          in: query
+          description: If a restore has lost the current states, those of the body apply
+          schema: {type: boolean, default: false}
       requestBody:
         required: true
         content:
@@ -358,7 +362,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [compared_topology_version, difference]
+                description: Both properties are absent only if a restore has lost the previous states
                 properties:
                   compared_topology_version: {type: integer}
                   difference: {$ref: "#/components/schemas/ModelDifference"}

@@ -20,7 +20,7 @@ A gateway that has met a lost version asks etcd before each further read of the 
 ## No checkpoint after the gap
 
 Then no blob has the switch states, and nothing can derive them. Planning without the lost changes would publish estimates of a wrong topology as healthy, so the coordinators and telemetry wait for another copy.
-The status now names that cause.
+The status now names that cause, and [an operator can replace the states](bug-lost-states-block-activation.md).
 
 Tests: `test_console_loads_without_the_first_archive`, `test_current_model_and_its_bus_history_are_readable`, `test_status_names_lost_changes_that_no_checkpoint_covers`,
 `test_replay_starts_from_the_current_states`, `test_switch_telemetry_continues_from_the_current_states`.

@@ -1,9 +1,18 @@
-# A cluster whose switch states are lost cannot continue (open)
+# A cluster whose switch states were lost could not continue
 
 Found by a developer. If a restored backup lacks an archive of the topology log, and also every checkpoint that covers it, no node can derive the switch states.
-Later versions then have no estimates, and switch telemetry waits. The status names the cause, and restoring another copy of the backup ends it.
+Later versions then have no estimates. Without another copy of the backup only a new cluster helped, because an activation retains the current states, and so waited too.
 
-Without such a copy, only a new cluster helps. An activation should be the way out, but it retains the current states, so it waits too. Starting from the file's states instead would
-silently revert acknowledged changes, so that needs an operator's confirmation. No fix was tried.
+| Option | Verdict |
+|---|---|
+| Skip the lost versions, since `--allow-missing` has accepted them | Publishes a topology that nobody has confirmed, under versions whose network cannot be read |
+| Let every activation start from its file in that state | Silently reverts acknowledged changes |
+| Refuse an activation without a confirmation | One coordinator may have the states and record what its twin refuses |
+| **An activation with `accept_loss` takes the file's states if the current ones are unknown** | Chosen |
 
-Expected failure: `test_activation_replaces_lost_changes_that_no_checkpoint_covers`.
+An activation records its states, so no reader needs an earlier version afterwards. One without the confirmation still waits, but no longer holds up the requests behind it.
+
+Cost: a field in the gateway's request, and no stored format. The response has no `difference`. Readable changes after the gap are replaced too.
+
+Tests: `test_activation_replaces_lost_changes_that_no_checkpoint_covers`, which replaces an expected failure that sent no confirmation,
+`test_activation_without_confirmation_keeps_lost_states_unknown` and `test_accepted_loss_keeps_states_that_are_known`.

@@ -15,6 +15,8 @@ void configure_model(CLI::App& app) {
   app.require_subcommand(1);
   CLI::App* activate = app.add_subcommand("activate", "Validate a network file, activate it and print what changed");
   activate->add_option("network", arguments->network_file, "The new NETWORK.json")->required();
+  activate->add_flag("--accept-loss", arguments->options.accepts_loss,
+                     "If a restore has lost the current statuses, taps and sensor exclusions, use the file's");
   activate->callback([arguments] { client::activate_model(arguments->options, arguments->network_file); });
 
   CLI::App* rollback = app.add_subcommand("rollback", "Activate an earlier model again");

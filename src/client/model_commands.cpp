@@ -57,14 +57,19 @@ std::vector<std::string> format_difference(const Json& difference) {
 
 void post_activation(ClusterClient& client, const ModelOptions& options, const std::string& path, std::string body,
                      const std::string& request_id = generate_request_id()) {
-  const std::string target = fmt::format("{}?request_id={}&dry_run={}", path, request_id, options.is_dry_run);
+  const std::string target = fmt::format("{}?request_id={}&dry_run={}{}", path, request_id, options.is_dry_run,
+                                         options.accepts_loss ? "&accept_loss=true" : "");
   const Json result = Json::parse(client.send_request(
       {.method = "POST", .target = target, .body = net::share_bytes(std::move(body))}, kHedgeDelay));
   if (options.prints_json) {
     fmt::print("{}\n", result.dump(2));
     return;
   }
-  fmt::print("{}\n", fmt::join(format_difference(result.at("difference")), "\n"));
+  if (result.contains("difference")) {
+    fmt::print("{}\n", fmt::join(format_difference(result.at("difference")), "\n"));
+  } else {
+    fmt::print("The difference is unknown, because the restored backup lacked an archive of the topology log.\n");
+  }
   if (options.is_dry_run) {
     fmt::print("Dry run against topology version {}: the model is valid, and nothing was changed.\n",
                result.at("compared_topology_version").dump());

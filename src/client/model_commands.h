@@ -9,6 +9,7 @@ namespace gridse::client {
 struct ModelOptions {
   std::filesystem::path cluster_file;
   bool is_dry_run = false;
+  bool accepts_loss = false;
   bool prints_json = false;
 };
 

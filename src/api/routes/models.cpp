@@ -4,6 +4,7 @@
 #include "grid/network_json.h"
 #include "protocol/compiled_model.h"
 #include "protocol/placement.h"
+#include "protocol/reader/lost_versions_error.h"
 #include "protocol/store/store_selection.h"
 #include "protocol/timeouts.h"
 
@@ -33,8 +34,10 @@ std::optional<protocol::TopologyChangeRequest> parse_activation_request(const Se
   if (!request_id) {
     throw InputError("request_id: the parameter is required unless dry_run is true");
   }
-  return protocol::TopologyChangeRequest{
-      .request_id = *request_id, .author = request.client_name, .arrival = services.ingest->get_arrival_position()};
+  return protocol::TopologyChangeRequest{.request_id = *request_id,
+                                         .author = request.client_name,
+                                         .arrival = services.ingest->get_arrival_position(),
+                                         .accepts_lost_states = request.get_flag("accept_loss")};
 }
 
 Future<grid::TopologyChange> load_returning_states(Services& services, const ModelFile& file,
@@ -130,14 +133,16 @@ Future<protocol::TopologyChangeRequest> prepare_activation(Services& services, p
       });
 }
 
-// The comparison follows the activation, so that it is exact, and equal for a repeated request.
+// The comparison follows the activation, so that it is exact, and equal for a repeated request. There is none
+// if the previous states are lost.
 Future<Json> activate_model(Services& services, protocol::TopologyChangeRequest change, const ModelFile& file) {
   return services.reader.log.read_topology(std::nullopt)
       .then(std::bind_front(prepare_activation, std::ref(services), std::move(change), file))
       .then(bind_services(submit_topology_change, services))
       .then([&services, file](const TopologyRecord& record) {
-        return services.reader.log.read_topology(record.version() - 1)
-            .then(std::bind_front(load_difference, std::ref(services), file))
+        const Future<Json> difference = services.reader.log.read_topology(record.version() - 1)
+                                            .then(std::bind_front(load_difference, std::ref(services), file));
+        return catch_lost_versions(difference, [](const protocol::LostVersionsError&) { return Json::object(); })
             .then([record](const Json& comparison) {
               Json json = describe_topology_record(record);
               json.update(comparison);
@@ -187,12 +192,17 @@ Future<net::HttpResponse> get_models(Services& services, const Request& /*reques
 }  // namespace
 
 void add_model_routes(Router& router, Services& services) {
-  const std::vector<std::string> parameters = {"request_id", "dry_run"};
   router.add_route({"GET", "/v1/models", AccessRole::kViewer, {}, bind_services(get_models, services)});
-  router.add_route({"POST", "/v1/models", AccessRole::kAdmin, parameters,
+  router.add_route({"POST",
+                    "/v1/models",
+                    AccessRole::kAdmin,
+                    {"request_id", "dry_run", "accept_loss"},
                     limit_concurrency(kConcurrentActivationLimit, bind_services(post_model, services)),
                     kModelSizeLimit});
-  router.add_route({"POST", "/v1/models/{version}/activation", AccessRole::kAdmin, parameters,
+  router.add_route({"POST",
+                    "/v1/models/{version}/activation",
+                    AccessRole::kAdmin,
+                    {"request_id", "dry_run"},
                     limit_concurrency(kConcurrentActivationLimit, bind_services(post_reactivation, services))});
 }
 

@@ -49,6 +49,11 @@ void PlannerDriver::attach_checkpoint(TopologyRecord& record) const {
   }
 }
 
+std::optional<TopologyVersion> PlannerDriver::find_lost_version() const {
+  return unreadable_version_ && context_.omissions.find_last_lost_version(*unreadable_version_) ? unreadable_version_
+                                                                                                : std::nullopt;
+}
+
 void PlannerDriver::read_next_versions() {
   is_reading_ = true;
   const auto keep_records = [this](std::vector<TopologyRecord> records) {

@@ -45,8 +45,8 @@ class PlannerDriver {
   }
   // The driver must not be destroyed while this holds.
   [[nodiscard]] bool is_task_running() const { return is_task_running_; }
-  // Returns the version that the last read has failed to return.
-  [[nodiscard]] std::optional<TopologyVersion> get_unreadable_version() const { return unreadable_version_; }
+  // Returns the version that the last read has failed to return, if a restored backup lacked it.
+  [[nodiscard]] std::optional<TopologyVersion> find_lost_version() const;
 
  private:
   void read_next_versions();

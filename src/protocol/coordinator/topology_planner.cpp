@@ -134,8 +134,6 @@ std::vector<Blob> TopologyPlanner::plan_activation(TopologyPlanner& previous,
                                                    std::string_view restored_update_json,
                                                    const NetworkLayout& stored_layout, const LayoutOptions& options) {
   previous.seek_version(previous.get_last_version());
-  ModelActivation activation = merge_changed_streams(
-      previous_activation, grid::find_changed_streams(previous.list_stream_sensors(), list_stream_sensors()));
   grid::TopologyChange retained = planner_.compute_retained_states(previous.planner_);
   // A change that was recorded while the model loaded is newer than the restored states.
   const std::set<Id> moved_ids =
@@ -150,10 +148,20 @@ std::vector<Blob> TopologyPlanner::plan_activation(TopologyPlanner& previous,
     }
   }
   grid::merge_tap_positions(restored, retained);
-  activation.set_update_json(format_update(retained));
+  return plan_activation_with_states(previous, previous_activation, retained, stored_layout, options);
+}
+
+std::vector<Blob> TopologyPlanner::plan_activation_with_states(const TopologyPlanner& previous,
+                                                               const ModelActivation& previous_activation,
+                                                               const grid::TopologyChange& states,
+                                                               const NetworkLayout& stored_layout,
+                                                               const LayoutOptions& options) {
+  ModelActivation activation = merge_changed_streams(
+      previous_activation, grid::find_changed_streams(previous.list_stream_sensors(), list_stream_sensors()));
+  activation.set_update_json(format_update(states));
   std::vector blobs{make_blob(encode_record(std::move(activation)), kPermanentSnapshotId,
                               select_writable_stores(options.stores, options.unwritable_stores, 0))};
-  const grid::TopologyChange inverse = planner_.apply_change(retained).inverse;
+  const grid::TopologyChange inverse = planner_.apply_change(states).inverse;
   std::ranges::move(plan_network(stored_layout, options), std::back_inserter(blobs));
   planner_.apply_change(inverse);
   return blobs;

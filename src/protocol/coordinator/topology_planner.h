@@ -43,6 +43,11 @@ class TopologyPlanner {
   std::vector<Blob> plan_activation(TopologyPlanner& previous, const ModelActivation& previous_activation,
                                     std::string_view restored_update_json, const NetworkLayout& stored_layout,
                                     const LayoutOptions& options);
+  // The same with `states`, a change from this model's file, instead of any state of `previous`.
+  std::vector<Blob> plan_activation_with_states(const TopologyPlanner& previous,
+                                                const ModelActivation& previous_activation,
+                                                const grid::TopologyChange& states, const NetworkLayout& stored_layout,
+                                                const LayoutOptions& options);
   // Returns the blob for TopologyRecord.checkpoint of the last version.
   Blob make_checkpoint(const std::vector<std::string>& stores);
 

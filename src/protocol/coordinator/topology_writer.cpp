@@ -80,10 +80,10 @@ void TopologyWriter::fill_report(NodeReport& report) const {
         fmt::format("cannot read topology version {}, and accepts no change without it", index_.get_next_version()));
   }
   for (const auto& [model_version, driver] : planners_) {
-    if (const auto version = driver.get_unreadable_version();
-        version && context_.omissions.find_last_lost_version(*version)) {
+    if (const auto version = driver.find_lost_version()) {
       report.add_problems(fmt::format(
-          "the switch states are unknown without topology version {}; restore a copy of the backup that has it",
+          "the switch states are unknown without topology version {}; restore a copy of the backup that has it, or "
+          "run `gridse model activate --accept-loss` with a file that has the current states",
           *version));
     }
   }
@@ -237,8 +237,9 @@ void TopologyWriter::answer_repeated_requests() {
 }
 
 void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitRecord& commit_head) {
-  const TopologyRequest* activation = requests_.find_request(
-      [this](const TopologyRequest& request) { return request.has_model() && !index_.find_version(request); });
+  const TopologyRequest* activation = requests_.find_request([&](const TopologyRequest& request) {
+    return request.has_model() && !index_.find_version(request) && !needs_lost_states(request, head);
+  });
   if (activation == nullptr) {
     loader_.discard_model();
     proposed_references_.clear();
@@ -304,6 +305,11 @@ bool TopologyWriter::is_waiting_activation(const TopologyRequest& request) const
   return request.has_model() && (is_proposal_overtakable_ || !loader_.is_ready_for_activation(request.model()));
 }
 
+bool TopologyWriter::needs_lost_states(const TopologyRequest& request, const TopologyRecord& head) const {
+  return request.has_model() && !request.accepts_lost_states() &&
+         planners_.at(head.model_version()).find_lost_version();
+}
+
 std::vector<const TopologyRequest*> TopologyWriter::select_requests(const TopologyRecord& head) {
   std::vector<const TopologyRequest*> selected;
   std::unordered_set<std::string_view> request_ids;
@@ -312,7 +318,8 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
   for (auto next = entries.begin(); next != entries.end() && selected.size() < kAppendRecordLimit;) {
     const auto& [gateway, request, expiry_time] = *next++;
     if (request.model_version() != head.model_version() || index_.find_version(request) ||
-        request_ids.contains(request.request_id()) || is_waiting_activation(request)) {
+        request_ids.contains(request.request_id()) || is_waiting_activation(request) ||
+        needs_lost_states(request, head)) {
       continue;
     }
     // Until the log has that version, the twin may still record this request as it.
@@ -347,7 +354,9 @@ void TopologyWriter::plan_activation(const TopologyRequest& request, const Topol
   PlannerDriver& driver = planners_.at(head.model_version());
   const std::shared_ptr<const ModelActivation> previous_activation = context_.view.find_activation(head);
   const std::shared_ptr<const NetworkLayout> layout = find_reusable_layout(context_.view, request, head);
-  if (!previous_activation || !layout || !driver.is_ready(head.version())) {
+  const bool discards_states = request.accepts_lost_states() && driver.find_lost_version();
+  if (!previous_activation || !layout ||
+      (discards_states ? driver.is_task_running() : !driver.is_ready(head.version()))) {
     return;
   }
   std::shared_ptr<TopologyPlanner> planner;
@@ -368,11 +377,13 @@ void TopologyWriter::plan_activation(const TopologyRequest& request, const Topol
   *proposal.mutable_tolerances() = planner->get_model().tolerances();
   is_step_in_flight_ = true;
   driver.run_planner_task(
-      [planner, previous_activation, restored_json = request.restored_update_json(), layout,
+      [planner, previous_activation, discards_states, restored_json = request.restored_update_json(), layout,
        options = LayoutOptions{.stores = context_.stores,
                                .unwritable_stores = context_.store_monitor.get_unwritable_stores()}](
           TopologyPlanner& previous) {
-        return planner->plan_activation(previous, *previous_activation, restored_json, *layout, options);
+        return discards_states
+                   ? planner->plan_activation_with_states(previous, *previous_activation, {}, *layout, options)
+                   : planner->plan_activation(previous, *previous_activation, restored_json, *layout, options);
       },
       [this, proposal](std::vector<Blob> blobs) {
         TopologyRecord record = proposal;

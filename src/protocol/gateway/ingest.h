@@ -46,6 +46,7 @@ struct TopologyChangeRequest {
   std::optional<ArrivalPosition> arrival;
   // As in TopologyRequest.
   TopologyVersion required_version = 0;
+  bool accepts_lost_states = false;
 };
 
 struct TopologyChangeResult {

@@ -61,6 +61,7 @@ void TopologyClient::submit_change(const TopologyChangeRequest& request, std::in
   message.set_original_update_json(request.original_update_json);
   message.set_restored_update_json(request.restored_update_json);
   message.set_required_version(request.required_version);
+  message.set_accepts_lost_states(request.accepts_lost_states);
   if (request.arrival) {
     *message.mutable_arrival() = *request.arrival;
   }

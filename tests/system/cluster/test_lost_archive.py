@@ -1,5 +1,6 @@
 """A cluster that was restored without the first archive of its topology log."""
 
+import json
 import shutil
 
 import pytest
@@ -105,7 +106,9 @@ def test_current_model_and_its_bus_history_are_readable(
     assert any(cluster.exchange_json("GET", f"/v1/buses/{load['node']}/history")["history"]["u_pu"])
     if is_activated:
         result = run_gridse("model", "rollback", "--cluster", cluster.cluster_file, check=False)
-        assert result.returncode != 0
+        assert result.returncode == 2
+        assert "the previous model is unknown" in result.stderr
+        assert cluster.exchange_json("GET", "/v1/topology/latest")["model_version"] == model["model_version"]
 
 
 @pytest.mark.parametrize("is_activated", [False, True])
@@ -145,10 +148,45 @@ def test_status_names_lost_changes_that_no_checkpoint_covers(cluster_without_sta
     wait_until(lambda: "the switch states are unknown" in cluster.send_request("GET", "/v1/status").text, "it is named")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=(requests.Timeout, AssertionError), reason="an activation retains the states, which are unknown"
-)
-def test_activation_replaces_lost_changes_that_no_checkpoint_covers(cluster_without_states, network_file, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(harness, "TIMEOUT_S", 15)
-        cluster_without_states.exchange_json("POST", "/v1/models?request_id=model", data=network_file.read_bytes())
+def test_activation_without_confirmation_keeps_lost_states_unknown(cluster_without_states, network_file, monkeypatch):
+    cluster = cluster_without_states
+    wait_until(lambda: "--accept-loss" in cluster.send_request("GET", "/v1/status").text, "the remedy is named")
+    with monkeypatch.context() as patch, pytest.raises(requests.Timeout):
+        patch.setattr(harness, "TIMEOUT_S", 5)
+        cluster.send_request("POST", "/v1/models?request_id=model", data=network_file.read_bytes())
+    assert len(cluster.exchange_json("GET", "/v1/models")["models"]) == 1
+    activate_with_loss(cluster, network_file)  # The first request is still pending.
+
+
+def activate_with_loss(cluster, path):
+    return cluster.exchange_json("POST", "/v1/models?request_id=accepted&accept_loss=true", data=path.read_bytes())
+
+
+@pytest.mark.parametrize("is_file_edited", [False, True])
+def test_activation_replaces_lost_changes_that_no_checkpoint_covers(
+    cluster_without_states, start_cluster, run_gridse, network_file, tmp_path, is_file_edited
+):
+    cluster = cluster_without_states
+    document = json.loads(network_file.read_text())
+    if is_file_edited:
+        names, loads = document["attributes"].get("sym_load"), document["data"]["sym_load"]
+        loads[1][names.index("status") if names else "status"] = 0
+    path = tmp_path / "current.json"
+    path.write_text(json.dumps(document) if is_file_edited else network_file.read_text())
+    result = run_gridse("model", "activate", path, "--accept-loss", "--cluster", cluster.cluster_file)
+    assert "The difference is unknown" in result.stdout
+    version = cluster.exchange_json("GET", "/v1/models")["models"][0]["topology_version"]
+    cluster.wait_until_ready()
+    assert [load["status"] for load in list_loads(cluster)[:2]] == [1, int(not is_file_edited)]
+    cluster.stop_process()
+    cluster = start_cluster(name=cluster.directory.name)
+    with cluster.start_replay():
+        cluster.wait_for_next_estimate()
+        assert cluster.exchange_json("GET", "/v1/estimates/latest")["topology_version"] >= version
+        wait_until(lambda: cluster.exchange_json("GET", "/v1/status")["healthy"], "the cluster is healthy")
+
+
+def test_accepted_loss_keeps_states_that_are_known(lost_change, network_file):
+    cluster, _, _ = lost_change
+    assert activate_with_loss(cluster, network_file)["difference"]["retained_states"]["sym_load"]
+    assert list_loads(cluster)[0]["status"] == 0
