@@ -10,6 +10,7 @@
 #include "storage/blob/segment_reader.h"
 #include "storage/blob_disk.h"
 #include "storage/directory.h"
+#include "storage/record_file.h"
 
 namespace gridse::backup {
 namespace {
@@ -23,16 +24,13 @@ constexpr const char* kCheckpointCopyFileName = "checkpoint.copy";
 constexpr const char* kMissingBlobsFileName = "missing_blobs";
 constexpr const char* kNetworkFileName = "network.json";
 constexpr const char* kBlobDirectoryName = "store";
-constexpr std::size_t kDigestBytes = 32;
 constexpr WriteOptions kWriteOptions{.is_private = true, .is_durable = true};
 
 // Returns std::nullopt if the file is absent, or does not match its digest.
 template <typename Record>
 std::optional<Record> find_intact_record(const fs::path& path) {
-  const std::string bytes = fs::exists(path) ? read_file(path) : "";
-  const std::string_view record = std::string_view(bytes).substr(std::min(bytes.size(), kDigestBytes));
-  return bytes.starts_with(compute_digest(record)) ? std::optional(protocol::decode_record<Record>(record))
-                                                   : std::nullopt;
+  const std::optional<std::string> record = storage::extract_intact_record(fs::exists(path) ? read_file(path) : "");
+  return record ? std::optional(protocol::decode_record<Record>(*record)) : std::nullopt;
 }
 
 std::optional<Checkpoint> find_checkpoint(const fs::path& directory) {
@@ -50,8 +48,7 @@ void check_checkpoint_files(const fs::path& directory) {
 
 template <typename Record>
 void save_record(const fs::path& path, const Record& record) {
-  const std::string bytes = protocol::encode_record(record);
-  write_file_atomically(path, compute_digest(bytes) + bytes, kWriteOptions);
+  write_file_atomically(path, storage::prepend_digest(protocol::encode_record(record)), kWriteOptions);
 }
 
 // The list of a corrupt file is not exhaustive, so the update reads the whole backup.

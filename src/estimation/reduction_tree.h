@@ -54,8 +54,11 @@ TreeLeaf describe_leaf(const BorderFactor& factor, Index area);
 // range is a nested dissection. With one area the root has all factors.
 TreeShape build_tree_shape(std::span<const TreeLeaf> leaves, Index area_count);
 
-// With several areas, the feeders of a substation form a group unless they have more nodes than this.
-inline constexpr std::size_t kGroupNodeLimit = 20'000;
+// Whether the feeders of a substation, which have `node_count` nodes in all, form one group.
+constexpr bool should_group_feeders(std::size_t area_count, std::size_t node_count) {
+  constexpr std::size_t kGroupNodeLimit = 20'000;
+  return area_count > 1 && node_count <= kGroupNodeLimit;
+}
 
 // The levels between the feeders and the root. With no group, the root has all factors.
 struct AreaLayout {

@@ -29,7 +29,8 @@ estimation::AreaLayout build_area_layout(const grid::NetworkPlan& plan, const gr
   }
   estimation::AreaLayout layout{.area_count = static_cast<Index>(areas.size())};
   for (const auto& [id, group] : substations) {
-    if (group.factor_indices.size() > 1 && count_nodes(plan, group.factor_indices) <= estimation::kGroupNodeLimit) {
+    if (group.factor_indices.size() > 1 &&
+        estimation::should_group_feeders(areas.size(), count_nodes(plan, group.factor_indices))) {
       layout.groups.push_back(group);
     } else {
       std::ranges::for_each(group.factor_indices,

@@ -1,26 +1,32 @@
 #include "storage/position_recorder.h"
 
-#include <fstream>
-#include <sstream>
 #include <utility>
 
-#include "common/digest.h"
+#include "common/file_io.h"
+#include "common/input_error.h"
 #include "protocol/messages.pb.h"
 #include "storage/directory.h"
 
 namespace gridse::storage {
+namespace {
 
-// The file has the digest of the record, and then the record, whose length is constant.
+constexpr const char* kFileName = "consensus_position";
+
+protocol::AppliedPosition load_position(const std::filesystem::path& path) try {
+  protocol::AppliedPosition position;
+  position.ParseFromString(extract_intact_record(read_file(path)).value_or(""));
+  return position;
+} catch (const InputError&) {
+  return {};
+}
+
+}  // namespace
+
+// The record's length is constant. An older position is still true, so the write needs no sync and may fail.
 PositionRecorder::PositionRecorder(protocol::Environment& environment, const std::filesystem::path& data_directory)
-    : environment_(environment), path_(data_directory / "consensus_position") {
-  std::ifstream file(path_);
-  Digest digest = compute_digest("");
-  file.read(digest.data(), std::ssize(digest));
-  std::ostringstream record;
-  record << file.rdbuf();
-  if (compute_digest(record.str()) == digest) {
-    position_.ParseFromString(record.str());
-  }
+    : environment_(environment),
+      position_(load_position(data_directory / kFileName)),
+      writer_(environment, position_.SerializeAsString(), std::bind_front(overwrite_file, data_directory / kFileName)) {
 }
 
 bool PositionRecorder::handle_message(const std::string& sender, const protocol::Envelope& message) {
@@ -30,7 +36,7 @@ bool PositionRecorder::handle_message(const std::string& sender, const protocol:
         position.cluster_id() != position_.cluster_id() ||
         std::pair(position.term(), position.index()) > std::pair(position_.term(), position_.index())) {
       position_ = position;
-      write_position();
+      writer_.save_record(position_.SerializeAsString());
     }
   } else if (message.has_applied_position_query()) {
     protocol::Envelope reply;
@@ -40,21 +46,6 @@ bool PositionRecorder::handle_message(const std::string& sender, const protocol:
     return false;
   }
   return true;
-}
-
-// An older position is still true, so the write needs no sync and may fail.
-void PositionRecorder::write_position() {
-  if (std::exchange(is_write_in_flight_, true)) {
-    return;
-  }
-  const std::string record = position_.SerializeAsString();
-  environment_.run_disk_task([path = path_, record] { overwrite_file(path, compute_digest(record) + record); },
-                             [this, record] {
-                               is_write_in_flight_ = false;
-                               if (position_.SerializeAsString() != record) {
-                                 write_position();
-                               }
-                             });
 }
 
 }  // namespace gridse::storage

@@ -6,6 +6,7 @@
 
 #include "protocol/environment.h"
 #include "protocol/store/consensus.pb.h"
+#include "storage/record_file.h"
 
 namespace gridse::storage {
 
@@ -18,12 +19,9 @@ class PositionRecorder {
   bool handle_message(const std::string& sender, const protocol::Envelope& message);
 
  private:
-  void write_position();
-
   protocol::Environment& environment_;
-  std::filesystem::path path_;
   protocol::AppliedPosition position_;
-  bool is_write_in_flight_ = false;
+  RecordWriter writer_;
 };
 
 }  // namespace gridse::storage

@@ -101,7 +101,7 @@ void LayoutWriter::update_substation(Id substation_id, const std::set<Id>& feede
   for (const auto& [feeder_id, member] : members) {
     node_count += member.node_id_deltas_size();
   }
-  const bool is_grouped = directory_->areas_size() > 1 && node_count <= estimation::kGroupNodeLimit;
+  const bool is_grouped = estimation::should_group_feeders(directory_->areas_size(), node_count);
   const auto get_group_id = [&](Id feeder_id) { return is_grouped ? members.begin()->first : feeder_id; };
   // A plan has the stores of its group, to which workers and gateways are connected.
   for (auto& [feeder_id, plan] : new_plans) {
