@@ -92,7 +92,7 @@ void check_telemetry(const std::filesystem::path& config_path, std::string_view 
     if (const std::string error = find_source_error(model.config); !error.empty()) throw InputError("{}", error);
     select_timing(model.config, cluster);
   });
-  print_ignored_columns(model.map);
+  print_map_warnings(model.map);
 }
 
 class Telemetry::Implementation {

@@ -76,13 +76,13 @@ std::size_t print_unmapped_sensors(const TelemetryModel& model) {
 
 void print_point_map(const std::filesystem::path& network_path, const std::filesystem::path& point_map_path) {
   const PointMap map = load_point_map(point_map_path, IndexedNetwork(grid::load_network(network_path)));
-  print_ignored_columns(map);
+  print_map_warnings(map);
   for (const Point& point : map.points) fmt::print("{}\n", describe_point(point));
 }
 
 bool run_dry_run(const DryRunOptions& options) {
   const TelemetryModel model = load_telemetry_model(options.config_path, grid::load_network(options.network_path));
-  print_ignored_columns(model.map);
+  print_map_warnings(model.map);
   Recording recording;
   if (options.snapshot_count > 0) {
     fmt::print(stderr, "Listening to {} sources for {} snapshots\n", model.config.sources.size(),

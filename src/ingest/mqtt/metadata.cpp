@@ -13,8 +13,17 @@ namespace {
 
 const std::initializer_list<std::string_view> kTimeNames = {kTimeKey, "timestamp", "time", "datetime", "ts", "t"};
 
+// Whether the sample says that the quality is not good. Under another name, such as `error`, false may be good.
+bool is_negated_quality(const Sample& sample) {
+  if (sample.text != "false") return false;
+  std::string key = normalize_keyword(sample.key);
+  key.erase(key.find_last_not_of("0123456789.") + 1);  // An array's index.
+  const std::string name = key.substr(key.rfind('.') + 1);
+  return name == "quality" || name == "validity" || name == "valid" || name == "q";
+}
+
 void require_good_value(const Sample& sample, const ValueSet& good_values) {
-  if (good_values.contains(sample)) return;
+  if (is_negated_quality(sample) ? good_values.contains({.text = sample.text}) : good_values.contains(sample)) return;
   throw InputError("{} is {}, but good_values are {}", sample.key, describe_value(sample),
                    format_value_set(good_values));
 }

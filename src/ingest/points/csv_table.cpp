@@ -74,17 +74,20 @@ void finish_row(csv_parser& parser, char last_character, ParsedRows& parsed) {
   parsed.previous_terminator = static_cast<unsigned char>(last_character);
 }
 
+bool starts_with_hash(std::string_view cell) { return cell.starts_with('#'); }
+
 // libcsv stays inside a quoted cell if text follows the closing quote, and so would swallow the next lines. Hence a
 // comment's quotes are ordinary characters, and a row that is not quoted correctly ends with its first line.
-ParsedRows parse_rows(std::string_view text, char delimiter) {
+// `is_comment` receives a row's first cell.
+ParsedRows parse_rows(std::string_view text, char delimiter, const std::function<bool(std::string_view)>& is_comment) {
   csv_parser parser{};
   csv_init(&parser, CSV_REPALL_NL);
   csv_set_delim(&parser, delimiter);
   ParsedRows parsed;
   while (!text.empty()) {
     const std::size_t line_size = find_line_end(text, 0);
-    const bool is_comment = trim_text(text.substr(0, line_size)).starts_with('#');
-    csv_set_quote(&parser, is_comment ? '\0' : '"');
+    const std::string_view line = text.substr(0, line_size);
+    csv_set_quote(&parser, is_comment(trim_text(line.substr(0, line.find(delimiter)))) ? '\0' : '"');
     parsed.is_between_rows = false;
     csv_parse(&parser, text.data(), line_size, handle_cell, handle_row_end, &parsed);
     std::size_t size = line_size;
@@ -113,7 +116,7 @@ std::pair<char, CsvRow> find_header(std::string_view text, std::span<const CsvCo
     if (column.is_required) required_names.push_back(column.name);
   }
   for (const char delimiter : kDelimiters) {
-    for (const ParsedRows parsed = parse_rows(text.substr(0, kHeaderSearchSize), delimiter);
+    for (const ParsedRows parsed = parse_rows(text.substr(0, kHeaderSearchSize), delimiter, starts_with_hash);
          const CsvRow& row : parsed.rows) {
       if (is_header(row, required_names)) return {delimiter, row};
     }
@@ -131,13 +134,18 @@ CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns, co
   std::tie(delimiter_, header) = find_header(text, columns);
   if (!header.error.empty()) throw InputError("row {}: {}", header.number, header.error);
   read_header(header, columns);
-  rows_ = parse_rows(text, delimiter_).rows;
-  const std::string first_column = normalize_keyword(header.cells.front());
-  std::erase_if(rows_, [&](const CsvRow& row) {
-    const std::string& cell = row.cells.front();
-    return row.cells == header.cells || (cell.starts_with('#') && std::ranges::count(kSpreadsheetErrors, cell) == 0 &&
-                                         !is_value(first_column, cell));
-  });
+  const auto is_comment = [&is_value](std::string_view cell) {
+    return starts_with_hash(cell) && std::ranges::count(kSpreadsheetErrors, cell) == 0 && !is_value(cell);
+  };
+  const bool has_known_first_column = column_indices_.contains(normalize_keyword(header.cells.front()));
+  for (CsvRow& row : parse_rows(text, delimiter_, is_comment).rows) {
+    if (row.cells == header.cells) continue;
+    if (!is_comment(row.cells.front())) {
+      rows_.push_back(std::move(row));
+    } else if (!has_known_first_column) {
+      ambiguous_comments_.push_back(std::move(row));
+    }
+  }
   const auto first_row = std::ranges::upper_bound(rows_, header.number, {}, &CsvRow::number);
   title_rows_.assign(rows_.begin(), first_row);
   rows_.erase(rows_.begin(), first_row);

@@ -26,8 +26,8 @@ struct CsvRow {
 
 class CsvTable {
  public:
-  // Returns whether the first cell of a row is a value of its column although it starts with '#'.
-  using ValuePredicate = std::function<bool(std::string_view column, std::string_view cell)>;
+  // Returns whether the first cell of a row is a value although it starts with '#'.
+  using ValuePredicate = std::function<bool(std::string_view cell)>;
 
   // The header is the first row that has every required column. Throws InputError, except for an error in one row.
   CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value);
@@ -36,6 +36,8 @@ class CsvTable {
   [[nodiscard]] const std::vector<CsvRow>& get_rows() const { return rows_; }
   // Those above the header, except comments.
   [[nodiscard]] const std::vector<CsvRow>& get_title_rows() const { return title_rows_; }
+  // The comments if the first column is unknown, because its text may start with '#' too.
+  [[nodiscard]] const std::vector<CsvRow>& get_ambiguous_comments() const { return ambiguous_comments_; }
   [[nodiscard]] const std::vector<std::string>& get_unknown_columns() const { return unknown_columns_; }
 
   // Returns the trimmed cell, which is empty if the file lacks the column.
@@ -53,6 +55,7 @@ class CsvTable {
   std::map<std::string, std::size_t, std::less<>> column_indices_;
   std::vector<std::string> unknown_columns_;
   std::vector<CsvRow> title_rows_;
+  std::vector<CsvRow> ambiguous_comments_;
   std::vector<CsvRow> rows_;
 };
 

@@ -49,7 +49,12 @@ double convert_status(const Point& point, const Sample& sample) {
     return (sample.value == 1) != point.is_inverted ? 1 : 0;
   const ValueSet& open_values = get_status_values(point, /*is_closed=*/false);
   const ValueSet& closed_values = get_status_values(point, /*is_closed=*/true);
-  if (open_values.contains(sample) != closed_values.contains(sample)) return closed_values.contains(sample) ? 1 : 0;
+  // Unless 0 and 1 are the two states, as they are not for a double-point switch, a payload's boolean is only a word.
+  const auto is_open = [&](double number) { return open_values.contains({.value = number}); };
+  const auto is_closed = [&](double number) { return closed_values.contains({.value = number}); };
+  const bool is_binary = (is_open(0) && is_closed(1)) || (is_open(1) && is_closed(0));
+  const Sample status{.value = is_binary || sample.text.empty() ? sample.value : std::nullopt, .text = sample.text};
+  if (open_values.contains(status) != closed_values.contains(status)) return closed_values.contains(status) ? 1 : 0;
   throw InputError("the status {} is unknown; open_values are {} and closed_values are {}", describe_value(sample),
                    format_value_set(open_values), format_value_set(closed_values));
 }

@@ -174,9 +174,8 @@ SensorCells check_unmatched_powers(const std::vector<UnmatchedPower>& unmatched,
 
 PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, UnknownElements unknown_elements,
                          const PointCheck& check_point, const RemovedSensors& removed_sensors) {
-  const CsvTable table(csv, get_point_columns(), [&network](std::string_view column, std::string_view cell) {
-    return column == "sensor" && network.used_names.contains(cell);
-  });
+  const CsvTable table(csv, get_point_columns(),
+                       [&network](std::string_view cell) { return network.used_names.contains(cell); });
   RowParser parser(table, network);
   PointMap map{.ignored_columns = table.get_unknown_columns()};
   map.points.reserve(table.get_rows().size());
@@ -184,6 +183,9 @@ PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, Un
   for (const CsvRow& row : table.get_title_rows()) {
     if (is_valid_row(parser, row))
       errors.add_error(row.number, "it is a point, but above the header", parser.find_elements());
+  }
+  for (const CsvRow& row : table.get_ambiguous_comments()) {
+    if (is_valid_row(parser, row)) map.commented_row_numbers.push_back(row.number);
   }
   std::vector<UnmatchedPower> unmatched_powers;
   for (const CsvRow& row : table.get_rows()) {
@@ -274,9 +276,13 @@ std::optional<std::size_t> find_unbound_row(const IndexedNetwork& network, const
   return std::nullopt;
 }
 
-void print_ignored_columns(const PointMap& map) {
+void print_map_warnings(const PointMap& map) {
   for (const std::string& name : map.ignored_columns) {
     fmt::print(stderr, "warning: the point map's column {:?} is ignored\n", name);
+  }
+  for (const std::size_t row_number : map.commented_row_numbers) {
+    fmt::print(stderr, "warning: the point map's row {} is ignored as a comment, because it starts with #\n",
+               row_number);
   }
 }
 

@@ -34,6 +34,7 @@ struct PointMap {
   // mapped sensor has its magnitude, or each of its mapped powers, in all of its phases.
   std::vector<Point> points;
   std::vector<std::string> ignored_columns;
+  std::vector<std::size_t> commented_row_numbers;  // valid rows whose first cell is in an ignored column
   std::vector<std::string> skipped_row_errors;
   std::string invalid_row_error;       // of the first row whose error an element that the model lacks does not explain
   std::set<Index> incomplete_streams;  // those with a sensor that was skipped for an invalid row
@@ -70,7 +71,7 @@ bool is_element_replaced(const IndexedNetwork& network, const Point& point);
 std::optional<std::size_t> find_unbound_row(const IndexedNetwork& network, const PointMap& map);
 
 // Warns on standard error, because an ignored column may be a misspelled one.
-void print_ignored_columns(const PointMap& map);
+void print_map_warnings(const PointMap& map);
 
 // Returns one line that shows how the row was read, in SI units.
 std::string describe_point(const Point& point);

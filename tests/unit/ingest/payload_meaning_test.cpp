@@ -31,6 +31,24 @@ TEST_F(CollectorTest, TextHeartbeatRenewsAPlainValue) {
   EXPECT_FALSE(is_payload_used("alive"));
 }
 
+TEST_F(CollectorTest, BooleanIsANumberOnlyIfZeroAndOneAreTheStates) {
+  for (const auto& [cells, expected] : std::vector<std::pair<std::string, std::optional<int>>>{
+           {"1,2", std::nullopt}, {"0|1,2", std::nullopt}, {"1|false,2|true", 1}, {"0,1", 1}, {"1,0", 0}}) {
+    start_collector("open_values,closed_values", "mq/t,10,status," + cells);
+    EXPECT_EQ(publish_status("true"), expected) << cells;
+  }
+}
+
+TEST_F(CollectorTest, QualityFalseIsNotTheCodeZero) {
+  start_collector("good_values", "mq/t#u,20,V,0");
+  EXPECT_TRUE(is_payload_used(R"({"u": 1, "quality": 0})"));
+  for (const char* member : {R"("quality": false)", R"("Quality": [0, false])", R"("q": "false")"}) {
+    EXPECT_FALSE(is_payload_used(fmt::format(R"({{"u": 1, {}}})", member))) << member;
+  }
+  start_collector("good_values,quality_key", "mq/t#u,20,V,0,quality.error");
+  EXPECT_TRUE(is_payload_used(R"({"u": 1, "quality": {"error": false}})"));
+}
+
 TEST_F(CollectorTest, InvalidTimeMakesOnlyTheRowsThatUseItUnknown) {
   start_collector("time_key", "mq/t#a,10,status\nmq/t#b,13,status,none");
   publish_status(R"({"a": 1, "b": 1})");

@@ -123,6 +123,23 @@ TEST(PointMapTest, NameOrSpreadsheetErrorThatStartsWithAHashIsNoComment) {
   EXPECT_THROW(parse_point_map("sensor,address,unit\n#N/A,mq/a,status", network), InputError);
 }
 
+TEST(PointMapTest, RowThatStartsWithAHashCanHaveQuotedCells) {
+  const IndexedNetwork network = make_named_network(1022, "#2 load");
+  for (const char* csv : {"sensor,address,unit,note,bay,ratio,hold_s\n#2 load,mq/a,W,\"north, CT\",,80,",
+                          "sensor,address,unit,note,ratio\n#2 load,mq/a,W,\"north\nCT\",80",
+                          "bay\tsensor\taddress\tunit\tratio\n\t#2 load\tmq/a\tW\t\"80\""}) {
+    EXPECT_EQ(parse_point_map(csv, network).points.at(0).scale, 80) << csv;
+  }
+}
+
+TEST(PointMapTest, RowWithAHashInAnIgnoredFirstColumnIsReadOrReported) {
+  const PointMap map =
+      parse_point_map("name,address,sensor,unit\n#3 spur,mq/a,10,status\n#4 spur,mq/b,13,status\n# A comment",
+                      make_named_network(10, "#3 spur"));
+  EXPECT_EQ(map.points.size(), 1);
+  EXPECT_THAT(map.commented_row_numbers, testing::ElementsAre(3));
+}
+
 TEST(PointMapTest, SkipsEveryRowOfAnElementWithAnInvalidOneOnRequest) {
   const PointMap map = parse_point_map("address,sensor,unit,phase\nmq/a,1022,W\nmq/b,1022,W,a\nmq/c,11,tap",
                                        make_sample_network(), UnknownElements::kSkipInvalid);
