@@ -88,10 +88,14 @@ class BackupUpdate {
   BackupUpdate(fs::path directory, BackupSource& source)
       : directory_(std::move(directory)),
         source_(source),
-        disk_(storage::open_blob_disk(directory_ / kBlobDirectoryName, storage::CorruptionPolicy::kRebuildIndex)),
+        disk_(storage::open_blob_disk(directory_ / kBlobDirectoryName, storage::CorruptionPolicy::kRebuildIndex,
+                                      [this] { record_index_loss(); })),
         missing_(load_missing_blobs(directory_ / kMissingBlobsFileName)) {}
 
   [[nodiscard]] const TransferSummary& get_summary() const { return summary_; }
+
+  // If so, the backup may lack blobs that this run has skipped or passed.
+  [[nodiscard]] bool has_lost_index() const { return has_lost_index_; }
 
   void copy_blobs(const Checkpoint& checkpoint, bool should_verify) {
     first_retained_id_ = get_first_retained_id(checkpoint);
@@ -126,7 +130,7 @@ class BackupUpdate {
     visitor.handle_missing_blob = std::bind_front(&BackupUpdate::add_missing_blob, this, /*is_reachable=*/false);
     traverse_references(other_blobs, visitor, first_retained_id_);
     save_missing_blobs();
-    missing_.set_is_exhaustive(true);
+    missing_.set_is_exhaustive(!has_lost_index_);
   }
 
   // Without a permanent blob, a checkpoint may reach less than the previous one, or be unable to start a cluster.
@@ -257,6 +261,15 @@ class BackupUpdate {
     if (is_reachable) {
       summary_.missing_blobs.add_blob(blob.reference);
     }
+    mark_list_incomplete();
+  }
+
+  void record_index_loss() {
+    has_lost_index_ = true;
+    mark_list_incomplete();
+  }
+
+  void mark_list_incomplete() {
     if (missing_.is_exhaustive()) {
       missing_.set_is_exhaustive(false);
       save_missing_blobs();
@@ -293,7 +306,37 @@ class BackupUpdate {
   protocol::SnapshotId first_retained_id_ = 0;
   std::set<std::string> unwritten_keys_;
   TransferSummary summary_;
+  bool has_lost_index_ = false;
 };
+
+void run_update(BackupUpdate& update, BackupSource& source, const std::optional<Checkpoint>& previous_checkpoint,
+                bool should_verify) {
+  std::optional<protocol::CommitEntry> base;
+  if (previous_checkpoint) {
+    base = get_commit_head(*previous_checkpoint);
+  }
+  Checkpoint checkpoint = source.read_checkpoint(base);
+  update.copy_blobs(checkpoint, should_verify);
+  const MissingBlobs& missing = update.get_summary().missing_blobs;
+  // If a blob has expired in the meantime, a newer checkpoint does not need it.
+  while (missing.first_snapshot_id) {
+    Checkpoint newer_checkpoint = source.read_checkpoint(base);
+    if (*missing.first_snapshot_id >= get_commit_head(newer_checkpoint).record.first_retained_snapshot_id()) {
+      break;
+    }
+    checkpoint = std::move(newer_checkpoint);
+    update.copy_blobs(checkpoint, /*should_verify=*/false);
+  }
+  if (base && update.lacks_further_permanent_blob()) {
+    throw MissingBlobError(missing,
+                           "The backup keeps its previous checkpoint. If they stay missing while all stores run, "
+                           "continue in a new directory");
+  }
+  update.save_checkpoint(checkpoint);
+  if (missing.blob_count > 0) {
+    throw MissingBlobError(missing, "The backup has everything else, and the next run asks the cluster for them again");
+  }
+}
 
 }  // namespace
 
@@ -327,33 +370,15 @@ TransferSummary BackupDirectory::update_backup(BackupSource& source, bool should
   if (!should_verify) {
     check_checkpoint_files(directory_);
   }
-  BackupUpdate update(directory_, source);
-  std::optional<protocol::CommitEntry> base;
-  if (const std::optional<Checkpoint> previous_checkpoint = find_checkpoint(directory_)) {
-    base = get_commit_head(*previous_checkpoint);
+  TransferSummary summary;
+  for (bool has_lost_index = true; has_lost_index;) {
+    BackupUpdate update(directory_, source);
+    run_update(update, source, find_checkpoint(directory_), std::exchange(should_verify, true));
+    summary.blob_count += update.get_summary().blob_count;
+    summary.byte_count += update.get_summary().byte_count;
+    has_lost_index = update.has_lost_index();
   }
-  Checkpoint checkpoint = source.read_checkpoint(base);
-  update.copy_blobs(checkpoint, should_verify);
-  const MissingBlobs& missing = update.get_summary().missing_blobs;
-  // If a blob has expired in the meantime, a newer checkpoint does not need it.
-  while (missing.first_snapshot_id) {
-    Checkpoint newer_checkpoint = source.read_checkpoint(base);
-    if (*missing.first_snapshot_id >= get_commit_head(newer_checkpoint).record.first_retained_snapshot_id()) {
-      break;
-    }
-    checkpoint = std::move(newer_checkpoint);
-    update.copy_blobs(checkpoint, /*should_verify=*/false);
-  }
-  if (base && update.lacks_further_permanent_blob()) {
-    throw MissingBlobError(missing,
-                           "The backup keeps its previous checkpoint. If they stay missing while all stores run, "
-                           "continue in a new directory");
-  }
-  update.save_checkpoint(checkpoint);
-  if (missing.blob_count > 0) {
-    throw MissingBlobError(missing, "The backup has everything else, and the next run asks the cluster for them again");
-  }
-  return update.get_summary();
+  return summary;
 }
 
 TransferSummary BackupDirectory::read_all_blobs(const std::function<void(std::vector<Blob>)>& visit_blobs) const {

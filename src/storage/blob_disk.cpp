@@ -35,8 +35,12 @@ constexpr std::uintmax_t kMaxReservedPercent = 10;
 
 class SegmentedBlobDisk final : public FileBlobDisk {
  public:
-  SegmentedBlobDisk(const std::filesystem::path& directory, CorruptionPolicy policy)
-      : directory_(directory), ledger_(directory), pool_(directory, policy), summaries_(directory) {
+  SegmentedBlobDisk(const std::filesystem::path& directory, CorruptionPolicy policy,
+                    std::function<void()> on_index_loss)
+      : directory_(directory),
+        ledger_(directory),
+        pool_(directory, policy, std::move(on_index_loss)),
+        summaries_(directory) {
     ledger_.load_file(pool_.list_segments());
     for (const SegmentId id : pool_.list_segments()) {
       idle_run_counts_[id] = 0;
@@ -305,10 +309,11 @@ class SegmentedBlobDisk final : public FileBlobDisk {
 
 }  // namespace
 
-std::shared_ptr<FileBlobDisk> open_blob_disk(const std::filesystem::path& data_directory, CorruptionPolicy policy) {
+std::shared_ptr<FileBlobDisk> open_blob_disk(const std::filesystem::path& data_directory, CorruptionPolicy policy,
+                                             std::function<void()> on_index_loss) {
   create_durable_directory(data_directory);
   check_data_format(data_directory);
-  return std::make_shared<SegmentedBlobDisk>(data_directory / kBlobDirectoryName, policy);
+  return std::make_shared<SegmentedBlobDisk>(data_directory / kBlobDirectoryName, policy, std::move(on_index_loss));
 }
 
 }  // namespace gridse::storage

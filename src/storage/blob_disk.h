@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <stdexcept>
 
@@ -35,7 +36,9 @@ class FileBlobDisk : public protocol::BlobDisk {
 };
 
 // Creates `data_directory` if it is absent. Throws InputError if it holds blobs in another format version.
-std::shared_ptr<FileBlobDisk> open_blob_disk(const std::filesystem::path& data_directory,
-                                             CorruptionPolicy policy = CorruptionPolicy::kQuarantineSegment);
+// `on_index_loss` is called before a log without an index is indexed again, which omits each corrupt record.
+std::shared_ptr<FileBlobDisk> open_blob_disk(
+    const std::filesystem::path& data_directory, CorruptionPolicy policy = CorruptionPolicy::kQuarantineSegment,
+    std::function<void()> on_index_loss = [] {});
 
 }  // namespace gridse::storage

@@ -39,8 +39,8 @@ std::filesystem::path get_segment_path(const std::filesystem::path& directory, S
   return directory / fmt::format("{}.blobs", id);
 }
 
-SegmentPool::SegmentPool(std::filesystem::path directory, CorruptionPolicy policy)
-    : directory_(std::move(directory)), policy_(policy) {
+SegmentPool::SegmentPool(std::filesystem::path directory, CorruptionPolicy policy, std::function<void()> on_index_loss)
+    : directory_(std::move(directory)), policy_(policy), on_index_loss_(std::move(on_index_loss)) {
   create_durable_directory(directory_);
   for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
     const std::string name = entry.path().filename();
@@ -112,11 +112,11 @@ void SegmentPool::replace_log(SegmentId id, const std::function<void(BlobLog&)>&
     sync_path(directory_);
     std::filesystem::rename(temporary_path, get_path(id));
     sync_path(directory_);
+    Segment(get_path(id)).run_maintenance();
   } catch (const std::exception&) {
     remove_segment_files(temporary_path);
     throw;
   }
-  use_segment(id, &Segment::run_maintenance);
 }
 
 std::optional<SegmentId> SegmentPool::find_previous_segment(SegmentId id) const {
@@ -169,6 +169,9 @@ SegmentPool::Connections SegmentPool::acquire_connection(SegmentId id) {
   }
   if (!std::filesystem::exists(get_path(id))) {
     remove_segment_files(get_path(id));  // The index of a log that was deleted while the store was stopped.
+  } else if (const std::string index_path = get_path(id).concat("-index");
+             !std::filesystem::exists(index_path) || std::filesystem::is_empty(index_path)) {
+    on_index_loss_();
   }
   connection.emplace_back(id, get_path(id));
   lock.lock();

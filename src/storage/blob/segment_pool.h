@@ -28,7 +28,7 @@ class SegmentPool {
  public:
   using Action = std::function<void(Segment&)>;
 
-  SegmentPool(std::filesystem::path directory, CorruptionPolicy policy);
+  SegmentPool(std::filesystem::path directory, CorruptionPolicy policy, std::function<void()> on_index_loss);
 
   // Does not call `action` if the segment does not exist.
   void use_segment(SegmentId id, const Action& action);
@@ -67,6 +67,7 @@ class SegmentPool {
 
   std::filesystem::path directory_;
   CorruptionPolicy policy_;
+  std::function<void()> on_index_loss_;
   std::shared_mutex removal_mutex_;  // Shared while a connection is in use.
   std::mutex open_mutex_;
   mutable std::mutex mutex_;  // Guards the next two.

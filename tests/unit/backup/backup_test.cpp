@@ -271,6 +271,39 @@ TEST_F(BackupTest, ReadsPastACorruptRecordHeader) {
   EXPECT_EQ(count_missing_blobs(), 0);
 }
 
+class LostIndexTest : public BackupTest {
+ protected:
+  // The first record of each segment is a blob that a present one reaches.
+  void corrupt_headers_and_indexes(std::size_t index_byte_count) {
+    update_backup();
+    change_files(".blobs", [](std::string& content) { ++content.front(); });
+    change_files(".blobs-index", [=](std::string& content) { content.assign(index_byte_count, 'x'); });
+  }
+};
+
+TEST_F(LostIndexTest, UpdateCopiesTheRecordsThatAreLostWithACorruptIndex) {
+  corrupt_headers_and_indexes(4096);
+  update_backup();
+  EXPECT_EQ(count_missing_blobs(), 0);
+}
+
+TEST_F(LostIndexTest, UpdateCopiesTheRecordsThatAreLostWithAnEmptyIndex) {
+  corrupt_headers_and_indexes(0);
+  update_backup();
+  EXPECT_EQ(count_missing_blobs(), 0);
+}
+
+TEST_F(LostIndexTest, NextUpdateCopiesLostRecordsAfterAnInterruption) {
+  corrupt_headers_and_indexes(4096);
+  source_.before_read = [this](int) {
+    if (fs::exists(directory_.get_path() / "missing_blobs")) throw std::runtime_error("interrupted");
+  };
+  EXPECT_THROW(update_backup(), std::runtime_error);
+  source_.before_read = [](int) {};
+  update_backup();
+  EXPECT_EQ(count_missing_blobs(), 0);
+}
+
 TEST_F(BackupTest, RepairsTruncatedLogsInOneRun) {
   update_backup();
   change_files(".blobs", [](std::string& content) { content.resize(content.size() / 2); });
