@@ -11,4 +11,4 @@ also reports the age of its oldest compute task. One above 10 s is a problem whi
 
 **Tests.** `StallStatusTest`; both fail with the checks disabled.
 
-**Still open.** The log's head has only the newest skip's cause, so the problem disappears after each snapshot without frames. Expected to fail: `SnapshotWithoutFramesDoesNotHideLastingSkips`.
+It judged only the log's head, which was [a further bug](bug-frameless-snapshot-hides-skips.md).

@@ -9,14 +9,17 @@
 #include "protocol/placement.h"
 #include "protocol/role_names.h"
 #include "protocol/store/store_health.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::api {
 namespace {
 
 using protocol::ClusterStatus;
+using CommitRecords = std::vector<protocol::CommitRecord>;
 
 constexpr std::chrono::days kExpiryWarningTime{90};
 constexpr std::chrono::seconds kStallDuration{10};
+constexpr int kJudgedSnapshotCount = 256;
 
 std::map<std::string, std::vector<Id>> group_feeders_by_worker(const protocol::Placement& placement) {
   std::map<std::string, std::vector<Id>> feeder_ids;
@@ -133,14 +136,43 @@ std::vector<std::string> list_stalled_tasks(const ClusterStatus& status) {
   return descriptions;
 }
 
-// A cluster whose sources send nothing has no problem. A gateway whose threads are stuck also causes NO_FRAMES.
-std::vector<std::string> list_publication_problems(const ClusterStatus& status) {
+// Returns the recent skips since publication has stopped, or only the head if they cannot be read in time.
+Future<CommitRecords> read_recent_skips(Services& services, const ClusterStatus& status) {
+  const protocol::CommitRecord& head = get_commit_head(status);
+  if (!has_publication_stopped(status) || head.skip_cause() != protocol::NO_FRAMES) {
+    return Future(CommitRecords{head});
+  }
+  const protocol::SnapshotId first_id =
+      1 + std::max(head.last_publication().snapshot_id(),
+                   head.snapshot_id() - (kJudgedSnapshotCount * services.cluster.period.count()));
+  const Future<CommitRecords> result;
+  services.reader.log.read_commits(first_id, kJudgedSnapshotCount).on_ready([result, head](const auto& records) {
+    result.set_result(records.get_error() ? CommitRecords{head} : records.get_value());
+  });
+  if (!result.is_ready()) {
+    services.reader.environment.set_timer(protocol::kProbeTimeout,
+                                          [result, head] { result.set_result(CommitRecords{head}); });
+  }
+  return result;
+}
+
+// A cluster whose sources send nothing has no problem. Sources need not send in every snapshot, so they count as
+// sending until their next frames are kStallDuration overdue. A gateway whose threads are stuck also causes NO_FRAMES.
+std::vector<std::string> list_publication_problems(const ClusterStatus& status, CommitRecords skips) {
   if (!has_publication_stopped(status)) {
     return {};
   }
   std::vector<std::string> problems = list_stalled_tasks(status);
-  if (const protocol::CommitRecord& head = get_commit_head(status); head.skip_cause() != protocol::NO_FRAMES) {
-    problems.push_back("frames arrive, but nothing is published: " + head.skip_reason());
+  std::erase_if(skips, [](const protocol::CommitRecord& record) {
+    return is_published(record) || record.skip_cause() == protocol::NO_FRAMES;
+  });
+  std::int64_t frame_interval_ms = 0;
+  for (std::size_t index = 1; index < skips.size(); ++index) {
+    frame_interval_ms = std::max(frame_interval_ms, skips[index].first_snapshot_id() - skips[index - 1].snapshot_id());
+  }
+  if (!skips.empty() && protocol::Duration(get_commit_head(status).snapshot_id() - skips.back().snapshot_id() -
+                                           frame_interval_ms) <= kStallDuration) {
+    problems.push_back("frames arrive, but nothing is published: " + skips.back().skip_reason());
   }
   return problems;
 }
@@ -192,7 +224,6 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
   if (status.heads && status.heads->commit && status.heads->commit->record.load_shedding().shed_fraction() > 0) {
     problems.push_back(describe_shedding(status.heads->commit->record.load_shedding()));
   }
-  std::ranges::move(list_publication_problems(status), std::back_inserter(problems));
   return problems;
 }
 
@@ -260,8 +291,9 @@ Json describe_source(const std::string& name, const SourceHealth& health) {
   return json;
 }
 
-net::HttpResponse make_status_response(Services& services, const ClusterStatus& status) {
+net::HttpResponse make_status_response(Services& services, const ClusterStatus& status, const CommitRecords& skips) {
   std::vector<std::string> problems = list_problems(services, status);
+  std::ranges::move(list_publication_problems(status, skips), std::back_inserter(problems));
   std::ranges::copy(list_dense_meshes(status), std::back_inserter(problems));
   const bool are_nodes_healthy = problems.empty();
   std::ranges::move(list_telemetry_problems(status), std::back_inserter(problems));
@@ -296,7 +328,9 @@ net::HttpResponse make_status_response(Services& services, const ClusterStatus& 
 }
 
 Future<net::HttpResponse> get_status(Services& services, const Request& /*request*/) {
-  return services.reader.status.probe_cluster(services.cluster).then(bind_services(make_status_response, services));
+  return services.reader.status.probe_cluster(services.cluster).then([&services](const ClusterStatus& status) {
+    return read_recent_skips(services, status).then(std::bind_front(make_status_response, std::ref(services), status));
+  });
 }
 
 }  // namespace

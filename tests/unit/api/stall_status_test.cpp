@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/api/service_fixture.h"
 
 namespace gridse::api {
@@ -12,6 +10,10 @@ using testing::Not;
 class StallStatusTest : public ServiceTest {
  protected:
   std::string read_status(const std::string& key) { return get_json("/v1/status").at(key).dump(); }
+
+  void lose_factors() {
+    lose_messages([](const std::string&, const protocol::Envelope& message) { return message.has_factor_batch(); });
+  }
 };
 
 TEST_F(StallStatusTest, LastingSkipsOfSnapshotsWithFramesAreAProblem) {
@@ -31,16 +33,33 @@ TEST_F(StallStatusTest, LastingSkipsOfSnapshotsWithFramesAreAProblem) {
   EXPECT_THAT(read_status("problems"), Not(HasSubstr("nothing is published")));
 }
 
-// Expected failure: only the newest outcome is judged (journal/bug-healthy-without-estimates.md).
 TEST_F(StallStatusTest, SnapshotWithoutFramesDoesNotHideLastingSkips) {
-  lose_messages([](const std::string&, const protocol::Envelope& message) { return message.has_factor_batch(); });
+  lose_factors();
   for (int count = 0; count < 7; ++count) {
     publish_snapshot();
   }
   ASSERT_THAT(read_status("problems"), HasSubstr("nothing is published"));
   simulation.run_for(cluster.period);
-  const bool names_skips = read_status("problems").find("nothing is published") != std::string::npos;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(names_skips), "names_skips");
+  EXPECT_THAT(read_status("problems"), HasSubstr("nothing is published: no worker reported"));
+  simulation.get_fault_model() = {};
+  publish_snapshot();
+  simulation.run_for(cluster.period);
+  EXPECT_THAT(read_status("problems"), Not(HasSubstr("nothing is published")));
+}
+
+TEST_F(StallStatusTest, SkipsOfSlowSourcesAreAProblemUntilTheirFramesAreOverdue) {
+  publish_snapshot();
+  lose_factors();
+  publish_snapshot();
+  simulation.run_for(60s);
+  publish_snapshot();
+  start_gateway(0);
+  for (int count = 0; count < 6; ++count) {
+    simulation.run_for(10s);
+    EXPECT_THAT(read_status("problems"), HasSubstr("nothing is published")) << count;
+  }
+  simulation.run_for(20s);
+  EXPECT_THAT(read_status("problems"), Not(HasSubstr("nothing is published")));
 }
 
 TEST_F(StallStatusTest, OldComputeTaskIsAWarningUntilPublicationStopsAndThenAProblem) {
