@@ -9,17 +9,19 @@
 #include "grid/planning/branch_model.h"
 #include "grid/scenario.h"
 #include "grid/sensor_catalog.h"
+#include "results/residuals.h"
 
 namespace gridse::client {
 namespace {
 
 using grid::Component;
+using results::convert_reading_to_si;
 
 // A current's rectangular variances mix its radial and tangential ones by the angle. Near 45 degrees they do not
 // determine the mix, and any mix gives the same reading. The sum of three phases may have no exact symmetric form.
 grid::SensorValues restore_current(const grid::Reading& reading, double base_current) {
   if (!reading.is_usable(1)) {
-    return {.measured = {reading.value[0] * base_current},
+    return {.measured = {convert_reading_to_si(reading.value[0], base_current)},
             .component_sigma = {std::sqrt(reading.variance[0]) * base_current}};
   }
   constexpr int kIterationCount = 32;
@@ -35,7 +37,7 @@ grid::SensorValues restore_current(const grid::Reading& reading, double base_cur
     angle_variance = (sum - radial) / (std::norm(current) + magnitude_variance);
     magnitude_variance = std::max(minimum, radial - (std::norm(current * angle_variance) / 2));
   }
-  return {.measured = {std::abs(current) * base_current, std::arg(current)},
+  return {.measured = {convert_reading_to_si(std::abs(current), base_current), std::arg(current)},
           .component_sigma = {std::sqrt(magnitude_variance) * base_current, std::sqrt(angle_variance)}};
 }
 
@@ -145,7 +147,8 @@ grid::Sensor restore_sensor(grid::Sensor sensor, const grid::Reading& reading, d
   switch (grid::get_quantity(sensor.component)) {
     case grid::Quantity::kVoltage:
       sensor.component = Component::kSymVoltageSensor;
-      sensor.phases = {{.measured = {value[0] * u_rated, reading.is_usable(1) ? std::optional(value[1]) : std::nullopt},
+      sensor.phases = {{.measured = {convert_reading_to_si(value[0], u_rated),
+                                     reading.is_usable(1) ? std::optional(value[1]) : std::nullopt},
                         .sigma = std::sqrt(variance[0]) * u_rated}};
       break;
     case grid::Quantity::kPower:
@@ -153,7 +156,7 @@ grid::Sensor restore_sensor(grid::Sensor sensor, const grid::Reading& reading, d
       sensor.phases = {grid::SensorValues()};
       for (const std::size_t part : {0, 1}) {
         if (reading.is_usable(part)) {
-          sensor.phases[0].measured[part] = value[part] * kBasePower;
+          sensor.phases[0].measured[part] = convert_reading_to_si(value[part], kBasePower);
           sensor.phases[0].component_sigma[part] = std::sqrt(variance[part]) * kBasePower;
         }
       }

@@ -110,7 +110,7 @@ AlarmStates print_alarm_changes(const Json& alarms, const std::optional<AlarmSta
 }  // namespace
 
 void watch_cluster(ClusterClient& client, const WatchOptions& options) {
-  client.prefer_area_gateways(options.selection.area_ids);
+  retry_until_available([&] { client.prefer_area_gateways(options.selection.area_ids); });
   const auto fetch_json = [&](const std::string& target) {
     return retry_until_available([&] { return client.fetch_json(target); });
   };

@@ -105,6 +105,11 @@ class Replayer {
     const auto record_page = [this](std::string_view page) {
       if (topology_sender_.record_log_page(page)) {
         read_topology_log();
+      } else if (topology_sender_.has_model_changed() && !scope_ && !has_requested_states_) {
+        read_newest_states([this] {
+          fmt::print(stderr, "warning: the cluster refused the network download, so retained states are not undone\n");
+          read_topology_log();
+        });
       } else {
         wait_for_devices(Clock::now() + options_.startup_timeout);
         if (source_.accepts_overrides() && !scope_) poll_operator_changes();
@@ -113,14 +118,16 @@ class Replayer {
     fetch_at_startup(topology_sender_.get_next_log_target(), record_page, [this] { read_newest_states(); });
   }
 
-  // Replaces the part of the log that a restored backup lacked.
-  void read_newest_states() {
-    fetch_at_startup(kEmptyLogPageTarget, [this](std::string_view page) {
+  // Replaces the part of the log that a restored backup lacked, and an activation, whose record lists no states.
+  void read_newest_states(const std::function<void()>& on_refusal = {}) {
+    has_requested_states_ = true;
+    fetch_at_startup(kEmptyLogPageTarget, [this, on_refusal](std::string_view page) {
       const std::int64_t version = nlohmann::json::parse(page).at("latest_topology_version");
-      fetch_at_startup(fmt::format("/v1/topology/{}/network", version), [this, version](std::string_view network) {
+      const auto record_network = [this, version](std::string_view network) {
         topology_sender_.record_network(version, network);
         read_topology_log();
-      });
+      };
+      fetch_at_startup(fmt::format("/v1/topology/{}/network", version), record_network, on_refusal);
     });
   }
 
@@ -393,6 +400,7 @@ class Replayer {
   HedgedClient control_client_;
   std::optional<RoutedClient> routed_client_;
   TopologySender topology_sender_;
+  bool has_requested_states_ = false;
   std::optional<Devices> devices_;
 
   std::optional<SnapshotTime> first_time_;

@@ -26,6 +26,8 @@ class TopologySender {
   // as an override. Returns whether the overrides have changed.
   bool record_operator_changes(std::string_view json);
   [[nodiscard]] const grid::TopologyChange& get_overrides() const { return overrides_; }
+  // Whether the recorded log has an activation.
+  [[nodiscard]] bool has_model_changed() const { return has_model_changed_; }
 
   // Sends the change, if any, that gives the cluster the network with `deviation` from `snapshot_id` on. Changes are
   // sent one at a time, in order, each until it is answered.

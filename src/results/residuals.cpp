@@ -111,6 +111,10 @@ ValuePair compute_residual(const grid::ZonePlan& plan, const estimation::ZoneRes
 
 }  // namespace
 
+double convert_reading_to_si(double value, double si_per_unit) {
+  return std::clamp(value * si_per_unit, std::numeric_limits<double>::lowest(), std::numeric_limits<double>::max());
+}
+
 std::vector<SensorResidual> compute_residuals(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
                                               std::span<const grid::Reading> readings) {
   const ZoneState state = compute_zone_state(plan, result, readings);
@@ -142,7 +146,7 @@ std::vector<RejectedMeasurement> convert_rejected_values(const grid::ZonePlan& p
     const auto [name, si_per_unit] = get_quantities(plan, sensor).at(value.component);
     measurements.push_back({.sensor_id = sensor.id,
                             .quantity = name,
-                            .measured = value.measured * si_per_unit,
+                            .measured = convert_reading_to_si(value.measured, si_per_unit),
                             .expected = value.expected ? std::optional(*value.expected * si_per_unit) : std::nullopt,
                             .normalized_residual = value.normalized_residual});
   }

@@ -11,6 +11,10 @@
 
 namespace gridse::results {
 
+// Returns a finite per-unit reading in SI units. The rounding of both conversions would overflow the largest double,
+// which sources send for a missing value.
+double convert_reading_to_si(double value, double si_per_unit);
+
 // Measured minus estimated, in the sensor's own sign, with angles wrapped to (-pi, pi].
 //
 //   sensor    residual[0]   residual[1]

@@ -23,7 +23,7 @@ class MockCluster:
     def get_topology_page(self, after_version):
         changes = enumerate(self.changes_by_request_id.values(), start=1)
         page = [{"topology_version": version, **change} for version, change in changes if version > after_version]
-        return {"changes": page[:CHANGES_PER_PAGE]}
+        return {"changes": page[:CHANGES_PER_PAGE], "latest_topology_version": len(self.changes_by_request_id)}
 
     def get_estimate(self, snapshot_id):
         time.sleep(self.estimate_delay_s)

@@ -4,6 +4,7 @@ import io
 import json
 import signal
 import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -223,6 +224,57 @@ def test_watch_reports_an_outage_of_the_coordinators(start_cluster, gridse_binar
             wait_until(lambda: "no coordinator" in error_path.read_text(), "the outage is reported")
         finally:
             watch.kill()
+
+
+def test_watch_of_an_area_waits_for_an_unavailable_cluster(start_cluster, gridse_binary):
+    cluster = start_cluster(*SHORT_PERIOD)
+    cluster.stop_process()
+    command = [gridse_binary, "watch", "--cluster", cluster.cluster_file, "--area=0", "--snapshots=1"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as watch:
+        try:
+            assert "retrying" in watch.stderr.readline()
+            cluster.start_process()
+            assert watch.wait(TIMEOUT_S) == 0
+        finally:
+            watch.kill()
+
+
+def test_reading_of_the_largest_double_is_reported_and_exported(start_cluster, run_gridse, tmp_path):
+    feeder = MeteredFeeder()
+    write_dataset(tmp_path / "input.json", feeder.dataset)
+    cluster = start_cluster(*SHORT_PERIOD, network=tmp_path / "input.json")
+    update = feeder.simulate_snapshot()
+    update["sym_power_sensor"][3]["p_measured"] = sys.float_info.max
+    (stream,) = cluster.exchange_json("GET", "/v1/topology/latest")["streams"]
+
+    def publish_update():
+        snapshot_id = (int(time.time()) + 1) * 1000
+        cluster.send_request("POST", f"/v1/snapshots/{snapshot_id}/streams/{stream}", json={"data": update})
+        outcome = cluster.exchange_json("GET", f"/v1/estimates/{snapshot_id}/sensors?wait_ms=30000")
+        return outcome.get("rejected") and outcome
+
+    outcome = wait_until(publish_update, "the reading is rejected")
+    assert sys.float_info.max in [row["measured"] for row in outcome["rejected"]]
+    case = tmp_path / "case"
+    run_gridse("export", "--cluster", cluster.cluster_file, "--snapshot", outcome["snapshot_id"], "--output", case)
+    run_gridse("estimate", case / "input.json", "--updates", case / "updates.json", "--output", case / "output.json")
+
+
+def test_replay_undoes_the_states_that_an_activation_has_retained(start_cluster, run_gridse, tmp_path):
+    feeder = MeteredFeeder()
+    tie_id = feeder.add_line(feeder.nodes[1], feeder.nodes[11], to_status=0)
+    write_dataset(tmp_path / "old.json", feeder.dataset)
+    feeder.elements[tie_id]["to_status"] = 1
+    feeder.elements[feeder.lines[5]]["to_status"] = 0
+    write_dataset(tmp_path / "new.json", feeder.dataset)
+    (tmp_path / "updates.json").write_text(json.dumps({"data": [feeder.simulate_snapshot()]}))
+    cluster = start_cluster(*SHORT_PERIOD, network=tmp_path / "old.json")
+    access = ("--cluster", cluster.cluster_file)
+    run_gridse("model", "activate", *access, tmp_path / "new.json")
+    run_gridse("replay", *access, tmp_path / "new.json", "--updates", tmp_path / "updates.json", "--snapshots", 3)
+    network = cluster.exchange_json("GET", "/v1/topology/latest/network")
+    column = network["attributes"]["line"].index("to_status")
+    assert [row[0] for row in network["data"]["line"] if not row[column]] == [feeder.lines[5]]
 
 
 def test_commands_fail_if_standard_output_is_full(start_cluster, gridse_binary, network_file):

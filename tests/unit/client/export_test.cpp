@@ -40,6 +40,13 @@ TEST(RestoreSensorTest, DeliversTheSameReading) {
   }
 }
 
+TEST(RestoreSensorTest, LargestDoubleStaysFinite) {
+  constexpr double kLargest = std::numeric_limits<double>::max();
+  expect_round_trip({.phases = {{.measured = {kLargest}, .sigma = 20}}});
+  expect_round_trip(
+      {.component = Component::kSymPowerSensor, .phases = {{.measured = {kLargest, -kLargest}, .sigma = 1e3}}});
+}
+
 TEST(TimeTest, ParsesTheTimesThatItPrints) {
   for (const std::int64_t time_ms : {1'799'382'816'000, 1'799'382'816'050}) {
     EXPECT_EQ(parse_time_ms(format_time(time_ms)), time_ms);
