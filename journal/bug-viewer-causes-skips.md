@@ -31,8 +31,6 @@ Readers still share the gateway's cores, and an area's only reader still counts,
 
 It passed `FurtherMediaTypesCauseNoSkip` and a test with random viewers.
 
-## Still open: shared cores
-
 Simulated threads share no core. Real ones do, so running responses still delay the delivery. With 120,000 buses, two clusters at once on three cores of a loaded machine:
 
 | Readers; gateways' duty cycle | Measure | Before | After |
@@ -52,6 +50,34 @@ So these runs show no gain, and the last row a loss. Its cause is not isolated. 
 
 That leaves the priorities, which slow a reader that has fallen behind. So the attempt was removed, except that a topology version's encoding keeps the lowest priority.
 
-A fix must preempt a running response. The kernel's priorities do not under a CPU quota. Encoders that pause for the cluster's tasks were not built.
+## The second attempt, which stays
 
-Expected to fail: `FurtherMediaTypesCauseNoSkip` and `ViewerThatSaturatesTheOnlyCoreCausesNoSkip`.
+It keeps the choice of one encoding per area, and changes no priority, so a reader that has fallen behind has the same position in the queue as before.
+
+- The other standard encodings of an estimate start when its delivery has ended. If they last until the next delivery, that queues behind them, so a lasting backlog still sheds.
+- Other queries leave one thread of the read path free. The first attempt added a thread instead, which left the delivery a third of a shared core.
+
+Real processes, 40,000 buses, 16 snapshots, gateways at a duty cycle of 0.25, and a binary reader. Both versions ran at the same time on three cores of a machine with a load of about 90, three times:
+
+| Further readers on both gateways | Measure | Before | After |
+|---|---|---|---|
+| None, one run | Bus values on time, % | 100 | 100 |
+| JSON and CSV | Bus values on time, % | 87, 87, 36 | 100, 81, 72 |
+| | Estimates with shed feeders; skips | 5, 1, 5; 0, 2, 5 | 0, 0, 1; 0, 2, 1 |
+| | JSON's median wait, ms | 929, 1,092, 1,290 | 1,054, 1,219, 1,291 |
+| | Its longest wait, ms | 1,377, 1,654, 1,923 | 1,507, 1,858, 1,996 |
+| Four loops that read the flows of random halves of the feeders | Bus values on time, % | 6, 3, 16 | 50, 73, 39 |
+| | Estimates with shed feeders; skips | 11, 9, 12; 4, 6, 3 | 12, 2, 5; 1, 1, 3 |
+| | Responses to the loops | 11, 7, 25 | 6, 10, 9 |
+
+At a duty cycle of 0.06 both were overloaded without any viewer, and at most 5% of the values were on time.
+
+**Cost.** A costlier media type is one encoding later, and can be late where feeders were shed for it before. Other queries have one thread less, which is half on up to five cores.
+
+**Tests.** `FurtherMediaTypesCauseNoSkip`, `SaturatingViewerTest.CausesNoSkipOnTwoCoresAtCapacity` and `CausesNoSkipOnOneCoreAtHalfCapacity`.
+
+## Still open: shared cores
+
+A running response still shares the cores with the delivery. A fix must preempt it. The kernel's priorities do not under a CPU quota. Encoders that pause for the cluster's tasks were not built.
+
+Expected to fail: `SaturatingViewerTest.CausesNoSkipOnOneCoreAtCapacity`.

@@ -107,12 +107,16 @@ void EstimateEncoder::record_query(protocol::SnapshotId snapshot_id, const Estim
 
 Future<std::vector<net::SharedBytes>> EstimateEncoder::prefetch_estimate(const protocol::Publication& publication) {
   if (publication.snapshot_id() <= newest_snapshot_id_) {
-    return standard_bodies_;
+    return delivery_.bodies;
   }
   newest_snapshot_id_ = publication.snapshot_id();
+  delivery_.queries = select_delivery_queries();
+  std::vector<Future<net::SharedBytes>> bodies;
+  std::ranges::transform(delivery_.queries, std::back_inserter(bodies),
+                         [&](const auto& entry) { return find_or_encode(publication, entry.second); });
+  delivery_.bodies = join_futures(bodies);
   // No request holds a quota for a prefetch, so they must not accumulate.
   const bool has_backlog = pending_prefetch_count_ > 0;
-  std::vector<Future<net::SharedBytes>> bodies;
   for (const auto& [key, live_query] : std::exchange(live_queries_, {})) {
     const EstimateQuery& query = live_query.query;
     if (is_standard(query)) {
@@ -120,11 +124,7 @@ Future<std::vector<net::SharedBytes>> EstimateEncoder::prefetch_estimate(const p
       if (reader_.environment.get_monotonic_time() - live_query.time < protocol::Duration(kBulkReadAgeMs)) {
         live_queries_.try_emplace(key, live_query);
       }
-      const Future<net::SharedBytes> body = find_or_encode(publication, query);
-      if (!query.filter.area_ids.empty() ||
-          std::ssize(reader_.plans.get_own_areas()) == reader_.plans.get_area_count()) {
-        bodies.push_back(body);
-      }
+      find_or_encode(publication, query);
     } else if (!has_backlog) {
       ++pending_prefetch_count_;
       prefetch_limiter_.wait_for_slot()
@@ -132,8 +132,43 @@ Future<std::vector<net::SharedBytes>> EstimateEncoder::prefetch_estimate(const p
           .on_ready([this](const auto&) { --pending_prefetch_count_; });
     }
   }
-  standard_bodies_ = join_futures(bodies);
-  return standard_bodies_;
+  return delivery_.bodies;
+}
+
+std::map<std::set<Id>, EstimateQuery> EstimateEncoder::select_delivery_queries() const {
+  std::map<std::set<Id>, EstimateQuery> queries;
+  for (const auto& [key, live_query] : live_queries_) {
+    if (const EstimateQuery& query = live_query.query; is_standard(query)) {
+      EstimateQuery& selected = queries.try_emplace(query.filter.area_ids, query).first->second;
+      if (query.format.cost_rank < selected.format.cost_rank) {
+        selected = query;
+      }
+    }
+  }
+  const auto network = queries.extract(std::set<Id>());
+  const int area_count = reader_.plans.get_area_count();
+  if (network.empty() || std::ssize(reader_.plans.get_own_areas()) != area_count) {
+    return queries;
+  }
+  const auto is_costlier = [&network](const auto& entry) {
+    return entry.second.format.cost_rank > network.mapped().format.cost_rank;
+  };
+  if (std::ssize(queries) < area_count || std::ranges::any_of(queries, is_costlier)) {
+    return {{network.key(), network.mapped()}};
+  }
+  return queries;
+}
+
+Future<std::monostate> EstimateEncoder::wait_for_delivery(protocol::SnapshotId snapshot_id,
+                                                          const EstimateQuery& query) const {
+  const auto entry = delivery_.queries.find(query.filter.area_ids);
+  if (snapshot_id != newest_snapshot_id_ ||
+      (entry != delivery_.queries.end() && entry->second.format.media_type == query.format.media_type)) {
+    return Future(std::monostate());
+  }
+  const Future<std::monostate> end;
+  delivery_.bodies.on_ready([end](const auto&) { end.set_result(std::monostate()); });
+  return end;
 }
 
 bool EstimateEncoder::is_standard(const EstimateQuery& query) const {
@@ -153,14 +188,17 @@ Future<net::SharedBytes> EstimateEncoder::find_or_encode(const protocol::Publica
     return find_or_load_body(publication, query);
   }
   // Standard queries with the same response share one encoding, or a reader could multiply the delivery's work.
-  return check_areas(reader_.plans, publication, query.filter).then([this, publication, query](int area_count) {
-    EstimateQuery canonical = query;
-    canonical.filter = {.allows_absent_ids = true, .area_ids = query.filter.area_ids};
-    if (area_count == 1) {
-      canonical.filter.area_ids.erase(0);
-    }
-    return find_or_load_body(publication, canonical);
-  });
+  return wait_for_delivery(publication.snapshot_id(), query)
+      .then(
+          [this, publication, query](std::monostate) { return check_areas(reader_.plans, publication, query.filter); })
+      .then([this, publication, query](int area_count) {
+        EstimateQuery canonical = query;
+        canonical.filter = {.allows_absent_ids = true, .area_ids = query.filter.area_ids};
+        if (area_count == 1) {
+          canonical.filter.area_ids.erase(0);
+        }
+        return find_or_load_body(publication, canonical);
+      });
 }
 
 Future<net::SharedBytes> EstimateEncoder::find_or_load_body(const protocol::Publication& publication,

@@ -51,15 +51,21 @@ class EstimateEncoder {
   // includes a skipped snapshot, or a gateway would seem to have no readers during skips.
   void record_query(protocol::SnapshotId snapshot_id, const EstimateQuery& query);
   // Starts the encodings that readers requested of the previous estimate. `publication` need not be committed: they are
-  // cached by manifest digest, so a reader reaches them only through a commit record. Returns the newest such
-  // encodings of standard queries within this gateway's areas. Others do not count as the delivery, or any reader
-  // could make the cluster shed feeders.
+  // cached by manifest digest, so a reader reaches them only through a commit record. Returns the newest delivery.
   Future<std::vector<net::SharedBytes>> prefetch_estimate(const protocol::Publication& publication);
 
  private:
   struct LiveQuery {
     EstimateQuery query;
     protocol::Duration time;  // of its last request; monotonic
+  };
+
+  // The encodings by which the coordinators judge this gateway's load: one of each of its areas, in the cheapest format
+  // that is read. If others counted too, any reader could make the cluster shed or skip.
+  struct Delivery {
+    // By EstimateFilter::area_ids.
+    std::map<std::set<Id>, EstimateQuery> queries;
+    Future<std::vector<net::SharedBytes>> bodies{std::vector<net::SharedBytes>()};
   };
 
   static constexpr std::size_t kPrefetchedQueryLimit = 256;
@@ -69,6 +75,10 @@ class EstimateEncoder {
   // The voltages of the network, or of one of this gateway's areas. There are few such queries, so they need no queue.
   [[nodiscard]] bool is_standard(const EstimateQuery& query) const;
   [[nodiscard]] bool is_live(protocol::SnapshotId snapshot_id) const;
+  [[nodiscard]] std::map<std::set<Id>, EstimateQuery> select_delivery_queries() const;
+  // Ready once the standard `query` of `snapshot_id` would not share the cores with that snapshot's delivery.
+  [[nodiscard]] Future<std::monostate> wait_for_delivery(protocol::SnapshotId snapshot_id,
+                                                         const EstimateQuery& query) const;
   Future<net::SharedBytes> find_or_encode(const protocol::Publication& publication, const EstimateQuery& query);
   Future<net::SharedBytes> find_or_load_body(const protocol::Publication& publication, const EstimateQuery& query);
 
@@ -79,7 +89,7 @@ class EstimateEncoder {
   // Standard queries stay a few seconds longer.
   protocol::SnapshotId newest_snapshot_id_ = 0;
   std::map<std::string, LiveQuery> live_queries_;
-  Future<std::vector<net::SharedBytes>> standard_bodies_{std::vector<net::SharedBytes>()};
+  Delivery delivery_;
   int pending_prefetch_count_ = 0;
   // Of live estimates.
   protocol::ReadQueue custom_reads_{reader_.environment, kRunningCustomReadLimit};

@@ -33,7 +33,7 @@ struct Reader final : Role {
   BlobClient blobs{environment};
   LogFollower log{environment, blobs};
   StatusProbe status{environment, blobs, log};
-  TaskQueue tasks{environment, std::max(environment.get_core_count() / 2, 2)};
+  TaskQueue tasks{environment, std::max(environment.get_core_count() / 2, 2), /*reserved_thread_count=*/1};
   TaskQueue bulk_tasks{environment, std::max(environment.get_core_count() / 4, 1)};
   PlanLoader plans{environment, blobs, tasks};
   EstimateLoader estimates{environment, blobs, tasks, plans};

@@ -18,7 +18,12 @@ class TaskQueue {
  public:
   static constexpr std::size_t kQueuedTaskLimit = 4096;
 
-  TaskQueue(Environment& environment, int thread_limit) : environment_(environment), idle_thread_count_(thread_limit) {}
+  // A running task cannot be preempted, so kCustomResponse tasks leave `reserved_thread_count` of the threads to
+  // others.
+  TaskQueue(Environment& environment, int thread_limit, int reserved_thread_count = 0)
+      : environment_(environment),
+        idle_thread_count_(thread_limit),
+        custom_slot_count_(thread_limit - reserved_thread_count) {}
 
   // `task` must own all that it reads. Fails with UnavailableError if the queue is full.
   template <typename Task, typename Result = std::invoke_result_t<Task>>
@@ -44,10 +49,16 @@ class TaskQueue {
     if (queue_.empty() || idle_thread_count_ == 0) {
       return;
     }
+    const int used_slot_count = queue_.begin()->first == ReadTaskPriority::kCustomResponse ? 1 : 0;
+    if (used_slot_count > custom_slot_count_) {
+      return;
+    }
     --idle_thread_count_;
+    custom_slot_count_ -= used_slot_count;
     QueuedTask next = std::move(queue_.extract(queue_.begin()).mapped());
-    environment_.run_compute_task(std::move(next.task), [this, completion = next.completion] {
+    environment_.run_compute_task(std::move(next.task), [this, used_slot_count, completion = next.completion] {
       ++idle_thread_count_;
+      custom_slot_count_ += used_slot_count;
       start_next_task();
       completion.set_result(std::monostate());
     });
@@ -55,6 +66,8 @@ class TaskQueue {
 
   Environment& environment_;
   int idle_thread_count_;
+  // The further kCustomResponse tasks that may run.
+  int custom_slot_count_;
   std::multimap<ReadTaskPriority, QueuedTask> queue_;
 };
 

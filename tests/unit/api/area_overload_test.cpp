@@ -131,7 +131,6 @@ TEST_F(GatewayOverloadTest, EquivalentQueriesCauseNoSkip) {
   EXPECT_EQ(count_published(outcomes, 12), 12);
 }
 
-// Expected failure: each media type counts as a delivery (journal/bug-viewer-causes-skips.md).
 TEST_F(GatewayOverloadTest, FurtherMediaTypesCauseNoSkip) {
   const Exchange& outcomes = start_request({.target = "/v1/events"}, 0);
   queries_ = {""};
@@ -139,34 +138,61 @@ TEST_F(GatewayOverloadTest, FurtherMediaTypesCauseNoSkip) {
   set_read_task_duration(kTaskDurationAtCapacity);
   ASSERT_EQ(count_published(outcomes, 12), 12);
   media_types_ = {kJsonMediaType, "text/csv", kBinaryMediaType};
-  const bool has_no_skip = count_published(outcomes, 12) == 12;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_no_skip), "has_no_skip");
+  EXPECT_EQ(count_published(outcomes, 12), 12);
+}
+
+// Both gateways get ten requests per second, each with another filter.
+class SaturatingViewerTest : public GatewayOverloadTest {
+ protected:
+  SaturatingViewerTest() {
+    queries_ = {""};
+    EXPECT_GT(count_published(outcomes_, 2), 0);
+  }
+
+  // A task takes one further CPU duration for each one that is running at its start.
+  void share_one_core() {
+    auto& get_duration = simulation.get_fault_model().get_compute_duration;
+    get_duration = [this, get_cpu_duration = get_duration,
+                    end_times = std::map<std::string, std::multiset<Duration>>()](const std::string& name) mutable {
+      const Duration time(simulation.get_time_ms());
+      std::multiset<Duration>& running = end_times[name];
+      running.erase(running.begin(), running.upper_bound(time));
+      return *running.insert(time + (get_cpu_duration(name) * (std::ssize(running) + 1))) - time;
+    };
+  }
+
+  bool publishes_all_with_viewer() {
+    EXPECT_EQ(count_published(outcomes_, 12), 12);
+    for (int index = 0; index < 240; ++index) {
+      simulation.schedule_event(Duration(100 * index), [this, bus_id = network.get_network().nodes.at(index).id] {
+        for (const int gateway : {0, 1}) {
+          start_request({.target = fmt::format("/v1/estimates/latest?bus={}", bus_id)}, gateway);
+        }
+      });
+    }
+    return count_published(outcomes_, 12) == 12;
+  }
+
+ private:
+  const Exchange& outcomes_ = start_request({.target = "/v1/events"}, 0);
+};
+
+TEST_F(SaturatingViewerTest, CausesNoSkipOnTwoCoresAtCapacity) {
+  set_read_task_duration(kTaskDurationAtCapacity);
+  EXPECT_TRUE(publishes_all_with_viewer());
+}
+
+TEST_F(SaturatingViewerTest, CausesNoSkipOnOneCoreAtHalfCapacity) {
+  set_read_task_duration(kTaskDurationAtCapacity / 2);
+  share_one_core();
+  EXPECT_TRUE(publishes_all_with_viewer());
 }
 
 // Expected failure: a running response is not preempted (journal/bug-viewer-causes-skips.md).
-TEST_F(GatewayOverloadTest, ViewerThatSaturatesTheOnlyCoreCausesNoSkip) {
-  const Exchange& outcomes = start_request({.target = "/v1/events"}, 0);
-  queries_ = {""};
-  ASSERT_GT(count_published(outcomes, 2), 0);
-  set_read_task_duration(kTaskDurationAtCapacity / 2);
-  // A task takes that much longer for each one that is running at its start.
-  auto& get_duration = simulation.get_fault_model().get_compute_duration;
-  get_duration = [this, get_cpu_duration = get_duration,
-                  end_times = std::map<std::string, std::multiset<Duration>>()](const std::string& name) mutable {
-    const Duration time(simulation.get_time_ms());
-    std::multiset<Duration>& running = end_times[name];
-    running.erase(running.begin(), running.upper_bound(time));
-    return *running.insert(time + (get_cpu_duration(name) * (std::ssize(running) + 1))) - time;
-  };
-  ASSERT_EQ(count_published(outcomes, 12), 12);
-  for (int index = 0; index < 240; ++index) {
-    simulation.schedule_event(Duration(100 * index), [this, bus_id = network.get_network().nodes.at(index).id] {
-      for (const int gateway : {0, 1}) {
-        start_request({.target = fmt::format("/v1/estimates/latest?bus={}", bus_id)}, gateway);
-      }
-    });
-  }
-  const bool has_no_skip = count_published(outcomes, 12) == 12;
+TEST_F(SaturatingViewerTest, CausesNoSkipOnOneCoreAtCapacity) {
+  set_read_task_duration(kTaskDurationAtCapacity);
+  share_one_core();
+  const bool has_no_skip = publishes_all_with_viewer();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_no_skip), "has_no_skip");
 }
 
