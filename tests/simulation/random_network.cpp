@@ -9,10 +9,8 @@
 namespace gridse::simulation {
 namespace {
 
-constexpr double kRatedVoltage = 10e3;
 constexpr double kVoltageSigma = 20;
 constexpr double kPowerSigma = 1e3;
-constexpr Complex kLoadPower{20e3, 5e3};
 constexpr double kGrossErrorProbability = 0.005;
 
 grid::ElementChange switch_line(Id line_id, bool is_closed) {

@@ -13,11 +13,15 @@
 
 namespace gridse::simulation {
 
+inline constexpr double kRatedVoltage = 10e3;
+inline constexpr Complex kLoadPower{20e3, 5e3};
+
 class RandomNetwork {
  public:
   explicit RandomNetwork(Random random);
 
   [[nodiscard]] const grid::Network& get_network() const { return network_; }
+  [[nodiscard]] bool has_faulty_sensors() const { return !faulty_sensor_ids_.empty(); }
 
   // Returns another model with the same lines, so that it accepts the same changes. It has other sensors, sigmas and
   // stream indices, and may have other impedances and one more feeder.

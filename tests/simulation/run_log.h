@@ -15,6 +15,7 @@ namespace gridse::simulation {
 // The properties that docs/simulator.md defines.
 inline constexpr std::string_view kProvenance = "provenance";
 inline constexpr std::string_view kBorderAgreement = "border agreement";
+inline constexpr std::string_view kPhysicalState = "physical state";
 inline constexpr std::string_view kDurability = "durability";
 inline constexpr std::string_view kReadOrder = "read order";
 inline constexpr std::string_view kExplicitGaps = "explicit gaps";

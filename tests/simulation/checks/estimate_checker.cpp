@@ -9,6 +9,7 @@
 #include "protocol/tolerance_record.h"
 #include "protocol/topology_record.h"
 #include "results/shard_codec.h"
+#include "simulation/checks/physical_checks.h"
 #include "support/stored_areas.h"
 
 namespace gridse::simulation {
@@ -91,6 +92,7 @@ void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
       grid::apply_topology_change(grid::parse_topology_change(sent.update_json, network_, index), index, network_);
     }
   }
+  networks_[record.version()] = network_;
   const grid::NetworkPlan plan = planner_.replan_network(network_);
   plans_[record.version()] = directory.areas_size() > 1 ? group_substations(plan) : plan;
   context_.log.increment_counter("topology: several areas", directory.areas_size() > 1);
@@ -146,6 +148,7 @@ ExpectedEstimate EstimateChecker::check_publication(const protocol::Publication&
   check_borders(manifest.snapshot_id(), recomputation.estimate);
   check_gap_labels(recomputation);
   check_downward_pass(passes, recomputation);
+  check_physical_state(context_, networks_.at(version), manifest.snapshot_id(), recomputation.estimate);
   context_.log.increment_counter("published: with conflicting frames", !manifest.conflicting_streams().empty());
   return std::move(recomputation.estimate);
 }

@@ -52,6 +52,7 @@ class EstimateChecker {
   grid::Network network_ = context_.models.front().network;
   grid::PlannerOptions planner_options_{.target_zone_size = context_.scenario.zone_size};
   grid::Planner planner_{network_, planner_options_};
+  std::map<TopologyVersion, grid::Network> networks_;
   std::map<TopologyVersion, grid::NetworkPlan> plans_;
   // By plan and calibration.
   std::map<std::pair<std::shared_ptr<const grid::FeederPlan>, Digest>,
