@@ -66,6 +66,8 @@ class MockGateway(ThreadingHTTPServer):
             return 200, self.cluster.changes_by_request_id.setdefault(change["request_id"], change)
         if match := re.match(r"/v1/topology/changes\?after=(\d+)", path):
             return 200, self.cluster.get_topology_page(int(match[1]))
+        if path.endswith("/network"):
+            return 400, {"error": "the network file exceeds the download limit"}
         if match := re.match(r"/v1/estimates/(\d+)", path):
             return 200, self.cluster.get_estimate(int(match[1]))
         return (200 if path == "/readyz" else 404), {}
