@@ -1,5 +1,7 @@
 #include "grid/json/origin_labels.h"
 
+#include "grid/violation.h"
+
 namespace gridse::grid {
 namespace {
 
@@ -10,15 +12,21 @@ constexpr std::array kLabelledOrigins = {Origin::kHeld, Origin::kPseudo};
 OriginLabels read_origin_labels(JsonValue root) {
   OriginLabels labels;
   const std::optional<JsonValue> extension = find_member(root, "gridse");
-  for (const Origin origin : kLabelledOrigins) {
-    const std::optional<JsonValue> list = extension ? find_member(*extension, get_origin_name(origin)) : std::nullopt;
-    if (!list) {
+  if (!extension) {
+    return labels;
+  }
+  for (const auto [key, list] : require_type<JsonObject>(*extension, "gridse", "an object")) {
+    if (key == "areas" || list.is_null()) {
       continue;
     }
-    const std::string path = fmt::format("gridse.{}", get_origin_name(origin));
-    for (const JsonValue element : require_type<JsonArray>(*list, path, "an array of sensor IDs")) {
+    const auto* origin = std::ranges::find(kLabelledOrigins, key, get_origin_name);
+    if (origin == kLabelledOrigins.end()) {
+      throw InputError("gridse: unknown key {} in an update; expected held, pseudo or areas", quote_text(key));
+    }
+    const std::string path = fmt::format("gridse.{}", key);
+    for (const JsonValue element : require_type<JsonArray>(list, path, "an array of sensor IDs")) {
       const std::optional<Id> id = get_as_id(element);
-      if (!id || !labels.emplace(*id, origin).second) {
+      if (!id || !labels.emplace(*id, *origin).second) {
         throw InputError("{}: {}", path, describe_mismatch("a sensor ID that is listed once", element));
       }
     }

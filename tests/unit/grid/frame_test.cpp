@@ -104,6 +104,17 @@ TEST_F(FrameTest, RejectsInvalidOrigins) {
               throws_input_error("origin: expected 0 to 2, got 3"));
 }
 
+TEST_F(FrameTest, RejectsLabelsThatItWouldNotRead) {
+  const auto decode_extension = [this](const std::string& extension) {
+    decode_body(R"({"data": {"sym_voltage_sensor": [{"id": 30, "u_measured": 9000}]}, "gridse":)" + extension + "}");
+  };
+  EXPECT_THAT([&] { decode_extension(R"({"Pseudo": [30]})"); }, throws_input_error("unknown key \"Pseudo\""));
+  EXPECT_THAT([&] { decode_extension(R"([{"pseudo": [30]}])"); }, throws_input_error("gridse: expected an object"));
+  EXPECT_THAT([&] { decode_extension(R"({"held": [], "held": [31]})"); }, throws_input_error("not in the frame"));
+  EXPECT_NO_THROW(decode_extension("null"));
+  EXPECT_NO_THROW(decode_extension(R"({"held": null, "pseudo": [30]})"));
+}
+
 TEST_F(FrameTest, SigmasCarryOverAndValuesDoNot) {
   const Reading reading = decode_data(R"({"sym_voltage_sensor": [{"id": 30, "u_measured": 9000}]})").at(0).reading;
   EXPECT_EQ(reading.value[0], 0.9);
