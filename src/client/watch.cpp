@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "common/standard_output.h"
@@ -92,16 +93,27 @@ using AlarmStates = std::map<std::int64_t, std::string>;
 AlarmStates print_alarm_changes(const Json& alarms, const std::optional<AlarmStates>& previous,
                                 const std::vector<Id>& feeder_ids) {
   AlarmStates states;
+  std::set<std::int64_t> listed_ids;
   for (const Json& alarm : alarms) {
     const std::int64_t id = alarm.at("id");
     const Id feeder_id = alarm.at("feeder_id");
+    listed_ids.insert(id);
+    if (!feeder_ids.empty() && std::ranges::count(feeder_ids, feeder_id) == 0) {
+      continue;
+    }
     states[id] = alarm.at("state").get<std::string>() + (alarm.at("acknowledged") ? ", acknowledged" : "");
     const bool has_changed =
         previous ? !previous->contains(id) || previous->at(id) != states[id] : alarm.at("state") == "active";
-    if (has_changed && (feeder_ids.empty() || std::ranges::count(feeder_ids, feeder_id) > 0)) {
+    if (has_changed) {
       fmt::print("  ALARM {} {}: {} on feeder {}, element {} at {:.4f}, limit {}\n", id, states[id],
                  alarm.at("kind").get<std::string>(), feeder_id, alarm.at("element_id").dump(),
                  alarm.at("value").get<double>(), alarm.at("limit").dump());
+    }
+  }
+  // The list has a limited number of cleared alarms, so one can leave it between two reads.
+  for (const auto& [id, state] : previous.value_or(AlarmStates())) {
+    if (state.starts_with("active") && !listed_ids.contains(id)) {
+      fmt::print("  ALARM {} dropped: the cluster no longer lists it\n", id);
     }
   }
   return states;

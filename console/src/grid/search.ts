@@ -25,7 +25,7 @@ function makeEntry(id: number, name: string, kind: string, element?: Element): S
   return { id, name, kind, element, lowerCaseName: name.toLowerCase() };
 }
 
-/** Shorter names come first, so an exact match precedes the names that contain it. */
+/** Shorter names come first. */
 const compareNames = (a: SearchEntry, b: SearchEntry) => a.name.length - b.name.length || ascending(a.name, b.name);
 
 export function indexElements(network: Network): SearchEntry[] {
@@ -51,6 +51,7 @@ export function findEntries(indices: SearchEntry[][], query: string): SearchEntr
   const idMatches = selectEntries((entry) => entry.id === Number(id) && matchesKind(entry.kind));
   const nameMatches = selectEntries((entry) => matchesName(entry.lowerCaseName)).sort(compareNames);
   // A bus that is named "Bus 7" precedes the bus with the ID 7.
-  const exactMatches = nameMatches.filter((entry) => entry.lowerCaseName === query.trim().toLowerCase());
+  const lowerCaseQuery = query.trim().toLowerCase();
+  const exactMatches = selectEntries((entry) => entry.lowerCaseName === lowerCaseQuery);
   return [...new Set([...exactMatches, ...idMatches, ...nameMatches])].slice(0, MAX_RESULT_COUNT);
 }

@@ -2,6 +2,7 @@
 
 import io
 import json
+import re
 import signal
 import subprocess
 import sys
@@ -18,6 +19,7 @@ from gridse.areas import AreaDirectory
 from gridse.frames import encode_frame
 from gridse.transport import Transport
 
+from gridse_check.network_builder import NetworkBuilder
 from gridse_check.reference.dataset import write_dataset
 from small_networks import MeteredFeeder
 
@@ -235,6 +237,36 @@ def test_watch_of_an_area_waits_for_an_unavailable_cluster(start_cluster, gridse
             assert "retrying" in watch.stderr.readline()
             cluster.start_process()
             assert watch.wait(TIMEOUT_S) == 0
+        finally:
+            watch.kill()
+
+
+def test_watch_reports_the_end_of_alarms_that_leave_the_list(start_cluster, gridse_binary, tmp_path):
+    alarm_count = 250
+    builder, network_path, output_path = NetworkBuilder(), tmp_path / "input.json", tmp_path / "output"
+    nodes = [builder.add_node() for _ in range(alarm_count)]
+    builder.add_source(nodes[0])
+    for node in nodes[1:]:
+        builder.add_line(nodes[0], node)
+    sensor_ids = [builder.add_voltage_sensor(node) for node in nodes]
+    write_dataset(network_path, builder.dataset)
+    feeders = {str(node): [node] for node in nodes}
+    network_path.write_text(json.dumps(json.loads(network_path.read_text()) | {"gridse": {"feeders": feeders}}))
+    cluster = start_cluster(*SHORT_PERIOD, network=network_path)
+    cluster.exchange_json("PUT", "/v1/alarms/settings", json={"delay_ms": 0})
+
+    def count_active_after_frame(voltage):
+        snapshot_id = (int(time.time()) + 1) * 1000
+        data = {"sym_voltage_sensor": [{"id": sensor_id, "u_measured": voltage} for sensor_id in sensor_ids]}
+        cluster.send_request("POST", f"/v1/snapshots/{snapshot_id}/streams/default", json={"data": data})
+        cluster.exchange_json("GET", f"/v1/estimates/{snapshot_id}?wait_ms=30000")
+        return list(dict(re.findall(r"ALARM (\d+) (\w+)", output_path.read_text())).values()).count("active")
+
+    command = [gridse_binary, "watch", "--cluster", cluster.cluster_file]
+    with output_path.open("w") as output, subprocess.Popen(command, stdout=output) as watch:
+        try:
+            wait_until(lambda: count_active_after_frame(18e3) == alarm_count, "every alarm is printed")
+            wait_until(lambda: count_active_after_frame(20e3) == 0, "the end of every alarm is printed")
         finally:
             watch.kill()
 

@@ -36,6 +36,7 @@ class FaultyNetwork(NetworkBuilder):
         for _ in range(3):
             self.add_voltage_sensor(busbar)
         self.names[self.transformer] = "Kiosk 5"
+        self.names |= {line["id"]: f"F12 Switch {index}" for index, line in enumerate(self.dataset["line"][-13:])}
 
     def add_island(self, name, has_sensors=True, source_status=1):
         nodes = [self.add_node() for _ in range(8)]
@@ -137,6 +138,13 @@ def test_search_finds_the_names_that_the_console_shows(console, cluster):
     ]:
         console.search_element(query)
         expect(console.get_region("Selected bus").get_by_role("heading")).to_contain_text(expected_bus_name)
+
+
+def test_search_selects_an_exact_name_whose_words_are_in_many_others(console):
+    network = FaultyNetwork()
+    line = network.dataset["line"][-1]
+    console.search_element(network.names[line["id"]])
+    expect(console.get_region("Selected bus").get_by_role("heading")).to_contain_text(network.names[line["from_node"]])
 
 
 def test_bad_sensors_have_one_row_each_a_stable_order_and_a_filter(console):
