@@ -5,3 +5,4 @@
 - **Fix.** An element's name is exempt in any first column. Other text there equals a row that was commented out, so it stays a comment, with a warning if the row is valid.
 - **Rejected.** Refusing such a row would stop the maps that comment one out. No cost.
 - **Test.** `PointMapTest.RowWithAHashInAnIgnoredFirstColumnIsReadOrReported`. The row is missing without the fix.
+- **The same kind.** A mistyped name with `#` in the column `sensor` was dropped silently too, and now gets that warning: `MistypedNameThatStartsWithAHashIsReported`.

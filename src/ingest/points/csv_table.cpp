@@ -137,14 +137,10 @@ CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns, co
   const auto is_comment = [&is_value](std::string_view cell) {
     return starts_with_hash(cell) && std::ranges::count(kSpreadsheetErrors, cell) == 0 && !is_value(cell);
   };
-  const bool has_known_first_column = column_indices_.contains(normalize_keyword(header.cells.front()));
   for (CsvRow& row : parse_rows(text, delimiter_, is_comment).rows) {
     if (row.cells == header.cells) continue;
-    if (!is_comment(row.cells.front())) {
-      rows_.push_back(std::move(row));
-    } else if (!has_known_first_column) {
-      ambiguous_comments_.push_back(std::move(row));
-    }
+    std::vector<CsvRow>& rows = is_comment(row.cells.front()) ? comments_ : rows_;
+    rows.push_back(std::move(row));
   }
   const auto first_row = std::ranges::upper_bound(rows_, header.number, {}, &CsvRow::number);
   title_rows_.assign(rows_.begin(), first_row);

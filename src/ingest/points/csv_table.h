@@ -36,8 +36,7 @@ class CsvTable {
   [[nodiscard]] const std::vector<CsvRow>& get_rows() const { return rows_; }
   // Those above the header, except comments.
   [[nodiscard]] const std::vector<CsvRow>& get_title_rows() const { return title_rows_; }
-  // The comments if the first column is unknown, because its text may start with '#' too.
-  [[nodiscard]] const std::vector<CsvRow>& get_ambiguous_comments() const { return ambiguous_comments_; }
+  [[nodiscard]] const std::vector<CsvRow>& get_comments() const { return comments_; }
   [[nodiscard]] const std::vector<std::string>& get_unknown_columns() const { return unknown_columns_; }
 
   // Returns the trimmed cell, which is empty if the file lacks the column.
@@ -55,7 +54,7 @@ class CsvTable {
   std::map<std::string, std::size_t, std::less<>> column_indices_;
   std::vector<std::string> unknown_columns_;
   std::vector<CsvRow> title_rows_;
-  std::vector<CsvRow> ambiguous_comments_;
+  std::vector<CsvRow> comments_;
   std::vector<CsvRow> rows_;
 };
 

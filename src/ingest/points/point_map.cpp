@@ -66,6 +66,16 @@ bool is_valid_row(RowParser& parser, const CsvRow& row) {
   }
 }
 
+// Returns the numbers of the comments that are points if their first cell is a name.
+std::vector<std::size_t> list_commented_points(const CsvTable& table, RowParser& parser) {
+  std::vector<std::size_t> row_numbers;
+  for (const CsvRow& row : table.get_comments()) {
+    if (table.get_text(row, "address").starts_with('#')) continue;
+    if (is_valid_row(parser, row) || parser.read_unmatched_point()) row_numbers.push_back(row.number);
+  }
+  return row_numbers;
+}
+
 // An element, a phase, and a part of a measurement or an attribute.
 using Target = std::tuple<Id, std::size_t, std::size_t>;
 
@@ -184,9 +194,7 @@ PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, Un
     if (is_valid_row(parser, row))
       errors.add_error(row.number, "it is a point, but above the header", parser.find_elements());
   }
-  for (const CsvRow& row : table.get_ambiguous_comments()) {
-    if (is_valid_row(parser, row)) map.commented_row_numbers.push_back(row.number);
-  }
+  map.commented_row_numbers = list_commented_points(table, parser);
   std::vector<UnmatchedPower> unmatched_powers;
   for (const CsvRow& row : table.get_rows()) {
     try {

@@ -34,7 +34,7 @@ struct PointMap {
   // mapped sensor has its magnitude, or each of its mapped powers, in all of its phases.
   std::vector<Point> points;
   std::vector<std::string> ignored_columns;
-  std::vector<std::size_t> commented_row_numbers;  // valid rows whose first cell is in an ignored column
+  std::vector<std::size_t> commented_row_numbers;  // of points whose first cell may be a name that starts with '#'
   std::vector<std::string> skipped_row_errors;
   std::string invalid_row_error;       // of the first row whose error an element that the model lacks does not explain
   std::set<Index> incomplete_streams;  // those with a sensor that was skipped for an invalid row

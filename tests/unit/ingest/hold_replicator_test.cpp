@@ -2,6 +2,8 @@
 
 #include "ingest/hold_replicator.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 #include <random>
 
@@ -397,6 +399,23 @@ TEST_F(HoldScenarioTest, DisconnectedGatewayCopiesASwitchingThatTheLogLacks) {
   expect_values({{20, 1}});
   publish_payload(format_payload("0"), /*is_retained=*/false, /*sensor_id=*/13);
   expect_values({});
+}
+
+// A known issue, as an expected failure. Gateway 1 is connected to the broker, but not to the phasor unit.
+TEST_F(HoldScenarioTest, SwitchingThatTheLogLacksIsCopiedFromAnotherSource) {
+  start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900\npdc/1#D,13,status");
+  Collector& collector = *simulation_.gateways[0].collector;
+  const auto send_status = [&](double value) {
+    const Message message{
+        "1", simulation_.time_ms, false, {{.key = "D", .value = value, .kind = SampleKind::kBoolean}}};
+    collector.handle_message(kPhasorSource, message, simulation_.time_ms);
+    simulation_.advance_time(4000);
+  };
+  send_status(1);
+  publish_payload(format_payload("1"));
+  send_status(0);
+  ASSERT_TRUE(simulation_.get_values(0).empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(simulation_.get_values(1).empty()), "get_values");
 }
 
 TEST_F(HoldScenarioTest, HeartbeatsConfirmALiveValueThatWasFetchedAgain) {

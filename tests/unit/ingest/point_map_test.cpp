@@ -140,6 +140,14 @@ TEST(PointMapTest, RowWithAHashInAnIgnoredFirstColumnIsReadOrReported) {
   EXPECT_THAT(map.commented_row_numbers, testing::ElementsAre(3));
 }
 
+TEST(PointMapTest, MistypedNameThatStartsWithAHashIsReported) {
+  const IndexedNetwork network = make_named_network(10, "#3 spur");
+  const auto list_rows = [&](const char* csv) { return parse_point_map(csv, network).commented_row_numbers; };
+  EXPECT_THAT(list_rows("sensor,address,unit\n# A comment, with, commas\n#3 spru,mq/a,status\n#2 load,mq/b,kW"),
+              testing::ElementsAre(3, 4));
+  EXPECT_THAT(list_rows("address,sensor,unit\n#mq/a,10,status"), testing::IsEmpty());
+}
+
 TEST(PointMapTest, SkipsEveryRowOfAnElementWithAnInvalidOneOnRequest) {
   const PointMap map = parse_point_map("address,sensor,unit,phase\nmq/a,1022,W\nmq/b,1022,W,a\nmq/c,11,tap",
                                        make_sample_network(), UnknownElements::kSkipInvalid);
