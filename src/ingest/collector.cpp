@@ -461,8 +461,8 @@ std::vector<Collector::Match> Collector::match_samples(Arrival& arrival) {
       if (handlers_.on_unmapped_sample) handlers_.on_unmapped_sample(source, message.group, sample);
       continue;
     }
-    // A heartbeat word is no value of a plain measurement.
-    if (!sample.value && mqtt::is_heartbeat(sample) && sample.key.empty() &&
+    // A heartbeat word, or true, is no value of a plain measurement.
+    if (!sample.text.empty() && mqtt::is_heartbeat(sample) && sample.key.empty() &&
         model_.map.points[entry->second].is_measurement()) {
       continue;
     }

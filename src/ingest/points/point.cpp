@@ -109,7 +109,7 @@ std::optional<PointValue> convert_sample(const Point& point, const Sample& sampl
   }
   if (!sample.value && sample.text.empty()) return std::nullopt;
   if (point.kind == PointKind::kStatus) return PointValue{convert_status(point, sample)};
-  if (!sample.value) throw InputError("expected a number, got {}", describe_value(sample));
+  if (!sample.text.empty()) throw InputError("expected a number, got {}", describe_value(sample));
   PointValue converted{.value = *sample.value * get_signed_scale(point), .angle_sigma = sample.angle_sigma};
   if (point.kind == PointKind::kAngle) converted.value += point.angle_offset;
   if (!std::isfinite(converted.value)) throw InputError("{} overflows when it is scaled", *sample.value);

@@ -39,6 +39,17 @@ TEST_F(CollectorTest, BooleanIsANumberOnlyIfZeroAndOneAreTheStates) {
   }
 }
 
+TEST_F(CollectorTest, BooleanIsNoMeasurementOrTap) {
+  start_collector("hold_s", "mq/t,20,V,60\nmq/tap,11,tap");
+  ASSERT_TRUE(is_payload_used("5"));
+  ASSERT_TRUE(is_payload_used("true"));
+  EXPECT_EQ(frames_.rbegin()->second.at(0).phases[0].measured[0], 5);
+  EXPECT_FALSE(is_payload_used("false"));
+  topic_ = "tap";
+  EXPECT_EQ(publish_status("1"), 1);
+  for (const char* payload : {"false", "true"}) EXPECT_EQ(publish_status(payload), std::nullopt) << payload;
+}
+
 TEST_F(CollectorTest, QualityFalseIsNotTheCodeZero) {
   start_collector("good_values", "mq/t#u,20,V,0");
   EXPECT_TRUE(is_payload_used(R"({"u": 1, "quality": 0})"));
