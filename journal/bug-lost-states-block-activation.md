@@ -12,6 +12,9 @@ Later versions then have no estimates. Without another copy of the backup only a
 
 An activation records its states, so no reader needs an earlier version afterwards. One without the confirmation still waits, but no longer holds up the requests behind it.
 
+Switch telemetry still waited afterwards, at the first version that names a checkpoint after the gap. If that checkpoint is lost too, it now continues with the next one or with an activation.
+The last case of `test_switch_telemetry_continues_from_the_current_states` fails without that.
+
 Cost: a field in the gateway's request, and no stored format. The response has no `difference`. Readable changes after the gap are replaced too.
 
 Tests: `test_activation_replaces_lost_changes_that_no_checkpoint_covers`, which replaces an expected failure that sent no confirmation,

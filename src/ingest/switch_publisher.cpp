@@ -95,13 +95,25 @@ protocol::Future<bool> SwitchPublisher::read_changes(const TopologyRecord& head,
                           return recorded_version_ >= last_version;
                         });
   return catch_lost_versions(page, [this, head](const protocol::LostVersionsError& error) {
-    const std::int64_t last_lost_version = error.get_last_version();
-    return reader_.log.read_first_complete_topology(last_lost_version, last_lost_version + 1, head.version())
-        .then([this, last_lost_version, model_version = head.model_version()](const TopologyRecord& complete) {
-          return reader_.log.read_topologies(last_lost_version + 1, complete.version())
-              .then(std::bind_front(&SwitchPublisher::skip_lost_versions, this, complete, model_version));
-        });
+    return skip_to_complete_topology(head, error.get_last_version(), error.get_last_version());
   });
+}
+
+protocol::Future<bool> SwitchPublisher::skip_to_complete_topology(const TopologyRecord& head,
+                                                                  std::int64_t last_lost_version,
+                                                                  std::int64_t min_start_version) {
+  return reader_.log.read_first_complete_topology(min_start_version, last_lost_version + 1, head.version())
+      .then([this, head, last_lost_version](const TopologyRecord& complete) {
+        const auto skipped =
+            reader_.log.read_topologies(last_lost_version + 1, complete.version())
+                .then(std::bind_front(&SwitchPublisher::skip_lost_versions, this, complete, head.model_version()));
+        // Its checkpoint can be lost too.
+        return catch_lost_versions(
+            skipped, [this, head, last_lost_version, complete](const protocol::LostVersionsError&) {
+              return skip_to_complete_topology(head, last_lost_version,
+                                               std::max(complete.checkpoint_version(), complete.model_version()) + 1);
+            });
+      });
 }
 
 void SwitchPublisher::record_changes(const std::vector<TopologyRecord>& records) {

@@ -53,6 +53,9 @@ class SwitchPublisher {
   protocol::Future<bool> read_page(const protocol::TopologyRecord& head);
   // Returns whether it has reached `last_version`.
   protocol::Future<bool> read_changes(const protocol::TopologyRecord& head, std::int64_t last_version);
+  // Continues from the first version whose checkpoint or activation is readable and not before `min_start_version`.
+  protocol::Future<bool> skip_to_complete_topology(const protocol::TopologyRecord& head, std::int64_t last_lost_version,
+                                                   std::int64_t min_start_version);
   void record_changes(const std::vector<protocol::TopologyRecord>& records);
   // Takes the model and the states of `complete`, the first version that needs no lost one. `records` follow the lost
   // versions; unless they reach `complete`, they are skipped too. Returns false.

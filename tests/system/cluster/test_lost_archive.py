@@ -20,6 +20,10 @@ def post_change(cluster, request_id, update):
     return cluster.exchange_json("POST", "/v1/topology/changes", json=change)["topology_version"]
 
 
+def activate_with_loss(cluster, network_json):
+    return cluster.exchange_json("POST", "/v1/models?request_id=accepted&accept_loss=true", data=network_json)
+
+
 def back_up_first_archive(cluster, run_gridse, backup, update):
     """Repeat `update` until the topology log has an archive, and return its content."""
     for index in range(CHANGE_COUNT):
@@ -43,7 +47,7 @@ def restore_without_archive(start_cluster, run_gridse, tmp_path):
         incomplete = shutil.copytree(backup, tmp_path / "incomplete")
         corrupt_content(incomplete / PERMANENT_SEGMENT, archive)
         for blob in () if has_checkpoints else read_segment(backup / PERMANENT_SEGMENT).values():
-            if b'{"sym_load":' in blob[:32]:
+            if any(f'{{"{component}":'.encode() in blob[:32] for component in update):
                 corrupt_content(incomplete / PERMANENT_SEGMENT, blob)
         command = ("backup", "restore", incomplete, "--allow-missing", "--cluster", restored.cluster_file)
         assert "Everything else is restored" in run_gridse(*command, check=False).stderr
@@ -111,9 +115,9 @@ def test_current_model_and_its_bus_history_are_readable(
         assert cluster.exchange_json("GET", "/v1/topology/latest")["model_version"] == model["model_version"]
 
 
-@pytest.mark.parametrize("is_activated", [False, True])
+@pytest.mark.parametrize(("is_activated", "has_checkpoints"), [(False, True), (True, True), (False, False)])
 def test_switch_telemetry_continues_from_the_current_states(
-    telemetry_site, broker, restore_without_archive, monkeypatch, is_activated
+    telemetry_site, broker, restore_without_archive, monkeypatch, is_activated, has_checkpoints
 ):
     site = telemetry_site
     monkeypatch.setattr(harness, "TIMEOUT_S", harness.TIMEOUT_S + 64 * PERIOD_MS // 1000)  # See PERIOD_OPTION.
@@ -132,7 +136,10 @@ def test_switch_telemetry_continues_from_the_current_states(
         site.activate_model(site.dataset)
     update = {"line": [{"id": site.lines[0], "to_status": 1}]}
     options = ("--telemetry", site.directory / "telemetry.toml", "--period-ms", PERIOD_MS)
-    site.cluster = restore_without_archive(site.cluster, update, *options)
+    site.cluster = restore_without_archive(site.cluster, update, *options, has_checkpoints=has_checkpoints)
+    if not has_checkpoints:
+        assert "difference" not in activate_with_loss(site.cluster, json.dumps(site.dataset))
+        wait_for_status("open", 0)
     wait_for_status("closed", 1)
 
 
@@ -155,11 +162,7 @@ def test_activation_without_confirmation_keeps_lost_states_unknown(cluster_witho
         patch.setattr(harness, "TIMEOUT_S", 5)
         cluster.send_request("POST", "/v1/models?request_id=model", data=network_file.read_bytes())
     assert len(cluster.exchange_json("GET", "/v1/models")["models"]) == 1
-    activate_with_loss(cluster, network_file)  # The first request is still pending.
-
-
-def activate_with_loss(cluster, path):
-    return cluster.exchange_json("POST", "/v1/models?request_id=accepted&accept_loss=true", data=path.read_bytes())
+    activate_with_loss(cluster, network_file.read_bytes())  # The first request is still pending.
 
 
 @pytest.mark.parametrize("is_file_edited", [False, True])
@@ -188,5 +191,5 @@ def test_activation_replaces_lost_changes_that_no_checkpoint_covers(
 
 def test_accepted_loss_keeps_states_that_are_known(lost_change, network_file):
     cluster, _, _ = lost_change
-    assert activate_with_loss(cluster, network_file)["difference"]["retained_states"]["sym_load"]
+    assert activate_with_loss(cluster, network_file.read_bytes())["difference"]["retained_states"]["sym_load"]
     assert list_loads(cluster)[0]["status"] == 0
