@@ -6,7 +6,7 @@
 The monitor evaluated each snapshot in full, so at a shorter period it fell behind until it omitted snapshots.
 
 **Fix.** A solver for 2 by 2 blocks takes about a third of that time. That alone only moves the limit. So after two evaluations of over half a period, only the newest waiting snapshot gets exposures. The others can raise and extend alarms, but not end them.
-An element that joins there and loses its readings before that newest snapshot has no exposure, and leaves as in release 0.2.0.
+That [cleared alarms wrongly](bug-lag-clears-alarm.md) and [hid short recoveries](bug-lag-hides-recovery.md), so they now get the exposures of the feeders in which an alarm changes.
 
 The 40,000-bus demo ran on three cores of a loaded machine, once for each row. The lag is the age of `complete_snapshot_id` during 22 s with about 240 alarms.
 

@@ -59,11 +59,14 @@ Future<Estimate> add_feeder_inputs(protocol::Reader& reader, const Estimate& est
   });
 }
 
-Future<Estimate> add_host_inputs(protocol::Reader& reader, const AlarmState& state, const Estimate& estimate) {
+Future<Estimate> add_host_inputs(protocol::Reader& reader, const AlarmState& state, const ExposedFeeders& exposed,
+                                 const Estimate& estimate) {
+  const auto is_exposed = [&](const auto& member) { return !exposed || exposed->contains(member->id); };
   AbsentElements elements = list_open_elements(state);
   std::set<std::size_t> indices;
   for (std::size_t index = 0; index < estimate.feeders.size(); ++index) {
-    if (elements.remove_elements_of(*estimate.feeders[index].plan)) {
+    const protocol::GroupPlan& plan = *estimate.feeders[index].plan;
+    if (std::ranges::any_of(plan.members, is_exposed) && elements.remove_elements_of(plan)) {
       indices.insert(index);
     }
   }
@@ -197,9 +200,10 @@ bool AbsentElements::remove_elements_of(const protocol::GroupPlan& plan) {
 }
 
 Future<Estimate> add_exposure_inputs(protocol::Reader& reader, const protocol::Publication& publication, Id area,
-                                     const AlarmState& state, InputScope scope, const Estimate& estimate) {
+                                     const AlarmState& state, const ExposedFeeders& exposed, InputScope scope,
+                                     const Estimate& estimate) {
   if (scope == InputScope::kAdjacentFeeders) {
-    return add_host_inputs(reader, state, estimate);
+    return add_host_inputs(reader, state, exposed, estimate);
   }
   return (scope == InputScope::kArea ? Future(estimate) : add_adjacent_areas(reader, publication, area, estimate))
       .then([&reader](const Estimate& extended) {

@@ -27,13 +27,13 @@ class AbsentElements {
   std::unordered_set<Id> branch_ids_;
 };
 
-// Adds the inputs of the feeders that have an element of an open alarm of `state`, and of those within two borders.
-// Beyond InputScope::kAdjacentFeeders it adds those of all feeders, and for kAdjacentAreas the feeders of the two areas
-// whose numbers are nearest to `area`.
+// Adds the inputs of the `exposed` feeders that have an element of an open alarm of `state`, and of those within two
+// borders. Beyond InputScope::kAdjacentFeeders it adds those of all feeders, and for kAdjacentAreas the feeders of the
+// two areas whose numbers are nearest to `area`.
 protocol::Future<protocol::Estimate> add_exposure_inputs(protocol::Reader& reader,
                                                          const protocol::Publication& publication, Id area,
-                                                         const AlarmState& state, InputScope scope,
-                                                         const protocol::Estimate& estimate);
+                                                         const AlarmState& state, const ExposedFeeders& exposed,
+                                                         InputScope scope, const protocol::Estimate& estimate);
 
 // Returns the feeders of `area`, and those of other areas that have an open alarm of `state` or one of its elements.
 // `host_feeder_ids` caches the latter between calls, because a search reads the plans of one area after another. It

@@ -41,6 +41,8 @@ struct Tracker {
   std::set<const Deviations*> current_deviations;
   // The exposure of one of those has grown by more than the deadband.
   bool has_lost_readings = false;
+  // By element that seems recovered, but lacks an exposure or rests on lost readings: its feeder's ID.
+  std::vector<Id> unconfirmed_feeder_ids;
   bool has_current_nominal_powers = false;  // in `alarm`
 };
 
@@ -151,24 +153,30 @@ void append_cleared_alarm(Alarm alarm, AlarmState& state) {
   cleared.Add(std::move(alarm));
 }
 
+// What a final result needs.
+struct Requirements {
+  InputScope scope = InputScope::kAdjacentFeeders;
+  std::set<Id> feeder_ids;  // that lacked exposures
+};
+
 class Evaluation {
  public:
   Evaluation(const protocol::Estimate& estimate, Index area, AlarmState& state, const ForeignAlarms& foreign,
-             bool observes_recoveries)
+             ExposedFeeders exposed)
       : snapshot_id_(estimate.manifest->snapshot_id()),
         exposures_(estimate, collect_open_deviations(state)),
         area_(area),
         settings_(complete_settings(state.settings())),
         state_(state),
         foreign_(foreign),
-        observes_recoveries_(observes_recoveries) {
+        exposed_(std::move(exposed)) {
     std::ranges::for_each(state.open_alarms(), std::bind_front(&Evaluation::add_tracker, this));
     state.clear_open_alarms();
     state.clear_untracked_element_count();
     state.clear_foreign_element_count();
   }
 
-  InputScope apply_estimate(const protocol::Estimate& estimate) && {
+  Requirements apply_estimate(const protocol::Estimate& estimate) && {
     for (const protocol::FeederEstimate& feeder : estimate.feeders) {
       for (std::size_t index = 0; index < feeder.plan->zones.size(); ++index) {
         const estimation::ZoneResult& result = feeder.shard->result.zones.at(index);
@@ -187,7 +195,7 @@ class Evaluation {
     for (auto& [key, tracker] : trackers_) {
       store_alarm(tracker);
     }
-    return exposures_.get_required_scope();
+    return {exposures_.get_required_scope(), std::move(required_feeder_ids_)};
   }
 
  private:
@@ -266,11 +274,13 @@ class Evaluation {
     element_count_ += stored.elements.size();
   }
 
+  [[nodiscard]] bool is_exposed(Id feeder_id) const { return !exposed_ || exposed_->contains(feeder_id); }
+
   // Priors alone raise no alarm, so an undetermined loading must pass the limit by its exposure too. Without inputs
   // that is NaN, and the resulting violation makes the monitor load them and repeat the evaluation.
   bool shows_violation(Id feeder_id, const Observation& observation) {
     const double excess = observation.is_energized ? compute_significant_excess(observation) : 0;
-    if (excess > 0 && observation.is_undetermined) {
+    if (excess > 0 && observation.is_undetermined && is_exposed(feeder_id)) {
       const Exposure exposure = exposures_.compute_exposure(feeder_id, observation.element_id);
       return excess > std::fmax(exposure.compute_total(exposure.load_ratio), 0);
     }
@@ -279,18 +289,19 @@ class Evaluation {
 
   void observe_element(Id feeder_id, Index area, const Observation& observation) {
     const bool is_violation = shows_violation(feeder_id, observation);
-    if (!observes_recoveries_ && (!is_violation || observation.is_undetermined)) {
-      return;
-    }
     const auto& tracked = trackers_by_element_[observation.kind];
     Tracker* tracker = nullptr;
     const auto entry = tracked.find(observation.element_id);
-    if (entry != tracked.end()) {
+    if (entry != tracked.end() && is_exposed(feeder_id)) {
       update_nominal_powers(feeder_id, *entry->second);
     }
     if (entry == tracked.end()) {
       tracker = is_violation ? select_tracker(feeder_id, area, observation) : nullptr;
-    } else if (!is_violation && rests_on_lost_readings(feeder_id, *entry->second, observation)) {
+    } else if (!is_violation &&
+               (!is_exposed(feeder_id) || rests_on_lost_readings(feeder_id, *entry->second, observation))) {
+      if (has_recovered(entry->second->alarm, observation)) {
+        entry->second->unconfirmed_feeder_ids.push_back(feeder_id);
+      }
       return;
     } else if (has_recovered(entry->second->alarm, observation)) {
       entry->second->elements.erase(observation.element_id);
@@ -300,8 +311,12 @@ class Evaluation {
     if (tracker == nullptr || !observation.is_energized) {
       return;
     }
-    if (is_violation) {
+    if (is_violation && is_exposed(feeder_id)) {
       record_exposure(feeder_id, observation, *tracker);
+    } else if (is_violation && tracker->elements.try_emplace(observation.element_id).second) {
+      required_feeder_ids_.insert(feeder_id);
+    } else if (is_violation && observation.is_undetermined) {
+      return;
     }
     ++tracker->observed_count;
     if (!tracker->worst || compute_significant_excess(observation) > compute_significant_excess(*tracker->worst)) {
@@ -403,6 +418,13 @@ class Evaluation {
 
   void store_alarm(Tracker& tracker) {
     Alarm& alarm = tracker.alarm;
+    // Lost readings usually last, so the exposures of each snapshot would only repeat that result.
+    const bool seems_recovered =
+        !tracker.elements.empty() && tracker.unconfirmed_feeder_ids.size() == tracker.elements.size();
+    if (seems_recovered && !alarm.is_recovery_unconfirmed()) {
+      required_feeder_ids_.insert(tracker.unconfirmed_feeder_ids.begin(), tracker.unconfirmed_feeder_ids.end());
+    }
+    alarm.set_is_recovery_unconfirmed(seems_recovered);
     alarm.clear_element_ids();
     alarm.clear_element_exposures();
     for (const auto& [element_id, exposure] : tracker.elements) {
@@ -438,7 +460,8 @@ class Evaluation {
   Settings settings_;
   AlarmState& state_;
   const ForeignAlarms& foreign_;
-  bool observes_recoveries_;
+  ExposedFeeders exposed_;
+  std::set<Id> required_feeder_ids_;
   std::map<std::pair<Id, Kind>, Tracker> trackers_;  // by feeder ID and kind
   // By kind and element ID: the alarm that held the element before this estimate.
   std::array<std::unordered_map<Id, Tracker*>, Kind_ARRAYSIZE> trackers_by_element_;
@@ -448,13 +471,13 @@ class Evaluation {
 }  // namespace
 
 InputScope evaluate_estimate(const protocol::Estimate& estimate, Index area, AlarmState& state,
-                             const ForeignAlarms& foreign) {
-  return Evaluation(estimate, area, state, foreign, /*observes_recoveries=*/true).apply_estimate(estimate);
+                             const ForeignAlarms& foreign, const ExposedFeeders& exposed) {
+  return Evaluation(estimate, area, state, foreign, exposed).apply_estimate(estimate).scope;
 }
 
-void evaluate_violations(const protocol::Estimate& estimate, Index area, AlarmState& state,
-                         const ForeignAlarms& foreign) {
-  Evaluation(estimate, area, state, foreign, /*observes_recoveries=*/false).apply_estimate(estimate);
+std::set<Id> evaluate_violations(const protocol::Estimate& estimate, Index area, AlarmState& state,
+                                 const ForeignAlarms& foreign) {
+  return Evaluation(estimate, area, state, foreign, std::set<Id>()).apply_estimate(estimate).feeder_ids;
 }
 
 }  // namespace gridse::alarms

@@ -20,12 +20,14 @@ inline constexpr int kClearedAlarmLimit = 200;
 
 // `estimate` must be a result of load_alarm_estimate, and be newer than every estimate that `state` reflects. The
 // feeders of other areas raise no alarm; they only update the open ones. Returns the scope of the inputs that
-// `estimate` must have for the result to be final.
+// `estimate` must have for the result to be final. In a feeder that is not `exposed`, a value that is no violation
+// counts as missing.
 InputScope evaluate_estimate(const protocol::Estimate& estimate, Index area, AlarmState& state,
-                             const ForeignAlarms& foreign = {});
+                             const ForeignAlarms& foreign = {}, const ExposedFeeders& exposed = std::nullopt);
 
-// The same without exposures, so `estimate` needs no inputs. A value that is no violation counts as missing.
-void evaluate_violations(const protocol::Estimate& estimate, Index area, AlarmState& state,
-                         const ForeignAlarms& foreign = {});
+// The same without exposures, so `estimate` needs no inputs. Returns the IDs of the feeders that need them
+// nevertheless, because an element joins an alarm or an alarm may end. Unless that is empty, `state` is not final.
+std::set<Id> evaluate_violations(const protocol::Estimate& estimate, Index area, AlarmState& state,
+                                 const ForeignAlarms& foreign = {});
 
 }  // namespace gridse::alarms

@@ -283,16 +283,13 @@ Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& 
 Future<AlarmState> Monitor::apply_estimate(Id area, const protocol::Publication& publication, bool has_successor,
                                            const AlarmState& state, const protocol::Estimate& estimate) {
   AreaProgress& progress = areas_[area];
-  // Only recoveries need the exposures, whose cost must not delay the violations.
+  // The cost of all exposures must not delay the violations.
   if (has_successor && progress.slow_evaluation_count >= kSlowEvaluationLimit) {
-    return reader_.tasks.run_task([estimate, area, next_state = state, foreign = progress.foreign]() mutable {
-      evaluate_violations(estimate, area, next_state, *foreign);
-      return next_state;
-    });
+    return evaluate_changes(area, publication, state, estimate);
   }
   const Duration start_time = reader_.environment.get_monotonic_time();
-  return add_exposure_inputs(reader_, publication, area, state, progress.input_scope, estimate)
-      .then(std::bind_front(&Monitor::evaluate_with_exposures, this, area, publication, state))
+  return add_exposure_inputs(reader_, publication, area, state, std::nullopt, progress.input_scope, estimate)
+      .then(std::bind_front(&Monitor::evaluate_with_exposures, this, area, publication, state, std::nullopt))
       .then([this, start_time, &progress](const AlarmState& next_state) {
         const bool is_slow =
             !next_state.open_alarms().empty() && reader_.environment.get_monotonic_time() - start_time > period_ / 2;
@@ -302,26 +299,47 @@ Future<AlarmState> Monitor::apply_estimate(Id area, const protocol::Publication&
       });
 }
 
+Future<AlarmState> Monitor::evaluate_changes(Id area, const protocol::Publication& publication, const AlarmState& state,
+                                             const protocol::Estimate& estimate) {
+  AreaProgress& progress = areas_[area];
+  return reader_.tasks
+      .run_task([estimate, area, next_state = state, foreign = progress.foreign]() mutable {
+        std::set<Id> feeder_ids = evaluate_violations(estimate, area, next_state, *foreign);
+        return std::pair(std::move(next_state), std::move(feeder_ids));
+      })
+      .then([=, this, &progress](const std::pair<AlarmState, std::set<Id>>& result) {
+        if (result.second.empty()) {
+          return Future(result.first);
+        }
+        return add_exposure_inputs(reader_, publication, area, result.first, result.second, progress.input_scope,
+                                   estimate)
+            .then(std::bind_front(&Monitor::evaluate_with_exposures, this, area, publication, state, result.second));
+      });
+}
+
 Future<AlarmState> Monitor::evaluate_with_exposures(Id area, const protocol::Publication& publication,
-                                                    const AlarmState& state, const protocol::Estimate& estimate) {
+                                                    const AlarmState& state, const ExposedFeeders& exposed,
+                                                    const protocol::Estimate& estimate) {
   AreaProgress& progress = areas_[area];
   // Only the evaluation finds a feeder's first violation, and the feeders that its exposure depends on.
   const auto repeat_with_new_inputs = [=, this, &progress](const std::pair<AlarmState, InputScope>& result) {
     const bool has_scope_grown = result.second > progress.input_scope;
     // Without the inputs of its own area, an exposure seems to depend on the other areas too.
-    progress.input_scope =
-        has_scope_grown && progress.input_scope == InputScope::kAdjacentFeeders ? InputScope::kArea : result.second;
-    return add_exposure_inputs(reader_, publication, area, result.first, progress.input_scope, estimate)
+    if (has_scope_grown || !exposed) {
+      progress.input_scope =
+          has_scope_grown && progress.input_scope == InputScope::kAdjacentFeeders ? InputScope::kArea : result.second;
+    }
+    return add_exposure_inputs(reader_, publication, area, result.first, exposed, progress.input_scope, estimate)
         .then([=, this](const protocol::Estimate& extended) {
           const auto inputs = &protocol::FeederEstimate::inputs;
           return !has_scope_grown && std::ranges::equal(estimate.feeders, extended.feeders, {}, inputs, inputs)
                      ? Future(result.first)
-                     : evaluate_with_exposures(area, publication, state, extended);
+                     : evaluate_with_exposures(area, publication, state, exposed, extended);
         });
   };
   return reader_.tasks
-      .run_task([estimate, area, next_state = state, foreign = progress.foreign]() mutable {
-        const InputScope scope = evaluate_estimate(estimate, area, next_state, *foreign);
+      .run_task([estimate, area, exposed, next_state = state, foreign = progress.foreign]() mutable {
+        const InputScope scope = evaluate_estimate(estimate, area, next_state, *foreign, exposed);
         return std::pair(std::move(next_state), scope);
       })
       .then(repeat_with_new_inputs);

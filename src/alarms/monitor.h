@@ -54,7 +54,10 @@ class Monitor {
   Future<AlarmState> apply_record(Id area, const protocol::CommitRecord& record, bool has_successor, AlarmState state);
   // `estimate` has the inputs of the area's `input_scope`. Adds more and repeats while the result requires that.
   Future<AlarmState> evaluate_with_exposures(Id area, const protocol::Publication& publication, const AlarmState& state,
-                                             const protocol::Estimate& estimate);
+                                             const ExposedFeeders& exposed, const protocol::Estimate& estimate);
+  // Computes exposures only for the feeders in which an element joins an alarm, or an alarm may end.
+  Future<AlarmState> evaluate_changes(Id area, const protocol::Publication& publication, const AlarmState& state,
+                                      const protocol::Estimate& estimate);
   // `has_successor`: a later estimate is applied before the state is stored.
   Future<AlarmState> apply_estimate(Id area, const protocol::Publication& publication, bool has_successor,
                                     const AlarmState& state, const protocol::Estimate& estimate);

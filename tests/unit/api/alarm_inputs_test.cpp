@@ -38,6 +38,55 @@ class AlarmInputsTest : public testing::Test, public SubstationCluster {
     put_settings({{"delay_ms", 0}});
   }
 
+  // Each task that follows a read of inputs takes one and a half periods.
+  void delay_input_decoding() {
+    protocol::FaultModel& faults = simulation.get_fault_model();
+    faults.get_message_delays = [this](const auto&, const std::string& receiver, const protocol::Envelope& message) {
+      for (const protocol::Blob& blob : message.store().get_reply().blobs()) {
+        if (protocol::FeederInputs inputs; receiver.starts_with("gateway") && inputs.ParseFromString(blob.content()) &&
+                                           inputs.estimator_version() != 0) {
+          decoding_nodes_.insert(receiver);
+        }
+      }
+      return std::vector{Duration(1)};
+    };
+    faults.get_compute_duration = [this](const std::string& node) {
+      return decoding_nodes_.erase(node) > 0 ? cluster.period * 3 / 2 : Duration(1);
+    };
+  }
+
+  // Only the measured full load exceeds the limit. Substation 0 always has it, so each evaluation reads inputs.
+  void start_slow_evaluation() {
+    start_substations(make_network({0, 2, 4, 6, 8}), 10 * kSubstationBusCount);
+    put_settings({{"delay_ms", 0}, {"loading_limit", 20}});
+    settle_alarms();
+    delay_input_decoding();
+    publish_snapshots(8);
+  }
+
+  // Calls `set_event(stream_name, true)` for one snapshot per stream, and the same with false after it.
+  void publish_short_events(const std::function<void(const std::string&, bool)>& set_event) {
+    for (const std::string& name : switched_stream_names) {
+      set_event(name, true);
+      publish_snapshots(1);
+      set_event(name, false);
+    }
+    publish_snapshots(20);
+  }
+
+  std::ptrdiff_t count_alarms(std::string_view state) {
+    const Json alarms = get_json("/v1/alarms").at("alarms");
+    return std::ranges::count_if(alarms, [&](const Json& alarm) { return alarm.at("state") == state; });
+  }
+
+  static void set_membership(std::set<std::string>& names, const std::string& name, bool is_member) {
+    if (is_member) {
+      names.insert(name);
+    } else {
+      names.erase(name);
+    }
+  }
+
   void expect_only_measured_recovery_clears() {
     publish_snapshots(1);
     pseudo_stream_names = {"4"};
@@ -49,6 +98,11 @@ class AlarmInputsTest : public testing::Test, public SubstationCluster {
     put_settings({{"loading_limit", 1.25}});
     EXPECT_EQ(settle_alarms().begin()->second.at("state"), "cleared");
   }
+
+  std::set<std::string> switched_stream_names{"2", "4", "6", "8"};
+
+ private:
+  std::set<std::string> decoding_nodes_;
 };
 
 TEST_F(AlarmInputsTest, LossInADistantSubstationDoesNotClear) {
@@ -77,20 +131,7 @@ TEST_F(AlarmInputsTest, EvaluationKeepsUpWhileInputsTakeLongerThanAPeriod) {
   start_substations(make_network({0}));
   put_settings({{"delay_ms", 0}});
   ASSERT_EQ(settle_alarms().size(), 2);
-  std::set<std::string> decoding_nodes;
-  protocol::FaultModel& faults = simulation.get_fault_model();
-  faults.get_message_delays = [&](const auto&, const std::string& receiver, const protocol::Envelope& message) {
-    for (const protocol::Blob& blob : message.store().get_reply().blobs()) {
-      if (protocol::FeederInputs inputs; receiver.starts_with("gateway") && inputs.ParseFromString(blob.content()) &&
-                                         inputs.estimator_version() != 0) {
-        decoding_nodes.insert(receiver);
-      }
-    }
-    return std::vector{Duration(1)};
-  };
-  faults.get_compute_duration = [&](const std::string& node) {
-    return decoding_nodes.erase(node) > 0 ? cluster.period * 3 / 2 : Duration(1);
-  };
+  delay_input_decoding();
   const SnapshotId last_id = publish_snapshots(40);
   EXPECT_GE(get_json("/v1/alarms").at("complete_snapshot_id"), last_id - (5 * cluster.period.count()));
   for (const auto& [loading_limit, state] : {std::pair(100, "cleared"), {1, "active"}}) {
@@ -101,6 +142,54 @@ TEST_F(AlarmInputsTest, EvaluationKeepsUpWhileInputsTakeLongerThanAPeriod) {
     EXPECT_EQ(list.at("unevaluated_snapshots"), nullptr);
     EXPECT_EQ(list.at("alarms").at(0).at("state"), state);
   }
+}
+
+TEST_F(AlarmInputsTest, LossDirectlyAfterTheFirstViolationDoesNotClearUnderLag) {
+  pseudo_stream_names = switched_stream_names;
+  start_slow_evaluation();
+  ASSERT_EQ(count_alarms("active"), 2);
+  publish_short_events(
+      [this](const std::string& name, bool is_event) { set_membership(pseudo_stream_names, name, !is_event); });
+  EXPECT_EQ(count_alarms("active"), 10);
+  EXPECT_EQ(count_alarms("cleared"), 0);
+}
+
+TEST_F(AlarmInputsTest, ShortRecoveryClearsUnderLag) {
+  start_slow_evaluation();
+  publish_short_events(std::bind_front(set_membership, std::ref(idle_stream_names)));
+  EXPECT_EQ(count_alarms("active"), 10);
+  EXPECT_EQ(count_alarms("cleared"), 8);
+}
+
+TEST_F(AlarmInputsTest, ShortRecoveryRestartsTheDelayUnderLag) {
+  idle_stream_names = switched_stream_names;
+  start_slow_evaluation();
+  put_settings({{"delay_ms", 30 * cluster.period.count()}, {"loading_limit", 20}});
+  publish_snapshots(8);
+  idle_stream_names.clear();
+  publish_snapshots(15);
+  publish_short_events(std::bind_front(set_membership, std::ref(idle_stream_names)));
+  EXPECT_EQ(count_alarms("active"), 2);
+}
+
+TEST_F(AlarmInputsTest, EvaluationKeepsUpWhileLostReadingsHoldAlarms) {
+  start_slow_evaluation();
+  pseudo_stream_names = switched_stream_names;
+  const SnapshotId last_id = publish_snapshots(40);
+  EXPECT_GE(get_json("/v1/alarms").at("complete_snapshot_id"), last_id - (5 * cluster.period.count()));
+  EXPECT_EQ(count_alarms("active"), 10);
+}
+
+// Expected failure: under lag, only the newest snapshot checks lost readings again (journal/bug-lag-hides-recovery.md).
+TEST_F(AlarmInputsTest, ShortReturnOfLostReadingsShowsARecoveryUnderLag) {
+  start_slow_evaluation();
+  idle_stream_names = pseudo_stream_names = switched_stream_names;
+  publish_snapshots(8);
+  ASSERT_EQ(count_alarms("active"), 10);
+  publish_short_events(
+      [this](const std::string& name, bool is_event) { set_membership(pseudo_stream_names, name, !is_event); });
+  const std::ptrdiff_t cleared_count = count_alarms("cleared");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cleared_count, 8), "cleared_count");
 }
 
 }  // namespace

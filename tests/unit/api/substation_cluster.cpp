@@ -102,6 +102,10 @@ void SubstationCluster::transfer_section(int substation, int feeder, bool is_tra
   change_topology(update);
 }
 
+double SubstationCluster::get_load_power(const std::string& stream) const {
+  return idle_stream_names.contains(stream) ? kLoadPower / 10 : kLoadPower;
+}
+
 SnapshotId SubstationCluster::publish_snapshots(int count) {
   SnapshotId snapshot_id = 0;
   std::normal_distribution<double> noise;
@@ -118,7 +122,7 @@ SnapshotId SubstationCluster::publish_snapshots(int count) {
           frame.push_back(
               {id, grid::Component::kSymVoltageSensor, {{.measured = {voltage + (kVoltageSigma * noise(random))}}}});
         } else {
-          const double power = kLoadPower + (kPowerSigma * noise(random));
+          const double power = get_load_power(stream) + (kPowerSigma * noise(random));
           frame.push_back({id, grid::Component::kSymPowerSensor, {{.measured = {power, kPowerSigma * noise(random)}}}});
           if (pseudo_stream_names.contains(stream)) {
             frame.back().phases[0].measured[0] = power / 10;

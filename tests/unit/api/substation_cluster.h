@@ -53,10 +53,13 @@ class SubstationCluster : public ServiceCluster {
   std::set<Id> silent_sensor_ids;
   // Their load meters deliver pseudo values of a tenth of the power.
   std::set<std::string> pseudo_stream_names;
+  // Their loads take a tenth of the power.
+  std::set<std::string> idle_stream_names;
   std::mt19937 random;
 
  private:
   Json post_activation(const std::string& path, std::string body);
+  [[nodiscard]] double get_load_power(const std::string& stream) const;
 
   // Of all models so far.
   std::map<std::string, std::vector<Id>, std::less<>> streams_;
