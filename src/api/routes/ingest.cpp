@@ -88,14 +88,21 @@ Future<net::HttpResponse> get_readiness(Services& services, const Request& /*req
 
 }  // namespace
 
+Future<protocol::TopologyChangeResult> send_topology_change(Services& services,
+                                                            const protocol::TopologyChangeRequest& change) {
+  Future<protocol::TopologyChangeResult> submitted;
+  services.ingest->submit_topology_change(change, [submitted](const auto& result) { submitted.set_result(result); });
+  return submitted;
+}
+
+protocol::TopologyRecord get_accepted_record(const protocol::TopologyChangeResult& result) {
+  throw_if_refused(result);
+  return result.record;
+}
+
 Future<protocol::TopologyRecord> submit_topology_change(Services& services,
                                                         const protocol::TopologyChangeRequest& change) {
-  const Future<protocol::TopologyChangeResult> submitted;
-  services.ingest->submit_topology_change(change, [submitted](const auto& result) { submitted.set_result(result); });
-  return submitted.then([](const protocol::TopologyChangeResult& result) {
-    throw_if_refused(result);
-    return result.record;
-  });
+  return send_topology_change(services, change).then(get_accepted_record);
 }
 
 std::optional<std::string> find_unready_reason(const Services& services) {

@@ -129,26 +129,36 @@ Future<protocol::TopologyChangeRequest> prepare_activation(Services& services, p
         if (!restored.empty()) {
           change.restored_update_json = grid::format_topology_change(restored);
         }
+        change.restored_version = file.earlier_model_version ? base.version() : 0;
         return store_valid_model(services, std::move(change), file.json, base);
+      });
+}
+
+// A repetition has the same request_id and arrival, so it returns the record of an earlier attempt.
+Future<TopologyRecord> record_activation(Services& services, const protocol::TopologyChangeRequest& change,
+                                         const ModelFile& file) {
+  return services.reader.log.read_topology(std::nullopt)
+      .then(std::bind_front(prepare_activation, std::ref(services), change, file))
+      .then(bind_services(send_topology_change, services))
+      .then([&services, change, file](const protocol::TopologyChangeResult& result) {
+        return result.needs_restored_states ? record_activation(services, change, file)
+                                            : Future(get_accepted_record(result));
       });
 }
 
 // The comparison follows the activation, so that it is exact, and equal for a repeated request. There is none
 // if the previous states are lost.
-Future<Json> activate_model(Services& services, protocol::TopologyChangeRequest change, const ModelFile& file) {
-  return services.reader.log.read_topology(std::nullopt)
-      .then(std::bind_front(prepare_activation, std::ref(services), std::move(change), file))
-      .then(bind_services(submit_topology_change, services))
-      .then([&services, file](const TopologyRecord& record) {
-        const Future<Json> difference = services.reader.log.read_topology(record.version() - 1)
-                                            .then(std::bind_front(load_difference, std::ref(services), file));
-        return catch_lost_versions(difference, [](const protocol::LostVersionsError&) { return Json::object(); })
-            .then([record](const Json& comparison) {
-              Json json = describe_topology_record(record);
-              json.update(comparison);
-              return json;
-            });
-      });
+Future<Json> activate_model(Services& services, const protocol::TopologyChangeRequest& change, const ModelFile& file) {
+  return record_activation(services, change, file).then([&services, file](const TopologyRecord& record) {
+    const Future<Json> difference = services.reader.log.read_topology(record.version() - 1)
+                                        .then(std::bind_front(load_difference, std::ref(services), file));
+    return catch_lost_versions(difference, [](const protocol::LostVersionsError&) { return Json::object(); })
+        .then([record](const Json& comparison) {
+          Json json = describe_topology_record(record);
+          json.update(comparison);
+          return json;
+        });
+  });
 }
 
 Future<net::HttpResponse> handle_activation(Services& services,

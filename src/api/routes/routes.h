@@ -65,7 +65,11 @@ Json describe_topology_record(const protocol::TopologyRecord& record);
 Future<protocol::NetworkSources> load_network_sources(Services& services, const protocol::TopologyRecord& record);
 // Returns why GET /readyz fails, if it does.
 std::optional<std::string> find_unready_reason(const Services& services);
-// Fails with the HttpError of a refusal.
+Future<protocol::TopologyChangeResult> send_topology_change(Services& services,
+                                                            const protocol::TopologyChangeRequest& change);
+// Throws the HttpError of a refusal.
+protocol::TopologyRecord get_accepted_record(const protocol::TopologyChangeResult& result);
+// Both in sequence.
 Future<protocol::TopologyRecord> submit_topology_change(Services& services,
                                                         const protocol::TopologyChangeRequest& change);
 

@@ -84,25 +84,6 @@ TopologyChange IncrementalPlanner::compute_retained_states(const IncrementalPlan
   return retained;
 }
 
-std::set<Id> IncrementalPlanner::list_moved_taps(const TopologyChange& start_states) const {
-  std::map<Id, std::optional<int>> start_positions;
-  for (const auto& [id, state] : initial_states_) {
-    start_positions[id] = state.tap_pos;
-  }
-  for (const ElementChange& state : start_states) {
-    if (state.tap_pos) {
-      start_positions[state.id] = state.tap_pos;
-    }
-  }
-  std::set<Id> ids;
-  for (const auto& [id, position] : start_positions) {
-    if (topology_.graph.get_state(find_element(id).value()).tap_pos != position) {
-      ids.insert(id);
-    }
-  }
-  return ids;
-}
-
 std::optional<PlannedFeeder> IncrementalPlanner::plan_feeder(Id feeder_id) const {
   return build_feeder(topology_, feeder_id);
 }

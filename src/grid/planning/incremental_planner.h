@@ -38,8 +38,6 @@ class IncrementalPlanner {
   [[nodiscard]] TopologyChange get_cumulative_change() const;
   // Has the effect of grid::compute_retained_states on the networks of `previous` and of this planner.
   [[nodiscard]] TopologyChange compute_retained_states(const IncrementalPlanner& previous) const;
-  // Returns the transformers whose tap_pos differs from that of the model after `start_states`.
-  [[nodiscard]] std::set<Id> list_moved_taps(const TopologyChange& start_states) const;
 
   // Ascending. Includes every feeder that has a plan.
   [[nodiscard]] std::vector<Id> list_feeder_ids() const { return topology_.feeders.list_feeder_ids(); }

@@ -15,6 +15,7 @@ PlannerDriver::PlannerDriver(CoordinatorContext& context, std::shared_ptr<Topolo
     : context_(context),
       planner_(std::move(planner)),
       model_version_(start.model_version),
+      start_version_(start.version),
       last_version_(start.version),
       checkpoint_interval_(static_cast<TopologyVersion>(checkpoint_interval)),
       started_checkpoint_version_(start.version),

@@ -29,6 +29,8 @@ class PlannerDriver {
   // Replaces the checkpoint of `record`, a new version of this model, if a later one is durable.
   void attach_checkpoint(TopologyRecord& record) const;
 
+  // The planner has the changes after this version: the model's activation, or a later checkpoint.
+  [[nodiscard]] TopologyVersion get_start_version() const { return start_version_; }
   // Whether the planner has reached `version`, and no task is running.
   [[nodiscard]] bool is_ready(TopologyVersion version) const { return !is_task_running_ && version <= last_version_; }
   // Runs task(TopologyPlanner&) on a compute thread. No other task may be running.
@@ -58,6 +60,7 @@ class PlannerDriver {
   CancellationScope scope_{context_.environment};
   std::shared_ptr<TopologyPlanner> planner_;
   TopologyVersion model_version_;
+  TopologyVersion start_version_;
   // Of the planner, once the running task has finished.
   TopologyVersion last_version_;
   // They follow `last_version_`.

@@ -95,6 +95,12 @@ void RequestQueue::send_refusal(const Entry& entry, const std::string& reason) {
   send_reply(entry, std::move(reply));
 }
 
+void RequestQueue::request_restored_states(std::uint64_t call_id) {
+  TopologyReply reply;
+  reply.set_needs_restored_states(true);
+  send_reply(take_request(call_id), std::move(reply));
+}
+
 void RequestQueue::send_reply(const Entry& entry, TopologyReply reply) {
   if (entry.gateway.empty()) {
     return;

@@ -38,6 +38,8 @@ class RequestQueue {
   // Removes a queued request without a reply.
   Entry take_request(std::uint64_t call_id);
   void send_refusal(const Entry& entry, const std::string& reason);
+  // Removes a queued rollback, and asks its gateway to derive the restored states again.
+  void request_restored_states(std::uint64_t call_id);
 
  private:
   void send_reply(const Entry& entry, TopologyReply reply);

@@ -63,7 +63,11 @@ void TopologyPlanner::set_first_version(TopologyVersion version, std::string_vie
 }
 
 void TopologyPlanner::add_next_version(std::string_view update_json) {
-  steps_.push_back(parse_update(planner_, update_json));
+  for (const grid::ElementChange& change : steps_.emplace_back(parse_update(planner_, update_json))) {
+    if (change.tap_pos) {
+      tap_change_versions_[change.id] = get_last_version();
+    }
+  }
 }
 
 void TopologyPlanner::discard_versions_before(TopologyVersion version) {
@@ -132,18 +136,21 @@ std::vector<Blob> TopologyPlanner::plan_version(TopologyVersion version, Topolog
 std::vector<Blob> TopologyPlanner::plan_activation(TopologyPlanner& previous,
                                                    const ModelActivation& previous_activation,
                                                    std::string_view restored_update_json,
-                                                   const NetworkLayout& stored_layout, const LayoutOptions& options) {
+                                                   TopologyVersion restored_version, const NetworkLayout& stored_layout,
+                                                   const LayoutOptions& options) {
   previous.seek_version(previous.get_last_version());
   grid::TopologyChange retained = planner_.compute_retained_states(previous.planner_);
   // A change that was recorded while the model loaded is newer than the restored states.
-  const std::set<Id> moved_ids =
-      previous.planner_.list_moved_taps(parse_update(previous.planner_, previous_activation.update_json()));
+  const auto has_newer_tap = [&](Id id) {
+    const auto change = previous.tap_change_versions_.find(id);
+    return change != previous.tap_change_versions_.end() && change->second > restored_version;
+  };
   grid::TopologyChange restored;
   for (const grid::ElementChange& state : parse_update(planner_, restored_update_json)) {
     if (const auto location = previous.planner_.find_element(state.id);
         !location || location->component != state.component) {
       restored.push_back(state);
-    } else if (state.tap_pos && !moved_ids.contains(state.id)) {
+    } else if (state.tap_pos && !has_newer_tap(state.id)) {
       restored.push_back({.id = state.id, .component = state.component, .tap_pos = state.tap_pos});
     }
   }

@@ -38,11 +38,11 @@ class TopologyPlanner {
   std::vector<Blob> plan_version(TopologyVersion version, TopologyVersion stored_version,
                                  const NetworkLayout& stored_layout, const LayoutOptions& options);
   // The same for this model with the states that it retains from the last version of `previous`, preceded by the
-  // ModelActivation. `restored_update_json` applies to the elements that `previous` lacks, and to the taps that have
-  // not moved since `previous_activation`.
+  // ModelActivation. `restored_update_json` applies to the elements that `previous` lacks, and to the taps that no
+  // change after `restored_version` has set. That version must not precede the first one of `previous`.
   std::vector<Blob> plan_activation(TopologyPlanner& previous, const ModelActivation& previous_activation,
-                                    std::string_view restored_update_json, const NetworkLayout& stored_layout,
-                                    const LayoutOptions& options);
+                                    std::string_view restored_update_json, TopologyVersion restored_version,
+                                    const NetworkLayout& stored_layout, const LayoutOptions& options);
   // The same with `states`, a change from this model's file, instead of any state of `previous`.
   std::vector<Blob> plan_activation_with_states(const TopologyPlanner& previous,
                                                 const ModelActivation& previous_activation,
@@ -69,6 +69,8 @@ class TopologyPlanner {
   TopologyVersion feeder_version_ = 0;
   // One between each two versions. It leads away from `state_version_`.
   std::deque<grid::TopologyChange> steps_;
+  // By transformer ID: the last version that has set its tap_pos, even to the same position.
+  std::map<Id, TopologyVersion> tap_change_versions_;
 };
 
 }  // namespace gridse::protocol

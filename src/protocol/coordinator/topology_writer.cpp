@@ -236,7 +236,19 @@ void TopologyWriter::answer_repeated_requests() {
                               });
 }
 
+void TopologyWriter::return_outdated_rollbacks(const TopologyRecord& head) {
+  const auto is_outdated_rollback = [&](const TopologyRequest& request) {
+    return request.restored_version() != 0 &&
+           request.restored_version() < planners_.at(head.model_version()).get_start_version() &&
+           !index_.find_version(request);
+  };
+  while (const TopologyRequest* const request = requests_.find_request(is_outdated_rollback)) {
+    requests_.request_restored_states(request->call_id());
+  }
+}
+
 void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitRecord& commit_head) {
+  return_outdated_rollbacks(head);
   const TopologyRequest* activation = requests_.find_request([&](const TopologyRequest& request) {
     return request.has_model() && !index_.find_version(request) && !needs_lost_states(request, head);
   });
@@ -377,13 +389,15 @@ void TopologyWriter::plan_activation(const TopologyRequest& request, const Topol
   *proposal.mutable_tolerances() = planner->get_model().tolerances();
   is_step_in_flight_ = true;
   driver.run_planner_task(
-      [planner, previous_activation, discards_states, restored_json = request.restored_update_json(), layout,
+      [planner, previous_activation, discards_states, restored_json = request.restored_update_json(),
+       restored_version = request.restored_version(), layout,
        options = LayoutOptions{.stores = context_.stores,
                                .unwritable_stores = context_.store_monitor.get_unwritable_stores()}](
           TopologyPlanner& previous) {
         return discards_states
                    ? planner->plan_activation_with_states(previous, *previous_activation, {}, *layout, options)
-                   : planner->plan_activation(previous, *previous_activation, restored_json, *layout, options);
+                   : planner->plan_activation(previous, *previous_activation, restored_json, restored_version, *layout,
+                                              options);
       },
       [this, proposal](std::vector<Blob> blobs) {
         TopologyRecord record = proposal;

@@ -41,6 +41,8 @@ class TopologyWriter {
   void adopt_model(const TopologyRecord& head);
   void index_new_versions(const TopologyRecord& head);
   void answer_repeated_requests();
+  // Those whose restored states are from before the start of the current planner.
+  void return_outdated_rollbacks(const TopologyRecord& head);
   void serve_requests(const TopologyRecord& head, const CommitRecord& commit_head);
   [[nodiscard]] bool is_waiting_activation(const TopologyRequest& request) const;
   // Whether `request` is an activation that waits for states that a restore has lost. Other requests overtake it.

@@ -42,6 +42,7 @@ struct TopologyChangeRequest {
   // As in TopologyRequest.
   std::string original_update_json;
   std::string restored_update_json;
+  TopologyVersion restored_version = 0;
   // A caller that works on a request before submitting it sets this first, from Ingest::get_arrival_position.
   std::optional<ArrivalPosition> arrival;
   // As in TopologyRequest.
@@ -53,6 +54,8 @@ struct TopologyChangeResult {
   IngestStatus status = IngestStatus::kAccepted;
   std::string message;    // empty for kAccepted
   TopologyRecord record;  // durable; set only for kAccepted
+  // With kUnavailable: the rollback must be repeated with the restored states of the newest version.
+  bool needs_restored_states = false;
 };
 
 class Ingest : public Role {

@@ -60,6 +60,7 @@ void TopologyClient::submit_change(const TopologyChangeRequest& request, std::in
   message.set_update_json(request.update_json);
   message.set_original_update_json(request.original_update_json);
   message.set_restored_update_json(request.restored_update_json);
+  message.set_restored_version(request.restored_version);
   message.set_required_version(request.required_version);
   message.set_accepts_lost_states(request.accepts_lost_states);
   if (request.arrival) {
@@ -110,6 +111,10 @@ void TopologyClient::handle_reply(const std::string& coordinator, const Topology
                 {IngestStatus::kUnavailable,
                  "the gateway was paused or disconnected for longer than request IDs are remembered, so the request "
                  "may be outdated; if it is new, repeat it with the same request_id"});
+  } else if (reply.needs_restored_states()) {
+    finish_call(reply.call_id(), {.status = IngestStatus::kUnavailable,
+                                  .message = "a later version has replaced the rollback's restored states",
+                                  .needs_restored_states = true});
   } else if (reply.is_queue_full()) {
     const auto call = calls_.find(reply.call_id());
     // Not kOverloaded, which promises that nothing changes: an earlier copy of the request may be recorded.

@@ -206,6 +206,24 @@ TEST_F(ModelsTest, RollbackRestoresTheLastStateOfAnElementThatReturns) {
   EXPECT_EQ(count_deenergized(), 1);
 }
 
+TEST_F(ModelsTest, RollbackRestoresAnElementThatAnActivationRemovesWhileItWaits) {
+  const Json version = activate_revision().at("topology_version");
+  open_line(kAddedLineId);
+  bool is_rollback_delayed = true;
+  lose_messages([&](const std::string&, const protocol::Envelope& message) {
+    return is_rollback_delayed && message.topology_request().request_id() == "rollback";
+  });
+  const Exchange& rollback =
+      start_request({"POST", fmt::format("/v1/models/{}/activation?request_id=rollback", version.dump())}, 1);
+  simulation.run_for(cluster.period);
+  ASSERT_EQ(post_body("/v1/models/1/activation?request_id=removal", "").status, 200);
+  is_rollback_delayed = false;
+  simulation.run_for(5 * cluster.period);
+  ASSERT_EQ(rollback.status, 200);
+  EXPECT_EQ(rollback.parse_body().at("topology_version"), version.get<int>() + 3);
+  EXPECT_EQ(std::ranges::count(read_estimate(publish_snapshot()).at("buses").at("status"), Json("deenergized")), 1);
+}
+
 TEST_F(ModelsTest, HistoryMarksTheSnapshotsWhoseModelLacksTheBus) {
   publish_snapshot();
   activate_revision();

@@ -27,14 +27,17 @@ std::string format_tap_change(int position) {
 }
 
 TEST(RestoredTapsTest, ChangeWhileTheModelLoadsOverridesTheRestoredPosition) {
-  for (const auto& [update_json, expected_position] : {std::pair(std::string(), 7), {format_tap_change(1), 1}}) {
+  // Position 0 is that of the file, so the activation has no state for it.
+  for (const auto& [update_json, expected_pattern] : {std::pair(std::string(), R"(.*"tap_pos":7.*)"),
+                                                      {format_tap_change(1), R"(.*"tap_pos":1.*)"},
+                                                      {format_tap_change(0), "^$"}}) {
     TopologyPlanner previous = create_planner(2);
     previous.set_first_version(1, "");
     previous.add_next_version(update_json);
     const std::vector<Blob> blobs = create_planner(9).plan_activation(
-        previous, {}, format_tap_change(7), {}, {.stores = describe_test_cluster().get_nodes(NodeRole::kStore)});
+        previous, {}, format_tap_change(7), 1, {}, {.stores = describe_test_cluster().get_nodes(NodeRole::kStore)});
     EXPECT_THAT(decode_record<ModelActivation>(blobs.front().content()).update_json(),
-                testing::HasSubstr(fmt::format(R"("tap_pos":{})", expected_position)));
+                testing::MatchesRegex(expected_pattern));
   }
 }
 
