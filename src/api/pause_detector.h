@@ -7,6 +7,13 @@
 
 namespace gridse::api {
 
+struct Pause {
+  std::int64_t start_ms = 0;
+  std::int64_t end_ms = 0;
+
+  [[nodiscard]] bool contains(std::int64_t time_ms) const { return start_ms < time_ms && time_ms < end_ms; }
+};
+
 class PauseDetector {
  public:
   // `read_clock` returns a time that also advances during a pause of the whole machine.
@@ -22,17 +29,16 @@ class PauseDetector {
   std::int64_t read_time_ms() {
     const std::int64_t time_ms = read_clock_();
     if (last_time_ms_ && time_ms - *last_time_ms_ > kShortestPause.count()) {
-      pause_start_ms_ = remaining_tick_count_ > 0 ? pause_start_ms_ : *last_time_ms_;
-      pause_end_ms_ = time_ms;
+      last_pause_ = {remaining_tick_count_ > 0 ? last_pause_.start_ms : *last_time_ms_, time_ms};
       remaining_tick_count_ = kDrainTickCount;
     }
     return last_time_ms_.emplace(time_ms);
   }
 
-  // Whether `time_ms` is within a pause that the current request may have waited through.
-  bool is_in_last_pause(std::int64_t time_ms) {
+  // Returns the pause that a request that is read now may have waited through, or an empty one.
+  Pause read_recent_pause() {
     read_time_ms();
-    return remaining_tick_count_ > 0 && time_ms > pause_start_ms_ && time_ms < pause_end_ms_;
+    return remaining_tick_count_ > 0 ? last_pause_ : Pause();
   }
 
  private:
@@ -43,8 +49,7 @@ class PauseDetector {
 
   std::function<std::int64_t()> read_clock_;
   std::optional<std::int64_t> last_time_ms_;
-  std::int64_t pause_start_ms_ = 0;
-  std::int64_t pause_end_ms_ = 0;
+  Pause last_pause_;
   int remaining_tick_count_ = 0;
 };
 

@@ -186,7 +186,8 @@ Future<net::HttpResponse> get_settings(Services& services, const Request& /*requ
 Future<net::HttpResponse> put_settings(Services& services, const std::shared_ptr<PauseDetector>& pauses,
                                        const Request& request) {
   const alarms::Settings settings = alarms::parse_settings(*request.message.body);
-  const auto apply_settings = [settings, pauses, arrival_time_ms = pauses->read_time_ms()](AlarmState& state) {
+  const auto apply_settings = [settings, pauses, pause = pauses->read_recent_pause(),
+                               arrival_time_ms = pauses->read_time_ms()](AlarmState& state) {
     const std::uint32_t version = state.settings().version();
     if (!alarms::replace_settings(settings, *state.mutable_settings())) {
       throw HttpError(409, fmt::format("version: expected the current version, {}, got {}", state.settings().version(),
@@ -200,7 +201,7 @@ Future<net::HttpResponse> put_settings(Services& services, const std::shared_ptr
       state.set_settings_time_ms(is_overtaken ? time_ms : arrival_time_ms);
       return;
     }
-    if (!settings.has_version() && (is_overtaken || pauses->is_in_last_pause(time_ms))) {
+    if (!settings.has_version() && (is_overtaken || pause.contains(time_ms))) {
       throw HttpError(503,
                       "the settings were changed while this gateway was paused or waited for etcd, so the request may "
                       "be outdated; repeat it, or send the current version");

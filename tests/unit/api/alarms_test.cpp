@@ -111,6 +111,23 @@ TEST_F(AlarmsTest, RequestThatWaitedInAPausedGatewayDoesNotRestoreOlderSettings)
   EXPECT_EQ(send_request(request, 1).parse_body().at("delay_ms"), 1);
 }
 
+TEST_F(AlarmsTest, RequestThatWaitedInAPausedGatewayAndThenForEtcdDoesNotRestoreOlderSettings) {
+  const net::HttpRequest request{"PUT", "/v1/alarms/settings", {}, net::share_bytes(R"({"delay_ms": 1})")};
+  simulation.get_node("gateway-1").pause();
+  simulation.run_for(Duration(1000));
+  set_high_limit(1.1, 2);
+  simulation.get_fault_model().get_transaction_delays = [](const std::string& sender, const auto&) {
+    return protocol::FaultModel::TransactionDelays{Duration(sender == "gateway-1" ? 700 : 1)};
+  };
+  simulation.get_node("gateway-1").resume();
+  // A gateway applies its updates one after another.
+  for (int count = 0; count < 5; ++count) {
+    start_request(request, 1);
+  }
+  simulation.run_for(5 * cluster.period);
+  EXPECT_EQ(get_json("/v1/alarms/settings").at("delay_ms"), 2);
+}
+
 TEST_F(AlarmsTest, RequestThatWaitedForEtcdDoesNotRestoreOlderSettings) {
   const net::HttpRequest request{"PUT", "/v1/alarms/settings", {}, net::share_bytes(R"({"delay_ms": 1})")};
   simulation.get_fault_model().get_transaction_delays = [](const std::string& sender, const auto&) {
