@@ -101,7 +101,7 @@ paths:
         - &bus {$ref: "#/components/parameters/Bus"}
         - name: allow_absent
           in: query
-          description: A feeder or zone that the topology version lacks selects nothing; with `all`, a bus too
+          description: A feeder or zone that the topology version lacks selects nothing; so does a bus of the active model, and with `all` any bus
           schema: {type: string, enum: ["false", "true", all], default: "false"}
         - &table {$ref: "#/components/parameters/Table"}
         - &wait {$ref: "#/components/parameters/Wait"}

@@ -1,5 +1,7 @@
 #include "api/estimate_encoder.h"
 
+#include "protocol/reader/lost_versions_error.h"
+
 namespace gridse::api {
 namespace {
 
@@ -21,6 +23,25 @@ Future<int> check_areas(protocol::PlanLoader& plans, const protocol::Publication
         protocol::check_areas_exist(std::max(index->areas_size(), active_count), {.area_ids = filter.area_ids});
         return index->areas_size();
       });
+}
+
+// Returns `query`, changed to allow absent buses if the publication lacks one but the active model has them all.
+Future<EstimateQuery> allow_added_buses(protocol::Reader& reader, const protocol::Publication& publication,
+                                        EstimateQuery query) {
+  const protocol::EstimateFilter buses{.bus_ids = query.filter.bus_ids};
+  if (buses.bus_ids.empty() || !query.filter.allows_absent_ids || query.filter.allows_absent_buses) {
+    return Future(std::move(query));
+  }
+  const auto check_active_model = [&reader, buses, query](const protocol::NotFoundError&) mutable {
+    query.filter.allows_absent_buses = true;
+    return reader.log.read_topology(std::nullopt)
+        .then(std::bind_front(&protocol::LogFollower::read_planned_layout, &reader.log))
+        .then([&reader, buses](const auto& planned) { return reader.plans.select_plans(planned.layout(), buses); })
+        .then([query](const protocol::PlanList&) { return query; });
+  };
+  return protocol::catch_error<protocol::NotFoundError>(
+      reader.plans.select_plans(publication.layout(), buses).then([query](const protocol::PlanList&) { return query; }),
+      check_active_model);
 }
 
 Report make_report(const protocol::Publication& publication, const protocol::Estimate& estimate,
@@ -208,11 +229,13 @@ Future<net::SharedBytes> EstimateEncoder::find_or_load_body(const protocol::Publ
     const bool is_bulk = !is_live(publication.snapshot_id());
     const bool is_urgent = !is_bulk && is_standard(query);
     const auto load = [&reader = reader_, publication, query, is_bulk, is_urgent] {
-      return check_areas(reader.plans, publication, query.filter).then([=, &reader](int) {
-        return is_bulk ? load_body(reader.bulk_estimates, reader.bulk_tasks, publication, query, kCustomResponse)
-                       : load_body(reader.estimates, reader.tasks, publication, query,
-                                   is_urgent ? kStandardResponse : kCustomResponse);
-      });
+      return check_areas(reader.plans, publication, query.filter)
+          .then([=, &reader](int) { return allow_added_buses(reader, publication, query); })
+          .then([=, &reader](const EstimateQuery& checked) {
+            return is_bulk ? load_body(reader.bulk_estimates, reader.bulk_tasks, publication, checked, kCustomResponse)
+                           : load_body(reader.estimates, reader.tasks, publication, checked,
+                                       is_urgent ? kStandardResponse : kCustomResponse);
+          });
     };
     return is_urgent ? load() : (is_bulk ? reader_.bulk_reads : custom_reads_).run_read(load, query.client_name);
   });

@@ -1,5 +1,6 @@
 #include "client/case_export.h"
 
+#include <set>
 #include <unordered_map>
 
 #include "api/report/binary_report.h"
@@ -122,6 +123,19 @@ grid::FixedTolerances read_tolerances(const api::Json& topology) {
   return tolerances;
 }
 
+// The feeders whose zones are all stale.
+std::set<Id> list_stale_feeders(const api::Table& zones) {
+  const auto& feeder_ids = zones.get_column<api::IdColumn>("feeder_id");
+  const auto& statuses = zones.get_column<api::LabelColumn>("status");
+  std::set<Id> stale_ids(feeder_ids.begin(), feeder_ids.end());
+  for (std::size_t row = 0; row < zones.row_count; ++row) {
+    if (statuses[row] != "stale") {
+      stale_ids.erase(feeder_ids[row]);
+    }
+  }
+  return stale_ids;
+}
+
 std::string format_voltages(const api::Report& estimate) {
   const api::Table& buses = estimate.get_table("buses");
   api::Json::array_t nodes;
@@ -132,12 +146,14 @@ std::string format_voltages(const api::Report& estimate) {
                      {"u_sigma_pu", buses.get_column<api::NumberColumn>("u_sigma_pu")[row]},
                      {"status", buses.get_column<api::LabelColumn>("status")[row].value()}});
   }
+  api::Json metadata = estimate.metadata;
+  metadata["stale_feeder_ids"] = list_stale_feeders(estimate.get_table("zones"));
   return api::format_json({{"version", "1.0"},
                            {"type", "sym_output"},
                            {"is_batch", false},
                            {"attributes", api::Json::object()},
                            {"data", {{"node", std::move(nodes)}}},
-                           {"gridse", estimate.metadata}});
+                           {"gridse", std::move(metadata)}});
 }
 
 }  // namespace

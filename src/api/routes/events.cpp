@@ -160,8 +160,9 @@ struct Subscriptions {
 
 std::optional<EstimateQuery> parse_value_query(const Request& request) {
   protocol::EstimateFilter filter = parse_filter(request);
-  // A topology version may lack an area, a feeder or a zone, which must not end the stream.
-  filter.allows_absent_ids = !filter.area_ids.empty() || !filter.feeder_ids.empty() || !filter.zone_ids.empty();
+  // A topology version may lack an area, a feeder, a zone or an added bus, which must not end the stream.
+  filter.allows_absent_ids =
+      !filter.area_ids.empty() || !filter.feeder_ids.empty() || !filter.zone_ids.empty() || !filter.bus_ids.empty();
   if (request.get_flag("values")) {
     return EstimateQuery{.filter = std::move(filter), .client_name = request.client_name};
   }

@@ -23,9 +23,9 @@ class LostVersionsError : public UnavailableError {
   std::int64_t last_version_;
 };
 
-// Returns `future`, or the result of `handler` if it fails with LostVersionsError.
-template <typename Value, typename Handler>
-Future<Value> catch_lost_versions(const Future<Value>& future, const Handler& handler) {
+// Returns `future`, or the result of `handler` if it fails with `Error`.
+template <typename Error, typename Value, typename Handler>
+Future<Value> catch_error(const Future<Value>& future, const Handler& handler) {
   Future<Value> result;
   future.on_ready([result, handler](const Future<Value>& ready) {
     if (!ready.get_error()) {
@@ -34,13 +34,18 @@ Future<Value> catch_lost_versions(const Future<Value>& future, const Handler& ha
     }
     try {
       std::rethrow_exception(ready.get_error());
-    } catch (const LostVersionsError& error) {
+    } catch (const Error& error) {
       result.set_result(Future(error).then(handler));
     } catch (const std::exception&) {
       result.set_error(std::current_exception());
     }
   });
   return result;
+}
+
+template <typename Value, typename Handler>
+Future<Value> catch_lost_versions(const Future<Value>& future, const Handler& handler) {
+  return catch_error<LostVersionsError>(future, handler);
 }
 
 }  // namespace gridse::protocol

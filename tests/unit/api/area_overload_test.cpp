@@ -6,7 +6,7 @@
 
 #include "api/http/response.h"
 #include "api/report/binary_report.h"
-#include "unit/api/substation_cluster.h"
+#include "unit/api/case_comparison.h"
 
 namespace gridse::api {
 namespace {
@@ -38,6 +38,22 @@ TEST_F(AreaOverloadTest, OnlyTheAreaOfTheSlowGatewaysIsShed) {
   EXPECT_FALSE(has_stale_zone(0));
   EXPECT_TRUE(has_stale_zone(1));
   EXPECT_THAT(get_json("/v1/status").at("problems").dump(), testing::HasSubstr("gateways are late: 1"));
+}
+
+TEST_F(AreaOverloadTest, ExportedCaseListsTheStaleFeeders) {
+  read_through_slow_gateways("&area=1");
+  const Json estimate = get_json("/v1/estimates/latest?table=zones");
+  std::set<Id> expected_ids;
+  for (const Json& zone : estimate.at("zones")) {
+    if (zone.at("status") == "stale") {
+      expected_ids.insert(zone.at("feeder_id").get<Id>());
+    }
+  }
+  ASSERT_FALSE(expected_ids.empty());
+  const TemporaryDirectory directory;
+  export_case(*this, estimate.at("snapshot_id"), directory.get_path());
+  const Json output = Json::parse(read_file(directory.get_path() / "sym_output.json"));
+  EXPECT_EQ(output.at("gridse").value("stale_feeder_ids", Json()), Json(expected_ids));
 }
 
 TEST_F(AreaOverloadTest, ReaderOfOtherAreasCausesNoShedding) {

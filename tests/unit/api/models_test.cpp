@@ -244,6 +244,24 @@ TEST_F(ModelsTest, HistoryMarksTheSnapshotsWhoseModelLacksTheBus) {
             404);
 }
 
+TEST_F(ModelsTest, SubscriptionPassesAnEstimateFromBeforeAnAddedBus) {
+  const SnapshotId snapshot_id = publish_snapshot();
+  activate_revision();
+  const auto read_status = [&](const std::string& query, Id bus_id) {
+    return send_request({.target = fmt::format("/v1/estimates/{}?{}bus={}", snapshot_id, query, bus_id)}).status;
+  };
+  EXPECT_EQ(read_status("", kAddedBusId), 404);
+  EXPECT_EQ(read_status("allow_absent=true&", kAddedBusId), 200);
+  EXPECT_EQ(read_status("allow_absent=true&", removed_bus_id), 200);
+  EXPECT_EQ(read_status("allow_absent=true&", kAddedLineId), 404);
+  const Exchange& subscription =
+      send_request({.target = fmt::format("/v1/events?values=true&after={}&bus={},{}", snapshot_id - 1,
+                                          ThreeFeederNetwork::get_node_id(0, 1), kAddedBusId)});
+  simulation.run_for(cluster.period);
+  ASSERT_FALSE(subscription.parse_events().empty()) << subscription.body;
+  EXPECT_EQ(subscription.parse_events().front().at("buses").at("id"), Json({ThreeFeederNetwork::get_node_id(0, 1)}));
+}
+
 TEST_F(ModelsTest, ChangeOfARemovedLineIsRefusedUnlessItWasRecorded) {
   const Id line_id = removed_bus_id + 1;
   open_line(line_id);
