@@ -21,3 +21,6 @@ Two clusters with different area sizes still differ from each other, as with dif
 **Cost.** One more request per export.
 
 **Tests.** `test_estimate_does_not_depend_on_the_area_size` was an expected failure. `test_offline_areas.py` fails without the fix. `MixedOperationsTest` now requires equal values with several areas too.
+
+**Still open.** Release 0.2.0 promised an estimate that does not depend on the area size. In 100 random chains of substations with closed, unmeasured ties and silent streams, one area and an area per substation differ by a median of 1e-4 pu, and by up to 0.0087 pu and 0.65 σ outside suspect zones.
+A group [damps](bug-damping-narrows-sigmas.md) earlier than the root does, and that cannot be dropped. `test_estimate_does_not_depend_on_the_area_size` in `test_tied_substations.py` is a strict expected failure.

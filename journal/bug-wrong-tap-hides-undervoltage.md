@@ -8,4 +8,7 @@ With two steps, σ is about 0.03 pu in both releases, so a true 0.91 pu is no vi
 
 **Cause.** Only the tap can check that voltmeter, so the reading [loses weight](../docs/estimator.md#faults) in proportion to their disagreement.
 
+**Tried.** Without that smallest variance, the test passes. But a faulty meter with a gain of 0.97 to 1.025 is then 6.3 to 7.1 σ off in a zone that is not suspect, in three cases of `test_lone_voltage_faults.py`.
+A meter that is one step off and a wrong tap give the same readings, so no error bar can both cover the first and prove the second. The change was dropped.
+
 **Test, expected to fail.** `test_measured_undervoltage_behind_a_wrong_tap_is_significant`.

@@ -13,6 +13,7 @@
 #include "estimation/report/metered_overloads.h"
 #include "estimation/report/rejected_states.h"
 #include "estimation/report/row_weights.h"
+#include "estimation/rows/pseudo_injections.h"
 #include "estimation/rows/start_point.h"
 #include "estimation/rows/zone_problems.h"
 
@@ -25,6 +26,7 @@ struct FeederPass {
   // The zones that are left out like stale ones, because their rows have no finite solution.
   std::vector<Index> diverged_zone_indices;
   std::vector<SupplyEvidence> supply;
+  Evidence pseudo_evidence;
   std::vector<Level> zones;
   // Empty, or for each zone a factor that defers all its rows.
   std::vector<BorderFactor> stacked_zones;
@@ -130,7 +132,7 @@ std::vector<ZoneSolution> solve_zones(const FeederModel& model, const FeederPass
     solutions.push_back({zone, &model.plan->zones[zone], &model.circuits[zone],
                          model.select_readings(pass.readings, zone), std::move(solution.variables),
                          std::move(solution.verdicts), disagreement, linearization_distance,
-                         pass.zones[child].get_problem().rows});
+                         pass.zones[child].get_problem().rows, solution.is_oscillating});
   }
   return solutions;
 }
@@ -165,6 +167,8 @@ std::shared_ptr<const FeederPass> FeederEstimator::estimate_zones(std::span<cons
   if (settings.is_plain) settings.tolerances.values.fill(0);
   std::vector<Problem> problems = build_zone_problems(model_, pass->readings, settings);
   pass->supply = collect_supply_evidence(*model_, pass->readings, problems);
+  if (!is_plain_ && !trusts_pseudo_values_)
+    pass->pseudo_evidence = widen_pseudo_injections(*model_, pass->readings, problems);
   set_start_point(*model_, problems);
   pass->zones.reserve(problems.size());
   for (const Index zone : pass->zone_indices) {
@@ -181,7 +185,7 @@ std::shared_ptr<const FeederPass> FeederEstimator::estimate_zones(std::span<cons
 std::shared_ptr<const FeederPass> FeederEstimator::repeat_pass(const FeederPass& pass,
                                                                const Correction& correction) const {
   const auto next = std::make_shared<FeederPass>(
-      FeederPass{pass.readings, pass.zone_indices, pass.diverged_zone_indices, pass.supply});
+      FeederPass{pass.readings, pass.zone_indices, pass.diverged_zone_indices, pass.supply, pass.pseudo_evidence});
   for (const ZoneSolution& solution : solve_zones(*model_, pass, correction)) {
     Problem problem = pass.zones[next->zones.size()].get_problem();
     problem.settings.is_repetition = true;
@@ -209,6 +213,7 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
     limit_overload_sigmas({model_.get(), pass.zone_indices, pass.zones}, alternatives, solutions);
   }
   FeederResult result{.id = get_plan().id, .unproven_sensor_ids = alternatives.unproven_sensor_ids};
+  result.evidence = pass.pseudo_evidence;
   result.zones.reserve(get_plan().zones.size());
   for (const grid::ZonePlan& zone : get_plan().zones) result.zones.push_back({zone.id, ZoneStatus::kStale});
   for (const Index zone : pass.diverged_zone_indices)

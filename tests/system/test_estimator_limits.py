@@ -11,6 +11,7 @@ from gridse_check.estimate import get_node_column
 from gridse_check.event_grid import EventGrid, Metering
 from gridse_check.events import EventScenario
 from gridse_check.network_builder import NetworkBuilder
+from gridse_check.planted_errors import scale_variances
 from gridse_check.random_network import generate_random_network
 from gridse_check.reference.dataset import apply_update
 from gridse_check.reference.error_model import STARTING_TOLERANCES
@@ -55,6 +56,22 @@ def test_checker_accepts_the_weights_of_a_network_of_mostly_unmeasured_taps(case
     case.tolerances = STARTING_TOLERANCES._asdict()
 
     assert case.estimate_network(network, "--weights").find_disagreements(network) == {}
+
+
+@pytest.mark.parametrize(("factor", "probability_factor"), [(0.1, 1), (0.4, 1), (0.5, 1), (2, 1), (2, 3), (10, 15)])
+def test_checker_reports_a_wrong_variance_of_unmeasured_taps(case, factor, probability_factor):
+    """About 0.4 leaves the variance of a tap that is known to be right. A higher probability excuses no larger one."""
+    network = generate_random_network(270)
+    case.tolerances = STARTING_TOLERANCES._asdict()
+    transformer_ids = {transformer["id"] for transformer in network["transformer"]}
+    estimate = scale_variances(case.estimate_network(network, "--weights"), transformer_ids, factor)
+    weights = estimate.report["weights"]
+    rows = zip(weights["id"], weights["fault_probability"], strict=True)
+    weights["fault_probability"] = [
+        value * (probability_factor if key in transformer_ids else 1) for key, value in rows
+    ]
+
+    assert "listed branch" in estimate.find_disagreements(network)
 
 
 @mark_known_failure("frozen meters that are not labelled held outvote the one flow that shows their outage")

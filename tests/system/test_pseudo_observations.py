@@ -1,12 +1,18 @@
-"""A pseudo voltage or flow is an assumption, and never outvotes a measured reading."""
+"""A pseudo value is an assumption, and never outvotes a measured reading."""
 
 import json
 
 import pytest
 
+from gridse_check.planted_errors import scale_variances
 from gridse_check.reference.dataset import apply_update
 from gridse_check.simulation import PowerFlow
 from small_networks import Feeder, find_element
+
+
+def label_pseudo_values(case, sensor_ids):
+    path = case.directory / "updates.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"gridse": {"pseudo": list(sensor_ids)}}))
 
 
 class LongFeeder(Feeder):
@@ -18,14 +24,13 @@ class LongFeeder(Feeder):
         for load in self.loads.values():
             self.add_power_sensor(load)
 
-    def estimate_snapshot(self, case, pseudo_values, *options, true_update=None):
-        """`pseudo_values` has, by sensor ID, the attributes that replace the true reading."""
+    def estimate_snapshot(self, case, pseudo_values, *options, true_update=None, wrong_values=None):
+        """`pseudo_values` and `wrong_values` have, by sensor ID, the attributes that replace the true reading."""
         readings = PowerFlow(apply_update(self.dataset, true_update or {})).simulate_readings()
-        for sensor, values in pseudo_values.items():
+        for sensor, values in (pseudo_values | (wrong_values or {})).items():
             find_element(readings, sensor).update(values)
         case.write_files(apply_update(self.dataset, readings), [readings])
-        path = case.directory / "updates.json"
-        path.write_text(json.dumps(json.loads(path.read_text()) | {"gridse": {"pseudo": list(pseudo_values)}}))
+        label_pseudo_values(case, pseudo_values)
         return case.estimate_files(*options)[0]
 
     def assert_accurate_estimate(self, estimate):
@@ -90,14 +95,107 @@ def assert_head_power_outvotes_pseudo_loads(case, has_pseudo_label, has_other_fl
     assert estimate.elements[feeder.lines[0]].get("p_from") == pytest.approx(2.7e6, rel=0.1)
 
 
-OTHER_FLOW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="any measured flow lets assumptions test it")
-
-
-@pytest.mark.parametrize("has_other_flow", [False, pytest.param(True, marks=OTHER_FLOW)])
+@pytest.mark.parametrize("has_other_flow", [False, True])
 def test_pseudo_loads_do_not_outvote_a_flow_with_a_pseudo_component(case, has_other_flow):
     assert_head_power_outvotes_pseudo_loads(case, has_pseudo_label=True, has_other_flow=has_other_flow)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pseudo injection neither widens nor can be faulty")
-def test_pseudo_loads_do_not_outvote_a_measured_flow(case):
-    assert_head_power_outvotes_pseudo_loads(case, has_pseudo_label=False)
+@pytest.mark.parametrize("has_other_flow", [False, True])
+def test_pseudo_loads_do_not_outvote_a_measured_flow(case, has_other_flow):
+    assert_head_power_outvotes_pseudo_loads(case, has_pseudo_label=False, has_other_flow=has_other_flow)
+
+
+class ForecastFeeder(LongFeeder):
+    """Has a pseudo value of 30 kW for each of its 99 loads, and a flow sensor at its head."""
+
+    def __init__(self):
+        super().__init__(node_count=100)
+        for load in self.loads.values():
+            self.elements[load].update(p_specified=3e4, q_specified=1e4)
+        for line in self.lines:
+            self.elements[line].update(r1=0.02, x1=0.012, c1=3e-8, i_n=150)
+        meters = self.dataset["sym_power_sensor"]
+        self.pseudo_values = {meter["id"]: {"p_measured": 3e4, "q_measured": 1e4} for meter in meters}
+        self.head_sensor = self.add_power_sensor(self.lines[0], 3e4)
+
+    def estimate_load_level(self, case, load_level, *options, wrong_values=None):
+        """Returns the estimate and its network if each load takes `load_level` times its pseudo value."""
+        powers = {"p_specified": 3e4 * load_level, "q_specified": 1e4 * load_level}
+        true_update = {"sym_load": [{"id": load} | powers for load in self.loads.values()]}
+        case.tolerances = {"sensor_fault": 0.01, "common_load": 0.25}
+        estimate = self.estimate_snapshot(
+            case, self.pseudo_values, "--weights", *options, true_update=true_update, wrong_values=wrong_values
+        )
+        return estimate, case.read_network()
+
+
+@pytest.mark.parametrize("zone_size", [10, 1000])
+def test_measured_overload_stands_against_the_pseudo_loads_of_any_zone(case, zone_size):
+    feeder = ForecastFeeder()
+
+    estimate, network = feeder.estimate_load_level(case, 2.5, f"--zone-size={zone_size}")
+
+    assert estimate.elements[feeder.lines[0]].get("loading") == pytest.approx(1.5, rel=0.03)
+    assert estimate.rejected_sensor_ids == set()
+    assert estimate.suspect_zones == []
+    assert estimate.find_disagreements(network) == {}
+
+
+def test_flow_above_refutes_a_high_flow(case):
+    feeder = ForecastFeeder()
+    faulty_sensor = feeder.add_power_sensor(feeder.lines[10], 3e4)
+
+    estimate, _ = feeder.estimate_load_level(case, 1, wrong_values={faulty_sensor: {"p_measured": 7e6}})
+
+    assert estimate.rejected_sensor_ids == {faulty_sensor}
+
+
+def test_errors_that_widen_pseudo_loads_raise_their_learned_tolerance(case):
+    grid, meters = Feeder(node_count=1), []
+    grid.add_voltage_sensor(grid.nodes[0])
+    for _ in range(80):
+        node = grid.add_node()
+        grid.add_power_sensor(grid.add_line(grid.nodes[0], node))
+        meters.append(grid.add_power_sensor(grid.add_load(node)))
+    updates = [grid.simulate_snapshot() for _ in range(40)]
+    for update in updates[20:]:
+        for meter in meters:
+            find_element(update, meter)["p_measured"] *= 0.7
+    case.write_files(grid.dataset, updates)
+    label_pseudo_values(case, meters)
+
+    tolerances = [estimate.report["tolerances"]["common_load"] for estimate in case.estimate_files()]
+
+    assert tolerances[19] < 0.02
+    assert tolerances[-1] > 0.1
+
+
+@pytest.mark.parametrize(("load_level", "factor"), [(1.2, 2), (2.5, 20)])
+def test_checker_reports_pseudo_loads_that_are_wider_than_their_error(case, load_level, factor):
+    feeder = ForecastFeeder()
+    estimate, network = feeder.estimate_load_level(case, load_level)
+
+    assert "doubted reading" in scale_variances(estimate, set(feeder.pseudo_values), factor).find_disagreements(network)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the injections beyond a radial branch widen")
+def test_measured_overload_in_a_loop_stands_against_pseudo_loads(case):
+    feeder = ForecastFeeder()
+    feeder.add_line(feeder.nodes[0], feeder.nodes[1], 3)
+
+    estimate, _ = feeder.estimate_load_level(case, 2.5, "--zone-size=1000")
+
+    assert estimate.elements[feeder.lines[0]].get("loading", 0) > 1.3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the injections of a reading's own feeder widen")
+def test_measured_overload_of_a_substation_stands_against_the_pseudo_loads_of_its_feeder(case):
+    feeder = ForecastFeeder()
+    feeder.dataset["sym_power_sensor"].remove(feeder.elements[feeder.head_sensor])
+    feeder.elements[feeder.source]["node"] = high_node = feeder.add_node(110e3)
+    transformer = feeder.add_transformer(high_node, feeder.nodes[0], 5e6)
+    feeder.add_power_sensor(transformer, 3e4)
+
+    estimate, _ = feeder.estimate_load_level(case, 2.5)
+
+    assert estimate.elements[transformer].get("loading", 0) > 1.3

@@ -6,9 +6,10 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
+from gridse_check.comparison import ONE_PASS_LIMITS
 from gridse_check.estimate import get_node_column
 from gridse_check.network_builder import NetworkBuilder
-from gridse_check.reference.dataset import remove_elements
+from gridse_check.reference.dataset import apply_update, read_scenarios, remove_elements
 from gridse_check.simulation import PowerFlow
 
 SUBSTATION_COUNT = 5
@@ -74,5 +75,54 @@ def test_unconverged_magnitudes_are_suspect(case, ampacity, area_size):
     estimates, true_magnitudes = TiedSubstations(ampacity).estimate_snapshots(case, (0, 4), area_size)
 
     for estimate in estimates:
-        suspect_ids = {node_id for zone in estimate.suspect_zones for node_id in zone["node_ids"]}
-        assert find_wrong_node_ids(estimate, true_magnitudes) <= suspect_ids
+        assert find_wrong_node_ids(estimate, true_magnitudes) <= estimate.suspect_node_ids
+
+
+def mark_known_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.mark.parametrize(
+    "silent_indices",
+    [
+        (0, 1),
+        (0, 1, 4),
+        pytest.param((0, 4), marks=mark_known_failure("plain least squares leaves the flow between sources free")),
+    ],
+    ids=str,
+)
+def test_wrong_magnitudes_of_a_single_zone_are_suspect(case, silent_indices):
+    options = "--zone-size=1000", "--keep-bad-data"
+    estimates, true_magnitudes = TiedSubstations().estimate_snapshots(case, silent_indices, SUBSTATION_COUNT, *options)
+
+    for estimate in estimates:
+        assert find_wrong_node_ids(estimate, true_magnitudes) <= estimate.suspect_node_ids
+
+
+@pytest.mark.parametrize("area_size", [1, SUBSTATION_COUNT])
+def test_damped_error_bars_cover_the_truth(case, area_size):
+    estimates, true_magnitudes = TiedSubstations().estimate_snapshots(case, (0, 2, 4), area_size)
+
+    errors = np.array([estimate.compute_normalized_errors(true_magnitudes) for estimate in estimates])
+
+    assert np.mean(errors < 1.96) > 0.9
+    assert errors.max() < 4.5
+
+
+@mark_known_failure("the damping is a prior that the listed weights and the reference lack")
+def test_damped_sigmas_agree_with_the_reference(case):
+    grid = TiedSubstations()
+    estimates, _ = grid.estimate_snapshots(case, (0, 2), SUBSTATION_COUNT, "--weights")
+    network = apply_update(grid.dataset, read_scenarios(case.directory / "updates.json")[0])
+
+    assert np.nanmin(estimates[0].compare_with_reference(network).sigma_ratios) > 1 - ONE_PASS_LIMITS.sigma
+
+
+@mark_known_failure("each level linearizes, weights and damps by itself")
+def test_estimate_does_not_depend_on_the_area_size(case):
+    first, second = (
+        [get_node_column(item.output, "u_pu") for item in TiedSubstations().estimate_snapshots(case, (0, 1), size)[0]]
+        for size in (1, SUBSTATION_COUNT)
+    )
+
+    np.testing.assert_array_equal(first, second)

@@ -33,6 +33,8 @@ SHIFT_TOLERANCE_FACTOR = 2
 # The shares of widened priors add up to at most 2, and a zone takes their error from its own pass.
 PRIOR_TOLERANCE_FACTOR = 4
 PROBABILITY_RESOLUTION = 2**-24
+# A fault probability within this fraction of the prior one shows that no other row has tested its row.
+UNTESTED_TOLERANCE = 1e-3
 SUPPORTING_CHI_SQUARE = 4
 CONTRADICTING_CHI_SQUARE = 9
 # A feeder may have this many, or this share of, readings that lose weight to a contradiction with another.
@@ -242,11 +244,52 @@ class WeightComparison:
             and variance <= PRIOR_TOLERANCE_FACTOR * math.sqrt(squared_errors[bus]) * error_sums[feeder_ids[bus]]
         }
 
+    def _iterate_contradicted_flows(self, feeder_ids: dict[int, int]) -> Iterator[tuple[int, float]]:
+        """Yields the magnitude of each such component's residual, once with each feeder at its branch."""
+        sensors = iterate_elements(self._dataset, *POWER_SENSORS, *CURRENT_SENSORS)
+        branch_ids = {sensor["id"]: sensor["measured_object"] for sensor in sensors}
+        branch_feeder_ids = defaultdict[int, set[int]](set)
+        for branch, buses, *_ in self._network.closed_branches:
+            branch_feeder_ids[branch.id].update(feeder_ids[bus] for bus in buses if bus in feeder_ids)
+        residuals = self._documented.compute_residuals(self._state).tolist()
+        for row, residual in zip(self._documented.rows, residuals, strict=True):
+            if row.sensor_id in branch_ids and residual**2 > CONTRADICTING_CHI_SQUARE * row.variance:
+                yield from ((key, abs(residual)) for key in branch_feeder_ids[branch_ids[row.sensor_id]])
+
+    def _find_contradicted_pseudo_injections(self, feeder_ids: dict[int, int]) -> set[int]:
+        """They share the squared error of a flow. The estimate assigns that error to them, or back to the flow."""
+        extra_variances, widened_ids, buses = defaultdict[int, float](float), defaultdict(set), set()
+        for key, bus, expected, *_ in self._expectations:
+            listed = self._weights.get((key, 0), NO_WEIGHT).reading
+            if self._model.origins.get(key) == "pseudo" and _has_larger_variance(listed, expected):
+                extra_variances[feeder_ids[bus]] += sum(
+                    a.variance - b.variance for a, b in zip(listed, expected, strict=True) if math.isfinite(b.variance)
+                )
+                widened_ids[feeder_ids[bus]].add(key)
+                buses.add(bus)
+        chi_squares, error_sums = defaultdict[int, float](float), defaultdict[int, float](float)
+        residuals = self._documented.compute_residuals(self._state).tolist()
+        for row, residual in zip(self._documented.rows, residuals, strict=True):
+            if row.origin == Origin.BUS and row.bus in buses:
+                error_sums[feeder_ids[row.bus]] += abs(residual)
+                chi_squares[feeder_ids[row.bus]] += residual**2 / row.total_variance
+        for feeder_id, error in self._iterate_contradicted_flows(feeder_ids):
+            error_sums[feeder_id] += error
+            chi_squares[feeder_id] += CONTRADICTING_CHI_SQUARE
+        return {
+            key
+            for feeder_id, variance in extra_variances.items()
+            if chi_squares[feeder_id] > SUPPORTING_CHI_SQUARE
+            and variance <= PRIOR_TOLERANCE_FACTOR * error_sums[feeder_id] ** 2
+            for key in widened_ids[feeder_id]
+        }
+
     def _check_doubted_readings(self) -> Deviation:
         """The injections behind one contradicted flow share its doubt, so each counts by its fault probability."""
         feeder_ids = {bus: self._model.feeder_by_node.get(node, 0) for node, bus in self._network.bus_by_node.items()}
         row_counts, unsupported_counts = Counter[int](), defaultdict[int, float](float)
         supported_ids = self._faulty_ids | self._find_contradicted_priors(feeder_ids)
+        supported_ids |= self._find_contradicted_pseudo_injections(feeder_ids)
         for key, bus, row, undoubted, chi_square, _ in self._expectations:
             listed, _, probability = self._weights.get((key, 0), NO_WEIGHT)
             row_counts[feeder_ids[bus]] += 1
@@ -304,7 +347,11 @@ class WeightComparison:
                 # Only a tap whose step the other rows could not show has this further variance.
                 probability = min(listed.fault_probability, self._model.tolerances.tap_fault)
                 tap_variance = probability * (branch.tap_step * squared_voltage) ** 2
-                candidates = [math.sqrt(listed.total_variance / (variance + extra)) for extra in (0, tap_variance)]
+                # A tap that keeps its prior probability is such a tap.
+                odds = self._model.tolerances.tap_fault
+                is_unmeasured = math.isclose(listed.fault_probability, odds / (1 + odds), rel_tol=UNTESTED_TOLERANCE)
+                extras = [tap_variance] if is_unmeasured else [0, tap_variance]
+                candidates = [math.sqrt(listed.total_variance / (variance + extra)) for extra in extras]
                 ratios[branch.id] = min(candidates, key=lambda ratio: abs(ratio - 1))
         wrong_ids = [key for key, ratio in ratios.items() if math.isinf(ratio)]
         wrong_ids += [branch.id for branch in self._network.open_branches if (branch.id, branch.leg) in self._weights]

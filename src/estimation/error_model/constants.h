@@ -81,6 +81,8 @@ inline constexpr double kTieFlowSigma = 0.25;
 // The sweeps of a level end when no voltage moves by more than this and no verdict changes, or at the limit.
 inline constexpr double kLinearStep = 0.01;
 inline constexpr int kSweepLimit = 6;
+// In rad. A rectangular step that rotates a voltage by this angle adds 0.00125 pu to its magnitude.
+inline constexpr double kLargeRotation = 0.05;
 // No linearization holds for a larger change of a voltage.
 inline constexpr double kNonlinearStep = 0.25;
 

@@ -191,6 +191,21 @@ void count_nonlinear_steps(const Problem& problem, const Partition& partition, c
   }
 }
 
+// No coordinator checks a zone without borders. If its sweeps oscillate between two sources, the last step is still far
+// from linear, and moves a magnitude out of its error bar.
+bool has_oscillating_step(const Problem& problem, const Posterior& posterior,
+                          std::span<const VariableSolution> variables) {
+  if (!problem.children.empty() || std::ranges::count(problem.rows, RowKind::kBoundary, &Row::kind) > 0) return false;
+  for (std::size_t index = 0; index < variables.size(); ++index) {
+    if (!problem.variables[index].is_voltage()) continue;
+    const Complex step = to_complex(posterior.steps[index]) * std::conj(normalize(problem.values[index]));
+    if (std::abs(step.imag()) > kLargeRotation &&
+        std::abs(step.real()) > kVisibleSigmaCount * variables[index].magnitude_sigma)
+      return true;
+  }
+  return false;
+}
+
 // The neighbors of a child with a cluster of contradictions at one border may rest on its wrong values at another.
 void mark_contradicted_children(const Problem& problem, std::span<VariableSolution> variables) {
   const double fault_probability = problem.settings.tolerances[grid::Tolerance::kSensorFault];
@@ -316,6 +331,7 @@ LevelSolution Level::solve(const Correction& correction) const {
   count_contradictions(problem_, partition.border, solution);
   count_lost_disputes(problem_, solution);
   count_nonlinear_steps(problem_, partition, posterior, {scales.data(), scales.size()}, solution.variables);
+  solution.is_oscillating = has_oscillating_step(problem_, posterior, solution.variables);
   mark_contradicted_children(problem_, solution.variables);
   reject_overruled_injection(problem_, posterior, solution.verdicts);
   return solution;

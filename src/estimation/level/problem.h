@@ -41,6 +41,10 @@ struct Problem {
   [[nodiscard]] std::span<const Term> get_terms(const Row& row) const {
     return {terms->data() + row.first_term, row.term_count};
   }
+  // Returns the target of an injection row, less what the admittances at its bus consume at 1 pu.
+  [[nodiscard]] Complex compute_nominal_injection(const Row& row) const {
+    return to_complex(row.get_target()) - std::conj(get_terms(row)[0].coefficient);
+  }
   [[nodiscard]] Index get_fragment(const Row& row) const { return variables[get_terms(row)[0].variable].fragment; }
 
   // For a drop row: what the error that all lines share adds to its impedance.

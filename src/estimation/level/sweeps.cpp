@@ -12,8 +12,6 @@ constexpr double kFreeLevelSigma = 100;
 constexpr std::size_t kFactorEntriesPerRow = 64;
 // Pseudo voltages cannot check each other, and each that is deferred adds variables to a dense factor.
 constexpr std::size_t kDeferredPseudoLimit = 16;
-// In rad. A rectangular step that rotates a voltage by this angle adds 0.00125 pu to its magnitude.
-constexpr double kUndampedRotationLimit = 0.05;
 
 struct Boundaries {
   int count = 0;
@@ -63,7 +61,7 @@ double apply_step(Problem& problem, std::span<const Index> roots, Posterior& pos
   return distance;
 }
 
-// Whether the step rotates a voltage against its fragment's root by more than kUndampedRotationLimit.
+// Whether the step rotates a voltage against its fragment's root by more than kLargeRotation.
 bool has_large_rotation(const Problem& problem, std::span<const Index> roots, const Posterior& posterior) {
   const auto get_rotation = [&](Index index) {
     return (to_complex(posterior.steps[index]) / problem.values[index]).imag();
@@ -71,7 +69,7 @@ bool has_large_rotation(const Problem& problem, std::span<const Index> roots, co
   for (Index index = 0; index < problem.variables.size(); ++index) {
     const Variable& variable = problem.variables[index];
     if (variable.is_voltage() &&
-        std::abs(get_rotation(index) - get_rotation(roots[variable.fragment])) > kUndampedRotationLimit)
+        std::abs(get_rotation(index) - get_rotation(roots[variable.fragment])) > kLargeRotation)
       return true;
   }
   return false;

@@ -121,7 +121,8 @@ std::optional<Suspicion> find_contradiction(const FeederTree& tree, std::span<co
       std::ranges::any_of(zones, has_unconfirmed_extreme_flow))
     suspicion = {SuspectReason::kResiduals};
   for (const ZoneSolution& zone : zones) {
-    if (!(zone.linearization_distance < kNonlinearStep)) return Suspicion{SuspectReason::kLinearization};
+    if (!(zone.linearization_distance < kNonlinearStep) || zone.is_oscillating)
+      return Suspicion{SuspectReason::kLinearization};
     for (const Verdict& verdict : zone.verdicts) {
       if (verdict.is_overruled) return Suspicion{SuspectReason::kBorderDisagreement};
       if (!(verdict.remaining_chi_square < kSuspectChiSquare)) suspicion = {SuspectReason::kResiduals};

@@ -19,6 +19,7 @@ struct ZoneSolution {
   // The RMS relative change of the border voltages from the zone's linearization point.
   double linearization_distance = 0;
   std::span<const Row> rows;
+  bool is_oscillating = false;
 };
 
 // Returns each border of the feeder whose zone is among `zones`, with the evidence of its current.

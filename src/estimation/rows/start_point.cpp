@@ -47,7 +47,7 @@ void collect_powers(const FeederModel& model, std::span<Problem> problems, std::
   visit_rows(model, problems, [&](const Row& row, const RowSource& source, std::size_t zone) {
     if (source.kind == RowKind::kInjection) {
       VertexState& state = states[model.tree.bus_vertices[zone][source.bus]];
-      state.inner.mean += to_complex(row.get_target()) - std::conj(problems[zone].get_terms(row)[0].coefficient);
+      state.inner.mean += problems[zone].compute_nominal_injection(row);
       state.inner.variance += sum_entries(row.total_variance) / 2;
       state.injection = state.inner;
       state.squared_ambiguity = std::max(state.squared_ambiguity, compute_squared_ambiguity(row));
