@@ -101,25 +101,6 @@ class ExposureSolver::Implementation {
     return solution == nullptr ? nullptr : &solution->deviations;
   }
 
-  std::optional<NominalPowers> sum_nominal_powers(Id feeder_id) {
-    const Feeder& feeder = feeders_.at(feeder_id);
-    const auto has_stale_bus = [this](const grid::ZonePlan& zone) {
-      return std::ranges::any_of(zone.buses,
-                                 [this](const grid::PlanBus& bus) { return stale_bus_ids_.contains(bus.id); });
-    };
-    if (!feeder.group->inputs || std::ranges::any_of(feeder.plan->zones, has_stale_bus)) {
-      return std::nullopt;
-    }
-    NominalPowers powers;
-    powers.set_model_version(feeder.group->inputs->model_version());
-    for (const LinearizedFeeder* member : load_feeders(add_adjacent_feeders({feeder_id}))) {
-      powers.set_total(powers.total() + static_cast<float>(member->nominal_power));
-      powers.set_appliance_count(powers.appliance_count() + member->appliance_count);
-      powers.set_square_root_total(powers.square_root_total() + static_cast<float>(member->nominal_square_root_total));
-    }
-    return powers;
-  }
-
   [[nodiscard]] InputScope get_required_scope() const { return required_scope_; }
 
  private:
@@ -288,11 +269,12 @@ const Deviations* ExposureSolver::find_deviations(Id feeder_id, Id element_id) {
   return implementation_->find_deviations(feeder_id, element_id);
 }
 
-std::optional<NominalPowers> ExposureSolver::sum_nominal_powers(Id feeder_id) {
-  return implementation_->sum_nominal_powers(feeder_id);
-}
-
 InputScope ExposureSolver::get_required_scope() const { return implementation_->get_required_scope(); }
+
+std::int64_t find_model_version(const protocol::Estimate& estimate) {
+  const auto feeder = std::ranges::find_if(estimate.feeders, [](const auto& entry) { return entry.inputs != nullptr; });
+  return feeder == estimate.feeders.end() ? 0 : feeder->inputs->model_version();
+}
 
 std::uint32_t encode_exposure(const Exposure& exposure) {
   const auto encode_error = [](float error) -> std::uint32_t {

@@ -77,7 +77,7 @@ class FeederLinearizer {
       collect_held_value_keys(zone);
       remove_unused_readings(zone);
       collect_line_capacities(zone);
-      count_appliances(zone);
+      count_meters(zone);
     }
     collect_voltages();
   }
@@ -161,12 +161,8 @@ class FeederLinearizer {
     return model_->plan->zones[zone].branches[source.branch].ends[1].u_rated;
   }
 
-  void count_appliances(std::size_t zone) {
+  void count_meters(std::size_t zone) {
     for (const RowSource& source : model_->circuits[zone].rows | std::views::filter(is_load_or_generator)) {
-      const double power = estimation::compute_magnitude(get_nominal_power(source));
-      feeder_.nominal_power += power;
-      feeder_.nominal_square_root_total += std::sqrt(power);
-      ++feeder_.appliance_count;
       meter_count_ += is_measured(zone, source) ? 1 : 0;
     }
   }

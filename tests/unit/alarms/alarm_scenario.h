@@ -5,6 +5,7 @@
 #include <random>
 
 #include "alarms/evaluation.h"
+#include "alarms/model_conversion.h"
 #include "support/published_estimate.h"
 #include "synthetic/generator/power_flow.h"
 
@@ -110,6 +111,12 @@ class AlarmScenario {
       const auto inputs = std::make_shared<protocol::FeederInputs>(*feeder.inputs);
       inputs->set_model_version(model_version);
       feeder.inputs = inputs;
+      add_specified_powers(*feeder.plan, specified_powers_[model_version]);
+    }
+    for (const auto& [version, powers] : specified_powers_) {
+      if (version != model_version) {
+        convert_exposures(estimate, version, powers, state);
+      }
     }
     state.mutable_settings()->set_delay_ms(delay_ms);
     evaluate_estimate(estimate, 0, state);
@@ -276,6 +283,7 @@ class AlarmScenario {
   std::mt19937 generator_;
   Id last_id_ = 0;
   std::int64_t snapshot_id_ = 0;
+  std::map<std::int64_t, SpecifiedPowers> specified_powers_;  // by model version
   std::map<Id, double> impedance_factors_;
   std::map<Id, Complex> nominal_powers_;
   std::map<Id, double> levels_;

@@ -2,6 +2,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <bitset>
+
 #include "alarm_scenario.h"
 #include "alarms/exposure.h"
 
@@ -321,6 +323,112 @@ TEST_F(LostReadingTest, ActivationThatAddsAnUnrelatedLoadDoesNotClear) {
   add_metered_load(own.node_ids[1], 6e6);
   ++model_version;
   EXPECT_TRUE(evaluate_snapshot());
+}
+
+TEST_F(LostReadingTest, ActivationThatChangesAnUnrelatedLoadDoesNotHideARecovery) {
+  set_origins({own.head_sensor_id, own.end_voltmeter_id}, std::nullopt);
+  set_origins({own.meter_ids.begin(), own.meter_ids.begin() + 10}, kPseudo);
+  // Its correction scales the sum of the specified powers, but none that the cable depends on.
+  add_metered_load(own.node_ids[1], 2e7);
+  set_levels({network.sym_loads.back().id}, 0.01);
+  set_levels(own.load_ids, 1.4);
+  ASSERT_TRUE(evaluate_snapshot());
+  network.sym_loads.back().p_specified = 2e5;
+  network.sym_loads.back().q_specified = 6e4;
+  ++model_version;
+  set_levels(own.load_ids, 0.55);
+  EXPECT_FALSE(evaluate_snapshot());
+}
+
+// An overload, and an activation that scales a random half of the specified powers.
+class ActivationScenario : public AlarmScenario {
+ public:
+  explicit ActivationScenario(unsigned seed) : AlarmScenario(seed), meter_ids_(own.meter_ids) {
+    std::mt19937 choices(~seed);
+    // The default would leave most recoveries insignificant.
+    network.tolerances[static_cast<std::size_t>(grid::Tolerance::kCommonLoad)] = 0.02;
+    std::ranges::shuffle(meter_ids_, choices);
+    set_origins({own.head_sensor_id, own.end_voltmeter_id}, std::nullopt);
+    set_origins({meter_ids_.begin(), meter_ids_.begin() + 10}, kPseudo);
+    meter_ids_.erase(meter_ids_.begin(), meter_ids_.begin() + 10);
+    std::ranges::for_each(meter_ids_, [this](Id id) { pseudo_levels[id] = 0.1; });
+    set_levels(own.load_ids, 1.4);
+    factor_ = std::pow(6, std::uniform_real_distribution(-1.0, 1.0)(choices));
+    selection_ = choices();
+    // The activation either corrects the powers or makes them wrong.
+    scale_selected_powers(seed % 2 == 0 ? 1 / factor_ : 1);
+  }
+
+  void activate_model() {
+    scale_selected_powers(factor_);
+    ++model_version;
+  }
+
+  bool evaluate_loss() {
+    set_origins(meter_ids_, kPseudo);
+    return evaluate_snapshot();
+  }
+
+  bool evaluate_recovery() {
+    set_origins(meter_ids_, kMeasured);
+    set_levels(own.load_ids, 0.55);
+    return evaluate_snapshot();
+  }
+
+ private:
+  void scale_selected_powers(double factor) {
+    for (std::size_t index = 0; index < selection_.size(); ++index) {
+      grid::SymLoadOrGenerator& load = network.sym_loads[index];
+      load.p_specified = (selection_[index] ? factor : 1) * load.p_specified.value_or(0);
+      load.q_specified = (selection_[index] ? factor : 1) * load.q_specified.value_or(0);
+    }
+  }
+
+  std::vector<Id> meter_ids_;
+  double factor_ = 1;
+  std::bitset<32> selection_;
+};
+
+TEST(ActivationTest, UnequallyScaledPowersHideNoRecovery) {
+  int cleared_count = 0;
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    ActivationScenario scenario(seed);
+    scenario.evaluate_snapshot();
+    scenario.activate_model();
+    const bool is_active = scenario.evaluate_recovery();
+    EXPECT_EQ(is_active, AlarmScenario::has_active_alarm(scenario.state_without_exposures, OVERLOAD))
+        << "seed=" << seed;
+    cleared_count += scenario.state.cleared_alarms_size();
+  }
+  EXPECT_GT(cleared_count, 100);
+}
+
+TEST(ActivationTest, UnequallyScaledPowersHideNoLoss) {
+  int hidden_count = 0;
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    ActivationScenario scenario(seed);
+    if (!scenario.evaluate_snapshot()) {
+      continue;
+    }
+    scenario.activate_model();
+    if (seed % 4 < 2) {
+      scenario.evaluate_snapshot();
+    }
+    EXPECT_TRUE(scenario.evaluate_loss()) << "seed=" << seed;
+    hidden_count += AlarmScenario::has_active_alarm(scenario.state_without_exposures, OVERLOAD) ? 0 : 1;
+  }
+  EXPECT_GT(hidden_count, 100);
+}
+
+// Expected failure: a part of that loss's growth stays (journal/bug-partial-power-correction-holds-alarm.md).
+TEST(ActivationTest, LossDuringTheActivationHidesNoLaterRecovery) {
+  ActivationScenario scenario(158);
+  ASSERT_TRUE(scenario.evaluate_snapshot());
+  scenario.activate_model();
+  ASSERT_TRUE(scenario.evaluate_loss());
+  const bool is_active = scenario.evaluate_recovery();
+  ASSERT_FALSE(AlarmScenario::has_active_alarm(scenario.state_without_exposures, OVERLOAD));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_active), "is_active");
 }
 
 TEST_F(LostReadingTest, OldHeldVoltageOfAnotherFeederDoesNotClear) {

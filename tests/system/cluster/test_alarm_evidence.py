@@ -1,4 +1,4 @@
-"""Known cases in which an alarm clears during its violation, or outlasts it. Each raises LookupError."""
+"""An alarm clears on evidence of a recovery, whatever held values and activations occur before it."""
 
 import copy
 
@@ -10,10 +10,6 @@ from gridse_check.reference.dataset import remove_elements, write_dataset
 from gridse_check.simulation import PowerFlow
 
 from .test_alarm_lost_readings import PERIOD_MS, publish_readings
-
-
-def mark_known_failure(value, reason):
-    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=LookupError, reason=reason))
 
 
 class Substation(NetworkBuilder):
@@ -70,8 +66,7 @@ def test_voltmeter_above_a_wrong_tap_does_not_clear_an_undervoltage(start_alarme
     cluster = start_alarmed_cluster(grid.dataset, readings)
 
     held_ids = [sensor_id] if variant == "held" else []
-    if not has_active_alarm(cluster, remove_elements(readings, lost_ids), held=held_ids):
-        raise LookupError(f"the loss of the sensors {lost_ids} has cleared the alarm")
+    assert has_active_alarm(cluster, remove_elements(readings, lost_ids), held=held_ids)
 
 
 @pytest.mark.parametrize("is_held", [False, True])
@@ -83,8 +78,7 @@ def test_pseudo_voltage_in_another_feeder_does_not_clear_an_undervoltage(start_a
     cluster = start_alarmed_cluster(grid.dataset, readings, held=[sensor_id] if is_held else [])
 
     readings["sym_voltage_sensor"] = grid.simulate_readings(grid.source, u_ref=1.02)["sym_voltage_sensor"]
-    if not has_active_alarm(cluster, readings, pseudo=[sensor_id]):
-        raise LookupError(f"the pseudo value of sensor {sensor_id} has cleared the alarm")
+    assert has_active_alarm(cluster, readings, pseudo=[sensor_id])
 
 
 def test_held_meters_that_pseudo_flows_outweigh_do_not_clear_an_overload(start_alarmed_cluster):
@@ -102,9 +96,7 @@ def test_held_meters_that_pseudo_flows_outweigh_do_not_clear_an_overload(start_a
     assert has_active_alarm(cluster, readings, pseudo=[sensor_id], held=meter_ids)
 
 
-@pytest.mark.parametrize(
-    "load_interval", [1, mark_known_failure(2, "exposures are converted only if all specified powers scale alike")]
-)
+@pytest.mark.parametrize("load_interval", [1, 2])
 def test_alarm_clears_after_an_activation_has_corrected_specified_powers(
     start_alarmed_cluster, run_gridse, tmp_path, load_interval
 ):
@@ -121,5 +113,4 @@ def test_alarm_clears_after_an_activation_has_corrected_specified_powers(
 
     readings = grid.simulate_readings(grid.source, u_ref=1)
     publish_readings(cluster, readings)
-    if has_active_alarm(cluster, readings):
-        raise LookupError("the alarm is active after the recovery")
+    assert not has_active_alarm(cluster, readings)
