@@ -112,3 +112,15 @@ def test_every_serialization_gives_the_same_estimate(case, save_file):
     save_file(case.directory / "input.json")
     save_file(case.directory / "updates.json")
     assert [estimate.output for estimate in case.estimate_files()] == expected_outputs
+
+
+@pytest.mark.parametrize("has_later_update", [False, True])
+def test_batch_of_the_io_library_may_start_with_the_base_case(case, has_later_update):
+    feeder = MeteredFeeder()
+    updates = [{}, feeder.simulate_snapshot() if has_later_update else {}]
+    case.write_files(feeder.simulate_network(), updates)
+    expected_outputs = [estimate.output for estimate in case.estimate_files()]
+
+    (case.directory / "updates.json").write_text(json.dumps(updates))
+
+    assert [estimate.output for estimate in case.estimate_files()] == expected_outputs

@@ -16,19 +16,33 @@ void check_root_text(JsonValue root, std::string_view key, std::string_view expe
   }
 }
 
-// power-grid-model-io saves only the value of `data`.
+// `scenario` is `root` or one of its elements.
+void check_bare_scenario(JsonValue root, JsonValue scenario) {
+  const std::optional<JsonObject> members = get_as<JsonObject>(scenario);
+  if (!members) {
+    throw InputError("root: {}", describe_mismatch("a power-grid-model dataset object", root));
+  }
+  if (std::none_of(members->begin(), members->end(),
+                   [](auto member) { return find_component(member.key).has_value(); })) {
+    throw InputError(
+        "data: missing; a power-grid-model dataset has the root keys version, type, is_batch, attributes and data");
+  }
+}
+
+// power-grid-model-io saves only the value of `data`, in which a scenario without changes is an empty object.
 JsonValue find_data(JsonValue root) {
   if (const std::optional<JsonValue> data = find_member(root, "data")) {
     return *data;
   }
-  JsonObject scenario;
-  if ((root.is_array() ? root.at(0).get(scenario) : root.get(scenario)) != simdjson::SUCCESS) {
-    throw InputError("root: {}", describe_mismatch("a power-grid-model dataset object", root));
+  const std::optional<JsonArray> scenarios = get_as<JsonArray>(root);
+  if (!scenarios || scenarios->size() == 0) {
+    check_bare_scenario(root, root);
+    return root;
   }
-  if (std::none_of(scenario.begin(), scenario.end(),
-                   [](auto member) { return find_component(member.key).has_value(); })) {
-    throw InputError(
-        "data: missing; a power-grid-model dataset has the root keys version, type, is_batch, attributes and data");
+  for (const JsonValue scenario : *scenarios) {
+    if (const auto members = get_as<JsonObject>(scenario); members && members->size() == 0) continue;
+    check_bare_scenario(root, scenario);
+    break;
   }
   return root;
 }
