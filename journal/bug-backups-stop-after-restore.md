@@ -10,4 +10,4 @@ Dropping them would be wrong if a later checkpoint referred to a saved parent ag
 
 Cost: each run after one that could not save its checkpoint for a missing blob reads the whole backup.
 
-Test: `BackupTest.MissingBlobsOfAnUnsavedCheckpointDoNotAffectTheRestoredCluster`.
+Test: `BackupTest.MissingBlobsOfAnUnsavedCheckpointDoNotAffectTheRestoredCluster`, which fails without the fix.

@@ -13,7 +13,7 @@ or the status could turn unhealthy again just after a restart. Reporting the coo
 
 **Other links.** A tester (operator9-4) cut the link between the second gateway's machine and a store's, among seven. The status was healthy, and stopping another machine made zones stale.
 Each node now reports the peers to which its connections have failed for 2 s, and that is a problem if both answer the gateway. Probing every pair would need a quadratic number of connections,
-so above 64 nodes a link shows once it is used. Test: `test_status_names_a_link_between_nodes_that_the_gateway_and_the_coordinators_reach`.
+so above 64 nodes a link shows once it is used. Test: `test_status_names_a_link_between_nodes_that_the_gateway_and_the_coordinators_reach`, which fails without the fix.
 
 **Limits.** No metric shows a cut link.
 

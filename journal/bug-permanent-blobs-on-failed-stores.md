@@ -10,6 +10,6 @@ All of them now use `select_writable_stores`. A gateway has no store monitor, so
 one second while a store is down, in clusters of more than three stores.
 
 With three stores, hints still grow while one is down. No rule can bound them: the copy must go somewhere, so a limit would either refuse switching or
-acknowledge changes on two disks, which [has lost them before](hinted-handoff.md).
+acknowledge changes on two disks, which [has lost them before](hinted-handoff.md). Files beside etcd would grow as much, and would not reach a returning member before it votes.
 
 Tests: `FailedStoresTest.SpareStoreTakesThePlaceOfHints` and `TwoFailedStoresOfSevenStopNoChange`. Expected to fail: `HintsStopGrowingWhileAStoreIsDown`.

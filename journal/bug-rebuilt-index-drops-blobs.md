@@ -9,4 +9,4 @@ Reporting corrupt headers in `verify` would not have been enough, because both c
 
 Cost: one read of the whole backup after the loss of an index.
 
-Tests: `LostIndexTest`.
+Tests: `LostIndexTest`, whose three cases fail without the fix.

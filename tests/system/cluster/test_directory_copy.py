@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import subprocess
 
 import pytest
 
@@ -249,6 +250,8 @@ def test_new_directory_leaves_the_linked_data_of_another_unchanged(run_gridse, n
 def test_copy_is_refused_before_the_first_start_on_another_disk(
     start_cluster, run_gridse, tmp_path, relative_path, is_linked
 ):
+    if subprocess.check_output(["stat", "--format=%W", tmp_path]).strip() == b"0":
+        pytest.skip(f"the file system of {tmp_path} records no birth times")
     original = start_cluster("--workers", 2)
     original.stop_process()
     disk = move_to_disk(original.directory, relative_path, is_linked)
