@@ -104,7 +104,7 @@ void Collector::handle_progress(Index source, std::int64_t time_ms) {
 }
 
 void Collector::merge_hold_state(Index point, const HoldCopy& state, std::int64_t time_ms) {
-  if (!substitutes_.merge_state(point, state)) return;
+  if (!substitutes_.merge_state(point, state, time_ms)) return;
   if (state.records.empty() || !state.records.back().value) {
     monitor_.record_invalid_value(point);
   } else {
@@ -181,7 +181,7 @@ void Collector::record_reported_transition(const SwitchReport& report, std::opti
     if (is_observed) graph_->record_transition(point.element_id, attribute.index, time);
     if (logged.is_undated && logged.time &&
         logged.time->latest_ms >= get_oldest_hold_time_ms(report.arrival.latest_ms)) {
-      substitutes_.extend_switchings(*logged.time);
+      substitutes_.extend_switchings(*logged.time, report.arrival.latest_ms);
     }
   }
 }
@@ -191,15 +191,15 @@ std::int64_t Collector::get_oldest_hold_time_ms(std::int64_t time_ms) const {
 }
 
 void Collector::end_switched_holds(std::int64_t time_ms) {
-  if (graph_) end_holds(graph_->take_affected_points(get_oldest_hold_time_ms(time_ms)));
+  if (graph_) end_holds(graph_->take_affected_points(get_oldest_hold_time_ms(time_ms)), time_ms);
 }
 
 void Collector::handle_network(const IndexedNetwork& network, std::int64_t activation_time_ms) {
-  if (graph_) end_holds(graph_->replace_network({network, model_.map}, activation_time_ms));
+  if (graph_) end_holds(graph_->replace_network({network, model_.map}, activation_time_ms), activation_time_ms);
 }
 
-void Collector::end_holds(const SwitchingGraph::AffectedPoints& affected) {
-  for (const Index point : affected.points) substitutes_.record_switching(point, affected.time);
+void Collector::end_holds(const SwitchingGraph::AffectedPoints& affected, std::int64_t time_ms) {
+  for (const Index point : affected.points) substitutes_.record_switching(point, affected.time, time_ms);
 }
 
 void Collector::report_refused_taps() {
@@ -461,8 +461,8 @@ std::vector<Collector::Match> Collector::match_samples(Arrival& arrival) {
       if (handlers_.on_unmapped_sample) handlers_.on_unmapped_sample(source, message.group, sample);
       continue;
     }
-    // A heartbeat word, or true, is no value of a plain measurement.
-    if (!sample.text.empty() && mqtt::is_heartbeat(sample) && sample.key.empty() &&
+    // A heartbeat word, or true, is no value of a plain measurement. A fetched one may have replaced any value.
+    if (!message.is_retained && !sample.text.empty() && mqtt::is_heartbeat(sample) && sample.key.empty() &&
         model_.map.points[entry->second].is_measurement()) {
       continue;
     }

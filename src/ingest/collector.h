@@ -189,7 +189,7 @@ class Collector {
   void record_logged_transitions(const LoggedChange& change);
   [[nodiscard]] std::int64_t get_oldest_hold_time_ms(std::int64_t time_ms) const;
   void end_switched_holds(std::int64_t time_ms);
-  void end_holds(const SwitchingGraph::AffectedPoints& affected);
+  void end_holds(const SwitchingGraph::AffectedPoints& affected, std::int64_t time_ms);
 
   const TelemetryModel& model_;
   Timing timing_;

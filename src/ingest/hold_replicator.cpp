@@ -123,13 +123,15 @@ void HoldReplicator::send_request(Transfer& transfer, std::int64_t time_ms) {
       transfer.is_full_pass = std::exchange(transfer.needs_full_pass, false);
       transfer.request.mutable_request()->set_since_ms(
           transfer.is_full_pass ? *transfer.missing_since_ms : std::max<std::int64_t>(transfer.peer_progress_ms, 1));
+      transfer.request.mutable_request()->set_switching_since_ms(transfer.is_full_pass ? *transfer.missing_since_ms
+                                                                                       : transfer.peer_time_ms);
     }
   }
   if (*transfer.reply_delay % kResendInterval == Milliseconds(0)) send_message_(transfer.peer, transfer.request);
 }
 
 void HoldReplicator::handle_message(const std::string& sender, const HeldValuesMessage& message, std::int64_t time_ms) {
-  if (message.has_request()) send_message_(sender, make_reply(message));
+  if (message.has_request()) send_message_(sender, make_reply(message, time_ms));
   for (Transfer& transfer : transfers_) {
     if (message.has_reply() && transfer.reply_delay && transfer.peer == sender &&
         transfer.request.source() == message.source() && transfer.request.request_id() == message.request_id()) {
@@ -138,9 +140,10 @@ void HoldReplicator::handle_message(const std::string& sender, const HeldValuesM
   }
 }
 
-HeldValuesMessage HoldReplicator::make_reply(const HeldValuesMessage& message) const {
+HeldValuesMessage HoldReplicator::make_reply(const HeldValuesMessage& message, std::int64_t time_ms) const {
   HeldValuesMessage answer = message;
   protocol::HeldValuesReply& reply = *answer.mutable_reply();
+  reply.set_time_ms(time_ms);
   const auto entry = points_by_source_.find(message.source());
   if (entry == points_by_source_.end()) {
     reply.set_progress_time_ms(kUnboundedTimeMs);
@@ -152,7 +155,7 @@ HeldValuesMessage HoldReplicator::make_reply(const HeldValuesMessage& message) c
   std::size_t cursor = message.request().cursor();
   for (; cursor < points.size() && reply.points_size() < page_size_; ++cursor) {
     const auto& [point, row_digest] = points[cursor];
-    if (std::optional<HeldPoint> copy = encode_point(point, message.request().since_ms())) {
+    if (std::optional<HeldPoint> copy = encode_point(point, message.request())) {
       copy->set_row_digest(row_digest);
       *reply.add_points() = std::move(*copy);
     }
@@ -161,9 +164,11 @@ HeldValuesMessage HoldReplicator::make_reply(const HeldValuesMessage& message) c
   return answer;
 }
 
-std::optional<HeldPoint> HoldReplicator::encode_point(Index point, std::int64_t since_ms) const {
+std::optional<HeldPoint> HoldReplicator::encode_point(Index point, const protocol::HeldValuesRequest& request) const {
+  const std::int64_t since_ms = request.since_ms();
   const bool has_hold = model_.map.points[point].hold.has_value();
-  const auto state = has_hold ? collector_.get_substitutes().find_state(point, since_ms) : std::nullopt;
+  const auto state =
+      has_hold ? collector_.get_substitutes().find_state(point, since_ms, request.switching_since_ms()) : std::nullopt;
   const auto interval = has_hold ? std::nullopt : collector_.get_assembler().find_slow_interval(point, since_ms);
   const auto power_keys = since_ms == 0 ? collector_.list_power_keys(point) : std::vector<std::string>();
   if (!state && !interval && power_keys.empty()) return std::nullopt;
@@ -192,7 +197,10 @@ void HoldReplicator::handle_reply(Transfer& transfer, const protocol::HeldValues
     if (entry != points_by_digest_.end()) merge_point(entry->second, point, time_ms);
   }
   transfer.reply_delay.reset();
-  if (transfer.request.request().cursor() == 0) transfer.peer_progress_ms = reply.progress_time_ms();
+  if (transfer.request.request().cursor() == 0) {
+    transfer.peer_progress_ms = reply.progress_time_ms();
+    transfer.peer_time_ms = reply.time_ms();
+  }
   transfer.request.mutable_request()->set_cursor(reply.next_cursor());
   record_outage(transfer);
   if (reply.next_cursor() != 0 || transfer.needs_full_pass) return;

@@ -44,14 +44,17 @@ class HoldReplicator {
     bool is_full_pass = false;
     bool has_full_pass = false;         // since the outage last changed
     std::int64_t peer_progress_ms = 0;  // at the start of the last pass
+    std::int64_t peer_time_ms = 0;      // likewise
     protocol::HeldValuesMessage request;
     std::optional<Milliseconds> reply_delay;  // while `request` is unanswered
   };
 
   void record_outage(Transfer& transfer);
   void send_request(Transfer& transfer, std::int64_t time_ms);
-  [[nodiscard]] protocol::HeldValuesMessage make_reply(const protocol::HeldValuesMessage& message) const;
-  [[nodiscard]] std::optional<protocol::HeldPoint> encode_point(Index point, std::int64_t since_ms) const;
+  [[nodiscard]] protocol::HeldValuesMessage make_reply(const protocol::HeldValuesMessage& message,
+                                                       std::int64_t time_ms) const;
+  [[nodiscard]] std::optional<protocol::HeldPoint> encode_point(Index point,
+                                                                const protocol::HeldValuesRequest& request) const;
   void merge_point(Index point, const protocol::HeldPoint& copy, std::int64_t time_ms);
   void handle_reply(Transfer& transfer, const protocol::HeldValuesReply& reply, std::int64_t time_ms);
 

@@ -196,10 +196,11 @@ Outage Substitutes::get_last_outage(Index source) const {
   return {is_interrupted ? 0 : continuity.range.latest_ms, kUnboundedTimeMs, continuity.arrival_time_ms};
 }
 
-std::optional<HoldCopy> Substitutes::find_state(Index point, std::int64_t since_ms) const {
+std::optional<HoldCopy> Substitutes::find_state(Index point, std::int64_t since_ms,
+                                                std::int64_t switching_since_ms) const {
   const auto entry = histories_.find(point);
   if (entry == histories_.end() || entry->second.state.arrival_time_ms == 0 ||
-      entry->second.update_time_ms < since_ms) {
+      (entry->second.update_time_ms < since_ms && entry->second.switching_recorded_time_ms < switching_since_ms)) {
     return std::nullopt;
   }
   HoldCopy state{entry->second.state, entry->second.facts};
@@ -210,12 +211,14 @@ std::optional<HoldCopy> Substitutes::find_state(Index point, std::int64_t since_
   return state;
 }
 
-bool Substitutes::merge_state(Index point, const HoldCopy& state) {
+bool Substitutes::merge_state(Index point, const HoldCopy& state, std::int64_t time_ms) {
   PointFacts& facts = histories_[point].facts;
   const PointFacts& other = state.facts;
-  if (other.last_switching.latest_ms > facts.last_switching.latest_ms) record_switching(point, other.last_switching);
+  if (other.last_switching.latest_ms > facts.last_switching.latest_ms)
+    record_switching(point, other.last_switching, time_ms);
   facts.earlier_switching_time_ms = std::max(facts.earlier_switching_time_ms, other.earlier_switching_time_ms);
-  for (const std::int64_t time_ms : other.withdrawal_times_ms) add_withdrawal_time(time_ms, facts);
+  for (const std::int64_t withdrawal_time_ms : other.withdrawal_times_ms)
+    add_withdrawal_time(withdrawal_time_ms, facts);
   const bool has_merged_records = merge_records(point, state);
   return merge_confirmation(point, state) || has_merged_records;
 }
@@ -272,9 +275,9 @@ bool Substitutes::merge_records(Index point, const HoldState& state) {
   return true;
 }
 
-void Substitutes::record_switching(Index point, TimeRange time) {
+void Substitutes::record_switching(Index point, TimeRange time, std::int64_t recorded_time_ms) {
   History& history = histories_[point];
-  mark_updated(point, history);
+  history.switching_recorded_time_ms = std::max(history.switching_recorded_time_ms, recorded_time_ms);
   PointFacts& facts = history.facts;
   // A report and its logged change describe one switching, which must not end the holds of the snapshots before it.
   if ((time.earliest_ms - 1) / period_.count() == (facts.last_switching.earliest_ms - 1) / period_.count()) {
@@ -285,19 +288,13 @@ void Substitutes::record_switching(Index point, TimeRange time) {
   facts.last_switching = time;
 }
 
-void Substitutes::mark_updated(Index point, History& history) const {
-  if (const std::optional<Index> source = model_.point_sources[point]) {
-    history.update_time_ms = std::max(history.update_time_ms, get_progress_time_ms(*source));
-  }
-}
-
-void Substitutes::extend_switchings(TimeRange time) {
+void Substitutes::extend_switchings(TimeRange time, std::int64_t recorded_time_ms) {
   for (auto& [point, history] : histories_) {
     PointFacts& facts = history.facts;
     for (std::int64_t* end_time_ms : {&facts.last_switching.latest_ms, &facts.earlier_switching_time_ms}) {
       if (*end_time_ms < time.earliest_ms || *end_time_ms >= time.latest_ms) continue;
       *end_time_ms = time.latest_ms;
-      mark_updated(point, history);
+      history.switching_recorded_time_ms = std::max(history.switching_recorded_time_ms, recorded_time_ms);
     }
   }
 }

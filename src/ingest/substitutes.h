@@ -109,19 +109,21 @@ class Substitutes {
   // Each message that the source sent before `time_ms` has been delivered, or counted as an interruption.
   void record_progress(Index source, std::int64_t time_ms);
   // Takes another gateway's state if that covers this one's. Returns whether it did.
-  bool merge_state(Index point, const HoldCopy& state);
+  bool merge_state(Index point, const HoldCopy& state, std::int64_t time_ms);
   // The topology changed during `time`. From its start on, the point's values from before its end are not held.
-  void record_switching(Index point, TimeRange time);
+  void record_switching(Index point, TimeRange time, std::int64_t recorded_time_ms);
   // The recorded switchings that end during `time` may have happened as late as its end.
-  void extend_switchings(TimeRange time);
+  void extend_switchings(TimeRange time, std::int64_t recorded_time_ms);
   // While it is set, no value is held, and values are still recorded.
   void set_holds_suspended(bool is_suspended) { are_holds_suspended_ = is_suspended; }
 
   [[nodiscard]] bool are_holds_suspended() const { return are_holds_suspended_; }
   [[nodiscard]] std::int64_t get_progress_time_ms(Index source) const { return continuities_[source].range.latest_ms; }
   [[nodiscard]] Outage get_last_outage(Index source) const;
-  // Empty unless the point has had a message or a switching since `since_ms`. With 0, a merged message counts too.
-  [[nodiscard]] std::optional<HoldCopy> find_state(Index point, std::int64_t since_ms) const;
+  // Empty unless the point has had a message since `since_ms`, or a switching was recorded since `switching_since_ms`.
+  // With a `since_ms` of 0, a merged message counts too.
+  [[nodiscard]] std::optional<HoldCopy> find_state(Index point, std::int64_t since_ms,
+                                                   std::int64_t switching_since_ms) const;
   [[nodiscard]] std::optional<LabelledValue> find_pseudo_value(Index point, std::int64_t snapshot_id) const;
   // Prefers a held value within its age limit to a pseudo-measurement.
   [[nodiscard]] std::optional<LabelledValue> find_substitute(Index point, std::int64_t snapshot_id) const;
@@ -133,7 +135,8 @@ class Substitutes {
     // The interruption counts of its source during which it has the point's last message, and can be confirmed.
     std::optional<std::uint32_t> current_count;
     std::optional<std::uint32_t> confirmable_count;
-    std::int64_t update_time_ms = 0;     // of the last value, heartbeat or switching
+    std::int64_t update_time_ms = 0;  // the arrival of the last value or heartbeat
+    std::int64_t switching_recorded_time_ms = 0;
     std::int64_t heartbeat_time_ms = 0;  // of the newest message that would have confirmed a value
     // Of another gateway's fetch of a message that may still be waiting for this one, which holds no value meanwhile.
     std::int64_t pending_fetch_time_ms = 0;
@@ -157,8 +160,6 @@ class Substitutes {
   // Continues the confirmations of a value that another gateway has too. Returns whether `state` has a later one.
   bool merge_confirmation(Index point, const HoldCopy& state);
   static void order_after_withdrawal(HoldRecord& record, const Delivery& delivery, const HoldRecord& last);
-  // Includes the point in the next incremental copy, which selects by its source's progress.
-  void mark_updated(Index point, History& history) const;
   void insert_record(HoldRecord record, HoldState& state) const;
   [[nodiscard]] std::optional<LabelledValue> find_held_value(Index point_index, std::int64_t snapshot_id) const;
   [[nodiscard]] double compute_profile_factor(const std::string& profile, std::int64_t time_ms) const;

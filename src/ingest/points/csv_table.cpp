@@ -77,7 +77,7 @@ void finish_row(csv_parser& parser, char last_character, ParsedRows& parsed) {
 bool starts_with_hash(std::string_view cell) { return cell.starts_with('#'); }
 
 // libcsv stays inside a quoted cell if text follows the closing quote, and so would swallow the next lines. Hence a
-// comment's quotes are ordinary characters, and a row that is not quoted correctly ends with its first line.
+// comment ends with its first line, and so does a row that is not quoted correctly.
 // `is_comment` receives a row's first cell.
 ParsedRows parse_rows(std::string_view text, char delimiter, const std::function<bool(std::string_view)>& is_comment) {
   csv_parser parser{};
@@ -87,7 +87,9 @@ ParsedRows parse_rows(std::string_view text, char delimiter, const std::function
   while (!text.empty()) {
     const std::size_t line_size = find_line_end(text, 0);
     const std::string_view line = text.substr(0, line_size);
-    csv_set_quote(&parser, is_comment(trim_text(line.substr(0, line.find(delimiter)))) ? '\0' : '"');
+    const bool ignores_quotes =
+        is_comment(trim_text(line.substr(0, line.find(delimiter)))) && !measure_quoted_row(line, delimiter);
+    csv_set_quote(&parser, ignores_quotes ? '\0' : '"');
     parsed.is_between_rows = false;
     csv_parse(&parser, text.data(), line_size, handle_cell, handle_row_end, &parsed);
     std::size_t size = line_size;
@@ -134,12 +136,16 @@ CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns, co
   std::tie(delimiter_, header) = find_header(text, columns);
   if (!header.error.empty()) throw InputError("row {}: {}", header.number, header.error);
   read_header(header, columns);
-  const auto is_comment = [&is_value](std::string_view cell) {
-    return starts_with_hash(cell) && std::ranges::count(kSpreadsheetErrors, cell) == 0 && !is_value(cell);
+  const auto is_comment = [&](const CsvRow& row) {
+    const std::string& cell = row.cells.front();
+    return starts_with_hash(cell) && std::ranges::count(kSpreadsheetErrors, cell) == 0 && !is_value(*this, row);
   };
-  for (CsvRow& row : parse_rows(text, delimiter_, is_comment).rows) {
+  const auto may_start_comment = [&](std::string_view cell) {
+    return starts_with_hash(cell) && is_comment({.cells = {std::string(cell)}});
+  };
+  for (CsvRow& row : parse_rows(text, delimiter_, may_start_comment).rows) {
     if (row.cells == header.cells) continue;
-    std::vector<CsvRow>& rows = is_comment(row.cells.front()) ? comments_ : rows_;
+    std::vector<CsvRow>& rows = is_comment(row) ? comments_ : rows_;
     rows.push_back(std::move(row));
   }
   const auto first_row = std::ranges::upper_bound(rows_, header.number, {}, &CsvRow::number);

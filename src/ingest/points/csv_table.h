@@ -26,8 +26,8 @@ struct CsvRow {
 
 class CsvTable {
  public:
-  // Returns whether the first cell of a row is a value although it starts with '#'.
-  using ValuePredicate = std::function<bool(std::string_view cell)>;
+  // Returns whether the first cell of a row is a value although it starts with '#'. It may only call get_text.
+  using ValuePredicate = std::function<bool(const CsvTable& table, const CsvRow& row)>;
 
   // The header is the first row that has every required column. Throws InputError, except for an error in one row.
   CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value);

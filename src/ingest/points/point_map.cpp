@@ -4,6 +4,7 @@
 
 #include "common/error_context.h"
 #include "common/file_io.h"
+#include "common/parse_number.h"
 #include "grid/violation.h"
 #include "ingest/points/row_parser.h"
 #include "ingest/text.h"
@@ -64,6 +65,15 @@ bool is_valid_row(RowParser& parser, const CsvRow& row) {
   } catch (const InputError&) {
     return false;
   }
+}
+
+// Whether the row's first cell is the name of the element that the row maps.
+bool starts_with_element_name(const IndexedNetwork& network, const CsvTable& table, const CsvRow& row) {
+  const std::string_view sensor = table.get_text(row, "sensor");
+  if (sensor == row.cells.front()) return network.used_names.contains(sensor);
+  const std::optional<Id> id = parse_number<Id>(sensor.substr(sensor.starts_with("id:") ? 3 : 0));
+  const auto entry = id ? network.network.names.find(*id) : network.network.names.end();
+  return entry != network.network.names.end() && entry->second == row.cells.front();
 }
 
 // Returns the numbers of the comments that are points if their first cell is a name.
@@ -184,8 +194,7 @@ SensorCells check_unmatched_powers(const std::vector<UnmatchedPower>& unmatched,
 
 PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, UnknownElements unknown_elements,
                          const PointCheck& check_point, const RemovedSensors& removed_sensors) {
-  const CsvTable table(csv, get_point_columns(),
-                       [&network](std::string_view cell) { return network.used_names.contains(cell); });
+  const CsvTable table(csv, get_point_columns(), std::bind_front(starts_with_element_name, std::cref(network)));
   RowParser parser(table, network);
   PointMap map{.ignored_columns = table.get_unknown_columns()};
   map.points.reserve(table.get_rows().size());

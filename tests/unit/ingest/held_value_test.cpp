@@ -134,7 +134,7 @@ TEST_F(CollectorTest, CopiedValueKeepsTheSwitchingThatEndedItsHold) {
   publish_payload(-1400, R"({"i": 1})");
   publish_payload(-1300, R"({"s": 0})", -1300);
   advance_time(-1200);
-  const HoldCopy state = collector_->get_substitutes().find_state(1, 0).value();
+  const HoldCopy state = collector_->get_substitutes().find_state(1, 0, 0).value();
   start_collector("hold_s", "mq/t#i,23,A,60");
   collector_->merge_hold_state(0, state, kSnapshotId + time_ms_);
   advance_time(1000);

@@ -40,6 +40,7 @@ class HoldSimulation {
   std::array<Gateway, 2> gateways;
   std::int64_t time_ms = kSnapshotId;
   int message_count = 0;  // between the gateways
+  int copied_point_count = 0;
 
   void publish_payload(Id sensor_id, const std::string& payload, bool is_retained = false) {
     Message message = mqtt::decode_payload(payload);
@@ -73,6 +74,7 @@ class HoldSimulation {
     const auto send_message = [this, &peer](const std::string&, const auto& message) {
       peer.inbox.push_back(message);
       ++message_count;
+      copied_point_count += message.reply().points_size();
     };
     gateway.replicator.emplace(gateway.model, *gateway.collector, std::vector<std::string>{"peer"}, send_message,
                                /*page_size=*/2);
@@ -398,6 +400,28 @@ TEST_F(HoldScenarioTest, DisconnectedGatewayCopiesASwitchingThatTheLogLacks) {
   run_faults(Fault::kNone, Fault::kDisconnect);
   expect_values({{20, 1}});
   publish_payload(format_payload("0"), /*is_retained=*/false, /*sensor_id=*/13);
+  expect_values({});
+}
+
+TEST_F(HoldScenarioTest, SwitchingDuringACommonOutageIsNotCopiedRepeatedly) {
+  start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900");
+  publish_payload(format_payload("1"));
+  run_faults(Fault::kDisconnect, Fault::kDisconnect);
+  const std::int64_t time_ms = simulation_.time_ms;
+  simulation_.gateways[0].collector->handle_changes({{2, time_ms, {{.id = 13, .statuses = {false}}}}}, time_ms);
+  simulation_.advance_time(4000);
+  expect_values({});
+  simulation_.copied_point_count = 0;
+  simulation_.advance_time(4000);
+  EXPECT_EQ(simulation_.copied_point_count, 0);
+}
+
+TEST_F(HoldScenarioTest, HeartbeatThatReplacedAPlainValueDuringAnOutageEndsItsHold) {
+  start_gateways("address,sensor,unit,hold_s\nmq/20,20,V,900");
+  publish_payload("1", /*is_retained=*/true);
+  run_faults(Fault::kDisconnect, Fault::kDisconnect);
+  for (const char* payload : {"offline", "online"}) publish_payload(payload, /*is_retained=*/true);
+  run_faults(Fault::kNone, Fault::kNone);
   expect_values({});
 }
 

@@ -140,6 +140,18 @@ TEST(PointMapTest, RowWithAHashInAnIgnoredFirstColumnIsReadOrReported) {
   EXPECT_THAT(map.commented_row_numbers, testing::ElementsAre(3));
 }
 
+TEST(PointMapTest, NameOfAnotherElementStartsAComment) {
+  const IndexedNetwork network = make_named_network(10, "#2");
+  EXPECT_EQ(parse_point_map("no,address,sensor,unit\n1,mq/a,20,V\n#2,mq/b,13,status", network).points.size(), 1);
+  EXPECT_EQ(parse_point_map("address,sensor,unit\nmq/a,20,V\n#2, metered since May", network).points.size(), 1);
+}
+
+TEST(PointMapTest, CommentedPointWithAQuotedCellIsReported) {
+  const PointMap map =
+      parse_point_map("name,note,address,sensor,unit\n#3 spur,\"pole 4, north\",mq/a,10,status", make_sample_network());
+  EXPECT_THAT(map.commented_row_numbers, testing::ElementsAre(2));
+}
+
 TEST(PointMapTest, MistypedNameThatStartsWithAHashIsReported) {
   const IndexedNetwork network = make_named_network(10, "#3 spur");
   const auto list_rows = [&](const char* csv) { return parse_point_map(csv, network).commented_row_numbers; };
