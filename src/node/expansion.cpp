@@ -71,6 +71,12 @@ void check_hosts(const ClusterConfig& config, const std::vector<std::string>& ho
 void add_machines(const ExpansionOptions& options, const Members& members,
                   const std::function<void(const NodeConfig&)>& register_node) {
   ClusterConfig config = load_site_config(options.site);
+  if (!is_site(options.site)) {
+    throw InputError(
+        "{} is not the output directory of `gridse init`. A cluster of `gridse up` has one machine; restore its backup "
+        "into a cluster with several",
+        options.site.string());
+  }
   check_hosts(config, options.hosts);
   if (config.tls) {
     read_file(options.site / kSigningAuthorityFileName);  // Fails before the cluster changes.

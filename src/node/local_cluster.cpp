@@ -133,9 +133,11 @@ void check_local_ports(const std::vector<NodeConfig>& nodes) {
 // The gateways read a copy, so that a node that restarts while the user edits the files is unaffected.
 void install_telemetry(const LocalClusterOptions& options, std::string_view network_json, ClusterConfig& config) {
   ingest::check_telemetry(*options.telemetry_path, network_json, config.describe_cluster());
-  const fs::path output_directory = options.directory / config.data_directory / kTelemetryDirectoryName;
+  // Links stay unresolved, so that the path follows the data_directory.
+  const fs::path output_directory = config.data_directory / kTelemetryDirectoryName;
   config.telemetry_path =
-      fs::relative(ingest::copy_telemetry_files(*options.telemetry_path, output_directory), options.directory);
+      output_directory /
+      ingest::copy_telemetry_files(*options.telemetry_path, options.directory / output_directory).filename();
 }
 
 void create_cluster(const LocalClusterOptions& options, const std::string& network_json) {

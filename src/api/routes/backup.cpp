@@ -1,5 +1,6 @@
 #include "api/routes/routes.h"
 #include "protocol/checkpoint.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::api {
 namespace {
@@ -68,14 +69,32 @@ net::HttpResponse make_blob_response(const std::vector<BlobReference>& reference
   return make_binary_response(reply.SerializeAsString());
 }
 
+// Without a reachable store, a blob that was not returned is not known to be missing.
+Future<std::monostate> check_store_reachable(Services& services) {
+  const Future<bool> has_answer;
+  services.backup_blobs.get_store_statuses(
+      services.cluster.get_node_names(protocol::NodeRole::kStore), protocol::kProbeTimeout,
+      [has_answer](const auto& statuses) { has_answer.set_result(!statuses.empty()); });
+  return has_answer.then([](bool is_reachable) {
+    if (!is_reachable) {
+      throw protocol::UnavailableError("no store answers");
+    }
+    return std::monostate();
+  });
+}
+
 Future<net::HttpResponse> read_blobs(Services& services, const Request& request) {
   const auto message = parse_body<protocol::GetRequest>(request);
   const std::vector<BlobReference> references(message.references().begin(), message.references().end());
   Future<net::HttpResponse> response;
-  const auto respond = [&tasks = services.reader.bulk_tasks, response, references](protocol::BlobContents contents) {
-    response.set_result(tasks.run_task([references, contents = std::move(contents)]() mutable {
-      return make_blob_response(references, std::move(contents));
-    }));
+  const auto respond = [&services, response, references](protocol::BlobContents contents) {
+    const bool is_complete = std::ranges::all_of(contents, [](const auto& content) { return content.has_value(); });
+    const auto task = [references, contents = std::make_shared<protocol::BlobContents>(std::move(contents))] {
+      return make_blob_response(references, std::move(*contents));
+    };
+    response.set_result(
+        (is_complete ? Future(std::monostate()) : check_store_reachable(services))
+            .then([&services, task](std::monostate) { return services.reader.bulk_tasks.run_task(task); }));
   };
   services.backup_blobs.get_blobs(references, kBlobTimeout, respond, protocol::ReadPurpose::kCopy);
   return response;

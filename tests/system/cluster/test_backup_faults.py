@@ -5,7 +5,9 @@ import hashlib
 import json
 import re
 import shutil
+import signal
 import sqlite3
+import subprocess
 import tarfile
 
 import pytest
@@ -91,6 +93,26 @@ def test_lost_blob_does_not_prevent_the_backup_and_restore_of_the_rest(start_clu
     restored.wait_until_ready()
     assert {snapshot_id: restored.read_estimate(snapshot_id).content for snapshot_id in estimates} == estimates
     publish_estimates(restored, 1)
+
+
+def test_outage_of_all_stores_keeps_the_previous_checkpoint(start_cluster, run_gridse, tmp_path):
+    backup = tmp_path / "backup"
+    cluster = start_cluster("--workers", 2)
+    command = ("backup", "create", backup, "--cluster", cluster.cluster_file)
+    run_gridse(*command)
+    expected = (backup / "checkpoint").read_bytes()
+    publish_estimates(cluster, 1)
+    for index in range(3):
+        cluster.signal_node(f"store-{index}", signal.SIGSTOP)
+    with subprocess.Popen([cluster.binary, *command]) as process:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(timeout=30)  # A gateway waits 20 s for a blob.
+        content = (backup / "checkpoint").read_bytes()
+        for index in range(3):
+            cluster.signal_node(f"store-{index}", signal.SIGCONT)
+    assert content == expected
+    assert process.returncode == 0
+    run_gridse("backup", "verify", backup)
 
 
 def test_restore_can_be_repeated_after_it_has_succeeded(start_cluster, run_gridse, tmp_path):

@@ -306,3 +306,16 @@ def test_restore_onto_a_used_disk_keeps_its_owner(linked_store, start_cluster, t
     wait_until(lambda: list(disk.glob("other-cluster-*/cluster-id.*")), "the old data is moved")
     cluster.stop_process()
     assert (disk / "owner").read_text().startswith(f"{directory}\n")
+
+
+def test_telemetry_on_a_linked_disk_follows_a_move(telemetry_site, start_cluster, tmp_path):
+    site = telemetry_site
+    (tmp_path / "disk").mkdir()
+    (tmp_path / "cluster").mkdir()
+    (tmp_path / "cluster/data").symlink_to(tmp_path / "disk")
+    site.start_gateways([f"meters/bay#s,{site.breaker},from_status"])
+    site.cluster.stop_process()
+    (tmp_path / "parent").mkdir()
+    site.cluster.directory.rename(tmp_path / "parent/moved")
+    site.cluster = start_cluster(name="parent/moved", network=site.directory / "network.json")
+    site.wait_until_connected()

@@ -82,3 +82,11 @@ def test_up_with_fewer_workers_starts_no_removed_one(start_cluster, run_gridse):
     with resumed.start_replay():
         resumed.wait_for_first_estimate()
     assert len({name for name in list_names(resumed, "active") if name.startswith("worker")}) == 2
+
+
+def test_add_refuses_a_directory_of_up(cluster, run_gridse):
+    expected = (cluster.directory / "cluster.toml").read_text()
+    result = run_gridse("add", cluster.directory, "--hosts", NEW_HOST, "--store", check=False)
+    assert "is not the output directory of `gridse init`" in result.stderr
+    assert (cluster.directory / "cluster.toml").read_text() == expected
+    assert "store-3" not in cluster.send_request("GET", "/v1/status").text
