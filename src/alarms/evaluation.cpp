@@ -310,11 +310,11 @@ class Evaluation {
     if (!observation.is_energized || element == tracker.elements.end()) {
       return false;
     }
-    // The loss that has made it undetermined may be beyond the feeders that the exposure covers.
-    if (observation.is_undetermined && !element->second.is_undetermined) {
+    const Exposure exposure = exposures_.compute_exposure(feeder_id, observation.element_id);
+    // The loss that has made it undetermined may be one that the exposure does not cover.
+    if (observation.is_undetermined && !element->second.is_undetermined && !exposure.is_complete) {
       return true;
     }
-    const Exposure exposure = exposures_.compute_exposure(feeder_id, observation.element_id);
     const float ratio = std::max(tracker.alarm.load_ratio(), exposure.load_ratio);
     // It is NaN if either exposure is unknown.
     double growth = exposure.compute_total(ratio) - element->second.compute_total(ratio);

@@ -93,6 +93,7 @@ class ExposureSolver::Implementation {
     // An exposure is compared with stored ones, so it gets their rounding.
     Exposure exposure = decode_exposure(encode_exposure(solution->exposures[element_id].exposure));
     exposure.load_ratio = static_cast<float>(solution->load_ratio);
+    exposure.is_complete = solution->covers_all_flows && !solution->exposures[element_id].depends_on_outside;
     return exposure;
   }
 
@@ -107,6 +108,7 @@ class ExposureSolver::Implementation {
   struct Solution {
     Exposures exposures;
     double load_ratio = 0;
+    bool covers_all_flows = false;  // within its feeders
     Deviations deviations;
   };
 
@@ -208,6 +210,23 @@ class ExposureSolver::Implementation {
     return ids;
   }
 
+  // Whether one source at most, and loads and generators with specified powers, are all that is not measured.
+  bool covers_all_flows(const std::set<Id>& feeder_ids) {
+    const auto has_stale_bus = [this](const grid::ZonePlan& zone) {
+      return std::ranges::any_of(zone.buses,
+                                 [this](const grid::PlanBus& bus) { return stale_bus_ids_.contains(bus.id); });
+    };
+    int source_count = 0;
+    for (const Id id : feeder_ids) {
+      Feeder& feeder = feeders_.at(id);
+      if (load_rows(feeder).has_unspecified_prior || std::ranges::any_of(feeder.plan->zones, has_stale_bus)) {
+        return false;
+      }
+      source_count += load_rows(feeder).unmeasured_source_count;
+    }
+    return source_count <= 1;
+  }
+
   void solve_scope(const Feeder& feeder, InputScope scope) {
     const std::set<Id> feeder_ids = list_scope_feeders(feeder, scope);
     std::vector<const LinearizedFeeder*> rows = load_feeders(feeder_ids);
@@ -216,6 +235,7 @@ class ExposureSolver::Implementation {
       solution->load_ratio = std::max(solution->load_ratio, member->load_ratio);
       merge_deviations(member->deviations, solution->deviations);
     }
+    solution->covers_all_flows = covers_all_flows(feeder_ids);
     // Without a measured voltage here, the level can come from another feeder of the busbar, now or after a later loss.
     const std::set<Id> level_feeder_ids = add_adjacent_feeders(feeder_ids);
     for (const Id id : level_feeder_ids) {

@@ -25,6 +25,8 @@ struct Exposure {
   float load_ratio = 0;
   // The loading is not published, because it depends on a prior. ExposureSolver does not set this.
   bool is_undetermined = false;
+  // The errors cover every unmeasured flow that the value can depend on. This is not stored.
+  bool is_complete = false;
 
   // Returns NaN if the exposure is unknown.
   [[nodiscard]] double compute_total(double ratio) const { return (ratio * load_error) + other_error; }

@@ -108,7 +108,6 @@ class FeederLinearizer {
     std::uint64_t key = 0;
     double actual = 0;
     double nominal = 0;
-    bool is_measured = false;
   };
 
   // The ratio of a placeholder says nothing about the other appliances, so its power becomes a deviation instead.
@@ -122,7 +121,7 @@ class FeederLinearizer {
     for (const AppliancePower& power : appliance_powers_) {
       if (power.actual <= ratio_limit * power.nominal) {
         feeder_.load_ratio = std::fmax(feeder_.load_ratio, power.actual / power.nominal);
-      } else if (power.is_measured) {
+      } else {
         deviations_.record_placeholder(power.key, power.actual);
       }
     }
@@ -164,6 +163,12 @@ class FeederLinearizer {
   void count_meters(std::size_t zone) {
     for (const RowSource& source : model_->circuits[zone].rows | std::views::filter(is_load_or_generator)) {
       meter_count_ += is_measured(zone, source) ? 1 : 0;
+      feeder_.has_unspecified_prior |= !source.has_specified_power && !is_measured(zone, source);
+    }
+    for (const RowSource& source : model_->circuits[zone].rows) {
+      if (source.appliance_kind == grid::ApplianceKind::kSource && !is_measured(zone, source)) {
+        ++feeder_.unmeasured_source_count;
+      }
     }
   }
 
@@ -448,7 +453,7 @@ class FeederLinearizer {
       // A capacity is no usual power, so its ratio to an estimate would only inflate the exposures.
       const Complex estimate = source.has_specified_power ? estimation::to_complex(row.get_target() - residual) : 0;
       appliance_powers_.push_back({get_appliance_key(source), std::max(compute_apparent_power(row), std::abs(estimate)),
-                                   std::abs(get_nominal_power(source)), is_measured(zone, source)});
+                                   std::abs(get_nominal_power(source))});
     }
   }
 

@@ -77,6 +77,9 @@ struct LinearizedFeeder {
   bool has_voltage_reading = false;    // also a contradicted one
   // See Exposure::load_ratio.
   double load_ratio = 0;
+  // Without a measured reading. The errors of two such sources can cancel, and the load ratio omits such an appliance.
+  int unmeasured_source_count = 0;
+  bool has_unspecified_prior = false;
   Deviations deviations;  // of this estimate, without those of find_voltage_deviations
 };
 

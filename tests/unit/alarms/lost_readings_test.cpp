@@ -472,15 +472,29 @@ TEST_F(LostReadingTest, HeldVoltageOfAnotherFeederIsAMeasuredLevel) {
   EXPECT_FALSE(evaluate_snapshot(UNDERVOLTAGE));
 }
 
-// Expected failure: a newly undetermined loading counts as missing (journal/bug-small-meter-holds-overload.md).
 TEST_F(LostReadingTest, LossOfASmallMeterDoesNotHideARecovery) {
   const Id meter_id = add_metered_load(own.node_ids[20], 1e3).second;
   set_origins({own.head_sensor_id, own.end_voltmeter_id}, std::nullopt);
   ASSERT_TRUE(evaluate_snapshot());
   set_origins({meter_id}, std::nullopt);
   set_levels(own.load_ids, 0.3);
-  const bool is_active = evaluate_snapshot();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_active), "is_active");
+  EXPECT_FALSE(evaluate_snapshot());
+}
+
+TEST_F(LostReadingTest, LossOfTheFlowSensorOfAnUnexplainedLoadDoesNotClear) {
+  for (const double specified_power : {1e3, 1e4, 1e5, 3e5, 1e6}) {
+    AlarmScenario scenario;
+    scenario.set_levels(scenario.own.load_ids, 0.3);
+    const Id meter_id = scenario.add_metered_load(scenario.own.node_ids[20], 3.5e6).second;
+    scenario.network.sym_loads.back().p_specified = specified_power;
+    scenario.network.sym_loads.back().q_specified = 0.3 * specified_power;
+    const Id sensor_id = scenario.add_flow_sensor(scenario.cable_id, 0.01);
+    scenario.set_origins({meter_id}, std::nullopt);
+    ASSERT_TRUE(scenario.evaluate_snapshot()) << specified_power;
+    scenario.set_origins({sensor_id, scenario.own.head_sensor_id, scenario.own.end_voltmeter_id}, std::nullopt);
+    EXPECT_TRUE(scenario.evaluate_snapshot()) << specified_power;
+    EXPECT_TRUE(scenario.evaluate_snapshot()) << specified_power;
+  }
 }
 
 TEST_F(LostReadingTest, UndeterminedLoadingOfAHeadLineRaisesAnAlarm) {

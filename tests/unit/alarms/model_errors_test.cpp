@@ -1,6 +1,7 @@
 // A violation that an error of the model causes, and that only some sensors show. A power flow is the truth.
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "alarm_scenario.h"
@@ -100,6 +101,18 @@ void add_connected_load(ModelErrorScenario& scenario, double size) {
                           scenario.add_flow_sensor(scenario.own.line_ids[1], 0.01)};
 }
 
+// Replaces the readings of the witnesses, one by one or at once, until the alarm clears.
+bool clears_during_violation(ModelErrorScenario& scenario, std::mt19937& generator, Kind kind) {
+  const bool is_gradual = generator() % 2 == 0;
+  for (const Id id : scenario.witness_ids) {
+    scenario.set_origins({id}, generator() % 2 == 0 ? std::optional(grid::Origin::kPseudo) : std::nullopt);
+    if ((is_gradual || id == scenario.witness_ids.back()) && !scenario.evaluate_snapshot(kind)) {
+      return scenario.true_excesses.at(kind) >= 0;
+    }
+  }
+  return false;
+}
+
 struct ModelError {
   const char* name;
   Kind kind;
@@ -137,13 +150,9 @@ TEST_P(ModelErrorTest, AlarmOutlastsTheSensorsThatShowTheError) {
   unsigned hidden_count = 0;
   visit_alarmed_scenarios([&](ModelErrorScenario& scenario, std::mt19937& generator) {
     std::ranges::shuffle(scenario.witness_ids, generator);
-    const bool is_gradual = generator() % 2 == 0;
-    for (const Id id : scenario.witness_ids) {
-      scenario.set_origins({id}, generator() % 2 == 0 ? std::optional(grid::Origin::kPseudo) : std::nullopt);
-      if ((is_gradual || id == scenario.witness_ids.back()) && !scenario.evaluate_snapshot(kind)) {
-        EXPECT_LT(scenario.true_excesses.at(kind), 0) << "is_gradual=" << is_gradual;
-        return;
-      }
+    EXPECT_FALSE(clears_during_violation(scenario, generator, kind));
+    if (!AlarmScenario::has_active_alarm(scenario.state, kind)) {
+      return;
     }
     hidden_count += AlarmScenario::has_active_alarm(scenario.state_without_exposures, kind) ? 0 : 1;
   });
@@ -163,6 +172,25 @@ TEST_P(ModelErrorTest, RepairClearsTheAlarm) {
     cleared_count += is_active ? 0 : 1;
   });
   EXPECT_GT(cleared_count, kSeedCount / 6);
+}
+
+// Expected failure: see journal/bug-shunt-beside-unmetered-loads-clears-alarm.md.
+TEST(UnmeteredModelErrorTest, AlarmOutlastsTheSensorsThatShowAShunt) {
+  int wrong_clear_count = 0;
+  for (unsigned seed = 0; seed < 300; ++seed) {
+    std::mt19937 generator(~seed);
+    ModelErrorScenario scenario(seed, 1.6);
+    add_connected_capacitor(scenario, std::uniform_real_distribution()(generator));
+    std::vector<Id> meter_ids;
+    std::ranges::sample(scenario.own.meter_ids, std::back_inserter(meter_ids), 3 * (seed % 3), generator);
+    scenario.set_origins(meter_ids, std::nullopt);
+    if (scenario.evaluate_snapshot(OVERVOLTAGE)) {
+      std::ranges::shuffle(scenario.witness_ids, generator);
+      scenario.witness_ids.insert(scenario.witness_ids.begin(), scenario.own.meter_ids[generator() % 32]);
+      wrong_clear_count += clears_during_violation(scenario, generator, OVERVOLTAGE) ? 1 : 0;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_clear_count, 0), "wrong_clear_count");
 }
 
 INSTANTIATE_TEST_SUITE_P(Errors, ModelErrorTest,
