@@ -65,6 +65,48 @@ Blob pair_with_content(BlobReference reference, std::string content) {
   return blob;
 }
 
+std::vector<Blob> read_intact_blobs(storage::SegmentReader& reader, const std::vector<BlobReference>& references) {
+  std::vector<Blob> blobs;
+  for (const BlobReference& reference : references) {
+    if (std::optional<std::string> content = reader.read_intact_blob(reference)) {
+      blobs.push_back(pair_with_content(reference, std::move(*content)));
+    }
+  }
+  return blobs;
+}
+
+struct ReferencedBlobs {
+  // Has each segment that a reference names, even if its blob is unreadable.
+  std::map<protocol::SegmentId, std::vector<Blob>> segments;
+  bool is_complete = true;
+};
+
+// Returns the blobs of `checkpoint` in the expiring segments before `end_id`. Finds every blob that `verify` does.
+ReferencedBlobs read_referenced_blobs(const fs::path& directory, const Checkpoint& checkpoint,
+                                      protocol::SegmentId end_id) {
+  storage::SegmentReader reader(directory / kBlobDirectoryName);
+  ReferencedBlobs result;
+  std::set<std::string> keys;
+  const auto find_segment = [&](const BlobReference& reference) {
+    const protocol::SegmentId id = protocol::get_segment_id(reference.snapshot_id());
+    return !is_permanent(reference) && id < end_id ? &result.segments[id] : nullptr;
+  };
+  const auto keep_blobs = [&](std::vector<Blob> blobs) {
+    for (Blob& blob : blobs) {
+      if (auto* segment = find_segment(blob.reference());
+          segment != nullptr && keys.insert(blob.reference().SerializeAsString()).second) {
+        segment->push_back(std::move(blob));
+      }
+    }
+  };
+  traverse_blobs(checkpoint, {std::bind_front(read_intact_blobs, std::ref(reader)), keep_blobs,
+                              [&result](const TypedReference&) { result.is_complete = false; },
+                              [&](const TypedReference& entry) {
+                                return find_segment(entry.reference) == nullptr && entry.type == nullptr;
+                              }});
+  return result;
+}
+
 // `archives` are consecutive, and the first one starts with `first_version`.
 void find_lost_versions(storage::SegmentReader& reader, const std::vector<std::string>& archives,
                         protocol::TopologyVersion first_version, protocol::BackupOmissions& omissions) {
@@ -183,30 +225,19 @@ class BackupUpdate {
   // Only in the segments that have expired whole. `checkpoint` can refer to segments after its last snapshot, because
   // the snapshot_id of a shared blob is its expiry.
   void delete_unreferenced_blobs(const Checkpoint& checkpoint) {
-    const protocol::SegmentId first_retained_segment = protocol::get_segment_id(first_retained_id_);
-    std::map<protocol::SegmentId, std::vector<BlobReference>> kept_blobs;
-    std::set<std::string> kept_keys;
-    const auto read_blobs = [this](const std::vector<BlobReference>& references) {
-      std::vector<BlobReference> absent_references;
-      return read_saved_blobs(references, absent_references);
-    };
-    const auto record_reference = [&](const TypedReference& entry) {
-      if (const protocol::SegmentId id = protocol::get_segment_id(entry.reference.snapshot_id());
-          !is_permanent(entry.reference) && id < first_retained_segment &&
-          kept_keys.insert(entry.reference.SerializeAsString()).second) {
-        kept_blobs[id].push_back(entry.reference);
-      }
-      return entry.type == nullptr;
-    };
-    traverse_blobs(checkpoint, {read_blobs, [](const auto&) {}, [](const auto&) {}, record_reference});
+    const ReferencedBlobs kept =
+        read_referenced_blobs(directory_, checkpoint, protocol::get_segment_id(first_retained_id_));
     // Whole segments first, because a compaction needs space.
     protocol::SnapshotId previous_id = protocol::kPermanentSnapshotId;
-    for (const auto& [id, references] : kept_blobs) {
+    for (const auto& [id, blobs] : kept.segments) {
       disk_->delete_segments_between(std::exchange(previous_id, id), id);
     }
     disk_->delete_segments_between(previous_id, first_retained_id_);
-    for (const auto& [id, references] : kept_blobs) {
-      disk_->compact_segment(id, references);
+    if (!kept.is_complete) {
+      return;  // An unreadable blob, or one that it reaches, may be readable later.
+    }
+    for (const auto& [id, blobs] : kept.segments) {
+      disk_->compact_segment(id, blobs);
     }
   }
 
@@ -215,8 +246,8 @@ class BackupUpdate {
     return content && compute_digest(*content) == reference.digest() ? std::move(content) : std::nullopt;
   }
 
-  std::vector<Blob> read_saved_blobs(const std::vector<BlobReference>& references,
-                                     std::vector<BlobReference>& absent_references) {
+  std::vector<Blob> fetch_blobs(const std::vector<BlobReference>& references) {
+    std::vector<BlobReference> absent_references;
     std::vector<Blob> blobs;
     for (const BlobReference& reference : references) {
       if (std::optional<std::string> content = read_intact_blob(reference)) {
@@ -225,12 +256,6 @@ class BackupUpdate {
         absent_references.push_back(reference);
       }
     }
-    return blobs;
-  }
-
-  std::vector<Blob> fetch_blobs(const std::vector<BlobReference>& references) {
-    std::vector<BlobReference> absent_references;
-    std::vector<Blob> blobs = read_saved_blobs(references, absent_references);
     for (Blob& blob : absent_references.empty() ? std::vector<Blob>() : source_.read_blobs(absent_references)) {
       unwritten_keys_.insert(blob.reference().SerializeAsString());
       blobs.push_back(std::move(blob));
@@ -430,15 +455,7 @@ TransferSummary BackupDirectory::verify_backup() const {
 TransferSummary BackupDirectory::read_blobs(BlobVisitor visitor) const {
   storage::SegmentReader reader(directory_ / kBlobDirectoryName);
   TransferSummary summary;
-  visitor.read_blobs = [&reader](const std::vector<BlobReference>& references) {
-    std::vector<Blob> blobs;
-    for (const BlobReference& reference : references) {
-      if (std::optional<std::string> content = reader.read_intact_blob(reference)) {
-        blobs.push_back(pair_with_content(reference, std::move(*content)));
-      }
-    }
-    return blobs;
-  };
+  visitor.read_blobs = std::bind_front(read_intact_blobs, std::ref(reader));
   visitor.visit_blobs = [&summary, visit_blobs = visitor.visit_blobs](std::vector<Blob> blobs) {
     summary.add_blobs(blobs);
     visit_blobs(std::move(blobs));

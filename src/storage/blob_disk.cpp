@@ -11,7 +11,6 @@
 #include <set>
 #include <stdexcept>
 
-#include "common/digest.h"
 #include "protocol/store/blob_client.h"
 #include "storage/blob/integrity_ledger.h"
 #include "storage/blob/segment_pool.h"
@@ -149,10 +148,10 @@ class SegmentedBlobDisk final : public FileBlobDisk {
     }
   }
 
-  void compact_segment(SegmentId id, const std::vector<BlobReference>& kept_blobs) override {
+  void compact_segment(SegmentId id, const std::vector<Blob>& kept_blobs) override {
     std::set<std::string> kept_digests;
-    for (const BlobReference& reference : kept_blobs) {
-      kept_digests.insert(reference.digest());
+    for (const Blob& blob : kept_blobs) {
+      kept_digests.insert(blob.reference().digest());
     }
     bool has_other_blob = false;
     visit_blobs(id, std::nullopt, [&](const BlobReference& reference) {
@@ -163,7 +162,11 @@ class SegmentedBlobDisk final : public FileBlobDisk {
       return;
     }
     try {
-      pool_.replace_log(id, [&](BlobLog& log) { copy_intact_blobs(kept_blobs, log); });
+      pool_.replace_log(id, [&](BlobLog& log) {
+        for (const Blob& blob : kept_blobs) {
+          log.append_blobs(std::array{&blob});
+        }
+      });
     } catch (const std::system_error& error) {
       if (error.code() != std::errc::no_space_on_device) {
         throw;
@@ -239,17 +242,6 @@ class SegmentedBlobDisk final : public FileBlobDisk {
  private:
   void use_segment_of(const BlobReference& reference, const SegmentPool::Action& action) {
     pool_.use_segment(get_segment_id(reference.snapshot_id()), action);
-  }
-
-  void copy_intact_blobs(const std::vector<BlobReference>& references, BlobLog& log) {
-    for (const BlobReference& reference : references) {
-      if (auto content = read_blob(reference); content && compute_digest(*content) == reference.digest()) {
-        Blob blob;
-        *blob.mutable_reference() = reference;
-        blob.set_content(std::move(*content));
-        log.append_blobs(std::array<const Blob*, 1>{&blob});
-      }
-    }
   }
 
   void cache_summary(const SegmentSummary& summary, const std::string& file_version) {

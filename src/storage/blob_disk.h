@@ -30,9 +30,9 @@ class FileBlobDisk : public protocol::BlobDisk {
  public:
   // Deletes each segment whose snapshots are all after `after_id` and before `before_id`.
   virtual void delete_segments_between(std::int64_t after_id, std::int64_t before_id) = 0;
-  // Atomically replaces segment `id` by one with only the intact ones of `kept_blobs`, if it has any other blob. May
+  // Atomically replaces segment `id` by one with only `kept_blobs`, if it has any other blob. May
   // use the file system's reserve, and changes no blob if that is too small. No write may be concurrent.
-  virtual void compact_segment(protocol::SegmentId id, const std::vector<protocol::BlobReference>& kept_blobs) = 0;
+  virtual void compact_segment(protocol::SegmentId id, const std::vector<protocol::Blob>& kept_blobs) = 0;
 };
 
 // Creates `data_directory` if it is absent. Throws InputError if it holds blobs in another format version.

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import sqlite3
 import struct
 import subprocess
 import tarfile
@@ -153,6 +154,16 @@ def test_failed_run_keeps_the_plans_of_the_previous_backup(start_cluster, run_cl
     """At the default period, the plans of a switching are in a later segment than the estimates that use them."""
     with run_cluster_at(time.time() - 7200) as cluster:
         back_up_after_switching(cluster, run_gridse)
+    fail_backup_after_expiry(start_cluster, run_gridse, tmp_path / "failed")
+
+
+def test_failed_run_keeps_blobs_whose_index_entries_are_corrupt(start_cluster, run_cluster_at, run_gridse, tmp_path):
+    with run_cluster_at(time.time() - 7200) as cluster:
+        back_up_after_switching(cluster, run_gridse)
+    for path in cluster.directory.glob("backup/store/*/[1-9]*.blobs-index"):
+        with contextlib.closing(sqlite3.connect(path)) as database, database:
+            database.execute("UPDATE blobs SET content_offset = content_offset + 1")
+    run_gridse("backup", "verify", cluster.directory / "backup")
     fail_backup_after_expiry(start_cluster, run_gridse, tmp_path / "failed")
 
 

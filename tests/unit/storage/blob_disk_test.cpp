@@ -99,7 +99,7 @@ TEST_F(BlobDiskTest, CompactionKeepsOnlyTheNamedBlobs) {
   write_blobs(*disk_, blobs);
   disk_.reset();
   write_file_atomically(segment_path_.parent_path() / "expired", read_file(segment_path_));  // Left by a crash.
-  open_blob_disk(directory_.get_path())->compact_segment(kSnapshotId, {blobs[3].reference(), blobs[7].reference()});
+  open_blob_disk(directory_.get_path())->compact_segment(kSnapshotId, {blobs[3], blobs[7]});
   EXPECT_LT(fs::file_size(segment_path_), 3 * blobs[0].content().size());
   EXPECT_FALSE(fs::exists(segment_path_.parent_path() / "expired"));
   reopen_disk();
@@ -117,7 +117,7 @@ TEST_F(BlobDiskTest, FailedCompactionKeepsEveryBlob) {
   const rlimit limit{.rlim_cur = 4000, .rlim_max = original_limit.rlim_max};
   const auto original_handler = std::signal(SIGXFSZ, SIG_IGN);
   setrlimit(RLIMIT_FSIZE, &limit);
-  EXPECT_THROW(disk->compact_segment(kSnapshotId, {blobs[3].reference(), blobs[7].reference()}), std::system_error);
+  EXPECT_THROW(disk->compact_segment(kSnapshotId, {blobs[3], blobs[7]}), std::system_error);
   setrlimit(RLIMIT_FSIZE, &original_limit);
   std::ignore = std::signal(SIGXFSZ, original_handler);
   EXPECT_FALSE(fs::exists(segment_path_.parent_path() / "expired"));
