@@ -7,10 +7,10 @@ Later versions then have no estimates. Without another copy of the backup only a
 |---|---|
 | Skip the lost versions, since `--allow-missing` has accepted them | Publishes a topology that nobody has confirmed, under versions whose network cannot be read |
 | Let every activation start from its file in that state | Silently reverts acknowledged changes |
-| Refuse an activation without a confirmation | One coordinator may have the states and record what its twin refuses |
+| Let the coordinators refuse an activation without a confirmation | One coordinator may have the states and record what its twin refuses |
 | **An activation with `accept_loss` takes the file's states if the current ones are unknown** | Chosen |
 
-An activation records its states, so no reader needs an earlier version afterwards. One without the confirmation still waits, but no longer holds up the requests behind it.
+An activation records its states, so no reader needs an earlier version afterwards. The gateway [refuses](bug-cancelled-activation-replaces-model.md) one without the confirmation.
 
 Switch telemetry still waited afterwards, at the first version that names a checkpoint after the gap. If that checkpoint is lost too, it now continues with the next one or with an activation.
 The last case of `test_switch_telemetry_continues_from_the_current_states` fails without that.
@@ -18,4 +18,4 @@ The last case of `test_switch_telemetry_continues_from_the_current_states` fails
 Cost: a field in the gateway's request, and no stored format. The response has no `difference`. Readable changes after the gap are replaced too.
 
 Tests: `test_activation_replaces_lost_changes_that_no_checkpoint_covers`, which replaces an expected failure that sent no confirmation,
-`test_activation_without_confirmation_keeps_lost_states_unknown` and `test_accepted_loss_keeps_states_that_are_known`.
+`test_activation_without_confirmation_is_refused` and `test_accepted_loss_keeps_states_that_are_known`.

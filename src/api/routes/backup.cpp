@@ -9,6 +9,8 @@ using protocol::BlobReference;
 using protocol::Checkpoint;
 
 constexpr protocol::Duration kBlobTimeout{20'000};
+// With the first read and the probe, below the client's timeout of 30 s.
+constexpr protocol::Duration kSecondReadTimeout{5'000};
 constexpr std::size_t kMaxUploadBytes = std::size_t{1} << 30;
 constexpr std::size_t kMaxReferenceListBytes = std::size_t{64} << 10;
 constexpr int kConcurrencyLimit = 4;
@@ -83,21 +85,43 @@ Future<std::monostate> check_store_reachable(Services& services) {
   });
 }
 
+// Reads those of `references` that `contents` lacks. Returns whether it has all of them then.
+Future<bool> read_absent_blobs(Services& services, const std::vector<BlobReference>& references,
+                               const std::shared_ptr<protocol::BlobContents>& contents, protocol::Duration timeout) {
+  std::vector<BlobReference> absent_references;
+  for (std::size_t index = 0; index < references.size(); ++index) {
+    if (!(*contents)[index]) {
+      absent_references.push_back(references[index]);
+    }
+  }
+  const Future<bool> is_complete;
+  const auto add_contents = [contents, is_complete](protocol::BlobContents new_contents) {
+    for (auto next = new_contents.begin(); std::optional<std::string> & content : *contents) {
+      if (!content) {
+        content = std::move(*next++);
+      }
+    }
+    is_complete.set_result(std::ranges::count(*contents, std::optional<std::string>()) == 0);
+  };
+  services.backup_blobs.get_blobs(absent_references, timeout, add_contents, protocol::ReadPurpose::kCopy);
+  return is_complete;
+}
+
+// A blob counts as missing only after a read that began while a store answered.
 Future<net::HttpResponse> read_blobs(Services& services, const Request& request) {
   const auto message = parse_body<protocol::GetRequest>(request);
   const std::vector<BlobReference> references(message.references().begin(), message.references().end());
-  Future<net::HttpResponse> response;
-  const auto respond = [&services, response, references](protocol::BlobContents contents) {
-    const bool is_complete = std::ranges::all_of(contents, [](const auto& content) { return content.has_value(); });
-    const auto task = [references, contents = std::make_shared<protocol::BlobContents>(std::move(contents))] {
-      return make_blob_response(references, std::move(*contents));
-    };
-    response.set_result(
-        (is_complete ? Future(std::monostate()) : check_store_reachable(services))
-            .then([&services, task](std::monostate) { return services.reader.bulk_tasks.run_task(task); }));
+  const auto contents = std::make_shared<protocol::BlobContents>(references.size());
+  const auto read_again = [&services, references, contents](std::monostate) {
+    return read_absent_blobs(services, references, contents, kSecondReadTimeout);
   };
-  services.backup_blobs.get_blobs(references, kBlobTimeout, respond, protocol::ReadPurpose::kCopy);
-  return response;
+  return read_absent_blobs(services, references, contents, kBlobTimeout)
+      .then([&services, read_again](bool is_complete) {
+        return is_complete ? Future(true) : check_store_reachable(services).then(read_again);
+      })
+      .then([&tasks = services.reader.bulk_tasks, references, contents](bool /*is_complete*/) {
+        return tasks.run_task([references, contents] { return make_blob_response(references, std::move(*contents)); });
+      });
 }
 
 Future<net::HttpResponse> restore_blobs(Services& services, const Request& request) {

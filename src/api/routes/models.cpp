@@ -122,6 +122,27 @@ Future<protocol::TopologyChangeRequest> store_valid_model(Services& services, pr
       });
 }
 
+// Refuses an activation that would wait for lost states, because it could be applied long after its sender has given
+// up. Ignores any other failure of the read. Returns `base`.
+Future<TopologyRecord> check_states_known(Services& services, bool accepts_lost_states, const TopologyRecord& base) {
+  if (accepts_lost_states) {
+    return Future(base);
+  }
+  const Future<bool> is_lost;
+  catch_lost_versions(services.reader.networks.load_updates(base).then([](const auto&) { return false; }),
+                      [](const protocol::LostVersionsError&) { return true; })
+      .on_ready(
+          [is_lost](const Future<bool>& result) { is_lost.set_result(!result.get_error() && result.get_value()); });
+  return is_lost.then([base](bool are_states_lost) {
+    if (are_states_lost) {
+      throw HttpError(409,
+                      "a restore has lost the current switch states; restore a copy of the backup that has them, or "
+                      "activate a file with the current states and --accept-loss (accept_loss=true)");
+    }
+    return base;
+  });
+}
+
 Future<protocol::TopologyChangeRequest> prepare_activation(Services& services, protocol::TopologyChangeRequest change,
                                                            const ModelFile& file, const TopologyRecord& base) {
   return load_returning_states(services, file, base)
@@ -137,7 +158,9 @@ Future<protocol::TopologyChangeRequest> prepare_activation(Services& services, p
 // A repetition has the same request_id and arrival, so it returns the record of an earlier attempt.
 Future<TopologyRecord> record_activation(Services& services, const protocol::TopologyChangeRequest& change,
                                          const ModelFile& file) {
+  const bool accepts_lost_states = change.accepts_lost_states;
   return services.reader.log.read_topology(std::nullopt)
+      .then(std::bind_front(check_states_known, std::ref(services), accepts_lost_states))
       .then(std::bind_front(prepare_activation, std::ref(services), change, file))
       .then(bind_services(send_topology_change, services))
       .then([&services, change, file](const protocol::TopologyChangeResult& result) {

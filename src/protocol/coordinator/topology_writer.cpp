@@ -249,9 +249,8 @@ void TopologyWriter::return_outdated_rollbacks(const TopologyRecord& head) {
 
 void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitRecord& commit_head) {
   return_outdated_rollbacks(head);
-  const TopologyRequest* activation = requests_.find_request([&](const TopologyRequest& request) {
-    return request.has_model() && !index_.find_version(request) && !needs_lost_states(request, head);
-  });
+  const TopologyRequest* activation = requests_.find_request(
+      [this](const TopologyRequest& request) { return request.has_model() && !index_.find_version(request); });
   if (activation == nullptr) {
     loader_.discard_model();
     proposed_references_.clear();
@@ -317,11 +316,6 @@ bool TopologyWriter::is_waiting_activation(const TopologyRequest& request) const
   return request.has_model() && (is_proposal_overtakable_ || !loader_.is_ready_for_activation(request.model()));
 }
 
-bool TopologyWriter::needs_lost_states(const TopologyRequest& request, const TopologyRecord& head) const {
-  return request.has_model() && !request.accepts_lost_states() &&
-         planners_.at(head.model_version()).find_lost_version();
-}
-
 std::vector<const TopologyRequest*> TopologyWriter::select_requests(const TopologyRecord& head) {
   std::vector<const TopologyRequest*> selected;
   std::unordered_set<std::string_view> request_ids;
@@ -330,8 +324,7 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
   for (auto next = entries.begin(); next != entries.end() && selected.size() < kAppendRecordLimit;) {
     const auto& [gateway, request, expiry_time] = *next++;
     if (request.model_version() != head.model_version() || index_.find_version(request) ||
-        request_ids.contains(request.request_id()) || is_waiting_activation(request) ||
-        needs_lost_states(request, head)) {
+        request_ids.contains(request.request_id()) || is_waiting_activation(request)) {
       continue;
     }
     // Until the log has that version, the twin may still record this request as it.

@@ -45,8 +45,6 @@ class TopologyWriter {
   void return_outdated_rollbacks(const TopologyRecord& head);
   void serve_requests(const TopologyRecord& head, const CommitRecord& commit_head);
   [[nodiscard]] bool is_waiting_activation(const TopologyRequest& request) const;
-  // Whether `request` is an activation that waits for states that a restore has lost. Other requests overtake it.
-  [[nodiscard]] bool needs_lost_states(const TopologyRequest& request, const TopologyRecord& head) const;
   // Returns the requests for the next append: one activation, or valid changes. Refuses the invalid ones among them.
   std::vector<const TopologyRequest*> select_requests(const TopologyRecord& head);
   // Replaces each large update by its blob. Returns false, and starts to store them, unless all are durable.

@@ -95,7 +95,8 @@ def test_lost_blob_does_not_prevent_the_backup_and_restore_of_the_rest(start_clu
     publish_estimates(restored, 1)
 
 
-def test_outage_of_all_stores_keeps_the_previous_checkpoint(start_cluster, run_gridse, tmp_path):
+@pytest.mark.parametrize("outage_s", [20.6, 30])  # A gateway waits 20 s for a blob, and then 1 s for a probe.
+def test_outage_of_all_stores_keeps_the_previous_checkpoint(start_cluster, run_gridse, tmp_path, outage_s):
     backup = tmp_path / "backup"
     cluster = start_cluster("--workers", 2)
     command = ("backup", "create", backup, "--cluster", cluster.cluster_file)
@@ -106,7 +107,7 @@ def test_outage_of_all_stores_keeps_the_previous_checkpoint(start_cluster, run_g
         cluster.signal_node(f"store-{index}", signal.SIGSTOP)
     with subprocess.Popen([cluster.binary, *command]) as process:
         with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(timeout=30)  # A gateway waits 20 s for a blob.
+            process.wait(timeout=outage_s)
         content = (backup / "checkpoint").read_bytes()
         for index in range(3):
             cluster.signal_node(f"store-{index}", signal.SIGCONT)

@@ -4,7 +4,6 @@ import json
 import shutil
 
 import pytest
-import requests
 
 from . import harness
 from .harness import wait_until
@@ -155,14 +154,13 @@ def test_status_names_lost_changes_that_no_checkpoint_covers(cluster_without_sta
     wait_until(lambda: "the switch states are unknown" in cluster.send_request("GET", "/v1/status").text, "it is named")
 
 
-def test_activation_without_confirmation_keeps_lost_states_unknown(cluster_without_states, network_file, monkeypatch):
+def test_activation_without_confirmation_is_refused(cluster_without_states, network_file):
     cluster = cluster_without_states
     wait_until(lambda: "--accept-loss" in cluster.send_request("GET", "/v1/status").text, "the remedy is named")
-    with monkeypatch.context() as patch, pytest.raises(requests.Timeout):
-        patch.setattr(harness, "TIMEOUT_S", 5)
-        cluster.send_request("POST", "/v1/models?request_id=model", data=network_file.read_bytes())
+    response = cluster.send_until_available("POST", "/v1/models?request_id=model", data=network_file.read_bytes())
+    assert response.status_code == 409
+    assert "--accept-loss" in response.text
     assert len(cluster.exchange_json("GET", "/v1/models")["models"]) == 1
-    activate_with_loss(cluster, network_file.read_bytes())  # The first request is still pending.
 
 
 @pytest.mark.parametrize("is_file_edited", [False, True])
