@@ -8,3 +8,4 @@
   That progress has its own field, `confirmable_until_ms`, so it also covers a live value that was fetched again after a common outage.
   `HoldScenarioTest.HeartbeatsConfirmALiveValueThatWasFetchedAgain` fails without it, and replaces an expected failure that read the field `known_until_ms`.
 - **Tests.** `CollectorTest.CopiedWithdrawalReplacesAFetchedValueWithItsTime` and `HoldReplicatorTest.HeartbeatsConfirmAFetchedValueUntilBothGatewaysHaveAnOutageAtOnce`. Each fails without its fix.
+- **Second reading.** Stricter than the replaced expected failures: both tests of heartbeats require the delivered value instead of a field. Both fail if `confirmable_until_ms` is not copied.

@@ -12,3 +12,5 @@ and one more topology version than expected.
 **Fix.** The test replaces `fetch` for every POST, so no request leaves the page: 0 of 80.
 
 **Test.** `test_escape_does_not_close_the_dialog_of_a_pending_change`.
+
+**Second reading.** As strict: the keys and expectations are unchanged. It fails if the dialog closes while its change is pending.

@@ -20,3 +20,6 @@ With 46 alarms the state has 1,616 deviations instead of 548.
 
 **Tests.** `test_pseudo_voltage_in_another_feeder_does_not_clear_an_undervoltage` and `HeldVoltageOfAnotherFeederIsAMeasuredLevel`, which fail without the fix.
 `OldHeldVoltageOfAnotherFeederDoesNotClear` erased all deviations to isolate an alarm from the others. It now removes those alarms instead.
+
+**Second reading.** Justified, but narrower. The old form fails now, because an alarm needs its own copy of that deviation. The new form fails if a held voltage's deviation is not recorded.
+No test covers an alarm that has lost this copy at the area's limit of deviations.

@@ -7,3 +7,4 @@
   After a long loss of answers, a device that answers only while stopped is read at the next attempt, which can be over 5 minutes later.
 - **Tests.** `SessionTest.RestartsASharedStreamIfStoppingItBringsNoAnswer` fails without the fix. `StopsOfASharedStreamBackOffAcrossSessions` and
   `SharedStreamStaysStoppedUntilTheFallbackToConfiguration2` check the attempts.
+- **Second reading.** Stricter: the expected failure became an assertion, and also requires a start for each stop. It fails without the start command.

@@ -29,3 +29,21 @@ With widened loads, one pass missed the checker's limit for a magnitude in 4 of 
 **Left.** A flow in a loop, or with another feeder beyond it, is not the sum of the feeder's injections. A coordinator would have to widen rows that its children have already eliminated. Two strict expected failures show that.
 
 **Tests.** `test_pseudo_loads_do_not_outvote_a_measured_flow` and `test_measured_overload_stands_against_the_pseudo_loads_of_any_zone` fail without the fix, and `test_errors_that_widen_pseudo_loads_raise_their_learned_tolerance` without the scores.
+
+## Second reading of the checker
+
+The old check was wrong, because the manual documents the wider variance. The new one was **weaker** than needed: any contradicted flow excused a widening, also one that widens nothing.
+These are the smallest planted factors that it reports, of 1.5, 3, 5, 10, 30, 100 and 10,000, on the variances of at least 90 of 99 pseudo loads:
+
+| Case | As read | Now |
+|---|---|---|
+| Loads at 1 or 1.2 times their pseudo values | 1.5 | 1.5 |
+| At 2.5 times, on top of the documented widening | 10; on Q alone, 100 | The same |
+| One flow of 30 MW in that feeder of 3 MW | 10,000 | 1.5 |
+| A high flow that the flow above refutes | 100 | 100 |
+| Loads at 0.4 times | 30 | 30 |
+
+A flow now counts only if it is above the estimate, and its error is below four times the sum of the feeder's powers. In 200 random feeders with wrong flows, of which 85 had accepted widenings, that refused none of them.
+`test_checker_reports_pseudo_loads_that_widen_for_a_flow_that_cannot_widen_them` plants a factor of 2 beside a flow of 0 and an absurd one. Both passed the checker before. The author's test now plants 1.5 and 10 instead of 2 and 20.
+
+The last two rows **remain weaker** than the old check, which refused every widening. The checker has no tree of the feeder, so it cannot tell which flow refutes another, or whether a smaller injection raises a flow.

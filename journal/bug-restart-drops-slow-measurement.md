@@ -8,3 +8,4 @@
 - **Cost.** A broker without holds is polled too during an outage. At first a second transfer did this, which doubled the requests of the others. A restart no longer clears the interval of a point that has just stopped: it is awaited for three more intervals.
 - **Tests.** `SlowPointTest.RestartedGatewayWaitsForASlowPoint` restarts two gateways at random, and fails without the fix. It replaces an expected failure with one gateway,
   which cannot tell a slow point from a stopped one. `RestartedGatewayDoesNotCopyTheIntervalOfAStoppedPoint` checks that the wait still ends.
+- **Second reading.** The replacement is justified, and checks every one of 600 periods on both gateways. It fails if the interval is not merged. A restart of the only gateway, or of both at once, still loses the interval and no longer has a test.

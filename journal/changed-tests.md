@@ -120,3 +120,20 @@ The stores of `BlobDiskTest.run_repair` had no membership record, which [a repai
 ## The count of revocations
 
 `test_token_rotates_without_a_miss` required that a rotation changes only the secret. A revocation now also writes `revocation_count`, so the comparison omits that one line.
+A second reader found that right, but the test did not require the line. It now requires a count of 1, and omits only one line.
+
+## Changes after d82f2e03
+
+A second reader, who wrote none of them, read these. Planted violations are recorded in the linked entries; the other rows were only read.
+
+| Change | Verdict |
+|---|---|
+| The checker accepts widened pseudo variances | **Weaker**, and [tightened in part](bug-pseudo-loads-hide-overload.md#second-reading-of-the-checker) |
+| `OldHeldVoltageOfAnotherFeederDoesNotClear` | Justified, but [narrower](bug-held-level-hides-its-loss.md) |
+| The [viewer's test](bug-viewer-causes-skips.md); the [refetched value's](bug-fetched-value-blocks-copy.md) | Stricter |
+| Expected failures of alarms, holds, backups, the status, idle ties and pseudo loads became assertions | Stricter, with the same cases |
+| `test_directory_copy.py` checks which files change, instead of a line of `cluster.toml`. Its expected failure passes for five layouts | Stricter. The remaining case has a new expected failure |
+| The activation after lost switch states passes `accept_loss` | Another requirement than the expected failure's. It also checks the states and a restart, and that nothing changes without the flag |
+| A refused rollback must exit with 2 and name its cause | Stricter |
+| `StateSizeTest` omits `nominal_powers` | As strict: the field is gone, and the loop maximizes its successors |
+| `RestoredTapsTest`, `test_tied_substations.py`, `alarm_inputs_test.cpp`, the fixtures and the mock gateway | The same checks, or more cases |

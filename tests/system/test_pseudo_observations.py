@@ -170,12 +170,22 @@ def test_errors_that_widen_pseudo_loads_raise_their_learned_tolerance(case):
     assert tolerances[-1] > 0.1
 
 
-@pytest.mark.parametrize(("load_level", "factor"), [(1.2, 2), (2.5, 20)])
+@pytest.mark.parametrize(("load_level", "factor"), [(1.2, 1.5), (2.5, 10)])
 def test_checker_reports_pseudo_loads_that_are_wider_than_their_error(case, load_level, factor):
     feeder = ForecastFeeder()
     estimate, network = feeder.estimate_load_level(case, load_level)
 
     assert "doubted reading" in scale_variances(estimate, set(feeder.pseudo_values), factor).find_disagreements(network)
+
+
+@pytest.mark.parametrize(("line_index", "p_measured"), [(10, 0), (95, 3e7)], ids=["lower_flow", "absurd_flow"])
+def test_checker_reports_pseudo_loads_that_widen_for_a_flow_that_cannot_widen_them(case, line_index, p_measured):
+    feeder = ForecastFeeder()
+    wrong_values = {feeder.add_power_sensor(feeder.lines[line_index], 3e4): {"p_measured": p_measured}}
+    estimate, network = feeder.estimate_load_level(case, 1, wrong_values=wrong_values)
+
+    assert "doubted reading" not in estimate.find_disagreements(network)
+    assert "doubted reading" in scale_variances(estimate, set(feeder.pseudo_values), 2).find_disagreements(network)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the injections beyond a radial branch widen")

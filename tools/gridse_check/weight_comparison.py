@@ -44,6 +44,7 @@ MAX_UNSUPPORTED_SHARE = 0.1
 SUSPECT_CHI_SQUARE = 40
 IGNORED_PROBABILITY = 0.05
 SHIFT_SIGMA_COUNT = 4.5
+ARBITRARY_LOAD_RATIO = 4
 
 
 class _Expectation(NamedTuple):
@@ -245,16 +246,36 @@ class WeightComparison:
         }
 
     def _iterate_contradicted_flows(self, feeder_ids: dict[int, int]) -> Iterator[tuple[int, float]]:
-        """Yields the magnitude of each such component's residual, once with each feeder at its branch."""
+        """Yields the magnitude of each such component's residual, once with each feeder at its branch.
+
+        A reading below the estimated flow widens nothing, so it is omitted.
+        """
         sensors = iterate_elements(self._dataset, *POWER_SENSORS, *CURRENT_SENSORS)
         branch_ids = {sensor["id"]: sensor["measured_object"] for sensor in sensors}
         branch_feeder_ids = defaultdict[int, set[int]](set)
         for branch, buses, *_ in self._network.closed_branches:
             branch_feeder_ids[branch.id].update(feeder_ids[bus] for bus in buses if bus in feeder_ids)
         residuals = self._documented.compute_residuals(self._state).tolist()
+        excesses, errors = defaultdict[int, float](float), []
         for row, residual in zip(self._documented.rows, residuals, strict=True):
-            if row.sensor_id in branch_ids and residual**2 > CONTRADICTING_CHI_SQUARE * row.variance:
-                yield from ((key, abs(residual)) for key in branch_feeder_ids[branch_ids[row.sensor_id]])
+            if row.sensor_id in branch_ids:
+                excesses[row.sensor_id] += row.value**2 - (row.value - residual) ** 2
+                if residual**2 > CONTRADICTING_CHI_SQUARE * row.variance:
+                    errors.append((row.sensor_id, abs(residual)))
+        for sensor_id, error in errors:
+            if excesses[sensor_id] > 0:
+                yield from ((key, error) for key in branch_feeder_ids[branch_ids[sensor_id]])
+
+    def _compute_pseudo_error_limits(self, feeder_ids: dict[int, int]) -> defaultdict[int, float]:
+        """Returns, by feeder ID, an upper bound of the error of a flow that may widen its pseudo injections."""
+        limits, sensor_ids = defaultdict[int, float](float), group_power_sensors(self._dataset)
+        injection_ids = {key for appliance in self._network.appliances for key in sensor_ids[appliance.id]}
+        for appliance in self._network.appliances:
+            limits[feeder_ids[appliance.bus]] += ARBITRARY_LOAD_RATIO * abs(appliance.specified_power)
+        for key, bus, row, *_ in self._expectations:
+            if self._model.origins.get(key) == "pseudo" and key in injection_ids:
+                limits[feeder_ids[bus]] += ARBITRARY_LOAD_RATIO * abs(row.value)
+        return limits
 
     def _find_contradicted_pseudo_injections(self, feeder_ids: dict[int, int]) -> set[int]:
         """They share the squared error of a flow. The estimate assigns that error to them, or back to the flow."""
@@ -273,9 +294,11 @@ class WeightComparison:
             if row.origin == Origin.BUS and row.bus in buses:
                 error_sums[feeder_ids[row.bus]] += abs(residual)
                 chi_squares[feeder_ids[row.bus]] += residual**2 / row.total_variance
+        error_limits = self._compute_pseudo_error_limits(feeder_ids)
         for feeder_id, error in self._iterate_contradicted_flows(feeder_ids):
-            error_sums[feeder_id] += error
-            chi_squares[feeder_id] += CONTRADICTING_CHI_SQUARE
+            if error < error_limits[feeder_id]:
+                error_sums[feeder_id] += error
+                chi_squares[feeder_id] += CONTRADICTING_CHI_SQUARE
         return {
             key
             for feeder_id, variance in extra_variances.items()

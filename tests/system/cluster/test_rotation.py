@@ -121,8 +121,9 @@ def test_token_rotates_without_a_miss(deployment, run_gridse):
         run_gridse("rotate", "token", site, "--revoke-old")
         copy_site(site, machines)
         wait_until(lambda: is_answered_with(401, old_secret), "the old secret is refused")
-    new_config = (site / "cluster.toml").read_text().replace("revocation_count = 1\n", "")
-    assert new_config == old_config.replace(old_secret, new_secret)
+    new_config = (site / "cluster.toml").read_text()
+    assert tomllib.loads(new_config)["revocation_count"] == 1
+    assert new_config.replace("revocation_count = 1\n", "", 1) == old_config.replace(old_secret, new_secret)
 
 
 def test_named_token_keeps_its_role_and_only_its_newest_secret(run_gridse, network_file, tmp_path):
