@@ -6,4 +6,4 @@
 
 **Fix.** `sym_output.json` lists the wholly stale feeders, and the manual has the option. No cost. The command has no option for single zones; `gridse audit` recomputes those.
 
-**Test.** `AreaOverloadTest.ExportedCaseListsTheStaleFeeders`.
+**Test.** `AreaOverloadTest.ExportedCaseListsTheStaleFeeders`. `StalledZoneCaseTest.PartlyStaleFeederIsRecomputedExactly` is an expected failure; a fix needs a new option, and none was attempted.

@@ -9,3 +9,5 @@
 **Cost.** One download at its start. It is omitted with `--part`, whose many replayers would each load the whole network, and is refused above 256 MiB, which is a warning.
 
 **Test.** `test_replay_undoes_the_states_that_an_activation_has_retained`.
+
+**Still open** in those two cases, which `test_replay_of_a_preset_undoes_a_retained_open_point` has as expected failures. A fix needs the retained states without the whole network, which no route gives. None was attempted.

@@ -76,6 +76,9 @@ At a duty cycle of 0.06 both were overloaded without any viewer, and at most 5% 
 
 **Tests.** `FurtherMediaTypesCauseNoSkip`, `SaturatingViewerTest.CausesNoSkipOnTwoCoresAtCapacity` and `CausesNoSkipOnOneCoreAtHalfCapacity`.
 
+**Second reading.** `CausesNoSkipOnOneCoreAtHalfCapacity` has the durations, requests and counts of `ViewerThatSaturatesTheOnlyCoreCausesNoSkip`, and now requires the result. So it is stricter.
+It fails, like the test with two cores, if filtered reads may use the reserved thread. The cost above has the expected failure `JsonBesideABinaryReaderIsNotLate`.
+
 ## Still open: shared cores
 
 A running response still shares the cores with the delivery. A fix must preempt it. The kernel's priorities do not under a CPU quota. Encoders that pause for the cluster's tasks were not built.

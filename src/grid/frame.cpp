@@ -120,6 +120,7 @@ std::vector<Id> list_sensor_ids(const SensorCatalog& catalog, Index stream, Comp
 void read_json_frame(std::string_view body, const SensorCatalog& catalog, Index stream, bool requires_ids,
                      ReadingCollector& collector) {
   const JsonDocument document(body);
+  check_unique_root_keys(document.get_root());
   const Dataset dataset = read_dataset(document.get_root(), "update");
   if (dataset.is_batch) {
     throw InputError("is_batch: expected false for a frame, got true");

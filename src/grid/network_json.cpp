@@ -78,8 +78,11 @@ Network parse_network(std::string_view json, std::size_t violation_limit, unsign
 
 Network load_network(const std::filesystem::path& path, std::size_t violation_limit, unsigned thread_count) {
   std::string json = read_file(path);
-  return call_with_error_context(
-      path.string(), [&] { return read_network(JsonDocument(std::move(json)), violation_limit, thread_count); });
+  return call_with_error_context(path.string(), [&] {
+    const JsonDocument document(std::move(json));
+    check_unique_root_keys(document.get_root());
+    return read_network(document, violation_limit, thread_count);
+  });
 }
 
 std::string format_network(const Network& network) {

@@ -130,6 +130,7 @@ AreaSubstations read_areas(JsonValue root, const ElementIndex& index) {
 }
 
 std::vector<Scenario> read_scenarios(const JsonDocument& document, const Network& network, unsigned thread_count) {
+  check_unique_root_keys(document.get_root());
   const Dataset dataset = read_dataset(document.get_root(), "update");
   const ElementIndex index(network);
   const OriginLabels labels = read_origin_labels(document.get_root());

@@ -8,6 +8,7 @@
 #include "common/error_context.h"
 #include "common/file_io.h"
 #include "common/input_error.h"
+#include "grid/json/dataset_reader.h"
 #include "ingest/config.h"
 #include "ingest/telemetry.h"
 #include "node/config_watcher.h"
@@ -39,6 +40,7 @@ ClusterConfig create_deployment(const DeploymentOptions& options) {
   const std::string network_json = read_file(options.network_path);
   const unsigned thread_count = std::thread::hardware_concurrency();
   protocol::CompiledModel model = call_with_error_context(options.network_path.string(), [&] {
+    grid::check_unique_root_keys(network_json);
     return protocol::compile_model(network_json, {.target_area_size = config.area_size}, thread_count);
   });
   config.nodes = lay_out_nodes(options.layout, model.directory.areas_size());

@@ -2,13 +2,17 @@
 
 #include "common/error_context.h"
 #include "common/file_io.h"
+#include "grid/json/dataset_reader.h"
 #include "grid/network_json.h"
 
 namespace gridse::node {
 
 std::string read_valid_network(const std::filesystem::path& path) {
   std::string network_json = read_file(path);
-  call_with_error_context(path.string(), [&] { grid::parse_network(network_json); });
+  call_with_error_context(path.string(), [&] {
+    grid::check_unique_root_keys(network_json);
+    grid::parse_network(network_json);
+  });
   return network_json;
 }
 

@@ -40,7 +40,9 @@ std::optional<double> compute_end_loading(const grid::PlanBranch& branch, const 
   if (!flow) {
     return std::nullopt;
   }
-  return branch.rating ? (branch.kind == BranchKind::kLine ? flow->i : flow->s) / *branch.rating : 0;
+  const double loading = branch.rating ? (branch.kind == BranchKind::kLine ? flow->i : flow->s) / *branch.rating : 0;
+  // A tiny rating overflows the quotient, and JSON has no infinite number.
+  return std::min(loading, std::numeric_limits<double>::max());
 }
 
 // Requires a known loading. The series current's error is much larger than that of the voltage or the charging current.

@@ -1,6 +1,7 @@
 #include "api/model_difference.h"
 #include "api/restored_states.h"
 #include "api/routes/routes.h"
+#include "grid/json/dataset_reader.h"
 #include "grid/network_json.h"
 #include "protocol/compiled_model.h"
 #include "protocol/placement.h"
@@ -79,7 +80,7 @@ Future<std::set<std::string>> find_unwritable_stores(Services& services) {
 }
 
 // Compiles with the zone and area sizes of the model of `base`.
-Future<std::vector<protocol::Blob>> compile_model_blobs(Services& services, const net::SharedBytes& model_json,
+Future<std::vector<protocol::Blob>> compile_model_blobs(Services& services, const ModelFile& file,
                                                         const TopologyRecord& base,
                                                         const std::set<std::string>& unwritable_stores = {}) {
   return services.reader.networks.load_model_record(base).then(
@@ -87,14 +88,15 @@ Future<std::vector<protocol::Blob>> compile_model_blobs(Services& services, cons
         const grid::PlannerOptions options{active_model->target_zone_size(), active_model->target_area_size()};
         return services.reader.bulk_tasks.run_task([=,
                                                     stores = services.cluster.get_nodes(protocol::NodeRole::kStore)] {
-          return protocol::make_model_blobs(protocol::compile_model(*model_json, options), stores, unwritable_stores);
+          if (!file.earlier_model_version) grid::check_unique_root_keys(*file.json);
+          return protocol::make_model_blobs(protocol::compile_model(*file.json, options), stores, unwritable_stores);
         });
       });
 }
 
 // Only the compilation finds some errors, such as a network that is too densely meshed.
 Future<Json> validate_and_compare(Services& services, const ModelFile& file, const TopologyRecord& base) {
-  return compile_model_blobs(services, file.json, base)
+  return compile_model_blobs(services, file, base)
       .then([&services, file, base](const std::vector<protocol::Blob>& /*blobs*/) {
         return load_difference(services, file, base);
       });
@@ -102,10 +104,9 @@ Future<Json> validate_and_compare(Services& services, const ModelFile& file, con
 
 // Returns `change` with the model set.
 Future<protocol::TopologyChangeRequest> store_valid_model(Services& services, protocol::TopologyChangeRequest change,
-                                                          const net::SharedBytes& model_json,
-                                                          const TopologyRecord& base) {
+                                                          const ModelFile& file, const TopologyRecord& base) {
   return find_unwritable_stores(services)
-      .then(std::bind_front(compile_model_blobs, std::ref(services), model_json, base))
+      .then(std::bind_front(compile_model_blobs, std::ref(services), file, base))
       .then([&services, change = std::move(change)](const std::vector<protocol::Blob>& blobs) mutable {
         change.model = blobs.back().reference();
         change.network_digest = protocol::decode_record<protocol::Model>(blobs.back().content()).network_digest();
@@ -151,7 +152,7 @@ Future<protocol::TopologyChangeRequest> prepare_activation(Services& services, p
           change.restored_update_json = grid::format_topology_change(restored);
         }
         change.restored_version = file.earlier_model_version ? base.version() : 0;
-        return store_valid_model(services, std::move(change), file.json, base);
+        return store_valid_model(services, std::move(change), file, base);
       });
 }
 

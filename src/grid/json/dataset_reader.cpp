@@ -103,6 +103,18 @@ Dataset read_dataset(JsonValue root, std::string_view type) {
   return dataset;
 }
 
+void check_unique_root_keys(JsonValue root) {
+  const std::optional<JsonObject> members = get_as<JsonObject>(root);
+  if (!members) return;
+  for (const std::string_view key : {"version", "type", "is_batch", "attributes", "data", "gridse"}) {
+    if (std::count_if(members->begin(), members->end(), [key](auto member) { return member.key == key; }) > 1) {
+      throw InputError("{}: duplicate key in the root object", key);
+    }
+  }
+}
+
+void check_unique_root_keys(std::string_view json) { check_unique_root_keys(JsonDocument(json).get_root()); }
+
 void read_components(JsonValue scenario, const CompactColumns& columns, UnknownKeys unknown_keys,
                      ViolationList& violations, const std::function<void(ElementReader&)>& read_component) {
   std::map<Component, JsonArray> lists;

@@ -20,7 +20,7 @@ from gridse.frames import encode_frame
 from gridse.transport import Transport
 
 from gridse_check.network_builder import NetworkBuilder
-from gridse_check.reference.dataset import write_dataset
+from gridse_check.reference.dataset import parse_scenarios, write_dataset
 from small_networks import MeteredFeeder
 
 from .harness import SMALL_PRESET, TIMEOUT_S, wait_until
@@ -29,6 +29,10 @@ from .proxy import run_proxy
 
 INGEST_TOKEN = "secret-of-the-ingest-token"
 SHORT_PERIOD = ("--period-ms", 1000, "--workers", 2)
+
+
+def mark_retained_state_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=LookupError, reason=reason)
 
 
 def test_masked_values_are_not_delivered():
@@ -271,6 +275,50 @@ def test_watch_reports_the_end_of_alarms_that_leave_the_list(start_cluster, grid
             watch.kill()
 
 
+def test_watch_prints_the_overload_of_a_tiny_rating(start_cluster, run_gridse, tmp_path):
+    feeder = MeteredFeeder()
+    feeder.elements[feeder.lines[0]]["i_n"] = 1e-307
+    network_path, updates_path = tmp_path / "input.json", tmp_path / "updates.json"
+    write_dataset(network_path, feeder.dataset)
+    write_dataset(updates_path, [feeder.simulate_snapshot()], "update")
+    cluster = start_cluster(*SHORT_PERIOD, network=network_path)
+    cluster.exchange_json("PUT", "/v1/alarms/settings", json={"delay_ms": 0})
+    access = ("--cluster", cluster.cluster_file)
+
+    def has_overload_after_replay():
+        run_gridse("replay", *access, network_path, "--updates", updates_path, "--snapshots=1")
+        return any(alarm["kind"] == "overload" for alarm in cluster.exchange_json("GET", "/v1/alarms")["alarms"])
+
+    wait_until(has_overload_after_replay, "the overload has an alarm")
+    wait_until(lambda: "overload" in run_gridse("watch", *access, "--snapshots=1").stdout, "the alarm is printed")
+
+
+def test_duplicate_root_key_is_refused(start_cluster, run_gridse, base_port, tmp_path):
+    feeder = MeteredFeeder()
+    network_path, duplicate_path, updates_path = (tmp_path / f"{name}.json" for name in ("input", "twice", "updates"))
+    write_dataset(network_path, feeder.dataset)
+    data = json.dumps(feeder.dataset)
+    duplicate_path.write_text(f'{{"data": {data}, "gridse": {{}}, "gridse": {{"frequency_hz": 60}}}}')
+    update = f'{{"data": {json.dumps(feeder.simulate_snapshot())}, "gridse": {{}}, "gridse": {{"held": []}}}}'
+    updates_path.write_text(update)
+    cluster = start_cluster(*SHORT_PERIOD, network=network_path)
+    message = "gridse: duplicate key in the root object"
+    creation = ("--network", duplicate_path, "--base-port", base_port)
+    for arguments in [
+        ("validate", duplicate_path),
+        ("estimate", network_path, "--updates", updates_path, "--output", tmp_path / "output.json"),
+        ("model", "activate", "--cluster", cluster.cluster_file, duplicate_path),
+        ("init", "--retention=forever", "--hosts=a.invalid,b.invalid,c.invalid", *creation, "--output", tmp_path / "a"),
+        # The invalid telemetry file ends the command if it has accepted the network.
+        ("up", *creation, "--data-dir", tmp_path / "b", "--telemetry", network_path),
+    ]:
+        process = run_gridse(*arguments, check=False)
+        assert process.returncode != 0, arguments
+        assert message in process.stdout + process.stderr, arguments
+    response = cluster.send_request("POST", f"/v1/snapshots/{int(time.time()) * 1000}/streams/default", data=update)
+    assert (response.status_code, message in response.text) == (400, True)
+
+
 def test_reading_of_the_largest_double_is_reported_and_exported(start_cluster, run_gridse, tmp_path):
     feeder = MeteredFeeder()
     write_dataset(tmp_path / "input.json", feeder.dataset)
@@ -307,6 +355,40 @@ def test_replay_undoes_the_states_that_an_activation_has_retained(start_cluster,
     network = cluster.exchange_json("GET", "/v1/topology/latest/network")
     column = network["attributes"]["line"].index("to_status")
     assert [row[0] for row in network["data"]["line"] if not row[column]] == [feeder.lines[5]]
+
+
+@pytest.mark.parametrize(
+    ("options", "padding_size"),
+    [
+        ((), 0),
+        pytest.param(("--part=0/1",), 0, marks=mark_retained_state_bug("a part does not download the network")),
+        pytest.param((), 256 << 20, marks=mark_retained_state_bug("the gateways refuse the download")),
+    ],
+    ids=["whole", "part", "large_file"],
+)
+def test_replay_of_a_preset_undoes_a_retained_open_point(
+    start_cluster, run_gridse, network_file, tmp_path, options, padding_size
+):
+    def list_open_line_ids(document):
+        lines = parse_scenarios(document)[0]["line"]
+        return {line["id"] for line in lines if not (line["from_status"] and line["to_status"])}
+
+    document = json.loads(network_file.read_text())
+    expected_ids, columns = list_open_line_ids(document), document["attributes"]["line"]
+    for line in document["data"]["line"]:
+        line[columns.index("from_status")] = line[columns.index("to_status")] = 1
+    (tmp_path / "old.json").write_text(json.dumps(document))
+    (tmp_path / "new.json").write_text(network_file.read_text() + " " * padding_size)
+    cluster = start_cluster(network=tmp_path / "old.json")
+    access = ("--cluster", cluster.cluster_file)
+    run_gridse("model", "activate", *access, tmp_path / "new.json")
+    (tmp_path / "new.json").unlink()
+    run_gridse("replay", *access, *SMALL_PRESET, "--snapshots=1", *options)
+    changes = cluster.exchange_json("GET", "/v1/topology/changes?after=0")["changes"]
+    opened_ids = {line["id"] for change in changes for line in change["update"].get("line", [])}
+    if not opened_ids:
+        raise LookupError(f"the lines {expected_ids} are still closed")
+    assert opened_ids == expected_ids
 
 
 def test_commands_fail_if_standard_output_is_full(start_cluster, gridse_binary, network_file):

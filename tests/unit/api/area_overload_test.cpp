@@ -157,6 +157,24 @@ TEST_F(GatewayOverloadTest, FurtherMediaTypesCauseNoSkip) {
   EXPECT_EQ(count_published(outcomes, 12), 12);
 }
 
+// Expected failure: only the cheapest media type counts as the load (journal/bug-viewer-causes-skips.md).
+TEST_F(GatewayOverloadTest, JsonBesideABinaryReaderIsNotLate) {
+  const Exchange& subscription = start_request({.target = "/v1/events?values=true"}, 0);
+  const auto has_outcome_at_deadline = [&] {
+    count_published(subscription, 12);
+    const SnapshotId snapshot_id = cluster.round_down_to_snapshot(simulation.get_time_ms());
+    simulation.run_for(Duration(snapshot_id - simulation.get_time_ms()) + cluster.cutoffs.get_deadline());
+    return subscription.parse_events().back().at("snapshot_id") == snapshot_id;
+  };
+  queries_ = {""};
+  ASSERT_GT(count_published(subscription, 2), 0);
+  set_read_task_duration(kTaskDurationAtCapacity);
+  ASSERT_TRUE(has_outcome_at_deadline());
+  media_types_ = {kBinaryMediaType};
+  const bool is_on_time = has_outcome_at_deadline();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_on_time), "is_on_time");
+}
+
 // Both gateways get ten requests per second, each with another filter.
 class SaturatingViewerTest : public GatewayOverloadTest {
  protected:

@@ -1,5 +1,7 @@
 // An exported case recomputes its estimate.
 
+#include <gtest/gtest-spi.h>
+
 #include "grid/network_json.h"
 #include "unit/api/case_comparison.h"
 
@@ -40,6 +42,46 @@ TEST_F(CaseExportTest, RemovesTheCalibrationOfAnEarlierExport) {
   write_file_atomically(directory.get_path() / "calibration.json", "{}");
   export_case(*this, publish_snapshots(1), directory.get_path());
   EXPECT_FALSE(std::filesystem::exists(directory.get_path() / "calibration.json"));
+}
+
+class StalledZoneCaseTest : public testing::Test, public SubstationCluster {
+ protected:
+  StalledZoneCaseTest() {
+    worker_options.before_zone_estimate = [this](SnapshotId, Id zone_id) {
+      is_task_stalled_ |= zone_id == stalled_zone_id_;
+      return !is_task_stalled_;
+    };
+    simulation.get_fault_model().get_compute_duration = [this](const std::string&) {
+      return Duration(std::exchange(is_task_stalled_, false) ? 3000 : 1);
+    };
+    start_substations(make_network({2}), 1000);
+  }
+
+  Json get_zone(SnapshotId snapshot_id, int position) {
+    return get_json(fmt::format("/v1/estimates/{}?bus={}", snapshot_id, get_node_id(2, 0, position))).at("zones").at(0);
+  }
+
+  std::optional<Id> stalled_zone_id_;
+
+ private:
+  bool is_task_stalled_ = false;
+};
+
+// Expected failure: `gridse estimate` cannot omit a single zone (journal/bug-case-omits-stale-feeders.md).
+TEST_F(StalledZoneCaseTest, PartlyStaleFeederIsRecomputedExactly) {
+  const SnapshotId fresh_id = publish_snapshots(1);
+  expect_reproducible_case(*this, fresh_id, 0);
+  stalled_zone_id_ = get_zone(fresh_id, kOverloadPosition).at("id");
+  const SnapshotId snapshot_id = publish_snapshots(2);
+  ASSERT_EQ(get_zone(snapshot_id, kOverloadPosition).at("status"), "stale");
+  ASSERT_EQ(get_zone(snapshot_id, 2).at("status"), "fresh");
+  testing::TestPartResultArray failures;
+  {
+    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+    expect_reproducible_case(*this, snapshot_id, 0);
+  }
+  ASSERT_EQ(failures.size(), 1);
+  EXPECT_THAT(failures.GetTestPartResult(0).message(), testing::HasSubstr("recomputed.at(id)"));
 }
 
 TEST(NormalStatesTest, AreValidatedLikeATopologyChange) {

@@ -76,6 +76,11 @@ TEST_F(LineFlowTest, ReportsPowersCurrentAndLoading) {
   EXPECT_FALSE(derive_flows().branches.at(0).loading);
 }
 
+TEST_F(LineFlowTest, LoadingOfATinyRatingIsFinite) {
+  network.lines[0].i_n = 1e-307;
+  EXPECT_EQ(derive_flows().branches.at(0).loading, std::numeric_limits<double>::max());
+}
+
 TEST_F(LineFlowTest, BranchErrorCorrectsFlowsInjectionsAndResiduals) {
   const Id load = add_metered_load(load_node, 0.7425);
   EXPECT_FALSE(derive_flows().branches.at(0).loading_sigma);
