@@ -258,7 +258,7 @@ class WeightComparison:
         residuals = self._documented.compute_residuals(self._state).tolist()
         excesses, errors = defaultdict[int, float](float), []
         for row, residual in zip(self._documented.rows, residuals, strict=True):
-            if row.sensor_id in branch_ids:
+            if row.sensor_id is not None and row.sensor_id in branch_ids:
                 excesses[row.sensor_id] += row.value**2 - (row.value - residual) ** 2
                 if residual**2 > CONTRADICTING_CHI_SQUARE * row.variance:
                     errors.append((row.sensor_id, abs(residual)))
