@@ -56,16 +56,30 @@ Report make_report(const protocol::Publication& publication, const protocol::Est
   return report;
 }
 
-auto load_body(protocol::EstimateLoader& loader, protocol::TaskQueue& tasks, const protocol::Publication& publication,
-               const EstimateQuery& query, protocol::ReadTaskPriority priority) {
+// A small response may use the thread that is reserved for the delivery, which it delays only briefly.
+protocol::ReadTaskPriority select_priority(const protocol::Estimate& estimate, bool is_bulk, bool is_urgent) {
+  using enum protocol::ReadTaskPriority;
+  constexpr std::size_t kSmallResponseBusLimit = 4096;
+  if (is_urgent) return kStandardResponse;
+  std::size_t bus_count = 0;
+  for (const protocol::FeederEstimate& feeder : estimate.feeders) {
+    for (const grid::ZonePlan& zone : feeder.plan->zones) bus_count += zone.buses.size();
+  }
+  return is_bulk || bus_count > kSmallResponseBusLimit ? kCustomResponse : kSmallResponse;
+}
+
+auto load_body(protocol::Reader& reader, const protocol::Publication& publication, const EstimateQuery& query,
+               bool is_bulk, bool is_urgent) {
+  protocol::EstimateLoader& loader = is_bulk ? reader.bulk_estimates : reader.estimates;
+  protocol::TaskQueue& tasks = is_bulk ? reader.bulk_tasks : reader.tasks;
   Future<protocol::Estimate> loaded = loader.load_estimate(publication, query.filter);
   if (query.view.extend_estimate != nullptr) {
     loaded = loaded.then(std::bind_front(query.view.extend_estimate, &loader));
   }
-  return loaded.then([&tasks, publication, query, priority](const protocol::Estimate& estimate) {
+  return loaded.then([=, &tasks](const protocol::Estimate& estimate) {
     return tasks.run_task(
         [=] { return make_cached_body(query.format.encode_report(make_report(publication, estimate, query))); },
-        priority);
+        select_priority(estimate, is_bulk, is_urgent));
   });
 }
 
@@ -224,7 +238,6 @@ Future<net::SharedBytes> EstimateEncoder::find_or_encode(const protocol::Publica
 
 Future<net::SharedBytes> EstimateEncoder::find_or_load_body(const protocol::Publication& publication,
                                                             const EstimateQuery& query) {
-  using enum protocol::ReadTaskPriority;
   return bodies_.find_or_load(publication.manifest().digest() + format_query(query), [&] {
     const bool is_bulk = !is_live(publication.snapshot_id());
     const bool is_urgent = !is_bulk && is_standard(query);
@@ -232,9 +245,7 @@ Future<net::SharedBytes> EstimateEncoder::find_or_load_body(const protocol::Publ
       return check_areas(reader.plans, publication, query.filter)
           .then([=, &reader](int) { return allow_added_buses(reader, publication, query); })
           .then([=, &reader](const EstimateQuery& checked) {
-            return is_bulk ? load_body(reader.bulk_estimates, reader.bulk_tasks, publication, checked, kCustomResponse)
-                           : load_body(reader.estimates, reader.tasks, publication, checked,
-                                       is_urgent ? kStandardResponse : kCustomResponse);
+            return load_body(reader, publication, checked, is_bulk, is_urgent);
           });
     };
     return is_urgent ? load() : (is_bulk ? reader_.bulk_reads : custom_reads_).run_read(load, query.client_name);

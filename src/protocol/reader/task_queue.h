@@ -12,18 +12,18 @@
 namespace gridse::protocol {
 
 // In descending order. Decoding and the cluster's own work must not wait for the encoding of responses.
-enum class ReadTaskPriority : std::uint8_t { kCluster, kStandardResponse, kCustomResponse };
+enum class ReadTaskPriority : std::uint8_t { kCluster, kStandardResponse, kSmallResponse, kCustomResponse };
 
 class TaskQueue {
  public:
   static constexpr std::size_t kQueuedTaskLimit = 4096;
 
-  // A running task cannot be preempted, so kCustomResponse tasks leave `reserved_thread_count` of the threads to
-  // others.
+  // A running task cannot be preempted, so the tasks of each priority below kStandardResponse leave
+  // `reserved_thread_count` of the threads to the other priorities.
   TaskQueue(Environment& environment, int thread_limit, int reserved_thread_count = 0)
       : environment_(environment),
         idle_thread_count_(thread_limit),
-        custom_slot_count_(thread_limit - reserved_thread_count) {}
+        response_task_limit_(thread_limit - reserved_thread_count) {}
 
   // `task` must own all that it reads. Fails with UnavailableError if the queue is full.
   template <typename Task, typename Result = std::invoke_result_t<Task>>
@@ -46,19 +46,21 @@ class TaskQueue {
   };
 
   void start_next_task() {
-    if (queue_.empty() || idle_thread_count_ == 0) {
+    auto entry = queue_.begin();
+    while (entry != queue_.end() && entry->first > ReadTaskPriority::kStandardResponse &&
+           running_counts_[entry->first] == response_task_limit_) {
+      entry = queue_.upper_bound(entry->first);
+    }
+    if (entry == queue_.end() || idle_thread_count_ == 0) {
       return;
     }
-    const int used_slot_count = queue_.begin()->first == ReadTaskPriority::kCustomResponse ? 1 : 0;
-    if (used_slot_count > custom_slot_count_) {
-      return;
-    }
+    const ReadTaskPriority priority = entry->first;
     --idle_thread_count_;
-    custom_slot_count_ -= used_slot_count;
-    QueuedTask next = std::move(queue_.extract(queue_.begin()).mapped());
-    environment_.run_compute_task(std::move(next.task), [this, used_slot_count, completion = next.completion] {
+    ++running_counts_[priority];
+    QueuedTask next = std::move(queue_.extract(entry).mapped());
+    environment_.run_compute_task(std::move(next.task), [this, priority, completion = next.completion] {
       ++idle_thread_count_;
-      custom_slot_count_ += used_slot_count;
+      --running_counts_[priority];
       start_next_task();
       completion.set_result(std::monostate());
     });
@@ -66,8 +68,8 @@ class TaskQueue {
 
   Environment& environment_;
   int idle_thread_count_;
-  // The further kCustomResponse tasks that may run.
-  int custom_slot_count_;
+  int response_task_limit_;
+  std::map<ReadTaskPriority, int> running_counts_;
   std::multimap<ReadTaskPriority, QueuedTask> queue_;
 };
 

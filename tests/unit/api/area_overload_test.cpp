@@ -56,6 +56,26 @@ TEST_F(AreaOverloadTest, ExportedCaseListsTheStaleFeeders) {
   EXPECT_EQ(output.at("gridse").value("stale_feeder_ids", Json()), Json(expected_ids));
 }
 
+TEST_F(AreaOverloadTest, OnlyASmallReadPassesALargeOne) {
+  std::set<int> substations;
+  for (int index = 0; index < 200; ++index) substations.insert(2 * index);
+  start_substations(make_network(substations), /*area_size=*/10'000);
+  const std::string target = fmt::format("/v1/estimates/{}", publish_snapshots(1));
+  // Later reads find the decoded blobs in the caches, so each is one task.
+  ASSERT_EQ(send_request({.target = target + "/flows"}).status, 200);
+  simulation.get_fault_model().get_compute_duration = [is_first = true](const std::string& name) mutable {
+    return Duration(name == "gateway-0" && std::exchange(is_first, false) ? 1000 : 1);
+  };
+  const auto start_read = [&](const std::string& suffix) -> const Exchange& {
+    const Exchange& exchange = start_request({.target = target + suffix}, 0);
+    simulation.run_for(Duration(50));
+    return exchange;
+  };
+  ASSERT_FALSE(start_read("/flows?table=branches").is_finished);
+  EXPECT_FALSE(start_read("?table=buses").is_finished);
+  EXPECT_EQ(start_read(fmt::format("?bus={}", get_node_id(0, 0, 3))).status, 200);
+}
+
 TEST_F(AreaOverloadTest, ReaderOfOtherAreasCausesNoShedding) {
   read_through_slow_gateways("");
   EXPECT_FALSE(has_stale_zone(0));
