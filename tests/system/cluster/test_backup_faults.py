@@ -116,6 +116,23 @@ def test_outage_of_all_stores_keeps_the_previous_checkpoint(start_cluster, run_g
     run_gridse("backup", "verify", backup)
 
 
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="SQLite reports that corruption as a read-only database")
+def test_index_with_a_corrupt_write_version_is_rebuilt(start_cluster, run_gridse, tmp_path):
+    backup = tmp_path / "backup"
+    cluster = start_cluster("--workers", 2)
+    command = ("backup", "create", backup, "--verify", "--cluster", cluster.cluster_file)
+    run_gridse(*command)
+    with (backup / f"{PERMANENT_SEGMENT}-index").open("r+b") as file:
+        file.seek(18)
+        file.write(b"\x03")
+    cluster.exchange_json("POST", "/v1/models?request_id=model", data=(backup / "network.json").read_bytes())
+    result = run_gridse(*command, check=False)
+    if "readonly database" in result.stderr:
+        raise LookupError(result.stderr)
+    assert result.returncode == 0, result.stderr
+    run_gridse("backup", "verify", backup)
+
+
 def test_restore_can_be_repeated_after_it_has_succeeded(start_cluster, run_gridse, tmp_path):
     backup = tmp_path / "backup"
     original = start_cluster("--workers", 2)
