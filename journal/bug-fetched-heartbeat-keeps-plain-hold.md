@@ -5,3 +5,5 @@
 - **Fix.** Only a live one is skipped.
 - **Cost.** A meter that retains its heartbeat loses its hold at a gap of all gateways, as before that change.
 - **Test.** `HoldScenarioTest.HeartbeatThatReplacedAPlainValueDuringAnOutageEndsItsHold`, which fails without the fix.
+- **Open.** On a JSON topic the value stays held, as in 0.2.0. The broker has only the heartbeat, which looks the same without a last will before it.
+  Not attempted: ending the hold there too would lose the value of each meter that retains its heartbeats. `LastWillThatAHeartbeatReplacedDuringAnOutageEndsAJsonHold` is the expected failure.

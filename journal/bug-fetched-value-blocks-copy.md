@@ -9,3 +9,4 @@
   `HoldScenarioTest.HeartbeatsConfirmALiveValueThatWasFetchedAgain` fails without it, and replaces an expected failure that read the field `known_until_ms`.
 - **Tests.** `CollectorTest.CopiedWithdrawalReplacesAFetchedValueWithItsTime` and `HoldReplicatorTest.HeartbeatsConfirmAFetchedValueUntilBothGatewaysHaveAnOutageAtOnce`. Each fails without its fix.
 - **Second reading.** Stricter than the replaced expected failures: both tests of heartbeats require the delivered value instead of a field. Both fail if `confirmable_until_ms` is not copied.
+  A further reader, who wrote neither, agrees. Both also fail if a copy uses `known_until_ms` for that field, which was the replaced test's bug.

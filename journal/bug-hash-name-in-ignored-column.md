@@ -6,3 +6,4 @@
 - **Rejected.** Refusing such a row would stop the maps that comment one out. No cost.
 - **Test.** `PointMapTest.RowWithAHashInAnIgnoredFirstColumnIsReadOrReported`. The row is missing without the fix.
 - **The same kind.** A mistyped name with `#` in the column `sensor` was dropped silently too, and now gets that warning: `MistypedNameThatStartsWithAHashIsReported`.
+  It fails if the check for an unmatched point is removed, and `gridse points list` of d82f2e03 prints no warning for such rows.

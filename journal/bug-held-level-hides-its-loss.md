@@ -23,3 +23,4 @@ With 46 alarms the state has 1,616 deviations instead of 548.
 
 **Second reading.** Justified, but narrower. The old form fails now, because an alarm needs its own copy of that deviation. The new form fails if a held voltage's deviation is not recorded.
 No test covers an alarm that has lost this copy at the area's limit of deviations.
+A further reader compared both forms without running them, and agrees: the readings and the assertions are unchanged, but the alarm now keeps its own deviations.

@@ -152,6 +152,24 @@ def test_integer_reactive_power_is_no_quality(telemetry_site, broker, has_earlie
     check_power(site, site.meters[0], 50)
 
 
+@pytest.mark.parametrize(
+    "quality_key", [pytest.param("", marks=mark_open_bug("a quality with a fraction equals a reactive power")), "q"]
+)
+def test_bad_quality_after_a_fraction_and_a_rolling_restart_ends_a_hold(telemetry_site, broker, quality_key):
+    site = telemetry_site
+    site.start_gateways(
+        [f"meters/load#p,{site.meters[0]},kW,900,,192,{quality_key}"], last_column="good_values,quality_key"
+    )
+    for power_kw, quality in ((200, 0.5), (100, 192)):
+        broker.publish_json("load", {"p": power_kw, "q": quality})
+    site.wait_for_power(site.meters[0], 100)
+    for index in GATEWAY_INDICES:
+        site.restart_gateway(index)
+    site.wait_for_power(site.meters[0], 100)
+    broker.publish_json("load", {"p": 50, "q": 0})
+    check_power(site, site.meters[0], None)
+
+
 @mark_open_bug("a stream with only CFG-2 equals one whose CFG-3 has not arrived yet")
 def test_unsolicited_stream_falls_back_to_configuration_2(gridse_binary, base_port, tmp_path):
     feeder = Feeder(node_count=2)

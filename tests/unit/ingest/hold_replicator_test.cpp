@@ -425,6 +425,18 @@ TEST_F(HoldScenarioTest, HeartbeatThatReplacedAPlainValueDuringAnOutageEndsItsHo
   expect_values({});
 }
 
+// A known issue, as an expected failure.
+TEST_F(HoldScenarioTest, LastWillThatAHeartbeatReplacedDuringAnOutageEndsAJsonHold) {
+  start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900");
+  publish_payload(format_payload("1"), /*is_retained=*/true);
+  run_faults(Fault::kDisconnect, Fault::kDisconnect);
+  for (const char* payload : {"offline", "online"}) publish_payload(payload, /*is_retained=*/true);
+  run_faults(Fault::kNone, Fault::kNone);
+  for (std::size_t index = 0; index < 2; ++index) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(simulation_.get_values(index), Values{}), "(20, 1)");
+  }
+}
+
 // A known issue, as an expected failure. Gateway 1 is connected to the broker, but not to the phasor unit.
 TEST_F(HoldScenarioTest, SwitchingThatTheLogLacksIsCopiedFromAnotherSource) {
   start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900\npdc/1#D,13,status");
@@ -440,6 +452,40 @@ TEST_F(HoldScenarioTest, SwitchingThatTheLogLacksIsCopiedFromAnotherSource) {
   send_status(0);
   ASSERT_TRUE(simulation_.get_values(0).empty());
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(simulation_.get_values(1).empty()), "get_values");
+}
+
+// A known issue, as an expected failure. The retained message is an old last will, or a sample that was 1 s late.
+TEST_F(HoldScenarioTest, OldRetainedWithdrawalDoesNotEndAHoldAfterACommonOutage) {
+  start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900");
+  for (const std::int64_t delay_ms : {60'000, 1000}) {
+    const std::string withdrawal = format_payload("null");
+    simulation_.advance_time(delay_ms);
+    publish_payload(withdrawal, /*is_retained=*/true);
+    publish_payload(format_payload("1"));
+    expect_values({{20, 1}});
+    run_faults(Fault::kDisconnect, Fault::kDisconnect);
+    run_faults(Fault::kNone, Fault::kNone);
+    for (std::size_t index = 0; index < 2; ++index) {
+      EXPECT_NONFATAL_FAILURE(EXPECT_EQ(simulation_.get_values(index), (Values{{20, 1}})), "get_values");
+    }
+  }
+}
+
+// A known issue, as an expected failure.
+TEST_F(HoldScenarioTest, OldLastWillDoesNotSuspendAStalledGatewaysHoldWhenTheOtherRestarts) {
+  start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900");
+  for (const bool has_time : {false, true}) {
+    const std::string last_will = has_time ? format_payload("null") : "offline";
+    simulation_.advance_time(2000);
+    publish_payload(last_will, /*is_retained=*/true);
+    publish_payload(format_payload("1"));
+    run_faults(Fault::kStall, Fault::kCrash);
+    EXPECT_EQ(simulation_.get_values(0), (Values{{20, 1}}));
+    run_faults(Fault::kStall, Fault::kNone);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(simulation_.get_values(0), (Values{{20, 1}})), "get_values");
+    run_faults(Fault::kNone, Fault::kNone);
+    expect_values({{20, 1}});
+  }
 }
 
 TEST_F(HoldScenarioTest, HeartbeatsConfirmALiveValueThatWasFetchedAgain) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/input_error.h"
 #include "ingest/points/row_parser.h"
@@ -84,6 +85,14 @@ TEST(PointMapTest, RejectsInvalidRows) {
     EXPECT_THAT(describe_csv(fmt::format("address,sensor,unit,{}\n{}", columns, rows)), testing::HasSubstr(message));
   }
   EXPECT_EQ(describe_csv("address,sensor\nmq/a,20"), "no header row has the columns address, sensor, unit");
+}
+
+// A known issue, as an expected failure. The ratio is 2.5, and the accuracy is empty.
+TEST(PointMapTest, UnquotedDecimalCommaBeforeAnEmptyCellIsRefused) {
+  const std::string header = "address,sensor,unit,ratio,accuracy\n";
+  ASSERT_THAT(describe_csv(header + "mq/a,20,V,\"2,5\","), testing::HasSubstr("scale=2.5 "));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(describe_csv(header + "mq/a,20,V,2,5,"), testing::HasSubstr("it has 6 cells")),
+                          "scale=2 sign=1 sigma=5");
 }
 
 TEST(PointMapTest, QuotesInACommentOrANoteRemoveNoRows) {
