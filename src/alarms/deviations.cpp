@@ -30,23 +30,6 @@ Priority select_priority(std::uint64_t key, bool is_copy) {
 
 }  // namespace
 
-void read_deviations(const Alarm& alarm, Deviations& deviations) {
-  const int count = std::min(
-      {alarm.deviation_keys_size(), alarm.deviation_real_parts_size(), alarm.deviation_imaginary_parts_size()});
-  for (int index = 0; index < count; ++index) {
-    merge_deviation(alarm.deviation_keys(index),
-                    {alarm.deviation_real_parts(index), alarm.deviation_imaginary_parts(index)}, deviations);
-  }
-}
-
-Deviations collect_open_deviations(const AlarmState& state) {
-  Deviations deviations;
-  for (const Alarm& alarm : state.open_alarms()) {
-    read_deviations(alarm, deviations);
-  }
-  return deviations;
-}
-
 void limit_deviations(std::span<Deviations* const> alarms, std::size_t count_limit) {
   std::vector<Candidate> candidates;
   std::unordered_set<std::uint64_t> keys;

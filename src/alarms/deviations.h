@@ -7,8 +7,6 @@
 #include <map>
 #include <span>
 
-#include "alarms/alarms.pb.h"
-
 namespace gridse::alarms {
 
 // Per unit, by estimation::Variable::get_key:
@@ -46,10 +44,6 @@ inline void merge_deviations(const Deviations& source, Deviations& target) {
     merge_deviation(key, value, target);
   }
 }
-
-// Merges those that `alarm` has stored into `deviations`.
-void read_deviations(const Alarm& alarm, Deviations& deviations);
-Deviations collect_open_deviations(const AlarmState& state);
 
 // Drops entries until all of `alarms` together have at most `count_limit`. Those of the model come first, then one copy
 // of each sensor's, then further copies. Within each class the alarms take turns, each with its largest first.

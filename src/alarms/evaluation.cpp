@@ -43,7 +43,47 @@ struct Tracker {
   bool has_lost_readings = false;
   // By element that seems recovered, but lacks an exposure or rests on lost readings: its feeder's ID.
   std::vector<Id> unconfirmed_feeder_ids;
+  bool has_current_nominal_powers = false;  // in `alarm`
 };
+
+// The exposures and the load ratio are per unit of the nominal powers, which an activation can change.
+void convert_to_nominal_powers(const NominalPowers& later, Tracker& tracker) {
+  const NominalPowers earlier = std::exchange(*tracker.alarm.mutable_nominal_powers(), later);
+  tracker.has_current_nominal_powers = true;
+  if (earlier.model_version() == later.model_version() || earlier.total() == later.total() ||
+      std::min(earlier.total(), later.total()) == 0) {
+    return;
+  }
+  const float total_factor = later.total() / earlier.total();
+  // The sums say nothing about one element, unless all powers have changed by about the same factor.
+  constexpr float kFactorTolerance = 0.02;
+  const float root_factor = later.square_root_total() / earlier.square_root_total();
+  if (later.appliance_count() != earlier.appliance_count() ||
+      std::abs((root_factor * root_factor / total_factor) - 1) > kFactorTolerance) {
+    return;
+  }
+  tracker.alarm.set_load_ratio(tracker.alarm.load_ratio() / total_factor);
+  for (auto& [element_id, exposure] : tracker.elements) {
+    exposure.load_error *= total_factor;
+  }
+}
+
+void read_deviations(const Alarm& alarm, Deviations& deviations) {
+  const int count = std::min(
+      {alarm.deviation_keys_size(), alarm.deviation_real_parts_size(), alarm.deviation_imaginary_parts_size()});
+  for (int index = 0; index < count; ++index) {
+    merge_deviation(alarm.deviation_keys(index),
+                    {alarm.deviation_real_parts(index), alarm.deviation_imaginary_parts(index)}, deviations);
+  }
+}
+
+Deviations collect_open_deviations(const AlarmState& state) {
+  Deviations deviations;
+  for (const Alarm& alarm : state.open_alarms()) {
+    read_deviations(alarm, deviations);
+  }
+  return deviations;
+}
 
 void update_deviations(Tracker& tracker) {
   for (const Deviations* const deviations : tracker.current_deviations) {
@@ -124,7 +164,6 @@ class Evaluation {
   Evaluation(const protocol::Estimate& estimate, Index area, AlarmState& state, const ForeignAlarms& foreign,
              ExposedFeeders exposed)
       : snapshot_id_(estimate.manifest->snapshot_id()),
-        model_version_(find_model_version(estimate)),
         exposures_(estimate, collect_open_deviations(state)),
         area_(area),
         settings_(complete_settings(state.settings())),
@@ -253,6 +292,9 @@ class Evaluation {
     const auto& tracked = trackers_by_element_[observation.kind];
     Tracker* tracker = nullptr;
     const auto entry = tracked.find(observation.element_id);
+    if (entry != tracked.end() && is_exposed(feeder_id)) {
+      update_nominal_powers(feeder_id, *entry->second);
+    }
     if (entry == tracked.end()) {
       tracker = is_violation ? select_tracker(feeder_id, area, observation) : nullptr;
     } else if (!is_violation &&
@@ -282,12 +324,17 @@ class Evaluation {
     }
   }
 
+  void update_nominal_powers(Id feeder_id, Tracker& tracker) {
+    if (const auto powers =
+            tracker.has_current_nominal_powers ? std::nullopt : exposures_.sum_nominal_powers(feeder_id)) {
+      convert_to_nominal_powers(*powers, tracker);
+    }
+  }
+
   // Keeps the smallest exposure of the element's violations.
   void record_exposure(Id feeder_id, const Observation& observation, Tracker& tracker) {
     Exposure exposure = exposures_.compute_exposure(feeder_id, observation.element_id);
-    if (tracker.alarm.model_version() == 0) {
-      tracker.alarm.set_model_version(model_version_);
-    }
+    update_nominal_powers(feeder_id, tracker);
     exposure.is_undetermined = observation.is_undetermined;
     if (const Deviations* const deviations = exposures_.find_deviations(feeder_id, observation.element_id);
         deviations != nullptr) {
@@ -310,11 +357,11 @@ class Evaluation {
     if (!observation.is_energized || element == tracker.elements.end()) {
       return false;
     }
-    const Exposure exposure = exposures_.compute_exposure(feeder_id, observation.element_id);
-    // The loss that has made it undetermined may be one that the exposure does not cover.
-    if (observation.is_undetermined && !element->second.is_undetermined && !exposure.is_complete) {
+    // The loss that has made it undetermined may be beyond the feeders that the exposure covers.
+    if (observation.is_undetermined && !element->second.is_undetermined) {
       return true;
     }
+    const Exposure exposure = exposures_.compute_exposure(feeder_id, observation.element_id);
     const float ratio = std::max(tracker.alarm.load_ratio(), exposure.load_ratio);
     // It is NaN if either exposure is unknown.
     double growth = exposure.compute_total(ratio) - element->second.compute_total(ratio);
@@ -401,13 +448,13 @@ class Evaluation {
     if (!tracker.elements.empty()) {
       *state_.add_open_alarms() = std::move(alarm);
     } else if (alarm.has_id()) {
+      alarm.clear_nominal_powers();
       alarm.set_cleared_snapshot_id(snapshot_id_);
       append_cleared_alarm(std::move(alarm), state_);
     }
   }
 
   std::int64_t snapshot_id_;
-  std::int64_t model_version_;
   ExposureSolver exposures_;
   Index area_;
   Settings settings_;

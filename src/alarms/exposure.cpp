@@ -93,7 +93,6 @@ class ExposureSolver::Implementation {
     // An exposure is compared with stored ones, so it gets their rounding.
     Exposure exposure = decode_exposure(encode_exposure(solution->exposures[element_id].exposure));
     exposure.load_ratio = static_cast<float>(solution->load_ratio);
-    exposure.is_complete = solution->covers_all_flows && !solution->exposures[element_id].depends_on_outside;
     return exposure;
   }
 
@@ -102,13 +101,31 @@ class ExposureSolver::Implementation {
     return solution == nullptr ? nullptr : &solution->deviations;
   }
 
+  std::optional<NominalPowers> sum_nominal_powers(Id feeder_id) {
+    const Feeder& feeder = feeders_.at(feeder_id);
+    const auto has_stale_bus = [this](const grid::ZonePlan& zone) {
+      return std::ranges::any_of(zone.buses,
+                                 [this](const grid::PlanBus& bus) { return stale_bus_ids_.contains(bus.id); });
+    };
+    if (!feeder.group->inputs || std::ranges::any_of(feeder.plan->zones, has_stale_bus)) {
+      return std::nullopt;
+    }
+    NominalPowers powers;
+    powers.set_model_version(feeder.group->inputs->model_version());
+    for (const LinearizedFeeder* member : load_feeders(add_adjacent_feeders({feeder_id}))) {
+      powers.set_total(powers.total() + static_cast<float>(member->nominal_power));
+      powers.set_appliance_count(powers.appliance_count() + member->appliance_count);
+      powers.set_square_root_total(powers.square_root_total() + static_cast<float>(member->nominal_square_root_total));
+    }
+    return powers;
+  }
+
   [[nodiscard]] InputScope get_required_scope() const { return required_scope_; }
 
  private:
   struct Solution {
     Exposures exposures;
     double load_ratio = 0;
-    bool covers_all_flows = false;  // within its feeders
     Deviations deviations;
   };
 
@@ -210,23 +227,6 @@ class ExposureSolver::Implementation {
     return ids;
   }
 
-  // Whether one source at most, and loads and generators with specified powers, are all that is not measured.
-  bool covers_all_flows(const std::set<Id>& feeder_ids) {
-    const auto has_stale_bus = [this](const grid::ZonePlan& zone) {
-      return std::ranges::any_of(zone.buses,
-                                 [this](const grid::PlanBus& bus) { return stale_bus_ids_.contains(bus.id); });
-    };
-    int source_count = 0;
-    for (const Id id : feeder_ids) {
-      Feeder& feeder = feeders_.at(id);
-      if (load_rows(feeder).has_unspecified_prior || std::ranges::any_of(feeder.plan->zones, has_stale_bus)) {
-        return false;
-      }
-      source_count += load_rows(feeder).unmeasured_source_count;
-    }
-    return source_count <= 1;
-  }
-
   void solve_scope(const Feeder& feeder, InputScope scope) {
     const std::set<Id> feeder_ids = list_scope_feeders(feeder, scope);
     std::vector<const LinearizedFeeder*> rows = load_feeders(feeder_ids);
@@ -235,7 +235,6 @@ class ExposureSolver::Implementation {
       solution->load_ratio = std::max(solution->load_ratio, member->load_ratio);
       merge_deviations(member->deviations, solution->deviations);
     }
-    solution->covers_all_flows = covers_all_flows(feeder_ids);
     // Without a measured voltage here, the level can come from another feeder of the busbar, now or after a later loss.
     const std::set<Id> level_feeder_ids = add_adjacent_feeders(feeder_ids);
     for (const Id id : level_feeder_ids) {
@@ -289,12 +288,11 @@ const Deviations* ExposureSolver::find_deviations(Id feeder_id, Id element_id) {
   return implementation_->find_deviations(feeder_id, element_id);
 }
 
-InputScope ExposureSolver::get_required_scope() const { return implementation_->get_required_scope(); }
-
-std::int64_t find_model_version(const protocol::Estimate& estimate) {
-  const auto feeder = std::ranges::find_if(estimate.feeders, [](const auto& entry) { return entry.inputs != nullptr; });
-  return feeder == estimate.feeders.end() ? 0 : feeder->inputs->model_version();
+std::optional<NominalPowers> ExposureSolver::sum_nominal_powers(Id feeder_id) {
+  return implementation_->sum_nominal_powers(feeder_id);
 }
+
+InputScope ExposureSolver::get_required_scope() const { return implementation_->get_required_scope(); }
 
 std::uint32_t encode_exposure(const Exposure& exposure) {
   const auto encode_error = [](float error) -> std::uint32_t {

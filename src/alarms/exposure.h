@@ -25,8 +25,6 @@ struct Exposure {
   float load_ratio = 0;
   // The loading is not published, because it depends on a prior. ExposureSolver does not set this.
   bool is_undetermined = false;
-  // The errors cover every unmeasured flow that the value can depend on. This is not stored.
-  bool is_complete = false;
 
   // Returns NaN if the exposure is unknown.
   [[nodiscard]] double compute_total(double ratio) const { return (ratio * load_error) + other_error; }
@@ -46,6 +44,8 @@ class ExposureSolver {
   // Returns the deviations of this estimate in the feeders that the element's exposure covers, or null if that is
   // unknown. The solver owns them.
   const Deviations* find_deviations(Id feeder_id, Id element_id);
+  // Returns std::nullopt if the feeder has no `inputs`, or holds a stale bus.
+  std::optional<NominalPowers> sum_nominal_powers(Id feeder_id);
   // The largest scope that the exposures so far have needed.
   [[nodiscard]] InputScope get_required_scope() const;
 
@@ -53,9 +53,6 @@ class ExposureSolver {
   class Implementation;
   std::unique_ptr<Implementation> implementation_;
 };
-
-// Returns 0 if no feeder has `inputs`.
-std::int64_t find_model_version(const protocol::Estimate& estimate);
 
 // An entry of Alarm.element_exposures. It omits `load_ratio`.
 std::uint32_t encode_exposure(const Exposure& exposure);

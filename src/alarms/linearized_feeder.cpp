@@ -77,7 +77,7 @@ class FeederLinearizer {
       collect_held_value_keys(zone);
       remove_unused_readings(zone);
       collect_line_capacities(zone);
-      count_meters(zone);
+      count_appliances(zone);
     }
     collect_voltages();
   }
@@ -108,6 +108,7 @@ class FeederLinearizer {
     std::uint64_t key = 0;
     double actual = 0;
     double nominal = 0;
+    bool is_measured = false;
   };
 
   // The ratio of a placeholder says nothing about the other appliances, so its power becomes a deviation instead.
@@ -121,7 +122,7 @@ class FeederLinearizer {
     for (const AppliancePower& power : appliance_powers_) {
       if (power.actual <= ratio_limit * power.nominal) {
         feeder_.load_ratio = std::fmax(feeder_.load_ratio, power.actual / power.nominal);
-      } else {
+      } else if (power.is_measured) {
         deviations_.record_placeholder(power.key, power.actual);
       }
     }
@@ -160,15 +161,13 @@ class FeederLinearizer {
     return model_->plan->zones[zone].branches[source.branch].ends[1].u_rated;
   }
 
-  void count_meters(std::size_t zone) {
+  void count_appliances(std::size_t zone) {
     for (const RowSource& source : model_->circuits[zone].rows | std::views::filter(is_load_or_generator)) {
+      const double power = estimation::compute_magnitude(get_nominal_power(source));
+      feeder_.nominal_power += power;
+      feeder_.nominal_square_root_total += std::sqrt(power);
+      ++feeder_.appliance_count;
       meter_count_ += is_measured(zone, source) ? 1 : 0;
-      feeder_.has_unspecified_prior |= !source.has_specified_power && !is_measured(zone, source);
-    }
-    for (const RowSource& source : model_->circuits[zone].rows) {
-      if (source.appliance_kind == grid::ApplianceKind::kSource && !is_measured(zone, source)) {
-        ++feeder_.unmeasured_source_count;
-      }
     }
   }
 
@@ -453,7 +452,7 @@ class FeederLinearizer {
       // A capacity is no usual power, so its ratio to an estimate would only inflate the exposures.
       const Complex estimate = source.has_specified_power ? estimation::to_complex(row.get_target() - residual) : 0;
       appliance_powers_.push_back({get_appliance_key(source), std::max(compute_apparent_power(row), std::abs(estimate)),
-                                   std::abs(get_nominal_power(source))});
+                                   std::abs(get_nominal_power(source)), is_measured(zone, source)});
     }
   }
 

@@ -77,9 +77,10 @@ struct LinearizedFeeder {
   bool has_voltage_reading = false;    // also a contradicted one
   // See Exposure::load_ratio.
   double load_ratio = 0;
-  // Without a measured reading. The errors of two such sources can cancel, and the load ratio omits such an appliance.
-  int unmeasured_source_count = 0;
-  bool has_unspecified_prior = false;
+  // See NominalPowers. These include stale zones.
+  double nominal_power = 0;
+  double nominal_square_root_total = 0;
+  std::uint32_t appliance_count = 0;
   Deviations deviations;  // of this estimate, without those of find_voltage_deviations
 };
 

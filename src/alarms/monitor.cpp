@@ -4,7 +4,6 @@
 
 #include "alarms/element_search.h"
 #include "alarms/evaluation.h"
-#include "alarms/model_conversion.h"
 #include "protocol/record_codec.h"
 
 namespace gridse::alarms {
@@ -338,12 +337,10 @@ Future<AlarmState> Monitor::evaluate_with_exposures(Id area, const protocol::Pub
                      : evaluate_with_exposures(area, publication, state, exposed, extended);
         });
   };
-  return convert_to_current_model(reader_, estimate, state)
-      .then([=, this, foreign = progress.foreign](const AlarmState& converted) {
-        return reader_.tasks.run_task([estimate, area, exposed, next_state = converted, foreign]() mutable {
-          const InputScope scope = evaluate_estimate(estimate, area, next_state, *foreign, exposed);
-          return std::pair(std::move(next_state), scope);
-        });
+  return reader_.tasks
+      .run_task([estimate, area, exposed, next_state = state, foreign = progress.foreign]() mutable {
+        const InputScope scope = evaluate_estimate(estimate, area, next_state, *foreign, exposed);
+        return std::pair(std::move(next_state), scope);
       })
       .then(repeat_with_new_inputs);
 }

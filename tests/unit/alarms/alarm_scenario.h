@@ -5,7 +5,6 @@
 #include <random>
 
 #include "alarms/evaluation.h"
-#include "alarms/model_conversion.h"
 #include "support/published_estimate.h"
 #include "synthetic/generator/power_flow.h"
 
@@ -23,8 +22,7 @@ class AlarmScenario {
     Id small_meter_id = 0;  // of a load of 5 kW above the cable
   };
 
-  explicit AlarmScenario(unsigned seed = 1, double line_length_km = 0.1) : generator_(seed) {
-    std::ranges::copy(grid::Tolerances().values, network.tolerances.begin());
+  explicit AlarmScenario(unsigned seed = 1, double line_length_km = 0.1) : AlarmScenario(std::mt19937(seed)) {
     const Id busbar_id = add_node(20e3);
     network.sources.push_back({.id = ++last_id_, .node = busbar_id, .u_ref = 1});
     busbar_voltmeter_id = add_sensor(busbar_id, grid::TerminalType::kNode, 0.002);
@@ -111,12 +109,6 @@ class AlarmScenario {
       const auto inputs = std::make_shared<protocol::FeederInputs>(*feeder.inputs);
       inputs->set_model_version(model_version);
       feeder.inputs = inputs;
-      add_specified_powers(*feeder.plan, specified_powers_[model_version]);
-    }
-    for (const auto& [version, powers] : specified_powers_) {
-      if (version != model_version) {
-        convert_exposures(estimate, version, powers, state);
-      }
     }
     state.mutable_settings()->set_delay_ms(delay_ms);
     evaluate_estimate(estimate, 0, state);
@@ -162,7 +154,12 @@ class AlarmScenario {
   // By kind: how far the worst element of the last snapshot truly is beyond its default limit.
   std::array<double, Kind_ARRAYSIZE> true_excesses{};
 
- private:
+ protected:
+  // Creates an empty network.
+  explicit AlarmScenario(const std::mt19937& generator) : generator_(generator) {
+    std::ranges::copy(grid::Tolerances().values, network.tolerances.begin());
+  }
+
   Id add_node(double u_rated) { return network.nodes.emplace_back(grid::Node{++last_id_, u_rated}).id; }
 
   Id add_line(Id from_node, Id to_node, double length_km, bool is_closed = true) {
@@ -189,6 +186,12 @@ class AlarmScenario {
     return last_id_;
   }
 
+  void remove_last_sensor() {
+    network.sensors.pop_back();
+    readings_.pop_back();
+  }
+
+ private:
   Feeder add_feeder(Id busbar_id, double load_power, double line_length_km) {
     Feeder feeder{.node_ids = {busbar_id}};
     for (int index = 0; index < 34; ++index) {
@@ -283,7 +286,6 @@ class AlarmScenario {
   std::mt19937 generator_;
   Id last_id_ = 0;
   std::int64_t snapshot_id_ = 0;
-  std::map<std::int64_t, SpecifiedPowers> specified_powers_;  // by model version
   std::map<Id, double> impedance_factors_;
   std::map<Id, Complex> nominal_powers_;
   std::map<Id, double> levels_;

@@ -257,6 +257,7 @@ TEST_P(StateSizeTest, LargestStateFitsIntoAnEtcdRequest) {
   for (Alarm& alarm : *state.mutable_open_alarms()) {
     ASSERT_EQ(alarm.element_ids_size(), elements_per_alarm);
     maximize_scalar_fields(alarm);
+    maximize_scalar_fields(*alarm.mutable_nominal_powers());
     while (alarm.deviation_keys_size() < static_cast<int>(kDeviationLimit / kOpenAlarmLimit)) {
       alarm.add_deviation_keys(std::uint64_t{1} << 37U);
       alarm.add_deviation_real_parts(1);

@@ -1,5 +1,7 @@
 // Alarms whose feeders and elements move between areas.
 
+#include <gtest/gtest-spi.h>
+
 #include "alarms/alarm_store.h"
 #include "protocol/record_codec.h"
 #include "unit/api/substation_cluster.h"
@@ -8,6 +10,14 @@ namespace gridse::api {
 namespace {
 
 using AlarmStates = std::map<std::int64_t, std::string>;
+
+// Whether `operation` writes the alarms or the claim of area 0.
+bool is_write_of_first_area(const protocol::Operation& operation) {
+  const auto* const put = std::get_if<protocol::PutOperation>(&operation);
+  const std::string area_key = alarms::get_area_key(0);
+  return put != nullptr && put->key.starts_with("gridse/alarms/") &&
+         put->key.ends_with(area_key.substr(area_key.rfind('/')));
+}
 
 // The parameter is the delay in periods.
 class MovingAlarmsTest : public testing::TestWithParam<int>, public SubstationCluster {
@@ -38,6 +48,29 @@ class MovingAlarmsTest : public testing::TestWithParam<int>, public SubstationCl
       }
     }
     return states;
+  }
+
+  // Overloads both feeders of substation 2 before and after an activation that moves it from area 0 to area 1. With
+  // `is_area_stalled`, area 0 stores nothing until the overload has ended. Returns the number of alarms.
+  std::size_t count_alarms_across_renumbering(bool is_area_stalled) {
+    idle_stream_names = {"0", "2", "3"};
+    start_substations(make_network({2, 3}));
+    set_high_limit(1.5, 20);
+    EXPECT_THAT(settle_alarms(), testing::IsEmpty());
+    simulation.get_fault_model().get_transaction_delays = [=](const auto&, const protocol::Transaction& transaction) {
+      const bool is_lost = is_area_stalled && std::ranges::any_of(transaction.on_success, is_write_of_first_area);
+      return protocol::FaultModel::TransactionDelays{is_lost ? std::nullopt : std::optional(Duration(1))};
+    };
+    idle_stream_names.erase("2");
+    publish_snapshots(2 + GetParam());
+    activate_model(make_network({0, 2, 3}));
+    publish_snapshots(4 + GetParam());
+    idle_stream_names.insert("2");
+    publish_snapshots(4);
+    simulation.get_fault_model().get_transaction_delays = [](const auto&, const auto&) {
+      return protocol::FaultModel::TransactionDelays{Duration(1)};
+    };
+    return settle_alarms().size();
   }
 
   void expect_recovery() {
@@ -139,6 +172,15 @@ TEST_P(MovingAlarmsTest, AreRaisedOnceIfALaggingAreaAndTheirNewAreaEvaluateToget
     element_count += alarm.at("element_count").get<int>();
   }
   EXPECT_EQ(element_count, 4);
+}
+
+TEST_P(MovingAlarmsTest, AreRaisedOnceAcrossARenumbering) { EXPECT_EQ(count_alarms_across_renumbering(false), 2); }
+
+// Expected failure: a lagging area ignores cleared alarms (journal/bug-lagging-area-duplicates-alarm.md).
+TEST_P(MovingAlarmsTest, AreRaisedOnceIfTheirEarlierAreaLagsUntilTheyHaveCleared) {
+  const std::size_t alarm_count = count_alarms_across_renumbering(true);
+  ASSERT_GE(alarm_count, 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alarm_count, 2), "alarm_count");
 }
 
 TEST_P(MovingAlarmsTest, AreEvaluatedWhileEachEvaluationMeetsAnAcknowledgement) {
