@@ -71,7 +71,9 @@ void SegmentPool::create_and_use_segment(SegmentId id, const Action& action) {
   try {
     run_action(id, action);
   } catch (const SQLite::Exception& error) {
-    if (!indicates_lost_segment(error)) {
+    // A corrupt header can make an index read-only. So can the disk, which must not cost a store its segment.
+    const bool is_read_only = policy_ == CorruptionPolicy::kRebuildIndex && error.getErrorCode() == SQLITE_READONLY;
+    if (!indicates_lost_segment(error) && !is_read_only) {
       throw;
     }
     if (policy_ == CorruptionPolicy::kQuarantineSegment) {

@@ -116,7 +116,6 @@ def test_outage_of_all_stores_keeps_the_previous_checkpoint(start_cluster, run_g
     run_gridse("backup", "verify", backup)
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="SQLite reports that corruption as a read-only database")
 def test_index_with_a_corrupt_write_version_is_rebuilt(start_cluster, run_gridse, tmp_path):
     backup = tmp_path / "backup"
     cluster = start_cluster("--workers", 2)
@@ -127,8 +126,6 @@ def test_index_with_a_corrupt_write_version_is_rebuilt(start_cluster, run_gridse
         file.write(b"\x03")
     cluster.exchange_json("POST", "/v1/models?request_id=model", data=(backup / "network.json").read_bytes())
     result = run_gridse(*command, check=False)
-    if "readonly database" in result.stderr:
-        raise LookupError(result.stderr)
     assert result.returncode == 0, result.stderr
     run_gridse("backup", "verify", backup)
 
