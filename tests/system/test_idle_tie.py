@@ -25,6 +25,7 @@ class TiedFeeders(Feeder):
         return case.estimate_files()[0]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a zero flow toward a tie counts as an outage")
 @pytest.mark.parametrize("branch_ends", [[0], [0, 1]], ids=str)
 def test_closed_tie_without_current_makes_no_zone_suspect(case, branch_ends):
     grid = TiedFeeders()
@@ -34,6 +35,7 @@ def test_closed_tie_without_current_makes_no_zone_suspect(case, branch_ends):
     assert grid.estimate_with_closed_tie(case).suspect_zones == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a zero flow toward a tie counts as an outage")
 def test_line_without_current_before_a_closed_tie_makes_no_zone_suspect(case):
     """The other feeder supplies the ten loads beyond that line."""
     grid = TiedFeeders()

@@ -13,7 +13,7 @@ using grid::SensorKind;
 
 // A frozen sensor in a dead subtree still reads a voltage.
 constexpr int kDeadToLiveRatio = 4;
-// A feeder without another supply is taken to have enough loads that they are never all idle.
+// Another feeder is taken to have enough loads that they are never all idle.
 constexpr int kNeighborLoadCount = 5;
 // The density of a load level that is far from 1, over the density at 1.
 constexpr double kUnusualLevelDensity = 1e-3;
@@ -138,7 +138,7 @@ void sum_subtrees(const FeederTree& tree, std::span<SupplyEvidence> subtrees) {
     const FeederTree::Vertex& vertex = tree.vertices[index];
     if (vertex.parent == kNoIndex) continue;
     if (!vertex.is_owned) {
-      if (!vertex.leads_to_tie) subtrees[index].load_count += kNeighborLoadCount;
+      subtrees[index].load_count += kNeighborLoadCount;
       subtrees[index].expected_variance += vertex.tie_variance;
     }
     subtrees[vertex.parent].add_evidence(subtrees[index]);
@@ -228,11 +228,9 @@ std::vector<bool> find_unconfirmed_vertices(const FeederTree& tree, std::span<co
     if (!evidence.is_energized || evidence.has_supply()) continue;
     const int zero_count = std::max(evidence.dead_count + evidence.idle_flow_count + evidence.dead_neighbor_count,
                                     static_cast<int>(evidence.compute_outage_odds() > kNegligibleFaultOdds));
-    // A part of a loop, or of the path to a tie, loses its supply only if several branches open. A neighbor's meters
-    // may be frozen.
-    is_unconfirmed[index] =
-        (vertex.parent != kNoIndex && is_unconfirmed[vertex.parent]) ||
-        zero_count > (vertex.is_in_loop || vertex.leads_to_tie || evidence.has_live_neighbor ? 1 : 0);
+    // A part of a loop loses its supply only if several branches open. A neighbor's meters may be frozen.
+    is_unconfirmed[index] = (vertex.parent != kNoIndex && is_unconfirmed[vertex.parent]) ||
+                            zero_count > (vertex.is_in_loop || evidence.has_live_neighbor ? 1 : 0);
   }
   return is_unconfirmed;
 }

@@ -2,7 +2,6 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
-#include <ranges>
 
 #include "estimation/error_model/constants.h"
 #include "estimation/linear/incidence.h"
@@ -110,24 +109,11 @@ std::vector<Index> span_graph(const Graph& graph, FeederTree& tree) {
   return bus_vertices;
 }
 
-// A feeder with a head supplies no other, because a transferred zone moves to the feeder that supplies it.
-void mark_tie_paths(Id feeder_id, std::span<FeederTree::Vertex> vertices) {
-  const auto head = std::ranges::find_if(
-      vertices, [&](const FeederTree::Vertex& vertex) { return vertex.branch && vertex.branch->id == feeder_id; });
-  if (head == vertices.end()) return;
-  for (FeederTree::Vertex& vertex : std::views::reverse(vertices)) {
-    if (vertex.parent == kNoIndex || vertex.root != head->root) continue;
-    vertex.leads_to_tie |= !vertex.is_owned;
-    vertices[vertex.parent].leads_to_tie |= vertex.leads_to_tie;
-  }
-}
-
 }  // namespace
 
 FeederTree::FeederTree(const grid::FeederPlan& plan) {
   Graph graph = build_graph(plan);
   const std::vector<Index> graph_vertices = span_graph(graph, *this);
-  mark_tie_paths(plan.id, vertices);
   bus_vertices = std::move(graph.zone_buses);
   for (std::size_t zone = 0; zone < plan.zones.size(); ++zone) {
     for (Index& bus : bus_vertices[zone]) bus = graph_vertices[bus];

@@ -13,8 +13,6 @@ struct FeederTree {
     Index section = 0;  // the first vertex that no transformer separates from it
     bool is_owned = false;
     bool is_in_loop = false;  // the branch to its parent is
-    // Its subtree has a closed tie to a feeder with a head of its own.
-    bool leads_to_tie = false;
     // The branch to the parent. With the current J into it: V = ratio * parent's V + impedance * J.
     const grid::PlanBranch* branch = nullptr;
     Complex ratio;
