@@ -136,7 +136,9 @@ void apply_flow(const FeederTree& tree, std::span<Subtree> subtrees, Index verte
   const Complex error = flow.compute_error(power.mean);
   const double variance = power.compute_total_variance() + flow.compute_variance();
   if (is_significant(compute_magnitude(power.mean + error) - compute_magnitude(power.mean), variance)) {
-    if (!(compute_magnitude(error) < kArbitraryLoadRatio * subtree.pseudo_size) ||
+    // An export from a subtree that should import can be an unreported transfer, which only rejected flows reveal.
+    const bool is_unexpected_export = power.mean.real() < 0 && (power.mean + error).real() > 0;
+    if (is_unexpected_export || !(compute_magnitude(error) < kArbitraryLoadRatio * subtree.pseudo_size) ||
         is_refuted(tree, subtrees, vertex, flow))
       return;
     subtree.variance_per_size += to_vector(error) * to_vector(error) / subtree.pseudo_size;
