@@ -6,9 +6,11 @@
 
 **Cause.** The stored exposures and load ratio are per unit of the nominal powers, and were compared with those of the new model.
 
-**First fix,** since [replaced](bug-partial-power-correction-holds-alarm.md). An alarm keeps the number of the nominal powers around its feeder, their sum, and that of their square roots. If those show that a new model scales all powers alike, it converts both by that factor.
+**Fix.** An alarm keeps the number of the nominal powers around its feeder, their sum, and that of their square roots. If those show that a new model scales all powers alike, it converts both by that factor.
 
 **What failed.** Converting by the sums after any change: an unrelated load then held an alarm (core12-1) or cleared one (core12-3). `ActivationThatAddsAnUnrelatedLoadDoesNotClear` covers the second, and `ActivationThatChangesAnUnrelatedLoadDoesNotHideARecovery` the first.
+
+**What remains.** Scaling only some loads' powers can [still hold or clear an alarm](bug-partial-power-correction-holds-alarm.md).
 
 **Rejected, by reasoning.** Taking new exposures at each activation would clear an alarm whose sensors that activation removes.
 

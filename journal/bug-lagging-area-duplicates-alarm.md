@@ -7,4 +7,6 @@ A new violation was also raised up to 5 periods late, because it deferred to an 
 
 **Cause,** by the tester's reading. `index_foreign_alarms` takes the other areas' open alarms as last stored, whatever snapshot is being evaluated.
 
-**No fix was attempted, and it has no test.** One to try: index the cleared alarms too, each with its range of snapshots.
+**No fix was attempted.** One to try: index the cleared alarms too, each with its range of snapshots.
+
+**Test, expected to fail.** `AreRaisedOnceIfTheirEarlierAreaLagsUntilTheyHaveCleared`, in the simulator. `AreRaisedOnceAcrossARenumbering` is the same without the lag, and passes. The late alarm has no test.

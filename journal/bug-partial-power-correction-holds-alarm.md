@@ -1,19 +1,21 @@
-# An activation that raised only some specified powers held an alarm
+# Open: an activation that scales only some specified powers holds or clears an alarm
 
-**Found by** a tester, core10-4. It is the remainder of [that fix](bug-activation-holds-alarm.md). Release 0.2.0 clears the alarm.
+**Found by** a tester, core10-4. It is the remainder of [that fix](bug-activation-holds-alarm.md). Release 0.2.0 clears the alarm after the recovery.
 
 **How it showed.** During an undervoltage in a half-metered feeder, an activation tripled the specified powers of the unmetered loads. The alarm stayed active after the supply had recovered, although no reading was lost.
+If all specified powers were tripled, it cleared.
+In a unit test that scales a random half of the powers by 1/6 to 6, the alarm's state after the recovery is wrong in 62 of 200 seeds. If the meters turn to pseudo values instead, the alarm clears during its violation in 5.
 
-**Cause.** The stored load ratio and exposures refer to the earlier specified powers, and were converted only if all of those scaled alike.
+**Cause.** The stored load ratio and exposures refer to the earlier nominal powers. `convert_to_nominal_powers` converts them only if all of those scale alike.
 
-**Fix.** An alarm keeps its model's version. In the first estimate of a later model, the gateway computes each exposure with the specified powers of both, and shifts the stored one so that its growth stays the same.
-The sums of the nominal powers are gone.
+**Attempt, reverted.** In 0e6aed3f an alarm kept its model's version. In the first estimate of a later model, the gateway computed each exposure with the specified powers of both, and shifted the stored one so that its growth stayed the same.
+That passed the tests below. But the result depended on that one estimate, and the load ratio was never lowered. So it broke four cases with a common factor, which the earlier conversion handles:
+[halved powers](bug-halved-powers-hold-alarm.md), [a loss at the activation](bug-loss-at-activation-clears-alarm.md), [a rollback of small powers](bug-rollback-keeps-load-ratio.md) and [a rollback during a loss](bug-rollback-during-loss-holds-alarm.md).
+One of them needs no lost reading, and one clears an alarm during its violation, so a41bc1a5 reverted it.
 
 **Rejected, by reasoning.** Exposures in absolute power: the priors of the unmetered loads triple too, so the absolute exposure grows without a loss.
 Scaling the stored exposure by the quotient of the two would shrink the growth of a loss that coincides with lower powers.
 
-**Tests.** `test_alarm_clears_after_an_activation_has_corrected_specified_powers`, `UnequallyScaledPowersHideNoRecovery` and `UnequallyScaledPowersHideNoLoss`, which fail without the fix.
+**Not tried.** The common factor where it applies, and the conversion of 0e6aed3f elsewhere.
 
-**Cost.** After an activation, one evaluation reads the earlier model's plans and solves the exposures three times; that was not timed. The load ratio is never lowered, so a later loss weighs more after a model that raises all powers.
-
-**Open.** If readings are lost in that first estimate and some powers are lowered, a part of the loss's growth stays after their return. `LossDuringTheActivationHidesNoLaterRecovery` is the expected failure.
+**Tests, expected to fail.** `test_alarm_clears_after_an_activation_has_corrected_specified_powers[2]`, `UnequallyScaledPowersHideNoRecovery` and `UnequallyScaledPowersHideNoLoss`.

@@ -1,14 +1,14 @@
-# The loss of a small meter held an overload alarm
+# Open: the loss of a small meter holds an overload alarm
 
 **Found by** a tester, core10-9. Release 0.2.0 has it too.
 
 **How it showed.** After a meter of 1 kW stopped, the alarm of a cable stayed active at a true loading of 0.29.
 
-**Cause.** A loading that had become undetermined counted as missing, whatever its exposure.
+**Cause.** A loading that has become undetermined counts as missing, whatever its exposure.
 
-**Fix.** The exposure decides if it covers all unmeasured flows. The earlier rule remains where it does not: with two unmeasured sources, whose errors are absent or can cancel, a stale zone,
-an unmeasured load without a specified power, which the load ratio omits, or a dependence on feeders beyond those solved.
-An unmetered load that the estimate puts above 20 times its specified power now has a deviation too, because only that rule had kept its alarm.
+**Attempt, reverted.** In cbc2bb5a the exposure decided, except near a stale zone, two unmeasured sources or an unmeasured load without a specified power, or with a dependence on feeders beyond those solved.
+That list omitted circulating currents, whose alarms then [cleared during the overload](bug-circulating-current-clears-overload.md). That is worse than an alarm that stays, so a41bc1a5 reverted it.
 
-**Tests.** `LossOfASmallMeterDoesNotHideARecovery`, which fails without the fix, and `LossOfTheFlowSensorOfAnUnexplainedLoadDoesNotClear` for the converse.
-`AlarmFollowsThePowerFlow` passes with 15,000 seeds.
+**Not tried.** Excluding the branches of loops as well.
+
+**Tests.** `LossOfASmallMeterDoesNotHideARecovery` is expected to fail. `LossOfTheFlowSensorOfAnUnexplainedLoadDoesNotClear` covers the converse, and passes.

@@ -145,5 +145,40 @@ TEST_F(ShortFeederTest, LossOfTheSensorOfACirculatingCurrentDoesNotClear) {
   EXPECT_TRUE(evaluate_snapshot());
 }
 
+// The parameter scales the default tolerances of resistances, impedances, ratios and instruments.
+using ShortFeederShuntTest = testing::TestWithParam<double>;
+
+INSTANTIATE_TEST_SUITE_P(ToleranceFactor, ShortFeederShuntTest, testing::Values(1, 0.3));
+
+// Expected failure: see journal/bug-unreported-capacitor-clears-overload.md.
+TEST_P(ShortFeederShuntTest, LossOfTheSensorThatShowsACapacitorDoesNotClear) {
+  using enum grid::Tolerance;
+  int wrong_clear_count = 0;
+  for (unsigned seed = 0; seed < 300; ++seed) {
+    ShortFeederScenario scenario(seed);
+    // The true current is above 70 A in every snapshot.
+    const Id sensor_id = scenario.add_measured_cable(60, 6e5 + (1e5 * (seed % 6)));
+    scenario.sigmas[scenario.add_voltmeter(scenario.own.node_ids.back())] = 0.003;
+    for (const grid::Tolerance kind : {kResistance, kImpedance, kRatio, kInstrument}) {
+      auto& tolerance = scenario.network.tolerances.at(static_cast<std::size_t>(kind));
+      tolerance = GetParam() * tolerance.value_or(0);
+    }
+    // The power flow ignores the statuses of appliances.
+    scenario.network.shunts.push_back(
+        {.id = 200'000, .node = scenario.own.node_ids.back(), .status = false, .b1 = (2.8e6 + (2e3 * seed)) / 4e8});
+    if (!scenario.evaluate_snapshot()) {
+      continue;
+    }
+    scenario.set_origins({sensor_id}, std::nullopt);
+    bool is_active = true;
+    for (int snapshot = 0; snapshot < 10 && is_active; ++snapshot) {
+      is_active = scenario.evaluate_snapshot();
+    }
+    wrong_clear_count += is_active ? 0 : 1;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_clear_count, 0), "wrong_clear_count");
+  RecordProperty("wrong_clear_count", wrong_clear_count);
+}
+
 }  // namespace
 }  // namespace gridse::alarms
