@@ -26,7 +26,10 @@ In eight networks of 4,000 buses with forecasts and held values, half of them at
 **Cost.** The false overloads above. A lone sensor that reads twice too high and loads that have doubled give the same readings.
 With widened loads, one pass missed the checker's limit for a magnitude in 4 of 69 estimates, against none.
 
-**Left.** A flow in a loop, or with another feeder beyond it, is not the sum of the feeder's injections. A coordinator would have to widen rows that its children have already eliminated. Two strict expected failures show that.
+A tester, estimator5, then found three regressions: a [hidden transfer](bug-widening-hides-transfer.md), which is fixed, a [rejected transformer sensor](bug-widening-rejects-transformer-sensor.md) and a [false overload](bug-widening-ignores-voltages.md).
+The fix, 98b5b783, stays because the old bug was worse. It needed no fault and hid 88 overloads of 300, while the two open regressions need a sensor with a gain of 2 or more.
+
+**Left.** An [ammeter's overload](bug-ammeter-overload-above-pseudo-loads.md), and an export where the injections sum to an import. A flow in a loop, or with another feeder beyond it, is not the sum of the feeder's injections. A coordinator would have to widen rows that its children have already eliminated. Two strict expected failures show that.
 
 **Tests.** `test_pseudo_loads_do_not_outvote_a_measured_flow` and `test_measured_overload_stands_against_the_pseudo_loads_of_any_zone` fail without the fix, and `test_errors_that_widen_pseudo_loads_raise_their_learned_tolerance` without the scores.
 

@@ -132,6 +132,7 @@ A second reader, who wrote none of them, read these. Planted violations are reco
 | `OldHeldVoltageOfAnotherFeederDoesNotClear` | Justified, but [narrower](bug-held-level-hides-its-loss.md) |
 | The [viewer's test](bug-viewer-causes-skips.md); the [refetched value's](bug-fetched-value-blocks-copy.md) | Stricter |
 | Expected failures of alarms, holds, backups, the status, idle ties and pseudo loads became assertions | Stricter, with the same cases |
+| The idle tie's assertions are expected failures again, because its [fix was undone](bug-idle-tie-passes-for-outage.md) | Not read by a second reader. The cases are unchanged |
 | `test_directory_copy.py` checks which files change, instead of a line of `cluster.toml`. Its expected failure passes for five layouts | Stricter. The remaining case has a new expected failure |
 | The activation after lost switch states passes `accept_loss` | Another requirement than the expected failure's. It also checks the states and a restart, and that nothing changes without the flag |
 | A refused rollback must exit with 2 and name its cause | Stricter |
