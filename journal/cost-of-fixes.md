@@ -60,3 +60,68 @@ The same options, with 300 snapshots.
 | Findings | 281, 281, 282 | 257, 253, 253 |
 
 The median CPU time is now 34% above that of 0.2.0, and the memory 18%.
+
+## The final code
+
+The same method and VM size. The commands are those of [performance.md](../docs/performance.md). 4a8ee75b is the last commit that changes `src/`.
+
+| Field conditions with switching, 300 snapshots | 22e56d9 | 4a8ee75b |
+|---|---|---|
+| Hits | 300, 300, 300 | 300, 300, 300 |
+| Wait: p50, ms | 61.1, 62.6, 63.5 | 69.4, 70.3, 62.9 |
+| p99, ms | 76.3, 83.6, 236.0 | 86.5, 92.1, 86.7 |
+| Maximum, ms | 294, 292, 300 | 299, 296, 291 |
+| CPU ms per snapshot | 666, 690, 688 | 894, 910, 835 |
+| Of that, gateways | 134, 139, 138 | 273, 276, 254 |
+| Memory, MB | 1,524, 1,506, 1,507 | 1,751, 1,765, 1,763 |
+
+The median CPU time is 30% higher, and the memory 17%.
+
+| `overload.py --roles gateway --duty-cycle 0.1 --capacity 0.98` | 22e56d9 | 4a8ee75b |
+|---|---|---|
+| Published, of 30 | 30, 30, 30 | 9, 17, 20 |
+| Of those, late | 4, 6, 4 | 9, 14, 9 |
+| Reported as skipped | 0, 0, 0 | 19, 12, 10 |
+| Values on time | 3.9%, 4.0%, 5.8% | 0.0%, 0.1%, 0.7% |
+| Longest wait, s | 3.9, 2.3, 2.3 | 8.8, 9.2, 8.8 |
+| Hits after the overload, of 4 | 4, 4, 4 | 4, 4, 3 |
+
+So the skips for a backlog have not cured K30, and this overload is worse than with 0.2.0. The capacity is that of an earlier release on another VM, and a gateway now needs twice the CPU time, so the
+factor of the overload is probably larger too. That was not separated. At d82f2e03 the longest waits were 9.4, 9.4 and 8.1 s, against 4.0, 4.3 and 4.4 s.
+
+The next runs precede the reverts of two alarm fixes and one estimator fix.
+
+| 100 snapshots, or one thread | 22e56d9 | f8673b2c |
+|---|---|---|
+| Clean: hits | 100, 100, 100 | 100, **69**, 100 |
+| Wait: p50, ms | 57.8, 62.4, 61.6 | 63.6, 131.8, 68.1 |
+| p99, ms | 71.5, 82.7, 71.2 | 80.3, unbounded, 90.6 |
+| CPU ms per snapshot | 605, 656, 628 | 800, 1,361, 838 |
+| JSON: hits | 100, 100, 100 | 100, 100, 100 |
+| Wait: p50, ms | 91.4, 98.1, 105.5 | 91.7, 117.8, 99.8 |
+| CPU ms per snapshot | 684, 741, 737 | 844, 935, 876 |
+| One thread, clean, ms | 91, 96, 94 | 110, 112, 105 |
+| Field | 101, 101, 105 | 140, 119, 118 |
+| Dense meshing, clean | 128, 120, 127 | 171, 141, 143 |
+| Field | 142, 154, 144 | 171, 163, 170 |
+| Urban meshing, clean | 154, 149, 148 | 232, 213, 174 |
+| Field | 171, 167, 170 | 210, 225, 189 |
+| Sparse metering, clean | 88, 80, 80 | 109, 94, 118 |
+| Field | 92, 125, 89 | 114, 108, 105 |
+| File to file, one thread, clean, s | 0.82, 0.93, 0.84 | 0.93, 1.10, 0.80 |
+
+In the run with 69 hits, the consensus nodes needed 261 ms per snapshot instead of about 140, and the next cluster took 2.7 s to start instead of 1.7. That suggests a slow host, at a period of
+only 250 ms. The reasons for the misses were not kept, so it is not proven. The run was not repeated.
+
+| Reads and storms | 22e56d9 | 27f8c6d6 |
+|---|---|---|
+| The replayer with 1,000 readers: p50, ms | 68, 70, 70 | 135, 73, 81 |
+| p99, ms | 120, 108, 113 | 231, 118, 117 |
+| Gateways' CPU ms per snapshot | 394, 399, 402 | 681, 503, 549 |
+| 20 old events with values, ms | 854, 679, 671 | 733, 676, 720 |
+| A backup, ms | 6,575, 5,035, 4,136 | 4,623, 4,285, 4,460 |
+| Storm over HTTP: reply p99, ms | 34, 29, 29 | 136, 31, 32 |
+| Longest wait, ms | 1,001, 997, 1,004 | 1,059, 997, 993 |
+| Storm over MQTT: p50, ms | 16, 16, 17 | 30, 23, 24 |
+
+During the first of these pairs, the VM's CPUs waited about 200 s for the host's, against at most 6 s in the others.
