@@ -154,6 +154,19 @@ def test_unreported_transfer_between_feeders_with_pseudo_loads_is_suspect(case, 
 
 
 @pytest.mark.parametrize(
+    "is_reported", [True, pytest.param(False, marks=mark_known_issue("zones with wrong voltages are not suspect"))]
+)
+@pytest.mark.parametrize("has_load_meters", [False, True])
+def test_transfer_of_most_of_a_feeder_gives_no_misleading_voltage(case, has_load_meters, is_reported):
+    voltage_indices = (39,) if has_load_meters else ()
+    grid = FeederPair(3e6, 15, flow_indices=(0, 20), voltage_indices=voltage_indices, has_load_meters=has_load_meters)
+    transfer = grid.build_transfer(3)
+    updates, true_magnitudes = grid.simulate_event(transfer if is_reported else {}, transfer)
+
+    assert count_misleading_estimates(grid.estimate_event(case, updates), true_magnitudes) == 0
+
+
+@pytest.mark.parametrize(
     "is_reported", [True, pytest.param(False, marks=mark_known_issue("an open loop is only sought within one feeder"))]
 )
 def test_open_head_breaker_of_a_ring_gives_no_misleading_voltage(case, is_reported):
