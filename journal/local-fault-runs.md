@@ -13,6 +13,9 @@ four areas, on six cores of a host whose load average was 70 to 190. So their sk
 | edbae52, by a tester on up to 14 cores | `--rounds 38 --seed 505 --calibrate --activate-every 60 --solve-every 40` | `--switch-every=20 --snapshots=41 --seed=505` | 516 | 499, 67, 80 | Passed. The check `areas` had no evidence; the tester's other checker covered it in a run with 463 faults |
 | 1f86e7a9, by a developer on 8 cores | `--rounds 39 --seed 606 --calibrate --activate-every 60 --solve-every 40` | `--switch-every=20 --snapshots=41 --seed=606` | 530 | 458, 57, 75 | Passed. The check `areas` had no evidence |
 
+On the final source, 4a8ee75b, a tester, core16, ran the last command with `--rounds 38` and both seeds 707: 516 faults, 465 published snapshots and 59 skipped ones. The tester's own checker found no violation of
+the README's five promises in the 237,472 recorded operations. It does not solve estimates, and the promise checker's result for that record is not in this table.
+
 The report prints five violations per check. Those of the second run show two causes, and `gridse estimate` reproduces both from the same readings, so no fault caused them.
 
 | Scenario | Violation | Cause |
