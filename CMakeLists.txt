@@ -19,6 +19,7 @@ endif()
 find_package(fmt REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(Threads REQUIRED)
+include(cmake/build_speed.cmake)
 include(cmake/module.cmake)
 
 file(GLOB module_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt benchmarks/CMakeLists.txt)

@@ -4,3 +4,5 @@ target_compile_options(gridse_calibration PRIVATE -fcx-limited-range -Wno-psabi)
 if(BUILD_TESTING)
   target_link_libraries(calibration_test PRIVATE gridse_synthetic)
 endif()
+# The shared precompiled headers have other code generation options.
+set_target_properties(gridse_calibration PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)

@@ -1,6 +1,7 @@
 find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(gridse ${sources})
+gridse_use_precompiled_headers(gridse source_headers)
 target_compile_definitions(gridse PRIVATE GRIDSE_VERSION="${PROJECT_VERSION}")
 
 file(GLOB modules RELATIVE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/src/*/CMakeLists.txt)

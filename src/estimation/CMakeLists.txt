@@ -9,3 +9,5 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   # The default tuning clears small structs with `rep stos`, which takes longer than computing their contents.
   target_compile_options(gridse_estimation PRIVATE -mtune=skylake)
 endif()
+# The shared precompiled headers have other code generation options.
+set_target_properties(gridse_estimation PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)

@@ -2,6 +2,7 @@ if(BUILD_TESTING)
   find_package(CLI11 REQUIRED)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   add_executable(simulate ${sources})
+  gridse_use_precompiled_headers(simulate source_headers)
   target_include_directories(simulate PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   # A seed spends much of its time in small allocations (journal/simulator.md).
   target_link_libraries(simulate PRIVATE gridse_api gridse_storage gridse_synthetic CLI11::CLI11 jemalloc)
