@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "grid/wiring.h"
+
 namespace gridse::grid {
 namespace {
 
@@ -10,8 +12,7 @@ constexpr std::size_t kNeutral = kPhaseCount;
 constexpr double kAbsent = std::numeric_limits<double>::quiet_NaN();
 
 double get_entry(const ConductorMatrix& matrix, std::size_t first, std::size_t second) {
-  const auto [column, row] = std::minmax(first, second);
-  return matrix[(row * (row + 1) / 2) + column].value_or(kAbsent);
+  return matrix[get_matrix_index(first, second)].value_or(kAbsent);
 }
 
 bool has_neutral(const ConductorMatrix& matrix) {

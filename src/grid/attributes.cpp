@@ -122,16 +122,14 @@ Attributes bind_attributes(AsymLine& line) {
   Attributes attributes = bind_branch(line, {{"c0", &line.c0, &kFinite, kOptional},
                                              {"c1", &line.c1, &kFinite, kOptional},
                                              {"i_n", &line.i_n, &kPositiveOrInfinite, kOptional}});
-  const auto bind_matrix = [&](ConductorMatrix& matrix, Presence presence,
-                               std::initializer_list<std::string_view> names) {
+  const auto bind_matrix = [&](ConductorMatrix& matrix, std::initializer_list<std::string_view> names) {
     for (std::size_t entry = 0; const std::string_view name : names) {
-      attributes.push_back({name, &matrix[entry], &kFinite, entry < kFirstNeutralEntry ? presence : kOptional});
-      ++entry;
+      attributes.push_back({name, &matrix[entry++], &kFinite, kOptional});
     }
   };
-  bind_matrix(line.r, kRequired, {"r_aa", "r_ba", "r_bb", "r_ca", "r_cb", "r_cc", "r_na", "r_nb", "r_nc", "r_nn"});
-  bind_matrix(line.x, kRequired, {"x_aa", "x_ba", "x_bb", "x_ca", "x_cb", "x_cc", "x_na", "x_nb", "x_nc", "x_nn"});
-  bind_matrix(line.c, kOptional, {"c_aa", "c_ba", "c_bb", "c_ca", "c_cb", "c_cc"});
+  bind_matrix(line.r, {"r_aa", "r_ba", "r_bb", "r_ca", "r_cb", "r_cc", "r_na", "r_nb", "r_nc", "r_nn"});
+  bind_matrix(line.x, {"x_aa", "x_ba", "x_bb", "x_ca", "x_cb", "x_cc", "x_na", "x_nb", "x_nc", "x_nn"});
+  bind_matrix(line.c, {"c_aa", "c_ba", "c_bb", "c_ca", "c_cb", "c_cc", "c_na", "c_nb", "c_nc", "c_nn"});
   return attributes;
 }
 

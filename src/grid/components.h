@@ -92,7 +92,7 @@ struct AsymLine {
   Id id = 0;
   Id from_node = 0, to_node = 0;
   bool from_status = true, to_status = true;
-  ConductorMatrix r, x, c;       // c has no neutral entries
+  ConductorMatrix r, x, c;       // only a line with a wiring may lack phases
   std::optional<double> c0, c1;  // together they replace c
   std::optional<double> i_n;
 

@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <memory>
 #include <set>
 #include <string>
 #include <vector>
@@ -15,6 +16,26 @@ namespace gridse::grid {
 
 // The stream of every sensor that Network::streams does not list.
 inline constexpr std::string_view kDefaultStream = "default";
+
+struct Wiring;
+
+// The immutable wirings of a network, by element ID. Only the users of grid/wiring.h depend on their members.
+class WiringTable {
+ public:
+  using Entries = std::map<Id, Wiring>;
+
+  WiringTable() = default;
+  explicit WiringTable(Entries entries);
+
+  [[nodiscard]] const Entries& get_entries() const;
+  // Returns nullptr for an element that has power-grid-model's three phases.
+  [[nodiscard]] const Wiring* find_wiring(Id id) const;
+
+  bool operator==(const WiringTable& other) const;
+
+ private:
+  std::shared_ptr<const Entries> entries_;
+};
 
 // Every vector is in file order.
 struct Network {
@@ -37,6 +58,7 @@ struct Network {
   // The `gridse` root key.
   double frequency_hz = 50;
   std::map<Id, std::string> names;                  // by element ID
+  std::map<Id, std::string> external_ids;           // by element ID: the name or mRID in the source of an import
   std::map<Id, std::array<double, 2>> coordinates;  // x and y by node ID
   // The utility's own partitions: zone ID or feeder ID to node IDs. Each is either empty or lists every node once.
   // If both are given, every zone lies in one feeder.
@@ -48,6 +70,9 @@ struct Network {
   FixedTolerances tolerances;
   // The topology change to the states from which feeders and zones are drawn; empty if those are the file's.
   std::string normal_states_json;
+  // Calculations on this network are per phase. A network with wirings has no balanced meaning, and must set it.
+  bool is_three_phase = false;
+  WiringTable wirings;
 
   bool operator==(const Network&) const = default;
 };

@@ -8,6 +8,7 @@
 #include "grid/attributes.h"
 #include "grid/extension_validation.h"
 #include "grid/sensor_reading.h"
+#include "grid/wiring_validation.h"
 
 namespace gridse::grid {
 namespace {
@@ -98,7 +99,7 @@ class ElementValidator {
 
   void check_clock(std::string_view field, int clock, Winding first, Winding second) {
     const bool must_be_odd = is_wye(first) != is_wye(second);
-    if ((clock % 2 != 0) != must_be_odd) {
+    if ((clock % 2 != 0) != must_be_odd && !has_wiring()) {
       report_violation(field,
                        fmt::format("expected an {} number for windings {} and {}, got {}", must_be_odd ? "odd" : "even",
                                    static_cast<int>(first), static_cast<int>(second), clock));
@@ -117,7 +118,25 @@ class ElementValidator {
     }
   }
 
+  // validate_wirings checks the matrices of an element that has a wiring.
+  [[nodiscard]] bool has_wiring() const { return network_->wirings.find_wiring(id_) != nullptr; }
+
+  bool check_phase_entries(char symbol, const ConductorMatrix& matrix) {
+    constexpr std::array<std::string_view, kFirstNeutralEntry> kSuffixes{"aa", "ba", "bb", "ca", "cb", "cc"};
+    bool is_complete = true;
+    for (std::size_t entry = 0; entry < kSuffixes.size(); ++entry) {
+      if (!matrix[entry]) {
+        report_violation(fmt::format("{}_{}", symbol, kSuffixes[entry]), "missing");
+        is_complete = false;
+      }
+    }
+    return is_complete;
+  }
+
   void check_parameters(const AsymLine& asym_line) {
+    if (has_wiring() || !check_phase_entries('r', asym_line.r) || !check_phase_entries('x', asym_line.x)) {
+      return;
+    }
     const Line line = compute_balanced_line(asym_line);
     if (!std::isfinite(line.r1 + line.x1)) {
       report_violation("r_aa",
@@ -129,7 +148,11 @@ class ElementValidator {
     check_parameters(line);
   }
 
-  void check_parameters(const GenericBranch& branch) { check_impedance(branch.r1, branch.x1); }
+  void check_parameters(const GenericBranch& branch) {
+    if (!has_wiring()) {
+      check_impedance(branch.r1, branch.x1);
+    }
+  }
 
   void check_parameters(const Transformer& transformer) {
     check_clock("clock", transformer.clock, transformer.winding_from, transformer.winding_to);
@@ -200,6 +223,7 @@ void validate_network(const Network& network, ViolationList& violations, unsigne
   });
   tasks.emplace_back([&](ViolationList& list) { ElementValidator(network, element_index, list).validate_sensors(); });
   tasks.emplace_back([&](ViolationList& list) { validate_extension(network, element_index, list); });
+  tasks.emplace_back([&](ViolationList& list) { validate_wirings(network, element_index, list); });
   violations.run_tasks(tasks, thread_count);
 }
 

@@ -4,6 +4,7 @@
 #include "common/file_io.h"
 #include "grid/json/dataset_reader.h"
 #include "grid/network_json.h"
+#include "grid/wiring_validation.h"
 
 namespace gridse::node {
 
@@ -11,7 +12,7 @@ std::string read_valid_network(const std::filesystem::path& path) {
   std::string network_json = read_file(path);
   call_with_error_context(path.string(), [&] {
     grid::check_unique_root_keys(network_json);
-    grid::parse_network(network_json);
+    grid::require_balanced_network(grid::parse_network(network_json));
   });
   return network_json;
 }

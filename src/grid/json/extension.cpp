@@ -4,6 +4,7 @@
 
 #include "common/parse_number.h"
 #include "grid/json/tolerances.h"
+#include "grid/json/wiring.h"
 
 namespace gridse::grid {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 template <typename MaybeConstNetwork, typename Visitor>
 void visit_maps(MaybeConstNetwork& network, Visitor visit) {
   visit("names", "a string", network.names);
+  visit("external_ids", "a string", network.external_ids);
   visit("coordinates", "an array [x, y] of numbers", network.coordinates);
   visit("zones", "an array of integer node IDs", network.zones);
   visit("feeders", "an array of integer node IDs", network.feeders);
@@ -102,6 +104,16 @@ void read_member(std::string_view key, JsonValue value, Network& network, Violat
     network.normal_states_json = simdjson::minify(value);
     return;
   }
+  if (key == "three_phase") {
+    if (value.get(network.is_three_phase) != simdjson::SUCCESS) {
+      violations.add("gridse", key, describe_mismatch("true or false", value));
+    }
+    return;
+  }
+  if (key == "wiring") {
+    network.wirings = read_wirings(value, violations);
+    return;
+  }
   bool is_known = false;
   visit_maps(network, [&](std::string_view map_key, std::string_view expectation, auto& map) {
     if (key == map_key) {
@@ -111,8 +123,8 @@ void read_member(std::string_view key, JsonValue value, Network& network, Violat
   });
   if (!is_known) {
     violations.add("gridse", quote_text(key),
-                   "unknown key; expected frequency_hz, names, coordinates, zones, feeders, streams, excluded_sensors, "
-                   "normal_states or tolerances");
+                   "unknown key; expected frequency_hz, names, external_ids, coordinates, zones, feeders, streams, "
+                   "excluded_sensors, normal_states, tolerances, three_phase or wiring");
   }
 }
 
@@ -134,6 +146,13 @@ void read_extension(JsonValue extension, Network& network, ViolationList& violat
 void write_extension(const Network& network, JsonWriter& writer) {
   writer.begin_object();
   writer.write_member("frequency_hz", network.frequency_hz);
+  if (network.is_three_phase) {
+    writer.write_member("three_phase", true);
+  }
+  if (network.wirings != WiringTable()) {
+    writer.write_key("wiring");
+    write_wirings(network.wirings, writer);
+  }
   if (!network.excluded_sensors.empty()) {
     writer.write_member("excluded_sensors", network.excluded_sensors);
   }

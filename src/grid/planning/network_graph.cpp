@@ -2,6 +2,7 @@
 
 #include "grid/asym_line.h"
 #include "grid/sensor_reading.h"
+#include "grid/wiring_validation.h"
 
 namespace gridse::grid {
 namespace {
@@ -238,6 +239,7 @@ NetworkGraph::NetworkGraph(const Network& network)
       nameplates{.generic_branches = network.generic_branches,
                  .transformers = network.transformers,
                  .three_winding_transformers = network.three_winding_transformers} {
+  require_balanced_network(network);
   const ElementIndex element_index(network);
   visit_equipment(network, [&]<typename Element>(Component component, const std::vector<Element>& elements) {
     if (component != Component::kAsymLine) {
