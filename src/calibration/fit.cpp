@@ -60,6 +60,7 @@ class Fitter {
 
  private:
   void correct_state(Index zone_index, const estimation::RejectedState& state) {
+    if (state.attribute == estimation::StateAttribute::kResistance) return;
     grid::ZonePlan& zone = fit_.plan.zones[zone_index];
     if (state.attribute == estimation::StateAttribute::kStatus) {
       grid::PlanAppliance& shunt = *std::ranges::find(zone.appliances, state.element_id, &grid::PlanAppliance::id);

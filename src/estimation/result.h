@@ -46,9 +46,9 @@ struct RejectedValue {
   bool operator==(const RejectedValue&) const = default;
 };
 
-enum class StateAttribute : std::uint8_t { kTapPosition, kStatus };
+enum class StateAttribute : std::uint8_t { kTapPosition, kStatus, kResistance };
 
-// The reported tap position of a transformer, or status of a shunt, that the readings contradict.
+// The tap position of a transformer, status of a shunt or resistance of a line, in ohm, that the readings contradict.
 struct RejectedState {
   Id element_id = 0;
   StateAttribute attribute = StateAttribute::kTapPosition;
@@ -56,6 +56,27 @@ struct RejectedState {
   double normalized_residual = 0;
 
   bool operator==(const RejectedState&) const = default;
+};
+
+enum class CauseKind : std::uint8_t {
+  kOpenBranch,    // reported closed
+  kClosedBranch,  // reported open. A load transfer has a cause of both kinds
+  kTapPosition,
+  kShuntStatus,
+  kBadJoint,
+  kSensorFault,
+  kLoadChange,  // an appliance without a usable reading is far from its prior
+};
+
+// One explanation of the readings (docs/hypotheses.md). Causes that explain the same readings share the probability.
+struct Cause {
+  CauseKind kind = CauseKind::kSensorFault;
+  Id element_id = 0;
+  float probability = 0;
+  // In steps for a tap, 1 or -1 for a shunt that is on or off, and the extra resistance in pu for a joint. Else 0.
+  float estimated_offset = 0;
+
+  bool operator==(const Cause&) const = default;
 };
 
 enum class SuspectReason : std::uint8_t {
@@ -130,6 +151,8 @@ struct ZoneResult {
   std::vector<ShuntError> shunt_errors;
   // Releases up to 0.2.0 derived link flows from equal shares of the unmeasured appliances. Their estimates keep those.
   bool has_link_flows_from_shares = false;
+  // Those of this zone's elements, by descending probability.
+  std::vector<Cause> causes;
 
   bool operator==(const ZoneResult&) const = default;
 };

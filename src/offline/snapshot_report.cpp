@@ -68,6 +68,22 @@ void write_rejected_states(std::span<const ZoneEstimate> zones, JsonWriter& writ
   writer.end_array();
 }
 
+void write_causes(std::span<const ZoneEstimate> zones, JsonWriter& writer) {
+  writer.begin_array();
+  for (const ZoneEstimate& zone : zones) {
+    for (const estimation::Cause& cause : zone.result.causes) {
+      writer.begin_line();
+      writer.begin_object();
+      writer.write_member("id", cause.element_id);
+      writer.write_member("zone_id", zone.plan.id);
+      writer.write_member("kind", results::get_cause_name(cause.kind));
+      writer.write_member("probability", double{cause.probability});
+      writer.end_object();
+    }
+  }
+  writer.end_array();
+}
+
 std::vector<Id> list_unchecked_sensors(std::span<const ZoneEstimate> zones) {
   std::vector<Id> sensor_ids;
   for (const ZoneEstimate& zone : zones) {
@@ -100,6 +116,9 @@ void write_snapshot_report(const SnapshotEstimate& estimate, const estimation::E
   writer.begin_line();
   writer.write_key("rejected_states");
   write_rejected_states(zones, writer);
+  writer.begin_line();
+  writer.write_key("causes");
+  write_causes(zones, writer);
   writer.begin_line();
   writer.write_member("unchecked_sensors", list_unchecked_sensors(zones));
   if (options.report_weights) {

@@ -9,6 +9,7 @@ namespace gridse::results {
 namespace {
 
 using estimation::BusEstimate;
+using estimation::Cause;
 using estimation::RejectedState;
 using estimation::RejectedValue;
 
@@ -58,6 +59,11 @@ void map_other_tables(MaybeConstZone& zone, stored::ZoneResult& message) {
   ColumnTable("shunt_errors", zone.shunt_errors, message.shunt_appliance_size())
       .map_column(message.mutable_shunt_appliance(), &estimation::ShuntError::appliance)
       .map_column(message.mutable_shunt_power(), &estimation::ShuntError::power);
+  ColumnTable("causes", zone.causes, message.cause_kind_size())
+      .map_column(message.mutable_cause_kind(), &Cause::kind)
+      .map_column(message.mutable_cause_element_id(), &Cause::element_id)
+      .map_column(message.mutable_cause_probability(), &Cause::probability)
+      .map_column(message.mutable_cause_estimated_offset(), &Cause::estimated_offset);
 }
 
 void encode_zone(const estimation::ZoneResult& zone, stored::ZoneResult& message) {
@@ -121,7 +127,10 @@ estimation::ZoneResult decode_zone(stored::ZoneResult& message) {
     check_stored_index("rejected_component", value.component, 2);
   }
   for (const RejectedState& state : zone.rejected_states) {
-    check_stored_enumerator("state_attribute", state.attribute, estimation::StateAttribute::kStatus);
+    check_stored_enumerator("state_attribute", state.attribute, estimation::StateAttribute::kResistance);
+  }
+  for (const Cause& cause : zone.causes) {
+    check_stored_enumerator("cause_kind", cause.kind, estimation::CauseKind::kLoadChange);
   }
   return zone;
 }

@@ -82,7 +82,37 @@ std::string_view get_reason_name(estimation::SuspectReason reason) {
 }
 
 std::string_view get_attribute_name(estimation::StateAttribute attribute) {
-  return attribute == estimation::StateAttribute::kTapPosition ? "tap_pos" : "status";
+  using enum estimation::StateAttribute;
+  switch (attribute) {
+    case kTapPosition:
+      return "tap_pos";
+    case kStatus:
+      return "status";
+    case kResistance:
+      return "r1";
+  }
+  return kUnknownName;
+}
+
+std::string_view get_cause_name(estimation::CauseKind kind) {
+  using enum estimation::CauseKind;
+  switch (kind) {
+    case kOpenBranch:
+      return "open_branch";
+    case kClosedBranch:
+      return "closed_branch";
+    case kTapPosition:
+      return "tap_position";
+    case kShuntStatus:
+      return "shunt_status";
+    case kBadJoint:
+      return "bad_joint";
+    case kSensorFault:
+      return "sensor_fault";
+    case kLoadChange:
+      return "load_change";
+  }
+  return kUnknownName;
 }
 
 }  // namespace gridse::results

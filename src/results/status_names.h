@@ -12,6 +12,7 @@ std::string_view get_status_name(estimation::ZoneStatus status);
 std::string_view get_status_name(estimation::BusStatus status);
 std::string_view get_reason_name(estimation::StatusReason reason);
 std::string_view get_reason_name(estimation::SuspectReason reason);
+std::string_view get_cause_name(estimation::CauseKind kind);
 
 // Returns the name of the attribute in power-grid-model.
 std::string_view get_attribute_name(estimation::StateAttribute attribute);
