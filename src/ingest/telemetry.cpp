@@ -18,11 +18,11 @@
 #include "protocol/messages.pb.h"
 #include "protocol/reader/lost_versions_error.h"
 #include "protocol/reader/reader.h"
+#include "protocol/separation.h"
 
 namespace gridse::ingest {
 namespace {
 
-constexpr std::size_t kDefaultGatewayCount = 2;
 constexpr Milliseconds kModelRetryDelay{100};
 constexpr Milliseconds kClockSampleInterval{100};
 constexpr Milliseconds kReportInterval{1000};
@@ -35,12 +35,13 @@ struct SensorSearch {
 std::int64_t get_monotonic_time_ms() { return std::chrono::steady_clock::now().time_since_epoch() / Milliseconds(1); }
 
 std::vector<std::string> select_gateways(const TelemetryConfig& config, const protocol::ClusterDescription& cluster) {
-  std::vector<std::string> names = cluster.get_node_names(protocol::NodeRole::kGateway);
+  const std::vector<std::string> names = cluster.get_node_names(protocol::NodeRole::kGateway);
   for (const std::string& name : config.gateways) {
     if (std::ranges::count(names, name) == 0) throw InputError("gateways: the cluster has no gateway {:?}", name);
   }
-  names.resize(std::min(names.size(), kDefaultGatewayCount));
-  return config.gateways.empty() ? names : config.gateways;
+  if (!config.gateways.empty()) return config.gateways;
+  return protocol::list_node_names(protocol::select_separate_nodes(
+      protocol::list_active_nodes(cluster.nodes, protocol::NodeRole::kGateway), cluster.get_quorums().twin_count));
 }
 
 void mark_shared_client_ids(TelemetryConfig& config, const protocol::ClusterDescription& cluster) {

@@ -75,7 +75,9 @@ std::optional<protocol::Duration> parse_retention(const std::string& text) {
 protocol::ClusterDescription ClusterConfig::describe_cluster() const {
   protocol::ClusterDescription cluster{.period = period,
                                        .cutoffs = cutoffs.value_or(protocol::scale_cutoffs(period)),
-                                       .retention = parse_retention(retention)};
+                                       .retention = parse_retention(retention),
+                                       .tolerated_failures = tolerated_failures,
+                                       .round_trip = round_trip};
   // A cluster on one host has only one file, which no outdated copy replaces.
   if (std::ranges::adjacent_find(nodes, std::not_equal_to(), &NodeConfig::host) != nodes.end()) {
     cluster.retention_confirmation = retention_confirmation;
@@ -84,7 +86,7 @@ protocol::ClusterDescription ClusterConfig::describe_cluster() const {
     }
   }
   for (const NodeConfig& node : nodes) {
-    cluster.nodes.push_back({.name = node.name, .role = node.role, .machine = node.machine});
+    cluster.nodes.push_back({.name = node.name, .role = node.role, .machine = node.machine, .site = node.site});
     if (node.role == NodeRole::kGateway) {
       cluster.nodes.back().url = format_url(tls.has_value(), {node.host, node.http_port});
     }

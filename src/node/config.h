@@ -34,12 +34,13 @@ inline constexpr std::int64_t kMaxPeriodMs = 3'600'000;
 struct NodeConfig {
   std::string name;
   NodeRole role = NodeRole::kWorker;
-  std::string machine;  // The failure domain.
+  std::string machine;
   std::string host;
   std::uint16_t port = 0;              // For messages from other nodes.
   std::uint16_t http_port = 0;         // Gateways only.
   std::uint16_t etcd_client_port = 0;  // Consensus nodes only.
   std::uint16_t etcd_peer_port = 0;    // Consensus nodes only.
+  std::string site;                    // Empty in a cluster without sites.
 
   // Returns every address that the node listens on.
   [[nodiscard]] std::vector<net::Address> get_addresses() const;
@@ -74,6 +75,8 @@ struct ClusterConfig {
   std::vector<api::AccessToken> access_tokens;  // Further tokens of HTTP clients.
   protocol::Duration period = protocol::kDefaultPeriod;
   std::optional<protocol::Cutoffs> cutoffs;  // Default: scaled to `period`.
+  std::size_t tolerated_failures = protocol::kDefaultToleratedFailures;
+  protocol::Duration round_trip{0};
   std::string retention = kUnlimitedRetention;
   // The value from the status that permits `retention` to be shorter than the cluster's.
   std::string retention_confirmation;

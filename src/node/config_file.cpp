@@ -71,6 +71,10 @@ NodeConfig parse_node(toml::table& table) {
       .name = take_string(table, "name"), .machine = take_string(table, "machine"), .host = take_string(table, "host")};
   protocol::check_node_name(node.name);
   net::check_host(node.host);
+  if (table.contains("site")) {
+    node.site = take_string(table, "site");
+    protocol::check_site_name(node.site);
+  }
   const std::string role_name = take_string(table, "role");
   const auto* role = std::ranges::find(kRoleNames, role_name, &protocol::RoleName::name);
   if (role == kRoleNames.end()) {
@@ -81,6 +85,20 @@ NodeConfig parse_node(toml::table& table) {
     node.*member = take_integer<std::uint16_t>(table, key, 1);
   }
   return node;
+}
+
+void check_sites(const std::vector<NodeConfig>& nodes) {
+  std::map<std::string, const NodeConfig*> first_nodes;
+  for (const NodeConfig& node : nodes) {
+    if (const NodeConfig& first = nodes.front(); node.site.empty() != first.site.empty()) {
+      throw InputError("of the nodes {} and {} only one has a site, expected all nodes or none", first.name, node.name);
+    }
+    if (const NodeConfig& neighbor = *first_nodes.emplace(node.machine, &node).first->second;
+        neighbor.site != node.site) {
+      throw InputError("machine {} has the site {:?} in node {} and {:?} in node {}", node.machine, neighbor.site,
+                       neighbor.name, node.site, node.name);
+    }
+  }
 }
 
 void check_nodes(const std::vector<NodeConfig>& nodes) {
@@ -116,6 +134,10 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
   config.data_directory = take_path(root, "data_directory");
   if (root.contains("area_size")) {
     config.area_size = take_integer<Index>(root, "area_size", 1);
+  }
+  if (root.contains("tolerated_failures")) {
+    config.tolerated_failures =
+        take_integer<std::uint8_t>(root, "tolerated_failures", 1, protocol::kMaxToleratedFailures);
   }
   if (root.contains("retention")) {
     config.retention = take_string(root, "retention");
@@ -155,6 +177,7 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
   check_tokens(config.list_tokens());
   config.nodes = take_table_array(root, "node", parse_node);
   check_nodes(config.nodes);
+  check_sites(config.nodes);
   return config;
 }
 
@@ -163,6 +186,9 @@ toml::table format_node(const NodeConfig& node) {
       {"name", node.name}, {"role", get_role_name(node.role)}, {"machine", node.machine}, {"host", node.host}};
   for (const auto& [key, member] : get_port_fields(node.role)) {
     table.insert(key, node.*member);
+  }
+  if (!node.site.empty()) {
+    table.insert("site", node.site);
   }
   return table;
 }
@@ -192,6 +218,7 @@ void save_config(const fs::path& path, const ClusterConfig& config) {
                    {"secret", config.secret},
                    {"token", config.token},
                    {"period_ms", config.period.count()},
+                   {"tolerated_failures", static_cast<std::int64_t>(config.tolerated_failures)},
                    {"retention", config.retention},
                    {"area_size", config.area_size},
                    {"network", config.network_path.string()},
@@ -256,6 +283,9 @@ void save_client_file(const fs::path& path, const ClusterConfig& config, const P
   }
   for (const NodeConfig& node : config.nodes) {
     nlohmann::ordered_json entry = {{"name", node.name}, {"role", get_role_name(node.role)}, {"host", node.host}};
+    if (!node.site.empty()) {
+      entry["site"] = node.site;
+    }
     if (process_ids.contains(node.name)) {
       entry["pid"] = process_ids.at(node.name);
       entry["data_dir"] = config.data_directory / node.name;

@@ -44,7 +44,7 @@ ClusterConfig create_deployment(const DeploymentOptions& options) {
     return protocol::compile_model(network_json, {.target_area_size = config.area_size}, thread_count);
   });
   config.nodes = lay_out_nodes(options.layout, model.directory.areas_size());
-  protocol::check_failure_domains(config.describe_cluster().nodes);
+  protocol::check_failure_domains(config.describe_cluster());
   config.network_path = kModelDirectoryName;
   if (options.telemetry_path) {
     ingest::check_telemetry(*options.telemetry_path, network_json, config.describe_cluster());
@@ -64,7 +64,7 @@ ClusterConfig create_deployment(const DeploymentOptions& options) {
     }
   }
   if (!options.should_await_restore) {
-    const auto stores = config.describe_cluster().get_nodes(NodeRole::kStore);
+    const protocol::StorePool stores = config.describe_cluster().get_store_pool();
     write_model_directories(site, config, protocol::plan_initial_version(std::move(model), stores), thread_count);
   }
   if (config.tls) {

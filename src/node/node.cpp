@@ -19,6 +19,7 @@
 #include "node/site_comparison.h"
 #include "protocol/coordinator/coordinator.h"
 #include "protocol/coordinator/report_relay.h"
+#include "protocol/failure_domains.h"
 #include "protocol/idle_phase.h"
 #include "protocol/membership/membership_follower.h"
 #include "protocol/messages.pb.h"
@@ -166,6 +167,7 @@ class Node {
     for (const std::string& name : environment_.get_transport().list_unreachable_peers(protocol::kFailureTimeout)) {
       report.add_unreachable_peers(name);
     }
+    report.set_failure_domains_digest(failure_domains_digest_);
     report.set_telemetry_files_digest(telemetry_files_digest_);
     if (tls_) {
       const net::LoadedTlsFiles& files = tls_->load_files();
@@ -224,6 +226,7 @@ class Node {
   ProcessEnvironment environment_;
   std::unique_ptr<protocol::Role> role_;
   std::optional<net::TlsLoader> tls_;
+  Digest failure_domains_digest_ = protocol::compute_failure_domains_digest(cluster_);
   Digest telemetry_files_digest_;
   bool has_sent_reports_ = false;
   std::unique_ptr<protocol::Role> membership_follower_;

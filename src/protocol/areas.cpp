@@ -2,23 +2,22 @@
 
 #include <algorithm>
 
+#include "protocol/separation.h"
+
 namespace gridse::protocol {
 
-std::vector<std::size_t> select_area_gateways(std::span<const NodeDescription> gateways, Index area) {
-  const std::size_t count = gateways.size();
-  const std::size_t first = 2 * std::size_t{area} % count;
-  if (count == 1) {
-    return {first};
+std::vector<std::size_t> select_area_gateways(std::span<const NodeDescription> gateways, Index area,
+                                              std::size_t twin_count) {
+  const std::size_t position = twin_count * area;
+  NodeList candidates = list_active_nodes(gateways);
+  std::ranges::rotate(candidates, candidates.begin() + static_cast<std::ptrdiff_t>(position % gateways.size()));
+  const NodeList selected = select_separate_nodes(std::move(candidates), twin_count);
+  // The order rotates with each cycle through the gateways, since clients try the first one first.
+  std::vector<std::size_t> indices(selected.size());
+  for (std::size_t index = 0; index < indices.size(); ++index) {
+    indices[index] = selected[(index + (position / gateways.size())) % selected.size()] - gateways.data();
   }
-  std::size_t second = (first + 1) % count;
-  for (std::size_t step = 1; step < count; ++step) {
-    if (gateways[(first + step) % count].machine != gateways[first].machine) {
-      second = (first + step) % count;
-      break;
-    }
-  }
-  // The order alternates with each cycle through the gateways, since clients try the first one first.
-  return 2 * std::size_t{area} / count % 2 == 0 ? std::vector{first, second} : std::vector{second, first};
+  return indices;
 }
 
 std::vector<Index> list_gateway_areas(const ClusterDescription& cluster, const std::string& gateway_name,
@@ -27,7 +26,7 @@ std::vector<Index> list_gateway_areas(const ClusterDescription& cluster, const s
   const std::size_t gateway = std::ranges::find(gateways, gateway_name, &NodeDescription::name) - gateways.begin();
   std::vector<Index> areas;
   for (Index area = 0; area < area_count; ++area) {
-    if (std::ranges::count(select_area_gateways(gateways, area), gateway) > 0) {
+    if (std::ranges::count(select_area_gateways(gateways, area, cluster.get_quorums().twin_count), gateway) > 0) {
       areas.push_back(area);
     }
   }

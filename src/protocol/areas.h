@@ -1,6 +1,6 @@
 #pragma once
 
-// An area is a group of neighboring substations with its own sensor catalog, layout, manifest and alarms, and two
+// An area is a group of neighboring substations with its own sensor catalog, layout, manifest and alarms, and
 // gateways that keep them loaded (docs/architecture.md). Areas are numbered from 0.
 
 #include <span>
@@ -11,13 +11,14 @@
 
 namespace gridse::protocol {
 
-// Keys for select_nodes. They do not depend on the snapshot, so a gateway always reads from the same few stores.
+// Keys for select_stores. They do not depend on the snapshot, so a gateway always reads from the same few stores.
 inline constexpr std::int64_t kLayoutIndexKey = -1;
 inline constexpr std::int64_t kManifestKey = -2;
 constexpr std::int64_t get_area_key(Index area) { return kManifestKey - 1 - area; }
 
-// Returns the indices of two of the gateways, or of the only one. They share a machine only if all do.
-std::vector<std::size_t> select_area_gateways(std::span<const NodeDescription> gateways, Index area);
+// Returns the indices of `twin_count` of the gateways, or of all, separated as by select_separate_nodes.
+std::vector<std::size_t> select_area_gateways(std::span<const NodeDescription> gateways, Index area,
+                                              std::size_t twin_count);
 
 // Returns the areas for which select_area_gateways includes `gateway_name`.
 std::vector<Index> list_gateway_areas(const ClusterDescription& cluster, const std::string& gateway_name,

@@ -15,16 +15,23 @@ constexpr Duration kMinimumFrameLeadLimit{5000};
 constexpr Duration kMinimumHeartbeatInterval{100};
 constexpr int kMinimumMissedHeartbeatLimit = 4;
 
-}  // namespace
-
-void check_node_name(const std::string& name) {
+void check_name(std::string_view field, const std::string& name, std::string_view punctuation,
+                std::string_view description) {
   constexpr std::size_t kMaxNameLength = 64;
-  const auto is_name_character = [](unsigned char character) {
-    return std::isalnum(character) != 0 || character == '-';
+  const auto is_name_character = [punctuation](char character) {
+    return std::isalnum(static_cast<unsigned char>(character)) != 0 || punctuation.find(character) != std::string::npos;
   };
   if (name.empty() || name.size() > kMaxNameLength || !std::ranges::all_of(name, is_name_character)) {
-    throw InputError("name is {:?}, expected at most {} letters, digits and hyphens", name, kMaxNameLength);
+    throw InputError("{} is {:?}, expected at most {} {}", field, name, kMaxNameLength, description);
   }
+}
+
+}  // namespace
+
+void check_node_name(const std::string& name) { check_name("name", name, "-", "letters, digits and hyphens"); }
+
+void check_site_name(const std::string& site) {
+  check_name("site", site, "-_", "letters, digits, hyphens and underscores");
 }
 
 Cutoffs scale_cutoffs(Duration period) {

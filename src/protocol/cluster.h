@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/environment.h"
+#include "protocol/quorums.h"
 #include "protocol/timeouts.h"
 
 namespace gridse::protocol {
@@ -29,18 +30,28 @@ enum class NodeState : std::uint8_t { kJoining, kActive, kDraining, kRemoved };
 struct NodeDescription {
   std::string name;
   NodeRole role = NodeRole::kWorker;
-  // The failure domain. Twins and copies share a machine only if their role has too few machines.
+  // Twins and copies share a machine only if their role has too few machines.
   std::string machine;
   NodeState state = NodeState::kActive;
   // Of a gateway, for clients.
   std::string url;
+  // The group of machines that may fail together, such as a control centre. Empty in a cluster without sites.
+  std::string site;
 
   [[nodiscard]] bool is_active() const { return state == NodeState::kActive; }
   [[nodiscard]] bool is_draining() const { return state == NodeState::kDraining; }
 };
 
+// The stores among which new blobs are placed.
+struct StorePool {
+  std::vector<NodeDescription> nodes;
+  std::size_t copy_count = kDefaultQuorums.copy_count;
+};
+
 // Throws InputError unless `name` can be a file name, a URL path segment and a part of etcd's command line.
 void check_node_name(const std::string& name);
+// The same for the name of a site, which may also have underscores.
+void check_site_name(const std::string& site);
 
 // Offsets from a snapshot's time. A stage goes on as soon as its inputs are complete, so a cutoff costs time only if
 // one is missing. The defaults are therefore as late as a deadline of 1,500 ms permits (journal/cutoffs.md).
@@ -85,7 +96,13 @@ struct ClusterDescription {
   // With more gateways or workers than this, a coordinator's traffic matters more than a round trip: its broadcasts
   // pass through relays.
   std::size_t small_role_limit = 32;
+  // The number of machines that may fail together.
+  std::size_t tolerated_failures = kDefaultToleratedFailures;
+  // The longest round trip between two nodes that the timeouts allow for.
+  Duration round_trip{0};
 
+  [[nodiscard]] Quorums get_quorums() const { return derive_quorums(tolerated_failures); }
+  [[nodiscard]] StorePool get_store_pool() const { return {get_nodes(NodeRole::kStore), get_quorums().copy_count}; }
   // In the order of `nodes`.
   [[nodiscard]] std::vector<NodeDescription> get_nodes(NodeRole role) const;
   [[nodiscard]] std::vector<std::string> get_node_names(NodeRole role) const;

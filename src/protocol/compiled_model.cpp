@@ -71,13 +71,13 @@ CompiledModel compile_model(std::string_view network_json, const grid::PlannerOp
   return compiled;
 }
 
-std::vector<Blob> make_model_blobs(CompiledModel compiled, const std::vector<NodeDescription>& stores,
+std::vector<Blob> make_model_blobs(CompiledModel compiled, const StorePool& stores,
                                    const std::set<std::string>& unwritable_stores) {
   std::vector<Blob> blobs;
   const auto add_blob = [&](std::string content, std::int64_t placement_key) {
     return blobs
         .emplace_back(make_blob(std::move(content), kPermanentSnapshotId,
-                                select_writable_stores(stores, unwritable_stores, placement_key)))
+                                select_stores(stores, placement_key, unwritable_stores)))
         .reference();
   };
   Model& model = compiled.model;
@@ -96,7 +96,7 @@ std::vector<Blob> make_model_blobs(CompiledModel compiled, const std::vector<Nod
   return blobs;
 }
 
-InitialVersion plan_initial_version(CompiledModel compiled, const std::vector<NodeDescription>& stores) {
+InitialVersion plan_initial_version(CompiledModel compiled, const StorePool& stores) {
   InitialVersion version;
   version.record.set_model_version(kInitialTopologyVersion);
   version.record.set_network_digest(compiled.model.network_digest());

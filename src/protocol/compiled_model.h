@@ -38,11 +38,11 @@ CompiledModel compile_model(std::string_view network_json, const grid::PlannerOp
                             unsigned thread_count = 1);
 
 // The last blob is the Model.
-std::vector<Blob> make_model_blobs(CompiledModel compiled, const std::vector<NodeDescription>& stores,
+std::vector<Blob> make_model_blobs(CompiledModel compiled, const StorePool& stores,
                                    const std::set<std::string>& unwritable_stores = {});
 
 // Plans the model with the states of its file. The last blob is the LayoutIndex.
-InitialVersion plan_initial_version(CompiledModel compiled, const std::vector<NodeDescription>& stores);
+InitialVersion plan_initial_version(CompiledModel compiled, const StorePool& stores);
 
 grid::PlanningModel decode_planner_chunks(std::span<const std::string_view> chunks);
 

@@ -6,10 +6,10 @@
 namespace gridse::protocol {
 
 // The area's gateways already have connections to these stores.
-std::vector<std::string> select_frame_witnesses(std::span<const NodeDescription> stores, const std::set<Index>& areas) {
+std::vector<std::string> select_frame_witnesses(const StorePool& stores, const std::set<Index>& areas) {
   std::set<std::string> witnesses;
   for (const Index area : areas) {
-    std::ranges::move(select_nodes(stores, get_area_key(area), kCopyCount), std::inserter(witnesses, witnesses.end()));
+    std::ranges::move(select_stores(stores, get_area_key(area)), std::inserter(witnesses, witnesses.end()));
   }
   return {witnesses.begin(), witnesses.end()};
 }
@@ -41,6 +41,12 @@ void FrameWitness::handle_message(const std::string& sender, const Envelope& mes
     relayed.mutable_attempt_notice()->set_origin(sender);
     relayed.mutable_attempt_notice()->clear_relay_recipients();
     for (const std::string& recipient : message.attempt_notice().relay_recipients()) {
+      environment_.send_message(recipient, relayed);
+    }
+  } else if (message.has_heartbeat()) {
+    Envelope relayed = message;
+    relayed.mutable_heartbeat()->clear_relay_recipients();
+    for (const std::string& recipient : message.heartbeat().relay_recipients()) {
       environment_.send_message(recipient, relayed);
     }
   }

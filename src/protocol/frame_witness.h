@@ -1,12 +1,11 @@
 #pragma once
 
 // A coordinator that lacks a frame cannot tell an absent frame from a broken link to a gateway. Gateways therefore
-// announce their frames to three stores per area as well, the witnesses. Any majority of them includes one on a working
-// machine, which knows the frames of every working gateway (journal/cutoffs.md).
+// announce their frames to the stores of their area as well, the witnesses. Any majority of them includes one on a
+// working machine, which knows the frames of every working gateway (journal/cutoffs.md).
 
 #include <map>
 #include <set>
-#include <span>
 
 #include "grid/types.h"
 #include "protocol/cluster.h"
@@ -14,13 +13,13 @@
 
 namespace gridse::protocol {
 
-std::vector<std::string> select_frame_witnesses(std::span<const NodeDescription> stores, const std::set<Index>& areas);
+std::vector<std::string> select_frame_witnesses(const StorePool& stores, const std::set<Index>& areas);
 
 class FrameWitness {
  public:
   FrameWitness(Environment& environment, Duration period);
 
-  // Records frame notices, answers frame queries and relays the coordinators' attempt notices.
+  // Records frame notices, answers frame queries and relays the coordinators' attempt notices and heartbeats.
   void handle_message(const std::string& sender, const Envelope& message);
 
  private:

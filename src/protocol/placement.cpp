@@ -1,6 +1,7 @@
 #include "protocol/placement.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <random>
 
@@ -17,6 +18,26 @@ std::size_t select_bucket(std::int64_t key, std::size_t bucket_count) {
   return bucket;
 }
 
+// Returns the active stores, site by site. Each site starts at its own bucket of `key`, so that its stores get equal
+// shares however the sites' sizes differ. The first site is drawn in proportion to its size.
+NodeList order_stores(std::span<const NodeDescription> stores, std::int64_t key) {
+  std::map<std::string_view, NodeList> sites;
+  for (const NodeDescription& store : stores) {
+    sites[store.site].push_back(&store);
+  }
+  NodeList ordered;
+  for (const auto& [site, members] : sites) {
+    const auto first = members.begin() + static_cast<std::ptrdiff_t>(select_bucket(key, members.size()));
+    std::ranges::rotate_copy(members, first, std::back_inserter(ordered));
+  }
+  if (sites.size() > 1) {
+    const std::string& first_site = stores[select_bucket(~key, stores.size())].site;
+    std::ranges::rotate(ordered, std::ranges::find(ordered, first_site, &NodeDescription::site));
+  }
+  std::erase_if(ordered, std::not_fn(&NodeDescription::is_active));
+  return ordered;
+}
+
 }  // namespace
 
 std::uint64_t hash_key(std::int64_t key) {
@@ -24,21 +45,30 @@ std::uint64_t hash_key(std::int64_t key) {
   return (static_cast<std::uint64_t>(key) * kFibonacciMultiplier) >> 32U;
 }
 
-std::vector<std::string> select_nodes(std::span<const NodeDescription> nodes, std::int64_t key, std::size_t count) {
-  const std::size_t start = select_bucket(key, nodes.size());
-  std::vector<std::string> names;
-  std::map<std::string_view, std::size_t> machine_counts;
-  count = std::min<std::size_t>(count, std::ranges::count_if(nodes, &NodeDescription::is_active));
-  for (std::size_t step = 0; names.size() < count; ++step) {
-    // Each cycle through the nodes admits one more node per machine.
-    const NodeDescription& node = nodes[(start + step) % nodes.size()];
-    if (node.is_active() && machine_counts[node.machine] <= step / nodes.size() &&
-        std::ranges::find(names, node.name) == names.end()) {
-      ++machine_counts[node.machine];
-      names.push_back(node.name);
-    }
+NodeList select_store_nodes(const StorePool& pool, std::int64_t key, const std::set<std::string>& avoided_stores) {
+  NodeList candidates = order_stores(pool.nodes, key);
+  NodeList usual = select_separate_nodes(candidates, pool.copy_count);
+  const auto is_preferred = [&](const NodeDescription* store) { return !avoided_stores.contains(store->name); };
+  if (std::ranges::all_of(usual, is_preferred)) {
+    return usual;
   }
-  return names;
+  std::ranges::stable_partition(candidates, is_preferred);
+  NodeList others = select_separate_nodes(std::move(candidates), pool.copy_count);
+  return std::ranges::count_if(others, is_preferred) > std::ranges::count_if(usual, is_preferred) ? others : usual;
+}
+
+std::vector<std::string> select_stores(const StorePool& pool, std::int64_t key,
+                                       const std::set<std::string>& avoided_stores) {
+  return list_node_names(select_store_nodes(pool, key, avoided_stores));
+}
+
+NodeList select_clock_stores(const StorePool& pool) {
+  const NodeList candidates = order_stores(pool.nodes, 0);
+  NodeList stores = select_separate_nodes(candidates, kMaxQuorums.copy_count);
+  const bool is_separate = count_domains(stores, &NodeDescription::machine) == kMaxQuorums.copy_count &&
+                           (count_domains(stores, &NodeDescription::site) == 1 ||
+                            count_largest_domain(stores, &NodeDescription::site) < kMaxQuorums.write_quorum);
+  return is_separate ? stores : select_separate_nodes(candidates, pool.copy_count);
 }
 
 const FeederPlacement* find_feeder_placement(const Placement& placement, Id feeder_id) {
@@ -57,6 +87,23 @@ std::vector<std::string> find_placed_workers(const Placement& placement, Id feed
     }
   }
   return names;
+}
+
+bool has_separate_twins(const Placement& placement, std::span<const NodeDescription> workers, std::size_t twin_count) {
+  NodeList listed_workers;
+  for (const std::string& name : placement.workers()) {
+    const auto worker = std::ranges::find(workers, name, &NodeDescription::name);
+    listed_workers.push_back(worker == workers.end() ? nullptr : &*worker);
+  }
+  const NodeList best = select_separate_nodes(list_active_nodes(workers), twin_count);
+  return std::ranges::all_of(placement.feeders(), [&](const FeederPlacement& feeder) {
+    NodeList twins;
+    for (const Index worker : feeder.workers()) {
+      twins.push_back(listed_workers.at(worker));
+    }
+    std::erase(twins, nullptr);
+    return are_twins_separate(twins, best, twin_count);
+  });
 }
 
 }  // namespace gridse::protocol

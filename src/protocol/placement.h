@@ -1,28 +1,35 @@
 #pragma once
 
-// Chooses the stores of each blob, and looks up the workers of each feeder. Replicas share a machine only if there are
-// too few machines.
+// Chooses the stores of each blob, and looks up the workers of each feeder.
 
-#include <span>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "grid/types.h"
-#include "protocol/cluster.h"
 #include "protocol/records.pb.h"
+#include "protocol/separation.h"
 
 namespace gridse::protocol {
 
-inline constexpr std::size_t kCopyCount = 3;
-inline constexpr std::size_t kTwinCount = 2;
+// Returns `pool.copy_count` of the active stores by a hash of `key`, separated as by select_separate_nodes. One of
+// `avoided_stores` is selected only if no other keeps that separation. The pointers refer to `pool`.
+NodeList select_store_nodes(const StorePool& pool, std::int64_t key, const std::set<std::string>& avoided_stores = {});
+// Returns their names.
+std::vector<std::string> select_stores(const StorePool& pool, std::int64_t key,
+                                       const std::set<std::string>& avoided_stores = {});
 
-// Returns the names of `count` of the active nodes, or of all if there are fewer, starting at a hash of `key`.
-std::vector<std::string> select_nodes(std::span<const NodeDescription> nodes, std::int64_t key, std::size_t count);
+// Returns the stores whose majority defines the cluster time: five if no machine has two of them and no site three,
+// and otherwise as many as a blob has.
+NodeList select_clock_stores(const StorePool& pool);
 
 // Returns nullptr for a feeder that `placement` does not list.
 const FeederPlacement* find_feeder_placement(const Placement& placement, Id feeder_id);
 // Returns no workers for a feeder that `placement` does not list.
 std::vector<std::string> find_placed_workers(const Placement& placement, Id feeder_id);
+// Whether the twins of every feeder are as separate as `twin_count` of the active `workers` can be. A twin that is not
+// among `workers` does not count.
+bool has_separate_twins(const Placement& placement, std::span<const NodeDescription> workers, std::size_t twin_count);
 
 // Returns 32 bits that are equal on every node.
 std::uint64_t hash_key(std::int64_t key);

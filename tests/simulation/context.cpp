@@ -55,7 +55,7 @@ protocol::Membership Context::read_membership() const {
   const auto& entries = simulation.get_key_value_store().get_entries();
   const auto entry = entries.find(protocol::kMembershipKey);
   protocol::Membership membership;
-  membership.update_record(scenario.cluster.nodes,
+  membership.update_record(scenario.cluster,
                            entry == entries.end()
                                ? protocol::MembershipRecord()
                                : protocol::decode_record<protocol::MembershipRecord>(entry->second.value));

@@ -65,7 +65,7 @@ Future<Json> load_difference(Services& services, const ModelFile& file, const To
 // With no spare store, the result could change no placement.
 Future<std::set<std::string>> find_unwritable_stores(Services& services) {
   std::vector<std::string> stores = services.cluster.get_node_names(protocol::NodeRole::kStore);
-  if (stores.size() <= protocol::kCopyCount) {
+  if (stores.size() <= services.cluster.get_quorums().copy_count) {
     stores.clear();
   }
   const Future<std::set<std::string>> result;
@@ -86,8 +86,7 @@ Future<std::vector<protocol::Blob>> compile_model_blobs(Services& services, cons
   return services.reader.networks.load_model_record(base).then(
       [=, &services](const std::shared_ptr<const protocol::Model>& active_model) {
         const grid::PlannerOptions options{active_model->target_zone_size(), active_model->target_area_size()};
-        return services.reader.bulk_tasks.run_task([=,
-                                                    stores = services.cluster.get_nodes(protocol::NodeRole::kStore)] {
+        return services.reader.bulk_tasks.run_task([=, stores = services.cluster.get_store_pool()] {
           if (!file.earlier_model_version) grid::check_unique_root_keys(*file.json);
           return protocol::make_model_blobs(protocol::compile_model(*file.json, options), stores, unwritable_stores);
         });

@@ -38,6 +38,10 @@ MembershipRecord::Member parse_member(const std::string& name, std::string_view 
   member.set_machine(read_text("machine"));
   member.set_host(read_text("host"));
   member.set_port(port);
+  if (grid::find_member(document.get_root(), "site")) {
+    member.set_site(read_text("site"));
+    protocol::check_site_name(member.site());
+  }
   net::check_host(member.host());
   return member;
 }
@@ -51,6 +55,9 @@ Future<net::HttpResponse> change_node(Services& services, const std::string& nam
 
 Future<net::HttpResponse> add_node(Services& services, const Request& request) {
   const MembershipRecord::Member member = parse_member(request.find_text("name").value(), *request.message.body);
+  if (member.site().empty() && !services.cluster.nodes.front().site.empty()) {
+    throw InputError("site: the field is required, because the cluster has sites");
+  }
   return change_node(services, member.name(), std::bind_front(protocol::add_member, services.cluster.nodes, member));
 }
 
@@ -58,10 +65,10 @@ template <NodeState kState>
 Future<net::HttpResponse> advance_node(Services& services, const Request& request) {
   const std::string name = request.find_text("name").value();
   const std::vector<std::string> other_names = split_text(request.find_text("with").value_or(name), ',');
-  return change_node(services, name, [nodes = services.cluster.nodes, name, other_names](MembershipRecord& record) {
-    protocol::advance_member(nodes, name, kState, record);
+  return change_node(services, name, [cluster = services.cluster, name, other_names](MembershipRecord& record) {
+    protocol::advance_member(cluster, name, kState, record);
     for (const std::string& other_name : other_names) {
-      protocol::advance_member(nodes, other_name, kState, record);
+      protocol::advance_member(cluster, other_name, kState, record);
     }
   });
 }
@@ -80,6 +87,9 @@ net::HttpResponse describe_members(const Services& services, const MembershipRec
                            {"machine", member.machine()},
                            {"host", member.host()},
                            {"port", member.port()}});
+    }
+    if (!member.site().empty()) {
+      nodes.back()["site"] = member.site();
     }
   }
   return make_json_response({{"nodes", nodes}});

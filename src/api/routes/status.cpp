@@ -214,9 +214,9 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
     }
   }
   std::ranges::move(list_cut_links(status), std::back_inserter(problems));
-  std::ranges::move(protocol::list_shared_machines(services.cluster.nodes), std::back_inserter(problems));
-  const std::size_t expected_count =
-      std::min(protocol::kTwinCount, services.cluster.get_nodes(protocol::NodeRole::kWorker).size());
+  std::ranges::move(protocol::list_layout_problems(services.cluster), std::back_inserter(problems));
+  const std::size_t expected_count = std::min(services.cluster.get_quorums().twin_count,
+                                              services.cluster.get_nodes(protocol::NodeRole::kWorker).size());
   if (status.count_workers_per_feeder(services.cluster).value_or(expected_count) < expected_count) {
     problems.push_back(
         fmt::format("a feeder has fewer than {} reachable workers on different machines", expected_count));

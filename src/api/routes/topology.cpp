@@ -139,11 +139,13 @@ Future<net::HttpResponse> get_network(Services& services, const Request& request
 }
 
 net::HttpResponse make_area_response(const protocol::Directory& directory,
-                                     const std::vector<protocol::NodeDescription>& gateways) {
+                                     const protocol::ClusterDescription& cluster) {
+  const std::vector<protocol::NodeDescription> gateways = cluster.get_nodes(protocol::NodeRole::kGateway);
   Json::array_t areas;
   for (const protocol::Area& area : directory.areas()) {
     Json::array_t urls;
-    for (const std::size_t gateway : protocol::select_area_gateways(gateways, areas.size())) {
+    for (const std::size_t gateway :
+         protocol::select_area_gateways(gateways, areas.size(), cluster.get_quorums().twin_count)) {
       urls.emplace_back(gateways[gateway].url);
     }
     areas.push_back({{"id", areas.size()},
@@ -162,8 +164,9 @@ Future<net::HttpResponse> get_areas(Services& services, const Request& request) 
   protocol::Reader& reader = services.reader;
   return reader.log.read_topology(request.find_integer("version"))
       .then([&reader](const TopologyRecord& record) { return reader.plans.load_directory(record.base_layout()); })
-      .then([&reader, gateways = reader.cluster.get_nodes(protocol::NodeRole::kGateway)](const auto& directory) {
-        return reader.bulk_tasks.run_task([=] { return make_area_response(*directory, gateways); });
+      .then([&reader](const auto& directory) {
+        return reader.bulk_tasks.run_task(
+            [directory, cluster = reader.cluster] { return make_area_response(*directory, cluster); });
       });
 }
 

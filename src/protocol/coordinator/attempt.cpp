@@ -289,7 +289,7 @@ void Attempt::send_proposals(const Publication& publication, std::span<const Blo
   const std::vector<NodeDescription> gateways = context_.cluster.get_nodes(NodeRole::kGateway);
   std::vector<Envelope> additions(gateways.size());
   for (Index area = 0; area + 1 < manifests.size(); ++area) {
-    for (const std::size_t gateway : select_area_gateways(gateways, area)) {
+    for (const std::size_t gateway : select_area_gateways(gateways, area, context_.cluster.get_quorums().twin_count)) {
       additions[gateway].mutable_proposed_publication()->add_manifests(manifests[area].content());
     }
   }

@@ -11,7 +11,7 @@
 
 namespace gridse::protocol {
 
-using InitialVersionLoader = std::function<InitialVersion(const std::vector<NodeDescription>& stores)>;
+using InitialVersionLoader = std::function<InitialVersion(const StorePool& stores)>;
 
 struct CoordinatorOptions {
   std::string node_name;

@@ -1,16 +1,10 @@
 #include "protocol/coordinator/coordinator_context.h"
 
 #include "protocol/coordinator/cutoff_adjustment.h"
-#include "protocol/failure_domains.h"
 #include "protocol/membership/membership.h"
 #include "protocol/placement.h"
 
 namespace gridse::protocol {
-namespace {
-
-constexpr std::size_t kClockStoreCount = 5;
-
-}  // namespace
 
 CoordinatorContext::CoordinatorContext(Environment& environment, ClusterDescription description,
                                        const std::string& node_name, Callback advance)
@@ -23,11 +17,9 @@ CoordinatorContext::CoordinatorContext(Environment& environment, ClusterDescript
       view(environment, cluster, blobs, [this] { trigger.schedule_run(); }),
       freshness(environment, blobs, view.get_layouts(), [this] { trigger.schedule_run(); }) {
   const auto update_stores = [this] {
-    stores = cluster.get_nodes(NodeRole::kStore);
-    // One per machine, so that no machine holds half of them.
-    clock_stores =
-        select_nodes(stores, 0, std::clamp(count_machines(stores, NodeRole::kStore), kCopyCount, kClockStoreCount));
-    clock.set_quorum_size((clock_stores.size() / 2) + 1);
+    stores = cluster.get_store_pool();
+    clock_stores = list_node_names(select_clock_stores(stores));
+    clock.set_quorum_size(get_majority_count(clock_stores.size()));
   };
   update_stores();
   environment.get_membership().track_nodes(cluster);

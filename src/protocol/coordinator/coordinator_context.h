@@ -36,7 +36,7 @@ struct CoordinatorContext {
 
   Environment& environment;
   ClusterDescription cluster;
-  std::vector<NodeDescription> stores;
+  StorePool stores;
   // The stores whose clocks define the cluster time.
   std::vector<std::string> clock_stores;
   // The other coordinators.

@@ -38,7 +38,7 @@ void DeliveryMonitor::add_delivery(const Publication& publication, std::size_t a
   const std::vector<NodeDescription> gateways = cluster_.get_nodes(NodeRole::kGateway);
   for (Index area = 0; area < area_count; ++area) {
     std::optional<Duration> wait;
-    for (const std::size_t gateway : select_area_gateways(gateways, area)) {
+    for (const std::size_t gateway : select_area_gateways(gateways, area, cluster_.get_quorums().twin_count)) {
       if (const auto entry = reports_.find(gateways[gateway].name);
           entry != reports_.end() && is_current(entry->second)) {
         wait = std::min(wait.value_or(Duration::max()), entry->second.wait);

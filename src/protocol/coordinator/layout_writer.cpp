@@ -208,8 +208,7 @@ LayoutWriter::AreaFeeders& LayoutWriter::get_changed_area(Index area) {
 }
 
 BlobReference LayoutWriter::add_blob(Blob blob, std::int64_t placement_key, SnapshotId expiry_id) {
-  const std::vector<std::string> stores =
-      select_writable_stores(options_.stores, options_.unwritable_stores, placement_key);
+  const std::vector<std::string> stores = select_stores(options_.stores, placement_key, options_.unwritable_stores);
   blob.mutable_reference()->mutable_stores()->Assign(stores.begin(), stores.end());
   blob.mutable_reference()->set_snapshot_id(expiry_id == kNoExpiry ? kPermanentSnapshotId : expiry_id);
   const auto stored = stored_references_.find(blob.reference().digest());

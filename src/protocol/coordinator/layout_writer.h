@@ -12,7 +12,7 @@
 namespace gridse::protocol {
 
 struct LayoutOptions {
-  std::vector<NodeDescription> stores;
+  StorePool stores;
   // The snapshot with which new plans expire.
   SnapshotId expiry_id = kNoExpiry;
   // Used only if many feeders change.

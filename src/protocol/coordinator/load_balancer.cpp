@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <limits>
 #include <numeric>
+#include <ranges>
 
 namespace gridse::protocol {
 namespace {
@@ -17,7 +18,7 @@ constexpr double kForeignAreaPenalty = 0.3;
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 // Worker indices; the primary is first.
-using Twins = boost::container::static_vector<Index, kTwinCount>;
+using Twins = boost::container::static_vector<Index, kMaxQuorums.twin_count>;
 
 // A placement under construction, with its sums of costs.
 class LoadTable {
@@ -34,7 +35,8 @@ class LoadTable {
       }
       Twins survivors;
       for (const std::string& name : find_placed_workers(placement, problem.feeders[feeder].id)) {
-        if (const auto entry = worker_indices.find(name); entry != worker_indices.end()) {
+        if (const auto entry = worker_indices.find(name);
+            entry != worker_indices.end() && survivors.size() < problem.twin_count) {
           survivors.push_back(entry->second);
         }
       }
@@ -102,6 +104,7 @@ class LoadBalancer {
       if (!is_draining(worker)) {
         targets_.push_back(worker);
         has_several_machines_ |= get_machine(worker) != get_machine(targets_.front());
+        has_several_sites_ |= get_site(worker) != get_site(targets_.front());
       }
     }
   }
@@ -128,6 +131,7 @@ class LoadBalancer {
   [[nodiscard]] double get_cost(Index feeder) const { return problem_.feeders[feeder].get_cost(); }
   [[nodiscard]] Index get_area(Index feeder) const { return problem_.feeders[feeder].area; }
   [[nodiscard]] const std::string& get_machine(Index worker) const { return problem_.workers[worker].node.machine; }
+  [[nodiscard]] const std::string& get_site(Index worker) const { return problem_.workers[worker].node.site; }
   [[nodiscard]] bool is_draining(Index worker) const { return problem_.workers[worker].node.is_draining(); }
 
   [[nodiscard]] double get_area_penalty(Index worker, Index area) const {
@@ -148,8 +152,13 @@ class LoadBalancer {
   }
 
   // Returns the time of `worker` with one more feeder. The load that it shares with that feeder's other twin counts
-  // twice, so that a failed worker's feeders are spread over many survivors.
+  // twice, so that a failed worker's feeders are spread over many survivors. It is infinite if the twins would share a
+  // machine, or would all be in one site.
   [[nodiscard]] double rate_worker(Index worker, const Twins& other_twins, Index area, double cost) const {
+    if (has_several_sites_ && !other_twins.empty() &&
+        std::ranges::all_of(other_twins, [&](Index twin) { return get_site(twin) == get_site(worker); })) {
+      return kInfinity;
+    }
     double extra_load = cost + get_area_penalty(worker, area);
     for (const Index twin : other_twins) {
       if (has_several_machines_ ? get_machine(twin) == get_machine(worker) : twin == worker) {
@@ -177,10 +186,10 @@ class LoadBalancer {
     Twins twins = table_.get_twins(feeder);
     const bool has_survivor = !twins.empty();
     if (const auto draining = std::ranges::find_if(twins, std::bind_front(&LoadBalancer::is_draining, this));
-        draining != twins.end() && twins.size() == kTwinCount) {
+        draining != twins.end() && twins.size() > 1) {
       twins.erase(draining);
     }
-    while (twins.size() < kTwinCount) {
+    while (twins.size() < problem_.twin_count) {
       const auto [rating, worker] = find_best_worker(twins, feeder);
       if (rating == kInfinity) {
         break;
@@ -194,20 +203,23 @@ class LoadBalancer {
     }
   }
 
-  // Replaces a twin whose time exceeds `time_floor`, or that shares its machine with the other.
+  // Replaces a twin whose time exceeds `time_floor`, or that is not separate from the others.
   void move_twin(Index feeder, double time_floor, double required_gain) {
     const Twins twins = table_.get_twins(feeder);
-    if (has_moved_[feeder] || twins.size() < kTwinCount) {
+    if (has_moved_[feeder] || twins.size() <= 1) {
       return;
     }
     Twins best_twins = twins;
-    for (const auto& [kept, source] : {std::pair(twins[0], twins[1]), std::pair(twins[1], twins[0])}) {
-      const double source_rating = rate_worker(source, {kept}, get_area(feeder), 0);
+    for (const Index source : std::views::reverse(twins)) {
+      Twins kept = twins;
+      kept.erase(std::ranges::find(kept, source));
+      const double source_rating = rate_worker(source, kept, get_area(feeder), 0);
       if (table_.get_time(source) > time_floor || source_rating == kInfinity) {
-        const auto [rating, target] = find_best_worker({kept}, feeder, source_rating);
+        const auto [rating, target] = find_best_worker(kept, feeder, source_rating);
         if (const double gain = 1 - (rating / source_rating); gain > required_gain) {
           required_gain = gain;
-          best_twins = {kept, target};
+          best_twins = kept;
+          best_twins.push_back(target);
         }
       }
     }
@@ -220,11 +232,13 @@ class LoadBalancer {
   }
 
   void choose_primary(Index feeder, double required_gain) {
-    const Twins twins = table_.get_twins(feeder);
-    if (!has_moved_[feeder] && twins.size() == kTwinCount &&
-        rate_primary(twins[1], twins[0], get_cost(feeder)) <
-            (1 - required_gain) * rate_primary(twins[0], twins[1], 0)) {
-      table_.set_twins(feeder, {twins[1], twins[0]});
+    Twins twins = table_.get_twins(feeder);
+    for (std::size_t backup = 1; backup < twins.size() && !has_moved_[feeder]; ++backup) {
+      if (rate_primary(twins[backup], twins[0], get_cost(feeder)) <
+          (1 - required_gain) * rate_primary(twins[0], twins[backup], 0)) {
+        std::swap(twins[0], twins[backup]);
+        table_.set_twins(feeder, twins);
+      }
     }
   }
 
@@ -235,6 +249,7 @@ class LoadBalancer {
   std::vector<Index> targets_;   // the workers that are not draining
   double foreign_area_load_ = 0;
   bool has_several_machines_ = false;
+  bool has_several_sites_ = false;
 };
 
 double compute_peak_time(const PlacementProblem& problem, const Placement& placement) {

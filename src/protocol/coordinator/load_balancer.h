@@ -28,6 +28,7 @@ struct PlacementProblem {
   std::vector<Feeder> feeders;  // ascending by ID
   // The live workers. At least one must not be draining.
   std::vector<Worker> workers;
+  std::size_t twin_count = kDefaultQuorums.twin_count;
 };
 
 // Starts from `previous`, and moves a twin only off a dead or draining worker, or for a significant gain. Every feeder

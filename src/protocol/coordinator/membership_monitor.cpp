@@ -23,7 +23,7 @@ void advance_nodes(CoordinatorContext& context, NodeRole role,
         }
         for (const NodeDescription& node : due_nodes) {
           const NodeState state = node.state == NodeState::kJoining ? NodeState::kActive : NodeState::kRemoved;
-          advance_member(context.cluster.nodes, node.name, state, record);
+          advance_member(context.cluster, node.name, state, record);
         }
       });
 }
@@ -33,7 +33,7 @@ void advance_stores(CoordinatorContext& context, const std::map<std::string, Sto
     return statuses.contains(store.name) &&
            statuses.at(store.name).store_version() == context.environment.get_membership().get_store_version();
   };
-  const bool have_all_copies = std::ranges::all_of(context.stores, [&](const NodeDescription& store) {
+  const bool have_all_copies = std::ranges::all_of(context.stores.nodes, [&](const NodeDescription& store) {
     return !store.is_active() || (is_current(store) && statuses.at(store.name).unsynchronized_stores().empty());
   });
   advance_nodes(context, NodeRole::kStore, [&](const NodeDescription& store) {
@@ -48,7 +48,7 @@ void complete_membership_changes(CoordinatorContext& context) {
     const bool is_placed = std::ranges::count(context.view.get_placement().workers(), worker.name) > 0;
     return context.view.get_placement_revision() > 0 && is_placed == (worker.state == NodeState::kJoining);
   });
-  if (!std::ranges::all_of(context.stores, &NodeDescription::is_active)) {
+  if (!std::ranges::all_of(context.stores.nodes, &NodeDescription::is_active)) {
     context.blobs.get_store_statuses(context.cluster.get_node_names(NodeRole::kStore), kProbeTimeout,
                                      std::bind_front(advance_stores, std::ref(context)));
   }

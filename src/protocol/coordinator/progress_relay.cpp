@@ -1,5 +1,7 @@
 #include "protocol/coordinator/progress_relay.h"
 
+#include <ranges>
+
 namespace gridse::protocol {
 namespace {
 
@@ -13,25 +15,22 @@ void ProgressRelay::relay_reports(const std::string& sender, const Envelope& mes
   // A worker starts up to one more pass for each millisecond that the notices linger.
   const std::size_t started_count = kMinFeedersPerWorker + context_.cluster.get_notice_linger().count();
   if (const Placement& placement = context_.view.get_placement();
-      kTwinCount * placement.feeders_size() <= started_count * placement.workers_size()) {
+      context_.cluster.get_quorums().twin_count * placement.feeders_size() <=
+      started_count * placement.workers_size()) {
     return;
   }
   for (const FactorReport& report : message.factor_batch().reports()) {
-    if (ProgressNotice* notice = find_or_add_notice(sender, report.snapshot_id(), report.feeder_id())) {
-      notice->add_feeder_ids_with_factor(report.feeder_id());
+    const std::vector<std::string> workers = context_.view.get_workers(report.feeder_id());
+    if (workers.empty() || workers.front() != sender) {
+      continue;
+    }
+    for (const std::string& backup : workers | std::views::drop(1)) {
+      trigger_.schedule_run(kNoticeLinger + context_.cluster.get_notice_linger());
+      ProgressNotice& notice = *unsent_notices_[{backup, report.snapshot_id()}].mutable_progress_notice();
+      notice.set_snapshot_id(report.snapshot_id());
+      notice.add_feeder_ids_with_factor(report.feeder_id());
     }
   }
-}
-
-ProgressNotice* ProgressRelay::find_or_add_notice(const std::string& sender, SnapshotId snapshot_id, Id feeder_id) {
-  const std::vector<std::string> workers = context_.view.get_workers(feeder_id);
-  if (workers.size() < kTwinCount || workers.front() != sender) {
-    return nullptr;
-  }
-  trigger_.schedule_run(kNoticeLinger + context_.cluster.get_notice_linger());
-  ProgressNotice* notice = unsent_notices_[{workers.back(), snapshot_id}].mutable_progress_notice();
-  notice->set_snapshot_id(snapshot_id);
-  return notice;
 }
 
 void ProgressRelay::send_notices() {

@@ -1,6 +1,6 @@
 #pragma once
 
-// Tells the backup worker of each feeder what the primary has delivered. A backup then runs only the feeders of a
+// Tells the backup workers of each feeder what the primary has delivered. A backup then runs only the feeders of a
 // failed or slow primary, without a failure detector. A lost notice costs only a redundant pass.
 
 #include "protocol/coordinator/coordinator_context.h"
@@ -16,8 +16,6 @@ class ProgressRelay {
   void relay_reports(const std::string& sender, const Envelope& message);
 
  private:
-  // Returns the unsent notice to the feeder's backup, or nullptr unless `sender` is the feeder's primary.
-  ProgressNotice* find_or_add_notice(const std::string& sender, SnapshotId snapshot_id, Id feeder_id);
   void send_notices();
 
   CoordinatorContext& context_;

@@ -293,7 +293,7 @@ bool SnapshotRound::exclude_unwritable_factors() {
   bool has_excluded = false;
   for (const FeederLayout* feeder : admitted_feeders_) {
     if (!attempts_.back().lacks_shard(feeder->feeder_id()) ||
-        !lacks_majority(select_nodes(context_.stores, feeder->feeder_id(), kCopyCount), unwritable_stores)) {
+        !lacks_majority(select_stores(context_.stores, feeder->feeder_id()), unwritable_stores)) {
       continue;
     }
     while (const std::shared_ptr<const Factor> factor = slots_.select_factor(*feeder)) {

@@ -13,7 +13,7 @@ void StoreMonitor::probe_stores() {
   const std::vector<std::string> stores = cluster_.get_node_names(NodeRole::kStore);
   blobs_.get_store_statuses(stores, kProbeTimeout, [this, stores](const std::map<std::string, StoreStatus>& statuses) {
     record_statuses(stores, statuses);
-    if (!unwritable_stores_.empty() && stores.size() > kCopyCount) {
+    if (!unwritable_stores_.empty() && stores.size() > cluster_.get_quorums().copy_count) {
       Envelope notice;
       notice.mutable_store()->mutable_unwritable_stores()->mutable_names()->Add(unwritable_stores_.begin(),
                                                                                 unwritable_stores_.end());
@@ -47,7 +47,7 @@ void StoreMonitor::record_statuses(const std::vector<std::string>& stores,
 }
 
 std::vector<std::string> StoreMonitor::select_stores(std::int64_t key) const {
-  return select_writable_stores(cluster_.get_nodes(NodeRole::kStore), unwritable_stores_, key);
+  return protocol::select_stores(cluster_.get_store_pool(), key, unwritable_stores_);
 }
 
 std::optional<std::string> StoreMonitor::describe_outage() const {

@@ -167,7 +167,7 @@ std::vector<Blob> TopologyPlanner::plan_activation_with_states(const TopologyPla
       previous_activation, grid::find_changed_streams(previous.list_stream_sensors(), list_stream_sensors()));
   activation.set_update_json(format_update(states));
   std::vector blobs{make_blob(encode_record(std::move(activation)), kPermanentSnapshotId,
-                              select_writable_stores(options.stores, options.unwritable_stores, 0))};
+                              select_stores(options.stores, 0, options.unwritable_stores))};
   const grid::TopologyChange inverse = planner_.apply_change(states).inverse;
   std::ranges::move(plan_network(stored_layout, options), std::back_inserter(blobs));
   planner_.apply_change(inverse);

@@ -10,6 +10,8 @@
 namespace gridse::protocol {
 namespace {
 
+constexpr int kMissedHeartbeatsBeforeRelay = 2;
+
 // Whether the placement lists no dead worker, and every live one that is not draining.
 bool has_current_workers(const Placement& placement, std::span<const NodeDescription> live_workers) {
   std::set<std::string_view> unmatched(placement.workers().begin(), placement.workers().end());
@@ -42,6 +44,7 @@ void WorkerPool::update_workers() {
 }
 
 void WorkerPool::record_heartbeat(const std::string& sender, const Heartbeat& heartbeat) {
+  twin_missed_counts_.erase(sender);
   if (const auto entry = workers_.find(sender); entry != workers_.end()) {
     WorkerState& worker = entry->second;
     worker.missed_count = worker.shared_missed_count = 0;
@@ -74,6 +77,7 @@ void WorkerPool::start_interval() {
     increment_count(worker.shared_missed_count);
   }
   broadcast_message(context_.environment, context_.twins, message);
+  relay_to_silent_twins(std::move(message));
 
   is_placement_check_due_ = true;
   if (const std::optional<Topology> topology = context_.view.find_newest_topology()) {
@@ -83,6 +87,21 @@ void WorkerPool::start_interval() {
                workers_[name].missed_count <= missed_limit_;
       });
     });
+  }
+}
+
+// If only the link between two sites is cut, each coordinator would otherwise evict the workers of the other site. Two
+// coordinators that may write a placement both reach a majority of the clock stores, so one of those connects them.
+void WorkerPool::relay_to_silent_twins(Envelope heartbeat) {
+  for (const std::string& twin : context_.twins) {
+    if (int& count = twin_missed_counts_[twin]; count < kMissedHeartbeatsBeforeRelay) {
+      ++count;
+    } else {
+      heartbeat.mutable_heartbeat()->add_relay_recipients(twin);
+    }
+  }
+  if (!heartbeat.heartbeat().relay_recipients().empty()) {
+    broadcast_message(context_.environment, context_.clock_stores, heartbeat);
   }
 }
 
@@ -230,14 +249,17 @@ void WorkerPool::update_placement(const Layout& layout) {
   }
   intervals_since_placement_ = 0;
   const Duration time = context_.environment.get_monotonic_time();
-  const bool is_required = is_outdated || has_draining_worker(current, live_workers);
+  const std::size_t twin_count = context_.cluster.get_quorums().twin_count;
+  const bool is_required = is_outdated || has_draining_worker(current, live_workers) ||
+                           !has_separate_twins(current, live_workers, twin_count);
   const bool may_rebalance = rebalance_backoff_.is_due(time);
   if (!is_required && !may_rebalance) {
     return;
   }
   // A model without reports yields the stored costs, so only what must move does.
   const CostModel stored_costs;
-  const PlacementProblem problem = (may_rebalance ? costs_ : stored_costs).make_problem(layout, live_workers, current);
+  PlacementProblem problem = (may_rebalance ? costs_ : stored_costs).make_problem(layout, live_workers, current);
+  problem.twin_count = twin_count;
   Placement proposal = compute_placement(problem, current);
   const bool should_write = is_required || is_worth_moving(problem, current, proposal);
   if (!is_required) {

@@ -37,6 +37,7 @@ class WorkerPool {
   };
 
   void update_workers();
+  void relay_to_silent_twins(Envelope heartbeat);
   void update_assignments(const std::shared_ptr<const Layout>& layout);
   void assign_calibration(const BlobReference& calibration);
   void update_assignment(const std::string& worker);
@@ -53,6 +54,8 @@ class WorkerPool {
   int intervals_since_placement_ = 0;
   // Consecutive intervals at whose start a majority of the stores was reachable.
   int intervals_with_quorum_ = 0;
+  // By coordinator: the intervals since its last direct heartbeat.
+  std::map<std::string, int> twin_missed_counts_;
   CostModel costs_;
   RebalanceBackoff rebalance_backoff_{context_.cluster.period};
   // The placement revision and the layout of the assignments.

@@ -83,7 +83,7 @@ class GatewayIngest final : public Ingest {
         view_(environment, cluster_, blobs_, [this] { update_models(); }),
         routers_(environment, cluster_, blobs_, view_, [this] { update_models(); }),
         topology_client_(environment, cluster) {
-    environment.get_membership().add_observer([this] { stores_ = environment_.get_membership().get_stores(); });
+    environment.get_membership().add_observer([this] { stores_.nodes = environment_.get_membership().get_stores(); });
   }
 
   void start() override {
@@ -428,7 +428,7 @@ class GatewayIngest final : public Ingest {
   Environment& environment_;
   ClusterDescription cluster_;
   std::vector<std::string> coordinators_;
-  std::vector<NodeDescription> stores_ = cluster_.get_nodes(NodeRole::kStore);
+  StorePool stores_ = cluster_.get_store_pool();
   BlobClient blobs_;
   ClusterClock clock_;
   ClusterView view_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/separation.h"
 #include "protocol/stable_hash.h"
 
 namespace gridse::protocol {
@@ -13,45 +14,58 @@ std::vector<NodeDescription> apply_membership(std::vector<NodeDescription> nodes
     if (const auto node = std::ranges::find(nodes, member.name(), &NodeDescription::name); node != nodes.end()) {
       node->state = state;
     } else if (!member.host().empty()) {
-      nodes.push_back(
-          {member.name(), member.is_store() ? NodeRole::kStore : NodeRole::kWorker, member.machine(), state});
+      const auto neighbor = std::ranges::find(nodes, member.machine(), &NodeDescription::machine);
+      nodes.push_back({.name = member.name(),
+                       .role = member.is_store() ? NodeRole::kStore : NodeRole::kWorker,
+                       .machine = member.machine(),
+                       .state = state,
+                       .site = neighbor == nodes.end() || neighbor->site.empty() ? member.site() : neighbor->site});
     }
   }
   std::erase_if(nodes, [](const NodeDescription& node) { return node.state == NodeState::kRemoved; });
   return nodes;
 }
 
-bool Membership::update_record(const std::vector<NodeDescription>& configured_nodes, const MembershipRecord& record) {
+bool Membership::update_record(const ClusterDescription& configured_cluster, const MembershipRecord& record) {
   if (record_ && record.version() <= record_->version()) {
     return false;
   }
   record_ = record;
-  nodes_ = apply_membership(configured_nodes, record);
-  stores_ = ClusterDescription{nodes_}.get_nodes(NodeRole::kStore);
-  active_machines_.clear();
-  for (const NodeDescription& store : stores_) {
-    if (store.is_active()) {
-      active_machines_[store.name] = store.machine;
-    }
+  nodes_ = apply_membership(configured_cluster.nodes, record);
+  stores_ = {ClusterDescription{nodes_}.get_nodes(NodeRole::kStore), configured_cluster.get_quorums().copy_count};
+  const NodeList active_stores = list_active_nodes(stores_.nodes);
+  active_stores_.clear();
+  for (const NodeDescription* store : active_stores) {
+    active_stores_[store->name] = *store;
   }
+  site_copy_limit_ = count_domains(active_stores, &NodeDescription::site) <= 1
+                         ? kMaxQuorums.copy_count
+                         : std::max(configured_cluster.tolerated_failures,
+                                    count_largest_domain(select_separate_nodes(active_stores, stores_.copy_count),
+                                                         &NodeDescription::site));
   for (const Callback& observer : observers_) {
     observer();
   }
   return true;
 }
 
-bool Membership::is_active_store(const std::string& name) const { return !record_ || active_machines_.contains(name); }
+bool Membership::is_active_store(const std::string& name) const { return !record_ || active_stores_.contains(name); }
 
 bool Membership::has_named_copies(const StoreNames& names) const {
   if (!record_) {
     return true;
   }
-  return std::ranges::all_of(names, [&](const std::string& name) {
-    const auto is_on_same_machine = [&](const std::string& other) {
-      return active_machines_.contains(other) && active_machines_.at(other) == active_machines_.at(name);
-    };
-    return active_machines_.contains(name) && std::ranges::count_if(names, is_on_same_machine) == 1;
-  });
+  NodeList copies;
+  for (const std::string& name : names) {
+    const auto store = active_stores_.find(name);
+    if (store == active_stores_.end() ||
+        std::ranges::count(copies, store->second.machine, &NodeDescription::machine) > 0 ||
+        std::cmp_equal(std::ranges::count(copies, store->second.site, &NodeDescription::site), site_copy_limit_)) {
+      return false;
+    }
+    copies.push_back(&store->second);
+  }
+  return copies.size() >= std::min(stores_.copy_count, active_stores_.size());
 }
 
 // Rendezvous hashing, so a drained store's blobs spread evenly, and a later change moves few of them again.
@@ -61,21 +75,28 @@ std::vector<std::string> Membership::locate_copies(const BlobReference& referenc
     return {named_stores.begin(), named_stores.end()};
   }
   const std::uint64_t digest_hash = hash_bytes(reference.digest(), 0);
-  std::vector<std::string> names;
-  std::multiset<std::string_view> used_machines;
-  while (std::ssize(names) < named_stores.size() && names.size() < active_machines_.size()) {
-    std::vector<std::tuple<std::size_t, std::ptrdiff_t, std::uint64_t, std::string_view>> candidates;
-    for (const auto& [name, machine] : active_machines_) {
-      if (std::ranges::find(names, name) == names.end()) {
-        candidates.emplace_back(used_machines.count(machine),
-                                std::ranges::find(named_stores, name) - named_stores.begin(),
-                                hash_bytes(name, digest_hash), name);
-      }
+  NodeList candidates = list_active_nodes(stores_.nodes);
+  std::ranges::sort(candidates, {}, [&](const NodeDescription* store) {
+    return std::tuple(std::ranges::find(named_stores, store->name) - named_stores.begin(),
+                      hash_bytes(store->name, digest_hash), std::string_view(store->name));
+  });
+  return list_node_names(
+      select_separate_nodes(std::move(candidates), std::max<std::size_t>(named_stores.size(), stores_.copy_count)));
+}
+
+bool Membership::has_write_quorum(const std::vector<std::string>& copies,
+                                  const std::set<std::string>& acknowledged_stores) const {
+  static const NodeDescription kUnknownStore;
+  NodeList copy_nodes;
+  NodeList acknowledged_nodes;
+  for (const std::string& name : copies) {
+    const auto store = active_stores_.find(name);
+    copy_nodes.push_back(store == active_stores_.end() ? &kUnknownStore : &store->second);
+    if (acknowledged_stores.contains(name)) {
+      acknowledged_nodes.push_back(copy_nodes.back());
     }
-    names.emplace_back(std::get<std::string_view>(std::ranges::min(candidates)));
-    used_machines.insert(active_machines_.at(names.back()));
   }
-  return names;
+  return protocol::has_write_quorum(copy_nodes, acknowledged_nodes);
 }
 
 std::vector<std::string> Membership::list_fallback_stores(const BlobReference& reference, bool is_exhaustive) const {
@@ -84,7 +105,7 @@ std::vector<std::string> Membership::list_fallback_stores(const BlobReference& r
     return names;
   }
   const std::vector<std::string> copies = locate_copies(reference);
-  for (const NodeDescription& store : stores_) {
+  for (const NodeDescription& store : stores_.nodes) {
     if (std::ranges::find(copies, store.name) == copies.end()) {
       names.insert(store.is_draining() ? names.begin() : names.end(), store.name);
     }

@@ -9,6 +9,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "protocol/cluster.h"
 #include "protocol/membership/membership.pb.h"
@@ -28,7 +29,7 @@ class Membership {
   using StoreNames = google::protobuf::RepeatedPtrField<std::string>;
 
   // Returns false, and changes nothing, unless `record` is the first or a newer one.
-  bool update_record(const std::vector<NodeDescription>& configured_nodes, const MembershipRecord& record);
+  bool update_record(const ClusterDescription& configured_cluster, const MembershipRecord& record);
   // `observer` runs after every update until the node stops.
   void add_observer(Callback observer) { observers_.push_back(std::move(observer)); }
   // Keeps `cluster.nodes` current.
@@ -39,29 +40,34 @@ class Membership {
   // These three are empty before the first update.
   [[nodiscard]] const std::vector<NodeDescription>& get_nodes() const { return nodes_; }
   [[nodiscard]] const std::optional<MembershipRecord>& get_record() const { return record_; }
-  [[nodiscard]] const std::vector<NodeDescription>& get_stores() const { return stores_; }
+  [[nodiscard]] const std::vector<NodeDescription>& get_stores() const { return stores_.nodes; }
   [[nodiscard]] std::int64_t get_store_version() const {
     return record_ ? record_->store_version() : kUnknownStoreVersion;
   }
   // True for every name before the first update.
   [[nodiscard]] bool is_active_store(const std::string& name) const;
 
-  // Whether the stores that a reference names are all active, and on different machines.
+  // Whether a reference names enough stores, which are all active, on different machines, and a minority in each site
+  // if the cluster's stores permit that.
   [[nodiscard]] bool has_named_copies(const StoreNames& names) const;
-  // Returns the stores that must hold the blob. A named one is replaced if it is not active, or if it shares its
-  // machine with another copy while a machine has none.
+  // Returns the stores that must hold the blob: the named ones if has_named_copies holds, and otherwise those that
+  // select_separate_nodes chooses, with a preference for the named ones.
   [[nodiscard]] std::vector<std::string> locate_copies(const BlobReference& reference) const;
   // Returns the other stores that may hold the blob while its copies move; none if has_named_copies holds,
   // unless `is_exhaustive`. That covers a store that is added under a name from a restored backup.
   [[nodiscard]] std::vector<std::string> list_fallback_stores(const BlobReference& reference,
                                                               bool is_exhaustive = false) const;
+  // Whether `acknowledged_stores` include a write quorum of `copies` (separation.h). An unknown store has no site.
+  [[nodiscard]] bool has_write_quorum(const std::vector<std::string>& copies,
+                                      const std::set<std::string>& acknowledged_stores) const;
 
  private:
   std::optional<MembershipRecord> record_;
   std::vector<NodeDescription> nodes_;
-  std::vector<NodeDescription> stores_;
-  // By the name of an active store.
-  std::map<std::string, std::string> active_machines_;
+  StorePool stores_;
+  std::map<std::string, NodeDescription> active_stores_;
+  // The most copies of a blob that may be in one site.
+  std::size_t site_copy_limit_ = 0;
   std::vector<Callback> observers_;
 };
 

@@ -5,6 +5,7 @@
 #include "protocol/failure_domains.h"
 #include "protocol/reader/transaction.h"
 #include "protocol/record_codec.h"
+#include "protocol/separation.h"
 
 namespace gridse::protocol {
 namespace {
@@ -23,25 +24,31 @@ void increment_version(bool is_store_change, MembershipRecord& record) {
   }
 }
 
-void check_removable(const std::vector<NodeDescription>& nodes, const NodeDescription& node) {
+void check_removable(ClusterDescription cluster, const NodeDescription& node) {
   if (node.role != NodeRole::kWorker && node.role != NodeRole::kStore) {
     throw InputError("{} is neither a worker nor a store", node.name);
   }
-  const std::size_t minimum_count = get_required_machine_count(nodes, node.role);
-  const std::size_t active_count = std::ranges::count_if(
-      nodes, [&](const NodeDescription& other) { return other.role == node.role && other.is_active(); });
-  if (active_count <= minimum_count) {
+  const std::size_t minimum_count = get_required_machine_count(cluster, node.role);
+  NodeList role_nodes = list_active_nodes(cluster.nodes, node.role);
+  if (role_nodes.size() <= minimum_count) {
     throw InputError("without {}, its role would have {} active nodes, but needs at least {}; add a node first",
-                     node.name, active_count - 1, minimum_count);
+                     node.name, role_nodes.size() - 1, minimum_count);
   }
-  std::vector<NodeDescription> other_nodes = nodes;
-  std::erase_if(other_nodes, [&](const NodeDescription& other) { return other.name == node.name; });
-  if (const std::size_t machine_count = count_machines(other_nodes, node.role);
-      machine_count < std::min(minimum_count, count_machines(nodes, node.role))) {
+  const std::size_t previous_count = count_domains(role_nodes, &NodeDescription::machine);
+  std::erase_if(role_nodes, [&](const NodeDescription* other) { return other->name == node.name; });
+  if (const std::size_t machine_count = count_domains(role_nodes, &NodeDescription::machine);
+      machine_count < std::min(minimum_count, previous_count)) {
     throw InputError(
         "without {}, the active nodes of its role would be on {} machines, but need at least {}; add a node on "
         "another machine first",
         node.name, machine_count, minimum_count);
+  }
+  const std::vector<std::string> previous_problems = list_layout_problems(cluster);
+  std::erase_if(cluster.nodes, [&](const NodeDescription& other) { return other.name == node.name; });
+  for (const std::string& problem : list_layout_problems(cluster)) {
+    if (!node.site.empty() && std::ranges::count(previous_problems, problem) == 0) {
+      throw InputError("without {}, {}; add a node in site {} first", node.name, problem, node.site);
+    }
   }
 }
 
@@ -80,18 +87,17 @@ void add_member(const std::vector<NodeDescription>& nodes, Member member, Member
   *record.add_members() = std::move(member);
 }
 
-void advance_member(const std::vector<NodeDescription>& nodes, const std::string& name, NodeState state,
-                    MembershipRecord& record) {
+void advance_member(ClusterDescription cluster, const std::string& name, NodeState state, MembershipRecord& record) {
   if (get_member_state(record, name) >= state) {
     return;
   }
-  const std::vector<NodeDescription> current_nodes = apply_membership(nodes, record);
-  const auto node = std::ranges::find(current_nodes, name, &NodeDescription::name);
-  if (node == current_nodes.end()) {
+  cluster.nodes = apply_membership(std::move(cluster.nodes), record);
+  const auto node = std::ranges::find(cluster.nodes, name, &NodeDescription::name);
+  if (node == cluster.nodes.end()) {
     throw NotFoundError(fmt::format("no node has the name {:?}", name));
   }
   if (node->is_active()) {
-    check_removable(current_nodes, *node);
+    check_removable(cluster, *node);
   }
   Member* existing = find_member(record, name);
   Member& member = existing == nullptr ? *record.add_members() : *existing;

@@ -13,15 +13,14 @@ namespace gridse::protocol {
 Future<MembershipRecord> change_membership(Environment& environment,
                                            const std::function<void(MembershipRecord&)>& edit);
 
-// The edits. `nodes` are the configured nodes, with or without an earlier record applied.
+// The edits. They take the configured nodes, with or without an earlier record applied.
 
 // Throws InputError if another node has or had the name.
 void add_member(const std::vector<NodeDescription>& nodes, MembershipRecord::Member member, MembershipRecord& record);
 // Does nothing if the node has reached `state`. Throws NotFoundError for an unknown name, and InputError for another
 // role than worker and store, or if the active nodes that remain would have fewer machines than a feeder or a blob has
-// replicas.
-void advance_member(const std::vector<NodeDescription>& nodes, const std::string& name, NodeState state,
-                    MembershipRecord& record);
+// replicas, or would not survive the loss of a site.
+void advance_member(ClusterDescription cluster, const std::string& name, NodeState state, MembershipRecord& record);
 
 // Returns the state of a node that is configured or added.
 NodeState get_member_state(const MembershipRecord& record, const std::string& name);

@@ -17,7 +17,7 @@ class MembershipFollower final : public Role {
   MembershipFollower(Environment& environment, const ClusterDescription& cluster, NodeRole role)
       : environment_(environment),
         membership_(environment.get_membership()),
-        configured_nodes_(cluster.nodes),
+        configured_cluster_(cluster),
         coordinators_(cluster.get_node_names(NodeRole::kCoordinator)),
         is_coordinator_(role == NodeRole::kCoordinator) {}
 
@@ -61,9 +61,9 @@ class MembershipFollower final : public Role {
   // The first record is not pushed: that would connect a starting coordinator to every node at once.
   void apply_record(const MembershipRecord& record) {
     const bool is_first = !membership_.get_record();
-    if (membership_.update_record(configured_nodes_, record) && is_coordinator_ && !is_first) {
+    if (membership_.update_record(configured_cluster_, record) && is_coordinator_ && !is_first) {
       const Envelope message = make_message(record);
-      for (const NodeDescription& node : apply_membership(configured_nodes_, record)) {
+      for (const NodeDescription& node : apply_membership(configured_cluster_.nodes, record)) {
         environment_.send_message(node.name, message);
       }
     }
@@ -77,14 +77,14 @@ class MembershipFollower final : public Role {
       request.set_known_version(record->version());
     }
     environment_.send_message(coordinators_[request_count_++ % coordinators_.size()], message);
-    const Duration interval =
-        (record ? kSlowPollInterval : kRetryDelayLimit) * (1 + (std::ssize(configured_nodes_) / kNodesPerInterval));
+    const Duration interval = (record ? kSlowPollInterval : kRetryDelayLimit) *
+                              (1 + (std::ssize(configured_cluster_.nodes) / kNodesPerInterval));
     environment_.set_timer(interval - draw_random_phase(environment_, interval / 2), [this] { request_record(); });
   }
 
   Environment& environment_;
   Membership& membership_;
-  std::vector<NodeDescription> configured_nodes_;
+  ClusterDescription configured_cluster_;
   std::vector<std::string> coordinators_;
   bool is_coordinator_;
   std::size_t request_count_ = 0;

@@ -61,7 +61,7 @@ Future<std::monostate> Reader::preload_plans(const BlobReference& layout) {
   // A feeder's shards have the stores of its plan.
   return plans.load_index(layout).then(load_own_plans).then([this](const PlanList& loaded) {
     for (const Id area : plans.get_own_areas()) {
-      open_connections(environment, select_nodes(cluster.get_nodes(NodeRole::kStore), get_area_key(area), kCopyCount));
+      open_connections(environment, select_stores(cluster.get_store_pool(), get_area_key(area)));
     }
     for (const SelectedPlan& entry : loaded) {
       open_connections(environment, entry.get_layout().plan().stores());

@@ -17,7 +17,7 @@ std::optional<std::size_t> ClusterStatus::count_workers_per_feeder(const Cluster
       reachable_machines[node.name] = node.machine;
     }
   }
-  std::size_t minimum = kTwinCount;
+  std::size_t minimum = cluster.get_quorums().twin_count;
   for (const FeederPlacement& feeder : placement->feeders()) {
     std::set<std::string_view> machines;
     for (const std::uint32_t worker : feeder.workers()) {

@@ -10,14 +10,13 @@
 #include <string>
 #include <vector>
 
+#include "protocol/quorums.h"
 #include "protocol/scheduling.h"
 #include "protocol/store/store.pb.h"
 
 namespace gridse::protocol {
 
 class StoreChannel;
-
-inline std::size_t get_majority_count(std::size_t store_count) { return store_count / 2 + 1; }
 
 // A long timeout indicates large blobs, whose transfers should not be repeated at a high rate.
 inline Duration increase_retry_delay(Duration delay, Duration timeout) {

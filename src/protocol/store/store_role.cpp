@@ -23,7 +23,7 @@ namespace {
 // Further requests are dropped; their senders retry or turn to another store.
 constexpr std::size_t kMaxActiveRequests = 4096;
 
-// select_nodes puts the copies of a blob on consecutive stores, unless those share a machine.
+// select_stores puts the copies of a blob on consecutive stores, unless those share a machine.
 constexpr std::ptrdiff_t kNeighborDistance = 4;
 
 // Maintenance runs in the idle phase, once writes have paused for kMaintenanceIdleTime. The intervals apply without

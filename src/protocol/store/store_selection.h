@@ -1,10 +1,10 @@
 #pragma once
 
-// Chooses the stores of a new blob while some cannot take a write.
+// Which stores can take a write. select_stores (placement.h) avoids the others.
 
 #include <set>
 
-#include "protocol/cluster.h"
+#include "protocol/placement.h"
 #include "protocol/store/blob_client.h"
 
 namespace gridse::protocol {
@@ -18,10 +18,5 @@ bool lacks_majority(const auto& stores, const std::set<std::string>& unwritable_
   const auto is_usable = [&](const std::string& store) { return !unwritable_stores.contains(store); };
   return std::cmp_less(std::ranges::count_if(stores, is_usable), get_majority_count(stores.size()));
 }
-
-// Returns the usual stores of `key`, unless others on as many machines are all writable and they are not, or have a
-// writable majority and they do not.
-std::vector<std::string> select_writable_stores(const std::vector<NodeDescription>& stores,
-                                                const std::set<std::string>& unwritable_stores, std::int64_t key);
 
 }  // namespace gridse::protocol

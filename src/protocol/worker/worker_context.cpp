@@ -54,7 +54,7 @@ WorkerContext::WorkerContext(Environment& environment, const ClusterDescription&
     : environment(environment),
       cluster(cluster),
       options(std::move(options)),
-      stores(cluster.get_nodes(NodeRole::kStore)),
+      stores(cluster.get_store_pool()),
       coordinators(cluster.get_node_names(NodeRole::kCoordinator)),
       blobs(environment),
       stalls(environment, std::move(on_stall_change)),
@@ -65,12 +65,12 @@ WorkerContext::WorkerContext(Environment& environment, const ClusterDescription&
                    std::bind_front(write_blobs, std::ref(*this))),
       shard_writes(environment, kBatchLinger, std::bind_front(write_blobs, std::ref(*this))) {
   Membership& membership = environment.get_membership();
-  membership.add_observer([this, &membership] { stores = membership.get_stores(); });
+  membership.add_observer([this, &membership] { stores.nodes = membership.get_stores(); });
 }
 
 std::vector<std::string> WorkerContext::select_stores(Id feeder_id) const {
   const bool is_report_current = environment.get_monotonic_time() - unwritable_stores_time < kSlowPollInterval;
-  return select_writable_stores(stores, is_report_current ? unwritable_stores : std::set<std::string>(), feeder_id);
+  return protocol::select_stores(stores, feeder_id, is_report_current ? unwritable_stores : std::set<std::string>());
 }
 
 }  // namespace gridse::protocol

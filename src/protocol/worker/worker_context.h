@@ -32,7 +32,7 @@ struct WorkerContext {
   Environment& environment;
   ClusterDescription cluster;
   WorkerOptions options;
-  std::vector<NodeDescription> stores;
+  StorePool stores;
   // As a coordinator last reported them, and the monotonic time of that.
   std::set<std::string> unwritable_stores;
   Duration unwritable_stores_time{};

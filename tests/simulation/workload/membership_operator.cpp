@@ -15,10 +15,10 @@ constexpr Duration kRetryInterval{100};
 void MembershipOperator::schedule_changes() {
   for (const NodeRole role : {NodeRole::kStore, NodeRole::kWorker}) {
     std::vector<std::string> names = context_.scenario.cluster.get_node_names(role);
-    if (names.size() >= protocol::kCopyCount && random_.draw_bernoulli(0.2)) {
+    if (names.size() >= context_.scenario.cluster.get_quorums().copy_count && random_.draw_bernoulli(0.2)) {
       schedule_addition(role);
     }
-    while (names.size() > protocol::kCopyCount && random_.draw_bernoulli(0.5)) {
+    while (names.size() > context_.scenario.cluster.get_quorums().copy_count && random_.draw_bernoulli(0.5)) {
       const std::string name = random_.draw_element(names);
       std::erase(names, name);
       schedule_drain(name);
@@ -48,9 +48,8 @@ void MembershipOperator::schedule_drain(const std::string& name) {
   ++pending_count_;
   context_.schedule_at(context_.scenario.draw_event_time(random_), [this, name] {
     context_.log.add_line("operator drains {}", name);
-    request_change(
-        name, NodeState::kRemoved,
-        std::bind_front(protocol::advance_member, context_.scenario.cluster.nodes, name, NodeState::kDraining));
+    request_change(name, NodeState::kRemoved,
+                   std::bind_front(protocol::advance_member, context_.scenario.cluster, name, NodeState::kDraining));
   });
 }
 

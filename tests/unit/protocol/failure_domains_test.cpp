@@ -32,30 +32,30 @@ std::size_t count_distinct_machines(const std::vector<NodeDescription>& nodes, c
 
 TEST(FailureDomainsTest, NamesEachRoleWhoseReplicasShareAMachine) {
   for (const auto& [role, name] : kRoleNames) {
-    EXPECT_THAT(list_shared_machines(make_nodes(role, 3)), testing::IsEmpty());
-    EXPECT_THAT(list_shared_machines(make_nodes(role, 3, 1)), testing::ElementsAre(testing::HasSubstr(name)));
+    EXPECT_THAT(list_layout_problems({make_nodes(role, 3)}), testing::IsEmpty());
+    EXPECT_THAT(list_layout_problems({make_nodes(role, 3, 1)}), testing::ElementsAre(testing::HasSubstr(name)));
   }
-  EXPECT_THAT(list_shared_machines(make_nodes(NodeRole::kStore, 6, 2)), testing::SizeIs(1));
-  EXPECT_THAT(list_shared_machines(make_nodes(NodeRole::kConsensus, 4)), testing::SizeIs(1));
+  EXPECT_THAT(list_layout_problems({make_nodes(NodeRole::kStore, 6, 2)}), testing::SizeIs(1));
+  EXPECT_THAT(list_layout_problems({make_nodes(NodeRole::kConsensus, 4)}), testing::SizeIs(1));
 }
 
 TEST(FailureDomainsTest, DrainKeepsEnoughMachines) {
   MembershipRecord record;
   const std::vector<NodeDescription> stores = make_nodes(NodeRole::kStore, 6);
-  advance_member(stores, "store-2", NodeState::kDraining, record);
-  EXPECT_THROW(advance_member(stores, "store-5", NodeState::kDraining, record), InputError);
-  EXPECT_THROW(advance_member(stores, "store-5", NodeState::kRemoved, record), InputError);
-  advance_member(stores, "store-4", NodeState::kDraining, record);
+  advance_member({stores}, "store-2", NodeState::kDraining, record);
+  EXPECT_THROW(advance_member({stores}, "store-5", NodeState::kDraining, record), InputError);
+  EXPECT_THROW(advance_member({stores}, "store-5", NodeState::kRemoved, record), InputError);
+  advance_member({stores}, "store-4", NodeState::kDraining, record);
 
   const std::vector<NodeDescription> workers = make_nodes(NodeRole::kWorker, 4);
-  advance_member(workers, "worker-1", NodeState::kDraining, record);
-  EXPECT_THROW(advance_member(workers, "worker-2", NodeState::kDraining, record), InputError);
+  advance_member({workers}, "worker-1", NodeState::kDraining, record);
+  EXPECT_THROW(advance_member({workers}, "worker-2", NodeState::kDraining, record), InputError);
 }
 
 TEST(FailureDomainsTest, CopiesOfARestoredReferenceAreOnThreeMachines) {
   const std::vector<NodeDescription> stores = make_nodes(NodeRole::kStore, 7);
   Membership membership;
-  membership.update_record(stores, {});
+  membership.update_record({stores}, {});
   BlobReference reference;
   for (const char* name : {"store-0", "store-3", "store-6"}) {
     reference.add_stores(name);
@@ -83,7 +83,7 @@ TEST(FailureDomainsTest, GatewaysOfAnAreaAreOnTwoMachines) {
     for (int gateway_count = 2; gateway_count < 15; ++gateway_count) {
       const std::vector<NodeDescription> gateways = make_nodes(NodeRole::kGateway, gateway_count, machine_count);
       for (Index area = 0; area < 30; ++area) {
-        const std::vector<std::size_t> pair = select_area_gateways(gateways, area);
+        const std::vector<std::size_t> pair = select_area_gateways(gateways, area, 2);
         ASSERT_NE(gateways[pair.at(0)].machine, gateways[pair.at(1)].machine) << gateway_count << " " << area;
       }
     }

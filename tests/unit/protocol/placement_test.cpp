@@ -106,19 +106,19 @@ double update_placement(const PlacementProblem& problem, Placement& placement) {
 
 TEST(PlacementTest, SelectsNodesOnDifferentMachines) {
   for (int key = 0; key < 50; ++key) {
-    EXPECT_EQ(count_machines(select_nodes(make_nodes(6, 2), key, 3)), 3);
-    EXPECT_EQ(count_machines(select_nodes(make_nodes(4, 2), key, 3)), 2);
-    EXPECT_EQ(select_nodes(make_nodes(4, 2), key, 3).size(), 3);
-    EXPECT_EQ(select_nodes(make_nodes(1), key, 3).size(), 1);
+    EXPECT_EQ(count_machines(select_stores({make_nodes(6, 2), 3}, key)), 3);
+    EXPECT_EQ(count_machines(select_stores({make_nodes(4, 2), 3}, key)), 2);
+    EXPECT_EQ(select_stores({make_nodes(4, 2), 3}, key).size(), 3);
+    EXPECT_EQ(select_stores({make_nodes(1), 3}, key).size(), 1);
   }
 }
 
 TEST(PlacementTest, AnAddedNodeTakesAnEqualShareOfTheKeysAndNoOtherKeyMoves) {
   std::map<std::string, int> key_counts;
   for (int key = 0; key < 11'000; ++key) {
-    const std::string name = select_nodes(make_nodes(11), key, 1).at(0);
+    const std::string name = select_stores({make_nodes(11), 1}, key).at(0);
     ++key_counts[name];
-    EXPECT_TRUE(name == "10/10" || name == select_nodes(make_nodes(10), key, 1).at(0));
+    EXPECT_TRUE(name == "10/10" || name == select_stores({make_nodes(10), 1}, key).at(0));
   }
   for (const NodeDescription& node : make_nodes(11)) {
     EXPECT_NEAR(key_counts[node.name], 1000, 100);

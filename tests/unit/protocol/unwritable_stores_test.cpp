@@ -18,7 +18,7 @@ class UnwritableStoresTest : public ClusterTest {
   UnwritableStoresTest() { cluster = describe_test_cluster(kDefaultPeriod, 3, 2, /*store_count=*/9); }
 
   [[nodiscard]] std::vector<std::string> select_stores(std::int64_t key) const {
-    return select_nodes(cluster.get_nodes(NodeRole::kStore), key, kCopyCount);
+    return protocol::select_stores(cluster.get_store_pool(), key);
   }
 
   // Kills two stores of a feeder that hold no manifest, and returns the feeder's index in the network.

@@ -74,7 +74,7 @@ class BlobDiskTest : public testing::Test {
       protocol::SimulatedNode& node = simulation.start_node(name);
       node.add_role(protocol::make_store_role(node, name, {"a", "b"}, name == "a" ? disk_ : peer_disk));
       node.get_membership().update_record(
-          {{"a", protocol::NodeRole::kStore, "a"}, {"b", protocol::NodeRole::kStore, "b"}}, {});
+          {.nodes = {{"a", protocol::NodeRole::kStore, "a"}, {"b", protocol::NodeRole::kStore, "b"}}}, {});
     }
     simulation.run_for(std::chrono::seconds(30));
   }

@@ -43,7 +43,7 @@ class StoreTest : public testing::Test {
   }
 
   void set_initial_membership(const std::string& name) {
-    simulation_.get_node(name).get_membership().update_record(describe_stores(), {});
+    simulation_.get_node(name).get_membership().update_record({describe_stores()}, {});
   }
 
   void start_store(const std::string& name, const MemoryBlobDisk& disk) {
@@ -235,7 +235,7 @@ TEST_F(StoreTest, PendingPutMovesToTheSubstituteOfADrainingStore) {
     nodes.front().state = NodeState::kDraining;
     MembershipRecord record;
     record.set_store_version(1);
-    client_node.get_membership().update_record(nodes, record);
+    client_node.get_membership().update_record({nodes}, record);
   });
   const auto blobs = make_blobs(3);
   EXPECT_TRUE(put_blobs(blobs));
@@ -247,7 +247,7 @@ TEST_F(StoreTest, RestartedStoreAcknowledgesNoWriteBeforeItKnowsThatItIsAMember)
   SimulatedNode& node = simulation_.start_node("a");
   node.add_role(make_store_role(node, "a", stores_, disks_["a"]));
   EXPECT_FALSE(put_blobs(make_blobs(1)));
-  node.get_membership().update_record(describe_stores(), {});
+  node.get_membership().update_record({describe_stores()}, {});
   EXPECT_TRUE(put_blobs(make_blobs(1)));
 }
 
@@ -351,7 +351,7 @@ TEST_F(StoreTest, BackgroundReadsDoNotWaitForTheirLimitAtAShortPeriod) {
   for (const std::string& name : stores_) {
     SimulatedNode& node = simulation_.start_node(name);
     node.add_role(make_store_role(node, name, stores_, disks_[name], kPeriod));
-    node.get_membership().update_record(describe_stores(), {});
+    node.get_membership().update_record({describe_stores()}, {});
   }
   const Blob blob = make_blob("content", 2000, replicas_);
   ASSERT_TRUE(put_blobs({blob}));
@@ -365,7 +365,7 @@ TEST_F(StoreTest, BackgroundReadsDoNotWaitForTheirLimitAtAShortPeriod) {
 TEST_F(StoreTest, ReadsFromAnotherStoreWhileTheNamedOnesAreNewAndEmpty) {
   MembershipRecord record;
   record.set_store_version(1);
-  simulation_.get_node("client").get_membership().update_record(describe_stores(), record);
+  simulation_.get_node("client").get_membership().update_record({describe_stores()}, record);
   simulation_.get_node("c").kill();
   simulation_.get_fault_model().get_message_delays = [](const auto&, const auto&, const Envelope& message) {
     return message.store().has_inventory_request() ? std::vector<Duration>() : std::vector{1ms};
@@ -616,7 +616,7 @@ TEST_F(StoreTest, IsNotReadyWhileItsWritesAreTooSlowForASnapshot) {
     return report.unready_reason();
   };
   node.add_role(std::move(role));
-  node.get_membership().update_record(describe_stores(), {});
+  node.get_membership().update_record({describe_stores()}, {});
   simulation_.get_fault_model().get_disk_duration = [this](const std::string& name) {
     return Duration(name == stores_.front() ? 1500 : 1);
   };
