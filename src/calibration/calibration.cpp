@@ -48,6 +48,7 @@ bool is_in_feeder(const grid::FeederPlan& plan, const grid::ZonePlan& zone, Inde
 }
 
 void calibrate_zone(const Calibration& calibration, const grid::FeederPlan& plan, grid::ZonePlan& zone) {
+  zone.causes = select_zone_causes(calibration.causes, zone);
   for (grid::PlanBus& bus : std::span(zone.buses).first(zone.owned_bus_count)) {
     for (const BusEntry& entry : find_entries(calibration.buses, bus.id)) bus.systematic_sigma = entry.systematic_sigma;
   }
@@ -95,9 +96,37 @@ bool is_corrected(const Finding& finding, const Calibration& calibration) {
   }
 }
 
+void merge_causes(std::span<const grid::KeptCause> source, std::vector<grid::KeptCause>& target) {
+  if (source.empty()) return;
+  std::vector<grid::KeptCause> all;
+  std::ranges::merge(std::exchange(target, {}), source, std::back_inserter(all), {}, &grid::KeptCause::key,
+                     &grid::KeptCause::key);
+  for (const grid::KeptCause& cause : all) {
+    grid::KeptCause& merged =
+        target.empty() || target.back().key != cause.key ? target.emplace_back(cause) : target.back();
+    merged.variance = {std::max(merged.variance[0], cause.variance[0]),
+                       std::max(merged.variance[1], cause.variance[1])};
+    merged.is_sensor_fault |= cause.is_sensor_fault;
+  }
+}
+
+std::vector<grid::KeptCause> select_zone_causes(std::span<const grid::KeptCause> causes, const grid::ZonePlan& zone) {
+  std::vector<grid::KeptCause> selected;
+  if (causes.empty()) return selected;
+  const auto select_causes = [&](grid::RowKey key) {
+    std::ranges::copy(std::ranges::equal_range(causes, key, {}, &grid::KeptCause::key), std::back_inserter(selected));
+  };
+  for (const grid::PlanBranch& branch : zone.branches) select_causes({branch.id, get_leg(branch)});
+  for (const grid::PlanAppliance& appliance : zone.appliances) select_causes({appliance.id});
+  for (const grid::PlanSensor& sensor : zone.sensors) select_causes({sensor.id});
+  std::ranges::sort(selected, {}, &grid::KeptCause::key);
+  return selected;
+}
+
 void merge_proposals(std::span<const Proposal> proposals, Calibration& calibration) {
   LatestProposals latest;
   for (const Proposal& proposal : proposals) {
+    merge_causes(proposal.calibration.causes, calibration.causes);
     for (const Id id : proposal.element_ids) latest[id] = &proposal;
   }
   const std::vector<Finding> previous_findings = calibration.findings;

@@ -55,6 +55,8 @@ struct Calibration {
   std::vector<ShuntEntry> shunts;
   std::vector<BusEntry> buses;
   std::vector<Finding> findings;
+  // These come from the alarms. No calibrator proposes or stores one.
+  std::vector<grid::KeptCause> causes;
 
   bool operator==(const Calibration&) const = default;
 };
@@ -77,7 +79,12 @@ std::span<const Entry> find_entries(const std::vector<Entry>& entries, Id id) {
 // Whether an entry of `calibration` corrects the error that `finding` reports.
 bool is_corrected(const Finding& finding, const Calibration& calibration);
 
-// Idempotent. A later proposal replaces an earlier one, and a finding that persists keeps its `since`.
+// Both are ascending. Of two causes with one key, `target` gets the larger variances.
+void merge_causes(std::span<const grid::KeptCause> source, std::vector<grid::KeptCause>& target);
+// Returns those that belong to the elements of `zone`.
+std::vector<grid::KeptCause> select_zone_causes(std::span<const grid::KeptCause> causes, const grid::ZonePlan& zone);
+
+// Idempotent. A later proposal replaces an earlier one, and a finding that persists keeps its `since`. Causes add up.
 void merge_proposals(std::span<const Proposal> proposals, Calibration& calibration);
 
 // Returns `plan` with the entries that still apply, or the same pointer if there is none. `plan` is the planner's, of

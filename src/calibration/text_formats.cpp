@@ -60,6 +60,15 @@ void describe_entry(BusEntry& entry, const Visitor& visit) {
   visit("systematic_sigma_pu", entry.systematic_sigma, 0, 1);
 }
 
+template <typename Visitor>
+void describe_entry(grid::KeptCause& entry, const Visitor& visit) {
+  describe_id("id", entry.key.id, visit);
+  visit("leg", entry.key.leg, 0, 2);
+  visit("variance_0", entry.variance[0], 0, kLargestNumber);
+  visit("variance_1", entry.variance[1], 0, kLargestNumber);
+  visit("sensor_fault", entry.is_sensor_fault, 0, 1);
+}
+
 // Calls visit(name, entries) for each list.
 template <typename MaybeConstCalibration, typename Visitor>
 void visit_lists(MaybeConstCalibration& calibration, const Visitor& visit) {
@@ -67,6 +76,7 @@ void visit_lists(MaybeConstCalibration& calibration, const Visitor& visit) {
   visit("sensors", calibration.sensors);
   visit("shunts", calibration.shunts);
   visit("buses", calibration.buses);
+  if (!calibration.causes.empty()) visit("causes", calibration.causes);
 }
 
 grid::JsonValue require_member(grid::JsonValue object, std::string_view name) {
@@ -92,9 +102,14 @@ Value read_value(grid::JsonValue json, std::string_view name, double minimum, do
 }
 
 template <typename Entry>
-std::pair<Id, int> get_key(const Entry& entry) {
-  if constexpr (std::is_same_v<Entry, BranchEntry>) return {entry.id, entry.leg};
-  return {entry.id, 0};
+grid::RowKey get_key(const Entry& entry) {
+  if constexpr (std::is_same_v<Entry, grid::KeptCause>) {
+    return entry.key;
+  } else if constexpr (std::is_same_v<Entry, BranchEntry>) {
+    return {entry.id, entry.leg};
+  } else {
+    return {entry.id};
+  }
 }
 
 template <typename Entry>
@@ -110,7 +125,7 @@ void read_entries(grid::JsonValue root, std::string_view list_name, std::vector<
   }
   std::ranges::sort(entries, {}, get_key<Entry>);
   if (const auto duplicate = std::ranges::adjacent_find(entries, {}, get_key<Entry>); duplicate != entries.end())
-    throw InputError("{}: duplicate id {}", list_name, duplicate->id);
+    throw InputError("{}: duplicate id {}", list_name, get_key(*duplicate).id);
 }
 
 CalibrationFile parse_calibration(std::string&& text) {
@@ -126,6 +141,7 @@ CalibrationFile parse_calibration(std::string&& text) {
   file.tolerances = grid::apply_fixed_tolerances(grid::read_tolerances(require_member(root, "tolerances"), violations));
   violations.throw_if_any();
   visit_lists(file.calibration, [&](std::string_view name, auto& entries) { read_entries(root, name, entries); });
+  if (grid::find_member(root, "causes")) read_entries(root, "causes", file.calibration.causes);
   return file;
 }
 

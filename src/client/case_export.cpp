@@ -206,8 +206,8 @@ std::int64_t export_case(const BodyFetcher& fetch_body, const std::string& snaps
   const std::unordered_map<Id, grid::Reading> readings = collect_readings(inputs.get_table("readings"));
   apply_readings(readings, network);
   const api::Json areas = api::Json::parse(fetch_text("/v1/areas?version=" + version)).at("areas");
-  const std::string calibration =
-      topology.contains("calibration_version") ? fetch_text(topology_target + "/calibration") : "";
+  const bool is_calibrated = topology.contains("calibration_version") || topology.contains("has_kept_causes");
+  const std::string calibration = is_calibrated ? fetch_text(topology_target + "/calibration") : "";
 
   std::filesystem::create_directories(output_directory);
   // It may be that of another snapshot.

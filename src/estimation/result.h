@@ -167,6 +167,7 @@ struct RowWeight {
   std::array<double, 2> mean{};
   std::array<float, 3> covariance{};  // the entries 00, 01 and 11
   float fault_probability = 0;
+  std::array<double, 2> estimate{};  // of the quantity of `mean`
 };
 
 struct FeederResult {

@@ -2,6 +2,8 @@
 
 // What a calibration adds to a plan. docs/calibration.md#how-a-calibration-changes-the-rows defines each value.
 
+#include <array>
+
 #include "grid/types.h"
 
 namespace gridse::grid {
@@ -27,6 +29,25 @@ struct SensorCorrection {
   bool is_faulty = false;
 
   bool operator==(const SensorCorrection&) const = default;
+};
+
+// Identifies a row of the estimator: by its sensor, else by its appliance or branch.
+struct RowKey {
+  Id id = 0;
+  std::uint8_t leg = 0;  // 0 to 2 in a three-winding transformer
+
+  auto operator<=>(const RowKey&) const = default;
+};
+
+// An error of a row that readings showed before they were lost (docs/alarms.md#lost-readings).
+struct KeptCause {
+  RowKey key;
+  // Adds to that of both components of the row, per unit.
+  std::array<float, 2> variance{};
+  // It also applies to a measured reading, which otherwise replaces the cause.
+  bool is_sensor_fault = false;
+
+  bool operator==(const KeptCause&) const = default;
 };
 
 }  // namespace gridse::grid

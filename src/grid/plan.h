@@ -139,6 +139,7 @@ struct ZonePlan {
   std::vector<PlanAppliance> appliances;
   std::vector<PlanSensor> sensors;
   Id feeder_id = 0;
+  std::vector<KeptCause> causes;  // ascending by key; set by a calibration
 
   [[nodiscard]] std::span<const PlanNode> get_owned_nodes() const {
     return {nodes.begin(), std::ranges::lower_bound(nodes, owned_bus_count, {}, &PlanNode::bus)};

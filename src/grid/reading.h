@@ -36,6 +36,7 @@ struct Reading {
   Origin origin = Origin::kMeasured;
 
   [[nodiscard]] bool is_usable(std::size_t component) const { return std::isfinite(variance[component]); }
+  [[nodiscard]] bool is_measured() const { return origin == Origin::kMeasured && (is_usable(0) || is_usable(1)); }
 };
 
 }  // namespace gridse::grid

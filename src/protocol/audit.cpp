@@ -6,6 +6,7 @@
 
 #include "estimation/group_estimator.h"
 #include "estimation/reduction_tree.h"
+#include "protocol/calibration/kept_causes.h"
 #include "protocol/calibration/selection.h"
 #include "protocol/plan_cache.h"
 #include "protocol/scheduling.h"
@@ -31,6 +32,7 @@ struct StoredEstimate {
   CalibrationIndex calibration;
   // Encoded, one per entry of `calibration`.
   std::vector<std::string> proposals;
+  KeptCauses causes;
 };
 
 std::shared_ptr<const estimation::GroupPass> repeat_pass(const estimation::GroupEstimator& estimator,
@@ -46,14 +48,16 @@ std::vector<estimation::FeederResult> recompute_results(const StoredEstimate& st
                                                         const estimation::EstimatorOptions& options) {
   SelectedProposals proposals;
   std::ranges::transform(stored.proposals, std::back_inserter(proposals), decode_shared_proposals);
+  const std::shared_ptr<const Proposals> causes = make_cause_proposals(stored.causes);
   std::deque<estimation::GroupEstimator> estimators;
   std::vector<std::shared_ptr<const estimation::GroupPass>> passes;
   std::vector<const estimation::BorderFactor*> factors;
   std::vector<estimation::TreeLeaf> leaves;
   for (std::size_t index = 0; index < stored.feeders.size(); ++index) {
     const grid::FeederPlan plan = decode_group_plan(stored.plans[index]);
-    estimators.push_back(
-        *compile_calibrated_plan(plan, select_proposals(stored.calibration, plan, proposals).proposals, options));
+    SelectedProposals selected = select_proposals(stored.calibration, plan, proposals).proposals;
+    selected.push_back(causes);
+    estimators.push_back(*compile_calibrated_plan(plan, selected, options));
     const auto inputs = decode_record<FeederInputs>(stored.inputs[index]);
     passes.push_back(repeat_pass(estimators.back(), stored.feeders[index], inputs));
     factors.push_back(&estimation::get_border_factor(*passes.back()));
@@ -170,17 +174,29 @@ class Audit : public std::enable_shared_from_this<Audit> {
     std::ranges::transform(shards, std::back_inserter(stored_.shards), decode_record<Shard>);
     std::vector<BlobReference> references;
     std::ranges::transform(stored_.shards, std::back_inserter(references), &Shard::inputs);
-    read_blobs(std::move(references), &Audit::read_calibration);
+    read_blobs(std::move(references), &Audit::read_causes);
   }
 
   // All inputs of an estimate have the same tolerances and estimator version.
-  void read_calibration(std::vector<std::string> inputs) {
+  void read_causes(std::vector<std::string> inputs) {
     stored_.inputs = std::move(inputs);
     const auto first = stored_.inputs.empty() ? FeederInputs() : decode_record<FeederInputs>(stored_.inputs.front());
+    tolerances_ = first.tolerances();
     if (!stored_.inputs.empty() && first.estimator_version() != estimation::kEstimatorVersion) {
       callback_(AuditReport{.other_release = describe_release(first)});
-    } else if (first.tolerances().has_calibration()) {
-      read_blobs({first.tolerances().calibration()}, &Audit::read_proposals);
+    } else if (tolerances_.has_causes()) {
+      read_blobs({tolerances_.causes()}, &Audit::read_calibration);
+    } else {
+      read_calibration({});
+    }
+  }
+
+  void read_calibration(std::vector<std::string> causes) {
+    if (!causes.empty()) {
+      stored_.causes = decode_record<KeptCauses>(causes.front());
+    }
+    if (tolerances_.has_calibration()) {
+      read_blobs({tolerances_.calibration()}, &Audit::read_proposals);
     } else {
       start_computation({});
     }
@@ -222,6 +238,7 @@ class Audit : public std::enable_shared_from_this<Audit> {
   Computation compute_report_;
   AuditCallback callback_;
   StoredEstimate stored_;
+  ToleranceRecord tolerances_;
 };
 
 }  // namespace

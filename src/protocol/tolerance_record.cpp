@@ -17,6 +17,7 @@ ToleranceRecord encode_tolerances(const grid::FixedTolerances& fixed, const grid
 void set_tolerances(ToleranceRecord tolerances, std::int64_t version, TopologyRecord& record) {
   tolerances.set_version(version);
   tolerances.set_allocated_calibration(record.mutable_tolerances()->release_calibration());
+  tolerances.set_allocated_causes(record.mutable_tolerances()->release_causes());
   *record.mutable_tolerances() = std::move(tolerances);
 }
 

@@ -37,6 +37,11 @@ void set_effective_snapshot(const ClusterDescription& cluster, const CommitRecor
 
 void apply_calibration_change(const CalibrationChange& change, TopologyRecord& record) {
   const CalibrationChange::Action action = change.action();
+  if (action == CalibrationChange::REPLACE_CAUSES) {
+    record.mutable_tolerances()->set_version(record.version());
+    record.mutable_tolerances()->set_allocated_causes(CalibrationChange(change).release_calibration());
+    return;
+  }
   *record.mutable_calibration_change() = change;
   record.set_calibration_version(record.version());
   record.set_is_calibration_frozen(action == CalibrationChange::FREEZE || action == CalibrationChange::ROLLBACK);
@@ -112,7 +117,10 @@ std::optional<std::string_view> find_request_difference(const TopologyRecord& re
   if ((is_activation(record) ? record.network_digest() : "") != request.network_digest()) {
     return "model";
   }
-  if (record.calibration_change().SerializeAsString() != request.calibration_change().SerializeAsString()) {
+  if (const CalibrationChange& change = request.calibration_change();
+      change.action() == CalibrationChange::REPLACE_CAUSES
+          ? record.tolerances().causes().digest() != change.calibration().digest()
+          : record.calibration_change().SerializeAsString() != change.SerializeAsString()) {
     return "calibration action";
   }
   if (!has_update(record, request.update_json()) &&

@@ -3,6 +3,7 @@
 #include "calibration/corrected_network.h"
 #include "calibration/text_formats.h"
 #include "grid/network_json.h"
+#include "protocol/calibration/kept_causes.h"
 #include "protocol/reader/version_loader.h"
 #include "protocol/tolerance_record.h"
 
@@ -42,7 +43,7 @@ net::HttpResponse make_status_response(const TopologyRecord& record, const Calib
 Future<net::HttpResponse> get_status(Services& services, const Request& /*request*/) {
   protocol::Reader& reader = services.reader;
   return reader.log.read_topology(std::nullopt).then([&reader](const TopologyRecord& record) {
-    return reader.calibrations.load_index(record).then([&reader, record](const IndexPointer& index) {
+    return reader.calibrations.load_index(record.tolerances()).then([&reader, record](const IndexPointer& index) {
       return reader.calibrations.read_progress().then([=, &reader](const protocol::CalibrationProgress& progress) {
         return reader.calibrations.load_findings(*index, {}).then([=, &reader](const auto& findings) {
           return reader.bulk_tasks.run_task([=, finding_count = findings.size()] {
@@ -123,7 +124,7 @@ Future<net::HttpResponse> get_findings(Services& services, const Request& reques
                                                  version, all.size(), calibration::format_findings_json(findings)));
   };
   const auto load_body = [=, &reader = services.reader](const TopologyRecord& record) {
-    return reader.calibrations.load_index(record)
+    return reader.calibrations.load_index(record.tolerances())
         .then([=, &reader](const IndexPointer& index) {
           return check_feeders_exist(reader, record, *index, feeder_ids).then([=, &reader](std::monostate) {
             return reader.calibrations.load_findings(*index, feeder_ids);
@@ -143,7 +144,7 @@ Future<SelectedProposals> load_all_proposals(protocol::Reader& reader, const Top
       throw InputError("feeder: the parameter is required for a network file above {} MiB",
                        protocol::kLoadableNetworkMib);
     }
-    return reader.calibrations.load_index(record);
+    return reader.calibrations.load_index(record.tolerances());
   };
   return reader.networks.load_model_record(record).then(load_index).then([&reader](const IndexPointer& index) {
     return reader.calibrations.load_proposals(*index);
@@ -162,8 +163,8 @@ Future<SelectedProposals> load_feeder_proposals(protocol::Reader& reader, const 
   };
   return load_version_feeders(reader, record, {.feeder_ids = {feeder_id}})
       .then([=, &reader](const protocol::VersionFeeders& feeders) {
-        return reader.calibrations.load_index(record).then(
-            [=, &reader, plan = feeders.at(feeder_id).plan](const IndexPointer& index) {
+        return reader.calibrations.load_index(record.tolerances())
+            .then([=, &reader, plan = feeders.at(feeder_id).plan](const IndexPointer& index) {
               return reader.calibrations.load_selection(std::make_shared<protocol::ProposalSelector>(index, *plan))
                   .then(std::bind_front(restrict_selection, plan));
             });
@@ -173,10 +174,13 @@ Future<SelectedProposals> load_feeder_proposals(protocol::Reader& reader, const 
 Future<net::SharedBytes> load_calibration(Services& services, std::optional<Id> feeder_id,
                                           const TopologyRecord& record) {
   protocol::Reader& reader = services.reader;
-  const auto encode_calibration = [&reader, tolerances = decode_tolerances(record.tolerances())](const auto& selected) {
-    return reader.bulk_tasks.run_task([=] {
-      return make_cached_body(
-          calibration::format_calibration_json({protocol::merge_selected_proposals(selected), tolerances}));
+  const auto encode_calibration = [&reader, tolerances = record.tolerances()](const SelectedProposals& selected) {
+    return reader.calibrations.load_causes(tolerances).then([=, &reader](const auto& causes) {
+      return reader.bulk_tasks.run_task([=, parts = selected]() mutable {
+        parts.push_back(protocol::make_cause_proposals(*causes));
+        return make_cached_body(calibration::format_calibration_json(
+            {protocol::merge_selected_proposals(parts), decode_tolerances(tolerances)}));
+      });
     });
   };
   const std::string key =

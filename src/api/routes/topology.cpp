@@ -215,6 +215,9 @@ Json describe_topology_record(const TopologyRecord& record) {
   if (record.calibration_version() > 0) {
     json["calibration_version"] = record.calibration_version();
   }
+  if (record.tolerances().has_causes()) {
+    json["has_kept_causes"] = true;
+  }
   if (record.has_calibration_change()) {
     const protocol::CalibrationChange& change = record.calibration_change();
     json["calibration_action"] = boost::to_lower_copy(protocol::CalibrationChange::Action_Name(change.action()));

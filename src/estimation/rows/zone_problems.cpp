@@ -4,6 +4,7 @@
 
 #include "estimation/error_model/faults.h"
 #include "estimation/error_model/load_profile.h"
+#include "estimation/rows/kept_causes.h"
 
 namespace gridse::estimation {
 namespace {
@@ -431,6 +432,9 @@ std::vector<Problem> build_zone_problems(const std::shared_ptr<const FeederModel
     if (settings.is_plain) average_phasors(problems[zone]);
   }
   builder.add_common_errors();
+  for (std::size_t zone = 0; zone < problems.size() && !settings.is_plain; ++zone)
+    apply_kept_causes(model->plan->zones[zone], model->circuits[zone], model->select_readings(readings, zone),
+                      problems[zone]);
   return problems;
 }
 

@@ -27,11 +27,17 @@ CalibrationLoader::CalibrationLoader(Environment& environment, BlobClient& blobs
       log_(log),
       indices_(environment, blobs, tasks, decode_record<CalibrationIndex>, kCacheBytes),
       proposals_(environment, blobs, tasks, decode_proposals, kCacheBytes),
-      findings_(environment, blobs, tasks, calibration::decode_calibration, kCacheBytes) {}
+      findings_(environment, blobs, tasks, calibration::decode_calibration, kCacheBytes),
+      causes_(environment, blobs, tasks, decode_record<KeptCauses>, kCacheBytes) {}
 
-Future<std::shared_ptr<const CalibrationIndex>> CalibrationLoader::load_index(const TopologyRecord& record) {
-  return record.tolerances().has_calibration() ? indices_.load_blob(record.tolerances().calibration())
-                                               : Future(std::make_shared<const CalibrationIndex>());
+Future<std::shared_ptr<const CalibrationIndex>> CalibrationLoader::load_index(const ToleranceRecord& tolerances) {
+  return tolerances.has_calibration() ? indices_.load_blob(tolerances.calibration())
+                                      : Future(std::make_shared<const CalibrationIndex>());
+}
+
+Future<std::shared_ptr<const KeptCauses>> CalibrationLoader::load_causes(const ToleranceRecord& tolerances) {
+  return tolerances.has_causes() ? causes_.load_blob(tolerances.causes())
+                                 : Future(std::make_shared<const KeptCauses>());
 }
 
 Future<SelectedProposals> CalibrationLoader::load_proposals(const CalibrationIndex& index) {

@@ -13,7 +13,9 @@ class CalibrationLoader {
   CalibrationLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks, LogFollower& log);
 
   // It has no entries if the version has no calibration.
-  Future<std::shared_ptr<const CalibrationIndex>> load_index(const TopologyRecord& record);
+  Future<std::shared_ptr<const CalibrationIndex>> load_index(const ToleranceRecord& tolerances);
+  // It has no groups if the version has no causes.
+  Future<std::shared_ptr<const KeptCauses>> load_causes(const ToleranceRecord& tolerances);
   Future<SelectedProposals> load_proposals(const CalibrationIndex& index);
   Future<ProposalSelection> load_selection(const std::shared_ptr<ProposalSelector>& selector);
   // Returns those of `feeder_ids`, or all if that is empty, by descending effect.
@@ -32,6 +34,7 @@ class CalibrationLoader {
   BlobLoader<CalibrationIndex> indices_;
   BlobLoader<Proposals> proposals_;
   BlobLoader<calibration::Calibration> findings_;
+  BlobLoader<KeptCauses> causes_;
 };
 
 }  // namespace gridse::protocol

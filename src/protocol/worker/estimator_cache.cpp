@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "estimation/dense_mesh_error.h"
+#include "protocol/calibration/kept_causes.h"
 #include "protocol/slices.h"
 
 namespace gridse::protocol {
@@ -23,6 +24,10 @@ EstimatorCache::Pointer compile_and_warm_up(const grid::FeederPlan& plan, const 
   return estimator;
 }
 
+std::shared_ptr<const Proposals> decode_cause_proposals(const std::string& content) {
+  return make_cause_proposals(decode_record<KeptCauses>(content));
+}
+
 }  // namespace
 
 EstimatorCache::EstimatorCache(Environment& environment, BlobClient& blobs, const Callback& on_load)
@@ -30,21 +35,25 @@ EstimatorCache::EstimatorCache(Environment& environment, BlobClient& blobs, cons
       on_load_(on_load),
       plans_(environment, blobs, compile_plan, on_load),
       indices_(environment, blobs, decode_shared_record<CalibrationIndex>, on_load),
-      proposals_(environment, blobs, decode_shared_proposals, on_load) {}
+      proposals_(environment, blobs, decode_shared_proposals, on_load),
+      causes_(environment, blobs, decode_cause_proposals, on_load) {}
 
-EstimatorCache::Pointer EstimatorCache::find_or_load(const BlobReference& plan, const BlobReference& calibration) {
-  Pointer uncalibrated = plans_.find_or_load(plan);
+EstimatorCache::Pointer EstimatorCache::find_or_load(const BlobReference& plan, const BlobReference& calibration,
+                                                     const BlobReference& causes) {
+  const Pointer uncalibrated = plans_.find_or_load(plan);
   const bool is_calibrated = !calibration.digest().empty();
+  const bool has_causes = !causes.digest().empty();
   const std::shared_ptr<const CalibrationIndex> index = is_calibrated ? indices_.find_or_load(calibration) : nullptr;
-  if (!uncalibrated || (is_calibrated && !index)) {
+  const std::shared_ptr<const Proposals> all_causes = has_causes ? causes_.find_or_load(causes) : nullptr;
+  if (!uncalibrated || (is_calibrated && !index) || (has_causes && !all_causes)) {
     return nullptr;
   }
-  Selection& selection = selections_[{plan.digest(), calibration.digest()}];
+  Selection& selection = selections_[{plan.digest(), calibration.digest(), causes.digest()}];
   selection.last_use_time = environment_.get_monotonic_time();
-  if (!index) {
-    return uncalibrated;
+  if (selection.estimator) {
+    return *selection.estimator;
   }
-  if (!selection.estimator) {
+  if (index) {
     if (!selection.selector) {
       selection.selector.emplace(index, uncalibrated->get_plan());
     }
@@ -53,9 +62,15 @@ EstimatorCache::Pointer EstimatorCache::find_or_load(const BlobReference& plan, 
       return nullptr;
     }
     selection.selector.reset();
-    selection.estimator = find_or_compile(plan.digest(), uncalibrated, *result);
     selection.result = *std::move(result);
   }
+  if (has_causes) {
+    for (const grid::ZonePlan& zone : uncalibrated->get_plan().zones) {
+      calibration::merge_causes(calibration::select_zone_causes(all_causes->front().calibration.causes, zone),
+                                selection.causes);
+    }
+  }
+  selection.estimator = find_or_compile(plan.digest(), uncalibrated, selection);
   return *selection.estimator;
 }
 
@@ -76,23 +91,24 @@ std::optional<ProposalSelection> EstimatorCache::select_when_loaded(ProposalSele
 
 std::shared_ptr<EstimatorCache::Pointer> EstimatorCache::find_or_compile(const Digest& plan_digest,
                                                                          const Pointer& uncalibrated,
-                                                                         const ProposalSelection& selection) {
-  if (selection.references.empty()) {
+                                                                         const Selection& selection) {
+  if (selection.result.references.empty() && selection.causes.empty()) {
     return std::make_shared<Pointer>(uncalibrated);
   }
-  for (auto next = selections_.lower_bound({plan_digest, ""});
-       next != selections_.end() && next->first.first == plan_digest; ++next) {
-    if (std::ranges::equal(next->second.result.references, selection.references, {}, &BlobReference::digest,
-                           &BlobReference::digest)) {
-      return next->second.estimator;
+  for (auto next = selections_.lower_bound({plan_digest}); next != selections_.end() && next->first[0] == plan_digest;
+       ++next) {
+    if (const Selection& other = next->second; other.estimator && other.causes == selection.causes &&
+                                               std::ranges::equal(other.result.references, selection.result.references,
+                                                                  {}, &BlobReference::digest, &BlobReference::digest)) {
+      return other.estimator;
     }
   }
+  SelectedProposals selected = selection.result.proposals;
+  selected.push_back(
+      std::make_shared<const Proposals>(1, calibration::Proposal{.calibration = {.causes = selection.causes}}));
   auto estimator = std::make_shared<Pointer>();
   run_task(
-      environment_,
-      [uncalibrated, selected = selection.proposals] {
-        return compile_and_warm_up(uncalibrated->get_plan(), selected);
-      },
+      environment_, [uncalibrated, selected] { return compile_and_warm_up(uncalibrated->get_plan(), selected); },
       [this, estimator](Pointer compiled) {
         *estimator = std::move(compiled);
         on_load_();
@@ -106,6 +122,7 @@ void EstimatorCache::evict_idle_entries() {
   plans_.evict_idle_entries();
   indices_.evict_idle_entries();
   proposals_.evict_idle_entries();
+  causes_.evict_idle_entries();
 }
 
 }  // namespace gridse::protocol

@@ -67,7 +67,8 @@ void FeederTask::advance_task() {
 
 void FeederTask::enqueue_pass_if_due() {
   if (!estimator_) {
-    estimator_ = estimators_.find_or_load(feeder_.plan(), common_inputs_.tolerances().calibration());
+    const ToleranceRecord& tolerances = common_inputs_.tolerances();
+    estimator_ = estimators_.find_or_load(feeder_.plan(), tolerances.calibration(), tolerances.causes());
   }
   if (!estimator_) {
     return;
