@@ -520,7 +520,7 @@ paths:
       summary: The state of this gateway's phasor units and brokers
       responses:
         "200":
-          description: Counters since the gateway started. A cluster without telemetry answers 404
+          description: A source's counters start again with each activation. A cluster without telemetry answers 404
           content:
             application/json:
               schema:
@@ -529,6 +529,7 @@ paths:
                 properties:
                   gateway: {type: string}
                   active: {type: boolean}
+                  telemetry_version: {type: [integer, "null"], description: Of the files in use; null for the gateway's own}
                   last_error: &last_error {type: [string, "null"]}
                   counters: &counters {type: object, additionalProperties: {type: integer}}
                   sources:
@@ -543,6 +544,47 @@ paths:
                         counters: *counters
                         missing_point_count: {type: integer}
                         missing_points: {type: array, items: {type: string}, maxItems: 1000}
+        default: *problem
+    post:
+      operationId: activateTelemetry
+      summary: Validate telemetry files against the active model, and activate them without their credentials
+      security: [token: [admin]]
+      parameters:
+        - {name: request_id, in: query, description: Required unless dry_run is true, schema: {type: string}}
+        - {name: dry_run, in: query, schema: {type: boolean}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: &telemetry_files
+              type: object
+              required: [config, points]
+              properties:
+                config: {type: string, description: The text of telemetry.toml}
+                points: {type: string, description: The text of the point map}
+                telemetry_version: {type: integer, readOnly: true}
+      responses:
+        "200":
+          description: Unless it is a dry run, it also has the members of the durable version
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [source_count, point_count, warnings]
+                properties:
+                  source_count: {type: integer}
+                  point_count: {type: integer}
+                  warnings: {type: array, items: {type: string}}
+        default: *problem
+
+  /v1/topology/{version}/telemetry:
+    get:
+      operationId: getTelemetryFiles
+      summary: The telemetry files that were activated last, up to this version
+      security: [token: [admin]]
+      parameters: [*version]
+      responses:
+        "200": {description: The files, content: {application/json: {schema: *telemetry_files}}}
         default: *problem
 
   /v1/snapshots:
@@ -1042,6 +1084,7 @@ components:
           description: By name (tolerances.md). In a list of versions, only in those that set them
           additionalProperties: {type: number}
         calibration_version: {type: integer, description: The newest version up to this one with a calibration_action}
+        telemetry_version: {type: integer, description: The newest version up to this one that activated telemetry files}
         calibration_action: {enum: [update, freeze, resume, rollback]}
         restored_topology_version: {type: integer, description: Only in a rollback}
         too_late_for: *too_late_for
@@ -1157,7 +1200,8 @@ components:
                   current: {type: array, items: {type: string}}
                   previous: {type: array, items: {type: string}}
                   revocation_count: {type: integer, description: That of its cluster.toml}
-              telemetry_sha256: {type: string, description: Of the telemetry files with which a gateway started}
+              telemetry_version: {type: integer, description: Of a gateway's telemetry files; 0 for its own}
+              telemetry_sha256: {type: string, description: Of a gateway's own telemetry files while it uses them}
               feeder_ids: *ids
               store:
                 type: object

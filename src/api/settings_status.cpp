@@ -34,6 +34,10 @@ void add_retention_warnings(const protocol::ClusterDescription& cluster, const C
   }
 }
 
+bool uses_own_telemetry_files(const protocol::NodeReport& report) {
+  return !report.telemetry_files_digest().empty() && report.telemetry().files_version() == 0;
+}
+
 }  // namespace
 
 Json describe_retention(const protocol::ClusterDescription& cluster, const protocol::RetentionSettings& settings) {
@@ -51,7 +55,10 @@ void add_setting_digests(const protocol::NodeReport& report, Json& node) {
                                   {"previous", report.tokens().previous_fingerprints()},
                                   {"revocation_count", report.tokens().revocation_count()}};
   }
-  if (!report.telemetry_files_digest().empty()) {
+  if (report.has_telemetry()) {
+    node["telemetry_version"] = report.telemetry().files_version();
+  }
+  if (uses_own_telemetry_files(report)) {
     node["telemetry_sha256"] = encode_hex(report.telemetry_files_digest());
   }
 }
@@ -64,14 +71,14 @@ std::vector<std::string> list_setting_warnings(const protocol::ClusterDescriptio
   }
   std::map<Digest, std::string> gateways_by_digest;
   for (const auto& [name, report] : status.reports) {
-    if (!report.telemetry_files_digest().empty()) {
+    if (uses_own_telemetry_files(report)) {
       gateways_by_digest.emplace(report.telemetry_files_digest(), name);
     }
   }
   if (gateways_by_digest.size() > 1) {
-    warnings.push_back(fmt::format(
-        "{} run with different telemetry files; copy the current ones to each gateway's machine, and restart it",
-        fmt::join(gateways_by_digest | std::views::values, " and ")));
+    warnings.push_back(
+        fmt::format("{} run with different telemetry files; activate the current ones with `gridse points activate`",
+                    fmt::join(gateways_by_digest | std::views::values, " and ")));
   }
   return warnings;
 }

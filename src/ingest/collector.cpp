@@ -27,7 +27,6 @@ Collector::Collector(const TelemetryModel& model, Timing timing, std::int64_t ti
     : model_(model),
       timing_(timing),
       handlers_(std::move(handlers)),
-      power_addresses_(model.config.sources.size()),
       point_states_(model.map.points.size()),
       live_reports_(model.config.sources.size()),
       monitor_(model, statuses_, timing.period),
@@ -51,7 +50,7 @@ void Collector::handle_message(Index source, const Message& message, std::int64_
   monitor_.record_message(source, arrival_time_ms);
   Arrival arrival{source, message, group, arrival_time_ms};
   if (const auto* options = std::get_if<mqtt::ClientOptions>(&model_.config.sources[source].options)) {
-    arrival.metadata.emplace(message, *options, power_addresses_[source]);
+    arrival.metadata.emplace(message, *options, arrival_time_ms);
   }
 
   const std::vector<Match> matches = match_samples(arrival);
@@ -110,21 +109,6 @@ void Collector::merge_hold_state(Index point, const HoldCopy& state, std::int64_
   } else {
     monitor_.record_measurement(point, state.records.back().confirmation_time_ms, time_ms);
   }
-}
-
-std::vector<std::string> Collector::list_power_keys(Index point) const {
-  std::vector<std::string> keys;
-  if (model_.map.points[point].get_encoding().good_values.numbers.empty()) return keys;
-  const std::string& topic = model_.map.points[point].address->group;
-  const auto& addresses = power_addresses_[*model_.point_sources[point]];
-  for (auto entry = addresses.lower_bound({topic, ""}); entry != addresses.end() && entry->first == topic; ++entry) {
-    keys.push_back(entry->second);
-  }
-  return keys;
-}
-
-void Collector::merge_power_key(Index point, const std::string& key) {
-  power_addresses_[*model_.point_sources[point]].emplace(model_.map.points[point].address->group, key);
 }
 
 void Collector::handle_changes(const std::vector<LoggedChange>& changes, std::int64_t time_ms) {
@@ -292,8 +276,7 @@ void Collector::add_postponed_report(Index source, const SwitchReport& report, s
       report.time_ms, report.value, report.early_arrival_time_ms.value_or(report.arrival.latest_ms));
   const Message message{.group = model_.map.points[report.point].address->group, .is_retained = report.is_retained};
   Arrival arrival{source, message, model_.groups[source].at(message.group), time_ms};
-  arrival.metadata.emplace(message, std::get<mqtt::ClientOptions>(model_.config.sources[source].options),
-                           power_addresses_[source]);
+  arrival.metadata.emplace(message, std::get<mqtt::ClientOptions>(model_.config.sources[source].options), time_ms);
   add_switch_report(arrival, {report.point, nullptr, PointValue{static_cast<double>(report.value)}, report.time_ms});
   if (!arrival.reports.empty()) handlers_.on_switch_reports(std::move(arrival.reports));
 }
@@ -425,7 +408,7 @@ void Collector::confirm_unchanged_values(const Arrival& arrival) {
   for (const Index point : arrival.group.on_change_points) {
     std::optional<std::int64_t> device_time_ms;
     try {
-      device_time_ms = arrival.metadata->find_time_ms(model_.map.points[point], arrival.time_ms);
+      device_time_ms = arrival.metadata->find_time_ms(model_.map.points[point]);
       // The value's own time may be that of its last change.
       if (device_time_ms && model_.map.points[point].get_encoding().time_key.empty())
         device_time_ms = std::max(device_time_ms, arrival.message_time_ms);
@@ -499,7 +482,7 @@ void Collector::match_displaced_points(const Arrival& arrival, const Sample& sam
     if (point_states_[point].match_count++ > 0) return;
     Match& match = matches.emplace_back(Match{point});
     try {
-      match.time_ms = arrival.metadata->find_time_ms(model_.map.points[point], arrival.time_ms);
+      match.time_ms = arrival.metadata->find_time_ms(model_.map.points[point]);
       statuses_[arrival.source].increment_counter("invalid_values");
     } catch (const InputError& error) {
       record_point_error(point, error.what());
@@ -511,7 +494,7 @@ void Collector::match_displaced_points(const Arrival& arrival, const Sample& sam
   }
   if (group.points_by_key.contains(sample.key)) return;
   for (std::string key = sample.key; !key.empty();) {
-    key = get_container_key(key);
+    key.resize(mqtt::get_container_key(key).size());
     const auto entry = group.points_by_key.find(key);
     // JSON on the topic of a plain measurement is a heartbeat too.
     if (entry != group.points_by_key.end() && !(key.empty() && model_.map.points[entry->second].is_measurement())) {
@@ -522,10 +505,13 @@ void Collector::match_displaced_points(const Arrival& arrival, const Sample& sam
 
 void Collector::convert_match(const Arrival& arrival, Match& match) {
   const Point& point = model_.map.points[match.point];
-  match.time_ms = arrival.metadata ? arrival.metadata->find_time_ms(point, arrival.time_ms) : arrival.message.time_ms;
-  if (arrival.metadata) arrival.metadata->check_quality(point);
-  if (point.kind == PointKind::kStatus) check_status_encoding(match.point, *match.sample);
-  match.value = convert_sample(point, *match.sample);
+  match.time_ms = arrival.metadata ? arrival.metadata->find_time_ms(point) : arrival.message.time_ms;
+  if (point.kind == PointKind::kStatus) {
+    if (arrival.metadata) arrival.metadata->check_quality(point);
+    check_status_encoding(match.point, *match.sample);
+  }
+  match.value =
+      arrival.metadata ? arrival.metadata->read_value(point, *match.sample) : convert_sample(point, *match.sample);
 }
 
 void Collector::check_status_encoding(Index point_index, const Sample& sample) {

@@ -95,10 +95,6 @@ class Collector {
   void report_refused_taps();
   // `state` is another gateway's.
   void merge_hold_state(Index point, const HoldCopy& state, std::int64_t time_ms);
-  // The unmapped keys `q` of the point's topic that have had a fraction. Empty unless its row lists numeric qualities.
-  [[nodiscard]] std::vector<std::string> list_power_keys(Index point) const;
-  // `key` is from another gateway's list_power_keys.
-  void merge_power_key(Index point, const std::string& key);
   std::int64_t release_due_frames(std::int64_t time_ms);
   // Replaces the set of points whose newest report the topology log does not reflect.
   void set_unapplied_points(const std::set<Index>& points);
@@ -195,7 +191,6 @@ class Collector {
   Timing timing_;
   Handlers handlers_;
   std::vector<SourceStatus> statuses_;
-  std::vector<mqtt::MessageMetadata::PowerAddresses> power_addresses_;  // by source index
   std::vector<PointState> point_states_;
   boost::unordered_flat_map<Index, SwitchHistory> switch_histories_;  // by point index
   // By source and point index: the first of its consecutive live reports with a time and its current value.

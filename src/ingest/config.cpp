@@ -15,6 +15,9 @@ constexpr std::int64_t kMaxDurationMs = 3'600'000;
 constexpr int kMaxTopicsPerRequest = 100'000;
 constexpr double kMaxProfileFactor = 1e6;
 constexpr std::array<std::string_view, 3> kTlsKeys = {"authority", "certificate", "private_key"};
+constexpr std::array<std::string_view, 5> kCredentialKeys = {"username", "password", "authority", "certificate",
+                                                             "private_key"};
+constexpr std::string_view kLocalKeysKey = "local_keys";
 
 bool take_flag(toml::table& table, std::string_view key) {
   return table.contains(key) && take_value<bool>(table, key, "true or false").get();
@@ -29,9 +32,13 @@ std::optional<Milliseconds> take_duration(toml::table& table, std::string_view k
   return Milliseconds(take_integer(table, key, minimum, kMaxDurationMs));
 }
 
-std::optional<std::chrono::minutes> take_utc_offset(toml::table& table, std::string_view key) {
-  if (!table.contains(key)) return std::nullopt;
-  return std::chrono::minutes(take_integer(table, key, -kMaxUtcOffset.count(), kMaxUtcOffset.count()));
+std::optional<TimeZone> take_time_zone(toml::table& table, std::string_view name_key, std::string_view offset_key) {
+  if (const std::optional<std::string> name = take_optional_string(table, name_key)) {
+    if (table.contains(offset_key)) throw InputError("{} and {} are both set; remove one", name_key, offset_key);
+    return call_with_error_context(name_key, [&name] { return TimeZone(*name); });
+  }
+  if (!table.contains(offset_key)) return std::nullopt;
+  return TimeZone(std::chrono::minutes(take_integer(table, offset_key, -kMaxUtcOffset.count(), kMaxUtcOffset.count())));
 }
 
 // Returns an empty list if the key is absent.
@@ -92,10 +99,9 @@ c37118::ClientOptions parse_c37118_source(toml::table& table) {
     options.address = parse_source_address("address", take_string(table, "address"), options.uses_udp);
   }
   options.senders = take_senders(table, options);
-  if (table.contains("configuration")) {
-    options.prefers_configuration_3 = take_integer(table, "configuration", 2, 3) == 3;
-    options.prefers_configuration_2 = !options.prefers_configuration_3;
-  }
+  options.has_declared_configuration = table.contains("configuration");
+  options.prefers_configuration_3 =
+      options.has_declared_configuration && take_integer(table, "configuration", 2, 3) == 3;
   options.timeout = take_duration(table, "timeout_ms", 1500).value_or(options.timeout);
   options.quality = {take_flag(table, "accept_arrival_time"), take_flag(table, "accept_modified_data"),
                      take_flag(table, "ignore_digital_masks")};
@@ -127,7 +133,7 @@ mqtt::ClientOptions parse_mqtt_source(toml::table& table, const fs::path& direct
     options.tls->private_key = directory / take_string(table, "private_key");
   }
   options.tolerance = take_duration(table, "tolerance_ms", 0).value_or(options.tolerance);
-  options.utc_offset = take_utc_offset(table, "utc_offset_minutes");
+  options.time_zone = take_time_zone(table, "time_zone", "utc_offset_minutes");
   options.status_encoding = take_status_encoding(table);
   options.client_id = take_optional_string(table, "client_id").value_or("");
   if (const std::string_view key = "topics_per_request"; table.contains(key)) {
@@ -153,15 +159,8 @@ std::vector<SourceConfig> parse_sources(toml::table& tables, const fs::path& dir
   std::vector<SourceConfig> sources;
   while (!tables.empty()) {
     const std::string name(tables.begin()->first.str());
-    const bool is_phasor_unit = tables[name]["protocol"] == "c37.118";
-    try {
-      sources.push_back(
-          *take_optional_table(tables, name, [&](toml::table& table) { return parse_source(name, table, directory); }));
-    } catch (const InputError& error) {
-      tables.erase(name);
-      sources.push_back({.name = name, .error = fmt::format("sources: {}", error.what())});
-      if (!is_phasor_unit) sources.back().options = mqtt::ClientOptions();
-    }
+    sources.push_back(
+        *take_optional_table(tables, name, [&](toml::table& table) { return parse_source(name, table, directory); }));
   }
   return sources;
 }
@@ -186,11 +185,68 @@ TelemetryConfig parse_config(toml::table& root, const fs::path& directory) {
   const auto parse_source_tables = [&](toml::table& tables) { return parse_sources(tables, directory); };
   config.sources = take_optional_table(root, "sources", parse_source_tables).value_or(config.sources);
   config.profiles = take_optional_table(root, "profiles", parse_profiles).value_or(config.profiles);
-  config.profile_utc_offset = take_utc_offset(root, "profile_utc_offset_minutes").value_or(config.profile_utc_offset);
+  config.profile_time_zone =
+      take_time_zone(root, "profile_time_zone", "profile_utc_offset_minutes").value_or(config.profile_time_zone);
   return config;
 }
 
+void for_each_source(toml::table& root, const std::function<void(std::string_view name, toml::table&)>& visit_source) {
+  toml::table* sources = root["sources"].as_table();
+  if (sources == nullptr) return;
+  for (auto&& [name, source] : *sources) {
+    if (toml::table* table = source.as_table()) visit_source(name.str(), *table);
+  }
+}
+
+// Credentials apply only to the address that they were written for, so that an activation cannot redirect them.
+void restore_credentials(std::string_view name, toml::table& source, const fs::path& local_path) {
+  const std::vector<std::string> keys = take_list<std::string>(source, kLocalKeysKey, "a string");
+  if (keys.empty()) return;
+  const toml::table local_root = load_toml_file(local_path);
+  const auto local_source = local_root["sources"][name];
+  const bool has_same_address = local_source["address"].value<std::string>() == source["address"].value<std::string>();
+  for (const std::string& key : keys) {
+    const std::optional<std::string> value = local_source[key].value<std::string>();
+    if (!has_same_address || !value || std::ranges::count(kCredentialKeys, key) == 0) {
+      throw InputError(
+          "sources: {}: {} is never activated, and {} has none for this source and address; copy the files to each "
+          "gateway first",
+          name, key, local_path.string());
+    }
+    source.insert_or_assign(key, *value);
+  }
+}
+
 }  // namespace
+
+fs::path load_point_map_path(const fs::path& path) {
+  toml::table root = load_toml_file(path);
+  return path.parent_path() / call_with_error_context(path.string(), [&root] { return take_string(root, "points"); });
+}
+
+std::string remove_credentials(const fs::path& path, std::string_view text) {
+  toml::table root = parse_toml_text(path, text);
+  root.insert_or_assign("points", kPointMapFileName);
+  for_each_source(root, [](std::string_view /*name*/, toml::table& source) {
+    toml::array keys;
+    for (const std::string_view key : kCredentialKeys) {
+      if (source.erase(key) > 0) keys.push_back(key);
+    }
+    if (!keys.empty()) source.insert_or_assign(kLocalKeysKey, keys);
+  });
+  return (std::ostringstream() << root << '\n').str();
+}
+
+TelemetryConfig parse_activated_config(std::string_view text, const fs::path& local_path) {
+  toml::table root = parse_toml_text(kTelemetryFileName, text);
+  for_each_source(root,
+                  [&](std::string_view name, toml::table& source) { restore_credentials(name, source, local_path); });
+  TelemetryConfig config = parse_table(kTelemetryFileName, std::move(root), [&](toml::table& table) {
+    return parse_config(table, local_path.parent_path());
+  });
+  config.point_map_path = kPointMapFileName;
+  return config;
+}
 
 TelemetryConfig load_telemetry_config(const fs::path& path) {
   return parse_table(path.string(), load_toml_file(path),
@@ -207,12 +263,9 @@ fs::path copy_telemetry_files(const fs::path& path, const fs::path& output_direc
   };
   fs::create_directories(output_directory);
   toml::table root = load_toml_file(path);
-  if (toml::table* sources = root["sources"].as_table()) {
-    for (auto&& [name, source] : *sources) {
-      for (const std::string_view key : kTlsKeys)
-        copy_named_file(*source.as_table(), key, fmt::format("{}.{}.pem", name.str(), key));
-    }
-  }
+  for_each_source(root, [&](std::string_view name, toml::table& source) {
+    for (const std::string_view key : kTlsKeys) copy_named_file(source, key, fmt::format("{}.{}.pem", name, key));
+  });
   copy_named_file(root, "points", kPointMapFileName);
   write_file_atomically(output_directory / kTelemetryFileName, (std::ostringstream() << root << '\n').str(),
                         kWriteOptions);

@@ -16,7 +16,6 @@ inline constexpr std::chrono::minutes kMaxUtcOffset = std::chrono::hours(14);
 struct SourceConfig {
   std::string name;
   std::variant<c37118::ClientOptions, mqtt::ClientOptions> options;
-  std::string error;  // why its table is invalid. It then has the default options, and is never connected
 };
 
 struct TelemetryConfig {
@@ -26,14 +25,23 @@ struct TelemetryConfig {
   std::vector<SourceConfig> sources;
   // Factors at equal intervals of a day, starting at midnight.
   std::map<std::string, std::vector<double>> profiles;
-  std::chrono::minutes profile_utc_offset{0};
+  TimeZone profile_time_zone;
 
   // Returns how long after a snapshot's time a frame waits for missing points.
   [[nodiscard]] Milliseconds get_wait(Milliseconds input_cutoff) const { return wait.value_or(input_cutoff * 24 / 25); }
 };
 
-// Resolves paths against the file's directory. Throws InputError, except for an error in a source's table.
+// Resolves paths against the file's directory. Throws InputError.
 TelemetryConfig load_telemetry_config(const std::filesystem::path& path);
+
+// Reads only the key `points`. Throws InputError.
+std::filesystem::path load_point_map_path(const std::filesystem::path& path);
+
+// Returns the configuration as it is activated: without comments, the point map's path and the sources' credentials. A
+// source lists the keys that it has lost in `local_keys`. Throws InputError.
+std::string remove_credentials(const std::filesystem::path& path, std::string_view text);
+// Parses a result of remove_credentials, with the credentials of the configuration at `local_path`. Throws InputError.
+TelemetryConfig parse_activated_config(std::string_view text, const std::filesystem::path& local_path);
 
 // Copies a valid configuration, and the files that it names, into `output_directory`. Returns the path of the copy.
 std::filesystem::path copy_telemetry_files(const std::filesystem::path& path,

@@ -74,7 +74,6 @@ FrameAssembler::FrameAssembler(const TelemetryModel& model, const Substitutes& s
       entries_(model.map.points.size()),
       source_states_(model.config.sources.size()),
       first_open_snapshot_id_(timing.get_next_snapshot_id(time_ms)) {
-  for (const Index stream : model.map.incomplete_streams) streams_[stream].has_skipped_sensor = true;
   for (Index index = 0; index < model.map.points.size(); ++index) {
     const Point& point = model.map.points[index];
     if (!point.is_measurement()) continue;
@@ -111,8 +110,7 @@ FrameAssembler::Outcome FrameAssembler::add_value(Index point, std::int64_t snap
   target = {.has_arrived = true, .distance = std::chrono::abs(offset), .value = value};
   // A value from before the snapshot's time can be followed by a nearer one until as long after it.
   if (offset.count() < 0) frame.settled_time_ms = std::max(frame.settled_time_ms, arrival_time_ms - 2 * offset.count());
-  if (frame.arrived_count == awaited_count && arrival_time_ms >= frame.settled_time_ms &&
-      !streams_[stream].has_skipped_sensor) {
+  if (frame.arrived_count == awaited_count && arrival_time_ms >= frame.settled_time_ms) {
     release_frame(snapshot_id, stream, frame);
   }
   return Outcome::kAccepted;
@@ -170,15 +168,6 @@ std::int64_t FrameAssembler::release_due_frames(std::int64_t time_ms) {
   return next_time_ms;
 }
 
-void FrameAssembler::record_peers(const std::vector<Peer>& peers) {
-  for (const Index stream : model_.map.incomplete_streams) {
-    streams_[stream].has_peer_with_all_sensors = std::ranges::any_of(peers, [&](const Peer& peer) {
-      return std::ranges::includes(peer.connected_sources, streams_[stream].sources) &&
-             !peer.incomplete_streams.contains(model_.network.catalog.get_stream_names()[stream]);
-    });
-  }
-}
-
 void FrameAssembler::record_outages(std::int64_t time_ms, bool was_paused) {
   const std::int64_t snapshot_id = timing_.get_next_snapshot_id(time_ms) - timing_.period.count();
   for (Index source = 0; source < source_states_.size(); ++source) {
@@ -210,25 +199,18 @@ FrameAssembler::PendingFrame& FrameAssembler::get_pending_frame(std::int64_t sna
   return frame;
 }
 
-Milliseconds FrameAssembler::get_min_release_delay(const Stream& stream) const {
-  if (!stream.has_skipped_sensor) return {};
-  return stream.has_peer_with_all_sensors ? timing_.get_last_release_delay() : timing_.wait / 2;
-}
-
 bool FrameAssembler::is_due(std::int64_t snapshot_id, Milliseconds age, const Stream& stream,
                             const PendingFrame& frame) const {
-  if (age < get_min_release_delay(stream)) return false;
   if (stream.awaited_count == 0) return true;
   if (snapshot_id + age.count() < frame.settled_time_ms && age < timing_.wait) return false;
   if (age >= timing_.get_last_release_delay()) return true;
-  if (frame.arrived_count == stream.awaited_count && !stream.has_skipped_sensor) return true;
+  if (frame.arrived_count == stream.awaited_count) return true;
   if (age + frame.saved_wait < timing_.get_release_delay(FrameRank::kHeld) ||
       std::ranges::any_of(
           stream.sources, [&](Index source) { return source_states_[source].outage_snapshot_id >= snapshot_id; })) {
     return false;
   }
   if (age + frame.saved_wait >= timing_.get_last_release_delay()) return true;
-  if (stream.has_skipped_sensor) return false;
   FrameRank rank = FrameRank::kHeld;
   for (std::size_t slot = 0; slot < stream.points.size(); ++slot) {
     const Index point = stream.points[slot];

@@ -9,10 +9,6 @@
 // A point that has missed three of its intervals is not expected, and the wait ends when the expected points have
 // arrived. An outage of this gateway says nothing about a point, since the other gateway may have received it. So the
 // snapshots of an outage have the whole wait and the last rank, and a point's missed intervals count from its end.
-//
-// If a sensor's row is invalid, its arrival cannot be observed. The frame then takes the whole wait if the other
-// gateway has a valid row. Otherwise it takes half, which covers a gateway that has just restarted with corrected
-// files, and leaves the other half for delivering the frame.
 
 #include "grid/frame.h"
 #include "ingest/substitutes.h"
@@ -51,12 +47,6 @@ struct StreamFrame {
   std::vector<grid::SensorUpdate> updates;  // not empty
 };
 
-// Another gateway that connects to the sources.
-struct Peer {
-  std::set<Index> connected_sources;
-  std::set<std::string> incomplete_streams;  // with an invalid row
-};
-
 // The snapshots for which a point last arrived.
 struct ArrivalInterval {
   std::int64_t previous_snapshot_id = 0;
@@ -88,16 +78,12 @@ class FrameAssembler {
   void merge_interval(Index point, ArrivalInterval interval);
   // The outages of these sources continue, because another gateway may hold values that this one lacks.
   void set_incomplete_sources(std::set<Index> sources) { incomplete_sources_ = std::move(sources); }
-  // `peers` are all other running gateways.
-  void record_peers(const std::vector<Peer>& peers);
 
  private:
   struct Stream {
     std::vector<Index> points;      // ascending, so a sensor's points are adjacent
     std::size_t awaited_count = 0;  // of the points with an address
     std::set<Index> sources;
-    bool has_skipped_sensor = false;
-    bool has_peer_with_all_sensors = false;
   };
   struct Slot {
     bool is_expected = false;
@@ -129,7 +115,6 @@ class FrameAssembler {
   void record_outages(std::int64_t time_ms, bool was_paused);
   [[nodiscard]] bool is_expected(Index point, std::int64_t snapshot_id) const;
   PendingFrame& get_pending_frame(std::int64_t snapshot_id, Index stream);
-  [[nodiscard]] Milliseconds get_min_release_delay(const Stream& stream) const;
   [[nodiscard]] bool is_due(std::int64_t snapshot_id, Milliseconds age, const Stream& stream,
                             const PendingFrame& frame) const;
   void release_frame(std::int64_t snapshot_id, Index stream, PendingFrame& frame);

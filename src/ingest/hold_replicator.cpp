@@ -25,7 +25,8 @@ std::string compute_row_digest(const Point& point) {
   return compute_digest(fmt::format("{:?} {} {} {} {} {} {:?} {:?} {:?}", format_point_address(*point.address),
                                     point.element_id, static_cast<int>(point.kind), point.scale, point.is_inverted,
                                     point.angle_offset, encoding.quality_key, format_value_set(encoding.good_values),
-                                    encoding.time_key))
+                                    encoding.time_key) +
+                        encoding.exponent_key + format_value_set(encoding.no_data_values))
       .substr(0, kRowDigestSize);
 }
 
@@ -140,6 +141,24 @@ void HoldReplicator::handle_message(const std::string& sender, const HeldValuesM
   }
 }
 
+protocol::HeldValuesReply HoldReplicator::export_points() const {
+  protocol::HeldValuesReply reply;
+  for (const auto& [row_digest, point] : points_by_digest_) {
+    if (std::optional<HeldPoint> copy = encode_point(point, {})) {
+      copy->set_row_digest(row_digest);
+      *reply.add_points() = std::move(*copy);
+    }
+  }
+  return reply;
+}
+
+void HoldReplicator::import_points(const protocol::HeldValuesReply& reply, std::int64_t time_ms) {
+  for (const HeldPoint& point : reply.points()) {
+    const auto entry = points_by_digest_.find(point.row_digest());
+    if (entry != points_by_digest_.end()) merge_point(entry->second, point, time_ms);
+  }
+}
+
 HeldValuesMessage HoldReplicator::make_reply(const HeldValuesMessage& message, std::int64_t time_ms) const {
   HeldValuesMessage answer = message;
   protocol::HeldValuesReply& reply = *answer.mutable_reply();
@@ -170,15 +189,13 @@ std::optional<HeldPoint> HoldReplicator::encode_point(Index point, const protoco
   const auto state =
       has_hold ? collector_.get_substitutes().find_state(point, since_ms, request.switching_since_ms()) : std::nullopt;
   const auto interval = has_hold ? std::nullopt : collector_.get_assembler().find_slow_interval(point, since_ms);
-  const auto power_keys = since_ms == 0 ? collector_.list_power_keys(point) : std::vector<std::string>();
-  if (!state && !interval && power_keys.empty()) return std::nullopt;
+  if (!state && !interval) return std::nullopt;
   HeldPoint copy;
   if (state) encode_state(*state, copy);
   if (interval) {
     copy.mutable_interval()->set_previous_snapshot_id(interval->previous_snapshot_id);
     copy.mutable_interval()->set_last_snapshot_id(interval->last_snapshot_id);
   }
-  copy.mutable_power_keys()->Assign(power_keys.begin(), power_keys.end());
   return copy;
 }
 
@@ -188,14 +205,10 @@ void HoldReplicator::merge_point(Index point, const HeldPoint& copy, std::int64_
     collector_.get_assembler().merge_interval(
         point, {copy.interval().previous_snapshot_id(), copy.interval().last_snapshot_id()});
   }
-  for (const std::string& key : copy.power_keys()) collector_.merge_power_key(point, key);
 }
 
 void HoldReplicator::handle_reply(Transfer& transfer, const protocol::HeldValuesReply& reply, std::int64_t time_ms) {
-  for (const HeldPoint& point : reply.points()) {
-    const auto entry = points_by_digest_.find(point.row_digest());
-    if (entry != points_by_digest_.end()) merge_point(entry->second, point, time_ms);
-  }
+  import_points(reply, time_ms);
   transfer.reply_delay.reset();
   if (transfer.request.request().cursor() == 0) {
     transfer.peer_progress_ms = reply.progress_time_ms();

@@ -31,6 +31,9 @@ class HoldReplicator {
   // Call it every kTickInterval.
   void handle_tick(std::int64_t time_ms);
   void handle_message(const std::string& sender, const protocol::HeldValuesMessage& message, std::int64_t time_ms);
+  // They carry the values of unchanged rows from one point map to the next.
+  [[nodiscard]] protocol::HeldValuesReply export_points() const;
+  void import_points(const protocol::HeldValuesReply& reply, std::int64_t time_ms);
 
  private:
   // The transfer of one source from one peer.

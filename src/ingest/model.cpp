@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "common/input_error.h"
+#include "common/error_context.h"
+#include "common/file_io.h"
 #include "common/parse_number.h"
 #include "ingest/mqtt/connection.h"
 #include "ingest/mqtt/payload.h"
@@ -18,8 +19,9 @@ void check_c37118_point(const Point& point, const IndexedNetwork& network) {
   }
   if (point.hold) throw InputError("hold_s: only a point of an MQTT source can be held");
   if (const PointEncoding& encoding = point.get_encoding();
-      !encoding.quality_key.empty() || !encoding.good_values.is_empty() || !encoding.time_key.empty()) {
-    throw InputError("quality_key, good_values, time_key: they apply only to a point of an MQTT source");
+      !encoding.quality_key.empty() || !encoding.good_values.is_empty() || !encoding.time_key.empty() ||
+      !encoding.exponent_key.empty()) {
+    throw InputError("quality_key, good_values, time_key, exponent_key: they apply only to a point of an MQTT source");
   }
   if (point.kind == PointKind::kAngle) throw InputError("unit: a phasor's row gives its angle too; remove this row");
   if (point.kind != PointKind::kCurrent) return;
@@ -32,7 +34,8 @@ void check_c37118_point(const Point& point, const IndexedNetwork& network) {
   }
 }
 
-void check_mqtt_point(const Point& point) {
+// Adds the point's array selectors to `options`.
+void check_mqtt_point(const Point& point, mqtt::ClientOptions& options) {
   if (!mqtt::is_valid_topic(point.address->group) || point.address->key == mqtt::kTimeKey) {
     throw InputError("address: expected a topic without wildcards and a key other than {}, got {:?}", mqtt::kTimeKey,
                      format_point_address(*point.address));
@@ -40,6 +43,12 @@ void check_mqtt_point(const Point& point) {
   const bool is_magnitude = point.kind == PointKind::kVoltage || point.kind == PointKind::kCurrent;
   if (is_magnitude && (point.is_inverted || point.angle_offset != 0)) {
     throw InputError("sign, angle_offset_deg: neither applies to a magnitude; set angle_offset_deg in the angle's row");
+  }
+  const PointEncoding& encoding = point.get_encoding();
+  for (const std::string* key :
+       {&point.address->key, &encoding.quality_key, &encoding.time_key, &encoding.exponent_key}) {
+    if (key->find('[') != std::string::npos)
+      mqtt::add_array_selectors(*key, options.array_selectors[point.address->group]);
   }
 }
 
@@ -49,14 +58,13 @@ Index get_source_index(const PointAddress& address, const TelemetryConfig& confi
   return source - config.sources.begin();
 }
 
-void check_point(const Point& point, const TelemetryConfig& config, const IndexedNetwork& network) {
+void check_point(const Point& point, TelemetryConfig& config, const IndexedNetwork& network) {
   if (point.pseudo && !point.pseudo->profile.empty() && !config.profiles.contains(point.pseudo->profile)) {
     throw InputError("profile: the configuration has no profile {:?}", point.pseudo->profile);
   }
   if (!point.address) return;
-  const SourceConfig& source = config.sources[get_source_index(*point.address, config)];
-  std::holds_alternative<mqtt::ClientOptions>(source.options) ? check_mqtt_point(point)
-                                                              : check_c37118_point(point, network);
+  auto* options = std::get_if<mqtt::ClientOptions>(&config.sources[get_source_index(*point.address, config)].options);
+  options != nullptr ? check_mqtt_point(point, *options) : check_c37118_point(point, network);
 }
 
 void bind_point(Index point_index, TelemetryModel& model) {
@@ -66,7 +74,7 @@ void bind_point(Index point_index, TelemetryModel& model) {
   PointGroup& group = model.groups[source][point.address->group];
   if (const auto* options = std::get_if<mqtt::ClientOptions>(&model.config.sources[source].options)) {
     for (std::string key = point.address->key; !key.empty();) {
-      key = get_container_key(key);
+      key.resize(mqtt::get_container_key(key).size());
       group.points_by_container[key].push_back(point_index);
     }
     point.status_encoding = options->status_encoding;
@@ -93,10 +101,15 @@ void set_topics(const std::map<std::string, PointGroup>& groups, const PointMap&
 }  // namespace
 
 TelemetryModel::TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork indexed_network,
-                               const PointMapReader& read_point_map)
+                               std::string_view point_map_csv)
     : config(std::move(telemetry_config)),
       network(std::move(indexed_network)),
-      map(read_point_map(network, [this](const Point& point) { check_point(point, config, network); })),
+      map(call_with_error_context(config.point_map_path.string(),
+                                  [&] {
+                                    return parse_point_map(point_map_csv, network, [this](const Point& point) {
+                                      check_point(point, config, network);
+                                    });
+                                  })),
       groups(config.sources.size()),
       point_sources(map.points.size()) {
   for (Index point = 0; point < map.points.size(); ++point) bind_point(point, *this);
@@ -106,17 +119,28 @@ TelemetryModel::TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork 
   }
 }
 
-TelemetryModel load_telemetry_model(const std::filesystem::path& config_path, grid::Network network,
-                                    UnknownElements unknown_elements, const RemovedSensors& removed_sensors) {
+TelemetryModel load_telemetry_model(const std::filesystem::path& config_path, grid::Network network) {
   const TelemetryConfig config = load_telemetry_config(config_path);
-  for (const SourceConfig& source : config.sources) {
-    if (source.error.empty() || unknown_elements == UnknownElements::kSkipInvalid) continue;
-    throw InputError("{}: {}", config_path.string(), source.error);
+  return {config, IndexedNetwork(std::move(network)), read_file(config.point_map_path)};
+}
+
+// Both types of configuration frame describe digital bits alike.
+std::vector<Index> list_undeclared_sources(const TelemetryModel& model) {
+  std::set<Index> sources;
+  for (Index point = 0; point < model.map.points.size(); ++point) {
+    const std::optional<Index> source = model.point_sources[point];
+    if (!source || model.map.points[point].kind == PointKind::kStatus) continue;
+    const auto* options = std::get_if<c37118::ClientOptions>(&model.config.sources[*source].options);
+    if (options != nullptr && !options->address && !options->has_declared_configuration) sources.insert(*source);
   }
-  return {config, IndexedNetwork(std::move(network)),
-          [&](const IndexedNetwork& indexed_network, const PointCheck& check) {
-            return load_point_map(config.point_map_path, indexed_network, unknown_elements, check, removed_sensors);
-          }};
+  return {sources.begin(), sources.end()};
+}
+
+std::string describe_configuration_edit(const SourceConfig& source, std::optional<int> type) {
+  return fmt::format("sources: {}: add {}", source.name,
+                     type ? fmt::format("`configuration = {0}`, because the device sends CFG-{0}", *type)
+                          : "`configuration = 2` if the rows assume the scales of CFG-2, or `configuration = 3` for "
+                            "those of CFG-3; an unsolicited stream may send either");
 }
 
 }  // namespace gridse::ingest

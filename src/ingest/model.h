@@ -8,12 +8,6 @@
 
 namespace gridse::ingest {
 
-// Returns the key of the object or array that has the member `key`, which is not empty.
-inline std::string get_container_key(const std::string& key) {
-  const std::size_t dot = key.rfind('.');
-  return key.substr(0, dot == std::string::npos ? 0 : dot);
-}
-
 // The points of one PMU or one topic.
 struct PointGroup {
   boost::unordered_flat_map<std::string, Index> points_by_key;
@@ -24,11 +18,8 @@ struct PointGroup {
 
 // A point index is an index into map.points, and a source index one into config.sources.
 struct TelemetryModel {
-  using PointMapReader = std::function<PointMap(const IndexedNetwork&, const PointCheck&)>;
-
   // Subscribes each MQTT source without topic filters to its mapped topics. Throws InputError.
-  TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork indexed_network,
-                 const PointMapReader& read_point_map);
+  TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork indexed_network, std::string_view point_map_csv);
 
   TelemetryConfig config;
   IndexedNetwork network;
@@ -38,9 +29,12 @@ struct TelemetryModel {
   Milliseconds max_hold{};
 };
 
-// Throws InputError. With kSkipInvalid it accepts invalid sources too.
-TelemetryModel load_telemetry_model(const std::filesystem::path& config_path, grid::Network network,
-                                    UnknownElements unknown_elements = UnknownElements::kRefuse,
-                                    const RemovedSensors& removed_sensors = {});
+// Throws InputError.
+TelemetryModel load_telemetry_model(const std::filesystem::path& config_path, grid::Network network);
+
+// Returns the unsolicited C37.118 sources whose mapped values depend on the key `configuration`, which they lack.
+std::vector<Index> list_undeclared_sources(const TelemetryModel& model);
+// Returns the edit that such a source needs. `type` is the configuration frames' type, if it is known.
+std::string describe_configuration_edit(const SourceConfig& source, std::optional<int> type = std::nullopt);
 
 }  // namespace gridse::ingest

@@ -28,7 +28,6 @@ Receiver::Receiver(net::EventLoop& loop, const TelemetryModel& model, Timing tim
 std::unique_ptr<Source> Receiver::make_source(net::EventLoop& loop, Index source, const SourceConfig& config,
                                               Milliseconds period, std::size_t gateway_index,
                                               std::string_view gateway_name) {
-  if (!config.error.empty()) throw InputError("{}", config.error);
   SourceStatus& status = collector_.get_statuses()[source];
   const auto on_message = [this, source](const Message& message) {
     collector_.handle_message(source, message,

@@ -12,7 +12,7 @@ class Receiver {
   using Clock = std::function<std::int64_t()>;  // returns Unix time in ms
 
   // `model` must outlive the receiver, and `loop` must not run after its destruction. `gateway_index` counts among the
-  // gateways that connect to the sources. A source that is invalid or cannot be created stays disconnected.
+  // gateways that connect to the sources. A source that cannot be created stays disconnected.
   Receiver(net::EventLoop& loop, const TelemetryModel& model, Timing timing, std::size_t gateway_index,
            std::string_view gateway_name, Clock get_time_ms, Collector::Handlers handlers);
 

@@ -33,8 +33,8 @@ struct Sample {
   SampleKind kind = SampleKind::kScalar;
   std::string text;        // of a boolean, or of a string that is no number
   std::string_view error;  // why `value` is empty, if that is worth reporting for a mapped sample; static storage
-  // Unless it is 0, `error` only means that the row's ratio or unit may repeat this factor, which `value` includes.
-  double unconfirmed_scale = 0;
+  // If `key` has the index of an array element that has a name: the key that selects this element by that name.
+  std::string named_key;
 };
 
 // Returns the sample's text or number for a message.

@@ -52,12 +52,13 @@ protocol::TelemetryReport make_telemetry_report(const std::vector<SourceSummary>
   return report;
 }
 
-std::string format_telemetry_status(const SourceStatus& gateway, bool is_active,
+std::string format_telemetry_status(const SourceStatus& gateway, bool is_active, std::int64_t files_version,
                                     const std::vector<SourceSummary>& sources) {
   JsonWriter writer;
   writer.begin_object();
   writer.write_member("gateway", gateway.get_name());
   writer.write_member("active", is_active);
+  writer.write_member("telemetry_version", files_version == 0 ? std::nullopt : std::optional(files_version));
   write_counters(gateway, writer);
   writer.write_key("sources");
   writer.begin_array();

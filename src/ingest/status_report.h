@@ -17,7 +17,8 @@ struct SourceSummary {
 std::vector<SourceSummary> make_source_summaries(const TelemetryModel& model, Collector& collector,
                                                  std::int64_t time_ms);
 protocol::TelemetryReport make_telemetry_report(const std::vector<SourceSummary>& sources);
-std::string format_telemetry_status(const SourceStatus& gateway, bool is_active,
+// `files_version` is 0 for the gateway's own files.
+std::string format_telemetry_status(const SourceStatus& gateway, bool is_active, std::int64_t files_version,
                                     const std::vector<SourceSummary>& sources);
 
 }  // namespace gridse::ingest

@@ -343,7 +343,7 @@ std::optional<LabelledValue> Substitutes::find_held_value(Index point_index, std
 double Substitutes::compute_profile_factor(const std::string& profile, std::int64_t time_ms) const {
   constexpr std::int64_t kDayMs = 86'400'000;
   const std::vector<double>& factors = model_.config.profiles.at(profile);
-  const std::int64_t time_of_day_ms = (Milliseconds(time_ms) + model_.config.profile_utc_offset).count() % kDayMs;
+  const std::int64_t time_of_day_ms = model_.config.profile_time_zone.get_local_time_ms(time_ms) % kDayMs;
   const auto [index, remainder] = std::div(time_of_day_ms * std::ssize(factors), kDayMs);
   return std::lerp(factors[index], factors[(index + 1) % factors.size()], static_cast<double>(remainder) / kDayMs);
 }

@@ -46,6 +46,8 @@ class SwitchPublisher {
   void add_reports(const std::vector<SwitchReport>& reports);
   void record_early_report(const SwitchReport& report) { reconciler_.record_early_report(report); }
   void record_progress(const SourceProgress& progress);
+  // Whether no read or request is pending, so that it may be destroyed while `loop` runs.
+  [[nodiscard]] bool is_idle() const { return !is_busy_; }
 
  private:
   void read_log();

@@ -1,99 +1,45 @@
 #include "ingest/telemetry.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <atomic>
-#include <deque>
-#include <thread>
 
-#include "common/error_context.h"
 #include "grid/network_json.h"
-#include "ingest/hold_replicator.h"
-#include "ingest/peer_report.h"
-#include "ingest/points/row_parser.h"
-#include "ingest/receiver.h"
-#include "ingest/status_report.h"
-#include "ingest/switch_publisher.h"
+#include "ingest/binding.h"
+#include "ingest/pipeline.h"
 #include "ingest/text.h"
 #include "protocol/gateway/ingest.h"
-#include "protocol/messages.pb.h"
-#include "protocol/reader/lost_versions_error.h"
 #include "protocol/reader/reader.h"
-#include "protocol/separation.h"
 
 namespace gridse::ingest {
 namespace {
 
-constexpr Milliseconds kModelRetryDelay{100};
-constexpr Milliseconds kClockSampleInterval{100};
-constexpr Milliseconds kReportInterval{1000};
+using protocol::Future;
+using protocol::TopologyRecord;
+using protocol::TopologyVersion;
 
-struct SensorSearch {
-  SensorCells cells;  // not found yet
-  RemovedSensors sensors;
+constexpr Milliseconds kStartRetryDelay{100};
+constexpr Milliseconds kClockSampleInterval{100};
+constexpr Milliseconds kPollInterval{1000};
+// For a gateway to reconnect and copy the held values, before the next one disconnects.
+constexpr Milliseconds kMinTurnDuration{2000};
+
+// What a gateway runs.
+struct Setup {
+  TopologyVersion files_version = 0;  // 0 for its own files
+  TelemetryInputPointer input;
+  std::vector<std::string> gateways;
+  Binding binding;  // empty unless it is one of `gateways`
 };
 
 std::int64_t get_monotonic_time_ms() { return std::chrono::steady_clock::now().time_since_epoch() / Milliseconds(1); }
-
-std::vector<std::string> select_gateways(const TelemetryConfig& config, const protocol::ClusterDescription& cluster) {
-  const std::vector<std::string> names = cluster.get_node_names(protocol::NodeRole::kGateway);
-  for (const std::string& name : config.gateways) {
-    if (std::ranges::count(names, name) == 0) throw InputError("gateways: the cluster has no gateway {:?}", name);
-  }
-  if (!config.gateways.empty()) return config.gateways;
-  return protocol::list_node_names(protocol::select_separate_nodes(
-      protocol::list_active_nodes(cluster.nodes, protocol::NodeRole::kGateway), cluster.get_quorums().twin_count));
-}
-
-void mark_shared_client_ids(TelemetryConfig& config, const protocol::ClusterDescription& cluster) {
-  if (select_gateways(config, cluster).size() < 2) return;
-  for (SourceConfig& source : config.sources) {
-    const auto* options = std::get_if<mqtt::ClientOptions>(&source.options);
-    if (options != nullptr && !options->client_id.empty() &&
-        options->client_id.find(mqtt::kGatewayPlaceholder) == std::string::npos) {
-      source.error =
-          fmt::format("sources: {}: client_id {:?} must contain {}, because a broker accepts one connection per ID",
-                      source.name, options->client_id, mqtt::kGatewayPlaceholder);
-    }
-  }
-}
-
-// Returns an empty string if all sources are valid.
-std::string find_source_error(const TelemetryConfig& config) {
-  const auto source =
-      std::ranges::find_if(config.sources, [](const SourceConfig& entry) { return !entry.error.empty(); });
-  return source == config.sources.end() ? "" : source->error;
-}
-
-// Only an activation explains a row whose element the model lacks.
-std::string find_file_error(const TelemetryModel& model, bool is_model_activated) {
-  std::string error = find_source_error(model.config);
-  if (error.empty()) error = model.map.invalid_row_error;
-  if (error.empty() && !is_model_activated && !model.map.skipped_row_errors.empty()) {
-    error = model.map.skipped_row_errors.front();
-  }
-  return remove_invalid_utf8(error);
-}
-
-Timing select_timing(const TelemetryConfig& config, const protocol::ClusterDescription& cluster) {
-  const Timing timing{cluster.period, config.get_wait(cluster.cutoffs.inputs), cluster.cutoffs.inputs};
-  if (timing.get_last_release_delay() >= cluster.cutoffs.inputs) {
-    throw InputError("wait_ms is {}, so a frame can take {} ms, but the cluster's inputs cutoff is {} ms",
-                     timing.wait.count(), timing.get_last_release_delay().count(), cluster.cutoffs.inputs.count());
-  }
-  return timing;
-}
 
 }  // namespace
 
 void check_telemetry(const std::filesystem::path& config_path, std::string_view network_json,
                      const protocol::ClusterDescription& cluster) {
-  TelemetryModel model = load_telemetry_model(config_path, grid::parse_network(network_json));
-  call_with_error_context(config_path.string(), [&] {
-    mark_shared_client_ids(model.config, cluster);
-    if (const std::string error = find_source_error(model.config); !error.empty()) throw InputError("{}", error);
-    select_timing(model.config, cluster);
-  });
-  print_map_warnings(model.map);
+  print_map_warnings(build_valid_model(read_local_files(config_path), grid::parse_network(network_json), cluster).map);
 }
 
 class Telemetry::Implementation {
@@ -102,31 +48,29 @@ class Telemetry::Implementation {
                  protocol::Ingest& ingest, protocol::Reader& reader)
       : options_(std::move(options)),
         cluster_(std::move(cluster)),
-        main_loop_(loop),
+        loop_(loop),
         ingest_(ingest),
         reader_(reader),
         clock_timer_(loop),
-        model_timer_(loop) {
-    post_configuration_step([this] { select_gateway_index(); });
+        poll_timer_(loop),
+        report_timer_(loop) {
     sample_cluster_time();
-    thread_ = std::jthread([this] { run_thread(); });
+    schedule_poll({});
+    update_report();
   }
 
-  ~Implementation() { loop_.stop(); }
-
   [[nodiscard]] bool is_starting() const { return is_starting_; }
+  [[nodiscard]] const std::filesystem::path& get_config_path() const { return options_.config_path; }
   [[nodiscard]] const protocol::TelemetryReport& get_report() const { return report_; }
 
   void handle_message(const std::string& sender, const protocol::HeldValuesMessage& message) {
-    loop_.post([this, sender, message] {
-      if (replicator_) replicator_->handle_message(sender, message, get_time_ms());
-    });
+    if (pipeline_) pipeline_->handle_message(sender, message);
   }
 
   void read_status(std::function<void(std::string)> callback) {
-    loop_.post([this, callback = std::move(callback)]() mutable {
-      main_loop_.post(std::bind_front(std::move(callback),
-                                      format_telemetry_status(status_, receiver_.has_value(), summarize_sources())));
+    read_pipeline_status([this, callback = std::move(callback), is_active = pipeline_ != nullptr,
+                          version = setup_.files_version](const Pipeline::Status& status) {
+      callback(format_telemetry_status(status_, is_active, version, status.sources));
     });
   }
 
@@ -138,302 +82,171 @@ class Telemetry::Implementation {
     clock_timer_.start(kClockSampleInterval, [this] { sample_cluster_time(); });
   }
 
-  void run_thread() {
-    pthread_setname_np(pthread_self(), "telemetry");
-    loop_.run();
-    replicator_.reset();
-    receiver_.reset();
-  }
-
-  void post_configuration_step(std::function<void()> step) {
-    loop_.post([this, step = std::move(step)] {
-      try {
-        step();
-      } catch (const InputError& error) {
-        status_.record_error("invalid_configurations", error.what());
-        main_loop_.post([this, message = status_.get_last_error()] { report_.set_configuration_error(message); });
-        post_start_completion();
-      }
-    });
-  }
-
-  void post_start_completion() {
-    main_loop_.post([this] { is_starting_ = false; });
-  }
-
-  void select_gateway_index() {
-    const std::vector<std::string> gateways = select_gateways(load_telemetry_config(options_.config_path), cluster_);
-    if (const auto gateway = std::ranges::find(gateways, options_.gateway_name); gateway != gateways.end()) {
-      gateway_index_ = gateway - gateways.begin();
-      main_loop_.post([this] { load_active_model(); });
-    } else {
-      post_start_completion();
-    }
-  }
-
-  // The cluster's own activations, at an upgrade, keep the network file and do not count.
-  protocol::Future<bool> read_has_activation(protocol::TopologyVersion model_version) {
-    if (model_version <= protocol::kInitialTopologyVersion) return protocol::Future(false);
-    return reader_.log.read_topology(model_version).then([this](const protocol::TopologyRecord& activation) {
-      if (activation.author() != "gridse") return protocol::Future(true);
-      return reader_.log.read_topology(activation.version() - 1).then([this](const protocol::TopologyRecord& previous) {
-        return read_has_activation(previous.model_version());
-      });
-    });
-  }
-
-  void load_active_model() {
-    reader_.log.read_topology(std::nullopt)
-        .then([this](const protocol::TopologyRecord& record) {
-          const auto assume_activation = [](const protocol::LostVersionsError&) { return true; };
-          return catch_lost_versions(read_has_activation(record.model_version()), assume_activation)
-              .then([this, record](bool has_activation) {
-                is_model_activated_ = has_activation;
-                model_version_ = record.model_version();
-                return reader_.networks.load_model(record);
-              });
-        })
-        .on_ready([this](const auto& model_json) {
-          if (model_json.get_error()) {
-            model_timer_.start(kModelRetryDelay, [this] { load_active_model(); });
-          } else {
-            post_configuration_step([this, json = model_json.get_value(), is_activated = is_model_activated_] {
-              load_files(grid::parse_network(*json), {});
-              if (model_->map.suspect_cells.empty() || !is_activated) {
-                start_receiver(is_activated);
-              } else {
-                main_loop_.post([this, cells = model_->map.suspect_cells] { resolve_suspect_cells(cells); });
-              }
-            });
-          }
-        });
-  }
-
-  // Searches the models before `model_version`, newest first, until no cell is left. Returns whether none is.
-  protocol::Future<bool> search_earlier_models(protocol::TopologyVersion model_version,
-                                               const std::shared_ptr<SensorSearch>& search) {
-    if (search->cells.empty() || model_version <= protocol::kInitialTopologyVersion)
-      return protocol::Future(search->cells.empty());
-    return reader_.log.read_topology(model_version - 1).then([this, search](const protocol::TopologyRecord& record) {
-      return reader_.networks.load_model(record)
-          .then([this, search](const std::shared_ptr<const std::string>& json) {
-            return reader_.bulk_tasks.run_task(
-                [json, search] { return extract_removed_sensors(grid::parse_network(*json), search->cells); });
-          })
-          .then([this, search, version = record.model_version()](const RemovedSensors& sensors) {
-            search->sensors.insert(sensors.begin(), sensors.end());
-            return search_earlier_models(version, search);
-          });
-    });
-  }
-
-  // A cell that an unreadable model leaves unresolved counts as mistyped.
-  void resolve_suspect_cells(const SensorCells& cells) {
-    const auto search = std::make_shared<SensorSearch>(SensorSearch{cells});
-    search_earlier_models(model_version_, search).on_ready([this, search](const auto& /*is_complete*/) {
-      post_configuration_step([this, search] {
-        if (!search->sensors.empty()) load_files(model_->network.network, search->sensors);
-        start_receiver(/*is_model_activated=*/true);
-      });
-    });
-  }
-
-  void load_files(grid::Network network, const RemovedSensors& removed_sensors) {
-    model_ =
-        load_telemetry_model(options_.config_path, std::move(network), UnknownElements::kSkipInvalid, removed_sensors);
-  }
-
-  void start_receiver(bool is_model_activated) {
-    mark_shared_client_ids(model_->config, cluster_);
-    binding_error_ = file_error_ = find_file_error(*model_, is_model_activated);
-    timing_ = select_timing(model_->config, cluster_);
-    for (const std::string& error : model_->map.skipped_row_errors) status_.record_error("skipped_rows", error);
-    main_loop_.post([this, period = timing_.period] {
-      switch_publisher_.emplace(main_loop_, *model_, ingest_, reader_,
-                                SwitchPublisher::Options{period, model_version_ == protocol::kInitialTopologyVersion},
-                                SwitchPublisher::Handlers{std::bind_front(&Implementation::post_unapplied_points, this),
-                                                          std::bind_front(&Implementation::post_changes, this),
-                                                          std::bind_front(&Implementation::post_activation, this),
-                                                          std::bind_front(&Implementation::post_log_state, this)});
-    });
-    const auto post_reports = [this](std::vector<SwitchReport> reports) {
-      main_loop_.post([this, reports = std::move(reports)] { switch_publisher_->add_reports(reports); });
-    };
-    const auto post_progress = [this](const SourceProgress& progress) {
-      main_loop_.post([this, progress] { switch_publisher_->record_progress(progress); });
-    };
-    const auto post_early_report = [this](const SwitchReport& report) {
-      main_loop_.post([this, report] { switch_publisher_->record_early_report(report); });
-    };
-    receiver_.emplace(loop_, *model_, timing_, gateway_index_, options_.gateway_name,
-                      std::bind_front(&Implementation::get_time_ms, this),
-                      Collector::Handlers{std::bind_front(&Implementation::post_frame, this),
-                                          post_reports,
-                                          {},
-                                          post_progress,
-                                          {},
-                                          post_early_report});
-    receiver_->get_collector().set_holds_suspended(true);
-    post_report();
-    start_replicator();
-    post_start_completion();
-  }
-
-  void post_unapplied_points(const std::set<Index>& points) {
-    loop_.post([this, points] {
-      if (receiver_) receiver_->get_collector().set_unapplied_points(points);
-    });
-  }
-
-  // Each task may search the whole network, so messages and frames are handled between those of a long log.
-  void post_log_task(std::function<void()> task) {
-    loop_.post([this, task = std::move(task)]() mutable {
-      log_tasks_.push_back(std::move(task));
-      if (log_tasks_.size() == 1) run_log_task();
-    });
-  }
-
-  void run_log_task() {
-    log_tasks_.front()();
-    loop_.post([this] {
-      log_tasks_.pop_front();
-      if (!log_tasks_.empty()) run_log_task();
-    });
-  }
-
-  void post_changes(std::vector<LoggedChange> changes) {
-    post_log_task([this, changes = std::move(changes)] {
-      if (receiver_) receiver_->get_collector().handle_changes(changes, get_time_ms());
-    });
-  }
-
-  void post_log_state(bool is_current) {
-    post_log_task([this, is_current] {
-      if (receiver_) receiver_->get_collector().set_holds_suspended(!is_current);
-    });
-  }
-
-  void post_activation(SwitchPublisher::Activation activation) {
-    post_log_task([this, activation = std::move(activation)] {
-      if (!receiver_) return;
-      receiver_->get_collector().handle_network(*activation.network, activation.time_ms);
-      if (!activation.is_newest) return;
-      // The frames of the previous snapshot belong to the previous model.
-      const Milliseconds delay = Milliseconds(activation.first_snapshot_id - get_time_ms()) - timing_.period +
-                                 timing_.get_last_release_delay();
-      loop_.post_after(std::max(delay, Milliseconds(0)),
-                       [this, network = activation.network] { bind_network(*network); });
-    });
-  }
-
-  void bind_network(const IndexedNetwork& network) {
-    rebind_points(network, model_->map);
-    receiver_->get_collector().report_refused_taps();
-    binding_error_ = file_error_;
-    if (const std::optional<std::size_t> row_number = find_unbound_row(network, model_->map)) {
-      binding_error_ = fmt::format(
-          "row {} is not followed, because the active model has added or changed its element or stream; restart the "
-          "gateway",
-          *row_number);
-    }
-  }
-
-  void post_frame(const StreamFrame& frame) {
-    main_loop_.post([this, snapshot_id = frame.snapshot_id, stream = frame.stream,
-                     body = grid::encode_binary_frame(frame.updates)]() mutable {
-      ingest_.submit_frame(snapshot_id, stream, std::move(body), [this](const protocol::FrameResult& result) {
-        loop_.post([this, result] { count_frame(result); });
-      });
-    });
-  }
-
-  void count_frame(const protocol::FrameResult& result) {
-    if (result.status == protocol::IngestStatus::kAccepted) {
-      status_.increment_counter("accepted_frames");
-    } else if (result.status == protocol::IngestStatus::kLate) {
-      status_.increment_counter("late_frames");
-    } else {
-      status_.record_error("refused_frames", result.message);
-    }
-  }
-
   [[nodiscard]] std::int64_t get_time_ms() const { return get_monotonic_time_ms() + clock_offset_ms_; }
 
-  std::vector<SourceSummary> summarize_sources() {
-    return receiver_ ? make_source_summaries(*model_, receiver_->get_collector(), get_time_ms())
-                     : std::vector<SourceSummary>();
+  void read_pipeline_status(const std::function<void(const Pipeline::Status&)>& callback) {
+    pipeline_ ? pipeline_->read_status(callback) : callback({});
   }
 
-  void post_report() {
-    protocol::TelemetryReport report = make_telemetry_report(summarize_sources());
-    report.set_configuration_error(binding_error_.empty() ? receiver_->get_collector().describe_configuration_error()
-                                                          : binding_error_);
-    add_incomplete_streams(*model_, report);
-    main_loop_.post([this, report = std::move(report)] { report_ = report; });
-    if (!model_->map.incomplete_streams.empty()) main_loop_.post([this] { read_peer_reports(); });
-    loop_.post_after(kReportInterval, [this] { post_report(); });
-  }
-
-  void read_peer_reports() {
-    reader_.status.probe_cluster(cluster_, protocol::ProbeScope::kCoordinators).on_ready([this](const auto& status) {
-      if (status.get_value().reports.empty()) return;
-      std::vector<Peer> peers;
-      for (const auto& [name, report] : status.get_value().reports) {
-        if (name != options_.gateway_name && !report.telemetry().sources().empty()) {
-          peers.push_back(parse_peer_report(*model_, report.telemetry()));
-        }
+  void update_report() {
+    report_timer_.start(kPollInterval, [this] { update_report(); });
+    read_pipeline_status([this, version = setup_.files_version](const Pipeline::Status& status) {
+      has_unbound_row_ = status.has_unbound_row;
+      report_ = make_telemetry_report(status.sources);
+      report_.set_files_version(version);
+      std::string error = status.configuration_error;
+      if (const std::string& cause = setup_.binding.active_model_error; has_unbound_row_ && !cause.empty()) {
+        error += "; activate a point map that fits it: " + remove_invalid_utf8(cause);
       }
-      loop_.post([this, peers = std::move(peers)] { receiver_->get_collector().get_assembler().record_peers(peers); });
+      report_.set_configuration_error(load_error_.empty() ? error : load_error_);
     });
   }
 
-  void start_replicator() {
-    std::vector<std::string> peers = select_gateways(model_->config, cluster_);
-    std::erase(peers, options_.gateway_name);
-    replicator_.emplace(
-        *model_, receiver_->get_collector(), peers, [this](const std::string& peer, const auto& message) {
-          protocol::Envelope envelope;
-          *envelope.mutable_held_values() = message;
-          main_loop_.post(
-              [this, peer, envelope = std::move(envelope)] { reader_.environment.send_message(peer, envelope); });
-        });
-    run_replicator_tick();
+  void schedule_poll(Milliseconds delay) {
+    poll_timer_.start(delay, [this] {
+      std::erase_if(stopped_pipelines_, [](const auto& pipeline) { return pipeline->is_idle(); });
+      reader_.log.read_topology(std::nullopt).on_ready([this](const Future<TopologyRecord>& head) {
+        if (head.get_error() || !needs_new_setup(head.get_value())) {
+          schedule_poll(is_starting_ ? kStartRetryDelay : kPollInterval);
+        } else {
+          load_setup(head.get_value()).on_ready(std::bind_front(&Implementation::handle_setup, this, head.get_value()));
+        }
+      });
+    });
   }
 
-  void run_replicator_tick() {
-    replicator_->handle_tick(get_time_ms());
-    loop_.post_after(HoldReplicator::kTickInterval, [this] { run_replicator_tick(); });
+  // Refused files are tried again, because their credentials may have been copied since.
+  [[nodiscard]] bool needs_new_setup(const TopologyRecord& head) const {
+    if (!setup_.input || head.telemetry_version() != setup_.files_version) return true;
+    return has_unbound_row_ && head.model_version() != tried_model_version_;
+  }
+
+  Future<TelemetryInputPointer> load_input(const TopologyRecord& head) {
+    const std::filesystem::path& path = options_.config_path;
+    if (setup_.input && head.telemetry_version() == setup_.files_version) return Future(setup_.input);
+    if (!head.has_telemetry_files()) {
+      return reader_.bulk_tasks.run_task(
+          [path] { return std::make_shared<const TelemetryInput>(read_local_files(path)); });
+    }
+    return load_activated_files(reader_, head).then([this, path](const protocol::TelemetryFiles& files) {
+      return reader_.bulk_tasks.run_task(
+          [path, files] { return std::make_shared<const TelemetryInput>(decode_activated_files(files, path)); });
+    });
+  }
+
+  Future<Setup> load_setup(const TopologyRecord& head) {
+    return load_input(head).then([this, head](const TelemetryInputPointer& input) {
+      const Setup setup{head.telemetry_version(), input, select_gateways(input->config, cluster_)};
+      if (std::ranges::count(setup.gateways, options_.gateway_name) == 0) return Future(setup);
+      const TopologyVersion last_version = input == setup_.input        ? setup_.binding.base_version
+                                           : head.has_telemetry_files() ? head.telemetry_version()
+                                                                        : head.version();
+      return bind_files(reader_, input, last_version).then([setup](const Binding& binding) {
+        return Setup{setup.files_version, setup.input, setup.gateways, binding};
+      });
+    });
+  }
+
+  void handle_setup(const TopologyRecord& head, const Future<Setup>& result) {
+    try {
+      const Setup& setup = result.get_value();
+      tried_model_version_ = head.model_version();
+      if (setup.input == setup_.input && !setup.binding.active_model_error.empty()) {
+        setup_.binding.active_model_error = setup.binding.active_model_error;
+        schedule_poll(kPollInterval);
+        return;
+      }
+      poll_timer_.start(pipeline_ ? compute_turn_delay(setup) : Milliseconds(0),
+                        [this, setup] { replace_pipeline(setup); });
+    } catch (const InputError& error) {
+      tried_model_version_ = head.model_version();
+      handle_refusal(head.telemetry_version(), remove_invalid_utf8(error.what()));
+      schedule_poll(kPollInterval);
+    } catch (const std::exception& error) {
+      status_.record_error("failed_reads", error.what());
+      schedule_poll(is_starting_ ? kStartRetryDelay : kPollInterval);
+    }
+  }
+
+  // Activated files are corrected through a gateway, so they never stop one.
+  void handle_refusal(TopologyVersion files_version, const std::string& reason) {
+    if (files_version == 0 && is_starting_) {
+      // Not an InputError, on which a supervisor would stop the machine's other nodes too.
+      loop_.post([reason] { throw std::runtime_error("the telemetry files are invalid: " + reason); });
+      return;
+    }
+    load_error_ = fmt::format("the files of topology version {} are not in use: {}", files_version, reason);
+    status_.record_error("invalid_configurations", load_error_);
+    is_starting_ = false;
+  }
+
+  // A turn begins when a snapshot's frames have left, so even a lone gateway has the rest of the period to reconnect.
+  // The turns follow from the cluster time alone, so no two gateways disconnect together.
+  [[nodiscard]] Milliseconds compute_turn_delay(const Setup& next) const {
+    const Timing timing = select_timing(setup_.input->config, cluster_);
+    const Milliseconds turn = timing.period * ((kMinTurnDuration - Milliseconds(1)) / timing.period + 1);
+    const std::int64_t index = std::ranges::find(setup_.gateways, options_.gateway_name) - setup_.gateways.begin();
+    const Milliseconds cycle = turn * std::ssize(setup_.gateways);
+    const Milliseconds phase = (Milliseconds(get_time_ms()) - timing.get_last_release_delay() - turn * index) % cycle;
+    // A gateway that gives up the sources leaves its successor a cycle to connect.
+    return cycle - phase + (next.binding.model ? Milliseconds(0) : cycle);
+  }
+
+  void replace_pipeline(const Setup& setup) {
+    if (!pipeline_) {
+      start_pipeline(setup, nullptr);
+      return;
+    }
+    pipeline_->stop(std::bind_front(&Implementation::start_pipeline, this, setup));
+    stopped_pipelines_.push_back(std::move(pipeline_));
+    report_timer_.cancel();
+  }
+
+  void start_pipeline(const Setup& setup, const Pipeline::HeldPoints& held_points) {
+    setup_ = setup;
+    if (setup.files_version != 0)
+      spdlog::info("telemetry: using the files of topology version {}, and of {} only the credentials",
+                   setup.files_version, options_.config_path.string());
+    for (const std::string& error : setup.binding.skipped_row_errors) status_.record_error("skipped_rows", error);
+    if (setup.binding.model) {
+      pipeline_ = std::make_unique<Pipeline>(
+          loop_,
+          Pipeline::Options{.model = setup.binding.model,
+                            .has_initial_model = setup.binding.model_version == protocol::kInitialTopologyVersion,
+                            .timing = select_timing(setup.input->config, cluster_),
+                            .gateways = setup.gateways,
+                            .gateway_name = options_.gateway_name,
+                            .get_time_ms = std::bind_front(&Implementation::get_time_ms, this),
+                            .gateway_status = &status_,
+                            .held_points = held_points},
+          ingest_, reader_);
+    }
+    load_error_.clear();
+    has_unbound_row_ = false;
+    // After a replacement, a report from before the sources have reconnected would be a false alarm.
+    held_points ? report_timer_.start(kPollInterval, [this] { update_report(); }) : update_report();
+    read_pipeline_status([this](const Pipeline::Status& /*status*/) { is_starting_ = false; });
+    schedule_poll(kPollInterval);
   }
 
   const TelemetryOptions options_;
   const protocol::ClusterDescription cluster_;
   std::atomic<std::int64_t> clock_offset_ms_ = 0;
-  // Set before any task that reads it is posted. The main thread then reads nothing that rebind_points writes.
-  std::optional<TelemetryModel> model_;
-
-  // Used on the main thread.
-  net::EventLoop& main_loop_;
+  net::EventLoop& loop_;
   protocol::Ingest& ingest_;
   protocol::Reader& reader_;
   net::Timer clock_timer_;
-  net::Timer model_timer_;
-  std::optional<SwitchPublisher> switch_publisher_;
+  net::Timer poll_timer_;  // also waits for the gateway's turn, so that one setup is in progress at a time
+  net::Timer report_timer_;
+  SourceStatus status_{options_.gateway_name};
   protocol::TelemetryReport report_;
   bool is_starting_ = true;
-  bool is_model_activated_ = false;
-  protocol::TopologyVersion model_version_ = protocol::kInitialTopologyVersion;  // to which the map is bound
-
-  // Used on thread_.
-  net::EventLoop loop_;
-  SourceStatus status_{options_.gateway_name};
-  std::size_t gateway_index_ = 0;
-  Timing timing_;
-  std::string file_error_;
-  std::string binding_error_;
-  std::deque<std::function<void()>> log_tasks_;  // the first has run
-  std::optional<Receiver> receiver_;
-  std::optional<HoldReplicator> replicator_;
-  std::jthread thread_;  // last, so that it is joined first
+  Setup setup_;
+  TopologyVersion tried_model_version_ = 0;
+  bool has_unbound_row_ = false;
+  std::string load_error_;
+  std::vector<std::unique_ptr<Pipeline>> stopped_pipelines_;  // until they are idle
+  std::unique_ptr<Pipeline> pipeline_;
 };
 
 Telemetry::Telemetry(net::EventLoop& loop, const TelemetryOptions& options, const protocol::ClusterDescription& cluster,
@@ -443,6 +256,8 @@ Telemetry::Telemetry(net::EventLoop& loop, const TelemetryOptions& options, cons
 Telemetry::~Telemetry() = default;
 
 bool Telemetry::is_starting() const { return implementation_->is_starting(); }
+
+const std::filesystem::path& Telemetry::get_config_path() const { return implementation_->get_config_path(); }
 
 const protocol::TelemetryReport& Telemetry::get_report() const { return implementation_->get_report(); }
 

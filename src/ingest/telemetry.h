@@ -1,11 +1,12 @@
 #pragma once
 
-// A gateway's telemetry. Sockets, decoding and frame assembly run on a thread of their own; finished frames and switch
-// states enter the gateway's write path as those of an HTTP client do. It keeps no durable state and has no leader:
-// each configured gateway receives everything, so the loss of one needs no failover.
+// A gateway's telemetry. Finished frames and switch states enter the gateway's write path as those of an HTTP client
+// do. It keeps no durable state and has no leader: each configured gateway receives everything, so the loss of one
+// needs no failover.
 //
-// The point map is bound to the model that is active when the gateway starts. The write path accepts the resulting
-// frames under every later model too, and the points take that model's sigmas and tap ranges.
+// It runs the files that the topology log names, or the gateway's own until the first activation. The gateways take
+// turns to replace their pipelines, and one that cannot use the new files keeps its previous ones. The write path
+// accepts the frames under every later model too, and the points take that model's sigmas and tap ranges.
 
 #include <filesystem>
 #include <memory>
@@ -34,7 +35,7 @@ void check_telemetry(const std::filesystem::path& config_path, std::string_view 
 class Telemetry {
  public:
   // All references must outlive this object, and `loop`, the gateway's main thread, must not run after its destruction.
-  // An invalid file is logged and reported in the status, and does not stop the gateway.
+  // If the gateway's own files apply and are invalid, `loop` throws a std::runtime_error.
   Telemetry(net::EventLoop& loop, const TelemetryOptions& options, const protocol::ClusterDescription& cluster,
             protocol::Ingest& ingest, protocol::Reader& reader);
   ~Telemetry();
@@ -42,6 +43,8 @@ class Telemetry {
   void handle_message(const std::string& sender, const protocol::HeldValuesMessage& message);
   // Whether it is still loading its configuration or the model.
   [[nodiscard]] bool is_starting() const;
+  // The gateway's own telemetry.toml.
+  [[nodiscard]] const std::filesystem::path& get_config_path() const;
   // It is at most a second old.
   [[nodiscard]] const protocol::TelemetryReport& get_report() const;
   // Passes the state and the counters of each source, as JSON, to `callback` on the main thread.

@@ -48,6 +48,8 @@ void TlsLoader::update_context() try {
   context->set_verify_mode(is_client || has_authority() ? ssl::verify_peer | ssl::verify_fail_if_no_peer_cert
                                                         : ssl::verify_none);
   if (has_certificate) {
+    // Without a callback, OpenSSL would ask the terminal for an encrypted key's password.
+    SSL_CTX_set_default_passwd_cb(context->native_handle(), [](char*, int, int, void*) { return -1; });
     context->use_certificate_chain(boost::asio::buffer(certificate));
     context->use_private_key_file(files_.private_key, ssl::context::pem);
   }

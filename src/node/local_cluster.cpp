@@ -18,6 +18,7 @@
 #include "node/logging.h"
 #include "node/network_file.h"
 #include "node/resources.h"
+#include "node/site_comparison.h"
 #include "node/supervisor.h"
 #include "protocol/retention.h"
 
@@ -38,8 +39,9 @@ constexpr auto kReplayerStopTimeout = 3s;
 // Logs when a gateway first becomes ready and, if that takes long, why it is not.
 class ReadinessReporter {
  public:
-  ReadinessReporter(net::EventLoop& loop, const std::string& url, const net::TlsFiles& tls)
-      : url_(url), client_(loop, url, {.tls = tls}), timer_(loop) {
+  ReadinessReporter(net::EventLoop& loop, const std::string& url, const net::TlsFiles& tls,
+                    std::function<void()> on_ready)
+      : url_(url), on_ready_(std::move(on_ready)), client_(loop, url, {.tls = tls}), timer_(loop) {
     send_request();
   }
 
@@ -48,6 +50,7 @@ class ReadinessReporter {
     client_.send_request({.target = "/readyz"}, kReadinessRequestTimeout, [this](const net::HttpResult& result) {
       if (result.response && result.response->status == 200) {
         spdlog::info("gateway {} is ready", url_);
+        on_ready_();
         return;
       }
       if (const auto now = std::chrono::steady_clock::now(); now > last_warning_time_ + kReadinessWarningInterval) {
@@ -59,6 +62,7 @@ class ReadinessReporter {
   }
 
   std::string url_;
+  std::function<void()> on_ready_;
   net::HttpClient client_;
   net::Timer timer_;
   std::chrono::steady_clock::time_point last_warning_time_ = std::chrono::steady_clock::now();
@@ -211,7 +215,8 @@ std::string select_retention(const LocalClusterOptions& options, const std::stri
   return options.retention.value_or(stored_retention);
 }
 
-void resume_cluster(const LocalClusterOptions& options, const std::optional<std::string>& network_json) {
+// Returns whether --telemetry has other files than the last time.
+bool resume_cluster(const LocalClusterOptions& options, const std::optional<std::string>& network_json) {
   const std::string directory = options.directory;
   ClusterConfig config = load_site_config(options.directory);
   const bool have_paths_changed = select_data_directory(options.directory, config);
@@ -240,6 +245,10 @@ void resume_cluster(const LocalClusterOptions& options, const std::optional<std:
     name_workers(config, nodes);
   }
   check_local_ports(nodes);
+  const auto compute_installed_digest = [&] {
+    return config.telemetry_path ? compute_telemetry_digest(config, options.directory / *config.telemetry_path) : "";
+  };
+  const Digest previous_digest = compute_installed_digest();
   if (options.telemetry_path) {
     install_telemetry(options, read_file(network_path), config);
   }
@@ -248,6 +257,7 @@ void resume_cluster(const LocalClusterOptions& options, const std::optional<std:
       have_paths_changed) {
     save_config(options.directory / kConfigFileName, config);
   }
+  return compute_installed_digest() != previous_digest;
 }
 
 // Only a terminal gets the token, since redirected output is usually a log. A browser does not send the fragment.
@@ -269,8 +279,9 @@ void run_local_cluster(const LocalClusterOptions& options) {
   const DirectoryLock lock(directory);
   net::EventLoop loop;
   const bool is_resumed = fs::exists(config_path);
+  bool has_new_telemetry = false;
   if (const auto network_json = read_requested_network(loop, options); is_resumed) {
-    resume_cluster(options, network_json);
+    has_new_telemetry = resume_cluster(options, network_json);
   } else {
     create_cluster(options, network_json.value());
   }
@@ -286,9 +297,21 @@ void run_local_cluster(const LocalClusterOptions& options) {
                         std::bind_front(&ClientFileWriter::set_process_ids, &client_file));
   spdlog::info("started {} nodes; the access token is in {}", config.nodes.size(), client_path.string());
   print_console_address(config);
+  // After an activation the gateways ignore their own files, so an edit must be activated too. An unchanged option,
+  // as in a service's command, reverts no activation.
+  std::optional<net::ChildProcess> activation;
+  const auto activate_telemetry = [&] {
+    if (!has_new_telemetry || activation) return;
+    const net::ChildProcessOptions command{.arguments = {get_executable_path(), "points", "activate",
+                                                         *options.telemetry_path, "--cluster", client_path,
+                                                         "--replace-only"}};
+    activation.emplace(loop, command, [](net::ExitStatus status) {
+      if (status.exit_code != 0) spdlog::error("--telemetry is not applied; the activated files stay in use");
+    });
+  };
   std::list<ReadinessReporter> reporters;
   for (const std::string& url : config.get_urls(NodeRole::kGateway, &NodeConfig::http_port)) {
-    reporters.emplace_back(loop, url, config.tls.value_or(net::TlsFiles{}));
+    reporters.emplace_back(loop, url, config.tls.value_or(net::TlsFiles{}), activate_telemetry);
   }
 
   if (options.demo) {

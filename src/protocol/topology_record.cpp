@@ -123,6 +123,10 @@ std::optional<std::string_view> find_request_difference(const TopologyRecord& re
           : record.calibration_change().SerializeAsString() != change.SerializeAsString()) {
     return "calibration action";
   }
+  if ((record.telemetry_version() == record.version() ? record.telemetry_files().digest() : "") !=
+      request.telemetry_files().digest()) {
+    return "telemetry files";
+  }
   if (!has_update(record, request.update_json()) &&
       (request.original_update_json().empty() || !has_update(record, request.original_update_json()))) {
     return "update";
@@ -149,6 +153,10 @@ TopologyRecord make_next_record(const TopologyRecord& previous, const TopologyRe
   record.clear_calibration_change();
   if (request.has_calibration_change()) {
     apply_calibration_change(request.calibration_change(), record);
+  }
+  if (request.has_telemetry_files()) {
+    record.set_telemetry_version(record.version());
+    *record.mutable_telemetry_files() = request.telemetry_files();
   }
   record.clear_update_blob();
   record.clear_update_blob_size();

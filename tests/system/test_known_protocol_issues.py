@@ -15,8 +15,6 @@ REASONS = {
 }
 INGEST_REASONS = {
     "LostReclosingWithoutATimeIsAGap": "an opening that is not retained produces the same packets",
-    "OnlyConfiguration3IsUsedAtOnce": "a stream with both types can start with the same frame",
-    "LostFirstConfiguration2DoesNotSelectConfiguration3": "a stream with only CFG-3 starts with the same frames",
 }
 
 

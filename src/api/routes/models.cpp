@@ -1,13 +1,11 @@
 #include "api/model_difference.h"
 #include "api/restored_states.h"
-#include "api/routes/routes.h"
+#include "api/routes/activation.h"
 #include "grid/json/dataset_reader.h"
 #include "grid/network_json.h"
 #include "protocol/compiled_model.h"
 #include "protocol/placement.h"
 #include "protocol/reader/lost_versions_error.h"
-#include "protocol/store/store_selection.h"
-#include "protocol/timeouts.h"
 
 namespace gridse::api {
 namespace {
@@ -17,29 +15,12 @@ using protocol::TopologyRecord;
 constexpr std::size_t kModelSizeLimit = std::size_t{1} << 30;
 constexpr std::size_t kListedModelLimit = 100;
 constexpr int kConcurrentActivationLimit = 2;
-constexpr protocol::Duration kStoreTimeout{30'000};
 
 struct ModelFile {
   net::SharedBytes json;
   // Set for a rollback, whose elements return with their last states.
   std::optional<protocol::TopologyVersion> earlier_model_version;
 };
-
-// Returns std::nullopt for a dry run.
-std::optional<protocol::TopologyChangeRequest> parse_activation_request(const Services& services,
-                                                                        const Request& request) {
-  if (request.get_flag("dry_run")) {
-    return std::nullopt;
-  }
-  const std::optional<std::string> request_id = request.find_text("request_id");
-  if (!request_id) {
-    throw InputError("request_id: the parameter is required unless dry_run is true");
-  }
-  return protocol::TopologyChangeRequest{.request_id = *request_id,
-                                         .author = request.client_name,
-                                         .arrival = services.ingest->get_arrival_position(),
-                                         .accepts_lost_states = request.get_flag("accept_loss")};
-}
 
 Future<grid::TopologyChange> load_returning_states(Services& services, const ModelFile& file,
                                                    const TopologyRecord& base) {
@@ -60,23 +41,6 @@ Future<Json> load_difference(Services& services, const ModelFile& file, const To
       return reader.bulk_tasks.run_task([=] { return compare_networks(sources, restored); });
     });
   });
-}
-
-// With no spare store, the result could change no placement.
-Future<std::set<std::string>> find_unwritable_stores(Services& services) {
-  std::vector<std::string> stores = services.cluster.get_node_names(protocol::NodeRole::kStore);
-  if (stores.size() <= services.cluster.get_quorums().copy_count) {
-    stores.clear();
-  }
-  const Future<std::set<std::string>> result;
-  services.reader.blobs.get_store_statuses(stores, protocol::kProbeTimeout, [stores, result](const auto& statuses) {
-    std::set<std::string> unwritable(stores.begin(), stores.end());
-    std::erase_if(unwritable, [&](const std::string& store) {
-      return statuses.contains(store) && protocol::is_writable(statuses.at(store));
-    });
-    result.set_result(std::move(unwritable));
-  });
-  return result;
 }
 
 // Compiles with the zone and area sizes of the model of `base`.
@@ -109,16 +73,7 @@ Future<protocol::TopologyChangeRequest> store_valid_model(Services& services, pr
       .then([&services, change = std::move(change)](const std::vector<protocol::Blob>& blobs) mutable {
         change.model = blobs.back().reference();
         change.network_digest = protocol::decode_record<protocol::Model>(blobs.back().content()).network_digest();
-        const Future<bool> written;
-        services.reader.blobs.put_blobs(blobs, kStoreTimeout,
-                                        [written](bool is_durable) { written.set_result(is_durable); });
-        return written.then([change](bool is_durable) {
-          if (!is_durable) {
-            throw HttpError(
-                503, fmt::format("no majority of the stores saved the model within {} ms", kStoreTimeout.count()));
-          }
-          return change;
-        });
+        return store_blobs(services, blobs).then([change](std::monostate) { return change; });
       });
 }
 

@@ -1,23 +1,129 @@
 #include "ingest/telemetry.h"
 
-#include "api/routes/routes.h"
+#include "api/routes/activation.h"
+#include "common/compression.h"
+#include "grid/json/document.h"
+#include "grid/network_json.h"
+#include "ingest/binding.h"
+#include "protocol/placement.h"
+#include "protocol/record_codec.h"
 
 namespace gridse::api {
 namespace {
 
-Future<net::HttpResponse> get_telemetry(Services& services, const Request& /*request*/) {
+using protocol::TopologyRecord;
+
+constexpr std::size_t kFilesSizeLimit = 64'000'000;
+
+struct ValidFiles {
+  std::string record;  // an encoded TelemetryFiles
+  Json summary;
+};
+
+ingest::Telemetry& get_telemetry(Services& services) {
   if (!services.telemetry) {
     throw HttpError(404, "the cluster has no telemetry configuration");
   }
+  return *services.telemetry;
+}
+
+Future<net::HttpResponse> get_status(Services& services, const Request& /*request*/) {
   const Future<net::SharedBytes> body;
-  services.telemetry->read_status([body](std::string json) { body.set_result(net::share_bytes(std::move(json))); });
+  get_telemetry(services).read_status([body](std::string json) { body.set_result(net::share_bytes(std::move(json))); });
   return respond_with_body(body);
+}
+
+// Validates the files in the form that the gateways will read.
+ValidFiles validate_files(const std::filesystem::path& local_path, const protocol::ClusterDescription& cluster,
+                          const net::SharedBytes& body, const net::SharedBytes& network_json) {
+  const grid::JsonDocument document(*body);
+  const auto get_text = [&document](std::string_view key) {
+    const std::optional<grid::JsonValue> value = grid::find_member(document.get_root(), key);
+    const auto text = value ? grid::get_as<std::string_view>(*value) : std::nullopt;
+    if (!text) {
+      throw InputError("{}: expected the file's text as a string", key);
+    }
+    return *text;
+  };
+  protocol::TelemetryFiles files;
+  files.set_config(ingest::remove_credentials(ingest::kTelemetryFileName, get_text("config")));
+  files.set_compressed_point_map(compress_content(get_text("points")));
+  const ingest::TelemetryModel model =
+      build_valid_model(ingest::decode_activated_files(files, local_path), grid::parse_network(*network_json), cluster);
+  return {protocol::encode_record(files),
+          {{"source_count", model.config.sources.size()},
+           {"point_count", model.map.points.size()},
+           {"warnings", list_map_warnings(model.map)}}};
+}
+
+Future<Json> activate_files(Services& services, const protocol::TopologyChangeRequest& change,
+                            const ValidFiles& files) {
+  const auto record_files = [&services, change = change,
+                             record = files.record](const std::set<std::string>& unwritable_stores) mutable {
+    const protocol::Blob blob =
+        protocol::make_blob(record, protocol::kPermanentSnapshotId,
+                            select_stores(services.cluster.get_store_pool(), /*key=*/0, unwritable_stores));
+    change.telemetry_files = blob.reference();
+    return store_blobs(services, {blob}).then([&services, change](std::monostate) {
+      return submit_topology_change(services, change);
+    });
+  };
+  return find_unwritable_stores(services)
+      .then(record_files)
+      .then([summary = files.summary](const TopologyRecord& record) {
+        Json json = describe_topology_record(record);
+        json.update(summary);
+        return json;
+      });
+}
+
+Future<net::HttpResponse> post_files(Services& services, const Request& request) {
+  const auto validate = std::bind_front(validate_files, get_telemetry(services).get_config_path(), services.cluster,
+                                        request.message.body);
+  const std::optional<protocol::TopologyChangeRequest> change = parse_activation_request(services, request);
+  protocol::Reader& reader = services.reader;
+  return reader.log.read_topology(std::nullopt)
+      .then(std::bind_front(&protocol::NetworkLoader::load_model, &reader.networks))
+      .then([&reader, validate](const net::SharedBytes& json) {
+        return reader.bulk_tasks.run_task([validate, json] { return validate(json); });
+      })
+      .then([&services, change](const ValidFiles& files) {
+        return change ? activate_files(services, *change, files) : Future(files.summary);
+      })
+      .then([](const Json& json) { return make_json_response(json); });
+}
+
+Future<net::HttpResponse> get_files(Services& services, const Request& request) {
+  protocol::Reader& reader = services.reader;
+  return reader.log.read_topology(request.get_integer_or_latest("version"))
+      .then([&reader](const TopologyRecord& record) {
+        if (!record.has_telemetry_files()) {
+          throw HttpError(404,
+                          fmt::format("no telemetry files were activated up to topology version {}", record.version()));
+        }
+        return ingest::load_activated_files(reader, record)
+            .then([&reader, version = record.telemetry_version()](const protocol::TelemetryFiles& files) {
+              return reader.bulk_tasks.run_task([version, files] {
+                return make_json_response({{"telemetry_version", version},
+                                           {"config", files.config()},
+                                           {"points", decompress_content(files.compressed_point_map())}});
+              });
+            });
+      });
 }
 
 }  // namespace
 
 void add_telemetry_routes(Router& router, Services& services) {
-  router.add_route({"GET", "/v1/telemetry", AccessRole::kViewer, {}, bind_services(get_telemetry, services)});
+  router.add_route({"GET", "/v1/telemetry", AccessRole::kViewer, {}, bind_services(get_status, services)});
+  router.add_route({"POST",
+                    "/v1/telemetry",
+                    AccessRole::kAdmin,
+                    {"request_id", "dry_run"},
+                    limit_concurrency(1, bind_services(post_files, services)),
+                    kFilesSizeLimit});
+  router.add_route(
+      {"GET", "/v1/topology/{version}/telemetry", AccessRole::kAdmin, {}, bind_services(get_files, services)});
 }
 
 }  // namespace gridse::api

@@ -212,6 +212,9 @@ Json describe_topology_record(const TopologyRecord& record) {
     json["recorded_time_ms"] = record.recorded_time_ms();
     json["update"] = record.update_json().empty() ? Json::object() : Json::parse(record.update_json());
   }
+  if (record.telemetry_version() > 0) {
+    json["telemetry_version"] = record.telemetry_version();
+  }
   if (record.calibration_version() > 0) {
     json["calibration_version"] = record.calibration_version();
   }

@@ -6,6 +6,9 @@
 
 namespace gridse::ingest::c37118 {
 
+inline constexpr std::string_view kConfiguration2Counter = "configuration_2_frames";
+inline constexpr std::string_view kConfiguration3Counter = "configuration_3_frames";
+
 struct ClientOptions {
   std::uint16_t stream_id = 0;
   std::optional<net::Address> address;  // receives the commands; empty for a device that sends unsolicited
@@ -14,7 +17,7 @@ struct ClientOptions {
   std::vector<net::Address> listen_addresses;
   // The IP addresses whose datagrams to listen_addresses are used. Empty for those of the host name in `address`.
   std::vector<std::string> senders;
-  bool prefers_configuration_2 = false;  // explicitly, which matters only for an unsolicited stream
+  bool has_declared_configuration = false;  // required to measure with an unsolicited stream
   bool prefers_configuration_3 = false;
   Milliseconds timeout{5000};  // without a decodable data frame, after which the client reconnects
   QualityOptions quality;

@@ -37,18 +37,18 @@ bool has_same_change_counts(const Configuration& first, const Configuration& sec
 }
 
 // Returns the channels whose scale or offset a CFG-2 cannot express.
-ChannelScales list_scaled_channels(const Configuration& configuration) {
-  ChannelScales channels;
+ChannelSet list_scaled_channels(const Configuration& configuration) {
+  ChannelSet channels;
   for (const PmuConfiguration& pmu : configuration.pmus) {
     std::size_t index = 0;
     for (const PhasorChannel& phasor : pmu.phasors) {
       if (phasor.angle_offset != 0 || (pmu.has_format(kFloatPhasors) && phasor.scale != 1)) {
-        channels[{pmu.id, index}] = pmu.has_format(kFloatPhasors) ? phasor.scale : 1;
+        channels.emplace(pmu.id, index);
       }
       ++index;
     }
     for (const AnalogChannel& analog : pmu.analogs) {
-      if (analog.scale != 1 || analog.offset != 0) channels[{pmu.id, index}] = analog.scale;
+      if (analog.scale != 1 || analog.offset != 0) channels.emplace(pmu.id, index);
       ++index;
     }
   }
@@ -177,17 +177,18 @@ void Session::request_configuration() {
 }
 
 void Session::handle_configuration(const Frame& frame, Configuration configuration) {
-  if (options_.address && queued_request_count_ > 0 &&
-      (frame.type == FrameType::kConfiguration3 || !has_configuration_3_)) {
+  const bool is_configuration_3 = frame.type == FrameType::kConfiguration3;
+  status_.increment_counter(is_configuration_3 ? kConfiguration3Counter : kConfiguration2Counter);
+  if (options_.address && queued_request_count_ > 0 && (is_configuration_3 || !has_configuration_3_)) {
     --queued_request_count_;
     if (!has_invalid_frame_) silence_ = {};
   }
-  if (frame.type == FrameType::kConfiguration3) {
+  if (is_configuration_3) {
     // The point map's ratios may be those for CFG-2. A CFG-3 then answers another client, or is unsolicited.
     if (options_.prefers_configuration_3) {
       has_configuration_3_ = true;
-    } else if (options_.address || (options_.prefers_configuration_2 && configuration_ && has_expected_scales_ &&
-                                    has_same_change_counts(*configuration_, configuration))) {
+    } else if (options_.address ||
+               (configuration_ && has_expected_scales_ && has_same_change_counts(*configuration_, configuration))) {
       return;
     }
   } else if (has_configuration_3_) {
@@ -198,9 +199,11 @@ void Session::handle_configuration(const Frame& frame, Configuration configurati
   } else if (options_.prefers_configuration_3 && !accept_fallback(configuration)) {
     return;
   }
-  if (!options_.address) check_scales(frame.type, configuration);
+  if (!options_.address) {
+    if (is_configuration_3) scaled_channels_ = list_scaled_channels(configuration);
+    has_expected_scales_ = is_configuration_3 == options_.prefers_configuration_3;
+  }
   configuration_time_us_ = get_second_us(frame);
-  configuration_type_ = frame.type;
   apply_configuration(std::move(configuration));
 }
 
@@ -225,19 +228,6 @@ bool Session::accept_fallback(const Configuration& configuration) {
   status_.record_error("configuration_fallbacks", "configuration is 3, but the device sends no CFG-3");
   is_fallback_current_ = options_.address.has_value();
   return true;
-}
-
-void Session::check_scales(FrameType type, const Configuration& configuration) {
-  const bool is_configuration_3 = type == FrameType::kConfiguration3;
-  if (is_configuration_3) scaled_channels_ = list_scaled_channels(configuration);
-  if (options_.prefers_configuration_2 || options_.prefers_configuration_3) {
-    has_expected_scales_ = is_configuration_3 == options_.prefers_configuration_3;
-  } else if (is_configuration_3 && configuration_type_ != type) {
-    has_expected_scales_ = false;  // The stream may send both types, and the default is CFG-2.
-  } else {
-    inferred_type_ = inferred_type_.value_or(type);
-    has_expected_scales_ = inferred_type_ == type;
-  }
 }
 
 void Session::apply_configuration(Configuration configuration) {
@@ -339,9 +329,6 @@ void Session::deliver_block(const PmuConfiguration& pmu, const PmuData& block, c
     for (std::size_t index = 0; index < message.samples.size(); ++index) {
       // A preferred CFG-3 has not arrived yet, and may scale any channel.
       if (!options_.prefers_configuration_3 && !scaled_channels_.contains({pmu.id, index})) continue;
-      if (!options_.prefers_configuration_2 && !options_.prefers_configuration_3 && !inferred_type_) {
-        message.samples[index].unconfirmed_scale = scaled_channels_.at({pmu.id, index});
-      }
       message.samples[index].error =
           "CFG-2 and CFG-3 may scale the channel differently; set configuration to the type that the device sends and "
           "the row's ratio assumes";

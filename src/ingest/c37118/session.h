@@ -11,18 +11,18 @@
 // streams, a slow PMU's filler blocks bridge up to the minute for which a device keeps the bit set.
 //
 // CFG-2 lacks scales that CFG-3 has, so it never replaces one if the options prefer CFG-3. An unsolicited stream is
-// read with the scales of one type for the whole session. While a frame of the other type is in use, the channels that
-// CFG-3 may scale are invalid. After a first CFG-3 the type is still undecided, and each channel's row decides.
+// read with the scales of the preferred type. While a frame of the other type is in use, the channels that CFG-3 may
+// scale are invalid.
 
 #include <map>
+#include <set>
 
 #include "ingest/c37118/data.h"
 #include "ingest/c37118/options.h"
 
 namespace gridse::ingest::c37118 {
 
-// By PMU ID and sample index: the quotient of a channel's scales in CFG-3 and CFG-2.
-using ChannelScales = std::map<std::pair<std::uint16_t, std::size_t>, double>;
+using ChannelSet = std::set<std::pair<std::uint16_t, std::size_t>>;  // of PMU IDs and sample indices
 
 // Limits how often a stream with other receivers is stopped without an answer. It outlasts a session.
 struct StopBackoff {
@@ -73,8 +73,6 @@ class Session {
   void handle_configuration(const Frame& frame, Configuration configuration);
   // Returns whether this CFG-2 is used although the options prefer CFG-3.
   bool accept_fallback(const Configuration& configuration);
-  // Call it before an unsolicited configuration is applied.
-  void check_scales(FrameType type, const Configuration& configuration);
   void apply_configuration(Configuration configuration);
   void handle_data(const Frame& frame);
   // Returns false while the PMU's blocks are withheld.
@@ -96,11 +94,9 @@ class Session {
   bool has_configuration_3_;
   bool is_fallback_current_ = false;  // the device has ignored the requests for the CFG-3 of configuration_
   bool answers_while_streaming_ = options_.address.has_value();
-  FrameType configuration_type_ = FrameType::kConfiguration2;
-  std::optional<FrameType> inferred_type_;  // of an unsolicited stream whose options name none; set once
   bool has_expected_scales_ = true;
-  ChannelScales scaled_channels_;  // of the last CFG-3
-  bool has_answered_ = false;      // with a CFG-2, since CFG-3 was requested
+  ChannelSet scaled_channels_;  // of the last CFG-3
+  bool has_answered_ = false;   // with a CFG-2, since CFG-3 was requested
   // Both are the device's times, in whole seconds for a frame that cannot be decoded.
   std::int64_t configuration_time_us_ = 0;
   std::int64_t data_time_us_ = 0;

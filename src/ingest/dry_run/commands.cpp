@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/error_context.h"
+#include "common/file_io.h"
 #include "grid/network_json.h"
 #include "ingest/dry_run/diagnosis.h"
 #include "ingest/dry_run/recording.h"
@@ -52,6 +54,22 @@ void print_suspect_sensor(const PointMap& map, Id sensor_id, const Diagnosis& di
              diagnosis.evidence);
 }
 
+// Returns the number of edits.
+std::size_t print_required_edits(const TelemetryModel& model, const Recording& recording) {
+  const std::vector<Index> sources = list_undeclared_sources(model);
+  for (const Index source : sources) {
+    const auto has_counter = [&](std::string_view name) {
+      return !recording.statuses.empty() && recording.statuses[source].get_counters().contains(name);
+    };
+    const bool has_type_2 = has_counter(c37118::kConfiguration2Counter);
+    const bool has_one_type = has_type_2 != has_counter(c37118::kConfiguration3Counter);
+    fmt::print("edit: {}\n",
+               describe_configuration_edit(model.config.sources[source],
+                                           has_one_type ? std::optional(has_type_2 ? 2 : 3) : std::nullopt));
+  }
+  return sources.size();
+}
+
 std::size_t print_unmapped_sensors(const TelemetryModel& model) {
   const grid::SensorCatalog& catalog = model.network.catalog;
   std::size_t unmapped_count = 0;
@@ -75,7 +93,9 @@ std::size_t print_unmapped_sensors(const TelemetryModel& model) {
 }  // namespace
 
 void print_point_map(const std::filesystem::path& network_path, const std::filesystem::path& point_map_path) {
-  const PointMap map = load_point_map(point_map_path, IndexedNetwork(grid::load_network(network_path)));
+  const IndexedNetwork network(grid::load_network(network_path));
+  const std::string csv = read_file(point_map_path);
+  const PointMap map = call_with_error_context(point_map_path.string(), [&] { return parse_point_map(csv, network); });
   print_map_warnings(map);
   for (const Point& point : map.points) fmt::print("{}\n", describe_point(point));
 }
@@ -100,10 +120,11 @@ bool run_dry_run(const DryRunOptions& options) {
   }
   const std::map<Id, Diagnosis> errors = find_persistent_errors(model, recording);
   for (const auto& [sensor_id, diagnosis] : errors) print_suspect_sensor(model.map, sensor_id, diagnosis);
+  const std::size_t edit_count = print_required_edits(model, recording);
   fmt::print("{} points, {} silent; {} unmapped addresses; {} sensors without a row; {} suspect sensors\n",
              model.map.points.size(), recording.silent_points.size(), recording.unmapped_samples.size(),
              unmapped_sensor_count, errors.size());
-  return errors.empty() && recording.silent_points.empty() &&
+  return edit_count == 0 && errors.empty() && recording.silent_points.empty() &&
          std::ranges::all_of(recording.statuses, &SourceStatus::is_connected);
 }
 

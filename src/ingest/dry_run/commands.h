@@ -16,8 +16,8 @@ struct DryRunOptions {
   int period_ms = 2000;
 };
 
-// Listens to the sources and prints the findings. Returns false if a source is not connected, a mapped point is silent
-// or a reading is suspect.
+// Listens to the sources and prints the findings. Returns false if a source is not connected, a mapped point is silent,
+// a reading is suspect or the files need an edit.
 bool run_dry_run(const DryRunOptions& options);
 
 }  // namespace gridse::ingest

@@ -49,7 +49,8 @@ Recording record_sources(const TelemetryModel& model, Timing timing, int snapsho
   };
   const auto on_unmapped_sample = [&](Index source, const std::string& group, const Sample& sample) {
     if (recording.unmapped_samples.size() >= kUnmappedAddressLimit) return;
-    recording.unmapped_samples[format_point_address({model.config.sources[source].name, group, sample.key})] = sample;
+    const std::string& key = sample.named_key.empty() ? sample.key : sample.named_key;
+    recording.unmapped_samples[format_point_address({model.config.sources[source].name, group, key})] = sample;
   };
   net::EventLoop loop;
   Receiver receiver(loop, model, timing, /*gateway_index=*/0, /*gateway_name=*/"check", get_wall_time_ms,

@@ -5,6 +5,8 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <condition_variable>
+
 #include "common/input_error.h"
 
 namespace gridse::ingest::mqtt {
@@ -29,8 +31,6 @@ mosquitto* create_client(const std::string& id, Connection* connection) {
   if (client == nullptr) throw InputError("cannot create the MQTT client {:?}: {}", id, std::strerror(errno));
   return client;
 }
-
-const char* get_path_or_null(const std::filesystem::path& path) { return path.empty() ? nullptr : path.c_str(); }
 
 bool is_valid_text(const std::string& text) {
   return !text.empty() && mosquitto_validate_utf8(text.data(), static_cast<int>(text.size())) == MOSQ_ERR_SUCCESS;
@@ -107,11 +107,6 @@ void Connection::set_credentials() {
                                 options_.password ? options_.password->c_str() : nullptr) != MOSQ_ERR_SUCCESS) {
     throw InputError("username {:?} is not valid in MQTT", *options_.username);
   }
-  if (const auto& tls = options_.tls;
-      tls && mosquitto_tls_set(client_.get(), tls->authority.c_str(), nullptr, get_path_or_null(tls->certificate),
-                               get_path_or_null(tls->private_key), nullptr) != MOSQ_ERR_SUCCESS) {
-    throw InputError("cannot read the TLS files of the broker {}", net::format_address(options_.address));
-  }
 }
 
 void Connection::set_callbacks() {
@@ -136,6 +131,8 @@ void Connection::set_callbacks() {
 
 // mosquitto_loop_start is not used, because its thread ends for good after a refusal or a TLS or DNS error.
 void Connection::run_network_loop(const std::stop_token& stop_token) {
+  const std::stop_callback end_wait(stop_token, [this] { eventfd_write(wakeup_.descriptor, 1); });
+  std::mutex mutex;
   while (!stop_token.stop_requested()) {
     refusal_.reset();
     subscriptions_.reset();
@@ -143,8 +140,7 @@ void Connection::run_network_loop(const std::stop_token& stop_token) {
     library_error_.clear();
     is_subscribed_ = false;
     connect_time_ = Clock::now();
-    int result =
-        mosquitto_connect_async(client_.get(), options_.address.host.c_str(), options_.address.port, kKeepAliveSeconds);
+    int result = start_connection();
     while (result == MOSQ_ERR_SUCCESS && !refusal_) {
       if (stop_token.stop_requested()) return;
       result = exchange_packets();
@@ -158,9 +154,39 @@ void Connection::run_network_loop(const std::stop_token& stop_token) {
         send_batch();
       }
     }
-    callbacks_.on_failure(refusal_.value_or(library_error_.empty() ? mosquitto_strerror(result) : library_error_));
-    std::this_thread::sleep_for(kReconnectDelay);
+    callbacks_.on_failure(handle_failure(result));
+    if (endpoint_.has_untried_address()) continue;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any().wait_for(lock, stop_token, kReconnectDelay, [] { return false; });
   }
+}
+
+int Connection::start_connection() try {
+  if (void* context = endpoint_.take_new_tls_context()) {
+    mosquitto_int_option(client_.get(), MOSQ_OPT_SSL_CTX_WITH_DEFAULTS, 0);
+    if (const int result = mosquitto_void_option(client_.get(), MOSQ_OPT_SSL_CTX, context);
+        result != MOSQ_ERR_SUCCESS) {
+      throw std::logic_error(fmt::format("libmosquitto refuses a TLS context: {}", mosquitto_strerror(result)));
+    }
+  }
+  const std::string address = endpoint_.take_address();
+  return mosquitto_connect_async(client_.get(), address.c_str(), options_.address.port, kKeepAliveSeconds);
+} catch (const InputError& error) {
+  refusal_ = error.what();
+  return MOSQ_ERR_EAI;
+}
+
+std::string Connection::handle_failure(int result) {
+  if (refusal_) return *refusal_;
+  // Release 2.0.11 has no text for it.
+  if (result == MOSQ_ERR_KEEPALIVE) return fmt::format("the broker has not answered for {} s", kKeepAliveSeconds);
+  // The library disconnects on such a topic, which only a wildcard can match.
+  if (result == MOSQ_ERR_MALFORMED_UTF8 && options_.topic_filters != options_.expected_topics) {
+    options_.topic_filters = options_.expected_topics;
+    permanent_filters_ = {options_.topic_filters.begin(), options_.topic_filters.end()};
+    return "a topic has a control character or is not UTF-8, so only the mapped topics are subscribed from now on";
+  }
+  return library_error_.empty() ? mosquitto_strerror(result) : library_error_;
 }
 
 // mosquitto_loop is not used, because it calls select, which fails for a descriptor of 1024 or more.

@@ -10,6 +10,7 @@
 #include <span>
 #include <thread>
 
+#include "ingest/mqtt/broker_endpoint.h"
 #include "ingest/mqtt/link_monitor.h"
 #include "ingest/mqtt/retained_audit.h"
 #include "ingest/mqtt/subscription_queue.h"
@@ -66,7 +67,10 @@ class Connection {
   void set_credentials();
   void set_callbacks();
   void run_network_loop(const std::stop_token& stop_token);
-  // Both return a MOSQ_ERR_ code.
+  // Returns why the connection has ended.
+  std::string handle_failure(int result);
+  // These return a MOSQ_ERR_ code.
+  int start_connection();
   int exchange_packets();
   int send_probe();
   void handle_message(const Publication& publication);
@@ -81,6 +85,7 @@ class Connection {
   void fetch_topic(const std::string& topic);
 
   ClientOptions options_;
+  BrokerEndpoint endpoint_{options_.address.host, options_.tls};
   // Any other subscription only fetches a retained message, and would duplicate a wildcard's messages if it stayed.
   TopicSet permanent_filters_;
   Callbacks callbacks_;

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "ingest/mqtt/key.h"
 #include "ingest/source.h"
+#include "ingest/time_zone.h"
 #include "net/address.h"
 #include "net/tls.h"
 
@@ -16,13 +18,14 @@ struct ClientOptions {
   std::vector<std::string> topic_filters;
   // A value counts as measured at a snapshot if their times differ by no more than this.
   Milliseconds tolerance{100};
-  std::optional<std::chrono::minutes> utc_offset;  // of timestamps without a time zone
-  std::string client_id;                           // empty for one that the broker assigns
+  std::optional<TimeZone> time_zone;  // of timestamps that name none
+  std::string client_id;              // empty for one that the broker assigns
   StatusEncoding status_encoding = StatusEncoding::kUndeclared;
   // Two requests' retained messages must fit into the broker's queue, which holds 1000 in mosquitto.
   std::size_t topics_per_request = 400;
-  std::vector<std::string> expected_topics;  // those whose retained messages must arrive
-  std::vector<std::string> switch_topics;    // the expected ones with a status or a tap
+  std::map<std::string, ArraySelectors> array_selectors;  // by topic
+  std::vector<std::string> expected_topics;               // those whose retained messages must arrive
+  std::vector<std::string> switch_topics;                 // the expected ones with a status or a tap
 };
 
 }  // namespace gridse::ingest::mqtt

@@ -1,5 +1,7 @@
 #include "ingest/mqtt/payload.h"
 
+#include <algorithm>
+#include <boost/locale/utf.hpp>
 #include <cmath>
 
 #include "common/input_error.h"
@@ -13,6 +15,10 @@ namespace gridse::ingest::mqtt {
 namespace {
 
 constexpr std::size_t kKeySizeLimit = 256;
+// An array element with text in one of these members is identified by that text, and not by its index.
+constexpr auto kNameMembers = std::to_array<std::string_view>({"name", "id", "key", "tag", "metric"});
+// Selects the position of an element that has no such member.
+constexpr std::string_view kIndexSelector = "index";
 
 Sample convert_text(std::string_view padded_text) {
   const std::string_view text = trim_text(padded_text);
@@ -34,20 +40,61 @@ Sample convert_value(grid::JsonValue value) {
   return convert_text(grid::get_as<std::string_view>(value).value_or(""));
 }
 
+std::optional<std::string> find_selector_value(grid::JsonValue element, std::string_view member) {
+  const std::optional<grid::JsonValue> value = grid::find_member(element, member);
+  if (!value) return std::nullopt;
+  const auto text = grid::get_as<std::string_view>(*value);
+  return text ? std::string(*text) : simdjson::minify(*value);
+}
+
+// Returns a selector such as [name=p], or an empty string if `element` has no name.
+std::string find_name_selector(grid::JsonValue element) {
+  const auto object = grid::get_as<grid::JsonObject>(element);
+  if (!object) return "";
+  for (const auto [member, value] : *object) {
+    const auto text = grid::get_as<std::string_view>(value);
+    if (text && std::ranges::count(kNameMembers, normalize_keyword(member)) > 0) {
+      return fmt::format("[{}={}]", member, *text);
+    }
+  }
+  return "";
+}
+
+void append_samples(std::string key, grid::JsonValue value, const ArraySelectors& selectors,
+                    std::vector<Sample>& samples);
+
+void append_element(const std::string& array_key, int index, grid::JsonValue element, const ArraySelectors& selectors,
+                    std::vector<Sample>& samples) {
+  if (const auto selector = selectors.find(array_key); selector != selectors.end()) {
+    std::optional<std::string> value = find_selector_value(element, selector->second);
+    if (!value && selector->second == kIndexSelector) value = std::to_string(index);
+    if (value) {
+      append_samples(fmt::format("{}[{}={}]", array_key, selector->second, *value), element, selectors, samples);
+      return;
+    }
+  }
+  const std::string key = join_key(array_key, std::to_string(index));
+  const std::size_t previous_count = samples.size();
+  append_samples(key, element, selectors, samples);
+  const std::string selector = find_name_selector(element);
+  if (selector.empty()) return;
+  for (Sample& sample : std::span(samples).subspan(previous_count)) {
+    const std::string& full_key = sample.named_key.empty() ? sample.key : sample.named_key;
+    sample.named_key = fmt::format("{}{:.{}}{}", array_key, selector, kKeySizeLimit, full_key.substr(key.size()));
+  }
+}
+
 // JsonDocument limits the depth of the recursion.
-void append_samples(std::string key, grid::JsonValue value, std::vector<Sample>& samples) {
+void append_samples(std::string key, grid::JsonValue value, const ArraySelectors& selectors,
+                    std::vector<Sample>& samples) {
   if (key == kTimeKey) return;
   if (key.size() > kKeySizeLimit) throw InputError("a key has {} bytes; the limit is {}", key.size(), kKeySizeLimit);
-  const auto join_key = [&key](std::string_view name) {
-    return key.empty() ? std::string(name) : fmt::format("{}.{}", key, name);
-  };
   const std::size_t previous_count = samples.size();
   if (const auto object = grid::get_as<grid::JsonObject>(value)) {
-    for (const auto [name, member] : *object) append_samples(join_key(name), member, samples);
+    for (const auto [name, member] : *object) append_samples(join_key(key, name), member, selectors, samples);
   } else if (const auto array = grid::get_as<grid::JsonArray>(value)) {
-    for (int index = 0; const grid::JsonValue element : *array) {
-      append_samples(join_key(std::to_string(index++)), element, samples);
-    }
+    for (int index = 0; const grid::JsonValue element : *array)
+      append_element(key, index++, element, selectors, samples);
   } else {
     samples.emplace_back(convert_value(value)).key = std::move(key);
     return;
@@ -57,7 +104,7 @@ void append_samples(std::string key, grid::JsonValue value, std::vector<Sample>&
   }
 }
 
-Message decode_json(std::string_view payload) {
+Message decode_json(std::string_view payload, const ArraySelectors& selectors) {
   const grid::JsonDocument document(payload);
   Message message;
   if (const auto object = grid::get_as<grid::JsonObject>(document.get_root())) message.samples.reserve(object->size());
@@ -70,35 +117,54 @@ Message decode_json(std::string_view payload) {
       message.time_ms = timestamp->time_ms;
     }
   }
-  append_samples("", document.get_root(), message.samples);
+  append_samples("", document.get_root(), selectors, message.samples);
   return message;
 }
 
-// Firmware that prints JSON with printf writes tokens such as nan and 06.000. As strings they are valid.
-std::string quote_bare_tokens(std::string_view payload) {
+// Returns the size of the character or escape sequence that starts `text`, or 0 if a JSON string cannot contain it. An
+// escaped surrogate counts as invalid.
+std::size_t measure_string_character(std::string_view text) {
+  if (text.starts_with("\\u")) {
+    constexpr std::size_t kEscapeSize = 6;
+    std::uint32_t code_point = 0;
+    const std::string_view escape = text.substr(0, kEscapeSize);
+    const char* end = std::from_chars(escape.data() + 2, escape.data() + escape.size(), code_point, 16).ptr;
+    const bool is_complete = static_cast<std::size_t>(end - escape.data()) == kEscapeSize;
+    return is_complete && boost::locale::utf::is_valid_codepoint(code_point) ? kEscapeSize : 0;
+  }
+  if (text.starts_with('\\')) return text.substr(1, 1).find_first_of("\"\\/bfnrt") == 0 ? 2 : 0;
+  const auto* end = text.begin();
+  const auto code_point = boost::locale::utf::utf_traits<char>::decode(end, text.end());
+  return code_point >= ' ' && boost::locale::utf::is_valid_codepoint(code_point) ? end - text.begin() : 0;
+}
+
+// Firmware that prints JSON with printf writes tokens such as nan and 06.000, which become strings, and unescaped bytes
+// in strings. Each of those is replaced, not removed, so that the rest cannot form a number or a state.
+std::string repair_json(std::string_view payload) {
   std::string json;
   bool is_in_string = false;
   bool is_in_token = false;
-  bool is_escaped = false;
-  for (const char character : payload) {
+  while (!payload.empty()) {
     const bool is_token =
-        !is_in_string && std::string_view("{}[],:\" \t\r\n").find(character) == std::string_view::npos;
+        !is_in_string && std::string_view("{}[],:\" \t\r\n").find(payload.front()) == std::string_view::npos;
     if (std::exchange(is_in_token, is_token) != is_token) json += '"';
-    json += character;
-    if (character == '"' && !is_escaped) is_in_string = !is_in_string;
-    is_escaped = is_in_string && character == '\\' && !is_escaped;
+    const std::size_t size = is_in_string ? measure_string_character(payload) : 1;
+    json += size == 0 ? "\uFFFD" : payload.substr(0, size);
+    if (payload.front() == '"') is_in_string = !is_in_string;
+    payload.remove_prefix(std::max<std::size_t>(size, 1));
   }
   return json;
 }
 
 }  // namespace
 
-Message decode_payload(std::string_view payload) {
+Message decode_payload(std::string_view payload, const ArraySelectors& selectors) {
+  payload = payload.substr(0, payload.find_last_not_of('\0') + 1);  // Firmware may send a C string's terminator.
   if (payload.find_first_of("{[\"") == std::string_view::npos) return {.samples = {convert_text(payload)}};
   try {
-    return decode_json(payload);
+    return decode_json(payload, selectors);
   } catch (const InputError&) {
-    return decode_json(quote_bare_tokens(trim_text(payload)));
+    return decode_json(repair_json(trim_text(payload)), selectors);
   }
 }
 

@@ -19,6 +19,7 @@ class Subscriber final : public Source {
              ProgressHandler on_progress)
       : loop_(loop),
         status_(status),
+        array_selectors_(options.array_selectors),
         on_message_(std::move(on_message)),
         on_progress_(std::move(on_progress)),
         connection_(
@@ -83,7 +84,8 @@ class Subscriber final : public Source {
 
   Message decode_message(const std::string& topic, std::string_view payload) {
     try {
-      return decode_payload(payload);
+      const auto selectors = array_selectors_.find(topic);
+      return selectors == array_selectors_.end() ? decode_payload(payload) : decode_payload(payload, selectors->second);
     } catch (const InputError& error) {
       status_.record_error("invalid_messages", fmt::format("topic {:?}: {}", topic, error.what()));
       return decode_payload("");
@@ -92,6 +94,7 @@ class Subscriber final : public Source {
 
   net::EventLoop& loop_;
   SourceStatus& status_;
+  std::map<std::string, ArraySelectors> array_selectors_;  // by topic
   MessageHandler on_message_;
   ProgressHandler on_progress_;
   std::atomic<std::size_t> queued_byte_count_ = 0;

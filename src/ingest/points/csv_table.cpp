@@ -36,6 +36,7 @@ void handle_row_end(int terminator, void* context) {
   const bool completes_crlf = std::exchange(parsed.previous_terminator, terminator) == '\r' && terminator == '\n';
   if (completes_crlf && parsed.current_row.cells.empty()) return;
   CsvRow row = std::exchange(parsed.current_row, {parsed.current_row.number + 1});
+  row.cell_count = row.cells.size();
   while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
   if (!row.cells.empty()) parsed.rows.push_back(std::move(row));
 }
@@ -152,9 +153,13 @@ CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns, co
   title_rows_.assign(rows_.begin(), first_row);
   rows_.erase(rows_.begin(), first_row);
   for (CsvRow& row : rows_) {
-    if (row.cells.size() <= header.cells.size() || !row.error.empty()) continue;
-    row.error = fmt::format("it has {} cells, but the header has {}; quote a cell that contains {:?}", row.cells.size(),
-                            header.cells.size(), delimiter_);
+    // An unquoted decimal comma moves each later cell, so there even an empty cell beyond the header is an error.
+    const bool counts_empty_cells = delimiter_ == ',' && row.cell_count > header.cell_count;
+    if ((row.cells.size() <= header.cells.size() && !counts_empty_cells) || !row.error.empty()) continue;
+    row.error =
+        fmt::format("it has {} cells, but the header has {}; quote a cell that contains {:?}, or remove the rest",
+                    counts_empty_cells ? row.cell_count : row.cells.size(),
+                    counts_empty_cells ? header.cell_count : header.cells.size(), delimiter_);
   }
   detect_decimal_separator(columns);
 }

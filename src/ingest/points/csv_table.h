@@ -21,7 +21,8 @@ struct CsvColumn {
 struct CsvRow {
   std::size_t number = 0;  // from 1, as a spreadsheet shows it
   std::vector<std::string> cells;
-  std::string error;  // why `cells` may be wrong
+  std::string error;           // why `cells` may be wrong
+  std::size_t cell_count = 0;  // including the empty cells at the end, which `cells` omits
 };
 
 class CsvTable {

@@ -1,9 +1,12 @@
 #include "ingest/points/point.h"
 
+#include <algorithm>
+#include <charconv>
 #include <numbers>
 
 #include "common/input_error.h"
 #include "ingest/points/units.h"
+#include "ingest/text.h"
 
 namespace gridse::ingest {
 namespace {
@@ -17,10 +20,23 @@ double get_signed_scale(const Point& point) {
   return point.is_inverted && has_sign ? -point.scale : point.scale;
 }
 
-// Whether the row has no ratio, and its unit cannot stand for `scale` either.
-bool requires_device_scale(const Point& point, double scale) {
-  return scale != 0 && is_unit_factor(point.kind, point.scale) &&
-         !is_unit_factor(point.kind, point.scale / std::abs(scale));
+// A device may store the code in single precision.
+bool is_no_data_code(const Point& point, double number) {
+  return point.encoding && std::ranges::any_of(point.encoding->no_data_values.numbers, [number](double code) {
+           return number == code || number == static_cast<double>(static_cast<float>(code));
+         });
+}
+
+// Reads text such as "234.7 V". Another unit is not converted, because the row's ratio may do that already.
+double parse_quantity(const Point& point, const Sample& sample) {
+  const std::string_view text = std::string_view(sample.text).substr(sample.text.starts_with('+') ? 1 : 0);
+  double number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || !is_unit_symbol(trim_text(text.substr(end - text.data())), point.unit_name)) {
+    throw InputError("expected a number, alone or before the row's unit {}, got {}", point.unit_name,
+                     describe_value(sample));
+  }
+  return number;
 }
 
 double convert_tap(double value) {
@@ -97,22 +113,27 @@ bool is_undeclared_status(const Point& point, const Sample& sample) {
          !point.has_status_values();
 }
 
-std::optional<PointValue> convert_sample(const Point& point, const Sample& sample) {
+std::optional<PointValue> convert_sample(const Point& point, const Sample& sample, int exponent) {
   if (sample.kind == SampleKind::kVoltagePhasor && point.kind != PointKind::kVoltage) {
     throw InputError("the channel is a voltage phasor, but the unit is not a voltage");
   }
   if (sample.kind == SampleKind::kCurrentPhasor && point.kind != PointKind::kCurrent) {
     throw InputError("the channel is a current phasor, but the unit is not a current");
   }
-  if (!sample.error.empty() && !requires_device_scale(point, sample.unconfirmed_scale)) {
-    throw InputError("{}", sample.error);
+  if (!sample.error.empty()) throw InputError("{}", sample.error);
+  if (!sample.named_key.empty()) {
+    throw InputError("the array's elements have names, so an index may stand for another one; change the key to {}",
+                     sample.named_key);
   }
-  if (!sample.value && sample.text.empty()) return std::nullopt;
+  if (sample.value ? is_no_data_code(point, *sample.value) : sample.text.empty()) return std::nullopt;
   if (point.kind == PointKind::kStatus) return PointValue{convert_status(point, sample)};
-  if (!sample.text.empty()) throw InputError("expected a number, got {}", describe_value(sample));
-  PointValue converted{.value = *sample.value * get_signed_scale(point), .angle_sigma = sample.angle_sigma};
+  double number = sample.text.empty() ? *sample.value : parse_quantity(point, sample);
+  if (!sample.text.empty() && is_no_data_code(point, number)) return std::nullopt;
+  // A negative power of ten is not exact, so it divides.
+  if (exponent != 0) number = exponent > 0 ? number * std::pow(10, exponent) : number / std::pow(10, -exponent);
+  PointValue converted{.value = number * get_signed_scale(point), .angle_sigma = sample.angle_sigma};
   if (point.kind == PointKind::kAngle) converted.value += point.angle_offset;
-  if (!std::isfinite(converted.value)) throw InputError("{} overflows when it is scaled", *sample.value);
+  if (!std::isfinite(converted.value)) throw InputError("{} overflows when it is scaled", describe_value(sample));
   if (point.kind == PointKind::kTap) converted.value = convert_tap(converted.value);
   if (sample.angle) converted.angle = *sample.angle + get_rotation(point);
   return converted;

@@ -52,13 +52,14 @@ struct PseudoRule {
 
 inline constexpr std::string_view kNoKey = "none";
 
-// How a device writes a status, a quality and a time. A key is empty for the conventional names, or
-// kNoKey.
+// How a device writes a value, a quality and a time. The last two keys are empty for the conventional names, or kNoKey.
 struct PointEncoding {
   ValueSet open_values, closed_values;  // both empty if Point::status_encoding applies
   std::string quality_key;
   ValueSet good_values;
   std::string time_key;
+  std::string exponent_key;  // of a power of ten that multiplies the value
+  ValueSet no_data_values;   // raw numbers that stand for an absent value
 };
 
 // Values and sigmas are in the SI units of the sensor.
@@ -76,12 +77,16 @@ struct Point {
   std::shared_ptr<const PointEncoding> encoding;                 // null for the default, which nearly all rows have
   double scale = 1;                                              // positive
   double angle_offset = 0;
-  double sigma = 0;           // 0 for a status, a tap and a voltage angle
-  double angle_sigma = 0;     // the network's, for a current phasor
-  double relative_sigma = 0;  // if the row gives the accuracy as a share of the rated voltage
+  std::string_view unit_name;  // static storage
+  double sigma = 0;            // 0 for a status, a tap and a voltage angle
+  double angle_sigma = 0;      // the network's, for a current phasor
+  double relative_sigma = 0;   // if the row gives the accuracy as a share of the rated voltage
   bool has_network_sigma = false;
-  bool is_replaced = false;                         // see is_element_replaced
-  std::shared_ptr<const std::string> element_name;  // if the row has it instead of the ID
+  bool is_replaced = false;  // see is_element_replaced
+  bool is_mapped_by_name = false;
+  // Those of its element when the row was read, or null.
+  std::shared_ptr<const std::string> element_name;
+  std::shared_ptr<const std::string> external_id;
   std::optional<HoldRule> hold;
   std::optional<PseudoRule> pseudo;
   std::vector<SwitchAttribute> attributes;  // those that a status or a tap sets
@@ -115,9 +120,9 @@ inline constexpr std::string_view kUndeclaredStatusError =
 // Whether `sample` is a number for a status whose row and source do not say what its numbers mean.
 bool is_undeclared_status(const Point& point, const Sample& sample);
 
-// Applies the point's unit, ratio, sign, angle offset and status values. Returns nothing for a sample that its device
-// marks as invalid. Throws InputError if the sample cannot be a value of this point.
-std::optional<PointValue> convert_sample(const Point& point, const Sample& sample);
+// Applies 10^`exponent` and the point's unit, ratio, sign, angle offset and status values. Returns nothing for a sample
+// that its device marks as invalid. Throws InputError if the sample cannot be a value of this point.
+std::optional<PointValue> convert_sample(const Point& point, const Sample& sample, int exponent = 0);
 
 // The inverse of convert_sample.
 Sample make_sample(const Point& point, const PointValue& value);

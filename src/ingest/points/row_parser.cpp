@@ -31,6 +31,8 @@ constexpr auto kColumns = std::to_array<CsvColumn>({
     {.name = "quality_key"},
     {.name = "good_values"},
     {.name = "time_key"},
+    {.name = "exponent_key"},
+    {.name = "no_data_values"},
 });
 
 // They keep every product of cells, and its square, finite and nonzero.
@@ -82,6 +84,11 @@ std::optional<double> find_network_sigma(const grid::Sensor& sensor, const Point
 
 double get_rated_voltage(const grid::SensorCatalog::Entry& entry) {
   return entry.u_rated / (grid::is_asymmetric_sensor(entry.sensor.component) ? std::numbers::sqrt3 : 1);
+}
+
+std::shared_ptr<const std::string> find_shared_text(const std::map<Id, std::string>& texts, Id id) {
+  const auto entry = texts.find(id);
+  return entry == texts.end() ? nullptr : std::make_shared<const std::string>(entry->second);
 }
 
 std::vector<SwitchAttribute> select_attributes(const Unit& unit, std::vector<SwitchAttribute> attributes) {
@@ -137,10 +144,13 @@ Point RowParser::parse_row(const CsvRow& row) {
     point.address = call_with_error_context("address", [this] { return parse_point_address(get_text("address")); });
   }
   point.element_id = call_with_error_context("sensor", [this] { return read_element_id(); });
-  if (read_id() != point.element_id) point.element_name = std::make_shared<const std::string>(get_text("sensor"));
+  point.is_mapped_by_name = read_id() != point.element_id;
+  point.element_name = find_shared_text(network_.network.names, point.element_id);
+  point.external_id = find_shared_text(network_.network.external_ids, point.element_id);
   point.component = network_.index.get_element(point.element_id).component;
   const Unit unit = call_with_error_context("unit", [this] { return parse_unit(get_text("unit")); });
   point.kind = unit.kind;
+  point.unit_name = unit.name;
   point.scale = read_positive_number("ratio").value_or(1);
   point.is_inverted = read_inversion();
   point.encoding = read_encoding(point);
@@ -200,16 +210,12 @@ std::optional<Id> RowParser::read_id() const {
   return static_cast<Id>(*number);
 }
 
-std::optional<Id> RowParser::find_id() const try { return read_id(); } catch (const InputError&) {
-  return std::nullopt;
-}
-
 std::set<Id> RowParser::find_elements() const {
   std::set<Id> ids;
   for (auto [entry, end] = ids_by_name_.equal_range(get_text("sensor")); entry != end; ++entry) {
     ids.insert(entry->second);
   }
-  if (const std::optional<Id> id = find_id(); id && network_.index.find_element(*id)) ids.insert(*id);
+  if (const std::optional<Id> id = read_id(); id && network_.index.find_element(*id)) ids.insert(*id);
   if (ids.size() < 2) return ids;
   std::set<Id> applicable_ids = ids;
   std::erase_if(applicable_ids, [this](Id id) { return !is_unit_applicable(id); });
@@ -225,19 +231,16 @@ bool RowParser::is_unit_applicable(Id id) const try {
   return false;
 }
 
-std::optional<Point> RowParser::read_unmatched_point() const try {
-  if (std::ranges::any_of(find_elements(), [this](Id id) { return is_unit_applicable(id); })) return std::nullopt;
-  return Point{.row_number = row_->number,
-               .address = parse_point_address(get_text("address")),
-               .kind = parse_unit(get_text("unit")).kind,
-               .is_inverted = read_inversion()};
+bool RowParser::has_point_syntax() const try {
+  parse_point_address(get_text("address"));
+  parse_unit(get_text("unit"));
+  return true;
 } catch (const InputError&) {
-  return std::nullopt;
+  return false;
 }
 
 Id RowParser::read_element_id() const {
   const std::string_view text = get_text("sensor");
-  std::ignore = read_id();  // throws for an ambiguous number
   const std::set<Id> ids = find_elements();
   if (ids.empty()) throw InputError("the network has no element with the ID or name {:?}", text);
   if (ids.size() > 1) {
@@ -263,7 +266,8 @@ std::uint8_t RowParser::read_phase() const {
   return text.front() - 'a';
 }
 
-ValueSet RowParser::read_value_set(std::string_view column) const {
+ValueSet RowParser::read_value_set(std::string_view column, bool permits_fractions) const {
+  constexpr std::size_t kMaxDecimalCount = 2;  // after a comma, which otherwise separates two codes
   ValueSet values;
   if (get_text(column).empty()) return values;
   std::vector<std::string> items;
@@ -271,10 +275,13 @@ ValueSet RowParser::read_value_set(std::string_view column) const {
   for (const std::string& padded_item : items) {
     const std::string_view item = trim_text(padded_item);
     const std::optional<double> number = call_with_error_context(column, [&] { return table_.convert_number(item); });
-    if (number && *number == std::round(*number)) {
+    const bool is_fraction_valid =
+        permits_fractions && item.substr(std::min(item.find(','), item.size())).size() <= 1 + kMaxDecimalCount;
+    if (number && (*number == std::round(*number) || is_fraction_valid)) {
       values.numbers.push_back(*number);
     } else if (number || item.empty() || item.find_first_of(",;") != std::string_view::npos) {
-      throw InputError("{}: expected integers or words separated by |, got {:?}", column, get_text(column));
+      throw InputError("{}: expected {} separated by |, got {:?}", column,
+                       permits_fractions ? "numbers" : "integers or words", get_text(column));
     } else {
       values.words.push_back(normalize_keyword(item));
     }
@@ -284,11 +291,19 @@ ValueSet RowParser::read_value_set(std::string_view column) const {
 
 std::shared_ptr<const PointEncoding> RowParser::read_encoding(const Point& point) const {
   if (point.kind != PointKind::kStatus) require_empty({"open_values", "closed_values"}, "unless the unit is a status");
+  if (point.kind == PointKind::kStatus) require_empty({"exponent_key"}, "for a status");
   if (point.is_inverted) require_empty({"open_values", "closed_values"}, "with a sign of -1");
-  PointEncoding encoding{read_value_set("open_values"), read_value_set("closed_values"),
-                         std::string(get_text("quality_key")), read_value_set("good_values"),
-                         std::string(get_text("time_key"))};
-  const auto& [open, closed, quality_key, good_values, time_key] = encoding;
+  PointEncoding encoding{read_value_set("open_values"),
+                         read_value_set("closed_values"),
+                         std::string(get_text("quality_key")),
+                         read_value_set("good_values"),
+                         std::string(get_text("time_key")),
+                         std::string(get_text("exponent_key")),
+                         read_value_set("no_data_values", /*permits_fractions=*/true)};
+  const auto& [open, closed, quality_key, good_values, time_key, exponent_key, no_data_values] = encoding;
+  if (!no_data_values.words.empty()) {
+    throw InputError("no_data_values: expected numbers separated by |, got {:?}", get_text("no_data_values"));
+  }
   const auto has_overlap = [](const auto& first, const auto& second) {
     return std::ranges::find_first_of(first, second) != first.end();
   };
@@ -297,7 +312,10 @@ std::shared_ptr<const PointEncoding> RowParser::read_encoding(const Point& point
     throw InputError("open_values, closed_values: expected two lists without a common value, got {:?} and {:?}",
                      get_text("open_values"), get_text("closed_values"));
   }
-  if (open.is_empty() && quality_key.empty() && good_values.is_empty() && time_key.empty()) return nullptr;
+  if (open.is_empty() && quality_key.empty() && good_values.is_empty() && time_key.empty() && exponent_key.empty() &&
+      no_data_values.is_empty()) {
+    return nullptr;
+  }
   return std::make_shared<const PointEncoding>(std::move(encoding));
 }
 

@@ -24,13 +24,8 @@ class RowParser {
 
   // Throws an InputError that names the column.
   Point parse_row(const CsvRow& row);
-  // Returns the elements that the sensor cell of the last parsed row can mean. If its unit applies to any of them,
-  // the others do not count.
-  [[nodiscard]] std::set<Id> find_elements() const;
-  // Returns the sensor cell of the last parsed row, if it has the form of an ID.
-  [[nodiscard]] std::optional<Id> find_id() const;
-  // Returns the address, kind and sign of the last parsed row, if they are valid and no element fits its unit.
-  [[nodiscard]] std::optional<Point> read_unmatched_point() const;
+  // Whether the last parsed row has a valid address and unit.
+  [[nodiscard]] bool has_point_syntax() const;
 
  private:
   [[nodiscard]] std::string_view get_text(std::string_view column) const { return table_.get_text(*row_, column); }
@@ -41,11 +36,13 @@ class RowParser {
   void require_empty(std::initializer_list<std::string_view> columns, std::string_view reason) const;
 
   [[nodiscard]] std::optional<Id> read_id() const;
+  // Returns the elements that the sensor cell can mean. If the unit applies to any of them, the others do not count.
+  [[nodiscard]] std::set<Id> find_elements() const;
   [[nodiscard]] bool is_unit_applicable(Id id) const;
   [[nodiscard]] Id read_element_id() const;
   [[nodiscard]] bool read_inversion() const;
   [[nodiscard]] std::uint8_t read_phase() const;
-  [[nodiscard]] ValueSet read_value_set(std::string_view column) const;
+  [[nodiscard]] ValueSet read_value_set(std::string_view column, bool permits_fractions = false) const;
   [[nodiscard]] std::shared_ptr<const PointEncoding> read_encoding(const Point& point) const;
   void read_switch(const Unit& unit, Point& point) const;
   void read_measurement(const Unit& unit, Point& point) const;

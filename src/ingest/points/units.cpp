@@ -34,25 +34,23 @@ constexpr auto kUnits = std::to_array<Unit>({
     {.name = "tap", .kind = kTap, .attribute = kTapAttribute},
 });
 
+// Case is ignored, except that "mW" must not be read as megawatts.
+bool is_same_name(std::string_view text, std::string_view unit_name) {
+  return !text.starts_with('m') && normalize_keyword(text) == normalize_keyword(unit_name);
+}
+
 }  // namespace
 
 const Unit& parse_unit(std::string_view text) {
-  const auto* unit = std::ranges::find(kUnits, normalize_keyword(text),
-                                       [](const Unit& entry) { return normalize_keyword(entry.name); });
-  // Case is ignored, except that "mW" must not be read as megawatts.
-  if (unit != kUnits.end() && !text.starts_with('m')) return *unit;
+  const auto* unit = std::ranges::find_if(kUnits, std::bind_front(is_same_name, text), &Unit::name);
+  if (unit != kUnits.end()) return *unit;
   std::array<std::string_view, kUnits.size()> names;
   std::ranges::transform(kUnits, names.begin(), &Unit::name);
   throw InputError("expected one of {}, got {:?}", fmt::join(names, ", "), text);
 }
 
-bool is_unit_factor(PointKind kind, double scale) {
-  constexpr double kRelativeTolerance = 0.01;
-  const auto is_near = [scale](double factor) { return std::abs(scale / factor - 1) < kRelativeTolerance; };
-  return std::ranges::any_of(kUnits, [&](const Unit& unit) {
-    return unit.kind == kind &&
-           (is_near(unit.factor) || (unit.is_line_to_neutral && is_near(unit.factor * std::numbers::sqrt3)));
-  });
+bool is_unit_symbol(std::string_view symbol, std::string_view unit_name) {
+  return is_same_name(symbol == "\u00B0" ? "deg" : symbol, unit_name.substr(0, unit_name.find("_LN")));
 }
 
 }  // namespace gridse::ingest

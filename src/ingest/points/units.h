@@ -19,7 +19,7 @@ struct Unit {
 
 // Throws InputError.
 const Unit& parse_unit(std::string_view text);
-// Whether a row of `kind` can have this Point::scale without a ratio, within the rounding of a handwritten number.
-bool is_unit_factor(PointKind kind, double scale);
+// Whether a device can write `symbol` after a number in the unit `unit_name`.
+bool is_unit_symbol(std::string_view symbol, std::string_view unit_name);
 
 }  // namespace gridse::ingest

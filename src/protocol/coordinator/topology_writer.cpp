@@ -343,7 +343,7 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
       break;
     }
     try {
-      if (!gateway.empty() && !request.has_calibration_change()) {
+      if (!gateway.empty() && !request.has_calibration_change() && !request.has_telemetry_files()) {
         planners_.at(head.model_version()).validate_update(request.update_json());
       }
       request_ids.insert(request.request_id());

@@ -37,8 +37,9 @@ struct TopologyChangeRequest {
   // A durable Model to activate instead of an update, and its network_digest.
   std::optional<BlobReference> model;
   std::string network_digest;
-  // Also replaces the update.
+  // These also replace the update.
   std::optional<CalibrationChange> calibration_change;
+  std::optional<BlobReference> telemetry_files;
   // As in TopologyRequest.
   std::string original_update_json;
   std::string restored_update_json;

@@ -73,6 +73,9 @@ void TopologyClient::submit_change(const TopologyChangeRequest& request, std::in
   if (request.calibration_change) {
     *message.mutable_calibration_change() = *request.calibration_change;
   }
+  if (request.telemetry_files) {
+    *message.mutable_telemetry_files() = *request.telemetry_files;
+  }
   if (request.effective_time_ms) {
     message.set_effective_time_ms(*request.effective_time_ms);
   }

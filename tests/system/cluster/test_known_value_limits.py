@@ -137,24 +137,14 @@ def test_only_a_heartbeat_keeps_an_unchanged_value(telemetry_site, broker, key, 
     check_power(site, site.meters[0], expected_kw)
 
 
-@pytest.mark.parametrize(
-    "has_earlier_fraction", [pytest.param(False, marks=mark_open_bug("an integer q equals a bad quality")), True]
-)
-def test_integer_reactive_power_is_no_quality(telemetry_site, broker, has_earlier_fraction):
+def test_integer_reactive_power_is_no_quality(telemetry_site, broker):
     site = telemetry_site
-    site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900,,192"], last_column="good_values")
-    if has_earlier_fraction:
-        broker.publish_json("load", {"p": 100, "q": 39.1})
-        site.wait_for_power(site.meters[0], 100)
-        for index in GATEWAY_INDICES:
-            site.restart_gateway(index)
+    site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900,,192,none"], last_column="good_values,quality_key")
     broker.publish_json("load", {"p": 50, "q": 0})
     check_power(site, site.meters[0], 50)
 
 
-@pytest.mark.parametrize(
-    "quality_key", [pytest.param("", marks=mark_open_bug("a quality with a fraction equals a reactive power")), "q"]
-)
+@pytest.mark.parametrize("quality_key", ["", "q"])
 def test_bad_quality_after_a_fraction_and_a_rolling_restart_ends_a_hold(telemetry_site, broker, quality_key):
     site = telemetry_site
     site.start_gateways(
@@ -170,15 +160,22 @@ def test_bad_quality_after_a_fraction_and_a_rolling_restart_ends_a_hold(telemetr
     check_power(site, site.meters[0], None)
 
 
-@mark_open_bug("a stream with only CFG-2 equals one whose CFG-3 has not arrived yet")
-def test_unsolicited_stream_falls_back_to_configuration_2(gridse_binary, base_port, tmp_path):
+@pytest.mark.parametrize(
+    ("setting", "findings"),
+    [
+        ("configuration = 2", ["1 points, 0 silent"]),
+        ("configuration = 3", ["1 points, 1 silent", "set configuration to the type that the device sends"]),
+        ("", ["edit: sources: pdc: add `configuration = 2`, because the device sends CFG-2"]),
+    ],
+)
+def test_unsolicited_stream_needs_its_configuration_type(gridse_binary, base_port, tmp_path, setting, findings):
     feeder = Feeder(node_count=2)
     sensor_id = feeder.add_voltage_sensor(feeder.nodes[0])
     write_dataset(tmp_path / "network.json", feeder.dataset)
     (tmp_path / "points.csv").write_text(f"address,sensor,unit\npdc/1#V,{sensor_id},V")
     (tmp_path / "telemetry.toml").write_text(
         'format_version = 1\npoints = "points.csv"\n[sources.pdc]\nprotocol = "c37.118"\nstream_id = 9\n'
-        f'listen = ["127.0.0.1:{base_port}"]\nconfiguration = 3'
+        f'listen = ["127.0.0.1:{base_port}"]\n{setting}'
     )
     command = [gridse_binary, "points", "check", "network.json", "--telemetry=telemetry.toml", "--period-ms=1000"]
     with socket.socket(type=socket.SOCK_DGRAM) as sender, contextlib.closing(PhasorUnit()) as unit:
@@ -189,7 +186,6 @@ def test_unsolicited_stream_falls_back_to_configuration_2(gridse_binary, base_po
                 sender.sendto(frame, ("127.0.0.1", base_port))
 
         with run_periodically(FRAME_INTERVAL_MS, send_frames):
-            output = subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True).stdout
-    if "1 points, 1 silent" in output and "CFG-3" in output:
-        raise LookupError(output)
-    assert "1 points, 0 silent" in output
+            process = subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True)
+    assert all(finding in process.stdout for finding in findings), process.stdout
+    assert (process.returncode == 0) == (setting == "configuration = 2")

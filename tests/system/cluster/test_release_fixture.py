@@ -1,13 +1,11 @@
 """The data of every release reads back identically."""
 
-import contextlib
 import json
 import math
 import tarfile
 import time
 
 import pytest
-import requests
 
 from .broker import write_broker_config
 from .harness import reserve_ports, wait_until
@@ -61,11 +59,8 @@ def test_upgrade_does_not_excuse_a_row_of_an_unknown_element(gridse_binary, tmp_
         config.write_text(f'telemetry = "{telemetry_file.name}"\n' + config.read_text())
         cluster.kill_node("gateway-0")
 
-        def read_problems():
-            with contextlib.suppress(requests.ConnectionError):
-                return cluster.exchange_json("GET", "/v1/status")["problems"]
-
-        wait_until(lambda: "no element with the ID or name" in str(read_problems()), "the row is a problem")
+        log_file = tmp_path / "logs/gateway-0.log"
+        wait_until(lambda: "no element with the ID or name" in log_file.read_text(), "the gateway refuses the row")
 
 
 def list_published_ids(cluster):

@@ -14,7 +14,7 @@ from .telemetry_site import GATEWAY_INDICES, get_time_ms
 def test_refused_message_ends_the_hold_and_the_known_state(telemetry_site, broker):
     site = telemetry_site
     site.start_gateways([f"meters/bay#s,{site.breaker},from_status", f"meters/bay#p,{site.meters[0]},kW,900"])
-    for payload in (b"", b'{"s": "open", "cause": "\xdcberstrom"}', b"1" * 1_000_001):
+    for payload in (b"", b'{"s": "open", "cause": "Over', b"1" * 1_000_001):
         broker.publish_json("bay", {"s": "closed", "p": 900})
         site.wait_for_power(site.meters[0], 900)
         broker.publish_messages([{"topic": "bay", "payload": payload}])
@@ -77,74 +77,50 @@ def test_activation_that_adds_a_load_ends_the_hold_of_its_feeder(telemetry_site)
     assert_restarted_gateways_hold_only_the_load(site)
 
 
-def test_status_asks_for_a_restart_after_a_sensor_has_changed_its_stream(telemetry_site):
+def test_sensor_that_changes_its_stream_is_followed_without_a_restart(telemetry_site):
     site = telemetry_site
     start_with_retained_powers(site)
     document = json.loads((site.directory / "network.json").read_text())
     document.setdefault("gridse", {})["streams"] = {"loads": [site.meters[0]]}
     site.cluster.exchange_json("POST", "/v1/models?request_id=move", json=document)
-    wait_for_problem(site, "row 4 is not followed")
-    site.restart_gateway(1)
-    site.wait_for_power(site.meters[0], 300)
+    site.cluster.wait_for_next_estimate()
+    site.wait_for_power(site.meters[0], 300, count=3)
+    wait_until(lambda: site.cluster.exchange_json("GET", "/v1/status")["healthy"], "the cluster is healthy")
 
 
-def restart_with_additions(site, rows, sources=""):
-    for name, text in (("points.csv", "\n".join(rows)), ("telemetry.toml", sources)):
-        path = next(site.cluster.directory.rglob(name))
-        path.write_text(f"{path.read_text()}\n{text}\n")
-    for index in GATEWAY_INDICES:
-        site.restart_gateway(index)
+def replace_in_file(site, name, old_text, new_text):
+    path = next(site.cluster.directory.rglob(name))
+    path.write_text(path.read_text().replace(old_text, new_text, 1))
 
 
-def test_invalid_sources_stop_no_other_source(telemetry_site, base_port):
+UNSOLICITED_SOURCE = "[sources.unit]\nprotocol = 'c37.118'\nstream_id = 1\nlisten = ['127.0.0.1:{port}']"
+BROKER_SOURCE = "[sources.other]\nprotocol = 'mqtt'\naddress = '127.0.0.1:{port}'"
+
+
+def test_gateway_with_invalid_files_does_not_start_and_the_other_runs(telemetry_site, base_port):
     site = telemetry_site
     start_with_retained_powers(site)
-    broker = f'protocol = "mqtt"\naddress = "127.0.0.1:{site.broker.port}"'
-    sources = {
-        "unsolicited": (f'protocol = "c37.118"\nstream_id = 1\nlisten = ["0.0.0.0:{base_port + 36}"]', "senders"),
-        "shared": (f'{broker}\nclient_id = "one"', "client_id"),
-        "secure": (f'{broker}\nauthority = "absent.pem"', "TLS files"),
-        "mistyped": (f"{broker}\ntolerance = 5", "unknown key"),
-    }
-    tables = "\n".join(f"[sources.{name}]\n{table}" for name, (table, _) in sources.items())
-    restart_with_additions(site, [f"unsolicited/1#P,{site.meters[1]},kW"], tables)
-    site.wait_for_power(site.meters[0], 300)
-    for name, (_, cause) in sources.items():
-        wait_for_problem(site, f"source {name} is disconnected")
-        assert cause in site.read_source(0, name)["last_error"]
-
-
-def test_row_that_does_not_fit_its_source_stops_no_other_row(telemetry_site, base_port):
-    site = telemetry_site
-    current_sensor = site.add_current_sensor(site.lines[0])
-    start_with_retained_powers(site)
-    source = f'[sources.unit]\nprotocol = "c37.118"\nstream_id = 1\naddress = "127.0.0.1:{base_port + 36}"'
-    restart_with_additions(site, [f"unit/1#I,{current_sensor},A"], source)
-    wait_for_problem(site, "local angle_measurement_type")
-    site.wait_for_power(site.meters[0], 300)
-
-
-def replace_in_point_map(site, old_text, new_text):
-    path = next(site.cluster.directory.rglob("points.csv"))
-    path.write_text(path.read_text().replace(old_text, new_text))
-
-
-UNRELATED_TERM = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only its sensor cell ties a row with the same sign to a sum"
-)
-
-
-@pytest.mark.parametrize(("sign", "activation_count"), [(-1, 0), (-1, 2), pytest.param(1, 0, marks=UNRELATED_TERM)])
-def test_mistyped_term_on_another_topic_leaves_no_partial_sum(telemetry_site, sign, activation_count):
-    site = telemetry_site
-    start_with_retained_powers(site)
-    for _ in range(activation_count):
-        site.activate_model(site.dataset)
-    replace_in_point_map(site, "pseudo", "sign")
-    restart_with_additions(site, [f"meters/b#export,{site.meters[0]}000,kW,900,,{sign}"])
-    site.wait_for_power(site.head_meter, 600)
-    if site.meters[0] in site.read_next_readings():
-        pytest.fail("the partial sum is used")
+    cases = [
+        ("", f"{BROKER_SOURCE}\nclient_id = 'one'", "client_id"),
+        ("", f"{BROKER_SOURCE}\nauthority = 'absent.pem'", "TLS files"),
+        ("", f"{BROKER_SOURCE}\ntolerance = 5", "unknown key"),
+        (f"unit/1#P,{site.meters[1]},kW", UNSOLICITED_SOURCE, "add `configuration = 2`"),
+        (f"meters/b#export,{site.meters[0]}000,kW,900", "", "row 5: sensor: the network has no element"),
+    ]
+    paths = [next(site.cluster.directory.rglob(name)) for name in ("points.csv", "telemetry.toml")]
+    log_file = site.cluster.directory / "logs/gateway-1.log"
+    texts = [path.read_text() for path in paths]
+    for index, (*additions, cause) in enumerate(cases):
+        for path, text, addition in zip(paths, texts, additions, strict=True):
+            path.write_text(f"{text}\n{addition.format(port=base_port + 36)}\n")
+        if index == 0:
+            site.cluster.kill_node("gateway-1")
+        wait_until(lambda cause=cause: cause in log_file.read_text(), f"the gateway logs {cause!r}")
+        site.wait_for_power(site.meters[0], 300)
+    for path, text in zip(paths, texts, strict=True):
+        path.write_text(text)
+    site.cluster.wait_until_ready()
+    site.wait_until_connected()
 
 
 def test_row_of_a_removed_sensor_stops_no_neighbor(telemetry_site, broker):
@@ -155,19 +131,13 @@ def test_row_of_a_removed_sensor_stops_no_neighbor(telemetry_site, broker):
     site.dataset["sym_power_sensor"].remove(find_element(site.dataset, removed_id))
     for _ in range(2):
         site.activate_model(site.dataset)
-    replace_in_point_map(site, "pseudo", "sign")
-    replace_in_point_map(site, f",{removed_id},kW,900", f",{removed_id},kW,900,,-1")
-    restart_with_additions(site, [])
+    replace_in_file(site, "points.csv", "pseudo", "sign")
+    replace_in_file(site, "points.csv", f",{removed_id},kW,900", f",{removed_id},kW,900,,-1")
+    for index in GATEWAY_INDICES:
+        site.restart_gateway(index)
     for sensor_id in sensor_ids:
         broker.publish_json(f"power/{sensor_id}", 300)
         site.wait_for_power(sensor_id, 300)
-
-
-def test_row_of_an_element_that_no_model_had_is_a_problem(telemetry_site):
-    site = telemetry_site
-    site.start_gateways([])
-    restart_with_additions(site, ["meters/bay#s,99999,from_status"])
-    wait_for_problem(site, "no element with the ID or name")
 
 
 def test_points_follow_an_activation_and_a_rollback(telemetry_site, broker):
@@ -208,8 +178,9 @@ def test_activation_that_changes_an_element_stops_only_its_rows(telemetry_site, 
 
     wait_for_problem(site, "row 3 is not followed")
     site.wait_for_power(site.meters[0], None)
-    site.restart_gateway(1)
     wait_for_problem(site, "row 3: phase")
+    site.restart_gateway(1)
+    site.wait_for_power(site.meters[0], None)
 
 
 @pytest.mark.xfail(

@@ -1,6 +1,9 @@
 """The sockets of the connectors, in dry runs."""
 
+import contextlib
+import os
 import socket
+import ssl
 import subprocess
 import time
 
@@ -11,7 +14,7 @@ from small_networks import Feeder
 
 from .broker import write_broker_config
 from .phasor_unit import START_COMMAND, STOP_COMMAND
-from .telemetry_site import get_time_ms
+from .telemetry_site import TcpServer, get_time_ms
 from .test_unsolicited_stream import DATA_FRAME, encode_configuration, encode_frame
 
 CHECK_ARGUMENTS = ("points", "check", "network.json", "--telemetry", "telemetry.toml", "--period-ms", "500")
@@ -98,3 +101,94 @@ def test_voltage_far_from_its_rated_value_is_suspect(gridse_binary, broker, tmp_
     output = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False).stdout
     assert "1 points, 0 silent" in output
     assert output.count("far from the rated voltage") == suspect_count
+
+
+def run_dry_run(gridse_binary, directory, *arguments, addresses=()):
+    """Return the output. The names broker.test and other.test have `addresses`."""
+    (directory / "hosts").write_text("".join(f"{address} broker.test other.test\n" for address in addresses))
+    environment = os.environ | {"LD_PRELOAD": "libnss_wrapper.so", "NSS_WRAPPER_HOSTS": "hosts"} if addresses else None
+    command = [gridse_binary, *CHECK_ARGUMENTS, *arguments]
+    options = {"cwd": directory, "env": environment, "stdin": subprocess.DEVNULL, "stderr": subprocess.STDOUT}
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False, **options).stdout
+
+
+def create_certificate(directory, *options):
+    """Write a self-signed broker.crt and broker.key."""
+    command = ["openssl", "req", "-x509", "-newkey", "ed25519", "-keyout", "broker.key", "-out", "broker.crt"]
+    subprocess.run([*command, *options], cwd=directory, check=True, capture_output=True)
+
+
+class TlsServer(TcpServer):
+    """Records the server name of each handshake that the client completes."""
+
+    def __init__(self, directory):
+        self.names = []
+        self.context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        self.context.load_cert_chain(directory / "broker.crt", directory / "broker.key")
+        self.context.sni_callback = lambda connection, name, _: setattr(connection, "requested_name", name)
+        super().__init__()
+
+    def serve_client(self, client):
+        with contextlib.suppress(OSError), self.context.wrap_socket(client, server_side=True) as connection:
+            if connection.recv(1):
+                self.names.append(connection.requested_name)
+
+
+@pytest.mark.parametrize(
+    ("host", "common_name", "alternative_name", "expected_names"),
+    [
+        ("broker.test", "a", "DNS:broker.test", {"broker.test"}),
+        ("other.test", "a", "DNS:broker.test,IP:127.0.0.1", set()),
+        ("127.0.0.1", "a", "IP:127.0.0.1", {None}),
+        ("127.0.0.1", "127.0.0.1", "email:a@broker.test", {None}),
+        ("127.0.0.1", "a", "DNS:broker.test,IP:127.0.0.2", set()),
+    ],
+)
+def test_second_address_is_verified_against_the_host_name(
+    gridse_binary, broker, tmp_path, host, common_name, alternative_name, expected_names
+):
+    write_voltage_files(tmp_path, broker, 1)
+    create_certificate(
+        tmp_path, "-noenc", "-subj", f"/CN={common_name}", "-addext", f"subjectAltName={alternative_name}"
+    )
+    with contextlib.closing(TlsServer(tmp_path)) as server:
+        path = write_broker_config(tmp_path, server.port, 'authority = "broker.crt"')
+        path.write_text(path.read_text().replace("127.0.0.1", host))
+        run_dry_run(gridse_binary, tmp_path, "--snapshots", "1", addresses=("127.0.0.2", "127.0.0.1"))
+    assert set(server.names) == expected_names
+
+
+def test_encrypted_key_is_refused_without_a_prompt(gridse_binary, broker, tmp_path):
+    write_voltage_files(tmp_path, broker, 1)
+    create_certificate(tmp_path, "-passout", "pass:secret", "-subj", "/CN=a")
+    settings = ('authority = "broker.crt"', 'certificate = "broker.crt"', 'private_key = "broker.key"')
+    write_broker_config(tmp_path, broker.port, *settings)
+    output = run_dry_run(gridse_binary, tmp_path, "--snapshots", "1")
+    assert "cannot load the TLS files" in output
+    assert "Enter PEM" not in output
+
+
+class MalformedTopicBroker(TcpServer):
+    """Answers a subscription to # with a topic that has a control character, and any other with a voltage."""
+
+    def serve_client(self, client):
+        with contextlib.suppress(OSError), client, client.makefile("rb") as stream:
+            while header := stream.read(2):
+                packet_type, body = header[0] >> 4, stream.read(header[1])
+                if packet_type == 1:  # CONNECT
+                    client.sendall(b"\x20\x02\0\0")
+                elif packet_type == 10:  # UNSUBSCRIBE
+                    client.sendall(b"\xb0\x02" + body[:2])
+                elif packet_type == 8:  # SUBSCRIBE
+                    message = b"\0\1" + (b"\x07" if b"#" in body[2:] else b"a") + b'{"u": 20}'
+                    client.sendall(b"\x90\x03" + body[:2] + b"\0" + bytes([0x30, len(message)]) + message)
+
+
+def test_malformed_topic_under_a_wildcard_does_not_keep_the_source_disconnected(gridse_binary, broker, tmp_path):
+    write_voltage_files(tmp_path, broker, 1)
+    with contextlib.closing(MalformedTopicBroker()) as server:
+        write_broker_config(tmp_path, server.port, 'topics = ["#"]')
+        output = run_dry_run(gridse_binary, tmp_path)
+    assert "source meters: connected" in output
+    assert "only the mapped topics" in output
+    assert "1 points, 0 silent" in output

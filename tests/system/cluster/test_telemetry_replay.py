@@ -105,7 +105,7 @@ def test_gateways_receive_unsolicited_udp_and_udp_commanded_over_tcp(start_clust
     first, second = (
         f"listen = {[f'127.0.0.1:{broker.port + offset + index}' for index in (0, 1)]}" for offset in (5, 7)
     )
-    text = config_file.read_text().replace(f'address = "127.0.0.1:{broker.port + 1}"', first)
+    text = config_file.read_text().replace(f'address = "127.0.0.1:{broker.port + 1}"', f"{first}\nconfiguration = 2")
     config_file.write_text(text.replace("stream_id = 2", f"stream_id = 2\n{second}"))
     cluster = start_cluster("--telemetry", config_file)
     cluster.publish_snapshots(1, "--telemetry", config_file)
@@ -161,3 +161,9 @@ def test_point_map_of_the_previous_model_costs_no_snapshot(start_cluster, config
     assert "refused_frames" not in unchanged
     topology = cluster.send_request("GET", "/v1/topology/latest").json()
     assert topology["topology_version"] > topology["model_version"] > 1
+
+
+def test_activation_of_a_point_map_costs_no_snapshot(start_cluster, config_file, run_gridse):
+    cluster = start_cluster("--telemetry", config_file)
+    with cluster.expect_only_hits("--telemetry", config_file, "--switch-every", 1):
+        run_gridse("points", "activate", config_file, "--cluster", cluster.cluster_file)

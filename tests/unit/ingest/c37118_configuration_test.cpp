@@ -1,6 +1,5 @@
 // A configuration that may have changed is read again, and a poorer one is not used.
 
-#include "common/input_error.h"
 #include "unit/ingest/sample_model.h"
 #include "unit/ingest/session_fixture.h"
 
@@ -63,54 +62,23 @@ class UnsolicitedStreamTest : public SessionTest {
   }
 };
 
-TEST_F(UnsolicitedStreamTest, TimingOfTheFramesDoesNotSelectConfiguration3) {
-  EXPECT_EQ(run_schedule("23 23 23"), "???");
-  EXPECT_EQ(run_schedule("32 32 32"), "222");
-  EXPECT_EQ(run_schedule("3 23 2 23 3"), "??2??") << "with lost frames";
-  EXPECT_EQ(run_schedule("2 32 3 32 2"), "22?22") << "with lost frames";
-}
-
-TEST_F(UnsolicitedStreamTest, OneFrameOfTheOtherTypeHasNoLastingEffect) {
-  EXPECT_EQ(run_schedule("3 3 3 2 3 3"), "?33??3");
-  EXPECT_EQ(run_schedule("3 3 32 3 3"), "?3??3");
-  EXPECT_EQ(run_schedule("2 23 2"), "2?2");
-}
-
-TEST_F(UnsolicitedStreamTest, NeverAlternatesBetweenScales) {
-  EXPECT_EQ(run_schedule("3 2 3 3 2"), "?2??2");
-  EXPECT_EQ(run_schedule("2 3 2"), "2?2");
-  EXPECT_EQ(run_schedule("3 3 2 3 2 3"), "?3????");
-}
-
-TEST_F(UnsolicitedStreamTest, SingleConfiguration3IsUsedByARowThatCannotIncludeItsScale) {
-  const auto convert_power = [this](const std::string& ratio) {
-    const TelemetryModel model = make_sample_model("address,sensor,unit,ratio\npdc/7#P,1022,kW," + ratio);
-    return convert_sample(model.map.points.at(0), messages_.at(0).samples.at(1)).value().value;
-  };
-  run_schedule("3 ");
-  EXPECT_EQ(convert_power(""), 11'000);
-  for (const char* ratio : {"2", "160"}) EXPECT_THROW(convert_power(ratio), InputError) << ratio;
-  messages_.at(0).samples.at(1).unconfirmed_scale = 1000;
-  EXPECT_THROW(convert_power(""), InputError) << "the unit may include the scale";
-  for (const char* schedule : {"2 3", "3 2 3"}) {
-    run_schedule(schedule);
-    EXPECT_THROW(convert_power(""), InputError) << schedule;
-  }
-  options_.prefers_configuration_2 = true;
-  run_schedule("3 ");
-  EXPECT_THROW(convert_power(""), InputError);
-}
-
-TEST_F(UnsolicitedStreamTest, DISABLED_OnlyConfiguration3IsUsedAtOnce) { EXPECT_EQ(run_schedule("3 "), "33"); }
-
-TEST_F(UnsolicitedStreamTest, DISABLED_LostFirstConfiguration2DoesNotSelectConfiguration3) {
-  EXPECT_EQ(run_schedule("3 3 2"), "??2");
-}
-
-TEST_F(UnsolicitedStreamTest, ExplicitConfiguration2NeverUsesTheScalesOfConfiguration3) {
-  options_.prefers_configuration_2 = true;
+TEST_F(UnsolicitedStreamTest, Configuration2NeverUsesTheScalesOfConfiguration3) {
+  EXPECT_EQ(run_schedule("23 23 23"), "222");
   EXPECT_EQ(run_schedule("3 2 3 23 32"), "?2222");
-  EXPECT_EQ(run_schedule("3 3 2 3"), "??22");
+  EXPECT_EQ(run_schedule("3 3 2 3"), "??22") << "with a lost CFG-2";
+}
+
+TEST(UnsolicitedSourceTest, NeedsConfigurationUnlessOnlyItsDigitalBitsAreMapped) {
+  const auto count_undeclared_sources = [](const std::string& row, const ClientOptions& options) {
+    const TelemetryConfig config{.sources = {{"pdc", options}}};
+    return list_undeclared_sources({config, make_sample_network(), "address,sensor,unit\n" + row}).size();
+  };
+  for (const char* row : {"pdc/7#P,1022,kW", "pdc/7#V,20,V", "pdc/7#TAP,11,tap"}) {
+    EXPECT_EQ(count_undeclared_sources(row, {}), 1) << row;
+    EXPECT_EQ(count_undeclared_sources(row, {.has_declared_configuration = true}), 0) << row;
+    EXPECT_EQ(count_undeclared_sources(row, {.address = net::Address()}), 0) << row;
+  }
+  EXPECT_EQ(count_undeclared_sources("pdc/7#CB,10,status", {}), 0);
 }
 
 TEST_F(UnsolicitedStreamTest, ExplicitConfiguration3NeverUsesTheScalesOfConfiguration2) {
@@ -125,7 +93,6 @@ TEST_F(UnsolicitedStreamTest, ExplicitConfiguration3NeverUsesTheScalesOfConfigur
 }
 
 TEST_F(UnsolicitedStreamTest, Configuration3ReplacesAConfiguration2WithOtherContents) {
-  options_.prefers_configuration_2 = true;
   EXPECT_EQ(run_schedule("2 3 c 3 2"), "222?2");
 }
 

@@ -40,7 +40,8 @@ class CollectorTest : public testing::Test {
   void publish_payload(std::int64_t arrival_time_ms, std::string_view payload, std::optional<std::int64_t> time_ms = {},
                        bool is_retained = false) {
     advance_time(arrival_time_ms);
-    Message message = mqtt::decode_payload(payload);
+    auto& options = std::get<mqtt::ClientOptions>(model_->config.sources[kBroker].options);
+    Message message = mqtt::decode_payload(payload, options.array_selectors[topic_]);
     message.group = topic_;
     message.is_retained = is_retained;
     if (time_ms) message.time_ms = kSnapshotId + *time_ms;

@@ -175,15 +175,25 @@ TEST_F(CollectorTest, NoValueIsHeldWhileChangesMayBeMissing) {
   EXPECT_THAT(frames_, ElementsAre(Key(2000)));
 }
 
-TEST_F(CollectorTest, FrameWithoutASkippedSensorTakesHalfTheWait) {
-  start_collector("", "mq/t,20,V");
-  model_->map.incomplete_streams = {0};
-  const auto on_frame = [this](const StreamFrame&) { release_times_.push_back(time_ms_); };
-  collector_.emplace(*model_, timing_, kSnapshotId + time_ms_, Collector::Handlers{on_frame});
-  collector_->get_statuses()[kBroker].mark_connected();
-  publish_payload(0, "1");
-  advance_time(1000);
-  EXPECT_THAT(release_times_, ElementsAre(150));
+class StoppedPointTest : public CollectorTest {
+ protected:
+  // Publishes `payload` at six snapshots, and returns the delay of the last frame.
+  Milliseconds measure_release_delay(std::string_view payload) {
+    for (std::int64_t time_ms = 0; time_ms <= 10'000; time_ms += 2000) publish_payload(time_ms + 10, payload);
+    advance_time(11'000);
+    return Milliseconds(release_times_.at(5) - 10'000);
+  }
+};
+
+TEST_F(StoppedPointTest, SilentMeterAndStoppedPointDoNotDelayTheFrame) {
+  start_collector("hold_s", "mq/t#u,20,V\nmq/t#p,1022,W,60\nmq/t#i,23,A");
+  EXPECT_LT(measure_release_delay(R"({"u": 1})"), timing_.wait);
+}
+
+TEST_F(StoppedPointTest, SilentMeterDoesNotDelayAFrameWithoutAnExpectedPoint) {
+  start_collector("hold_s", "mq/t#u,20,V,60\nmq/t#p,1022,W,60");
+  publish_payload(-1000, R"({"u": 1})");
+  EXPECT_LE(measure_release_delay("{}"), timing_.get_release_delay(FrameRank::kIncomplete));
 }
 
 TEST_F(CollectorTest, RepeatedOldReportIsNotPassedOn) {

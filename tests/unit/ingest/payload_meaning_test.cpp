@@ -91,14 +91,14 @@ TEST_F(CollectorTest, NumericShortQualityCountsIfTheRowListsCodes) {
   }
 }
 
-TEST_F(CollectorTest, ShortKeyThatHasHadAFractionIsNoQuality) {
+TEST_F(CollectorTest, ShortKeyThatIsNoGoodCodeIsRefusedUntilTheRowNamesTheQuality) {
   start_collector("good_values", "mq/t#P,20,V,192");
   for (const char* payload : {R"({"P": 1, "Q": 39.1})", R"({"P": 1, "Q": 39})"}) {
-    EXPECT_TRUE(is_payload_used(payload)) << payload;
-  }
-  for (const char* payload : {R"({"P": 1, "Q": 39.1, "q": 24})", R"({"P": 1, "Q": 39.1, "quality": 24})"}) {
     EXPECT_FALSE(is_payload_used(payload)) << payload;
+    EXPECT_THAT(collector_->get_statuses()[kBroker].get_last_error(), testing::HasSubstr("set quality_key to Q"));
   }
+  start_collector("good_values,quality_key", "mq/t#P,20,V,192,none");
+  EXPECT_TRUE(is_payload_used(R"({"P": 1, "Q": 39})"));
 }
 
 TEST_F(CollectorTest, StructuredQualityIsNotGoodByDefault) {

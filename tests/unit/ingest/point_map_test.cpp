@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "common/input_error.h"
 #include "ingest/points/row_parser.h"
@@ -79,6 +78,12 @@ TEST(PointMapTest, RejectsInvalidRows) {
       {"on_change", "mq/a,20,V,yes", "hold_s: required"},
       {"pseudo", "mq/a,20,V,5", "unless the unit is a power"},
       {"pseudo", "mq/a,1022,W,50", "pseudo_accuracy: expected more than 30"},
+      {"no_data_values", "mq/a,20,V,none", "no_data_values: expected numbers"},
+      {"no_data_values", "mq/a,20,V,\"32767,65535\"", "no_data_values: expected numbers separated by |"},
+      {"exponent_key", "mq/a#s,10,status,e", "exponent_key: expected an empty cell"},
+      {"exponent_key", "pdc/1#V,20,V,e", "only to a point of an MQTT source"},
+      {"", "mq/a#m[name=u].v,20,V\nmq/a#m[id=2].v,1022,W",
+       "row 3: the elements of \"m\" are selected by both name and id"},
       {"pseudo,profile", ",1022,W,50,shop\n,1022,var,50", "no profile \"shop\""},
   };
   for (const auto& [columns, rows, message] : cases) {
@@ -87,12 +92,14 @@ TEST(PointMapTest, RejectsInvalidRows) {
   EXPECT_EQ(describe_csv("address,sensor\nmq/a,20"), "no header row has the columns address, sensor, unit");
 }
 
-// A known issue, as an expected failure. The ratio is 2.5, and the accuracy is empty.
+// The ratio is 2.5, and the accuracy is empty.
 TEST(PointMapTest, UnquotedDecimalCommaBeforeAnEmptyCellIsRefused) {
   const std::string header = "address,sensor,unit,ratio,accuracy\n";
   ASSERT_THAT(describe_csv(header + "mq/a,20,V,\"2,5\","), testing::HasSubstr("scale=2.5 "));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(describe_csv(header + "mq/a,20,V,2,5,"), testing::HasSubstr("it has 6 cells")),
-                          "scale=2 sign=1 sigma=5");
+  EXPECT_THAT(describe_csv(header + "mq/a,20,V,2,5,"), testing::HasSubstr("it has 6 cells, but the header has 5"));
+  EXPECT_THAT(describe_csv("address,sensor,unit,ratio,accuracy,\nmq/a,20,V,2,5,,"),
+              testing::HasSubstr("it has 7 cells"));
+  EXPECT_THAT(describe_csv("address;sensor;unit;ratio\nmq/a;20;V;2,5;;"), testing::HasSubstr("scale=2.5 "));
 }
 
 TEST(PointMapTest, QuotesInACommentOrANoteRemoveNoRows) {
@@ -169,45 +176,35 @@ TEST(PointMapTest, MistypedNameThatStartsWithAHashIsReported) {
   EXPECT_THAT(list_rows("address,sensor,unit\n#mq/a,10,status"), testing::IsEmpty());
 }
 
-TEST(PointMapTest, SkipsEveryRowOfAnElementWithAnInvalidOneOnRequest) {
-  const PointMap map = parse_point_map("address,sensor,unit,phase\nmq/a,1022,W\nmq/b,1022,W,a\nmq/c,11,tap",
-                                       make_sample_network(), UnknownElements::kSkipInvalid);
-  EXPECT_THAT(map.points, testing::ElementsAre(testing::Field(&Point::element_id, 11)));
-  EXPECT_THAT(map.invalid_row_error, testing::HasSubstr("row 3: phase"));
-}
-
-TEST(PointMapTest, RowIsUnboundIfItsNameMovesOrItsSkippedElementAppears) {
-  const PointMap map = parse_point_map("address,sensor,unit\nmq/a,Bay,status\nmq/b,Tie,status",
-                                       make_named_network(10, "Bay"), UnknownElements::kSkipInvalid);
+TEST(PointMapTest, RowIsUnboundIfItsNameMoves) {
+  const PointMap map = parse_point_map("address,sensor,unit\nmq/a,Bay,status", make_named_network(10, "Bay"));
   EXPECT_EQ(find_unbound_row(make_named_network(10, "Renamed"), map), std::nullopt);
   EXPECT_EQ(find_unbound_row(make_named_network(13, "Bay"), map), 2);
-  EXPECT_EQ(find_unbound_row(make_named_network(13, "Tie"), map), 3);
 }
 
-PointMap parse_as_gateway(const std::string& rows, const IndexedNetwork& network = make_sample_network()) {
-  return parse_point_map("address,sensor,unit,sign,accuracy\n" + rows, network, UnknownElements::kSkipInvalid);
+TEST(PointMapTest, RowIsUnboundIfItsIdStandsForAnotherElement) {
+  grid::Network network = make_named_network(10, "Bay").network;
+  network.external_ids[10] = "a";
+  const PointMap map = parse_point_map("address,sensor,unit\nmq/a,10,status", IndexedNetwork(network));
+  EXPECT_EQ(find_unbound_row(make_named_network(13, "Bay"), map), 2);
+  network.names = {{13, "Bay"}};
+  EXPECT_EQ(find_unbound_row(IndexedNetwork(network), map), std::nullopt);
+  network.external_ids[10] = "b";
+  EXPECT_EQ(find_unbound_row(IndexedNetwork(network), map), 2);
 }
 
-TEST(PointMapTest, RowOfAnUnknownElementIsSkippedAndIsNoError) {
-  const PointMap map = parse_as_gateway("mq/a,99,V\nmq/b,11,tap");
-  EXPECT_EQ(map.points.size(), 1);
-  EXPECT_THAT(map.skipped_row_errors, testing::ElementsAre(testing::HasSubstr("row 2")));
-  EXPECT_EQ(map.invalid_row_error, "");
+PointMap parse_rows(const std::string& rows) {
+  return parse_point_map("address,sensor,unit,sign,accuracy\n" + rows, make_sample_network());
 }
 
-TEST(PointMapTest, NoInvalidRowStopsAnUnrelatedElementOnAGateway) {
+TEST(PointMapTest, OneInvalidRowRefusesTheMap) {
   for (const std::string rows :
-       {"mq/a,10,V", "mq/a,20,V\nmq/b,20,V", "mq/a,20,V\nmq/a,10,status", "mq/a,23,rad", "mq/a,20,V,1,1,5",
+       {"mq/a,10,V", "mq/a,99,V", "mq/a,20,V\nmq/b,20,V", "mq/a,20,V\nmq/a,10,status", "mq/a,23,rad", "mq/a,20,V,1,1,5",
         "mq/a,20,V,1,\"5", "mq/a,20,V,1,\"5\" V", "mq/a,1022,W\nmq/b,1022,W,2"}) {
     for (const std::string line_end : {"\n", "\r\n"}) {
-      const PointMap map = parse_as_gateway(rows + line_end + "mq/tap,11,tap");
-      ASSERT_THAT(map.points, testing::ElementsAre(testing::Field(&Point::element_id, 11))) << rows;
-      EXPECT_EQ(map.points[0].row_number, std::ranges::count(rows, '\n') + 3) << rows;
-      EXPECT_NE(map.invalid_row_error, "") << rows;
+      EXPECT_THROW(parse_rows(rows + line_end + "mq/tap,11,tap"), InputError) << rows;
     }
   }
-  EXPECT_THAT(parse_as_gateway("mq/a,20,V,2").incomplete_streams, testing::ElementsAre(0));
-  EXPECT_EQ(parse_as_gateway("mq/a,\"1,011\",V\nmq/tap,11,tap").points.size(), 1);
 }
 
 TEST(PointMapTest, NameOfAnElementThatTheUnitDoesNotFitIsNoAmbiguity) {
@@ -219,41 +216,13 @@ TEST(PointMapTest, NameOfAnElementThatTheUnitDoesNotFitIsNoAmbiguity) {
 
 TEST(PointMapTest, MistypedSensorLeavesNoPartialSum) {
   for (const std::string rows : {"mq/a#in,1022,kW\nmq/a#out,1202,kW,-1", "mq/a/in,10,kW\nmq/a/out,1022,kW,-1",
-                                 "mq/a#in,1022,kW\nmq/b#p,99,kW,-1"}) {
-    const PointMap map = parse_as_gateway(rows);
-    EXPECT_TRUE(map.points.empty()) << rows;
-    EXPECT_NE(map.invalid_row_error, "") << rows;
-  }
-  // These rows cannot be the missing term.
-  for (const std::string rows : {"mq/a#other,99,kW", "mq/a#out,1022,kW,-1\nmq/a#other,99,kW,-1"}) {
-    EXPECT_EQ(parse_as_gateway("mq/a#in,1022,kW\n" + rows).invalid_row_error, "") << rows;
-  }
-}
-
-TEST(PointMapTest, RowOfARemovedSensorStopsOnlyASuccessor) {
-  const IndexedNetwork network = make_sample_network();
-  for (const bool has_same_object : {false, true}) {
-    grid::Network earlier_network = network.network;
-    grid::Sensor& removed = earlier_network.sensors.emplace_back(network.get_sensor(1022).sensor);
-    removed.id = 99;
-    if (!has_same_object) ++removed.measured_object;
-    earlier_network.names[99] = "removed";
-    for (const std::string rows : {"mq/power/1,1022,kW\nmq/power/2,99,kW,-1", "mq/a#in,1022,kW\nmq/b#p,99,kW,-1",
-                                   "mq/a#p1,removed,kW\nmq/a#p2,1022,kW,-1"}) {
-      const std::string csv = "address,sensor,unit,sign\n" + rows;
-      SensorCells cells = parse_point_map(csv, network, UnknownElements::kSkipInvalid).suspect_cells;
-      EXPECT_TRUE(extract_removed_sensors(network.network, cells).empty());
-      const RemovedSensors sensors = extract_removed_sensors(earlier_network, cells);
-      EXPECT_TRUE(cells.empty()) << rows;
-      const PointMap map = parse_point_map(csv, network, UnknownElements::kSkipInvalid, {}, sensors);
-      EXPECT_EQ(map.points.empty(), has_same_object) << rows;
-      EXPECT_EQ(map.invalid_row_error.empty(), !has_same_object) << rows;
-    }
+                                 "mq/a#in,1022,kW\nmq/c,20,V\nmq/b#p,99,kW"}) {
+    EXPECT_THROW(parse_rows(rows), InputError) << rows;
   }
 }
 
 TEST(PointMapTest, RowIsUnboundIfItsSensorHasAnotherStreamOrAngleType) {
-  const PointMap map = parse_as_gateway("mq/a,20,V\nmq/b,23,A");
+  const PointMap map = parse_rows("mq/a,20,V\nmq/b,23,A");
   grid::Network network = make_sample_network().network;
   network.streams["other"] = {1022};
   EXPECT_EQ(find_unbound_row(IndexedNetwork(network), map), std::nullopt);
@@ -264,7 +233,7 @@ TEST(PointMapTest, RowIsUnboundIfItsSensorHasAnotherStreamOrAngleType) {
 }
 
 TEST(PointMapTest, PercentageFollowsTheRatedVoltageOfAMovedSensor) {
-  PointMap map = parse_as_gateway("mq/a,20,V,1,1%");
+  PointMap map = parse_rows("mq/a,20,V,1,1%");
   grid::Network network = make_sample_network().network;
   network.sensors.front().measured_object = 3;
   rebind_points(IndexedNetwork(network), map);

@@ -29,10 +29,8 @@ inline TelemetryModel make_sample_model(std::string_view csv,
   const TelemetryConfig config{
       .sources = {{"pdc", c37118::ClientOptions()}, {"mq", mqtt::ClientOptions{.status_encoding = status_encoding}}},
       .profiles = {{"home", {1, 4}}},
-      .profile_utc_offset = std::chrono::hours(8)};
-  return {config, make_sample_network(), [csv](const IndexedNetwork& network, const PointCheck& check) {
-            return parse_point_map(csv, network, UnknownElements::kRefuse, check);
-          }};
+      .profile_time_zone = TimeZone(std::chrono::hours(8))};
+  return {config, make_sample_network(), csv};
 }
 
 }  // namespace gridse::ingest

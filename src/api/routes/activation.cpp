@@ -1,0 +1,53 @@
+#include "api/routes/activation.h"
+
+#include "protocol/store/store_selection.h"
+#include "protocol/timeouts.h"
+
+namespace gridse::api {
+
+std::optional<protocol::TopologyChangeRequest> parse_activation_request(const Services& services,
+                                                                        const Request& request) {
+  if (request.get_flag("dry_run")) {
+    return std::nullopt;
+  }
+  const std::optional<std::string> request_id = request.find_text("request_id");
+  if (!request_id) {
+    throw InputError("request_id: the parameter is required unless dry_run is true");
+  }
+  return protocol::TopologyChangeRequest{.request_id = *request_id,
+                                         .author = request.client_name,
+                                         .arrival = services.ingest->get_arrival_position(),
+                                         .accepts_lost_states = request.get_flag("accept_loss")};
+}
+
+// With no spare store, the result could change no placement.
+Future<std::set<std::string>> find_unwritable_stores(Services& services) {
+  std::vector<std::string> stores = services.cluster.get_node_names(protocol::NodeRole::kStore);
+  if (stores.size() <= services.cluster.get_quorums().copy_count) {
+    stores.clear();
+  }
+  const Future<std::set<std::string>> result;
+  services.reader.blobs.get_store_statuses(stores, protocol::kProbeTimeout, [stores, result](const auto& statuses) {
+    std::set<std::string> unwritable(stores.begin(), stores.end());
+    std::erase_if(unwritable, [&](const std::string& store) {
+      return statuses.contains(store) && protocol::is_writable(statuses.at(store));
+    });
+    result.set_result(std::move(unwritable));
+  });
+  return result;
+}
+
+Future<std::monostate> store_blobs(Services& services, const std::vector<protocol::Blob>& blobs) {
+  static constexpr protocol::Duration kStoreTimeout{30'000};
+  const Future<bool> written;
+  services.reader.blobs.put_blobs(blobs, kStoreTimeout, [written](bool is_durable) { written.set_result(is_durable); });
+  return written.then([](bool is_durable) {
+    if (!is_durable) {
+      throw HttpError(503,
+                      fmt::format("no majority of the stores saved the files within {} ms", kStoreTimeout.count()));
+    }
+    return std::monostate();
+  });
+}
+
+}  // namespace gridse::api
