@@ -7,6 +7,7 @@
 #include "grid/network_json.h"
 #include "ingest/points/row_parser.h"
 #include "net/tls_loader.h"
+#include "protocol/reader/lost_versions_error.h"
 #include "protocol/reader/reader.h"
 #include "protocol/record_codec.h"
 #include "protocol/separation.h"
@@ -18,8 +19,6 @@ using protocol::Future;
 using protocol::TopologyRecord;
 using ModelJson = std::shared_ptr<const std::string>;
 
-constexpr std::size_t kSearchedModelLimit = 1000;
-
 void check_broker(const std::string& name, const mqtt::ClientOptions& options, std::size_t gateway_count) {
   if (gateway_count > 1 && !options.client_id.empty() &&
       options.client_id.find(mqtt::kGatewayPlaceholder) == std::string::npos) {
@@ -29,30 +28,34 @@ void check_broker(const std::string& name, const mqtt::ClientOptions& options, s
   if (options.tls) net::TlsLoader(*options.tls, net::TlsSide::kClient).load_files();
 }
 
-// `activations` has the models to try, newest first. `error` is that of the first, once it has failed.
-Future<Binding> bind_to_first_model(protocol::Reader& reader, const TelemetryInputPointer& input,
-                                    std::vector<TopologyRecord> activations, const std::optional<InputError>& error) {
-  const TopologyRecord activation = activations.front();
-  activations.erase(activations.begin());
+// Tries the model of `record`, and then the earlier ones. `error` is that of the first one tried, once it has failed.
+Future<Binding> bind_to_newest_model(protocol::Reader& reader, const TelemetryInputPointer& input,
+                                     const TopologyRecord& record, const std::optional<InputError>& error) {
   using Attempt = std::variant<Binding, InputError>;
-  const auto try_model = [input, cluster = reader.cluster, version = activation.version()](const ModelJson& json) {
+  const std::int64_t version = record.model_version();
+  const auto try_model = [input, cluster = reader.cluster, version](const ModelJson& json) {
     try {
-      return Attempt(
-          Binding{std::make_shared<TelemetryModel>(build_valid_model(*input, grid::parse_network(*json), cluster)),
-                  version, version});
+      auto model = std::make_shared<TelemetryModel>(build_valid_model(*input, grid::parse_network(*json), cluster));
+      return Attempt(Binding{std::move(model), version, version});
     } catch (const InputError& model_error) {
       return Attempt(model_error);
     }
   };
-  return reader.networks.load_model(activation)
+  return reader.networks.load_model(record)
       .then([&reader, try_model](const ModelJson& json) {
         return reader.bulk_tasks.run_task(std::bind_front(try_model, json));
       })
-      .then([&reader, input, activations, error](const Attempt& attempt) {
+      .then([&reader, input, version, error](const Attempt& attempt) {
         if (const auto* binding = std::get_if<Binding>(&attempt)) return Future(*binding);
         const InputError first_error = error.value_or(std::get<InputError>(attempt));
-        if (activations.empty()) throw InputError(first_error);
-        return bind_to_first_model(reader, input, activations, first_error);
+        if (version <= protocol::kInitialTopologyVersion) throw InputError(first_error);
+        const auto end_search = [first_error](const protocol::LostVersionsError&) -> TopologyRecord {
+          throw InputError(first_error);
+        };
+        return catch_lost_versions(reader.log.read_topology(version - 1), end_search)
+            .then([&reader, input, first_error](const TopologyRecord& previous) {
+              return bind_to_newest_model(reader, input, previous, first_error);
+            });
       });
 }
 
@@ -135,22 +138,21 @@ Future<protocol::TelemetryFiles> load_activated_files(protocol::Reader& reader, 
   return read_and_decode_blobs(reader.blobs, reader.bulk_tasks, {record.telemetry_files()}, decode_files);
 }
 
-Future<Binding> bind_files(protocol::Reader& reader, const TelemetryInputPointer& input, std::int64_t last_version) {
-  const auto bind_to_active_model = [&reader, input](const TopologyRecord& active, const Binding& binding) {
-    if (binding.model_version == active.version()) return Future(binding);
-    return reader.networks.load_model(active).then([=, &reader](const ModelJson& json) {
-      return reader.bulk_tasks.run_task([=, cluster = reader.cluster, version = active.version()] {
-        return follow_active_model(binding, *input, cluster, *json, version);
-      });
-    });
-  };
-  return reader.networks.read_activations(kSearchedModelLimit)
-      .then([=, &reader](const std::vector<TopologyRecord>& activations) {
-        const auto base =
-            std::find_if(activations.begin(), activations.end() - 1,
-                         [last_version](const TopologyRecord& record) { return record.version() <= last_version; });
-        return bind_to_first_model(reader, input, {base, activations.end()}, std::nullopt)
-            .then(std::bind_front(bind_to_active_model, activations.front()));
+Future<Binding> bind_files(protocol::Reader& reader, const TelemetryInputPointer& input, const TopologyRecord& head,
+                           std::int64_t last_version) {
+  const auto use_head = [head](const protocol::LostVersionsError&) { return head; };
+  return (last_version >= head.model_version() ? Future(head)
+                                               : catch_lost_versions(reader.log.read_topology(last_version), use_head))
+      .then([&reader, input](const TopologyRecord& base) {
+        return bind_to_newest_model(reader, input, base, std::nullopt);
+      })
+      .then([&reader, input, head](const Binding& binding) {
+        if (binding.model_version == head.model_version()) return Future(binding);
+        return reader.networks.load_model(head).then([=, &reader](const ModelJson& json) {
+          return reader.bulk_tasks.run_task([=, cluster = reader.cluster, version = head.model_version()] {
+            return follow_active_model(binding, *input, cluster, *json, version);
+          });
+        });
       });
 }
 

@@ -44,9 +44,10 @@ protocol::Future<protocol::TelemetryFiles> load_activated_files(protocol::Reader
                                                                 const protocol::TopologyRecord& record);
 
 // The rows' IDs refer to the newest model up to `last_version` that accepts the files whole. If none does, it fails
-// with the newest one's InputError. The files are bound to the active model if that accepts them too and has renumbered
-// no such ID. Otherwise they keep the earlier one, so that the removal of a sensor, or a rollback, does not stop them.
+// with the newest one's InputError. The files are bound to the model of `head` if that accepts them too and has
+// renumbered no such ID. Otherwise they keep the earlier one, so that the removal of a sensor, or a rollback, does not
+// stop them.
 protocol::Future<Binding> bind_files(protocol::Reader& reader, const TelemetryInputPointer& input,
-                                     std::int64_t last_version);
+                                     const protocol::TopologyRecord& head, std::int64_t last_version);
 
 }  // namespace gridse::ingest

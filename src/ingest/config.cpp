@@ -198,7 +198,8 @@ void for_each_source(toml::table& root, const std::function<void(std::string_vie
   }
 }
 
-// Credentials apply only to the address that they were written for, so that an activation cannot redirect them.
+// Credentials apply only to the address that they were written for, and only together. So an activation can neither
+// redirect a password nor send it without TLS.
 void restore_credentials(std::string_view name, toml::table& source, const fs::path& local_path) {
   const std::vector<std::string> keys = take_list<std::string>(source, kLocalKeysKey, "a string");
   if (keys.empty()) return;
@@ -206,14 +207,14 @@ void restore_credentials(std::string_view name, toml::table& source, const fs::p
   const auto local_source = local_root["sources"][name];
   const bool has_same_address = local_source["address"].value<std::string>() == source["address"].value<std::string>();
   for (const std::string& key : keys) {
-    const std::optional<std::string> value = local_source[key].value<std::string>();
-    if (!has_same_address || !value || std::ranges::count(kCredentialKeys, key) == 0) {
-      throw InputError(
-          "sources: {}: {} is never activated, and {} has none for this source and address; copy the files to each "
-          "gateway first",
-          name, key, local_path.string());
-    }
-    source.insert_or_assign(key, *value);
+    if (has_same_address && local_source[key]) continue;
+    throw InputError(
+        "sources: {}: {} is never activated, and {} has none for this source and address; copy the files to each "
+        "gateway first",
+        name, key, local_path.string());
+  }
+  for (const std::string_view key : kCredentialKeys) {
+    if (const toml::node* value = local_source[key].node()) source.insert_or_assign(key, *value);
   }
 }
 

@@ -22,6 +22,8 @@ using protocol::TopologyVersion;
 constexpr Milliseconds kStartRetryDelay{100};
 constexpr Milliseconds kClockSampleInterval{100};
 constexpr Milliseconds kPollInterval{1000};
+// Limits the share of the time that refused files take.
+constexpr int kRetryDelayFactor = 5;
 // For a gateway to reconnect and copy the held values, before the next one disconnects.
 constexpr Milliseconds kMinTurnDuration{2000};
 
@@ -109,7 +111,9 @@ class Telemetry::Implementation {
         if (head.get_error() || !needs_new_setup(head.get_value())) {
           schedule_poll(is_starting_ ? kStartRetryDelay : kPollInterval);
         } else {
-          load_setup(head.get_value()).on_ready(std::bind_front(&Implementation::handle_setup, this, head.get_value()));
+          const std::int64_t start_time_ms = get_monotonic_time_ms();
+          load_setup(head.get_value())
+              .on_ready(std::bind_front(&Implementation::handle_setup, this, head.get_value(), start_time_ms));
         }
       });
     });
@@ -141,13 +145,13 @@ class Telemetry::Implementation {
       const TopologyVersion last_version = input == setup_.input        ? setup_.binding.base_version
                                            : head.has_telemetry_files() ? head.telemetry_version()
                                                                         : head.version();
-      return bind_files(reader_, input, last_version).then([setup](const Binding& binding) {
+      return bind_files(reader_, input, head, last_version).then([setup](const Binding& binding) {
         return Setup{setup.files_version, setup.input, setup.gateways, binding};
       });
     });
   }
 
-  void handle_setup(const TopologyRecord& head, const Future<Setup>& result) {
+  void handle_setup(const TopologyRecord& head, std::int64_t start_time_ms, const Future<Setup>& result) {
     try {
       const Setup& setup = result.get_value();
       tried_model_version_ = head.model_version();
@@ -161,7 +165,7 @@ class Telemetry::Implementation {
     } catch (const InputError& error) {
       tried_model_version_ = head.model_version();
       handle_refusal(head.telemetry_version(), remove_invalid_utf8(error.what()));
-      schedule_poll(kPollInterval);
+      schedule_poll(kPollInterval + kRetryDelayFactor * Milliseconds(get_monotonic_time_ms() - start_time_ms));
     } catch (const std::exception& error) {
       status_.record_error("failed_reads", error.what());
       schedule_poll(is_starting_ ? kStartRetryDelay : kPollInterval);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/locale/utf.hpp>
+#include <charconv>
 #include <cmath>
 
 #include "common/input_error.h"
@@ -60,47 +61,54 @@ std::string find_name_selector(grid::JsonValue element) {
   return "";
 }
 
-void append_samples(std::string key, grid::JsonValue value, const ArraySelectors& selectors,
-                    std::vector<Sample>& samples);
+// The fields of a Sample with these names.
+struct Keys {
+  std::string key;
+  std::string named_key;
+};
 
-void append_element(const std::string& array_key, int index, grid::JsonValue element, const ArraySelectors& selectors,
-                    std::vector<Sample>& samples) {
-  if (const auto selector = selectors.find(array_key); selector != selectors.end()) {
-    std::optional<std::string> value = find_selector_value(element, selector->second);
-    if (!value && selector->second == kIndexSelector) value = std::to_string(index);
+Keys make_member_keys(const Keys& container, std::string_view name) {
+  return {join_key(container.key, name), container.named_key.empty() ? "" : join_key(container.named_key, name)};
+}
+
+Keys make_element_keys(const Keys& array, int index, grid::JsonValue element, const ArraySelectors& selectors) {
+  if (const auto entry = selectors.find(array.key); entry != selectors.end()) {
+    std::optional<std::string> value = find_selector_value(element, entry->second);
+    if (!value && entry->second == kIndexSelector) value = std::to_string(index);
     if (value) {
-      append_samples(fmt::format("{}[{}={}]", array_key, selector->second, *value), element, selectors, samples);
-      return;
+      const std::string selector = fmt::format("[{}={}]", entry->second, *value);
+      return {array.key + selector, array.named_key.empty() ? "" : array.named_key + selector};
     }
   }
-  const std::string key = join_key(array_key, std::to_string(index));
-  const std::size_t previous_count = samples.size();
-  append_samples(key, element, selectors, samples);
-  const std::string selector = find_name_selector(element);
-  if (selector.empty()) return;
-  for (Sample& sample : std::span(samples).subspan(previous_count)) {
-    const std::string& full_key = sample.named_key.empty() ? sample.key : sample.named_key;
-    sample.named_key = fmt::format("{}{:.{}}{}", array_key, selector, kKeySizeLimit, full_key.substr(key.size()));
+  Keys keys = make_member_keys(array, std::to_string(index));
+  if (const std::string selector = find_name_selector(element); !selector.empty()) {
+    keys.named_key = (array.named_key.empty() ? array.key : array.named_key) + selector;
   }
+  return keys;
 }
 
 // JsonDocument limits the depth of the recursion.
-void append_samples(std::string key, grid::JsonValue value, const ArraySelectors& selectors,
-                    std::vector<Sample>& samples) {
-  if (key == kTimeKey) return;
-  if (key.size() > kKeySizeLimit) throw InputError("a key has {} bytes; the limit is {}", key.size(), kKeySizeLimit);
+void append_samples(Keys keys, grid::JsonValue value, const ArraySelectors& selectors, std::vector<Sample>& samples) {
+  if (keys.key == kTimeKey) return;
+  if (keys.key.size() > kKeySizeLimit) {
+    throw InputError("a key has {} bytes; the limit is {}", keys.key.size(), kKeySizeLimit);
+  }
+  keys.named_key.resize(std::min(keys.named_key.size(), kKeySizeLimit));
   const std::size_t previous_count = samples.size();
   if (const auto object = grid::get_as<grid::JsonObject>(value)) {
-    for (const auto [name, member] : *object) append_samples(join_key(key, name), member, selectors, samples);
+    for (const auto [name, member] : *object) append_samples(make_member_keys(keys, name), member, selectors, samples);
   } else if (const auto array = grid::get_as<grid::JsonArray>(value)) {
-    for (int index = 0; const grid::JsonValue element : *array)
-      append_element(key, index++, element, selectors, samples);
+    for (int index = 0; const grid::JsonValue element : *array) {
+      append_samples(make_element_keys(keys, index++, element, selectors), element, selectors, samples);
+    }
   } else {
-    samples.emplace_back(convert_value(value)).key = std::move(key);
+    Sample& sample = samples.emplace_back(convert_value(value));
+    sample.key = std::move(keys.key);
+    sample.named_key = std::move(keys.named_key);
     return;
   }
-  if (samples.size() == previous_count && !key.empty()) {
-    samples.push_back({.key = std::move(key), .kind = SampleKind::kEmptyContainer});
+  if (samples.size() == previous_count && !keys.key.empty()) {
+    samples.push_back({.key = std::move(keys.key), .kind = SampleKind::kEmptyContainer});
   }
 }
 
@@ -117,7 +125,7 @@ Message decode_json(std::string_view payload, const ArraySelectors& selectors) {
       message.time_ms = timestamp->time_ms;
     }
   }
-  append_samples("", document.get_root(), selectors, message.samples);
+  append_samples({}, document.get_root(), selectors, message.samples);
   return message;
 }
 
