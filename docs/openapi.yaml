@@ -269,7 +269,7 @@ paths:
   /v1/topology/changes:
     post:
       operationId: postTopologyChange
-      summary: Set statuses and tap positions. A sensor with status 0 is excluded
+      summary: Set statuses and tap positions, or release them. A sensor with status 0 is excluded
       security: *operator
       requestBody:
         required: true
@@ -277,12 +277,19 @@ paths:
           application/json:
             schema:
               type: object
-              required: [request_id, update]
+              required: [request_id]
+              oneOf: [{required: [update]}, {required: [release]}]
               additionalProperties: false
               properties:
                 request_id: {type: string, minLength: 1, maxLength: 256}
                 effective_time_ms: *time
                 update: {type: object, examples: [{line: [{id: 7, from_status: 1, to_status: 1}]}]}
+                release:
+                  type: array
+                  description: The elements that follow their telemetry again (telemetry-states.md). It takes no effective_time_ms
+                  items: {type: integer}
+                  minItems: 1
+                  maxItems: 1000
       responses:
         "200":
           description: The change is durable
@@ -544,6 +551,20 @@ paths:
                         counters: *counters
                         missing_point_count: {type: integer}
                         missing_points: {type: array, items: {type: string}, maxItems: 1000}
+                        unknown_switches: &switches
+                          type: array
+                          description: The first 1000, or in the status about 100 (telemetry-states.md)
+                          items:
+                            type: object
+                            required: [id, address, cause, reported_value]
+                            properties:
+                              id: {type: integer}
+                              address: {type: string}
+                              cause:
+                                enum: [overridden, no_report, invalid, expired, element_replaced, log_unreadable,
+                                       out_of_range, time_ahead, unordered, not_yet_logged]
+                              reported_value: {type: [integer, "null"], description: Only if it contradicts the log}
+                        overridden_switches: *switches
         default: *problem
     post:
       operationId: activateTelemetry
@@ -1077,8 +1098,13 @@ components:
         request_id: {type: string}
         effective_time_ms: *time
         recorded_time_ms: *time
-        author: {type: string, description: "The name of the request's token, or gridse for the cluster's own version"}
+        author: {type: string, description: "The name of the request's token or the report's source, or gridse for the cluster's own version"}
         update: {type: object}
+        release: {type: array, items: {type: integer}}
+        report:
+          type: object
+          description: Only if a source has reported the update. Releases up to 0.3.0 did not record it
+          properties: {device_time_ms: {type: [integer, "null"]}, arrival_time_ms: {type: integer}, retained: {type: boolean}}
         tolerances:
           type: object
           description: By name (tolerances.md). In a list of versions, only in those that set them
@@ -1161,6 +1187,9 @@ components:
               point_count: {type: integer}
               missing_point_count: {type: integer}
               unknown_switch_count: {type: integer}
+              unknown_switches: *switches
+              overridden_switch_count: {type: integer}
+              overridden_switches: *switches
               missing_points: *strings
               message_age_s: {type: integer}
               last_error: {type: string}

@@ -1,6 +1,7 @@
 #include "api/change_request.h"
 
 #include <map>
+#include <set>
 #include <utility>
 
 #include "common/input_error.h"
@@ -60,6 +61,22 @@ void set_update(grid::JsonValue update, protocol::TopologyChangeRequest& request
   }
 }
 
+std::vector<Id> parse_released_ids(grid::JsonValue value) {
+  constexpr std::size_t kIdCountLimit = 1000;
+  std::set<Id> ids;
+  for (const grid::JsonValue element : grid::require_type<grid::JsonArray>(value, "release", "a list of element IDs")) {
+    const auto id = grid::require_type<std::int64_t>(element, "release", "an element ID");
+    if (!std::in_range<Id>(id)) {
+      throw InputError("release: the network has no element {}", id);
+    }
+    ids.insert(static_cast<Id>(id));
+  }
+  if (ids.empty() || ids.size() > kIdCountLimit) {
+    throw InputError("release: expected 1 to {} element IDs, got {}", kIdCountLimit, ids.size());
+  }
+  return {ids.begin(), ids.end()};
+}
+
 }  // namespace
 
 protocol::TopologyChangeRequest parse_change_request(std::string_view body) {
@@ -72,13 +89,19 @@ protocol::TopologyChangeRequest parse_change_request(std::string_view body) {
       request.request_id = grid::require_type<std::string_view>(value, key, "a string");
     } else if (key == "update") {
       set_update(value, request);
+    } else if (key == "release") {
+      request.released_element_ids = parse_released_ids(value);
     } else if (key != "effective_time_ms") {
-      throw InputError("unknown field \"{}\"; expected request_id, effective_time_ms or update", key);
+      throw InputError("unknown field \"{}\"; expected request_id, effective_time_ms, update or release", key);
     } else if (!value.is_null()) {
       request.effective_time_ms = grid::require_type<std::int64_t>(value, key, "an integer");
     }
   }
-  for (const std::string_view key : {"request_id", "update"}) {
+  const bool is_release = members.contains("release");
+  if (is_release && (members.contains("update") || request.effective_time_ms)) {
+    throw InputError("release: the request must have neither an update nor an effective_time_ms");
+  }
+  for (const std::string_view key : {"request_id", is_release ? "release" : "update"}) {
     if (!members.contains(key)) {
       throw InputError("{}: the field is required", key);
     }

@@ -62,6 +62,9 @@ std::string format_source(const Json& source) {
   if (source.at("unknown_switch_count") > 0) {
     text += fmt::format(", {} switch states or taps unknown", format_member(source, "unknown_switch_count"));
   }
+  if (source.value("overridden_switch_count", 0) > 0) {
+    text += fmt::format(", {} overridden", format_member(source, "overridden_switch_count"));
+  }
   return text;
 }
 

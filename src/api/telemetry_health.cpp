@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace gridse::api {
 namespace {
 
@@ -17,6 +19,38 @@ std::string describe_missing_redundancy(const std::string& name, const SourceHea
   const auto& [gateway, error] = *health.connection_errors.begin();
   return fmt::format("only {} is connected to telemetry source {}; {} is not{}{}", health.connected_gateways.front(),
                      name, gateway, error.empty() ? "" : ": ", error);
+}
+
+using Switch = protocol::TelemetryReport::Switch;
+
+// The best informed gateway may have only fetched an older state, or may never have received the report.
+void add_contradictions(const protocol::TelemetryReport::Source& source, protocol::TelemetryReport::Source& combined) {
+  auto& switches = *combined.mutable_unknown_switches();
+  // If the list is truncated, the count may include them already.
+  const bool is_complete = std::cmp_equal(switches.size(), combined.unknown_switch_count());
+  for (const Switch& entry : source.unknown_switches()) {
+    if (!entry.has_reported_value()) {
+      continue;
+    }
+    if (const auto known = std::ranges::find(switches, entry.address(), &Switch::address); known != switches.end()) {
+      *known = entry;
+    } else {
+      *switches.Add() = entry;
+      combined.set_unknown_switch_count(combined.unknown_switch_count() + (is_complete ? 1 : 0));
+    }
+  }
+}
+
+void add_switch_warning(const std::string& name, const auto& switches, std::string_view consequence,
+                        std::vector<std::string>& warnings) {
+  const auto is_contradicted = [](const Switch& entry) {
+    return entry.has_reported_value() && entry.cause() != "not_yet_logged";
+  };
+  if (const auto first = std::ranges::find_if(switches, is_contradicted); first != switches.end()) {
+    warnings.push_back(fmt::format(
+        "telemetry source {} contradicts {} switch states or taps, such as element {} ({}); {}", name,
+        std::ranges::count_if(switches, is_contradicted), first->element_id(), first->cause(), consequence));
+  }
 }
 
 }  // namespace
@@ -41,6 +75,11 @@ std::map<std::string, SourceHealth> combine_telemetry_reports(const protocol::Cl
       } else {
         health.connection_errors[gateway] = source.last_error();
       }
+    }
+  }
+  for (const auto& [gateway, report] : status.reports) {
+    for (const auto& [name, source] : report.telemetry().sources()) {
+      add_contradictions(source, sources.at(name).best_report);
     }
   }
   return sources;
@@ -72,6 +111,10 @@ std::vector<std::string> list_telemetry_warnings(const protocol::ClusterStatus& 
     if (!health.best_report.is_broker() && lacks_redundancy(health)) {
       warnings.push_back(describe_missing_redundancy(name, health));
     }
+    add_switch_warning(name, health.best_report.unknown_switches(),
+                       "check the switch and its clock, then enter its state or release it", warnings);
+    add_switch_warning(name, health.best_report.overridden_switches(),
+                       "an operator's entry stands until it is released or the device agrees", warnings);
   }
   return warnings;
 }

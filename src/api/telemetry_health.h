@@ -15,13 +15,15 @@ struct SourceHealth {
   [[nodiscard]] std::string_view get_state_name() const;
 };
 
-// By source name.
+// By source name. A switch is unknown if its best informed gateway says so, or if any has a report that contradicts the
+// log.
 std::map<std::string, SourceHealth> combine_telemetry_reports(const protocol::ClusterStatus& status);
 
 // Returns one sentence per lost source, per broker that only one of several gateways reaches, and per gateway with an
 // invalid configuration.
 std::vector<std::string> list_telemetry_problems(const protocol::ClusterStatus& status);
-// Returns one sentence per phasor unit that only one of several gateways reaches. It may accept only one client.
+// Returns one sentence per phasor unit that only one of several gateways reaches, which may accept only one client, and
+// per source that contradicts a logged switch state.
 std::vector<std::string> list_telemetry_warnings(const protocol::ClusterStatus& status);
 
 }  // namespace gridse::api

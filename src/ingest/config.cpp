@@ -142,6 +142,21 @@ mqtt::ClientOptions parse_mqtt_source(toml::table& table, const fs::path& direct
   return options;
 }
 
+TimeSource take_time_source(toml::table& table) {
+  const std::optional<std::string> name = take_optional_string(table, "time");
+  if (!name) return TimeSource::kPerMessage;
+  if (name == "device") return TimeSource::kDevice;
+  if (name == "arrival") return TimeSource::kArrival;
+  throw InputError("time is {:?}, expected device or arrival", *name);
+}
+
+std::optional<Milliseconds> take_state_timeout(toml::table& table) {
+  constexpr std::string_view kKey = "state_timeout_s";
+  constexpr std::int64_t kWeekS = 604'800;
+  if (!table.contains(kKey)) return std::nullopt;
+  return std::chrono::seconds(take_integer<std::int64_t>(table, kKey, 1, kWeekS));
+}
+
 SourceConfig parse_source(const std::string& name, toml::table& table, const fs::path& directory) {
   const auto is_name_character = [](unsigned char character) {
     return std::isalnum(character) != 0 || character == '-' || character == '_';
@@ -151,7 +166,9 @@ SourceConfig parse_source(const std::string& name, toml::table& table, const fs:
   }
   const std::string protocol = take_string(table, "protocol");
   if (protocol == "c37.118") return {name, parse_c37118_source(table)};
-  if (protocol == "mqtt") return {name, parse_mqtt_source(table, directory)};
+  if (protocol == "mqtt") {
+    return {name, parse_mqtt_source(table, directory), take_time_source(table), take_state_timeout(table)};
+  }
   throw InputError("protocol is {:?}, expected c37.118 or mqtt", protocol);
 }
 

@@ -13,9 +13,29 @@ inline constexpr std::string_view kTelemetryFileName = "telemetry.toml";
 inline constexpr std::string_view kPointMapFileName = "points.csv";
 inline constexpr std::chrono::minutes kMaxUtcOffset = std::chrono::hours(14);
 
+// What dates a source's samples.
+enum class TimeSource : std::uint8_t {
+  kPerMessage,  // the device's time if the message has one, else the arrival
+  kDevice,      // a sample without a time is invalid
+  kArrival,     // the times in the messages are ignored
+};
+
 struct SourceConfig {
   std::string name;
   std::variant<c37118::ClientOptions, mqtt::ClientOptions> options;
+  TimeSource time_source = TimeSource::kPerMessage;
+  std::optional<Milliseconds> state_timeout;
+
+  // A value counts as measured at a snapshot if their times differ by no more than this.
+  [[nodiscard]] Milliseconds get_tolerance() const {
+    const auto* broker_options = std::get_if<mqtt::ClientOptions>(&options);
+    return broker_options != nullptr ? broker_options->tolerance : Milliseconds(0);
+  }
+  // Returns how long a switch state is known without a repetition; for ever if it is empty.
+  [[nodiscard]] std::optional<Milliseconds> get_state_timeout(Milliseconds period) const {
+    constexpr int kMissedSnapshotLimit = 3;
+    return std::holds_alternative<c37118::ClientOptions>(options) ? kMissedSnapshotLimit * period : state_timeout;
+  }
 };
 
 struct TelemetryConfig {

@@ -8,8 +8,12 @@ constexpr int kMissedSnapshotLimit = 3;
 }  // namespace
 
 DeliveryMonitor::DeliveryMonitor(const TelemetryModel& model, const std::vector<SourceStatus>& statuses,
-                                 Milliseconds period)
-    : model_(model), statuses_(statuses), period_(period), message_times_ms_(model.config.sources.size()) {
+                                 const SwitchTracker& tracker, Milliseconds period)
+    : model_(model),
+      statuses_(statuses),
+      tracker_(tracker),
+      period_(period),
+      message_times_ms_(model.config.sources.size()) {
   for (const Point& point : model.map.points) states_.push_back({.is_measurement = point.is_measurement()});
 }
 
@@ -23,15 +27,6 @@ bool DeliveryMonitor::record_measurement(Index point, std::int64_t time_ms, std:
   return true;
 }
 
-void DeliveryMonitor::record_switch_state(Index point, std::int64_t arrival_time_ms) {
-  const Index source = *model_.point_sources[point];
-  const bool is_repeated = std::holds_alternative<c37118::ClientOptions>(model_.config.sources[source].options);
-  states_[point] = {.expiry_time_ms = is_repeated ? arrival_time_ms + kMissedSnapshotLimit * period_.count()
-                                                  : std::numeric_limits<std::int64_t>::max(),
-                    .interruption_count = statuses_[source].get_interruption_count(),
-                    .has_delivered = true};
-}
-
 std::vector<SourceDelivery> DeliveryMonitor::summarize_sources(std::int64_t time_ms) const {
   std::vector<SourceDelivery> deliveries(statuses_.size());
   std::vector<std::size_t> measurement_counts(statuses_.size());
@@ -42,22 +37,22 @@ std::vector<SourceDelivery> DeliveryMonitor::summarize_sources(std::int64_t time
     const SourceStatus& status = statuses_[*source];
     SourceDelivery& delivery = deliveries[*source];
     ++delivery.point_count;
-    if (state.is_measurement) ++measurement_counts[*source];
-    if (status.is_connected() && time_ms <= state.expiry_time_ms &&
-        (state.is_measurement ||
-         (status.is_delivering() && state.interruption_count == status.get_interruption_count() &&
-          !is_unapplied(point)))) {
-      continue;
+    if (state.is_measurement) {
+      ++measurement_counts[*source];
+      if (!status.is_connected() || time_ms > state.expiry_time_ms) delivery.missing_points.push_back(point);
+    } else if (const std::optional<DoubtfulSwitch> doubt = tracker_.find_doubt(point, time_ms)) {
+      delivery.missing_points.push_back(point);
+      (doubt->doubt == SwitchDoubt::kOverridden ? delivery.overridden_switches : delivery.unknown_switches)
+          .push_back(*doubt);
     }
-    delivery.missing_points.push_back(point);
-    if (!state.is_measurement) ++delivery.unknown_switch_count;
   }
   for (Index source = 0; source < deliveries.size(); ++source) {
     SourceDelivery& delivery = deliveries[source];
     const std::size_t missing_count = delivery.missing_points.size();
+    const std::size_t switch_count = delivery.unknown_switches.size() + delivery.overridden_switches.size();
     delivery.is_silent = measurement_counts[source] > 0
-                             ? missing_count - delivery.unknown_switch_count == measurement_counts[source]
-                             : missing_count > 0 && missing_count == delivery.point_count;
+                             ? missing_count - switch_count == measurement_counts[source]
+                             : missing_count > 0 && delivery.unknown_switches.size() == delivery.point_count;
     if (message_times_ms_[source]) delivery.message_age = Milliseconds(time_ms - *message_times_ms_[source]);
   }
   return deliveries;

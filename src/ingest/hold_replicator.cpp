@@ -30,45 +30,6 @@ std::string compute_row_digest(const Point& point) {
       .substr(0, kRowDigestSize);
 }
 
-void encode_state(const HoldCopy& state, HeldPoint& point) {
-  for (const HoldRecord& record : state.records) {
-    HeldPoint::Record& entry = *point.add_records();
-    if (record.value) entry.set_value(*record.value);
-    entry.set_time_ms(record.time_ms);
-    entry.set_confirmation_time_ms(record.confirmation_time_ms);
-    entry.set_has_device_time(record.has_device_time);
-    entry.set_is_replaced(record.is_replaced);
-    entry.set_end_time_ms(record.end_time_ms);
-    entry.set_sample_time_ms(record.sample_time_ms);
-    entry.set_message_time_ms(record.message_time_ms);
-  }
-  point.set_arrival_time_ms(state.arrival_time_ms);
-  point.set_known_until_ms(state.known_until_ms);
-  point.set_is_retained(state.is_retained);
-  if (state.undated_value) point.set_undated_value(*state.undated_value);
-  const PointFacts& facts = state.facts;
-  point.set_switching_start_ms(facts.last_switching.earliest_ms);
-  point.set_switching_end_ms(facts.last_switching.latest_ms);
-  point.set_earlier_switching_time_ms(facts.earlier_switching_time_ms);
-  point.mutable_withdrawal_times_ms()->Assign(facts.withdrawal_times_ms.begin(), facts.withdrawal_times_ms.end());
-  point.set_confirmable_until_ms(state.confirmable_until_ms);
-}
-
-HoldCopy decode_state(const HeldPoint& point) {
-  HoldCopy state{{{}, point.arrival_time_ms(), point.known_until_ms(), point.is_retained()}};
-  state.facts = {{point.switching_start_ms(), point.switching_end_ms()},
-                 point.earlier_switching_time_ms(),
-                 {point.withdrawal_times_ms().begin(), point.withdrawal_times_ms().end()}};
-  state.confirmable_until_ms = point.confirmable_until_ms();
-  if (point.has_undated_value()) state.undated_value = point.undated_value();
-  for (const HeldPoint::Record& entry : point.records()) {
-    state.records.push_back({entry.has_value() ? std::optional(entry.value()) : std::nullopt, entry.time_ms(),
-                             entry.confirmation_time_ms(), entry.has_device_time(), entry.is_replaced(),
-                             entry.end_time_ms(), entry.sample_time_ms(), entry.message_time_ms()});
-  }
-  return state;
-}
-
 }  // namespace
 
 HoldReplicator::HoldReplicator(const TelemetryModel& model, Collector& collector, const std::vector<std::string>& peers,
@@ -95,134 +56,140 @@ HoldReplicator::HoldReplicator(const TelemetryModel& model, Collector& collector
 void HoldReplicator::handle_tick(std::int64_t time_ms) {
   std::set<Index> incomplete_sources;
   for (Transfer& transfer : transfers_) {
-    record_outage(transfer);
-    if (!transfer.missing_since_ms) continue;
+    update_recovery(transfer, time_ms);
+    if (!transfer.recovery) continue;
     send_request(transfer, time_ms);
-    if (transfer.has_holds && !transfer.has_full_pass && transfer.reply_delay < protocol::kFailureTimeout)
+    if (transfer.has_holds && !transfer.recovery->has_first_pass &&
+        transfer.recovery->reply_delay < protocol::kFailureTimeout) {
       incomplete_sources.insert(transfer.source);
+    }
   }
   collector_.get_assembler().set_incomplete_sources(std::move(incomplete_sources));
 }
 
-void HoldReplicator::record_outage(Transfer& transfer) {
-  const Outage outage = collector_.get_substitutes().get_last_outage(transfer.source);
-  if (std::exchange(transfer.outage, outage) == outage) return;
-  const std::int64_t since_ms = std::max<std::int64_t>(outage.start_time_ms - kArrivalToleranceMs, 0);
-  transfer.missing_since_ms = std::min(transfer.missing_since_ms.value_or(since_ms), since_ms);
-  transfer.needs_full_pass = true;
-  transfer.has_full_pass = false;
+void HoldReplicator::update_recovery(Transfer& transfer, std::int64_t time_ms) {
+  const SourceStatus& status = collector_.get_statuses()[transfer.source];
+  std::optional<Recovery>& recovery = transfer.recovery;
+  const std::optional<std::uint32_t> count =
+      std::exchange(transfer.interruption_count, status.get_interruption_count());
+  if (count != transfer.interruption_count || !status.is_delivering()) {
+    if (!recovery) {
+      const std::int64_t progress_time_ms = count ? status.get_progress_time_ms(*count) : 0;
+      recovery = {.since_ms = std::max<std::int64_t>(progress_time_ms - protocol::kClockToleranceMs, 0)};
+      transfer.request.mutable_request()->set_cursor(0);
+    }
+    recovery->has_lost_messages |= count != transfer.interruption_count;
+    recovery->end_time_ms.reset();
+    recovery->is_last_pass = false;
+  } else if (recovery && !recovery->has_lost_messages) {
+    recovery.reset();
+  } else if (recovery && status.is_complete_since(time_ms)) {
+    // The minimum also applies after the clock has been set back.
+    recovery->end_time_ms = std::min(recovery->end_time_ms.value_or(time_ms), time_ms);
+  }
 }
 
 void HoldReplicator::send_request(Transfer& transfer, std::int64_t time_ms) {
-  if (transfer.reply_delay) {
-    *transfer.reply_delay += kTickInterval;
+  Recovery& recovery = *transfer.recovery;
+  if (recovery.reply_delay) {
+    *recovery.reply_delay += kTickInterval;
   } else {
-    transfer.reply_delay = Milliseconds(0);
+    recovery.reply_delay = Milliseconds(0);
     // The time keeps it above those of this gateway's previous run.
     transfer.request.set_request_id(std::max<std::uint64_t>(transfer.request.request_id() + 1, time_ms));
     if (transfer.request.request().cursor() == 0) {
-      transfer.is_full_pass = std::exchange(transfer.needs_full_pass, false);
-      transfer.request.mutable_request()->set_since_ms(
-          transfer.is_full_pass ? *transfer.missing_since_ms : std::max<std::int64_t>(transfer.peer_progress_ms, 1));
-      transfer.request.mutable_request()->set_switching_since_ms(transfer.is_full_pass ? *transfer.missing_since_ms
-                                                                                       : transfer.peer_time_ms);
+      recovery.is_last_pass = recovery.end_time_ms && recovery.since_ms >= *recovery.end_time_ms;
+      transfer.request.mutable_request()->set_since_ms(recovery.is_last_pass ? 0 : recovery.since_ms);
     }
   }
-  if (*transfer.reply_delay % kResendInterval == Milliseconds(0)) send_message_(transfer.peer, transfer.request);
+  if (*recovery.reply_delay % kResendInterval == Milliseconds(0)) send_message_(transfer.peer, transfer.request);
 }
 
 void HoldReplicator::handle_message(const std::string& sender, const HeldValuesMessage& message, std::int64_t time_ms) {
-  if (message.has_request()) send_message_(sender, make_reply(message, time_ms));
+  if (message.has_request()) send_message_(sender, make_reply(message));
   for (Transfer& transfer : transfers_) {
-    if (message.has_reply() && transfer.reply_delay && transfer.peer == sender &&
+    if (message.has_reply() && transfer.recovery && transfer.recovery->reply_delay && transfer.peer == sender &&
         transfer.request.source() == message.source() && transfer.request.request_id() == message.request_id()) {
       handle_reply(transfer, message.reply(), time_ms);
     }
   }
 }
 
-protocol::HeldValuesReply HoldReplicator::export_points() const {
-  protocol::HeldValuesReply reply;
-  for (const auto& [row_digest, point] : points_by_digest_) {
-    if (std::optional<HeldPoint> copy = encode_point(point, {})) {
-      copy->set_row_digest(row_digest);
-      *reply.add_points() = std::move(*copy);
-    }
-  }
-  return reply;
+void HoldReplicator::handle_reply(Transfer& transfer, const protocol::HeldValuesReply& reply, std::int64_t time_ms) {
+  import_points(reply, time_ms);
+  Recovery& recovery = *transfer.recovery;
+  recovery.reply_delay.reset();
+  if (transfer.request.request().cursor() == 0) recovery.since_ms = std::max<std::int64_t>(reply.progress_time_ms(), 1);
+  transfer.request.mutable_request()->set_cursor(reply.next_cursor());
+  if (reply.next_cursor() != 0) return;
+  recovery.has_first_pass = true;
+  if (recovery.is_last_pass) transfer.recovery.reset();
 }
 
-void HoldReplicator::import_points(const protocol::HeldValuesReply& reply, std::int64_t time_ms) {
-  for (const HeldPoint& point : reply.points()) {
-    const auto entry = points_by_digest_.find(point.row_digest());
-    if (entry != points_by_digest_.end()) merge_point(entry->second, point, time_ms);
-  }
-}
-
-HeldValuesMessage HoldReplicator::make_reply(const HeldValuesMessage& message, std::int64_t time_ms) const {
+HeldValuesMessage HoldReplicator::make_reply(const HeldValuesMessage& message) const {
   HeldValuesMessage answer = message;
   protocol::HeldValuesReply& reply = *answer.mutable_reply();
-  reply.set_time_ms(time_ms);
   const auto entry = points_by_source_.find(message.source());
   if (entry == points_by_source_.end()) {
-    reply.set_progress_time_ms(kUnboundedTimeMs);
+    reply.set_progress_time_ms(std::numeric_limits<std::int64_t>::max());
     return answer;
   }
   const auto& points = entry->second;
-  const Substitutes& substitutes = collector_.get_substitutes();
-  reply.set_progress_time_ms(substitutes.get_progress_time_ms(*model_.point_sources[points.front().first]));
+  reply.set_progress_time_ms(
+      collector_.get_statuses()[*model_.point_sources[points.front().first]].get_progress_time_ms());
   std::size_t cursor = message.request().cursor();
   for (; cursor < points.size() && reply.points_size() < page_size_; ++cursor) {
-    const auto& [point, row_digest] = points[cursor];
-    if (std::optional<HeldPoint> copy = encode_point(point, message.request())) {
-      copy->set_row_digest(row_digest);
-      *reply.add_points() = std::move(*copy);
-    }
+    append_point(points[cursor].first, points[cursor].second, message.request().since_ms(), reply);
   }
   reply.set_next_cursor(cursor < points.size() ? cursor : 0);
   return answer;
 }
 
-std::optional<HeldPoint> HoldReplicator::encode_point(Index point, const protocol::HeldValuesRequest& request) const {
-  const std::int64_t since_ms = request.since_ms();
+protocol::HeldValuesReply HoldReplicator::export_points() const {
+  protocol::HeldValuesReply reply;
+  for (const auto& [row_digest, point] : points_by_digest_) append_point(point, row_digest, 0, reply);
+  return reply;
+}
+
+void HoldReplicator::append_point(Index point, const std::string& row_digest, std::int64_t since_ms,
+                                  protocol::HeldValuesReply& reply) const {
   const bool has_hold = model_.map.points[point].hold.has_value();
-  const auto state =
-      has_hold ? collector_.get_substitutes().find_state(point, since_ms, request.switching_since_ms()) : std::nullopt;
+  const auto state = has_hold ? collector_.get_substitutes().find_register(point, since_ms) : std::nullopt;
   const auto interval = has_hold ? std::nullopt : collector_.get_assembler().find_slow_interval(point, since_ms);
-  if (!state && !interval) return std::nullopt;
-  HeldPoint copy;
-  if (state) encode_state(*state, copy);
+  if (!state && !interval) return;
+  HeldPoint& copy = *reply.add_points();
+  copy.set_row_digest(row_digest);
   if (interval) {
     copy.mutable_interval()->set_previous_snapshot_id(interval->previous_snapshot_id);
     copy.mutable_interval()->set_last_snapshot_id(interval->last_snapshot_id);
+    return;
   }
-  return copy;
+  for (const HoldRecord& record : state->records) {
+    HeldPoint::Record& entry = *copy.add_records();
+    if (record.value) entry.set_value(*record.value);
+    entry.set_time_ms(record.time_ms);
+    entry.set_confirmation_time_ms(record.confirmation_time_ms);
+  }
+  copy.set_device_time_ms(state->device_time_ms);
+  copy.set_arrival_time_ms(state->arrival_time_ms);
+  copy.set_known_until_ms(state->known_until_ms);
+  copy.set_is_retained(state->is_fetched);
 }
 
-void HoldReplicator::merge_point(Index point, const HeldPoint& copy, std::int64_t time_ms) {
-  if (copy.arrival_time_ms() != 0) collector_.merge_hold_state(point, decode_state(copy), time_ms);
-  if (copy.has_interval()) {
-    collector_.get_assembler().merge_interval(
-        point, {copy.interval().previous_snapshot_id(), copy.interval().last_snapshot_id()});
-  }
-}
-
-void HoldReplicator::handle_reply(Transfer& transfer, const protocol::HeldValuesReply& reply, std::int64_t time_ms) {
-  import_points(reply, time_ms);
-  transfer.reply_delay.reset();
-  if (transfer.request.request().cursor() == 0) {
-    transfer.peer_progress_ms = reply.progress_time_ms();
-    transfer.peer_time_ms = reply.time_ms();
-  }
-  transfer.request.mutable_request()->set_cursor(reply.next_cursor());
-  record_outage(transfer);
-  if (reply.next_cursor() != 0 || transfer.needs_full_pass) return;
-  transfer.has_full_pass = true;
-  if (transfer.peer_progress_ms < transfer.outage->end_time_ms) return;
-  if (transfer.is_full_pass) {
-    transfer.missing_since_ms.reset();
-  } else {
-    transfer.needs_full_pass = true;
+void HoldReplicator::import_points(const protocol::HeldValuesReply& reply, std::int64_t time_ms) {
+  for (const HeldPoint& copy : reply.points()) {
+    const auto point = points_by_digest_.find(copy.row_digest());
+    if (point == points_by_digest_.end()) continue;
+    if (copy.has_interval()) {
+      collector_.get_assembler().merge_interval(
+          point->second, {copy.interval().previous_snapshot_id(), copy.interval().last_snapshot_id()});
+    }
+    HoldRegister state{{}, copy.device_time_ms(), copy.arrival_time_ms(), copy.known_until_ms(), copy.is_retained()};
+    for (const HeldPoint::Record& entry : copy.records()) {
+      state.records.push_back({entry.has_value() ? std::optional(entry.value()) : std::nullopt, entry.time_ms(),
+                               entry.confirmation_time_ms()});
+    }
+    if (!state.records.empty()) collector_.merge_hold(point->second, state, time_ms);
   }
 }
 

@@ -1,14 +1,15 @@
 #pragma once
 
 // Copies held values between the gateways, so that they build equal frames after one has missed messages. It has no
-// clock and does no I/O.
+// clock and does no I/O. Merging is idempotent, so a reply may be repeated.
 //
 // During an outage of a source, which includes the time before its start, a gateway polls each peer for the points that
-// have had a message. It stops after a pass that the peer began with all messages up to the end of that outage. Until a
-// first pass is complete, the outage continues for the frames' ranks, unless the peer does not answer.
+// have had a sample. If it has lost messages, it then fetches the peer's whole table, once the peer has every message
+// up to the end of the outage. Until a first pass is complete, the outage continues for the frames' ranks, unless the
+// peer does not answer.
 //
-// A transfer also copies the intervals of slow points without a hold, and the keys that are no quality codes. A source
-// without holds does not affect the ranks, because every point is expected in the three snapshots after an outage.
+// A pass also copies the intervals of slow points without a hold. A source without holds does not affect the ranks,
+// because every point is expected in the three snapshots after an outage.
 
 #include "ingest/collector.h"
 #include "protocol/held_values.pb.h"
@@ -36,30 +37,30 @@ class HoldReplicator {
   void import_points(const protocol::HeldValuesReply& reply, std::int64_t time_ms);
 
  private:
-  // The transfer of one source from one peer.
+  // What one outage of a source still needs from one peer.
+  struct Recovery {
+    std::int64_t since_ms = 0;                // for the next pass
+    std::optional<std::int64_t> end_time_ms;  // of the outage
+    bool has_lost_messages = false;
+    bool has_first_pass = false;
+    bool is_last_pass = false;
+    std::optional<Milliseconds> reply_delay;  // while a request is unanswered
+  };
   struct Transfer {
     std::string peer;
     Index source = 0;
     bool has_holds = false;
-    std::optional<Outage> outage;
-    std::optional<std::int64_t> missing_since_ms;  // empty once nothing is missing
-    bool needs_full_pass = false;  // which selects by missing_since_ms; the others select by peer_progress_ms
-    bool is_full_pass = false;
-    bool has_full_pass = false;         // since the outage last changed
-    std::int64_t peer_progress_ms = 0;  // at the start of the last pass
-    std::int64_t peer_time_ms = 0;      // likewise
+    std::optional<std::uint32_t> interruption_count;  // at the last tick
+    std::optional<Recovery> recovery;
     protocol::HeldValuesMessage request;
-    std::optional<Milliseconds> reply_delay;  // while `request` is unanswered
   };
 
-  void record_outage(Transfer& transfer);
+  void update_recovery(Transfer& transfer, std::int64_t time_ms);
   void send_request(Transfer& transfer, std::int64_t time_ms);
-  [[nodiscard]] protocol::HeldValuesMessage make_reply(const protocol::HeldValuesMessage& message,
-                                                       std::int64_t time_ms) const;
-  [[nodiscard]] std::optional<protocol::HeldPoint> encode_point(Index point,
-                                                                const protocol::HeldValuesRequest& request) const;
-  void merge_point(Index point, const protocol::HeldPoint& copy, std::int64_t time_ms);
   void handle_reply(Transfer& transfer, const protocol::HeldValuesReply& reply, std::int64_t time_ms);
+  [[nodiscard]] protocol::HeldValuesMessage make_reply(const protocol::HeldValuesMessage& message) const;
+  void append_point(Index point, const std::string& row_digest, std::int64_t since_ms,
+                    protocol::HeldValuesReply& reply) const;
 
   const TelemetryModel& model_;
   Collector& collector_;

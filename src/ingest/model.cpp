@@ -85,14 +85,12 @@ void bind_point(Index point_index, TelemetryModel& model) {
   if (point.hold && point.hold->is_reported_on_change) group.on_change_points.push_back(point_index);
 }
 
-void set_topics(const std::map<std::string, PointGroup>& groups, const PointMap& map, mqtt::ClientOptions& options) {
+void set_topics(const std::map<std::string, PointGroup>& groups, mqtt::ClientOptions& options) {
   const std::set filters(options.topic_filters.begin(), options.topic_filters.end());
   for (const auto& [topic, group] : groups) {
     if (filters.empty() || filters.contains(topic) ||
         std::ranges::any_of(filters, std::bind_front(mqtt::matches_topic_filter, topic))) {
       options.expected_topics.push_back(topic);
-      const auto is_switch = [&](const auto& entry) { return !map.points[entry.second].is_measurement(); };
-      if (std::ranges::any_of(group.points_by_key, is_switch)) options.switch_topics.push_back(topic);
     }
   }
   if (filters.empty()) options.topic_filters = options.expected_topics;
@@ -115,7 +113,7 @@ TelemetryModel::TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork 
   for (Index point = 0; point < map.points.size(); ++point) bind_point(point, *this);
   for (Index source = 0; source < config.sources.size(); ++source) {
     auto* options = std::get_if<mqtt::ClientOptions>(&config.sources[source].options);
-    if (options != nullptr) set_topics(groups[source], map, *options);
+    if (options != nullptr) set_topics(groups[source], *options);
   }
 }
 

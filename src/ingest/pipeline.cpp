@@ -27,10 +27,10 @@ Pipeline::Pipeline(net::EventLoop& main_loop, Options options, protocol::Ingest&
       main_loop_(main_loop),
       ingest_(ingest),
       reader_(reader),
-      switch_publisher_(
-          main_loop, model_, ingest, reader, {options_.timing.period, options_.has_initial_model},
-          {std::bind_front(&Pipeline::post_unapplied_points, this), std::bind_front(&Pipeline::post_changes, this),
-           std::bind_front(&Pipeline::post_activation, this), std::bind_front(&Pipeline::post_log_state, this)}),
+      follower_(std::in_place, ingest, reader, TopologyFollower::Options{model_.max_hold, options_.model_version},
+                TopologyFollower::Handlers{std::bind_front(&Pipeline::post_model, this),
+                                           std::bind_front(&Pipeline::post_changes, this),
+                                           std::bind_front(&Pipeline::post_log_state, this)}),
       thread_([this] { run_thread(); }) {}
 
 void Pipeline::handle_message(const std::string& sender, const protocol::HeldValuesMessage& message) {
@@ -51,6 +51,7 @@ void Pipeline::read_status(std::function<void(const Status&)> callback) {
 }
 
 void Pipeline::stop(std::function<void(HeldPoints)> callback) {
+  follower_.reset();
   loop_.post([this, callback = std::move(callback)] {
     on_stop_ = callback;
     loop_.stop();
@@ -74,21 +75,13 @@ void Pipeline::run_thread() {
 }
 
 void Pipeline::start_receiver() {
-  const auto post_reports = [this](std::vector<SwitchReport> reports) {
-    main_loop_.post([this, reports = std::move(reports)] { switch_publisher_.add_reports(reports); });
-  };
-  const auto post_progress = [this](const SourceProgress& progress) {
-    main_loop_.post([this, progress] { switch_publisher_.record_progress(progress); });
-  };
-  const auto post_early_report = [this](const SwitchReport& report) {
-    main_loop_.post([this, report] { switch_publisher_.record_early_report(report); });
+  const auto post_reports = [this](protocol::SwitchReportBatch batch) {
+    main_loop_.post(std::bind_front(send_switch_reports, std::ref(reader_), std::move(batch)));
   };
   const auto gateway_index = std::ranges::find(options_.gateways, options_.gateway_name) - options_.gateways.begin();
-  receiver_.emplace(
-      loop_, model_, options_.timing, gateway_index, options_.gateway_name, options_.get_time_ms,
-      Collector::Handlers{
-          std::bind_front(&Pipeline::post_frame, this), post_reports, {}, post_progress, {}, post_early_report});
-  receiver_->get_collector().set_holds_suspended(true);
+  receiver_.emplace(loop_, model_, options_.timing, gateway_index, options_.gateway_name, options_.get_time_ms,
+                    Collector::Handlers{std::bind_front(&Pipeline::post_frame, this), post_reports});
+  receiver_->get_collector().await_log();
 }
 
 void Pipeline::start_replicator() {
@@ -115,10 +108,6 @@ void Pipeline::post_frame(const StreamFrame& frame) {
   });
 }
 
-void Pipeline::post_unapplied_points(const std::set<Index>& points) {
-  loop_.post([this, points] { receiver_->get_collector().set_unapplied_points(points); });
-}
-
 // Each task may search the whole network, so messages and frames are handled between those of a long log.
 void Pipeline::post_log_task(std::function<void()> task) {
   loop_.post([this, task = std::move(task)]() mutable {
@@ -135,30 +124,28 @@ void Pipeline::run_log_task() {
   });
 }
 
-void Pipeline::post_changes(std::vector<LoggedChange> changes) {
+void Pipeline::post_changes(std::vector<protocol::LoggedChange> changes) {
   post_log_task(
       [this, changes = std::move(changes)] { receiver_->get_collector().handle_changes(changes, get_time_ms()); });
 }
 
 void Pipeline::post_log_state(bool is_current) {
-  post_log_task([this, is_current] { receiver_->get_collector().set_holds_suspended(!is_current); });
+  post_log_task([this, is_current] { receiver_->get_collector().set_log_current(is_current); });
 }
 
-void Pipeline::post_activation(SwitchPublisher::Activation activation) {
-  post_log_task([this, activation = std::move(activation)] {
-    receiver_->get_collector().handle_network(*activation.network, activation.time_ms);
-    if (!activation.is_newest) return;
+void Pipeline::post_model(LoggedModel model) {
+  post_log_task([this, model = std::move(model)] {
+    receiver_->get_collector().handle_model(model);
+    if (!model.is_newest || !model.network) return;
     // The frames of the previous snapshot belong to the previous model.
-    const Milliseconds delay = Milliseconds(activation.first_snapshot_id - get_time_ms()) - options_.timing.period +
+    const Milliseconds delay = Milliseconds(model.first_snapshot_id - get_time_ms()) - options_.timing.period +
                                options_.timing.get_last_release_delay();
-    loop_.post_after(std::max(delay, Milliseconds(0)),
-                     [this, network = activation.network] { bind_network(*network); });
+    loop_.post_after(std::max(delay, Milliseconds(0)), [this, network = model.network] { bind_network(*network); });
   });
 }
 
 void Pipeline::bind_network(const IndexedNetwork& network) {
   rebind_points(network, model_.map);
-  receiver_->get_collector().report_refused_taps();
   unbound_row_number_ = find_unbound_row(network, model_.map);
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// Runs one TelemetryModel: its sockets, decoding and frame assembly on a thread of their own, and its switch states on
+// Runs one TelemetryModel: its sockets, decoding and frame assembly on a thread of their own, and the topology log on
 // the gateway's main thread. All functions and callbacks run on the main thread.
 
 #include <deque>
@@ -9,7 +9,6 @@
 #include "ingest/hold_replicator.h"
 #include "ingest/receiver.h"
 #include "ingest/status_report.h"
-#include "ingest/switch_publisher.h"
 
 namespace gridse::ingest {
 
@@ -18,8 +17,8 @@ class Pipeline {
   using HeldPoints = std::shared_ptr<const protocol::HeldValuesReply>;
 
   struct Options {
-    std::shared_ptr<TelemetryModel> model;  // which nothing else uses any more
-    bool has_initial_model = true;          // its network is the cluster's first one
+    std::shared_ptr<TelemetryModel> model;        // which nothing else uses any more
+    protocol::TopologyVersion model_version = 0;  // of its network
     Timing timing;
     std::vector<std::string> gateways;  // those that connect to the sources
     std::string gateway_name;
@@ -41,9 +40,9 @@ class Pipeline {
   void handle_message(const std::string& sender, const protocol::HeldValuesMessage& message);
   // It calls `callback` even if stop follows, but must not follow stop.
   void read_status(std::function<void(const Status&)> callback);
-  // Closes the connections, and then passes the held values to `callback`. Pending switch states are still published.
+  // Closes the connections, and then passes the held values to `callback`.
   void stop(std::function<void(HeldPoints)> callback);
-  [[nodiscard]] bool is_idle() const { return is_stopped_ && switch_publisher_.is_idle(); }
+  [[nodiscard]] bool is_idle() const { return is_stopped_; }
 
  private:
   void run_thread();
@@ -51,12 +50,11 @@ class Pipeline {
   void start_replicator();
   void run_replicator_tick();
   void post_frame(const StreamFrame& frame);
-  void post_unapplied_points(const std::set<Index>& points);
   void post_log_task(std::function<void()> task);
   void run_log_task();
-  void post_changes(std::vector<LoggedChange> changes);
+  void post_changes(std::vector<protocol::LoggedChange> changes);
   void post_log_state(bool is_current);
-  void post_activation(SwitchPublisher::Activation activation);
+  void post_model(LoggedModel model);
   void bind_network(const IndexedNetwork& network);
   [[nodiscard]] std::int64_t get_time_ms() const { return options_.get_time_ms(); }
 
@@ -67,7 +65,7 @@ class Pipeline {
   net::EventLoop& main_loop_;
   protocol::Ingest& ingest_;
   protocol::Reader& reader_;
-  SwitchPublisher switch_publisher_;
+  std::optional<TopologyFollower> follower_;  // until stop
   bool is_stopped_ = false;
 
   // Used on thread_.

@@ -23,7 +23,6 @@ class Receiver {
   std::unique_ptr<Source> make_source(net::EventLoop& loop, Index source, const SourceConfig& config,
                                       Milliseconds period, std::size_t gateway_index, std::string_view gateway_name);
   [[nodiscard]] std::int64_t convert_time_ms(std::chrono::steady_clock::time_point time) const;
-  Collector::Handlers add_source_handlers(Collector::Handlers handlers);
   void release_due_frames();
 
   Clock get_time_ms_;

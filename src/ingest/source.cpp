@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "ingest/text.h"
 
 namespace gridse::ingest {
@@ -37,6 +40,28 @@ void SourceStatus::mark_disconnected(std::string_view reason) {
   is_stalled_ = false;
   mark_interrupted();
   record_error("connection_failures", reason);
+}
+
+void SourceStatus::record_progress(std::int64_t progress_time_ms, std::int64_t time_ms) {
+  constexpr std::size_t kSpanCountLimit = 64;
+  if (!is_connected_) return;
+  if (spans_.empty() || spans_.back().interruption_count != interruption_count_) {
+    if (spans_.size() == kSpanCountLimit) spans_.pop_front();
+    spans_.push_back({interruption_count_, time_ms});
+  }
+  spans_.back().progress_time_ms = progress_time_ms;
+  // The minimum applies after the clock has been set back.
+  spans_.back().start_time_ms = std::min(spans_.back().start_time_ms, time_ms);
+}
+
+std::int64_t SourceStatus::get_progress_time_ms(std::uint32_t interruption_count) const {
+  const auto span = std::ranges::find(spans_ | std::views::reverse, interruption_count, &Span::interruption_count);
+  return span.base() == spans_.begin() ? 0 : span->progress_time_ms;
+}
+
+bool SourceStatus::is_complete_since(std::int64_t time_ms) const {
+  return !spans_.empty() && spans_.back().interruption_count == interruption_count_ &&
+         time_ms >= spans_.back().start_time_ms;
 }
 
 }  // namespace gridse::ingest

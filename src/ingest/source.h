@@ -4,6 +4,7 @@
 // knows nothing of the network. A value's address is SOURCE/GROUP#KEY.
 
 #include <chrono>
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -66,16 +67,33 @@ class SourceStatus {
   void mark_interrupted() { ++interruption_count_; }
   // A stalled connection is open, but its messages are overdue.
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
+  // See ProgressHandler. It has no effect while the source is not connected.
+  void record_progress(std::int64_t progress_time_ms, std::int64_t time_ms);
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   [[nodiscard]] bool is_delivering() const { return is_connected_ && !is_stalled_; }
   [[nodiscard]] std::uint32_t get_interruption_count() const { return interruption_count_; }
+  // Both return the last progress, or 0. The second considers only the time with that interruption count.
+  [[nodiscard]] std::int64_t get_progress_time_ms() const {
+    return spans_.empty() ? 0 : spans_.back().progress_time_ms;
+  }
+  [[nodiscard]] std::int64_t get_progress_time_ms(std::uint32_t interruption_count) const;
+  // Whether each message that was sent after `time_ms` has been delivered, or is still to come.
+  [[nodiscard]] bool is_complete_since(std::int64_t time_ms) const;
   [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
   [[nodiscard]] const std::map<std::string_view, std::uint64_t>& get_counters() const { return counters_; }
 
  private:
+  // A time without an interruption.
+  struct Span {
+    std::uint32_t interruption_count = 0;
+    std::int64_t start_time_ms = 0;
+    std::int64_t progress_time_ms = 0;
+  };
+
   std::string name_;
+  std::deque<Span> spans_;  // the last few
   bool is_connected_ = false;
   bool is_stalled_ = false;
   std::uint32_t interruption_count_ = 0;
@@ -88,17 +106,10 @@ using MessageHandler = std::function<void(const Message&)>;
 // States that each message that the peer sent before `time` has been delivered, or counted as an interruption.
 using ProgressHandler = std::function<void(std::chrono::steady_clock::time_point time)>;
 
-enum class FetchMode : std::uint8_t {
-  kImmediate,
-  kNextAudit,  // adds no traffic
-};
-
 // Connects on construction, reconnects after any failure, and calls its MessageHandler on its event loop.
 class Source {
  public:
   virtual ~Source() = default;
-  // Has the peer send the message that it retains for `group`, if it has any.
-  virtual void request_retained_message(const std::string& /*group*/, FetchMode /*mode*/) {}
 };
 
 }  // namespace gridse::ingest

@@ -96,34 +96,39 @@ void SwitchingGraph::record_transition(Id id, std::uint8_t attribute_index, Time
   }
 }
 
-std::optional<int> SwitchingGraph::find_state(Id id, std::uint8_t attribute_index) const {
-  const auto entry = vertex_indices_.find(id);
-  if (entry == vertex_indices_.end()) return std::nullopt;
-  const Vertex& vertex = vertices_[entry->second];
-  if (attribute_index == kTapAttribute) return vertex.tap;
-  if (attribute_index >= vertex.edges.size()) return std::nullopt;
-  return edges_[vertex.edges[attribute_index]].is_closed ? 1 : 0;
-}
-
 void SwitchingGraph::record_change(std::map<Id, std::int64_t>& times_ms, Id id, std::int64_t time_ms) {
   times_ms[id] = std::max(times_ms[id], time_ms);
-  pending_time_ms_ = std::min(pending_time_ms_.value_or(time_ms), time_ms);
+  pending_times_ms_.insert(time_ms);
 }
 
 SwitchingGraph::AffectedPoints SwitchingGraph::take_affected_points(std::int64_t oldest_time_ms) {
-  if (!pending_time_ms_) return {};
+  pending_times_ms_.erase(pending_times_ms_.begin(), pending_times_ms_.lower_bound(oldest_time_ms));
+  if (pending_times_ms_.empty()) return {};
   for (auto* times_ms : {&changes_.switching_ms, &changes_.tap_ms}) {
     std::erase_if(*times_ms, [oldest_time_ms](const auto& entry) { return entry.second < oldest_time_ms; });
   }
-  AffectedPoints affected{.time = {*std::exchange(pending_time_ms_, std::nullopt)}};
+  AffectedPoints affected{.time = {*std::exchange(pending_times_ms_, {}).begin()}};
   affected.points = find_affected_points(changes_, affected.time);
+  return affected;
+}
+
+SwitchingGraph::AffectedPoints SwitchingGraph::find_affected_points(
+    const std::map<std::pair<Id, std::uint8_t>, std::int64_t>& times_ms, std::int64_t oldest_time_ms) const {
+  ChangeTimes changes;
+  for (const auto& [key, time_ms] : times_ms) {
+    std::int64_t& newest_ms = (key.second == kTapAttribute ? changes.tap_ms : changes.switching_ms)[key.first];
+    newest_ms = std::max(newest_ms, time_ms);
+  }
+  AffectedPoints affected{.time = {oldest_time_ms}};
+  affected.points = find_affected_points(changes, affected.time);
   return affected;
 }
 
 SwitchingGraph::AffectedPoints SwitchingGraph::replace_network(SwitchingGraph next, std::int64_t time_ms) {
   record_differences(*this, next, time_ms);
   record_differences(next, *this, time_ms);
-  AffectedPoints affected{.time = {std::min(pending_time_ms_.value_or(time_ms), time_ms), time_ms}};
+  pending_times_ms_.insert(time_ms);
+  AffectedPoints affected{.time = {*pending_times_ms_.begin(), time_ms}};
   affected.points = find_affected_points(changes_, affected.time);
   std::ranges::copy(next.find_affected_points(changes_, affected.time), std::back_inserter(affected.points));
   for (std::size_t index = 0; index < held_points_.size(); ++index) {

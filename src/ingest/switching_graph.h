@@ -9,7 +9,10 @@
 //
 // A vertex is a node or an element, and an edge is an element's terminal. Every source is also joined to a root.
 
-#include "ingest/substitutes.h"
+#include <set>
+
+#include "ingest/model.h"
+#include "ingest/point_sample.h"
 
 namespace gridse::ingest {
 
@@ -27,11 +30,12 @@ class SwitchingGraph {
   void apply_change(const grid::TopologyChange& change, std::int64_t time_ms);
   // States that the attribute has changed at some point of `time`, whatever its state is now.
   void record_transition(Id id, std::uint8_t attribute_index, TimeRange time);
-  // Empty if the network lacks the attribute.
-  [[nodiscard]] std::optional<int> find_state(Id id, std::uint8_t attribute_index) const;
   // Evaluates the changes since the previous call, in linear time if there are any. Ignores those before
   // `oldest_time_ms`.
   AffectedPoints take_affected_points(std::int64_t oldest_time_ms);
+  // Evaluates changes that may have happened at these times, by element and attribute, and does not record them.
+  [[nodiscard]] AffectedPoints find_affected_points(const std::map<std::pair<Id, std::uint8_t>, std::int64_t>& times_ms,
+                                                    std::int64_t oldest_time_ms) const;
   // Becomes `next`, and evaluates the differences in connections, states and sensors as a change at `time_ms`.
   AffectedPoints replace_network(SwitchingGraph next, std::int64_t time_ms);
 
@@ -89,7 +93,7 @@ class SwitchingGraph {
   boost::unordered_flat_map<Id, Index> vertex_indices_;
   std::vector<HeldPoint> held_points_;
   ChangeTimes changes_;
-  std::optional<std::int64_t> pending_time_ms_;  // of the earliest change that is not evaluated
+  std::set<std::int64_t> pending_times_ms_;  // of the changes that are not evaluated
 };
 
 }  // namespace gridse::ingest

@@ -77,10 +77,9 @@ class Telemetry::Implementation {
   }
 
  private:
-  // The gateway's own clock is used only until the cluster time is known: if it ran fast, this gateway would release
-  // incomplete frames before a healthy one has released the complete ones.
+  // No pipeline starts before the cluster time is known, because the gateway's own clock would misdate its messages.
   void sample_cluster_time() {
-    clock_offset_ms_ = ingest_.get_cluster_time_ms().value_or(get_wall_time_ms()) - get_monotonic_time_ms();
+    clock_offset_ms_ = ingest_.get_cluster_time_ms().value_or(0) - get_monotonic_time_ms();
     clock_timer_.start(kClockSampleInterval, [this] { sample_cluster_time(); });
   }
 
@@ -108,9 +107,10 @@ class Telemetry::Implementation {
     poll_timer_.start(delay, [this] {
       std::erase_if(stopped_pipelines_, [](const auto& pipeline) { return pipeline->is_idle(); });
       reader_.log.read_topology(std::nullopt).on_ready([this](const Future<TopologyRecord>& head) {
-        if (head.get_error() || !needs_new_setup(head.get_value())) {
+        if (head.get_error() || !ingest_.get_cluster_time_ms() || !needs_new_setup(head.get_value())) {
           schedule_poll(is_starting_ ? kStartRetryDelay : kPollInterval);
         } else {
+          sample_cluster_time();
           const std::int64_t start_time_ms = get_monotonic_time_ms();
           load_setup(head.get_value())
               .on_ready(std::bind_front(&Implementation::handle_setup, this, head.get_value(), start_time_ms));
@@ -216,7 +216,7 @@ class Telemetry::Implementation {
       pipeline_ = std::make_unique<Pipeline>(
           loop_,
           Pipeline::Options{.model = setup.binding.model,
-                            .has_initial_model = setup.binding.model_version == protocol::kInitialTopologyVersion,
+                            .model_version = setup.binding.model_version,
                             .timing = select_timing(setup.input->config, cluster_),
                             .gateways = setup.gateways,
                             .gateway_name = options_.gateway_name,

@@ -127,6 +127,10 @@ std::optional<std::string_view> find_request_difference(const TopologyRecord& re
       request.telemetry_files().digest()) {
     return "telemetry files";
   }
+  if (!std::ranges::equal(record.switching().released_element_ids(), request.switching().released_element_ids()) &&
+      (record.switching().version() == record.version() || request.has_switching())) {
+    return "release";
+  }
   if (!has_update(record, request.update_json()) &&
       (request.original_update_json().empty() || !has_update(record, request.original_update_json()))) {
     return "update";
@@ -157,6 +161,11 @@ TopologyRecord make_next_record(const TopologyRecord& previous, const TopologyRe
   if (request.has_telemetry_files()) {
     record.set_telemetry_version(record.version());
     *record.mutable_telemetry_files() = request.telemetry_files();
+  }
+  record.clear_switching();
+  if (request.has_switching() || !request.update_json().empty()) {
+    *record.mutable_switching() = request.switching();
+    record.mutable_switching()->set_version(record.version());
   }
   record.clear_update_blob();
   record.clear_update_blob_size();

@@ -1,4 +1,4 @@
-"""Runs the disabled tests of tests/unit/protocol and tests/unit/ingest, each of which shows an open bug."""
+"""Runs the disabled tests of tests/unit/protocol, each of which shows an open bug."""
 
 import subprocess
 
@@ -13,20 +13,17 @@ REASONS = {
     "OverloadedCoordinatorsShedFeeders": "shedding does not relieve a coordinator's main thread",
     "ElectionAfterASwitchingStormKeepsTheLimitOfOneFault": "the freeze cutoff and an election exceed 750 ms",
 }
-INGEST_REASONS = {
-    "LostReclosingWithoutATimeIsAGap": "an opening that is not retained produces the same packets",
-}
 
 
 @pytest.mark.parametrize(
     "name",
     [
         pytest.param(name, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-        for name, reason in (REASONS | INGEST_REASONS).items()
+        for name, reason in REASONS.items()
     ],
 )
 def test_known_issue(gridse_binary, name):
-    executable = gridse_binary.with_name("ingest_test" if name in INGEST_REASONS else "protocol_test")
+    executable = gridse_binary.with_name("protocol_test")
     if not executable.exists():
         pytest.skip(f"{executable} does not exist")
     command = [executable, "--gtest_also_run_disabled_tests", f"--gtest_filter=*.DISABLED_{name}"]

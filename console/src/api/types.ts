@@ -130,12 +130,22 @@ export interface SessionDescription {
   gateways: string[];
 }
 
+export interface SwitchDoubt {
+  id: number;
+  address: string;
+  cause: string;
+  reported_value: number | null;
+}
+
 export interface TelemetrySource {
   name: string;
   state: "receiving" | "silent" | "disconnected";
   point_count: number;
   missing_point_count: number;
   unknown_switch_count: number;
+  // A gateway of an earlier release omits both.
+  unknown_switches?: SwitchDoubt[];
+  overridden_switches?: SwitchDoubt[];
 }
 
 export interface ClusterStatus {

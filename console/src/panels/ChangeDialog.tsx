@@ -20,6 +20,7 @@ interface Proposal {
   /** A retry repeats it, so the change is applied once. */
   requestId: string;
   element: Element;
+  /** Empty for a release. */
   attributes: Attributes;
   /** The ends whose status is among `attributes`. Each can have its own breaker. */
   ends: { statusKey: string; busName: string }[];
@@ -35,7 +36,7 @@ interface ChangeButtonProps {
   effect: string;
 }
 
-/** Opens the dialog for setting `attributes` of `element`. */
+/** Opens the dialog for setting `attributes` of `element`, or without any for releasing its overrides. */
 export function ChangeButton({ model, element, action, attributes, effect }: ChangeButtonProps) {
   const proposeChange = () => {
     const busNames = element.buses.map((bus) => getBusName(model, bus));
@@ -61,9 +62,9 @@ export function ChangeButton({ model, element, action, attributes, effect }: Cha
   );
 }
 
-async function submitChange(requestId: string, update: Update): Promise<Resource<TopologyChange>> {
+async function submitChange(requestId: string, body: { update: Update } | { release: number[] }): Promise<Resource<TopologyChange>> {
   try {
-    const change = await postJson<TopologyChange>("topology/changes", { request_id: requestId, update });
+    const change = await postJson<TopologyChange>("topology/changes", { request_id: requestId, ...body });
     // The change is durable even if this read fails; the next poll repeats the read.
     await settleResource(loadChangesUpTo(change.topology_version));
     return { value: change };
@@ -79,12 +80,14 @@ function ProposalDialog(props: Proposal) {
   const [isPending, setPending] = useState(false);
   const [{ value: change, error }, setResult] = useState<Resource<TopologyChange>>({});
   const [selectedKeys, setSelectedKeys] = useState(Object.keys(attributes));
+  const isRelease = Object.keys(attributes).length === 0;
   useLayoutEffect(() => dialog.current?.showModal(), []);
 
   const confirmChange = async () => {
     setPending(true);
     const selectedAttributes = Object.fromEntries(selectedKeys.map((key) => [key, attributes[key]]));
-    setResult(await submitChange(requestId, { [element.component]: [{ id: element.id, ...selectedAttributes }] }));
+    const update = { [element.component]: [{ id: element.id, ...selectedAttributes }] };
+    setResult(await submitChange(requestId, isRelease ? { release: [element.id] } : { update }));
     setPending(false);
   };
   const toggleKey = (key: string) =>
@@ -95,7 +98,7 @@ function ProposalDialog(props: Proposal) {
     else proposal.value = undefined;
   };
   const isOutdated = !change && (isModelOutdated.value || modelVersion.value !== proposedModelVersion);
-  const canConfirm = !isPending && !isOutdated && selectedKeys.length > 0;
+  const canConfirm = !isPending && !isOutdated && (isRelease || selectedKeys.length > 0);
   return (
     <dialog ref={dialog} aria-label={title} onClose={closeDialog}>
       <h2>{title}</h2>

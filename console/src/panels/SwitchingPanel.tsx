@@ -1,17 +1,21 @@
 import { sort } from "d3-array";
 import { useMemo, useState } from "preact/hooks";
-import type { Attributes } from "../api/types";
-import { formatDay, formatInteger, formatTime } from "../format";
+import type { Attributes, SwitchDoubt } from "../api/types";
+import { formatDay, formatInteger, formatLabel, formatTime } from "../format";
 import { type Element, getBusName, getElementName, getStatusKeys, isSensor } from "../grid/network";
 import { getTapRange } from "../grid/topology";
 import { type Column, ElementLink, Placeholder, Section, Table } from "../shell/widgets";
 import { loadWithRetries, type Resource } from "../state/resource";
 import { listedTopology, pausedId, selectedBus } from "../state/selection";
 import type { Model } from "../state/session";
+import { switchDoubts } from "../state/switchDoubts";
 import { loadChangesFrom, logStart, polledVersion } from "../state/topologyLog";
 import { ChangeButton } from "./ChangeDialog";
 
-const EFFECT = "This records the state in the estimator's model. It does not operate field equipment.";
+const EFFECT =
+  "This records the state in the estimator's model. It does not operate field equipment. " +
+  "It overrides the telemetry until you release it or the device agrees.";
+const RELEASE_EFFECT = "The estimator's model then follows the device's reports, starting with its last one.";
 
 const describeStatus = (status: number) => (status ? "Closed" : "Open");
 
@@ -38,6 +42,15 @@ function describeUpdate(model: Model, element: Element, update: Attributes): str
   if (Number.isFinite(update.tap_pos)) parts.push(`Tap ${update.tap_pos}`);
   return parts.join(", ");
 }
+
+function describeDoubt({ cause, reported_value }: SwitchDoubt): string {
+  const summary = cause === "overridden" ? "Overridden" : `Unknown: ${formatLabel(cause).toLowerCase()}`;
+  return reported_value === null ? summary : `${summary}; the device reports ${reported_value}`;
+}
+
+/** The status describes the present, so a paused snapshot has none. */
+const listDoubts = (element: Element) =>
+  pausedId.value === undefined ? switchDoubts.value.filter(({ id }) => id === element.id) : [];
 
 function TapControl({ model, element }: { model: Model; element: Element }) {
   const [lowest, highest] = getTapRange(element);
@@ -86,14 +99,28 @@ function SwitchTable({ model, elements, rowCount }: { model: Model; elements: El
           />
         </div>
       ));
+  const renderState = (element: Element) => (
+    <>
+      <div class="wrapped">{describeStatuses(model, element, getStatuses(element))}</div>
+      {listDoubts(element).map((doubt) => (
+        <div key={doubt.address} class="wrapped error" title={doubt.address}>
+          {describeDoubt(doubt)}
+        </div>
+      ))}
+    </>
+  );
+  const renderActions = (element: Element) => (
+    <>
+      {renderButtons(element)}
+      {listDoubts(element).some(({ cause }) => cause === "overridden" || cause === "unordered") && (
+        <ChangeButton model={model} element={element} action="Follow device" attributes={{}} effect={RELEASE_EFFECT} />
+      )}
+    </>
+  );
   const columns: Column<Element>[] = [
     { title: "Element", renderCell: renderName },
-    {
-      title: "State",
-      isRightAligned: true,
-      renderCell: (element) => <div class="wrapped">{describeStatuses(model, element, getStatuses(element))}</div>,
-    },
-    { title: "", isRightAligned: true, renderCell: renderButtons },
+    { title: "State", isRightAligned: true, renderCell: renderState },
+    { title: "", isRightAligned: true, renderCell: renderActions },
   ];
   return <Table rows={elements} columns={columns} getKey={({ id }) => id} initialRowCount={rowCount} />;
 }
@@ -179,6 +206,7 @@ export function SwitchingPanel({ model }: { model: Model }) {
   );
   const { value: newestVersion, error } = polledVersion.value;
   const isLive = pausedId.value === undefined;
+  const doubtfulElements = [...new Set(switchDoubts.value.flatMap(({ id }) => model.elements.get(id) ?? []))];
   if (isLive && newestVersion === undefined) return <Placeholder error={error} />;
   return (
     <>
@@ -194,6 +222,11 @@ export function SwitchingPanel({ model }: { model: Model }) {
             elements={model.elementsByBus[bus].filter((element) => !isSensor(element))}
             rowCount={100}
           />
+        </Section>
+      )}
+      {isLive && doubtfulElements.length > 0 && (
+        <Section title="Unknown and overridden states">
+          <SwitchTable model={model} elements={doubtfulElements} rowCount={5} />
         </Section>
       )}
       <Section title="Open branches">

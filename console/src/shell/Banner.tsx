@@ -5,6 +5,7 @@ import type { Outcome } from "../grid/snapshot";
 import { loadError, newestOutcome, serviceLossReason } from "../state/live";
 import { displayedSnapshot, displayMode, pausedOutcome } from "../state/selection";
 import { clusterStatus } from "../state/session";
+import { isContradicted, switchDoubts } from "../state/switchDoubts";
 
 const MAX_NAMED_SOURCE_COUNT = 3;
 
@@ -33,7 +34,8 @@ export function Banner() {
   const cause = describeCause();
   const lostSources = describeLostSources();
   const snapshot = displayedSnapshot.value;
-  if (!cause && !lostSources) return null;
+  const contradictionCount = switchDoubts.value.filter(isContradicted).length;
+  if (!cause && !lostSources && contradictionCount === 0) return null;
   return (
     <div class="banner" role="alert">
       {cause && (
@@ -49,6 +51,12 @@ export function Banner() {
         <p class="telemetry-loss">
           <strong>Telemetry lost: {lostSources}.</strong> New estimates use held or pseudo values for those sensors, or
           none.
+        </p>
+      )}
+      {contradictionCount > 0 && (
+        <p class="telemetry-loss">
+          <strong>{formatCount(contradictionCount, "switch or tap", "switches or taps")} unknown.</strong> The estimates
+          use a state that the device contradicts. See Switching.
         </p>
       )}
     </div>

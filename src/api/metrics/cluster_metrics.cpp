@@ -47,8 +47,10 @@ void add_source_series(const SeriesWriter& writer, const SourceHealth& health) {
                    health.connected_gateways.size());
   writer.add_gauge("gridse_telemetry_points", "Mapped points of the source.", report.point_count());
   writer.add_gauge("gridse_telemetry_missing_points", "Points without a current value.", report.missing_point_count());
-  writer.add_gauge("gridse_telemetry_unknown_switches", "Missing points that are switch states or taps.",
+  writer.add_gauge("gridse_telemetry_unknown_switches", "Switch states and taps that are unknown.",
                    report.unknown_switch_count());
+  writer.add_gauge("gridse_telemetry_overridden_switches", "Switch states and taps with an operator's override.",
+                   report.overridden_switch_count());
   if (report.has_message_age_ms()) {
     writer.add_gauge("gridse_telemetry_message_age_seconds", "The time since the source's last message.",
                      static_cast<double>(report.message_age_ms()) / 1000);

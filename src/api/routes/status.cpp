@@ -5,6 +5,7 @@
 #include "api/stream_status.h"
 #include "api/telemetry_health.h"
 #include "api/token_status.h"
+#include "ingest/status_report.h"
 #include "protocol/failure_domains.h"
 #include "protocol/placement.h"
 #include "protocol/role_names.h"
@@ -273,6 +274,16 @@ Json describe_redundancy(const protocol::ClusterDescription& cluster, const Clus
   return redundancy;
 }
 
+Json describe_switches(const auto& switches) {
+  Json::array_t list;
+  for (const protocol::TelemetryReport::Switch& entry : switches) {
+    JsonWriter writer;
+    ingest::write_switch(entry, writer);
+    list.push_back(Json::parse(writer.get_text()));
+  }
+  return list;
+}
+
 Json describe_source(const std::string& name, const SourceHealth& health) {
   const protocol::TelemetryReport::Source& report = health.best_report;
   Json json = {{"name", name},
@@ -281,6 +292,9 @@ Json describe_source(const std::string& name, const SourceHealth& health) {
                {"point_count", report.point_count()},
                {"missing_point_count", report.missing_point_count()},
                {"unknown_switch_count", report.unknown_switch_count()},
+               {"unknown_switches", describe_switches(report.unknown_switches())},
+               {"overridden_switch_count", report.overridden_switch_count()},
+               {"overridden_switches", describe_switches(report.overridden_switches())},
                {"missing_points", report.missing_points()}};
   if (report.has_message_age_ms()) {
     json["message_age_s"] = report.message_age_ms() / 1000;

@@ -40,6 +40,20 @@ Json describe_tolerances(const TopologyRecord& record) {
   return Json::parse(writer.get_text());
 }
 
+void describe_switching(const protocol::Switching& switching, Json& json) {
+  if (!switching.released_element_ids().empty()) {
+    json["release"] = switching.released_element_ids();
+  }
+  if (switching.has_report_time()) {
+    // Clients expect every version to have a request_id of its own.
+    json["request_id"] = fmt::format("telemetry-{}", switching.version());
+    const protocol::ReportTime& time = switching.report_time();
+    json["report"] = {{"device_time_ms", time.has_device_time_ms() ? Json(time.device_time_ms()) : Json()},
+                      {"arrival_time_ms", time.arrival_time_ms()},
+                      {"retained", time.is_fetched()}};
+  }
+}
+
 void write_zone(const grid::ZonePlan& zone, JsonWriter& writer) {
   std::set<Id> owned_ids;
   std::set<Id> border_ids;
@@ -214,6 +228,9 @@ Json describe_topology_record(const TopologyRecord& record) {
   }
   if (record.telemetry_version() > 0) {
     json["telemetry_version"] = record.telemetry_version();
+  }
+  if (record.switching().version() == record.version()) {
+    describe_switching(record.switching(), json);
   }
   if (record.calibration_version() > 0) {
     json["calibration_version"] = record.calibration_version();

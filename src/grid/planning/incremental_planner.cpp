@@ -35,6 +35,14 @@ IncrementalPlanner::ChangeEffect IncrementalPlanner::apply_change(const Topology
   return {update_feeders(), std::move(inverse)};
 }
 
+std::optional<ElementChange> IncrementalPlanner::find_state(Id id) const {
+  const std::optional<ElementLocation> location = find_element(id);
+  if (!location || location->component == Component::kNode) {
+    return std::nullopt;
+  }
+  return topology_.graph.get_state(*location);
+}
+
 TopologyChange IncrementalPlanner::set_states(const TopologyChange& change) {
   NetworkGraph& graph = topology_.graph;
   TopologyChange inverse;

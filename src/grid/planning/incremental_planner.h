@@ -26,6 +26,8 @@ class IncrementalPlanner {
   [[nodiscard]] std::span<const PlanningModel::Element> get_elements() const { return elements_; }
   [[nodiscard]] std::span<const Index> get_sensor_streams() const { return sensor_streams_; }
   [[nodiscard]] std::optional<ElementLocation> find_element(Id id) const;
+  // Returns the current statuses and tap of an element other than a node.
+  [[nodiscard]] std::optional<ElementChange> find_state(Id id) const;
   // Throws InputError like parse_topology_change.
   [[nodiscard]] TopologyChange parse_change(std::string_view json) const;
   // `change` must be valid.

@@ -1,6 +1,7 @@
 #include "ingest/dry_run/recording.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "ingest/receiver.h"
 
@@ -16,36 +17,31 @@ void run_loop_for(net::EventLoop& loop, Milliseconds duration) {
   loop.run();
 }
 
-// `reports` is ascending by time.
-grid::TopologyChange compute_topology(const TelemetryModel& model, const std::vector<SwitchReport>& reports,
+// `groups` are in the order of their arrival.
+grid::TopologyChange compute_topology(const std::vector<protocol::SwitchReportBatch::Group>& groups,
                                       std::int64_t snapshot_id) {
-  std::map<Index, int> values;
-  for (const SwitchReport& report : reports) {
-    // A retained state without a time may be older than the reports before it.
-    if (is_undated(report) && values.contains(report.point)) continue;
-    if (report.time_ms <= snapshot_id) values[report.point] = report.value;
+  std::map<Id, grid::ElementChange> elements;
+  for (const protocol::SwitchReportBatch::Group& group : groups) {
+    if (group.time().earliest_time_ms() > snapshot_id) continue;
+    for (const protocol::SwitchReport& report : group.reports()) {
+      const grid::ElementChange empty{report.element_id(), static_cast<grid::Component>(report.component())};
+      set_attribute(elements.try_emplace(empty.id, empty).first->second, report.attribute(), report.value());
+    }
   }
-  grid::TopologyChange topology;
-  for (const auto& [index, value] : values) {
-    const Point& point = model.map.points[index];
-    if (topology.empty() || topology.back().id != point.element_id)
-      topology.push_back({point.element_id, point.component});
-    for (const SwitchAttribute& attribute : point.attributes) set_attribute(topology.back(), attribute.index, value);
-  }
-  return topology;
+  const auto changes = elements | std::views::values;
+  return {changes.begin(), changes.end()};
 }
 
 }  // namespace
 
 Recording record_sources(const TelemetryModel& model, Timing timing, int snapshot_count) {
   Recording recording;
-  std::vector<SwitchReport> reports;
+  std::vector<protocol::SwitchReportBatch::Group> reports;
   const auto on_frame = [&](StreamFrame frame) {
     std::ranges::move(frame.updates, std::back_inserter(recording.snapshots[frame.snapshot_id].updates));
   };
-  const auto on_reports = [&](const std::vector<SwitchReport>& batch) {
-    std::ranges::copy_if(batch, std::back_inserter(reports),
-                         [](const SwitchReport& report) { return !report.is_out_of_order; });
+  const auto on_reports = [&](const protocol::SwitchReportBatch& batch) {
+    std::ranges::copy(batch.groups(), std::back_inserter(reports));
   };
   const auto on_unmapped_sample = [&](Index source, const std::string& group, const Sample& sample) {
     if (recording.unmapped_samples.size() >= kUnmappedAddressLimit) return;
@@ -66,9 +62,7 @@ Recording record_sources(const TelemetryModel& model, Timing timing, int snapsho
   run_loop_for(loop, Milliseconds(last_id - get_wall_time_ms()) + 2 * timing.wait);
   std::erase_if(recording.snapshots,
                 [&](const auto& entry) { return entry.first < first_id || entry.first > last_id; });
-  std::ranges::stable_sort(reports, {}, &SwitchReport::time_ms);
-  for (auto& [snapshot_id, snapshot] : recording.snapshots)
-    snapshot.topology = compute_topology(model, reports, snapshot_id);
+  for (auto& [snapshot_id, snapshot] : recording.snapshots) snapshot.topology = compute_topology(reports, snapshot_id);
   for (Index point = 0; point < model.map.points.size(); ++point) {
     if (model.point_sources[point] && !collector.get_monitor().has_delivered(point))
       recording.silent_points.push_back(point);

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <condition_variable>
+#include <mutex>
 
 #include "common/input_error.h"
 
@@ -74,31 +75,6 @@ void Connection::publish_message(const std::string& topic, std::string_view payl
   mosquitto_publish(client_.get(), nullptr, topic.c_str(), static_cast<int>(payload.size()), payload.data(),
                     kQualityOfService, is_retained);
   eventfd_write(wakeup_.descriptor, 1);
-}
-
-void Connection::request_retained_message(const std::string& topic, FetchMode mode) {
-  const std::scoped_lock lock(requested_topics_mutex_);
-  requested_topics_.emplace(topic, mode);
-  eventfd_write(wakeup_.descriptor, 1);
-}
-
-void Connection::fetch_requested_topics() {
-  std::set<std::pair<std::string, FetchMode>> topics;
-  {
-    const std::scoped_lock lock(requested_topics_mutex_);
-    topics.swap(requested_topics_);
-  }
-  // The next connection fetches every topic.
-  if (!monitor_) return;
-  for (const auto& [topic, mode] : topics) {
-    audit_->record_request(topic);
-    if (mode == FetchMode::kImmediate) fetch_topic(topic);
-  }
-}
-
-void Connection::fetch_topic(const std::string& topic) {
-  mosquitto_subscribe(client_.get(), nullptr, topic.c_str(), kQualityOfService);
-  if (!permanent_filters_.contains(topic)) mosquitto_unsubscribe(client_.get(), nullptr, topic.c_str());
 }
 
 void Connection::set_credentials() {
@@ -198,10 +174,7 @@ int Connection::exchange_packets() {
   const Milliseconds timeout =
       monitor_ ? std::chrono::ceil<Milliseconds>(monitor_->get_next_probe_time() - Clock::now()) : kPollTimeout;
   poll(descriptors.data(), descriptors.size(), static_cast<int>(std::max(timeout, Milliseconds(0)).count()));
-  if (eventfd_t count = 0; descriptors[1].revents != 0) {
-    eventfd_read(wakeup_.descriptor, &count);
-    fetch_requested_topics();
-  }
+  if (eventfd_t count = 0; descriptors[1].revents != 0) eventfd_read(wakeup_.descriptor, &count);
   const int ready_events = descriptors[0].revents;
   if (monitor_) {
     const bool was_stalled = monitor_->is_stalled();
@@ -229,16 +202,9 @@ void Connection::handle_message(const Publication& publication) {
   if (!monitor_) return;
   monitor_->record_message(publication.topic.size() + publication.payload.size());
   report_gap();
-  // The audit needs a topic's retained message even if a live one has arrived.
-  if (subscriptions_ && (publication.is_retained || !audit_->contains_topic(publication.topic))) {
-    subscriptions_->record_message(publication.topic, publication.is_retained);
-  }
+  if (subscriptions_) subscriptions_->record_message(publication.topic, publication.is_retained);
   Publication timed_publication = publication;
   timed_publication.max_delay = monitor_->get_max_delay(publication.time);
-  const bool is_expected =
-      audit_->record_message(publication.topic, publication.payload, publication.is_retained, publication.time);
-  if (publication.is_retained) audit_->record_delay(publication.topic, timed_publication.max_delay, publication.time);
-  if (!is_expected) return;
   if (!callbacks_.on_message(timed_publication)) monitor_->record_gap();
   report_gap();
 }
@@ -246,7 +212,6 @@ void Connection::handle_message(const Publication& publication) {
 void Connection::handle_acknowledgement(int request_id) {
   if (!monitor_) return;
   const std::optional<LinkMonitor::Time> probe_time = monitor_->record_acknowledgement(request_id, Clock::now());
-  if (probe_time && audit_->detect_gap(*probe_time)) monitor_->record_gap();
   report_gap();
   if (!probe_time) return;
   if (monitor_->has_gap()) {
@@ -256,7 +221,6 @@ void Connection::handle_acknowledgement(int request_id) {
     start_subscriptions();
   }
   callbacks_.on_progress(*probe_time);
-  for (const std::string& topic : audit_->take_due_topics(*probe_time, Clock::now())) fetch_topic(topic);
 }
 
 void Connection::report_gap() {
@@ -272,7 +236,6 @@ void Connection::handle_connect(int return_code) {
     callbacks_.on_connect();
   } else {
     monitor_.emplace(connect_time_);
-    audit_.emplace(options_.switch_topics);
     send_probe();
     start_subscriptions();
   }
@@ -280,7 +243,6 @@ void Connection::handle_connect(int return_code) {
 
 void Connection::start_subscriptions() {
   monitor_->begin_fetch();
-  audit_->begin_fetch();
   is_gap_reported_ = false;
   subscriptions_.emplace(options_, permanent_filters_, is_subscribed_);
   resend_delay_ = kMinResendDelay;
@@ -310,7 +272,6 @@ void Connection::start_next_batch() {
   if (batch_.empty()) {
     subscriptions_.reset();
     monitor_->end_fetch(Clock::now());
-    audit_->end_fetch(Clock::now());
     is_subscribed_ = true;
     callbacks_.on_connect();
   } else {

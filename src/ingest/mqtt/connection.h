@@ -5,14 +5,11 @@
 // After a gap in the delivery, it requests the retained messages again on the same connection.
 
 #include <memory>
-#include <mutex>
-#include <set>
 #include <span>
 #include <thread>
 
 #include "ingest/mqtt/broker_endpoint.h"
 #include "ingest/mqtt/link_monitor.h"
-#include "ingest/mqtt/retained_audit.h"
 #include "ingest/mqtt/subscription_queue.h"
 
 struct mosquitto;  // NOLINT(readability-identifier-naming)
@@ -50,8 +47,6 @@ class Connection {
 
   // Thread-safe. The message is lost if the broker is not connected.
   void publish_message(const std::string& topic, std::string_view payload, bool is_retained);
-  // Thread-safe. `topic` must match a subscription.
-  void request_retained_message(const std::string& topic, FetchMode mode);
 
  private:
   // Ends the thread's wait when another thread has queued a packet.
@@ -81,8 +76,6 @@ class Connection {
   void handle_subscription(int request_id, std::span<const int> results);
   void start_next_batch();
   void send_batch();
-  void fetch_requested_topics();
-  void fetch_topic(const std::string& topic);
 
   ClientOptions options_;
   BrokerEndpoint endpoint_{options_.address.host, options_.tls};
@@ -93,7 +86,6 @@ class Connection {
   std::optional<std::string> refusal_;              // of the current attempt's connection or subscription
   std::optional<SubscriptionQueue> subscriptions_;  // until all are acknowledged
   std::optional<LinkMonitor> monitor_;              // from the broker's acceptance of the connection
-  std::optional<RetainedAudit> audit_;              // valid while monitor_ is
   LinkMonitor::Time connect_time_;
   bool is_subscribed_ = false;
   bool is_gap_reported_ = false;
@@ -101,8 +93,6 @@ class Connection {
   int request_id_ = 0;
   Milliseconds resend_delay_{};
   std::chrono::steady_clock::time_point resend_time_;
-  std::mutex requested_topics_mutex_;
-  std::set<std::pair<std::string, FetchMode>> requested_topics_;
   WakeupEvent wakeup_;
   std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
   std::jthread thread_;  // last, so that it is joined first

@@ -28,10 +28,6 @@ class Subscriber final : public Source {
              std::bind_front(&Subscriber::post_message, this), std::bind_front(&Subscriber::post_gap, this),
              std::bind_front(&Subscriber::post_stall, this), std::bind_front(&Subscriber::post_progress, this)}) {}
 
-  void request_retained_message(const std::string& topic, FetchMode mode) override {
-    connection_.request_retained_message(topic, mode);
-  }
-
  private:
   void post_connect() {
     loop_.post([this] { status_.mark_connected(); });

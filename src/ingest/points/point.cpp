@@ -96,18 +96,6 @@ std::string format_point_address(const PointAddress& address) {
   return fmt::format("{}/{}{}{}", address.source, address.group, address.key.empty() ? "" : "#", address.key);
 }
 
-std::optional<int> get_attribute(const grid::ElementChange& change, std::uint8_t attribute) {
-  return attribute == kTapAttribute ? change.tap_pos : std::optional<int>(change.statuses.at(attribute));
-}
-
-void set_attribute(grid::ElementChange& change, std::uint8_t attribute, int value) {
-  if (attribute == kTapAttribute) {
-    change.tap_pos = value;
-  } else {
-    change.statuses.at(attribute) = value != 0;
-  }
-}
-
 bool is_undeclared_status(const Point& point, const Sample& sample) {
   return sample.value && sample.kind == SampleKind::kScalar && point.status_encoding == StatusEncoding::kUndeclared &&
          !point.has_status_values();

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "grid/topology_change.h"
+#include "grid/switch_attribute.h"
 #include "ingest/points/value_set.h"
 
 namespace gridse::ingest {
@@ -22,11 +22,7 @@ std::string format_point_address(const PointAddress& address);
 
 enum class PointKind : std::uint8_t { kVoltage, kCurrent, kActivePower, kAngle, kReactivePower, kStatus, kTap };
 
-// The attributes of an element that telemetry can set: its three statuses, as in grid::ElementChange, and its tap.
-inline constexpr std::uint8_t kTapAttribute = 3;
-
-std::optional<int> get_attribute(const grid::ElementChange& change, std::uint8_t attribute);
-void set_attribute(grid::ElementChange& change, std::uint8_t attribute, int value);
+using grid::kTapAttribute;
 
 struct SwitchAttribute {
   std::uint8_t index = 0;

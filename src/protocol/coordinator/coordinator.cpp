@@ -66,6 +66,9 @@ class Coordinator final : public Role {
     } else if (message.has_topology_request()) {
       topology_writer_.add_request(sender, message.topology_request());
       context_.trigger.schedule_run();
+    } else if (message.has_switch_reports()) {
+      topology_writer_.add_reports(sender, message.switch_reports());
+      context_.trigger.schedule_run();
     } else if (message.has_calibration_report()) {
       calibration_scheduler_.add_report(message.calibration_report());
     } else if (has_started_) {

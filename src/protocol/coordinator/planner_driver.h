@@ -1,10 +1,12 @@
 #pragma once
 
 // The main thread's side of one model's TopologyPlanner. It passes the versions of the log to the planner, runs its
-// tasks one at a time, and stores checkpoints of its states.
+// tasks one at a time, and stores checkpoints of its states. The SwitchTable follows the log without waiting for a
+// task.
 
 #include "protocol/coordinator/coordinator_context.h"
 #include "protocol/coordinator/topology_planner.h"
+#include "protocol/switch_table.h"
 
 namespace gridse::protocol {
 
@@ -12,9 +14,10 @@ class PlannerDriver {
  public:
   struct Start {
     TopologyVersion model_version = 0;
-    // `update_json` leads from the model's file to `version`.
+    // `states` are those of `version`, which was recorded no later than `recorded_time_ms`.
     TopologyVersion version = 0;
-    std::string update_json;
+    StateCheckpoint states;
+    std::int64_t recorded_time_ms = 0;
   };
 
   // `checkpoint_interval` is the usual number of versions between checkpoints.
@@ -26,6 +29,10 @@ class PlannerDriver {
 
   // Throws InputError for an invalid change.
   void validate_update(std::string_view update_json) const { planner_->validate_update(update_json); }
+  [[nodiscard]] bool has_element(Id id) const { return planner_->has_element(id); }
+  // It is that of get_read_version().
+  [[nodiscard]] const SwitchTable& get_switch_table() const { return switch_table_; }
+  [[nodiscard]] TopologyVersion get_read_version() const { return last_version_ + std::ssize(read_records_); }
   // Replaces the checkpoint of `record`, a new version of this model, if a later one is durable.
   void attach_checkpoint(TopologyRecord& record) const;
 
@@ -52,8 +59,10 @@ class PlannerDriver {
 
  private:
   void read_next_versions();
-  void add_read_versions();
+  // Returns the task that passes them to the planner.
+  std::function<std::monostate(TopologyPlanner&)> take_read_versions();
   [[nodiscard]] bool is_checkpoint_due() const;
+  // Also passes the read versions to the planner, because the SwitchTable has them.
   void store_checkpoint();
 
   CoordinatorContext& context_;
@@ -65,6 +74,8 @@ class PlannerDriver {
   TopologyVersion last_version_;
   // They follow `last_version_`.
   std::vector<TopologyRecord> read_records_;
+  std::size_t read_byte_count_ = 0;
+  SwitchTable switch_table_;
   std::optional<TopologyVersion> unreadable_version_;
   bool is_task_running_ = false;
   bool is_reading_ = false;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "grid/switch_attribute.h"
 #include "protocol/compiled_model.h"
 #include "protocol/record_codec.h"
 #include "protocol/store/store_selection.h"
@@ -166,18 +167,30 @@ std::vector<Blob> TopologyPlanner::plan_activation_with_states(const TopologyPla
   ModelActivation activation = merge_changed_streams(
       previous_activation, grid::find_changed_streams(previous.list_stream_sensors(), list_stream_sensors()));
   activation.set_update_json(format_update(states));
+  const grid::TopologyChange inverse = planner_.apply_change(states).inverse;
+  *activation.mutable_switch_states() = inherit_switch_states(previous.switch_states_);
   std::vector blobs{make_blob(encode_record(std::move(activation)), kPermanentSnapshotId,
                               select_stores(options.stores, 0, options.unwritable_stores))};
-  const grid::TopologyChange inverse = planner_.apply_change(states).inverse;
   std::ranges::move(plan_network(stored_layout, options), std::back_inserter(blobs));
   planner_.apply_change(inverse);
   return blobs;
 }
 
-Blob TopologyPlanner::make_checkpoint(const std::vector<std::string>& stores) {
+SwitchStates TopologyPlanner::inherit_switch_states(SwitchStates states) const {
+  const auto has_other_value = [this](const SwitchState& state) {
+    const std::optional<grid::ElementChange> element = planner_.find_state(state.element_id());
+    return element && state.has_value() && grid::get_attribute(*element, state.attribute()) != state.value();
+  };
+  auto& entries = *states.mutable_states();
+  entries.erase(std::remove_if(entries.begin(), entries.end(), has_other_value), entries.end());
+  return states;
+}
+
+Blob TopologyPlanner::make_checkpoint(const SwitchStates& switch_states, const std::vector<std::string>& stores) {
   seek_version(get_last_version());
   StateCheckpoint checkpoint;
   checkpoint.set_update_json(format_update(planner_.get_cumulative_change()));
+  *checkpoint.mutable_switch_states() = switch_states;
   return make_blob(encode_record(std::move(checkpoint)), kPermanentSnapshotId, stores);
 }
 

@@ -25,6 +25,8 @@ class TopologyPlanner {
   // Throws InputError for an invalid change. That does not depend on the states, so it may run during any other method.
   void validate_update(std::string_view update_json) const { std::ignore = planner_.parse_change(update_json); }
 
+  [[nodiscard]] bool has_element(Id id) const { return planner_.find_element(id).has_value(); }
+
   // `update_json` leads from the model's file to `version`. Here and below, an update may be empty.
   void set_first_version(TopologyVersion version, std::string_view update_json);
   void add_next_version(std::string_view update_json);
@@ -37,9 +39,11 @@ class TopologyPlanner {
   // are equal, it renews one area.
   std::vector<Blob> plan_version(TopologyVersion version, TopologyVersion stored_version,
                                  const NetworkLayout& stored_layout, const LayoutOptions& options);
-  // The same for this model with the states that it retains from the last version of `previous`, preceded by the
-  // ModelActivation. `restored_update_json` applies to the elements that `previous` lacks, and to the taps that no
-  // change after `restored_version` has set. That version must not precede the first one of `previous`.
+  // Sets the SwitchTable of the last version, which the activation of the next model inherits.
+  void set_switch_states(SwitchStates states) { switch_states_ = std::move(states); }
+  // The same as plan_network for this model with the states that it retains from the last version of `previous`,
+  // preceded by the ModelActivation. `restored_update_json` applies to the elements that `previous` lacks, and to the
+  // taps that no change after `restored_version` has set. That version must not precede the first one of `previous`.
   std::vector<Blob> plan_activation(TopologyPlanner& previous, const ModelActivation& previous_activation,
                                     std::string_view restored_update_json, TopologyVersion restored_version,
                                     const NetworkLayout& stored_layout, const LayoutOptions& options);
@@ -49,7 +53,7 @@ class TopologyPlanner {
                                                 const grid::TopologyChange& states, const NetworkLayout& stored_layout,
                                                 const LayoutOptions& options);
   // Returns the blob for TopologyRecord.checkpoint of the last version.
-  Blob make_checkpoint(const std::vector<std::string>& stores);
+  Blob make_checkpoint(const SwitchStates& switch_states, const std::vector<std::string>& stores);
 
  private:
   [[nodiscard]] TopologyVersion get_last_version() const { return first_version_ + std::ssize(steps_); }
@@ -58,6 +62,8 @@ class TopologyPlanner {
   // Returns the feeders whose plans may differ from those of `feeder_version_`.
   std::vector<Id> update_feeders_to(TopologyVersion version);
   void add_to_groups(std::span<const Id> feeder_ids, FeederGroups& groups) const;
+  // Omits the switches that have another value in `planner_`. Those that it lacks stay, for a rollback.
+  [[nodiscard]] SwitchStates inherit_switch_states(SwitchStates states) const;
   [[nodiscard]] grid::StreamSensors list_stream_sensors() const;
 
   Model model_;
@@ -71,6 +77,7 @@ class TopologyPlanner {
   std::deque<grid::TopologyChange> steps_;
   // By transformer ID: the last version that has set its tap_pos, even to the same position.
   std::map<Id, TopologyVersion> tap_change_versions_;
+  SwitchStates switch_states_;
 };
 
 }  // namespace gridse::protocol

@@ -45,9 +45,6 @@ std::shared_ptr<const NetworkLayout> find_reusable_layout(ClusterView& view, con
 // Whether `request` was derived from a state that the log up to `head`, or a request in `selected`, has replaced.
 bool is_overtaken(const TopologyRequest& request, const TopologyRecord& head,
                   const std::vector<const TopologyRequest*>& selected) {
-  if (request.required_version() != 0) {
-    return request.required_version() != head.version() + std::ssize(selected) + 1;
-  }
   const CalibrationChange& change = request.calibration_change();
   return request.has_calibration_change() && change.action() == CalibrationChange::UPDATE &&
          (change.source_version() != head.calibration_version() ||
@@ -68,10 +65,19 @@ void TopologyWriter::add_own_request(TopologyRequest request) {
 
 bool TopologyWriter::has_pending_change(SnapshotId snapshot_id) const {
   const std::optional<TopologyEntry>& head = context_.view.get_heads().topology;
-  return head && head->record.effective_snapshot_id() <= snapshot_id &&
-         requests_.find_request([snapshot_id](const TopologyRequest& request) {
-           return request.has_effective_time_ms() && request.effective_time_ms() <= snapshot_id;
-         }) != nullptr;
+  if (!head || head->record.effective_snapshot_id() > snapshot_id) {
+    return false;
+  }
+  const auto driver = planners_.find(head->record.model_version());
+  return requests_.find_request([snapshot_id](const TopologyRequest& request) {
+    return request.has_effective_time_ms() && request.effective_time_ms() <= snapshot_id;
+  }) != nullptr ||
+         (driver != planners_.end() &&
+          reports_.has_pending_change(driver->second.get_switch_table(), snapshot_id, get_max_report_time_ms()));
+}
+
+std::int64_t TopologyWriter::get_max_report_time_ms() const {
+  return context_.clock.get_time_ms().value_or(0) + (context_.cluster.period + kClockLagTolerance).count();
 }
 
 void TopologyWriter::fill_report(NodeReport& report) const {
@@ -151,10 +157,11 @@ void TopologyWriter::adopt_model(const TopologyRecord& head) {
   }
   if (checkpoint_source_.model_version() == head.model_version() && checkpoint_source_.has_checkpoint()) {
     if (const auto checkpoint = checkpoints_.find_or_load(checkpoint_source_.checkpoint())) {
-      start = {head.model_version(), checkpoint_source_.checkpoint_version(), checkpoint->update_json()};
+      start = {head.model_version(), checkpoint_source_.checkpoint_version(), *checkpoint,
+               checkpoint_source_.recorded_time_ms()};
     }
   } else if (const auto activation = context_.view.find_activation(head)) {
-    start = {head.model_version(), head.model_version(), activation->update_json()};
+    start = {head.model_version(), head.model_version(), make_first_checkpoint(*activation), head.recorded_time_ms()};
   }
   // A step in flight may be planning an activation with this planner.
   if (planner && start && !is_step_in_flight_) {
@@ -258,7 +265,16 @@ void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitReco
     proposed_references_.clear();
     loader_.start_loading(activation->model());
   }
-  const std::vector<const TopologyRequest*> requests = select_requests(head);
+  std::vector<const TopologyRequest*> requests = select_requests(head);
+  // Reports and changes take turns, so that neither starves. An activation must not be overtaken.
+  std::vector<TopologyRequest> reported;
+  if (requests.empty() || (!requests.front()->has_model() && !head.switching().has_report_time())) {
+    reported = make_report_requests(head);
+  }
+  if (!reported.empty()) {
+    requests.resize(reported.size());
+    std::ranges::transform(reported, requests.begin(), [](const TopologyRequest& request) { return &request; });
+  }
   if (requests.empty()) {
     return;
   }
@@ -327,11 +343,6 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
         request_ids.contains(request.request_id()) || is_waiting_activation(request)) {
       continue;
     }
-    // Until the log has that version, the twin may still record this request as it.
-    if (const TopologyVersion version = request.required_version(); version != 0 && version <= head.version()) {
-      refuse_request(request.call_id(), fmt::format("topology version {} is another change", version));
-      continue;
-    }
     if (is_overtaken(request, head, selected)) {
       continue;
     }
@@ -344,7 +355,7 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
     }
     try {
       if (!gateway.empty() && !request.has_calibration_change() && !request.has_telemetry_files()) {
-        planners_.at(head.model_version()).validate_update(request.update_json());
+        validate_request(request);
       }
       request_ids.insert(request.request_id());
       selected.push_back(&request);
@@ -353,6 +364,37 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
     }
   }
   return selected;
+}
+
+void TopologyWriter::validate_request(const TopologyRequest& request) const {
+  const PlannerDriver& driver = planners_.at(request.model_version());
+  if (request.switching().released_element_ids().empty()) {
+    driver.validate_update(request.update_json());
+  }
+  for (const Id id : request.switching().released_element_ids()) {
+    if (!driver.has_element(id)) {
+      throw InputError("release: the network has no element {}", id);
+    }
+  }
+}
+
+std::vector<TopologyRequest> TopologyWriter::make_report_requests(const TopologyRecord& head) {
+  const PlannerDriver& driver = planners_.at(head.model_version());
+  if (driver.get_read_version() != head.version()) {
+    return {};
+  }
+  std::vector<TopologyRequest> requests =
+      reports_.make_requests(driver.get_switch_table(), head.model_version(), get_max_report_time_ms());
+  try {
+    for (const TopologyRequest& request : requests) {
+      driver.validate_update(request.update_json());
+    }
+  } catch (const InputError& error) {
+    spdlog::error("discarding the queued switch reports: {}", error.what());
+    reports_.clear_reports();
+    return {};
+  }
+  return requests;
 }
 
 void TopologyWriter::plan_activation(const TopologyRequest& request, const TopologyRecord& head) {
@@ -384,9 +426,11 @@ void TopologyWriter::plan_activation(const TopologyRequest& request, const Topol
   driver.run_planner_task(
       [planner, previous_activation, discards_states, restored_json = request.restored_update_json(),
        restored_version = request.restored_version(), layout,
+       switch_states = discards_states ? SwitchStates() : driver.get_switch_table().encode_states(),
        options = LayoutOptions{.stores = context_.stores,
                                .unwritable_stores = context_.store_monitor.get_unwritable_stores()}](
           TopologyPlanner& previous) {
+        previous.set_switch_states(switch_states);
         return discards_states
                    ? planner->plan_activation_with_states(previous, *previous_activation, {}, *layout, options)
                    : planner->plan_activation(previous, *previous_activation, restored_json, restored_version, *layout,

@@ -5,12 +5,14 @@
 // once its plans are durable. Every coordinator works on every request; one wins, and all answer from its record.
 //
 // Changes are appended in order of arrival. They overtake the activation of a model that is still loading,
-// or whose plans are being stored while a store is down.
+// or whose plans are being stored while a store is down. Switch reports have appends of their own, with those that the
+// SwitchTable of the head accepts.
 
 #include "protocol/coordinator/coordinator.h"
 #include "protocol/coordinator/layout_publisher.h"
 #include "protocol/coordinator/log_archiver.h"
 #include "protocol/coordinator/model_loader.h"
+#include "protocol/coordinator/report_queue.h"
 #include "protocol/coordinator/request_index.h"
 #include "protocol/coordinator/request_queue.h"
 
@@ -24,6 +26,7 @@ class TopologyWriter {
   void add_request(const std::string& gateway, const TopologyRequest& request) {
     requests_.add_request(gateway, request);
   }
+  void add_reports(const std::string& gateway, const SwitchReportBatch& batch) { reports_.add_batch(gateway, batch); }
   // Adds a request of the coordinator itself, which has no update. Idempotent by its request_id.
   void add_own_request(TopologyRequest request);
   // Starts whatever is due. The view must have been read from etcd at least once.
@@ -47,6 +50,11 @@ class TopologyWriter {
   [[nodiscard]] bool is_waiting_activation(const TopologyRequest& request) const;
   // Returns the requests for the next append: one activation, or valid changes. Refuses the invalid ones among them.
   std::vector<const TopologyRequest*> select_requests(const TopologyRecord& head);
+  // Returns the valid changes that the queued reports make after `head`.
+  std::vector<TopologyRequest> make_report_requests(const TopologyRecord& head);
+  // Throws InputError.
+  void validate_request(const TopologyRequest& request) const;
+  [[nodiscard]] std::int64_t get_max_report_time_ms() const;
   // Replaces each large update by its blob. Returns false, and starts to store them, unless all are durable.
   bool move_updates_to_blobs(std::vector<TopologyRecord>& records);
   void plan_activation(const TopologyRequest& request, const TopologyRecord& head);
@@ -59,6 +67,7 @@ class TopologyWriter {
   CoordinatorContext& context_;
   CoordinatorOptions options_;
   RequestQueue requests_{context_.environment};
+  ReportQueue reports_;
   RequestIndex index_;
   ModelLoader loader_{context_};
   BlobCache<StateCheckpoint> checkpoints_{context_.environment, context_.blobs, decode_shared_record<StateCheckpoint>,

@@ -47,8 +47,9 @@ struct TopologyChangeRequest {
   // A caller that works on a request before submitting it sets this first, from Ingest::get_arrival_position.
   std::optional<ArrivalPosition> arrival;
   // As in TopologyRequest.
-  TopologyVersion required_version = 0;
   bool accepts_lost_states = false;
+  // Also replaces the update. Ascending.
+  std::vector<std::int32_t> released_element_ids;
 };
 
 struct TopologyChangeResult {

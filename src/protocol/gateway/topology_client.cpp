@@ -61,7 +61,9 @@ void TopologyClient::submit_change(const TopologyChangeRequest& request, std::in
   message.set_original_update_json(request.original_update_json);
   message.set_restored_update_json(request.restored_update_json);
   message.set_restored_version(request.restored_version);
-  message.set_required_version(request.required_version);
+  for (const std::int32_t id : request.released_element_ids) {
+    message.mutable_switching()->add_released_element_ids(id);
+  }
   message.set_accepts_lost_states(request.accepts_lost_states);
   if (request.arrival) {
     *message.mutable_arrival() = *request.arrival;

@@ -3,6 +3,7 @@
 #include "grid/network_json.h"
 #include "grid/topology_change.h"
 #include "protocol/reader/lost_versions_error.h"
+#include "protocol/switch_table.h"
 
 namespace gridse::protocol {
 namespace {
@@ -114,16 +115,16 @@ Future<PlannerSources> NetworkLoader::load_planner_sources(const TopologyRecord&
   });
 }
 
-Future<std::pair<TopologyVersion, std::string>> NetworkLoader::load_start_state(const TopologyRecord& record) {
-  const auto make_state = [](TopologyVersion version, const auto& blob) {
-    return std::pair(version, blob->update_json());
-  };
+Future<std::pair<TopologyVersion, StateCheckpoint>> NetworkLoader::load_start_state(const TopologyRecord& record) {
   if (!record.has_checkpoint()) {
-    return record.has_activation()
-               ? activations_.load_blob(record.activation()).then(std::bind_front(make_state, record.model_version()))
-               : Future(std::pair(record.model_version(), std::string()));
+    const auto make_first_state = [version = record.model_version()](const auto& activation) {
+      return std::pair(version, make_first_checkpoint(*activation));
+    };
+    return record.has_activation() ? activations_.load_blob(record.activation()).then(make_first_state)
+                                   : Future(std::pair(record.model_version(), StateCheckpoint()));
   }
-  Future<std::pair<TopologyVersion, std::string>> state;
+  const auto make_state = [](TopologyVersion version, const auto& blob) { return std::pair(version, *blob); };
+  Future<std::pair<TopologyVersion, StateCheckpoint>> state;
   checkpoints_.load_blob(record.checkpoint()).on_ready([=, this](const auto& blob) {
     TopologyRecord record_without_checkpoint = record;
     record_without_checkpoint.clear_checkpoint();
@@ -137,7 +138,7 @@ Future<std::vector<std::string>> NetworkLoader::load_updates(const TopologyRecor
   return load_start_state(record).then([this, last_version = record.version()](const auto& start_state) {
     const Future<UpdateVersions> changes;
     read_updates(log_, start_state.first + 1, last_version, std::make_shared<UpdateVersions>(), changes);
-    return changes.then([first_json = start_state.second](const UpdateVersions& versions) {
+    return changes.then([first_json = start_state.second.update_json()](const UpdateVersions& versions) {
       std::vector updates{first_json};
       std::ranges::transform(versions, std::back_inserter(updates), &UpdateVersions::value_type::first);
       std::ranges::sort(updates.begin() + 1, updates.end(), {},

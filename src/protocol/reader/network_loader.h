@@ -44,11 +44,11 @@ class NetworkLoader {
   // it lacked has no request_id, author or time, and a later base_layout of its model.
   Future<std::vector<TopologyRecord>> read_activations(std::size_t limit, SnapshotId first_snapshot_id = 0);
   Future<std::vector<std::string>> load_updates(const TopologyRecord& record);
+  // Returns a version up to that of `record`, and its states. That is its checkpoint if that is available, or else the
+  // activation.
+  Future<std::pair<TopologyVersion, StateCheckpoint>> load_start_state(const TopologyRecord& record);
 
  private:
-  // Returns a version up to that of `record`, and the update that leads to it from the model's file. That is its
-  // checkpoint if that is available, or else the activation.
-  Future<std::pair<TopologyVersion, std::string>> load_start_state(const TopologyRecord& record);
   Future<std::vector<TopologyRecord>> append_activations(std::vector<TopologyRecord> records,
                                                          std::optional<TopologyVersion> version, std::size_t limit,
                                                          SnapshotId first_snapshot_id);

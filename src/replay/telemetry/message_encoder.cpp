@@ -89,7 +89,7 @@ std::vector<DeviceMessage> MessageEncoder::encode_switch_states(const grid::Topo
     int value = std::numeric_limits<int>::max();  // An element is closed if all of its sides are.
     for (const ingest::SwitchAttribute& attribute : point.attributes) {
       const auto changed_value =
-          change == deviation.end() ? std::nullopt : ingest::get_attribute(*change, attribute.index);
+          change == deviation.end() ? std::nullopt : grid::get_attribute(*change, attribute.index);
       value = std::min(value, changed_value.value_or(attribute.initial_value));
     }
     samples[index] = ingest::make_sample(point, {static_cast<double>(value)});

@@ -198,14 +198,9 @@ def test_double_point_breaker_of_a_single_point_source_is_not_read_as_closed(tel
         pytest.fail("the breaker is logged as closed")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="a bridge's repetition of a retained message looks like the meter's next message",
-)
 def test_retained_value_that_a_bridge_repeats_is_not_used(telemetry_site, broker, tmp_path, base_port):
     site = telemetry_site
-    site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900"])
+    site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900"], 'time = "device"')
     (tmp_path / "remote").mkdir()
     remote = type(broker)(broker.executable, tmp_path / "remote", base_port + 36)
     site.exit_stack.callback(remote.stop_process)
@@ -218,7 +213,7 @@ def test_retained_value_that_a_bridge_repeats_is_not_used(telemetry_site, broker
     remote.start_process(*persistence, "connection central", f"address 127.0.0.1:{broker.port}", "topic load out 0")
 
     def is_ignored():
-        return "retained_values_without_time" in site.read_source(0)["counters"]
+        return "the message has no time" in (site.read_source(0)["last_error"] or "")
 
     wait_until(lambda: is_ignored() or "meters/load#p" not in site.read_source(0)["missing_points"], "it arrives")
     if not is_ignored():

@@ -5,6 +5,8 @@
 
 #include "ingest/collector.h"
 #include "ingest/mqtt/payload.h"
+#include "protocol/coordinator/report_queue.h"
+#include "protocol/topology_record.h"
 #include "unit/ingest/sample_model.h"
 
 namespace gridse::ingest {
@@ -25,10 +27,9 @@ class CollectorTest : public testing::Test {
       EXPECT_TRUE(frames_.emplace(frame.snapshot_id - kSnapshotId, std::move(frame.updates)).second);
       release_times_.push_back(time_ms_);
     };
-    const auto on_reports = [this](std::vector<SwitchReport> reports) { reports_ = std::move(reports); };
-    const auto on_progress = [this](const SourceProgress& progress) { progress_ = progress; };
-    collector_.emplace(*model_, timing_, kSnapshotId + time_ms_,
-                       Collector::Handlers{on_frame, on_reports, {}, on_progress});
+    const auto on_reports = [this](const protocol::SwitchReportBatch& batch) { reports_.add_batch("gateway", batch); };
+    collector_.emplace(*model_, timing_, kSnapshotId + time_ms_, Collector::Handlers{on_frame, on_reports});
+    collector_->handle_changes(changes_, kSnapshotId + time_ms_);
     for (SourceStatus& status : collector_->get_statuses()) status.mark_connected();
   }
 
@@ -62,12 +63,41 @@ class CollectorTest : public testing::Test {
   }
   grid::Origin get_origin(std::int64_t time_ms) { return frames_.at(time_ms).at(0).origin; }
 
-  SourceDelivery get_delivery() { return collector_->get_monitor().summarize_sources(kSnapshotId + time_ms_)[kBroker]; }
+  SourceDelivery get_delivery(Index source = kBroker) {
+    return collector_->get_monitor().summarize_sources(kSnapshotId + time_ms_)[source];
+  }
 
+  void apply_record(const protocol::TopologyRecord& record) {
+    table_.apply_change(changes_.emplace_back(protocol::parse_logged_change(records_.emplace_back(record))));
+    collector_->handle_changes({changes_.back()}, kSnapshotId + time_ms_);
+  }
+
+  void append_version(const protocol::TopologyRequest& request) {
+    apply_record(make_next_record(records_.back(), request, {}, {}, kSnapshotId + time_ms_));
+  }
+
+  // Lets the broker progress, and takes the part of the topology writer.
+  void run_cluster(Milliseconds duration) {
+    constexpr Milliseconds kStep{10};
+    for (Milliseconds elapsed{0}; elapsed < duration; elapsed += kStep) {
+      advance_time(time_ms_ + kStep.count());
+      const std::int64_t time_ms = kSnapshotId + time_ms_;
+      collector_->handle_progress(kBroker, time_ms, time_ms);
+      for (const auto& request : reports_.make_requests(table_, 1, time_ms + timing_.period.count())) {
+        append_version(request);
+      }
+    }
+  }
+
+  // Returns the logged state unless it is unknown: that of the last point for a JSON object, else that of the first.
   std::optional<int> publish_status(std::string_view payload) {
-    reports_.clear();
     publish_payload(time_ms_ + 1, payload);
-    return reports_.empty() || reports_[0].is_out_of_order ? std::nullopt : std::optional(reports_[0].value);
+    run_cluster(Milliseconds(100));
+    const Index index = payload.starts_with('{') ? model_->map.points.size() - 1 : 0;
+    if (std::ranges::count(get_delivery().missing_points, index) > 0) return std::nullopt;
+    const Point& point = model_->map.points[index];
+    const protocol::SwitchState state = table_.get_state({point.element_id, point.attributes[0].index});
+    return state.has_value() ? state.value() : point.attributes[0].initial_value;
   }
 
   // Returns whether a payload that arrives at the next snapshot's time yields a frame.
@@ -85,8 +115,10 @@ class CollectorTest : public testing::Test {
   std::optional<Collector> collector_;
   std::map<std::int64_t, std::vector<grid::SensorUpdate>> frames_;
   std::vector<std::int64_t> release_times_;
-  std::vector<SwitchReport> reports_;
-  SourceProgress progress_;
+  protocol::ReportQueue reports_;
+  protocol::SwitchTable table_;
+  std::vector<protocol::TopologyRecord> records_{1};
+  std::vector<protocol::LoggedChange> changes_;
 };
 
 }  // namespace gridse::ingest

@@ -56,7 +56,7 @@ TEST_F(CollectorTest, FrameOfAStalledSourceKeepsTheLastRank) {
 TEST_F(CollectorTest, SwitchingEndsAHoldFromItsTimeUntilTheNextValue) {
   start_collector("hold_s", "mq/t,23,A,60");
   publish_payload(-1000, "1");
-  collector_->handle_changes({{2, kSnapshotId + 500, {{.id = 13, .statuses = {false}}}}}, kSnapshotId - 900);
+  collector_->handle_changes({{kSnapshotId + 500, 0, {{.id = 13, .statuses = {false}}}}}, kSnapshotId - 900);
   publish_payload(3000, "2");
   advance_time(5000);
   EXPECT_THAT(frames_, ElementsAre(Key(0), Key(4000)));
@@ -66,11 +66,11 @@ class SwitchingTimeTest : public CollectorTest {
  protected:
   SwitchingTimeTest() { start_collector("hold_s", "mq/t#i,23,A,60\nmq/t#s,13,status"); }
 
-  void log_opening(std::int64_t effective_time_ms) {
-    const std::int64_t time_ms = kSnapshotId + time_ms_;
-    collector_->handle_changes(
-        {{2, kSnapshotId + effective_time_ms, {{.id = 13, .statuses = {false}}}, time_ms, /*is_reported=*/true}},
-        time_ms);
+  // Replaces the gateway, which has then only read the log and fetched a value from `time_ms`.
+  void restart_gateway(std::int64_t time_ms) {
+    run_cluster(Milliseconds(50));
+    start_collector("hold_s", "mq/t#i,23,A,60\nmq/t#s,13,status");
+    publish_payload(time_ms_, R"({"i": 1})", time_ms, /*is_retained=*/true);
   }
 
   void expect_no_hold_until_next_value() {
@@ -86,28 +86,30 @@ TEST_F(SwitchingTimeTest, DelayedReportWithoutATimeEndsHoldsUpToItsArrival) {
   message.group = "t";
   message.max_delay = Milliseconds(3000);
   collector_->handle_message(kBroker, message, kSnapshotId + time_ms_);
-  log_opening(-3200);
-  expect_no_hold_until_next_value();
-}
-
-TEST_F(SwitchingTimeTest, UndatedStateAfterTheLogEndsHoldsUpToTheRecordedTime) {
-  publish_payload(-200, R"({"i": 1})", -900);
-  log_opening(-3200);
-  publish_payload(-100, R"({"s": 0})", std::nullopt, /*is_retained=*/true);
-  expect_no_hold_until_next_value();
-}
-
-TEST_F(SwitchingTimeTest, UndatedStateBeforeTheLogEndsHoldsUpToTheRecordedTime) {
-  publish_payload(-200, R"({"i": 1})", -900);
-  publish_payload(-100, R"({"s": 0})", std::nullopt, /*is_retained=*/true);
-  log_opening(-3200);
+  restart_gateway(-900);
   expect_no_hold_until_next_value();
 }
 
 TEST_F(SwitchingTimeTest, TimeInWholeSecondsEndsHoldsOfThatSecond) {
-  publish_payload(-800, R"({"i": 1})", -1000);
-  advance_time(-200);
-  log_opening(-1000);
+  publish_payload(-200, R"({"s": 0})", -1000);
+  restart_gateway(-500);
+  expect_no_hold_until_next_value();
+}
+
+TEST_F(SwitchingTimeTest, ReportThatConfirmsAnEntryEndsHoldsUpToItsOwnTime) {
+  protocol::TopologyRequest entry;
+  entry.set_update_json(R"({"sym_load":[{"id":13,"status":0}]})");
+  append_version(entry);
+  run_cluster(Milliseconds(1000));
+  publish_payload(-500, R"({"s": 0})", -510);
+  restart_gateway(-900);
+  expect_no_hold_until_next_value();
+}
+
+// The switch was open from -2900 to -2100 ms, before the gateway started, and the log has neither change.
+TEST_F(SwitchingTimeTest, FetchedValueFromBeforeAnUnloggedReclosingIsNotHeld) {
+  restart_gateway(-2500);
+  publish_payload(-1000, R"({"s": 1})", -2100, /*is_retained=*/true);
   expect_no_hold_until_next_value();
 }
 
@@ -122,8 +124,7 @@ TEST_F(SwitchingTimeTest, ExactTimeKeepsTheEarlierSnapshotAndTheNextValue) {
   publish_payload(-900, R"({"i": 1})");
   publish_payload(200, R"({"s": 0})", 150);
   publish_payload(210, R"({"i": 2})", 160);
-  advance_time(250);
-  log_opening(150);
+  run_cluster(Milliseconds(50));
   advance_time(3000);
   EXPECT_THAT(frames_, ElementsAre(Key(0), Key(2000)));
 }
@@ -134,18 +135,17 @@ class RestartedHoldTest : public CollectorTest, public testing::WithParamInterfa
 TEST_P(RestartedHoldTest, RetainedStateDoesNotMergeItsChangeWithLaterOnes) {
   const auto [has_device_time, is_log_first] = GetParam();
   start_collector("hold_s", "mq/t#p,1022,W,60\nmq/t#s,10,from_status");
-  collector_->set_holds_suspended(true);
+  collector_->await_log();
   const auto log_change = [this](std::int64_t time_ms, const grid::ElementChange& change) {
-    collector_->handle_changes({{2, kSnapshotId + time_ms, {change}, kSnapshotId + time_ms + 20, /*is_reported=*/true}},
-                               kSnapshotId + time_ms_);
+    collector_->handle_changes({{kSnapshotId + time_ms, kSnapshotId + time_ms + 20, {change}}}, kSnapshotId + time_ms_);
   };
-  const std::optional<std::int64_t> state_time_ms = has_device_time ? std::optional(-2100) : std::nullopt;
+  const std::optional<std::int64_t> state_time_ms = has_device_time ? std::optional(-8100) : std::nullopt;
   publish_payload(-1000, R"({"p": 1})", -6100, /*is_retained=*/true);
   log_change(-10'100, {.id = 10, .statuses = {false}});
   if (!is_log_first) publish_payload(-1000, R"({"s": 1})", state_time_ms, /*is_retained=*/true);
   log_change(-8100, {.id = 10, .statuses = {true}});
   log_change(-4100, {.id = 11, .tap_pos = 1});
-  collector_->set_holds_suspended(false);
+  collector_->set_log_current(true);
   if (is_log_first) publish_payload(-1000, R"({"s": 1})", state_time_ms, /*is_retained=*/true);
   advance_time(1000);
   EXPECT_THAT(frames_, ElementsAre(Key(0)));
@@ -159,7 +159,7 @@ TEST_F(CollectorTest, LaterChangesDoNotReviveAnEndedHold) {
   bool status = true;
   for (const std::int64_t time_ms : {-500, 100, 250}) {
     status = !status;
-    collector_->handle_changes({{2, kSnapshotId + time_ms, {{.id = 13, .statuses = {status}}}}}, kSnapshotId - 400);
+    collector_->handle_changes({{kSnapshotId + time_ms, 0, {{.id = 13, .statuses = {status}}}}}, kSnapshotId - 400);
   }
   advance_time(3000);
   EXPECT_TRUE(frames_.empty());
@@ -167,10 +167,10 @@ TEST_F(CollectorTest, LaterChangesDoNotReviveAnEndedHold) {
 
 TEST_F(CollectorTest, NoValueIsHeldWhileChangesMayBeMissing) {
   start_collector("hold_s", "mq/t,23,A,60");
-  collector_->set_holds_suspended(true);
+  collector_->set_log_current(false);
   publish_payload(-1000, "1");
   advance_time(1000);
-  collector_->set_holds_suspended(false);
+  collector_->set_log_current(true);
   advance_time(3000);
   EXPECT_THAT(frames_, ElementsAre(Key(2000)));
 }
@@ -194,57 +194,6 @@ TEST_F(StoppedPointTest, SilentMeterDoesNotDelayAFrameWithoutAnExpectedPoint) {
   start_collector("hold_s", "mq/t#u,20,V,60\nmq/t#p,1022,W,60");
   publish_payload(-1000, R"({"u": 1})");
   EXPECT_LE(measure_release_delay("{}"), timing_.get_release_delay(FrameRank::kIncomplete));
-}
-
-TEST_F(CollectorTest, RepeatedOldReportIsNotPassedOn) {
-  start_collector("", "mq/t#s,10,status");
-  publish_status(R"({"s": 1, "ts": 1799999990})");
-  publish_status(R"({"s": 0, "ts": 1799999991})");
-  publish_status(R"({"s": 1, "ts": 1799999990})");
-  EXPECT_TRUE(reports_.empty());
-  EXPECT_EQ(get_delivery().unknown_switch_count, 1);
-}
-
-class FetchedStateTest : public CollectorTest {
- protected:
-  static constexpr std::string_view kClosed = R"({"s": 1, "ts": 1799999990})";
-
-  FetchedStateTest() { start_collector("", "mq/t#s,10,status"); }
-
-  // Returns whether the retained `payload` is passed on after a gap, which must then make the state known.
-  bool fetch_after_gap(std::string_view payload) {
-    collector_->get_statuses()[kBroker].mark_interrupted();
-    reports_.clear();
-    publish_payload(time_ms_ + 1, payload, std::nullopt, /*is_retained=*/true);
-    EXPECT_EQ(get_delivery().unknown_switch_count, reports_.empty() ? 1 : 0);
-    return !reports_.empty();
-  }
-};
-
-TEST_F(FetchedStateTest, DoesNotRevertAnEventOfTheSameSecond) {
-  publish_status(kClosed);
-  EXPECT_TRUE(fetch_after_gap(kClosed));
-  publish_status(R"({"s": 0, "ts": 1799999990})");
-  EXPECT_FALSE(fetch_after_gap(kClosed));
-  for (int count = 0; count < 2; ++count) EXPECT_TRUE(fetch_after_gap(R"({"s": 1, "ts": 1799999991})"));
-}
-
-TEST_F(FetchedStateTest, DoesNotRefuteAnEventWithAnOlderTime) {
-  publish_status(kClosed);
-  publish_status(R"({"s": 0, "ts": 1799999989})");
-  EXPECT_FALSE(fetch_after_gap(kClosed));
-}
-
-TEST_F(FetchedStateTest, DoesNotRefuteALaterBadQuality) {
-  publish_status(kClosed);
-  publish_status(R"({"s": 1, "ts": 1799999991, "quality": "invalid"})");
-  EXPECT_FALSE(fetch_after_gap(kClosed));
-}
-
-TEST_F(FetchedStateTest, IsKnownAfterAReplay) {
-  constexpr std::string_view kOpen = R"({"s": 0, "ts": 1799999989})";
-  for (const std::string_view payload : {kOpen, kClosed, kOpen}) publish_status(payload);
-  EXPECT_TRUE(fetch_after_gap(kClosed));
 }
 
 }  // namespace

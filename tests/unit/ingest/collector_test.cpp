@@ -1,14 +1,12 @@
 #include "ingest/collector.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <numbers>
 
 #include "common/input_error.h"
 #include "ingest/mqtt/payload.h"
 #include "ingest/mqtt/timestamp.h"
-#include "ingest/switch_reconciler.h"
 #include "unit/ingest/collector_fixture.h"
 
 namespace gridse::ingest {
@@ -161,9 +159,10 @@ TEST_F(CollectorTest, ResumesAfterAPauseOrAClockStepWithoutABacklog) {
 TEST_F(CollectorTest, ReportsOnlyValidSwitchStatesAndTaps) {
   start_collector("sign", "mq/t#open,10,status,-1\nmq/t#tap,11,tap\nmq/t#load,13,status");
   publish_payload(0, R"({"open": true, "tap": 3, "load": 0.5})", 700);
-  ASSERT_EQ(reports_.size(), 1);
-  EXPECT_EQ(reports_[0].value, 0);
-  EXPECT_EQ(reports_[0].time_ms, kSnapshotId + 700);
+  run_cluster(Milliseconds(100));
+  ASSERT_EQ(records_.size(), 2);
+  EXPECT_EQ(records_[1].update_json(), R"({"line":[{"id":10,"from_status":0,"to_status":0}]})");
+  EXPECT_EQ(records_[1].effective_time_ms(), kSnapshotId + 700);
   EXPECT_EQ(get_counter("invalid_values"), 2);
 }
 
@@ -172,9 +171,9 @@ TEST_F(CollectorTest, ReadsStatusWordsAndReportsUnknownOnes) {
   for (const char* payload : {"on", "Closed\r\n", "true", "1", R"({"POWER":"ON"})"})
     EXPECT_EQ(publish_status(payload), 1) << payload;
   for (const char* payload : {"OFF", R"("open")", "False", "0.0"}) EXPECT_EQ(publish_status(payload), 0) << payload;
-  EXPECT_EQ(get_delivery().unknown_switch_count, 0);
+  EXPECT_EQ(get_delivery().unknown_switches.size(), 0);
   EXPECT_EQ(publish_status("overpower"), std::nullopt);
-  EXPECT_EQ(get_delivery().unknown_switch_count, 1);
+  EXPECT_EQ(get_delivery().unknown_switches.size(), 1);
   EXPECT_THAT(collector_->get_statuses()[kBroker].get_last_error(), testing::HasSubstr(R"("overpower" is unknown)"));
 }
 
@@ -194,7 +193,7 @@ TEST_F(CollectorTest, DoublePointStatusWithoutAMappingIsNotReadAsSinglePoint) {
 TEST_F(CollectorTest, NumericStatusWithoutADeclaredEncodingIsAConfigurationError) {
   start_collector("", "mq/t,10,status", StatusEncoding::kUndeclared);
   for (const char* payload : {"1", "0", R"("1")", "2"}) EXPECT_EQ(publish_status(payload), std::nullopt) << payload;
-  EXPECT_EQ(get_delivery().unknown_switch_count, 1);
+  EXPECT_EQ(get_delivery().unknown_switches.size(), 1);
   EXPECT_THAT(collector_->describe_configuration_error(), testing::ContainsRegex("row 2, .*status_encoding"));
   EXPECT_THAT(std::vector({publish_status("true"), publish_status("OFF")}), ElementsAre(1, 0));
   EXPECT_EQ(collector_->describe_configuration_error(), "");
@@ -210,137 +209,7 @@ TEST_F(CollectorTest, SourcesStatusEncodingAppliesOnlyToNumbersOfRowsWithoutValu
 TEST_F(CollectorTest, AnalogChannelIsNoStatusWithoutValuesButADigitalBitIs) {
   start_collector("", "pdc/1#A,10,status\npdc/1#D,13,status");
   send_phasors(0, {{"A", 1}, {.key = "D", .value = 1, .kind = SampleKind::kBoolean}});
-  EXPECT_THAT(reports_, ElementsAre(testing::FieldsAre(1, 1, kSnapshotId, true, false, testing::_, 0, false, false,
-                                                       false, std::nullopt)));
-}
-
-TEST_F(CollectorTest, OlderStatusIsPassedOnOnlyIfItStaysTheLast) {
-  start_collector("", "mq/t#s,10,status");
-  const auto take_settled_value = [this] {
-    reports_.clear();
-    collector_->handle_progress(kBroker, kSnapshotId + time_ms_ + 5999);
-    EXPECT_THAT(reports_, testing::IsEmpty());
-    collector_->handle_progress(kBroker, kSnapshotId + time_ms_ + 6000);
-    return reports_.empty() ? std::nullopt : std::optional(reports_[0].value);
-  };
-  publish_payload(0, R"({"s": 1})", 0);
-  publish_payload(100, R"({"s": 0})", -500);
-  publish_payload(200, R"({"s": 1})", 0);
-  EXPECT_EQ(take_settled_value(), 1);
-  publish_payload(7000, R"({"s": 0})", -500);
-  EXPECT_EQ(take_settled_value(), std::nullopt) << "a repetition";
-  publish_payload(14'000, R"({"s": 0})", -400, /*is_retained=*/true);
-  EXPECT_EQ(take_settled_value(), std::nullopt) << "retained";
-  publish_payload(21'000, R"({"s": 0})", -300);
-  collector_->get_statuses()[kBroker].mark_interrupted();
-  EXPECT_EQ(take_settled_value(), std::nullopt) << "its successor may be lost";
-  publish_payload(28'000, R"({"s": 0})", -200);
-  EXPECT_TRUE(reports_.at(0).is_out_of_order);
-  EXPECT_EQ(take_settled_value(), 0);
-  publish_payload(35'000, R"({"s": 1})", -100);
-  EXPECT_EQ(get_delivery().unknown_switch_count, 1);
-  EXPECT_EQ(take_settled_value(), 1);
-  EXPECT_EQ(get_delivery().unknown_switch_count, 0);
-}
-
-TEST_F(CollectorTest, BreakerOfAPhasorUnitIsFollowedAfterItsClockIsSetBack) {
-  start_collector("", "pdc/1#D,10,to_status");
-  SwitchReconciler reconciler(*model_);
-  const auto send_bit = [&](std::int64_t time_ms, int value, std::int64_t clock_error_ms) {
-    reports_.clear();
-    const Message message{.group = "1",
-                          .time_ms = kSnapshotId + time_ms + clock_error_ms,
-                          .samples = {{.key = "D", .value = value, .kind = SampleKind::kBoolean}},
-                          .is_unsynchronized = true};
-    collector_->handle_message(kPhasorSource, message, kSnapshotId + time_ms + 20);
-    for (const SwitchReport& report : reports_) reconciler.add_report(report);
-    reconciler.record_progress(progress_);
-    return reconciler.list_requests(1);
-  };
-  SwitchReconciler without_history = reconciler;
-  const SwitchRequest opening = send_bit(0, 0, 0).at(0);
-  EXPECT_EQ(opening.effective_time_ms, kSnapshotId);
-  reconciler.record_change({2, kSnapshotId, parse_logged_update(opening.update_json), kSnapshotId + 30, true});
-  for (const int time_ms : {2000, 4000, 6000}) EXPECT_THAT(send_bit(time_ms, 1, -3'600'000), testing::IsEmpty());
-  EXPECT_EQ(send_bit(8000, 1, -3'600'000).at(0).effective_time_ms, kSnapshotId + 2020);
-  for (const int time_ms : {10'000, 16'000}) send_bit(time_ms, 0, -3'600'000);
-  without_history.add_report(reports_.at(0));
-  EXPECT_EQ(without_history.list_requests(1).at(0).effective_time_ms, kSnapshotId + 10'020);
-}
-
-class PhasorBreakerTest : public CollectorTest {
- protected:
-  PhasorBreakerTest() { start_collector("", "pdc/1#D,10,to_status"); }
-
-  // Returns whether a report has settled.
-  bool send_bit(std::int64_t time_ms, int value, std::int64_t age_ms, bool is_unsynchronized = false) {
-    reports_.clear();
-    const Message message{.group = "1",
-                          .time_ms = kSnapshotId + time_ms - age_ms,
-                          .samples = {{.key = "D", .value = value, .kind = SampleKind::kBoolean}},
-                          .is_unsynchronized = is_unsynchronized};
-    collector_->handle_message(kPhasorSource, message, kSnapshotId + time_ms);
-    return std::ranges::any_of(reports_, &SwitchReport::is_settled);
-  }
-};
-
-TEST_F(PhasorBreakerTest, OneUnsynchronizedBlockOfADelayedStreamDoesNotSettle) {
-  send_bit(0, 1, 12'000, /*is_unsynchronized=*/true);
-  for (int time_ms = 2000; time_ms <= 10'000; time_ms += 2000) EXPECT_FALSE(send_bit(time_ms, 1, 12'000));
-}
-
-TEST_F(PhasorBreakerTest, DelayedUnsynchronizedStreamDoesNotSettle) {
-  send_bit(0, 1, 12'000, /*is_unsynchronized=*/true);
-  EXPECT_FALSE(send_bit(6000, 1, 12'000, /*is_unsynchronized=*/true));
-}
-
-TEST_F(PhasorBreakerTest, ChangeOfAnUnsynchronizedUnitSettlesUnlessItWasInAGap) {
-  send_bit(-2000, 1, 12'000, /*is_unsynchronized=*/true);
-  send_bit(0, 0, 12'000, /*is_unsynchronized=*/true);
-  EXPECT_TRUE(send_bit(6000, 0, 12'000, /*is_unsynchronized=*/true));
-  collector_->get_statuses()[kPhasorSource].mark_interrupted();
-  for (const int time_ms : {8000, 14'000}) EXPECT_FALSE(send_bit(time_ms, 1, 12'000, /*is_unsynchronized=*/true));
-}
-
-TEST_F(PhasorBreakerTest, ClockThatWasSetBackIsUnsynchronizedUntilItsTimeIsCurrent) {
-  send_bit(0, 1, 0);
-  send_bit(2000, 1, 10'000);
-  EXPECT_TRUE(send_bit(8000, 1, 10'000));
-  send_bit(12'000, 0, 10'000);
-  EXPECT_TRUE(send_bit(18'000, 0, 10'000));
-  send_bit(20'000, 0, 0);
-  send_bit(32'000, 1, 10'000);
-  EXPECT_FALSE(send_bit(38'000, 1, 10'000)) << "a delay";
-}
-
-TEST_F(CollectorTest, DelayedStreamOfASynchronizedPhasorUnitDoesNotRevertANewerChange) {
-  start_collector("", "pdc/1#D,10,to_status");
-  SwitchReconciler reconciler(*model_);
-  const std::int64_t opening_time_ms = kSnapshotId + 10'000;
-  reconciler.record_change(
-      {2, opening_time_ms, parse_logged_update(R"({"line":[{"id":10,"to_status":0}]})"), opening_time_ms, true});
-  for (std::int64_t time_ms = kSnapshotId; time_ms < opening_time_ms; time_ms += 2000) {
-    const Message message{"1", time_ms, false, {{.key = "D", .value = 1, .kind = SampleKind::kBoolean}}};
-    collector_->handle_message(kPhasorSource, message, time_ms + 12'000);
-    reconciler.add_report(reports_.at(0));
-    reconciler.record_progress(progress_);
-    EXPECT_FALSE(reconciler.has_differences());
-  }
-}
-
-// An open bug, so the last expectation must fail. The unit's clock is an hour slow, and this stream is 12 s late.
-TEST_F(PhasorBreakerTest, DelayedStreamWithASlowClockRepeatsNoOperation) {
-  SwitchReconciler reconciler(*model_);
-  for (const int value : {0, 1}) {
-    const std::int64_t time_ms = kSnapshotId + std::int64_t{8000} * value;
-    reconciler.record_change({2 + value, time_ms, {{.id = 10, .statuses = {std::nullopt, value == 1}}}, time_ms, true});
-  }
-  for (const int time_ms : {10'000, 12'000, 18'000}) {
-    send_bit(time_ms, time_ms < 12'000 ? 1 : 0, 3'612'000, /*is_unsynchronized=*/true);
-    for (const SwitchReport& report : reports_) reconciler.add_report(report);
-    reconciler.record_progress(progress_);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reconciler.has_differences()), "has_differences");
+  EXPECT_THAT(get_delivery(kPhasorSource).missing_points, ElementsAre(0));
 }
 
 TEST_F(CollectorTest, RetainedMessageDoesNotUndoALiveOneOfTheSameConnection) {
@@ -348,20 +217,8 @@ TEST_F(CollectorTest, RetainedMessageDoesNotUndoALiveOneOfTheSameConnection) {
   publish_payload(0, R"({"s": "moving", "p": 2})");
   publish_payload(10, R"({"s": 1, "p": 1})", std::nullopt, /*is_retained=*/true);
   advance_time(2500);
-  EXPECT_EQ(get_delivery().unknown_switch_count, 1);
+  EXPECT_EQ(get_delivery().unknown_switches.size(), 1);
   EXPECT_EQ(get_values(2000).measured[0], 2000);
-}
-
-TEST_F(CollectorTest, ConflictingStatusWithAnEarlierTimeMakesTheStateUnknown) {
-  start_collector("", "mq/t#s,10,status");
-  EXPECT_EQ(publish_status(R"({"s": 1, "timestamp": "2027-01-15T07:59:50Z"})"), 1);
-  publish_status(R"({"s": 1, "timestamp": "1970-01-01T00:00:05Z"})");
-  EXPECT_EQ(get_delivery().unknown_switch_count, 0);
-  EXPECT_EQ(publish_status(R"({"s": 0, "timestamp": "1970-01-01T00:00:09Z"})"), std::nullopt);
-  EXPECT_EQ(get_delivery().unknown_switch_count, 1);
-  EXPECT_THAT(collector_->get_statuses()[kBroker].get_last_error(), testing::HasSubstr("device's clock"));
-  EXPECT_EQ(publish_status(R"({"s": 0, "timestamp": "2027-01-15T07:59:50Z"})"), 0);
-  EXPECT_EQ(get_delivery().unknown_switch_count, 0);
 }
 
 TEST_F(CollectorTest, MeterThatIsLaterThanTheWaitIsHeldOrReportedAsMissing) {
@@ -434,10 +291,10 @@ TEST_F(CollectorTest, SourceIsSilentOnceItsMeasurementsHaveExpired) {
   EXPECT_FALSE(get_delivery().is_silent);
   advance_time(21'000);
   EXPECT_TRUE(get_delivery().is_silent);
-  EXPECT_EQ(get_delivery().unknown_switch_count, 0);
+  EXPECT_EQ(get_delivery().unknown_switches.size(), 0);
   collector_->get_statuses()[kBroker].mark_disconnected("test");
   collector_->get_statuses()[kBroker].mark_connected();
-  EXPECT_EQ(get_delivery().unknown_switch_count, 1);
+  EXPECT_EQ(get_delivery().unknown_switches.size(), 1);
 }
 
 TEST_F(CollectorTest, DoesNotWaitForAPointThatHasMissedThreeOfItsIntervals) {
@@ -511,12 +368,12 @@ TEST_F(CollectorTest, RejectsATimeThatIsNotInMilliseconds) {
   for (const char* time : {"1800000000", R"("noon")"}) {
     EXPECT_TRUE(is_payload_used(R"({"u": 230, "s": 1, "a": {"p": 1}})"));
     EXPECT_THAT(get_delivery().missing_points, testing::IsEmpty());
-    reports_.clear();
     const std::size_t frame_count = frames_.size();
     publish_payload(time_ms_ + 1500, fmt::format(R"({{"time_ms": {}, "u": 231, "s": 0, "a": {{"p": 2}}}})", time));
     advance_time(time_ms_ + 500);
     EXPECT_EQ(frames_.size(), frame_count) << time;
-    EXPECT_THAT(reports_, testing::IsEmpty()) << time;
+    run_cluster(Milliseconds(10));
+    EXPECT_THAT(changes_, testing::IsEmpty()) << time;
     EXPECT_EQ(get_delivery().missing_points.size(), 3) << time;
     EXPECT_THAT(collector_->get_statuses()[kBroker].get_last_error(), testing::HasSubstr("milliseconds"));
   }

@@ -43,7 +43,7 @@ class FuzzTest : public testing::Test {
       EXPECT_NO_THROW(
           grid::decode_frame(model_.network.catalog, frame.stream, grid::encode_binary_frame(frame.updates)));
     };
-    return {model_, kTiming, kSnapshotId - 1, {on_frame, [](const std::vector<SwitchReport>&) {}}};
+    return {model_, kTiming, kSnapshotId - 1, {on_frame, [](const protocol::SwitchReportBatch&) {}}};
   }
 
   // Returns the number of iterations that threw InputError.

@@ -129,23 +129,11 @@ TEST_F(CollectorTest, SampleFromBeforeAWithdrawnValueIsNotHeld) {
   EXPECT_TRUE(frames_.empty());
 }
 
-TEST_F(CollectorTest, CopiedValueKeepsTheSwitchingThatEndedItsHold) {
-  start_collector("hold_s", "mq/t#i,23,A,60\nmq/t#s,13,status");
-  publish_payload(-1400, R"({"i": 1})");
-  publish_payload(-1300, R"({"s": 0})", -1300);
-  advance_time(-1200);
-  const HoldCopy state = collector_->get_substitutes().find_state(1, 0, 0).value();
-  start_collector("hold_s", "mq/t#i,23,A,60");
-  collector_->merge_hold_state(0, state, kSnapshotId + time_ms_);
-  advance_time(1000);
-  EXPECT_TRUE(frames_.empty());
-}
-
 TEST_F(CollectorTest, CopiedWithdrawalReplacesAFetchedValueWithItsTime) {
   start_collector("hold_s", "mq/t,20,V,60");
   publish_payload(-1400, "1", -5000, /*is_retained=*/true);
-  collector_->merge_hold_state(0, {{{{std::nullopt, kSnapshotId - 5000}}, kSnapshotId - 700, kSnapshotId - 600}},
-                               kSnapshotId - 500);
+  collector_->merge_hold(0, {{{std::nullopt, kSnapshotId - 5000}}, 0, kSnapshotId - 700, kSnapshotId - 600},
+                         kSnapshotId - 500);
   advance_time(1000);
   EXPECT_TRUE(frames_.empty());
 }
@@ -159,6 +147,15 @@ TEST_F(CollectorTest, RetainedValueDoesNotUndoItsSuccessorAfterAGap) {
   advance_time(1000);
   EXPECT_TRUE(frames_.empty());
   EXPECT_EQ(get_delivery().missing_points.size(), 1);
+}
+
+// The meter's clock is 200 ms slow.
+TEST_F(CollectorTest, ValueDirectlyAfterALastWillWithoutATimeIsHeld) {
+  start_collector("hold_s", "mq/t,20,V,60");
+  publish_payload(-1000, "offline");
+  publish_payload(-900, "1", -1100);
+  advance_time(1000);
+  EXPECT_TRUE(frames_.contains(0));
 }
 
 TEST_F(CollectorTest, OlderDifferentValueEndsTheConfirmation) {
@@ -205,7 +202,7 @@ TEST_F(CollectorTest, FetchedOlderValueDoesNotEndAConfirmation) {
 TEST_F(CollectorTest, PhasorUnitsSwitchStateExpiresWithItsChannel) {
   start_collector("", "pdc/1#D,13,status");
   const auto count_unknown = [this] {
-    return collector_->get_monitor().summarize_sources(kSnapshotId + time_ms_)[kPhasorSource].unknown_switch_count;
+    return collector_->get_monitor().summarize_sources(kSnapshotId + time_ms_)[kPhasorSource].unknown_switches.size();
   };
   send_phasors(0, {{.key = "D", .value = 1, .kind = SampleKind::kBoolean}});
   EXPECT_EQ(count_unknown(), 0);

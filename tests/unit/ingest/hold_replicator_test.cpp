@@ -2,8 +2,6 @@
 
 #include "ingest/hold_replicator.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <deque>
 #include <random>
 
@@ -40,7 +38,6 @@ class HoldSimulation {
   std::array<Gateway, 2> gateways;
   std::int64_t time_ms = kSnapshotId;
   int message_count = 0;  // between the gateways
-  int copied_point_count = 0;
 
   void publish_payload(Id sensor_id, const std::string& payload, bool is_retained = false) {
     Message message = mqtt::decode_payload(payload);
@@ -74,7 +71,6 @@ class HoldSimulation {
     const auto send_message = [this, &peer](const std::string&, const auto& message) {
       peer.inbox.push_back(message);
       ++message_count;
-      copied_point_count += message.reply().points_size();
     };
     gateway.replicator.emplace(gateway.model, *gateway.collector, std::vector<std::string>{"peer"}, send_message,
                                /*page_size=*/2);
@@ -114,7 +110,7 @@ class HoldSimulation {
       gateway.collector->handle_message(kBroker, message, time_ms);
     }
     gateway.progress_time_ms = std::max(gateway.progress_time_ms, time_ms - gateway.latency_ms);
-    gateway.collector->handle_progress(kBroker, gateway.progress_time_ms);
+    gateway.collector->handle_progress(kBroker, gateway.progress_time_ms, time_ms);
   }
 
   std::map<Id, Message> retained_messages_;
@@ -393,29 +389,6 @@ TEST_F(HoldScenarioTest, RestartedGatewayHoldsTheLastSampleOfABacklog) {
   expect_values({{20, 3}});
 }
 
-TEST_F(HoldScenarioTest, DisconnectedGatewayCopiesASwitchingThatTheLogLacks) {
-  start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900\nmq/13#u,13,status");
-  publish_payload(format_payload("1"), /*is_retained=*/false, /*sensor_id=*/13);
-  publish_payload(format_payload("1"));
-  run_faults(Fault::kNone, Fault::kDisconnect);
-  expect_values({{20, 1}});
-  publish_payload(format_payload("0"), /*is_retained=*/false, /*sensor_id=*/13);
-  expect_values({});
-}
-
-TEST_F(HoldScenarioTest, SwitchingDuringACommonOutageIsNotCopiedRepeatedly) {
-  start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900");
-  publish_payload(format_payload("1"));
-  run_faults(Fault::kDisconnect, Fault::kDisconnect);
-  const std::int64_t time_ms = simulation_.time_ms;
-  simulation_.gateways[0].collector->handle_changes({{2, time_ms, {{.id = 13, .statuses = {false}}}}}, time_ms);
-  simulation_.advance_time(4000);
-  expect_values({});
-  simulation_.copied_point_count = 0;
-  simulation_.advance_time(4000);
-  EXPECT_EQ(simulation_.copied_point_count, 0);
-}
-
 TEST_F(HoldScenarioTest, HeartbeatThatReplacedAPlainValueDuringAnOutageEndsItsHold) {
   start_gateways("address,sensor,unit,hold_s\nmq/20,20,V,900");
   publish_payload("1", /*is_retained=*/true);
@@ -425,53 +398,6 @@ TEST_F(HoldScenarioTest, HeartbeatThatReplacedAPlainValueDuringAnOutageEndsItsHo
   expect_values({});
 }
 
-// A known issue, as an expected failure.
-TEST_F(HoldScenarioTest, LastWillThatAHeartbeatReplacedDuringAnOutageEndsAJsonHold) {
-  start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900");
-  publish_payload(format_payload("1"), /*is_retained=*/true);
-  run_faults(Fault::kDisconnect, Fault::kDisconnect);
-  for (const char* payload : {"offline", "online"}) publish_payload(payload, /*is_retained=*/true);
-  run_faults(Fault::kNone, Fault::kNone);
-  for (std::size_t index = 0; index < 2; ++index) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(simulation_.get_values(index), Values{}), "(20, 1)");
-  }
-}
-
-// A known issue, as an expected failure. Gateway 1 is connected to the broker, but not to the phasor unit.
-TEST_F(HoldScenarioTest, SwitchingThatTheLogLacksIsCopiedFromAnotherSource) {
-  start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900\npdc/1#D,13,status");
-  Collector& collector = *simulation_.gateways[0].collector;
-  const auto send_status = [&](double value) {
-    const Message message{
-        "1", simulation_.time_ms, false, {{.key = "D", .value = value, .kind = SampleKind::kBoolean}}};
-    collector.handle_message(kPhasorSource, message, simulation_.time_ms);
-    simulation_.advance_time(4000);
-  };
-  send_status(1);
-  publish_payload(format_payload("1"));
-  send_status(0);
-  ASSERT_TRUE(simulation_.get_values(0).empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(simulation_.get_values(1).empty()), "get_values");
-}
-
-// A known issue, as an expected failure. The retained message is an old last will, or a sample that was 1 s late.
-TEST_F(HoldScenarioTest, OldRetainedWithdrawalDoesNotEndAHoldAfterACommonOutage) {
-  start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900");
-  for (const std::int64_t delay_ms : {60'000, 1000}) {
-    const std::string withdrawal = format_payload("null");
-    simulation_.advance_time(delay_ms);
-    publish_payload(withdrawal, /*is_retained=*/true);
-    publish_payload(format_payload("1"));
-    expect_values({{20, 1}});
-    run_faults(Fault::kDisconnect, Fault::kDisconnect);
-    run_faults(Fault::kNone, Fault::kNone);
-    for (std::size_t index = 0; index < 2; ++index) {
-      EXPECT_NONFATAL_FAILURE(EXPECT_EQ(simulation_.get_values(index), (Values{{20, 1}})), "get_values");
-    }
-  }
-}
-
-// A known issue, as an expected failure.
 TEST_F(HoldScenarioTest, OldLastWillDoesNotSuspendAStalledGatewaysHoldWhenTheOtherRestarts) {
   start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900");
   for (const bool has_time : {false, true}) {
@@ -482,7 +408,7 @@ TEST_F(HoldScenarioTest, OldLastWillDoesNotSuspendAStalledGatewaysHoldWhenTheOth
     run_faults(Fault::kStall, Fault::kCrash);
     EXPECT_EQ(simulation_.get_values(0), (Values{{20, 1}}));
     run_faults(Fault::kStall, Fault::kNone);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(simulation_.get_values(0), (Values{{20, 1}})), "get_values");
+    EXPECT_EQ(simulation_.get_values(0), (Values{{20, 1}}));
     run_faults(Fault::kNone, Fault::kNone);
     expect_values({{20, 1}});
   }

@@ -64,7 +64,6 @@ TEST_F(CollectorTest, InvalidTimeMakesOnlyTheRowsThatUseItUnknown) {
   start_collector("time_key", "mq/t#a,10,status\nmq/t#b,13,status,none");
   publish_status(R"({"a": 1, "b": 1})");
   EXPECT_EQ(publish_status(R"({"time_ms": 5000, "a": 0, "b": 0})"), 0);
-  EXPECT_EQ(reports_.size(), 1);
   EXPECT_THAT(get_delivery().missing_points, testing::ElementsAre(0));
 }
 

@@ -104,19 +104,6 @@ TEST_F(TopologyLogTest, ConcurrentChangesInDifferentOrdersAreAllAppliedOnce) {
   expect_complete_estimate(outcome, 2 * kPromptWait);
 }
 
-TEST_F(TopologyLogTest, ConditionalChangeBecomesItsRequiredVersionOrIsRefused) {
-  start_cluster();
-  TopologyChangeRequest request{.request_id = "a", .update_json = make_transfer(true), .required_version = 2};
-  EXPECT_EQ(change_topology(request).record.version(), 2);
-  EXPECT_EQ(change_topology({"b", std::nullopt, make_transfer(false)}).record.version(), 3);
-  EXPECT_EQ(change_topology(request).record.version(), 2) << "a repeated request";
-  request.request_id = "c";
-  request.required_version = 3;
-  EXPECT_EQ(change_topology(request).status, IngestStatus::kInvalid);
-  request.required_version = 4;
-  EXPECT_EQ(change_topology(request).record.version(), 4);
-}
-
 TEST_F(TopologyLogTest, EffectiveSnapshotsNeverDecrease) {
   start_cluster();
   const SnapshotId snapshot_id = begin_snapshot();

@@ -184,6 +184,11 @@ class Client:
         }
         return TopologyChange.from_json(self._exchange_json("POST", "/v1/topology/changes", request))
 
+    def release_switches(self, element_ids: Sequence[int], *, request_id: str | None = None) -> TopologyChange:
+        """End the overrides of these elements, so that their statuses and taps follow the telemetry again."""
+        request = {"request_id": str(uuid.uuid4()) if request_id is None else request_id, "release": list(element_ids)}
+        return TopologyChange.from_json(self._exchange_json("POST", "/v1/topology/changes", request))
+
     def get_areas(self) -> list[dict[str, Any]]:
         """Return each area's ID, bus count, substations, gateways and streams."""
         return self._exchange_json("GET", "/v1/areas")["areas"]
