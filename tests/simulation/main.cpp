@@ -9,6 +9,7 @@
 #include "common/parallel_for.h"
 #include "simulation/consensus/run.h"
 #include "simulation/run.h"
+#include "simulation/telemetry/run.h"
 
 namespace gridse::simulation {
 namespace {
@@ -22,6 +23,7 @@ struct Options {
   // Empty selects every mode.
   std::string mode;
   bool runs_consensus = false;
+  bool runs_telemetry = false;
   bool prints_trace = false;
   bool checks_replay = false;
 };
@@ -79,6 +81,9 @@ int run_seeds(const Options& options) {
   spdlog::set_level(spdlog::level::off);
   const std::vector<std::uint64_t> seeds = select_seeds(options);
   const auto run_one_seed = [&options](std::uint64_t seed, bool traces_messages) {
+    if (options.runs_telemetry) {
+      return run_telemetry_seed(seed);
+    }
     return options.runs_consensus ? run_consensus_seed(seed) : run_seed(seed, traces_messages);
   };
   Summary summary;
@@ -110,6 +115,7 @@ int main(int argc, char** argv) {
   app.add_option("--mode", options.mode, "Run only the seeds with this fault mode")
       ->check(CLI::IsMember({"none", "single", "overlapping"}));
   app.add_flag("--consensus", options.runs_consensus, "Simulate the recovery of the consensus nodes instead");
+  app.add_flag("--telemetry", options.runs_telemetry, "Simulate held values and switch reports instead");
   app.add_flag("--trace", options.prints_trace, "Print every fault, message, transaction and outcome");
   app.add_flag("--check-replay", options.checks_replay, "Repeat each seed and compare the traces");
   CLI11_PARSE(app, argc, argv);

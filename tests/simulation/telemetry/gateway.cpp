@@ -1,0 +1,83 @@
+#include "simulation/telemetry/gateway.h"
+
+namespace gridse::simulation::telemetry {
+
+Gateway::Gateway(Context& context, protocol::SimulatedNode& node, protocol::Ingest& ingest, const GatewayFaults& faults)
+    : context_(context), node_(node), ingest_(ingest), faults_(faults), reader_(node, context.cluster) {}
+
+void Gateway::start() {
+  receipts_.start_time_ms = context_.simulation.get_time_ms();
+  start_when_time_is_known();
+}
+
+void Gateway::start_when_time_is_known() {
+  if (!ingest_.get_cluster_time_ms()) {
+    node_.set_timer(protocol::kPollInterval, [this] { start_when_time_is_known(); });
+    return;
+  }
+  collector_ = std::make_unique<ingest::Collector>(
+      context_.model, context_.timing, get_time_ms(),
+      ingest::Collector::Handlers{[this](const ingest::StreamFrame& frame) { context_.on_frame(*this, frame); },
+                                  std::bind_front(ingest::send_switch_reports, std::ref(reader_))});
+  collector_->await_log();
+  const auto handle_changes = [this](const std::vector<protocol::LoggedChange>& changes) {
+    receipts_.recorded_time_ms = changes.back().recorded_time_ms;
+    collector_->handle_changes(changes, get_time_ms());
+  };
+  follower_.emplace(ingest_, reader_, ingest::TopologyFollower::Options{context_.model.max_hold},
+                    ingest::TopologyFollower::Handlers{
+                        std::bind_front(&ingest::Collector::handle_model, collector_.get()), handle_changes,
+                        std::bind_front(&ingest::Collector::set_log_current, collector_.get())});
+  std::vector<std::string> peers = context_.cluster.get_node_names(protocol::NodeRole::kGateway);
+  std::erase(peers, get_name());
+  const auto send_message = [this](const std::string& peer, const protocol::HeldValuesMessage& message) {
+    protocol::Envelope envelope;
+    *envelope.mutable_held_values() = message;
+    node_.send_message(peer, envelope);
+  };
+  replicator_.emplace(context_.model, *collector_, peers, send_message, /*page_size=*/2);
+  for (Index source = 0; source < kSourceCount; ++source) {
+    links_.emplace_back(context_.simulation, node_, source, context_.devices.brokers.at(source),
+                        faults_.links.at(source), *collector_, std::bind_front(&Gateway::get_time_ms, this),
+                        std::bind_front(&Gateway::record_publication, this));
+  }
+  protocol::run_periodically(node_, ingest::HoldReplicator::kTickInterval,
+                             [this] { replicator_->handle_tick(get_time_ms()); });
+  release_due_frames();
+}
+
+void Gateway::handle_message(const std::string& sender, const protocol::Envelope& message) {
+  reader_.blobs.handle_message(sender, message);
+  if (replicator_ && message.has_held_values()) {
+    replicator_->handle_message(sender, message.held_values(), get_time_ms());
+  }
+}
+
+void Gateway::fill_report(protocol::NodeReport& report) const {
+  if (!collector_) return;
+  *report.mutable_telemetry() =
+      ingest::make_telemetry_report(ingest::make_source_summaries(context_.model, *collector_, get_time_ms()));
+}
+
+std::int64_t Gateway::get_time_ms() const {
+  const std::int64_t time_ms = ingest_.get_cluster_time_ms().value() + faults_.clock_error.count();
+  context_.max_clock_error_ms =
+      std::max(context_.max_clock_error_ms, std::abs(time_ms - context_.simulation.get_time_ms()));
+  return time_ms;
+}
+
+void Gateway::record_publication(const Publication& publication) {
+  const std::int64_t time_ms = context_.simulation.get_time_ms();
+  receipts_.arrival_times_ms[publication.message.group] = time_ms;
+  if (publication.meter_index && !publication.message.is_retained) {
+    receipts_.samples[*publication.meter_index].push_back(
+        {publication.sample_index, publication.sequence_number, time_ms});
+  }
+}
+
+void Gateway::release_due_frames() {
+  const std::int64_t time_ms = get_time_ms();
+  node_.set_timer(Duration(collector_->release_due_frames(time_ms) - time_ms), [this] { release_due_frames(); });
+}
+
+}  // namespace gridse::simulation::telemetry

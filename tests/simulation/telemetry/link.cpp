@@ -1,0 +1,141 @@
+#include "simulation/telemetry/link.h"
+
+namespace gridse::simulation::telemetry {
+namespace {
+
+using ingest::mqtt::LinkMonitor;
+
+constexpr Duration kReconnectDelay{250};
+// A small queue is full once its oldest packet has waited this long.
+constexpr std::int64_t kQueueDurationMs = 700;
+constexpr std::size_t kMessageSize = 50;
+constexpr std::size_t kLargeMessageSize = 20'000;
+
+}  // namespace
+
+Link::Link(protocol::Simulation& simulation, protocol::SimulatedNode& node, Index source, Broker& broker,
+           const LinkFaults& faults, ingest::Collector& collector, Clock get_time_ms, Observer on_publication)
+    : simulation_(simulation),
+      node_(node),
+      source_(source),
+      broker_(broker),
+      faults_(faults),
+      collector_(collector),
+      get_time_ms_(std::move(get_time_ms)),
+      on_publication_(std::move(on_publication)) {
+  run_tick();
+}
+
+void Link::run_tick() {
+  node_.set_timer(LinkMonitor::kProbeInterval, [this] { run_tick(); });
+  read_packets();
+  // A broker that restarts forgets its subscribers.
+  if (is_open_ && (faults_.cut_count > 0 || !broker_.subscribers.contains(node_.get_node_name()) ||
+                   (monitor_ && monitor_->has_failed()))) {
+    broker_.subscribers.erase(node_.get_node_name());
+    packets_.clear();
+    monitor_.reset();
+    is_open_ = false;
+    connect_time_ = get_time() + kReconnectDelay;
+    get_status().mark_disconnected("the connection was lost");
+  }
+  if (!is_open_ && get_time() >= connect_time_ && broker_.is_up && faults_.cut_count == 0) connect_source();
+  if (!monitor_) return;
+  monitor_->record_probe(++request_id_, get_time());
+  if (broker_.subscribers.contains(node_.get_node_name())) {
+    send_packet({.kind = Packet::Kind::kAcknowledgement, .request_id = request_id_});
+  }
+}
+
+void Link::connect_source() {
+  is_open_ = true;
+  broker_.subscribers[node_.get_node_name()] = [this](const Publication& publication) {
+    if (faults_.silent_loss_count == 0) send_packet({.publication = publication});
+  };
+  if (source_ == kPhasorSource) {
+    get_status().mark_connected();
+  } else {
+    monitor_.emplace(get_time());
+    start_fetch();
+  }
+}
+
+void Link::start_fetch() {
+  monitor_->begin_fetch();
+  is_gap_reported_ = false;
+  is_fetching_ = true;
+  if (!broker_.subscribers.contains(node_.get_node_name())) return;
+  for (auto [topic, publication] : broker_.retained) {
+    publication.message.is_retained = true;
+    send_packet({.publication = publication});
+  }
+  send_packet({.kind = Packet::Kind::kFetchEnd});
+}
+
+void Link::send_packet(Packet packet) {
+  packet.arrival_time_ms = simulation_.get_time_ms() + faults_.latency.count();
+  if (monitor_ && faults_.has_small_queue && packet.kind != Packet::Kind::kFetchEnd && !packets_.empty() &&
+      packet.arrival_time_ms - packets_.front().arrival_time_ms > kQueueDurationMs) {
+    // It stands for the traffic that has filled the queue.
+    if (packets_.back().kind == Packet::Kind::kLargeMessage) return;
+    packet.kind = Packet::Kind::kLargeMessage;
+  }
+  packets_.push_back(std::move(packet));
+  node_.set_timer(faults_.latency, [this] { read_packets(); });
+}
+
+void Link::read_packets() {
+  const auto has_input = [this] {
+    return faults_.stall_count == 0 && !packets_.empty() &&
+           packets_.front().arrival_time_ms <= simulation_.get_time_ms();
+  };
+  if (monitor_) {
+    const bool was_stalled = monitor_->is_stalled();
+    monitor_->record_poll(has_input(), get_time());
+    if (monitor_->is_stalled() && !was_stalled) get_status().set_stalled(true);
+  }
+  // A connection that is cut ends within its backlog.
+  for (int count = 0; has_input() && (faults_.cut_count == 0 || count < 3); ++count) {
+    Packet packet = std::move(packets_.front());
+    packets_.pop_front();
+    if (packet.kind == Packet::Kind::kAcknowledgement) {
+      handle_acknowledgement(packet.request_id);
+    } else if (packet.kind == Packet::Kind::kFetchEnd) {
+      is_fetching_ = false;
+      monitor_->end_fetch(get_time());
+      get_status().mark_connected();
+    } else if (!monitor_) {
+      on_publication_(packet.publication);
+      collector_.handle_stream_message(source_, packet.publication.message, get_time_ms_());
+    } else {
+      monitor_->record_message(packet.kind == Packet::Kind::kLargeMessage ? kLargeMessageSize : kMessageSize);
+      report_gap();
+      if (packet.kind == Packet::Kind::kLargeMessage) continue;
+      packet.publication.message.max_delay = monitor_->get_max_delay(get_time());
+      on_publication_(packet.publication);
+      collector_.handle_message(source_, packet.publication.message, get_time_ms_());
+    }
+  }
+}
+
+void Link::handle_acknowledgement(int request_id) {
+  const std::optional<Time> probe_time = monitor_->record_acknowledgement(request_id, get_time());
+  report_gap();
+  if (!probe_time) return;
+  if (monitor_->has_gap()) {
+    if (is_fetching_) return;
+    get_status().mark_interrupted();
+    start_fetch();
+  }
+  get_status().set_stalled(false);
+  const std::int64_t time_ms = get_time_ms_();
+  collector_.handle_progress(source_, time_ms - (get_time() - *probe_time) / Duration(1), time_ms);
+}
+
+void Link::report_gap() {
+  if (!monitor_->has_gap() || std::exchange(is_gap_reported_, true)) return;
+  get_status().mark_interrupted();
+  get_status().set_stalled(true);
+}
+
+}  // namespace gridse::simulation::telemetry

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "simulation/run.h"
+
+namespace gridse::simulation {
+
+// Runs two gateways' telemetry, the topology writers and the stores under the seed's faults (docs/simulator.md).
+// Thread-safe.
+RunResult run_telemetry_seed(std::uint64_t seed);
+
+}  // namespace gridse::simulation
