@@ -14,7 +14,7 @@ constexpr std::int64_t kCheckIntervalMs = 25;
 constexpr std::int64_t kResendIntervalMs = 250;
 // Keeps a change below the topology log's size limit.
 constexpr int kGroupSizeLimit = 4000;
-constexpr std::int64_t kSecondMs = 1000;
+constexpr std::int64_t kWholeSecondMs = 1000;
 
 bool is_undated(const ReportTime& time) { return time.is_fetched() && !time.has_device_time_ms(); }
 
@@ -78,8 +78,9 @@ ReportTime SwitchTracker::make_report_time(const PointSample& sample, const Deli
     // A switching may be announced up to a period ahead. A time that is known to be wrong only orders the reports.
     if (device_ms <= arrival_ms + period_ms_ && (!delivery.is_unsynchronized || device_ms >= arrival_ms - period_ms_)) {
       // A time in whole seconds may be truncated.
-      switching = {device_ms, device_ms % kSecondMs == 0 ? std::clamp(arrival_ms, device_ms + 1, device_ms + kSecondMs)
-                                                         : device_ms};
+      switching = {device_ms, device_ms % kWholeSecondMs == 0
+                                  ? std::clamp(arrival_ms, device_ms + 1, device_ms + kWholeSecondMs)
+                                  : device_ms};
     }
   }
   time.set_earliest_time_ms(switching.earliest_ms);
