@@ -182,6 +182,21 @@ paths:
             application/vnd.gridse.columns: {}
         default: *problem
 
+  /v1/estimates/{snapshot_id}/frozen:
+    get:
+      operationId: getFrozenSensors
+      summary: The sensors whose values had stopped changing and were left out
+      parameters: *estimate_parameters
+      responses:
+        "200":
+          description: The snapshot's outcome
+          content:
+            application/json:
+              schema: {oneOf: [$ref: "#/components/schemas/FrozenSensors", *skip]}
+            text/csv: {}
+            application/vnd.gridse.columns: {}
+        default: *problem
+
   /v1/estimates/{snapshot_id}/audit:
     get:
       operationId: auditEstimate
@@ -964,7 +979,7 @@ components:
         feeder_id: {type: integer}
         status: {enum: [fresh, stale, unobservable, deenergized]}
         suspect: {type: boolean}
-        suspect_reason: {enum: [residuals, border_disagreement, linearization, switch_state, tap_position, null]}
+        suspect_reason: {enum: [residuals, border_disagreement, linearization, switch_state, tap_position, unbalance, null]}
         suspect_element_id: {type: [integer, "null"]}
         border_disagreement_sigma: *number
         cost: *number
@@ -1046,6 +1061,12 @@ components:
       properties:
         zones: *zones
         readings: {$ref: *columns, required: [id, zone_id, quantity, value, variance, origin]}
+
+    FrozenSensors:
+      $ref: *publication
+      properties:
+        zones: *zones
+        frozen: {$ref: *columns, required: [id, zone_id]}
 
     Alarm:
       type: object

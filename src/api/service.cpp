@@ -1,5 +1,6 @@
 #include "api/service.h"
 
+#include "api/frozen_readings.h"
 #include "api/route_limits.h"
 #include "api/routes/routes.h"
 #include "protocol/membership/membership.h"
@@ -40,6 +41,7 @@ class RoutedService final : public Service {
     services_.ingest->start();
     services_.reader.start();
     services_.alarm_monitor.schedule_poll();
+    restore_frozen_readings(services_.reader, *services_.ingest);
   }
 
   void handle_message(const std::string& sender, const protocol::Envelope& message) override {

@@ -65,8 +65,7 @@ class FeederCalibrator::State {
     if (sample.zones.empty() ||
         std::ranges::count(sample.results, estimation::ZoneStatus::kStale, &estimation::ZoneResult::status) > 0)
       return std::nullopt;
-    if (std::ranges::any_of(sample.results,
-                            [](const estimation::ZoneResult& zone) { return zone.suspicion.has_value(); })) {
+    if (std::ranges::any_of(sample.results, &estimation::ZoneResult::is_contradicted)) {
       // An outdated calibration may be the cause, and would then never be replaced.
       if (++state_.suspect_count < options_.window_size) return std::nullopt;
       state_ = {.current = {.history = {.repeat_rates = state_.current.history.repeat_rates}}};

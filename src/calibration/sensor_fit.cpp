@@ -259,8 +259,7 @@ void trust_agreeing_voltages(FitState& fit) {
   }
   if (remaining_count == voltages.size()) return;
   MeanEstimate estimate = estimate_mean(fit.layout, fit.plan, fit.snapshot, fit.tolerances);
-  const bool is_explained = std::ranges::none_of(
-      estimate.zones, [](const estimation::ZoneResult& zone) { return zone.suspicion.has_value(); });
+  const bool is_explained = std::ranges::none_of(estimate.zones, &estimation::ZoneResult::is_contradicted);
   if (is_explained && list_rejected_voltages(fit, estimate).size() <= remaining_count)
     fit.estimate = std::move(estimate);
 }

@@ -13,6 +13,7 @@
 #include "estimation/report/metered_overloads.h"
 #include "estimation/report/rejected_states.h"
 #include "estimation/report/row_weights.h"
+#include "estimation/report/unbalance.h"
 #include "estimation/rows/pseudo_injections.h"
 #include "estimation/rows/start_point.h"
 #include "estimation/rows/zone_problems.h"
@@ -228,6 +229,7 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
     if (!zone.suspicion && !is_covered) zone.suspicion = {SuspectReason::kResiduals};
     if (!zone.suspicion) zone.rejected_states = find_rejected_states(model_->tree, solutions, solution);
     add_evidence(solution, problem, zone.suspicion.has_value(), result.evidence);
+    if (!zone.suspicion && shows_unbalance(solution)) zone.suspicion = {SuspectReason::kUnbalance};
     if (reports_weights_) append_row_weights(solution, result.row_weights);
   }
   if (!solutions.empty()) result.evidence.count_feeder(suspicions[0] == Suspicion{SuspectReason::kResiduals});

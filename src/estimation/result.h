@@ -85,6 +85,7 @@ enum class SuspectReason : std::uint8_t {
   kLinearization,       // the correction was too large for one linearization
   kSwitchState,         // a wrong status of the branch `element_id` explains the residuals
   kTapPosition,         // a wrong tap position of the transformer `element_id` explains the residuals
+  kUnbalance,           // the balanced values hold, but meters show that single phases differ from them
 };
 
 struct Suspicion {
@@ -153,6 +154,9 @@ struct ZoneResult {
   bool has_link_flows_from_shares = false;
   // Those of this zone's elements, by descending probability.
   std::vector<Cause> causes;
+
+  // Whether the zone is suspect for a reason that puts its balanced values in doubt.
+  [[nodiscard]] bool is_contradicted() const { return suspicion && suspicion->reason != SuspectReason::kUnbalance; }
 
   bool operator==(const ZoneResult&) const = default;
 };

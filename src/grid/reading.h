@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <cstdint>
@@ -19,6 +20,24 @@ inline constexpr std::array<std::string_view, 3> kOriginNames = {"measured", "he
 
 constexpr std::string_view get_origin_name(Origin origin) { return kOriginNames.at(static_cast<std::size_t>(origin)); }
 
+// What gridse has found out about a reading before the estimate. The numeric values are stored.
+enum class Qualifier : std::uint8_t {
+  kNone,
+  kFrozen,       // the value repeats for longer than a working sensor's would (grid/freeze_detector.h)
+  kSinglePhase,  // the voltage of one phase; its variance includes kUnbalanceVariance
+  kUnbalanced,   // a voltage whose measured phases differ significantly
+};
+
+// Of a phase's voltage about the balanced one, where nothing measures the difference. Supply standards tolerate 2 to
+// 3%.
+inline constexpr double kUnbalanceVariance = 0.03 * 0.03;
+
+// Whether a phase that is `deviation` pu from the balanced voltage, with that `variance`, shows a relevant unbalance.
+// The errors of instrument transformers explain less than 0.01 pu.
+constexpr bool is_unbalance_significant(double deviation, double variance) {
+  return deviation * deviation > std::max(0.01 * 0.01, 4 * 4 * variance);
+}
+
 // What one sensor delivered for one snapshot: balanced, per unit, in the sensor's own sign convention.
 //
 //   sensor    value[0]   value[1]
@@ -34,9 +53,15 @@ struct Reading {
   // Positive. Infinite where the value was not delivered or the sensor is switched off.
   std::array<double, 2> variance{std::numeric_limits<double>::infinity(), std::numeric_limits<double>::infinity()};
   Origin origin = Origin::kMeasured;
+  Qualifier qualifier = Qualifier::kNone;
 
   [[nodiscard]] bool is_usable(std::size_t component) const { return std::isfinite(variance[component]); }
   [[nodiscard]] bool is_measured() const { return origin == Origin::kMeasured && (is_usable(0) || is_usable(1)); }
+
+  // A frozen value counts as not delivered.
+  void drop_if_frozen() {
+    if (qualifier == Qualifier::kFrozen) variance.fill(std::numeric_limits<double>::infinity());
+  }
 };
 
 }  // namespace gridse::grid

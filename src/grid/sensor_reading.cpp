@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "grid/attributes.h"
+#include "grid/phase_voltages.h"
 #include "grid/planning/branch_model.h"
 
 namespace gridse::grid {
@@ -14,8 +15,6 @@ namespace {
 // An absent value enters the formulas as NaN, so that all that depends on it comes out as not delivered.
 constexpr double kAbsent = std::numeric_limits<double>::quiet_NaN();
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
-// Adding `phase * kPhaseShift` to the angles of a positive-sequence system aligns them with phase a.
-constexpr double kPhaseShift = 2 * std::numbers::pi / 3;
 
 // The phase count is a template parameter so that the loops vanish for a symmetric sensor.
 template <std::size_t Count>
@@ -23,44 +22,22 @@ using Phases = std::array<SensorValues, Count>;
 
 double square(double value) { return value * value; }
 
-// Unlike std::polar, this accepts the negative magnitude that a faulty sensor may report.
-Complex make_phasor(double magnitude, double angle) {
-  return {magnitude * std::cos(angle), magnitude * std::sin(angle)};
+Reading convert_voltage(const Phases<1>& phases, double u_rated) {
+  const auto& [magnitude, angle] = phases.front().measured;
+  const double variance = square(phases.front().sigma.value_or(kAbsent) / u_rated);
+  return {{magnitude.value_or(kAbsent) / u_rated, magnitude ? angle.value_or(kAbsent) : kAbsent}, {variance, variance}};
 }
 
-template <std::size_t Count>
-Reading convert_voltage(const Phases<Count>& phases, double u_rated) {
-  const SensorValues& first = phases.front();
-  const bool is_symmetric = Count == 1;
-  const double base = is_symmetric ? u_rated : u_rated / std::numbers::sqrt3;
-  double magnitude = first.measured[0].value_or(kAbsent);
-  double angle = first.measured[0] ? first.measured[1].value_or(kAbsent) : kAbsent;
-  if (!is_symmetric) {
-    // A phase below half of the largest one is dead, or has a blown fuse, and says nothing about the others.
-    const auto get_size = [](const SensorValues& phase) { return std::abs(phase.measured[0].value_or(0)); };
-    const double minimum_size = get_size(std::ranges::max(phases, {}, get_size)) / 2;
-    const auto is_used = [&](const SensorValues& phase) {
-      return phase.measured[0] && get_size(phase) >= minimum_size;
-    };
-    const auto used_count = static_cast<double>(std::ranges::count_if(phases, is_used));
-    if (used_count == 0) {
-      return {};
+Reading convert_voltage(const Phases<kPhaseCount>& phases, double u_rated) {
+  const double base = u_rated / std::numbers::sqrt3;
+  PhaseVoltages voltages;
+  for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+    if (const auto& [magnitude, angle] = phases.at(phase).measured; magnitude) {
+      voltages.push_back({phase, *magnitude / base, angle});
     }
-    double mean_magnitude = 0;
-    Complex positive_sequence;
-    for (double shift = 0; const SensorValues& phase : phases) {
-      if (is_used(phase)) {
-        const double share = *phase.measured[0] / used_count;
-        mean_magnitude += share;
-        positive_sequence += make_phasor(share, phase.measured[1].value_or(kAbsent) + shift);
-      }
-      shift += kPhaseShift;
-    }
-    angle = std::arg(positive_sequence);
-    magnitude = std::isnan(angle) ? mean_magnitude : std::abs(positive_sequence);
   }
-  const double variance = square(first.sigma.value_or(kAbsent) / base);
-  return {{magnitude / base, angle}, {variance, variance}};
+  return voltages.empty() ? Reading{}
+                          : combine_phase_voltages(voltages, square(phases.front().sigma.value_or(kAbsent) / base));
 }
 
 // Per-unit values and variances are both averaged over the phases.
@@ -134,7 +111,7 @@ template <std::size_t Count>
 Reading convert_values(const Sensor& sensor, const Phases<Count>& phases, double u_rated) {
   const Reading converted = convert_quantity(sensor, phases, u_rated);
   // Copying only finite numbers leaves every NaN with the same bits, on which digests of readings rely.
-  Reading reading;
+  Reading reading{.qualifier = converted.qualifier};
   for (std::size_t part = 0; part < 2; ++part) {
     if (std::isfinite(converted.value[part])) {
       reading.value[part] = converted.value[part];

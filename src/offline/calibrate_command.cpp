@@ -27,14 +27,17 @@ void check_output_paths(const CalibrateOptions& options) {
   }
 }
 
-std::vector<calibration::Proposal> sample_feeders(const SnapshotEstimate& estimate, std::int64_t snapshot_id,
+// `readings` is by sensor index, and includes the frozen values.
+std::vector<calibration::Proposal> sample_feeders(const SnapshotEstimate& estimate,
+                                                  std::span<const grid::Reading> readings, std::int64_t snapshot_id,
                                                   const calibration::Calibration& stored, unsigned thread_count,
                                                   std::map<Id, calibration::FeederCalibrator>& calibrators) {
   const std::vector<grid::PlannedFeeder>& feeders = estimate.plan.feeders;
   for (const grid::PlannedFeeder& feeder : feeders) calibrators.try_emplace(feeder.id, kCalibratorOptions);
+  const auto feeder_readings = estimate.plan.split_readings(readings);
   std::vector<std::optional<calibration::Proposal>> outcomes(feeders.size());
   visit_in_parallel(feeders.size(), thread_count, [&](std::size_t index) {
-    const calibration::Sample sample{snapshot_id, feeders[index].plan->zones, estimate.readings[index],
+    const calibration::Sample sample{snapshot_id, feeders[index].plan->zones, feeder_readings[index],
                                      estimate.results[index].zones, *estimate.tolerances};
     outcomes[index] = calibrators.at(feeders[index].id).add_sample(sample);
     if (!outcomes[index]) outcomes[index] = calibration::remove_obsolete_entries(stored, sample);
@@ -67,11 +70,13 @@ std::string run_calibrate(const CalibrateOptions& options) {
   calibration::CalibrationFile file;
   for (std::int64_t scenario_index = 0; const grid::Scenario& scenario : scenarios) {
     estimator.set_topology(scenario.topology_change, index);
-    const SnapshotEstimate estimate = estimator.estimate_snapshot(call_with_error_context(
+    const std::vector<grid::Reading> readings = call_with_error_context(
         fmt::format("{}: scenario {}", options.updates_path.string(), scenario_index),
-        [&] { return grid::compute_snapshot_readings(catalog, scenario.sensors, grid::UnlistedValues::kDrop); }));
+        [&] { return grid::compute_snapshot_readings(catalog, scenario.sensors, grid::UnlistedValues::kDrop); });
+    const SnapshotEstimate estimate = estimator.estimate_snapshot(readings);
     file.tolerances = *estimate.tolerances;
-    const auto proposals = sample_feeders(estimate, scenario_index++, file.calibration, thread_count, calibrators);
+    const auto proposals =
+        sample_feeders(estimate, readings, scenario_index++, file.calibration, thread_count, calibrators);
     if (proposals.empty()) continue;
     for (const calibration::Proposal& proposal : proposals) calibrated_ids.insert(proposal.feeder_id);
     calibration::merge_proposals(proposals, file.calibration);

@@ -65,6 +65,7 @@ SnapshotEstimator::SnapshotEstimator(const grid::Network& network, const SolverO
       plan_(planner_.get_plan()),
       estimator_(get_plan().get_feeder_plans(), options.estimator, options.thread_count),
       learner_(network.tolerances),
+      freeze_detector_(network.sensors.size(), /*stream_count=*/1),
       tolerances_(grid::apply_fixed_tolerances(network.tolerances)) {}
 
 void SnapshotEstimator::set_topology(const grid::TopologyChange& change, const grid::ElementIndex& index) {
@@ -108,7 +109,12 @@ void SnapshotEstimator::update_plans() {
 SnapshotEstimate SnapshotEstimator::estimate_snapshot(std::span<const grid::Reading> readings,
                                                       const grid::AreaSubstations& areas) {
   const estimation::AreaLayout layout = build_area_layout(get_plan(), areas);
-  SnapshotEstimate estimate{get_plan(), get_plan().split_readings(readings)};
+  std::vector<grid::Reading> used_readings(readings.begin(), readings.end());
+  if (options_.estimator.reject_bad_data) {
+    freeze_detector_.mark_snapshot(used_readings);
+    std::ranges::for_each(used_readings, &grid::Reading::drop_if_frozen);
+  }
+  SnapshotEstimate estimate{get_plan(), get_plan().split_readings(used_readings)};
   for (int remaining_count = std::exchange(round_limit_, 1); remaining_count > 0; --remaining_count) {
     estimate.results = options_.converge ? estimator_.estimate_until_converged(estimate.readings, tolerances_)
                                          : estimator_.estimate(estimate.readings, tolerances_, layout);

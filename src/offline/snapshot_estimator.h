@@ -4,6 +4,7 @@
 
 #include "calibration/calibration.h"
 #include "estimation/network_estimator.h"
+#include "grid/freeze_detector.h"
 #include "grid/planning/planner.h"
 #include "grid/scenario.h"
 
@@ -49,7 +50,8 @@ class SnapshotEstimator {
   // Replaces the starting values of the tolerances that the network does not fix.
   void set_tolerances(const grid::Tolerances& tolerances);
 
-  // `readings` is by sensor index. The tolerances are learned from every call for the next one. The first call has no
+  // `readings` is by sensor index. Consecutive calls are consecutive snapshots, which reveal frozen values.
+  // The tolerances are learned from every call for the next one. The first call has no
   // earlier one to learn from, so it repeats its pass until they have settled. `areas` has no effect with `converge`.
   [[nodiscard]] SnapshotEstimate estimate_snapshot(std::span<const grid::Reading> readings,
                                                    const grid::AreaSubstations& areas = {});
@@ -68,6 +70,7 @@ class SnapshotEstimator {
   grid::NetworkPlan plan_;  // with calibration_
   estimation::NetworkEstimator estimator_;
   estimation::ToleranceLearner learner_;
+  grid::FreezeDetector freeze_detector_;
   grid::Tolerances tolerances_;
   int round_limit_ = estimation::ToleranceLearner::kRoundLimit;
   grid::TopologyChange change_;

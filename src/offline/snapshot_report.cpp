@@ -95,6 +95,18 @@ std::vector<Id> list_unchecked_sensors(std::span<const ZoneEstimate> zones) {
   return sensor_ids;
 }
 
+std::vector<Id> list_frozen_sensors(std::span<const ZoneEstimate> zones) {
+  std::vector<Id> sensor_ids;
+  for (const ZoneEstimate& zone : zones) {
+    for (std::size_t sensor = 0; sensor < zone.readings.size(); ++sensor) {
+      if (zone.readings[sensor].qualifier == grid::Qualifier::kFrozen)
+        sensor_ids.push_back(zone.plan.sensors[sensor].id);
+    }
+  }
+  std::ranges::sort(sensor_ids);
+  return sensor_ids;
+}
+
 }  // namespace
 
 void write_snapshot_report(const SnapshotEstimate& estimate, const estimation::EstimatorOptions& options,
@@ -121,6 +133,8 @@ void write_snapshot_report(const SnapshotEstimate& estimate, const estimation::E
   write_causes(zones, writer);
   writer.begin_line();
   writer.write_member("unchecked_sensors", list_unchecked_sensors(zones));
+  writer.begin_line();
+  writer.write_member("frozen_sensors", list_frozen_sensors(zones));
   if (options.report_weights) {
     writer.begin_line();
     writer.write_key("weights");

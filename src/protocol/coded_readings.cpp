@@ -12,7 +12,8 @@ namespace {
 constexpr std::array kPowersOfTen = {1.0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7};
 constexpr std::uint8_t kBinary = kPowersOfTen.size();
 constexpr std::uint8_t kAbsent = kBinary + 1;
-constexpr int kFormFieldWidth = 4;
+constexpr int kNotationWidth = 4;
+constexpr int kEnumeratorWidth = 2;
 constexpr double kLowVoltageLimit = 1e3;
 constexpr std::size_t kLowVoltageClass = static_cast<std::size_t>(grid::SensorKind::kGlobalCurrent) + 1;
 constexpr std::size_t kExpectedReadingBytes = 8;
@@ -21,18 +22,19 @@ constexpr grid::Reading kEmptyReading;
 struct Form {
   std::array<std::uint8_t, 2> notations{kAbsent, kAbsent};
   grid::Origin origin = grid::Origin::kMeasured;
+  grid::Qualifier qualifier = grid::Qualifier::kNone;
   // The prediction of variance[1] is variance[0] instead of infinity.
   bool has_equal_variances = true;
+
+  bool operator==(const Form&) const = default;
 
   [[nodiscard]] double predict_second_variance(double first_variance) const {
     return has_equal_variances ? first_variance : kEmptyReading.variance[1];
   }
 };
 
-template <typename Value>
-bool have_equal_bits(Value left, Value right) {
-  using Bits = std::conditional_t<sizeof(Value) == sizeof(std::uint64_t), std::uint64_t, std::uint32_t>;
-  return std::bit_cast<Bits>(left) == std::bit_cast<Bits>(right);
+bool have_equal_bits(double left, double right) {
+  return std::bit_cast<std::uint64_t>(left) == std::bit_cast<std::uint64_t>(right);
 }
 
 // The previous reading of one class.
@@ -101,31 +103,35 @@ bool write_flag(bool is_set, BitWriter& writer) {
 bool read_flag(BitReader& reader) { return reader.read_bits(1) != 0; }
 
 void write_form(const Form& form, BitWriter& writer) {
-  for (const std::uint8_t field : {form.notations[0], form.notations[1], static_cast<std::uint8_t>(form.origin)}) {
-    writer.write_bits(field, kFormFieldWidth);
-  }
+  writer.write_bits(form.notations[0], kNotationWidth);
+  writer.write_bits(form.notations[1], kNotationWidth);
+  writer.write_bits(static_cast<std::uint8_t>(form.origin), kEnumeratorWidth);
+  // These bits are 0 in format 2 of FeederInputs.
+  writer.write_bits(static_cast<std::uint8_t>(form.qualifier), kEnumeratorWidth);
   write_flag(form.has_equal_variances, writer);
 }
 
 Form read_form(BitReader& reader) {
-  const auto read_field = [&reader](std::string_view name, std::size_t limit) {
-    return static_cast<std::uint8_t>(check_stored_index(name, reader.read_bits(kFormFieldWidth), limit));
+  const auto read_field = [&reader](std::string_view name, int width, std::size_t limit) {
+    return static_cast<std::uint8_t>(check_stored_index(name, reader.read_bits(width), limit));
   };
-  return {{read_field("notation", kAbsent + 1), read_field("notation", kAbsent + 1)},
-          static_cast<grid::Origin>(read_field("origin", grid::kOriginNames.size())),
+  return {{read_field("notation", kNotationWidth, kAbsent + 1), read_field("notation", kNotationWidth, kAbsent + 1)},
+          static_cast<grid::Origin>(read_field("origin", kEnumeratorWidth, grid::kOriginNames.size())),
+          static_cast<grid::Qualifier>(reader.read_bits(kEnumeratorWidth)),
           read_flag(reader)};
 }
 
 void write_reading(Index index, const grid::Reading& reading, const ReadingModel& model, SliceState& slice,
                    BitWriter& writer) {
   ClassState& state = slice.select_class(model);
-  const auto& [values, variances, origin] = reading;
-  Form form{.origin = origin, .has_equal_variances = have_equal_bits(variances[0], variances[1])};
+  const auto& [values, variances, origin, qualifier] = reading;
+  Form form{
+      .origin = origin, .qualifier = qualifier, .has_equal_variances = have_equal_bits(variances[0], variances[1])};
   std::array<std::int64_t, 2> integers{};
   form.notations = {find_notation(values[0], get_base(model, 0), state.form.notations[0], integers[0]),
                     find_notation(values[1], get_base(model, 1), state.form.notations[1], integers[1])};
   const std::int64_t skipped_count = index - std::exchange(slice.next_index, std::int64_t{index} + 1);
-  const bool has_form = !have_equal_bits(std::exchange(state.form, form), form);
+  const bool has_form = std::exchange(state.form, form) != form;
   const std::array has_variances = {!have_equal_bits(std::exchange(state.variance, variances[0]), variances[0]),
                                     !have_equal_bits(form.predict_second_variance(variances[0]), variances[1])};
   if (write_flag(skipped_count != 0 || has_form || has_variances[0] || has_variances[1], writer)) {
@@ -149,6 +155,7 @@ void read_reading(bool has_exception, const ReadingModel& model, ClassState& sta
   if (has_exception && read_flag(reader)) state.form = read_form(reader);
   if (has_exception && read_flag(reader)) state.variance = reader.read_double();
   reading.origin = state.form.origin;
+  reading.qualifier = state.form.qualifier;
   reading.variance = {state.variance, has_exception && read_flag(reader)
                                           ? reader.read_double()
                                           : state.form.predict_second_variance(state.variance)};

@@ -52,7 +52,7 @@ ReadingPacker::ReadingPacker(std::size_t max_reading_count)
     : buffer_(std::make_unique_for_overwrite<char[]>(max_reading_count * kMaxReadingBytes)) {}
 
 void ReadingPacker::append_reading(Index index, const grid::Reading& reading, double default_variance) {
-  const auto [value, variance, origin] = reading;
+  const auto [value, variance, origin, qualifier] = reading;
   grid::Reading predicted;
   predicted.variance[0] = std::exchange(variance_, variance[0]);
   if (std::exchange(default_variance_, default_variance) != default_variance) {

@@ -50,8 +50,8 @@ class FeederRoutes {
 // fit.
 std::vector<grid::Reading> decode_slices(const FeederInputs& inputs, std::span<const ReadingModel> models);
 
-// Returns the reading vector of a range of grid::ZonePlan.
-std::vector<grid::Reading> assemble_readings(const FeederInputs& inputs, const auto& zones) {
+// Returns the reading vector of a range of grid::ZonePlan, with the frozen values.
+std::vector<grid::Reading> assemble_received_readings(const FeederInputs& inputs, const auto& zones) {
   std::size_t sensor_count = 0;
   for (const grid::ZonePlan& zone : zones) {
     sensor_count += zone.sensors.size();
@@ -63,6 +63,13 @@ std::vector<grid::Reading> assemble_readings(const FeederInputs& inputs, const a
     }
   }
   return decode_slices(inputs, models);
+}
+
+// The same as the estimator uses it.
+std::vector<grid::Reading> assemble_readings(const FeederInputs& inputs, const auto& zones) {
+  std::vector<grid::Reading> readings = assemble_received_readings(inputs, zones);
+  std::ranges::for_each(readings, &grid::Reading::drop_if_frozen);
+  return readings;
 }
 
 }  // namespace gridse::protocol

@@ -95,7 +95,7 @@ void encode_zone(const estimation::ZoneResult& zone, stored::ZoneResult& message
 }
 
 estimation::Suspicion decode_suspicion(const stored::Suspicion& message) {
-  return {.reason = decode_enumerator("suspicion.reason", message.reason(), estimation::SuspectReason::kTapPosition),
+  return {.reason = decode_enumerator("suspicion.reason", message.reason(), estimation::SuspectReason::kUnbalance),
           .element_id = message.has_element_id() ? std::optional(message.element_id()) : std::nullopt};
 }
 

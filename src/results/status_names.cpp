@@ -77,6 +77,8 @@ std::string_view get_reason_name(estimation::SuspectReason reason) {
       return "switch_state";
     case kTapPosition:
       return "tap_position";
+    case kUnbalance:
+      return "unbalance";
   }
   return kUnknownName;
 }

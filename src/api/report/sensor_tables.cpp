@@ -105,6 +105,18 @@ Table make_reading_table(const std::vector<SelectedZone>& zones) {
   return table.take_table();
 }
 
+Table make_frozen_table(const std::vector<SelectedZone>& zones) {
+  std::vector<SensorRow<std::monostate>> rows;
+  for (const SelectedZone& zone : zones) {
+    for (std::size_t index = 0; index < zone.readings.size(); ++index) {
+      if (zone.readings[index].qualifier == grid::Qualifier::kFrozen) {
+        rows.push_back({zone.plan->sensors[index].id, zone.plan->id});
+      }
+    }
+  }
+  return start_sensor_table("frozen", rows, JsonLayout::kColumns).take_table();
+}
+
 }  // namespace
 
 std::vector<Table> make_sensor_tables(const std::vector<SelectedZone>& zones,
@@ -120,6 +132,11 @@ std::vector<Table> make_state_tables(const std::vector<SelectedZone>& zones,
 std::vector<Table> make_input_tables(const std::vector<SelectedZone>& zones,
                                      const protocol::EstimateFilter& /*filter*/) {
   return list_tables(make_reading_table(zones), make_zone_table(zones));
+}
+
+std::vector<Table> make_frozen_tables(const std::vector<SelectedZone>& zones,
+                                      const protocol::EstimateFilter& /*filter*/) {
+  return list_tables(make_frozen_table(zones), make_zone_table(zones));
 }
 
 }  // namespace gridse::api

@@ -17,4 +17,7 @@ std::vector<Table> make_state_tables(const std::vector<SelectedZone>& zones, con
 // Returns `readings`, with one row per value that the estimator used or rejected: its exact per-unit input.
 std::vector<Table> make_input_tables(const std::vector<SelectedZone>& zones, const protocol::EstimateFilter& filter);
 
+// Returns `frozen`, with one row per sensor whose value was left out because it had stopped changing.
+std::vector<Table> make_frozen_tables(const std::vector<SelectedZone>& zones, const protocol::EstimateFilter& filter);
+
 }  // namespace gridse::api

@@ -174,6 +174,7 @@ void add_estimate_routes(Router& router, Services& services) {
   add_view(path + "/states", {"states", make_state_tables});
   add_view(path + "/flows", {"flows", make_flow_tables, &protocol::EstimateLoader::add_inputs});
   add_view(path + "/inputs", {"inputs", make_input_tables, &protocol::EstimateLoader::add_inputs});
+  add_view(path + "/frozen", {"frozen", make_frozen_tables, &protocol::EstimateLoader::add_inputs});
   router.add_route(
       {"GET", path + "/audit", AccessRole::kOperator, {}, limit_concurrency(1, bind_services(get_audit, services))});
   router.add_route({"GET",

@@ -96,7 +96,7 @@ void CalibrationComputation::decode_sources() {
 void CalibrationComputation::add_samples(const Shard& shard, const std::string& input_bytes,
                                          const grid::FeederPlan& plan) {
   const auto inputs = decode_record<FeederInputs>(input_bytes);
-  readings_.push_back(assemble_readings(inputs, plan.zones));
+  readings_.push_back(assemble_received_readings(inputs, plan.zones));
   results_.push_back(results::decode_feeder_result(shard.result()));
   const grid::FeederPlan& current = sources_.estimator->get_plan();
   for (calibration::Sample& sample : calibration::split_samples(

@@ -34,7 +34,7 @@ struct Submission {
   Ingest::FrameCallback callback;
 };
 
-using FrameOrRefusal = std::variant<std::shared_ptr<const Frame>, FrameResult>;
+using FrameOrRefusal = std::variant<std::shared_ptr<Frame>, FrameResult>;
 
 struct DecodeJob {
   Submission submission;
@@ -66,7 +66,7 @@ FrameOrRefusal decode_body(const Directory& directory, const grid::SensorCatalog
                 .readings = grid::decode_frame(catalog, stream, *body, find_removed_sensor_ids(activation, stream)),
                 .body = body};
     frame.digest = compute_frame_digest(catalog, frame.readings);
-    return std::make_shared<const Frame>(std::move(frame));
+    return std::make_shared<Frame>(std::move(frame));
   } catch (const InputError& error) {
     return FrameResult{IngestStatus::kInvalid, error.what()};
   }
@@ -150,6 +150,10 @@ class GatewayIngest final : public Ingest {
         broadcast_message(environment_, coordinators_, make_heartbeat());
       }
     }
+  }
+
+  void restore_frozen_reading(Id sensor_id, const grid::Reading& reading) override {
+    routers_.restore_frozen_reading(sensor_id, reading);
   }
 
   [[nodiscard]] std::optional<std::string> find_unready_reason() const override {
@@ -357,7 +361,7 @@ class GatewayIngest final : public Ingest {
     } else if (const auto* refusal = std::get_if<FrameResult>(&result)) {
       finish_submission(submission, *refusal);
     } else {
-      finish_submission(submission, accept_frame(*model, std::get<std::shared_ptr<const Frame>>(result)));
+      finish_submission(submission, accept_frame(*model, std::get<std::shared_ptr<Frame>>(result)));
     }
   }
 
@@ -371,7 +375,10 @@ class GatewayIngest final : public Ingest {
     }
   }
 
-  FrameResult accept_frame(const AreaModel& model, const std::shared_ptr<const Frame>& frame) {
+  FrameResult accept_frame(const AreaModel& model, const std::shared_ptr<Frame>& frame) {
+    // A late frame counts too, so that the gateways' verdicts agree. The digest omits them: a difference is no
+    // conflict.
+    model.freeze_detector->mark_frame(frame->catalog_stream, frame->snapshot_id, frame->readings);
     if (frame->snapshot_id <= expired_snapshot_id_) {
       return make_late_result(frame->snapshot_id);
     }

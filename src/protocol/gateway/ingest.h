@@ -9,6 +9,8 @@
 #include <optional>
 #include <string>
 
+#include "grid/reading.h"
+#include "grid/types.h"
 #include "protocol/cluster.h"
 #include "protocol/messages.pb.h"
 
@@ -73,6 +75,8 @@ class Ingest : public Role {
   [[nodiscard]] virtual std::optional<ArrivalPosition> get_arrival_position() const = 0;
   // Called when the responses that readers will request of a proposed estimate are encoded.
   virtual void record_delivery(SnapshotId snapshot_id) = 0;
+  // `reading` is frozen in a published estimate. It stays so until that sensor delivers another value.
+  virtual void restore_frozen_reading(Id sensor_id, const grid::Reading& reading) = 0;
   // Returns why a snapshot sent to this gateway now would not be published, or std::nullopt if it would.
   [[nodiscard]] virtual std::optional<std::string> find_unready_reason() const = 0;
   // Empty until a coordinator has answered.

@@ -93,11 +93,35 @@ const AreaModel* RouterPool::find_or_load_area(const TopologyRecord& record, Ind
     }
     auto router = std::make_unique<FrameRouter>(environment_, blobs_, view_, version, area, directory, catalog);
     router->schedule_routing();
-    models_[{version, area}] = {version, directory, catalog, activation, std::move(router)};
+    models_[{version, area}] = {version,    directory,         catalog,
+                                activation, std::move(router), make_freeze_detector(version, *catalog)};
   }
   AreaModel& model = models_.at({version, area});
   model.last_use_time = environment_.get_monotonic_time();
   return &model;
+}
+
+std::unique_ptr<grid::FreezeDetector> RouterPool::make_freeze_detector(TopologyVersion version,
+                                                                       const grid::SensorCatalog& catalog) const {
+  auto detector =
+      std::make_unique<grid::FreezeDetector>(catalog.get_entries().size(), catalog.get_stream_names().size());
+  for (const auto& [key, model] : std::ranges::subrange(models_.begin(), models_.lower_bound({version, 0}))) {
+    for (Index old_sensor = 0; const grid::SensorCatalog::Entry& entry : model.catalog->get_entries()) {
+      if (const std::optional<Index> sensor = catalog.find_sensor(entry.sensor.id)) {
+        detector->copy_history(*model.freeze_detector, old_sensor, *sensor);
+      }
+      ++old_sensor;
+    }
+  }
+  return detector;
+}
+
+void RouterPool::restore_frozen_reading(Id sensor_id, const grid::Reading& reading) {
+  for (const auto& [key, model] : models_) {
+    if (const std::optional<Index> sensor = model.catalog->find_sensor(sensor_id)) {
+      model.freeze_detector->restore_verdict(*sensor, reading);
+    }
+  }
 }
 
 void RouterPool::load_own_areas(const TopologyRecord& record) {

@@ -3,6 +3,7 @@
 // One FrameRouter, with its sensor catalog, per model and area. Those of this gateway's areas are loaded in advance.
 // Any other is loaded by its first frame, and released when its frames cease.
 
+#include "grid/freeze_detector.h"
 #include "protocol/gateway/frame_router.h"
 
 namespace gridse::protocol {
@@ -14,6 +15,7 @@ struct AreaModel {
   std::shared_ptr<const grid::SensorCatalog> catalog;
   std::shared_ptr<const ModelActivation> activation;
   std::unique_ptr<FrameRouter> router;
+  std::unique_ptr<grid::FreezeDetector> freeze_detector;
   Duration last_use_time{};
 };
 
@@ -38,6 +40,9 @@ class RouterPool {
   // Called when the view has changed or a blob is loaded. Removes the frames whose snapshot now has another model.
   void update_routers(const OutdatedFrameHandler& on_outdated_frame);
 
+  // Passes a frozen reading of a published estimate to the models that have its sensor.
+  void restore_frozen_reading(Id sensor_id, const grid::Reading& reading);
+
   void visit_routers(const std::function<void(FrameRouter&)>& visit) const;
   // Whether the routes of this gateway's areas have been loaded once.
   [[nodiscard]] bool is_ready() const;
@@ -46,6 +51,9 @@ class RouterPool {
   const TopologyRecord* find_record(SnapshotId snapshot_id);
   std::shared_ptr<const Directory> find_directory(const TopologyRecord& record);
   const AreaModel* find_or_load_area(const TopologyRecord& record, Index area);
+  // Returns one that continues the sensors' histories of the models before `version`.
+  [[nodiscard]] std::unique_ptr<grid::FreezeDetector> make_freeze_detector(TopologyVersion version,
+                                                                           const grid::SensorCatalog& catalog) const;
   void load_own_areas(const TopologyRecord& record);
 
   Environment& environment_;

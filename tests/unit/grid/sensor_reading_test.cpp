@@ -69,10 +69,63 @@ TEST(SensorReading, AsymmetricVoltageOmitsAbsentAndDeadPhases) {
   for (const SensorValues& first_phase : {SensorValues{.sigma = 1}, SensorValues{{0}, 1}, SensorValues{{50, 2}, 1}}) {
     const Sensor sensor =
         make_sensor(kAsymVoltageSensor, {first_phase, {{100, 0.1 - 2 * pi / 3}}, {{102, 0.1 + 2 * pi / 3}}});
-    EXPECT_THAT(compute_reading(sensor, 100 * sqrt3).value, is_near(1.01, 0.1));
+    const Complex line_voltage = std::polar(1.0, 0.1 - 2 * pi / 3) - std::polar(1.02, 0.1 + 2 * pi / 3);
+    EXPECT_THAT(compute_reading(sensor, 100 * sqrt3).value,
+                is_near(std::abs(line_voltage) / sqrt3, std::arg(line_voltage) + pi / 2));
   }
   EXPECT_EQ(compute_reading(make_sensor(kAsymVoltageSensor, {{{0}, 1}, {{0}}, {{0}}}), 400).value[0], 0);
   EXPECT_FALSE(compute_reading(make_sensor(kAsymVoltageSensor, {{.sigma = 1}, {}, {}}), 400).is_usable(0));
+}
+
+Reading convert_phasors(const std::array<Complex, 3>& phasors, bool has_angles) {
+  Sensor sensor = make_sensor(kAsymVoltageSensor, {{.sigma = 0.1}, {}, {}});
+  for (std::size_t phase = 0; phase < phasors.size(); ++phase) {
+    sensor.phases[phase].measured[0] = 100 * std::abs(phasors.at(phase));
+    if (has_angles) sensor.phases[phase].measured[1] = std::arg(phasors.at(phase));
+  }
+  return compute_reading(sensor, 100 * sqrt3);
+}
+
+std::array<Complex, 3> make_balanced_phasors(double magnitude) {
+  return {std::polar(magnitude, 0.1), std::polar(magnitude, 0.1 - 2 * pi / 3), std::polar(magnitude, 0.1 + 2 * pi / 3)};
+}
+
+TEST(SensorReading, EarthFaultLeavesThePositiveSequenceAndCountsAsUnbalance) {
+  for (const bool has_angles : {false, true}) {
+    for (const double displacement : {0.1, 0.3, 0.45, 0.6, 0.95, 1.0}) {
+      for (const double fault_angle : {0.0, 0.4, 2 * pi / 3, -2.5}) {
+        std::array phasors = make_balanced_phasors(1.04);
+        const Complex zero_sequence = -phasors[0] * std::polar(displacement, fault_angle);
+        for (Complex& phasor : phasors) phasor += zero_sequence;
+        const Reading reading = convert_phasors(phasors, has_angles);
+        EXPECT_NEAR(reading.value[0], 1.04, 1e-7) << has_angles << " " << displacement << " " << fault_angle;
+        EXPECT_EQ(reading.qualifier, Qualifier::kUnbalanced);
+      }
+    }
+  }
+}
+
+TEST(SensorReading, BlownFuseLeavesThePositiveSequence) {
+  for (const bool has_angles : {false, true}) {
+    for (const double remaining_fraction : {0.0, 0.2, 0.45}) {
+      std::array phasors = make_balanced_phasors(0.95);
+      phasors[1] *= remaining_fraction;
+      EXPECT_NEAR(convert_phasors(phasors, has_angles).value[0], 0.95, 1e-12);
+    }
+  }
+}
+
+TEST(SensorReading, SmallDifferenceBetweenPhasesIsNoUnbalance) {
+  std::array phasors = make_balanced_phasors(1);
+  phasors[0] *= 1.009;
+  EXPECT_EQ(convert_phasors(phasors, /*has_angles=*/false).qualifier, Qualifier::kNone);
+}
+
+TEST(SensorReading, VoltageOfOnePhaseHasTheVarianceOfAnUnknownUnbalance) {
+  const Reading reading = compute_reading(make_sensor(kAsymVoltageSensor, {{.sigma = 1}, {{97}}, {}}), 100 * sqrt3);
+  EXPECT_NEAR(reading.value[0], 0.97, 1e-14);
+  EXPECT_NEAR(reading.variance[0], 1e-4 + kUnbalanceVariance, 1e-14);
+  EXPECT_EQ(reading.qualifier, Qualifier::kSinglePhase);
 }
 
 TEST(SensorReading, CurrentWithoutAnAngleIsAMagnitude) {

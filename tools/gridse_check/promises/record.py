@@ -34,6 +34,7 @@ class Kind(StrEnum):
     NEIGHBORS = "neighbors"
     AREAS = "areas"
     INPUTS = "inputs"
+    FROZEN = "frozen"
     SENSORS = "sensors"
     WEIGHTS = "weights"
     AUDIT = "audit"

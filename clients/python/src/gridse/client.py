@@ -39,7 +39,7 @@ LONG_POLL_S = 5
 MODEL_WAIT_S = 120
 MODEL_HEDGE_DELAY_S = 15
 
-View: TypeAlias = Literal["voltages", "flows", "sensors", "states", "inputs"]
+View: TypeAlias = Literal["voltages", "flows", "sensors", "states", "inputs", "frozen"]
 # A power-grid-model input dataset, the path of one, or a topology version whose model is activated again.
 Model: TypeAlias = Mapping[str, Any] | str | os.PathLike[str] | int
 

@@ -8,7 +8,7 @@ from gridse_check.promises.bodies import Document
 from gridse_check.promises.checks.alarms import AlarmClaims, check_alarm_claims
 from gridse_check.promises.checks.calibration import read_calibration
 from gridse_check.promises.checks.findings import Check, Findings
-from gridse_check.promises.checks.inputs import check_inputs, check_missing_streams, read_sent_frames
+from gridse_check.promises.checks.inputs import check_frozen_sensors, check_inputs, check_missing_streams, read_sent_frames
 from gridse_check.promises.checks.subnetwork import compare_subnetwork
 from gridse_check.promises.checks.summary import BusChecksum
 from gridse_check.promises.checks.values import (
@@ -59,6 +59,7 @@ def check_publication(record_path: Path, skips_contradicted: bool, publication: 
         neighbors = record.read_responses(Kind.NEIGHBORS, snapshot_id)
         flows = record.read_responses(Kind.FLOWS, snapshot_id)
         frames = read_sent_frames(record, snapshot_id)
+        frozen_ids = check_frozen_sensors(record, snapshot_id, frames, findings)
     if not all(views):
         findings.add_violation(Check.DURABILITY, f"snapshot {snapshot_id}: its values or details were never readable")
         return EstimateResult(findings, [], BusChecksum(0, 0))
@@ -81,7 +82,7 @@ def check_publication(record_path: Path, skips_contradicted: bool, publication: 
 
     topology, inputs, sensors, weights = details
     check_inputs(grid, frames, inputs, findings)
-    check_missing_streams(grid, frames, estimate, inputs, findings)
+    check_missing_streams(grid, frames, estimate, {*inputs["readings"]["id"], *frozen_ids}, findings)
     if skips_contradicted and publication.has_late_change and suspect_node_ids:
         findings.coverage["estimates not compared: suspect, and a change was too late for them"] += 1
     elif is_well_formed and publication.is_solved:

@@ -33,6 +33,35 @@ def read_sent_frames(record: Record, snapshot_id: int) -> FramesByStream:
     return frames
 
 
+def _list_sent_values(frames: FramesByStream, sensor_ids: set[int]) -> set[tuple[int, str]]:
+    datasets = (dataset for bodies in frames.values() for dataset in bodies)
+    return {
+        (reading["id"], repr([value for key, value in reading.items() if key.endswith("_measured")]))
+        for dataset in datasets
+        for reading in iterate_elements(dataset, *SENSORS)
+        if reading["id"] in sensor_ids
+    }
+
+
+def check_frozen_sensors(record: Record, snapshot_id: int, frames: FramesByStream, findings: Findings) -> set[int]:
+    """Returns the sensors that the estimate left out as frozen. Each must have sent its value before."""
+    responses = record.read_responses(Kind.FROZEN, snapshot_id)
+    frozen_ids = {sensor_id for body in responses for sensor_id in body["frozen"]["id"]}
+    if not frozen_ids:
+        return frozen_ids
+    values = _list_sent_values(frames, frozen_ids)
+    unproven_ids = {sensor_id for sensor_id, _ in values}
+    sent_ids = {operation.snapshot_id or 0 for operation in record.read_operations(Kind.FRAME)}
+    for earlier_id in sorted((sent_id for sent_id in sent_ids if sent_id < snapshot_id), reverse=True):
+        repeated = values & _list_sent_values(read_sent_frames(record, earlier_id), unproven_ids)
+        unproven_ids -= {sensor_id for sensor_id, _ in repeated}
+        if not unproven_ids:
+            break
+    message = f"snapshot {snapshot_id}: sensors {sorted(unproven_ids)} count as frozen, but their values are new"
+    findings.add_result(Check.INPUTS, not unproven_ids, message, len(frozen_ids))
+    return frozen_ids
+
+
 def get_origins(inputs: Document) -> dict[int, str]:
     """Returns the label of each held or pseudo value, by sensor ID."""
     rows = zip(inputs["readings"]["id"], inputs["readings"]["origin"], strict=True)
@@ -105,16 +134,16 @@ def check_inputs(grid: Grid, frames: FramesByStream, inputs: Document, findings:
 
 
 def check_missing_streams(
-    grid: Grid, frames: FramesByStream, estimate: Document, inputs: Document, findings: Findings
+    grid: Grid, frames: FramesByStream, estimate: Document, received_ids: set[int], findings: Findings
 ) -> None:
-    """A sensor that the inputs lack must be in a stream that the estimate names, or at a stale or de-energized bus."""
+    """A sensor that was not received must be in a stream that the estimate names, or at a stale or de-energized bus."""
     values = get_bus_values(estimate)
     live_nodes = {bus_id for bus_id, value in values.items() if value.status not in ("stale", "deenergized")}
     expected_ids = {sensor_id for sensor_id, stream in grid.stream_by_sensor.items() if stream not in frames}
     expected_ids.update(*(_get_sensor_ids(bodies[0]) for bodies in frames.values()))
     incomplete_streams = {
         grid.stream_by_sensor[sensor_id]
-        for sensor_id in expected_ids - set(inputs["readings"]["id"])
+        for sensor_id in expected_ids - received_ids
         if grid.get_sensor_nodes(sensor_id) <= live_nodes
     }
     unreported = sorted(incomplete_streams - set(estimate["missing_streams"]))

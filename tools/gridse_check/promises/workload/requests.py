@@ -49,6 +49,7 @@ def build_detail_requests(name: str, estimate: Document) -> list[Request]:
     """Returns the reads of the inputs, the rejected sensors, the flows, the other formats and a sample of zones."""
     snapshot_id = estimate["snapshot_id"]
     path = f"/v1/estimates/{snapshot_id}"
-    requests = [Request(name, kind, f"{path}/{kind}", snapshot_id) for kind in (Kind.INPUTS, Kind.SENSORS, Kind.FLOWS)]
+    kinds = Kind.INPUTS, Kind.FROZEN, Kind.SENSORS, Kind.FLOWS
+    requests = [Request(name, kind, f"{path}/{kind}", snapshot_id) for kind in kinds]
     requests += [Request(name, kind, path, snapshot_id) for kind in (Kind.CSV, Kind.BINARY)]
     return requests + [build_zone_request(name, snapshot_id, zone_id) for zone_id in sample_zone_ids(estimate)]

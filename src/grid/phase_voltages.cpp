@@ -1,0 +1,98 @@
+#include "grid/phase_voltages.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace gridse::grid {
+namespace {
+
+using Phasor = std::complex<double>;
+
+double square(double value) { return value * value; }
+double get_size(const PhaseVoltage& voltage) { return std::abs(voltage.magnitude); }
+bool has_angle(const PhaseVoltage& voltage) { return voltage.angle.has_value(); }
+double get_shift(const PhaseVoltage& voltage) { return static_cast<double>(voltage.phase) * kPhaseShift; }
+
+// A phase below half of the largest one has an earth fault or a blown fuse.
+PhaseVoltages select_live_phases(const PhaseVoltages& voltages) {
+  const double minimum_size = get_size(std::ranges::max(voltages, {}, get_size)) / 2;
+  PhaseVoltages live_phases;
+  std::ranges::copy_if(voltages, std::back_inserter(live_phases),
+                       [&](const PhaseVoltage& voltage) { return !(get_size(voltage) < minimum_size); });
+  return live_phases;
+}
+
+// From two or three phasors, the result is free of their zero sequence.
+Phasor compute_positive_sequence(const PhaseVoltages& voltages) {
+  const auto get_phasor = [](const PhaseVoltage& voltage, double shift) {
+    return make_phasor(voltage.magnitude, voltage.angle.value_or(0) + shift);
+  };
+  if (voltages.size() == 2) {
+    return (get_phasor(voltages[0], 0) - get_phasor(voltages[1], 0)) /
+           (make_phasor(1, -get_shift(voltages[0])) - make_phasor(1, -get_shift(voltages[1])));
+  }
+  Phasor sum;
+  for (const PhaseVoltage& voltage : voltages) sum += get_phasor(voltage, get_shift(voltage));
+  return sum / static_cast<double>(voltages.size());
+}
+
+double compute_mean_magnitude(const PhaseVoltages& voltages) {
+  double mean = 0;
+  for (const PhaseVoltage& voltage : voltages) mean += voltage.magnitude / static_cast<double>(voltages.size());
+  return mean;
+}
+
+// The three magnitudes are the distances of the displaced neutral from the corners of an equilateral triangle. With S
+// as the sum of their squares and Q as that of their fourth powers, its circumradius V has 6 V² = S + √(3 S² − 6 Q).
+double compute_circumradius(const PhaseVoltages& voltages) {
+  double square_sum = 0;
+  double fourth_power_sum = 0;
+  for (const PhaseVoltage& voltage : voltages) {
+    square_sum += square(voltage.magnitude);
+    fourth_power_sum += square(square(voltage.magnitude));
+  }
+  return std::sqrt((square_sum + std::sqrt(std::fmax((3 * square(square_sum)) - (6 * fourth_power_sum), 0))) / 6);
+}
+
+double compute_largest_deviation(const PhaseVoltages& voltages, double magnitude) {
+  double deviation = 0;
+  for (const PhaseVoltage& voltage : voltages)
+    deviation = std::fmax(deviation, std::abs(get_size(voltage) - std::abs(magnitude)));
+  return deviation;
+}
+
+}  // namespace
+
+Reading combine_phase_voltages(const PhaseVoltages& voltages, double variance) {
+  const PhaseVoltages live_phases = select_live_phases(voltages);
+  const bool has_angles = std::ranges::all_of(live_phases, has_angle);
+  Reading reading;
+  double& magnitude = reading.value[0];
+  if (has_angles) {
+    const Phasor phasor = compute_positive_sequence(live_phases);
+    reading.value = {std::abs(phasor), std::arg(phasor)};
+  } else {
+    magnitude = compute_mean_magnitude(live_phases);
+  }
+  const double deviation = compute_largest_deviation(voltages, magnitude);
+  if (voltages.size() == 1) {
+    reading.qualifier = Qualifier::kSinglePhase;
+  } else if (is_unbalance_significant(deviation, variance)) {
+    reading.qualifier = Qualifier::kUnbalanced;
+  }
+  if (reading.qualifier == Qualifier::kUnbalanced && !has_angles && voltages.size() == 3) {
+    // With a low phase, a fuse and an earth fault give the same magnitudes at voltages that are over 20% apart.
+    const double circumradius = compute_circumradius(voltages);
+    if (live_phases.size() == 3 || std::abs(circumradius - 1) < std::abs(magnitude - 1)) magnitude = circumradius;
+  }
+  if (live_phases.size() == 1) {
+    variance += kUnbalanceVariance;
+  } else if (voltages.size() == 2) {
+    // The unmeasured phase deviates about as much as these.
+    variance += square(deviation);
+  }
+  reading.variance = {variance, variance};
+  return reading;
+}
+
+}  // namespace gridse::grid

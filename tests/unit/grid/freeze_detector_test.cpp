@@ -1,0 +1,128 @@
+#include "grid/freeze_detector.h"
+
+#include <gmock/gmock.h>
+
+#include <functional>
+#include <random>
+
+namespace gridse::grid {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr double kSigma = 1e-3;
+
+Reading make_reading(double value, Origin origin = Origin::kMeasured) {
+  Reading reading{.origin = origin};
+  reading.value[0] = value;
+  reading.variance[0] = kSigma * kSigma;
+  return reading;
+}
+
+// Sensor 0 is under test, in stream 0. Sensor 1 always moves, in stream 1.
+class FreezeDetectorTest : public testing::Test {
+ protected:
+  double draw_value(double resolution = 0) {
+    const double value = std::normal_distribution(1.0, kSigma)(random_);
+    return resolution > 0 ? resolution * std::round(value / resolution) : value;
+  }
+
+  bool is_frozen(const Reading& reading, std::int64_t snapshot_id) {
+    std::array frame{SensorReading{0, reading}};
+    detector_.mark_frame(0, snapshot_id, frame);
+    return frame[0].reading.qualifier == Qualifier::kFrozen;
+  }
+
+  // Returns the indices of the snapshots in which sensor 0 is frozen.
+  std::vector<int> run_snapshots(int count, const std::function<Reading(int)>& get_reading) {
+    std::vector<int> indices;
+    for (int index = 0; index < count; ++index) {
+      std::array other_frame{SensorReading{1, make_reading(do_others_move_ ? draw_value() : 1)}};
+      detector_.mark_frame(1, ++snapshot_id_, other_frame);
+      if (is_frozen(get_reading(index), snapshot_id_)) indices.push_back(index);
+    }
+    return indices;
+  }
+
+  std::vector<int> repeat_value(int count, double value, Origin origin = Origin::kMeasured) {
+    return run_snapshots(count, [&](int) { return make_reading(value, origin); });
+  }
+
+  std::vector<int> vary_value(int count, double resolution = 0) {
+    return run_snapshots(count, [&](int) { return make_reading(draw_value(resolution)); });
+  }
+
+  FreezeDetector detector_{2, 2};
+  bool do_others_move_ = true;
+  std::int64_t snapshot_id_ = 0;
+  std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+};
+
+TEST_F(FreezeDetectorTest, FineValueIsFrozenFromItsFirstRepetitionUntilItChanges) {
+  EXPECT_THAT(vary_value(5), IsEmpty());
+  EXPECT_THAT(repeat_value(4, draw_value()), ElementsAre(1, 2, 3));
+  EXPECT_THAT(vary_value(1), IsEmpty());
+}
+
+TEST_F(FreezeDetectorTest, CoarseValueNeedsThreeIntervals) {
+  EXPECT_THAT(run_snapshots(5, [](int index) { return make_reading(1 + (kSigma * (index % 2))); }), IsEmpty());
+  EXPECT_THAT(repeat_value(5, 1 + kSigma), ElementsAre(3, 4));
+}
+
+TEST_F(FreezeDetectorTest, WorkingSensorOfAnyResolutionIsAlmostNeverFrozen) {
+  for (const double resolution : {1e-7, 1e-6, 1e-5, 1e-4, 1e-3, 2e-3, 4e-3}) {
+    detector_ = FreezeDetector(2, 2);
+    vary_value(1000, resolution);
+    EXPECT_LE(vary_value(200'000, resolution).size(), 40) << resolution;
+  }
+}
+
+TEST_F(FreezeDetectorTest, SlowlyPolledValueIsFrozenOnlyAfterThreeMissedPolls) {
+  for (int poll = 0; poll < 20; ++poll) EXPECT_THAT(repeat_value(30, draw_value()), IsEmpty());
+  EXPECT_THAT(repeat_value(92, draw_value()), ElementsAre(90, 91));
+}
+
+TEST_F(FreezeDetectorTest, LongFreezeDoesNotHideTheNextOne) {
+  vary_value(5);
+  repeat_value(1000, draw_value());
+  vary_value(5);
+  EXPECT_THAT(repeat_value(6, draw_value()), ElementsAre(5));
+}
+
+TEST_F(FreezeDetectorTest, ConstantZeroAndLabelledValuesAreNotFrozen) {
+  EXPECT_THAT(repeat_value(100, 1), IsEmpty());
+  detector_ = FreezeDetector(2, 2);
+  vary_value(5);
+  EXPECT_THAT(repeat_value(100, kSigma), IsEmpty());
+  EXPECT_THAT(repeat_value(100, draw_value(), Origin::kHeld), IsEmpty());
+  EXPECT_THAT(repeat_value(100, draw_value(), Origin::kPseudo), IsEmpty());
+}
+
+TEST_F(FreezeDetectorTest, NothingIsFrozenWhileNothingMoves) {
+  do_others_move_ = false;
+  vary_value(5);
+  EXPECT_THAT(repeat_value(100, draw_value()), IsEmpty());
+}
+
+TEST_F(FreezeDetectorTest, HeldCopyAndRepeatedFrameHaveTheVerdictWithoutChangingIt) {
+  vary_value(5);
+  const double value = draw_value();
+  repeat_value(1, value);
+  EXPECT_FALSE(is_frozen(make_reading(value), snapshot_id_));
+  EXPECT_THAT(repeat_value(1, value), ElementsAre(0));
+  EXPECT_FALSE(is_frozen(make_reading(draw_value()), snapshot_id_ - 2));
+  EXPECT_TRUE(is_frozen(make_reading(value), snapshot_id_));
+  EXPECT_THAT(repeat_value(1, value, Origin::kHeld), ElementsAre(0));
+}
+
+TEST_F(FreezeDetectorTest, RestoredVerdictHoldsOnlyForItsValue) {
+  detector_.restore_verdict(0, make_reading(1));
+  EXPECT_THAT(repeat_value(2, 1), ElementsAre(0, 1));
+  EXPECT_THAT(repeat_value(1, 2), IsEmpty());
+  detector_.restore_verdict(0, make_reading(1));
+  EXPECT_THAT(repeat_value(1, 2), IsEmpty());
+}
+
+}  // namespace
+}  // namespace gridse::grid
