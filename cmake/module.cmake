@@ -1,11 +1,16 @@
-# gridse_add_module(NAME [LIBRARY...])
+# gridse_add_module(NAME [UNITY] [LIBRARY...])
 #
 # Defines the library gridse_NAME from the .cpp and .proto files under the current directory, and the test executable
-# NAME_test from the files under tests/unit/NAME.
+# NAME_test from the files under tests/unit/NAME. UNITY is for modules whose headers take longer to compile than their
+# sources.
 function(gridse_add_module name)
+  cmake_parse_arguments(PARSE_ARGV 1 argument UNITY "" "")
   set(generated_directory ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${generated_directory})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  if(argument_UNITY)
+    gridse_combine_sources(sources)
+  endif()
   file(GLOB_RECURSE schemas CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src *.proto)
   foreach(schema IN LISTS schemas)
     string(REGEX REPLACE "proto$" "pb" stem ${generated_directory}/${schema})
@@ -14,17 +19,24 @@ function(gridse_add_module name)
       COMMAND protobuf::protoc --cpp_out=${generated_directory} ${schema}
       WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/src
       DEPENDS ${PROJECT_SOURCE_DIR}/src/${schema})
-    list(APPEND sources ${stem}.cc ${stem}.h)
+    list(APPEND generated_sources ${stem}.cc)
   endforeach()
 
-  add_library(gridse_${name} STATIC ${sources})
+  # As a step of the library, protoc and so every compilation would wait for the libraries that it links.
+  add_custom_target(${name}_schemas DEPENDS ${generated_sources})
+  add_library(gridse_${name} STATIC ${sources} ${generated_sources})
+  add_dependencies(gridse_${name} ${name}_schemas)
   target_include_directories(gridse_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(gridse_${name} SYSTEM PUBLIC ${generated_directory})
-  target_link_libraries(gridse_${name} PUBLIC fmt::fmt protobuf::libprotobuf Threads::Threads ${ARGN})
+  target_link_libraries(gridse_${name} PUBLIC fmt::fmt protobuf::libprotobuf Threads::Threads
+                                              ${argument_UNPARSED_ARGUMENTS})
   gridse_use_precompiled_headers(gridse_${name} source_headers)
 
   file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cpp)
   if(BUILD_TESTING AND test_sources)
+    if(argument_UNITY)
+      gridse_combine_sources(test_sources)
+    endif()
     add_executable(${name}_test ${test_sources})
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_link_libraries(${name}_test PRIVATE gridse_${name} GTest::gmock GTest::gtest_main)

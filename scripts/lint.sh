@@ -23,16 +23,13 @@ check_files() {
   xargs --delimiter='\n' "${@:2}" <<<"$matching_files" 2>&1 | sed '/^[0-9]* warnings\? generated\.$/d' || exit_status=1
 }
 
-# clang-tidy needs the compilation database and the headers that protoc generates. It cannot read the precompiled
-# headers of g++, and without them it also reports a missing #include.
+# clang-tidy needs the headers that protoc generates, and a compilation database with each source file. It cannot read
+# the precompiled headers of g++, and without them it also reports a missing #include.
 generate_compiler_inputs() {
   local headers
-  run_with_build_lock cmake --preset release --log-level=WARNING -DBUILD_TESTING=ON >/dev/null
-  mapfile -t headers < <(ninja -C "$BUILD_DIRECTORY" -t targets all | sed -n 's/^\(generated.*\.pb\.h\):.*/\1/p')
-  run_with_build_lock ninja -C "$BUILD_DIRECTORY" "${headers[@]}" >/dev/null
-  mkdir -p "$BUILD_DIRECTORY/lint"
-  sed --regexp-extended 's/ -include [^ ]*cmake_pch\.hxx//' "$BUILD_DIRECTORY/compile_commands.json" \
-    >"$BUILD_DIRECTORY/lint/compile_commands.json"
+  cmake --preset lint --log-level=WARNING >/dev/null
+  mapfile -t headers < <(ninja -C build/lint -t targets all | sed -n 's/^\(generated.*\.pb\.h\):.*/\1/p')
+  ninja -C build/lint "${headers[@]}" >/dev/null
 }
 
 check_files '\.sh$|^\.ci/run$' shellcheck --external-sources
@@ -48,6 +45,6 @@ fi
 if grep --quiet '\.cpp$' <<<"$files"; then
   generate_compiler_inputs
   check_files '\.cpp$' --max-args=1 --max-procs="${CMAKE_BUILD_PARALLEL_LEVEL:-$(get_job_count)}" \
-    clang-tidy-19 -p "$BUILD_DIRECTORY/lint" --quiet
+    clang-tidy-19 -p build/lint --quiet
 fi
 exit "$exit_status"

@@ -2,7 +2,7 @@ add_subdirectory(${PROJECT_SOURCE_DIR}/console ${PROJECT_BINARY_DIR}/console)
 find_package(Boost 1.81 REQUIRED GLOBAL CONFIG COMPONENTS url)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
-gridse_add_module(api gridse_console gridse_alarms gridse_ingest gridse_net gridse_protocol gridse_results
+gridse_add_module(api UNITY gridse_console gridse_alarms gridse_ingest gridse_net gridse_protocol gridse_results
                   PkgConfig::prometheus)
 target_link_libraries(gridse_api PRIVATE Boost::url)
 if(BUILD_TESTING)

@@ -1,1 +1,1 @@
-gridse_add_module(backup gridse_client gridse_storage)
+gridse_add_module(backup UNITY gridse_client gridse_storage)

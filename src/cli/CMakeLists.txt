@@ -1,5 +1,6 @@
 find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+gridse_combine_sources(sources)
 add_executable(gridse ${sources})
 gridse_use_precompiled_headers(gridse source_headers)
 target_compile_definitions(gridse PRIVATE GRIDSE_VERSION="${PROJECT_VERSION}")

@@ -37,8 +37,8 @@ void configure_add(CLI::App& command) {
   command.callback([options] { run_add(*options); });
 }
 
-const SubcommandRegistration kRegistration("add", "Add machines with a worker or a store to a running cluster",
-                                           configure_add);
+const SubcommandRegistration kAddCommand("add", "Add machines with a worker or a store to a running cluster",
+                                         configure_add);
 
 }  // namespace
 }  // namespace gridse::cli

@@ -32,7 +32,7 @@ void configure_audit(CLI::App& command) {
   command.callback([arguments] { run_audit(*arguments); });
 }
 
-const SubcommandRegistration kRegistration("audit", "Recompute a published estimate from its stored inputs",
+const SubcommandRegistration kAuditCommand("audit", "Recompute a published estimate from its stored inputs",
                                            configure_audit);
 
 }  // namespace

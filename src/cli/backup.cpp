@@ -69,7 +69,7 @@ void configure_backup(CLI::App& app) {
   }
 }
 
-const SubcommandRegistration kRegistration("backup", "Create, verify and restore backups", configure_backup);
+const SubcommandRegistration kBackupCommand("backup", "Create, verify and restore backups", configure_backup);
 
 }  // namespace
 }  // namespace gridse::cli

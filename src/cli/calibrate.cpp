@@ -25,8 +25,8 @@ void configure_calibrate(CLI::App& command) {
   });
 }
 
-const SubcommandRegistration kRegistration("calibrate", "Learn model and sensor errors from snapshots in files",
-                                           configure_calibrate);
+const SubcommandRegistration kCalibrateCommand("calibrate", "Learn model and sensor errors from snapshots in files",
+                                               configure_calibrate);
 
 }  // namespace
 }  // namespace gridse::cli

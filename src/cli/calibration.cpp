@@ -33,9 +33,9 @@ void configure_calibration(CLI::App& app) {
   }
 }
 
-const SubcommandRegistration kRegistration("calibration",
-                                           "Inspect, freeze or roll back a running cluster's calibration",
-                                           configure_calibration);
+const SubcommandRegistration kCalibrationCommand("calibration",
+                                                 "Inspect, freeze or roll back a running cluster's calibration",
+                                                 configure_calibration);
 
 }  // namespace
 }  // namespace gridse::cli

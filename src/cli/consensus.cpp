@@ -18,7 +18,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kPollInterval = 50ms;
+constexpr auto kMemberPollInterval = 50ms;
 // A node that has just started first waits for the stores.
 constexpr auto kAcceptanceTimeout = 3s + protocol::kFailureTimeout;
 
@@ -33,7 +33,8 @@ void continue_without_member(const Arguments& arguments) {
   disk.remove_exclusion_acceptance();
   bool has_printed_effect = false;
   // The request is repeated, because a starting node discards it.
-  for (auto elapsed = 0ms; elapsed < kAcceptanceTimeout && !disk.has_exclusion_acceptance(); elapsed += kPollInterval) {
+  for (auto elapsed = 0ms; elapsed < kAcceptanceTimeout && !disk.has_exclusion_acceptance();
+       elapsed += kMemberPollInterval) {
     if (const std::optional<storage::ExclusionEffect> effect = disk.read_exclusion_effect()) {
       if (effect->has_lost_log && !arguments.accepts_loss) {
         disk.remove_exclusion_request();
@@ -46,7 +47,7 @@ void continue_without_member(const Arguments& arguments) {
       }
       disk.write_exclusion_request(arguments.member_names);
     }
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(kMemberPollInterval);
   }
   disk.remove_exclusion_request();
   if (!disk.has_exclusion_acceptance()) {
@@ -75,7 +76,7 @@ void configure_consensus(CLI::App& app) {
   command.callback([arguments] { continue_without_member(*arguments); });
 }
 
-const SubcommandRegistration kRegistration("consensus", "Operate on the etcd members", configure_consensus);
+const SubcommandRegistration kConsensusCommand("consensus", "Operate on the etcd members", configure_consensus);
 
 }  // namespace
 }  // namespace gridse::cli

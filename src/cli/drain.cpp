@@ -10,7 +10,7 @@
 namespace gridse::cli {
 namespace {
 
-constexpr std::chrono::milliseconds kPollInterval{500};
+constexpr std::chrono::milliseconds kDrainPollInterval{500};
 
 struct DrainArguments {
   std::filesystem::path cluster_file;
@@ -32,7 +32,7 @@ void drain_nodes(client::ClusterClient& client, const std::vector<std::string>& 
   }
   for (const std::string& name : names) {
     while (!request_drain(client, name)) {
-      std::this_thread::sleep_for(kPollInterval);
+      std::this_thread::sleep_for(kDrainPollInterval);
     }
     fmt::print("{} is removed from the cluster and can be stopped\n", name);
   }
@@ -63,7 +63,7 @@ void configure_drain(CLI::App& command) {
   });
 }
 
-const SubcommandRegistration kRegistration("drain", "Move all work and data off workers or stores, and remove them",
+const SubcommandRegistration kDrainCommand("drain", "Move all work and data off workers or stores, and remove them",
                                            configure_drain);
 
 }  // namespace

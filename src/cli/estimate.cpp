@@ -26,8 +26,8 @@ void configure_estimate(CLI::App& command) {
   command.callback([options] { offline::run_estimate(*options); });
 }
 
-const SubcommandRegistration kRegistration("estimate", "Estimate snapshots from files, in one process",
-                                           configure_estimate);
+const SubcommandRegistration kEstimateCommand("estimate", "Estimate snapshots from files, in one process",
+                                              configure_estimate);
 
 }  // namespace
 }  // namespace gridse::cli

@@ -49,8 +49,8 @@ void configure_export(CLI::App& command) {
   command.callback([arguments] { run_export(*arguments); });
 }
 
-const SubcommandRegistration kRegistration("export", "Write a time range as CSV, or one snapshot as a PGM case",
-                                           configure_export);
+const SubcommandRegistration kExportCommand("export", "Write a time range as CSV, or one snapshot as a PGM case",
+                                            configure_export);
 
 }  // namespace
 }  // namespace gridse::cli

@@ -49,8 +49,8 @@ void configure_generate(CLI::App& command) {
   });
 }
 
-const SubcommandRegistration kRegistration("generate", "Write a synthetic network, its snapshots and their truth",
-                                           configure_generate);
+const SubcommandRegistration kGenerateCommand("generate", "Write a synthetic network, its snapshots and their truth",
+                                              configure_generate);
 
 }  // namespace
 }  // namespace gridse::cli

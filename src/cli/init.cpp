@@ -78,9 +78,9 @@ void configure_init(CLI::App& command) {
   });
 }
 
-const SubcommandRegistration kRegistration("init",
-                                           "Create the configuration, certificates and token for a list of hosts",
-                                           configure_init);
+const SubcommandRegistration kInitCommand("init",
+                                          "Create the configuration, certificates and token for a list of hosts",
+                                          configure_init);
 
 }  // namespace
 }  // namespace gridse::cli

@@ -38,7 +38,7 @@ void configure_model(CLI::App& app) {
   }
 }
 
-const SubcommandRegistration kRegistration("model", "Replace the network model of a running cluster", configure_model);
+const SubcommandRegistration kModelCommand("model", "Replace the network model of a running cluster", configure_model);
 
 }  // namespace
 }  // namespace gridse::cli

@@ -12,7 +12,7 @@ void configure_node(CLI::App& command) {
   command.callback([=] { node::run_node(config->as<std::string>(), name->as<std::string>()); });
 }
 
-const SubcommandRegistration kRegistration("node", "Run one node of a cluster", configure_node);
+const SubcommandRegistration kNodeCommand("node", "Run one node of a cluster", configure_node);
 
 }  // namespace
 }  // namespace gridse::cli

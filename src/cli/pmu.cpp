@@ -11,7 +11,7 @@ void configure_pmu(CLI::App& command) {
   decode.callback([path] { ingest::c37118::print_data_frames(*path); });
 }
 
-const SubcommandRegistration kRegistration("pmu", "Inspect IEEE C37.118 streams", configure_pmu);
+const SubcommandRegistration kPmuCommand("pmu", "Inspect IEEE C37.118 streams", configure_pmu);
 
 }  // namespace
 }  // namespace gridse::cli

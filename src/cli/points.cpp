@@ -40,7 +40,7 @@ void configure_activate(CLI::App& command) {
   command.callback([options] { client::activate_telemetry(*options); });
 }
 
-void configure_export(CLI::App& command) {
+void configure_files_export(CLI::App& command) {
   const CLI::Option* cluster = command.add_option("--cluster", "The cluster's cluster.json")->required();
   const CLI::Option* output = command.add_option("--output", "An empty or new directory")->required();
   const auto version = std::make_shared<std::optional<std::int64_t>>();
@@ -53,10 +53,10 @@ void configure_points(CLI::App& command) {
   configure_list(*command.add_subcommand("list", "Show how each row of a point map is read"));
   configure_check(*command.add_subcommand("check", "Dry run: list unmapped points and likely ratio or sign errors"));
   configure_activate(*command.add_subcommand("activate", "Replace the telemetry files of a running cluster"));
-  configure_export(*command.add_subcommand("export", "Write the activated telemetry files"));
+  configure_files_export(*command.add_subcommand("export", "Write the activated telemetry files"));
 }
 
-const SubcommandRegistration kRegistration("points", "Check and activate the telemetry files", configure_points);
+const SubcommandRegistration kPointsCommand("points", "Check and activate the telemetry files", configure_points);
 
 }  // namespace
 }  // namespace gridse::cli

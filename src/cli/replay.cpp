@@ -166,8 +166,8 @@ void configure_replay(CLI::App& command) {
   });
 }
 
-const SubcommandRegistration kRegistration("replay", "Stream snapshots to a cluster and measure its estimates",
-                                           configure_replay);
+const SubcommandRegistration kReplayCommand("replay", "Stream snapshots to a cluster and measure its estimates",
+                                            configure_replay);
 
 }  // namespace
 }  // namespace gridse::cli

@@ -19,8 +19,9 @@ void configure_replay_report(CLI::App& command) {
   });
 }
 
-const SubcommandRegistration kRegistration("replay-report", "Merge the records of a replay's parts into one report",
-                                           configure_replay_report);
+const SubcommandRegistration kReplayReportCommand("replay-report",
+                                                  "Merge the records of a replay's parts into one report",
+                                                  configure_replay_report);
 
 }  // namespace
 }  // namespace gridse::cli

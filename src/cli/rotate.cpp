@@ -14,7 +14,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::chrono::seconds kPollInterval{1};
+constexpr std::chrono::seconds kRotationPollInterval{1};
 constexpr std::chrono::seconds kMembershipTimeout{5};
 // By node::AuthorityStep.
 constexpr std::array kStepDescriptions = {
@@ -150,7 +150,7 @@ void wait_for_certificates(const RotateArguments& arguments, const node::Cluster
           fmt::format("after --timeout-s {}, these nodes are unreachable or do not use the certificates in {}: {}",
                       arguments.timeout_s, arguments.site.string(), fmt::join(names, ", ")));
     }
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(kRotationPollInterval);
   }
 }
 
@@ -230,8 +230,8 @@ void configure_rotate(CLI::App& app) {
   }
 }
 
-const SubcommandRegistration kRegistration("rotate", "Replace tokens or certificates of a running cluster",
-                                           configure_rotate);
+const SubcommandRegistration kRotateCommand("rotate", "Replace tokens or certificates of a running cluster",
+                                            configure_rotate);
 
 }  // namespace
 }  // namespace gridse::cli

@@ -10,7 +10,7 @@ void configure_start(CLI::App& command) {
   command.callback([=] { node::run_machine(directory->as<std::string>()); });
 }
 
-const SubcommandRegistration kRegistration("start", "Start and supervise the nodes of one machine", configure_start);
+const SubcommandRegistration kStartCommand("start", "Start and supervise the nodes of one machine", configure_start);
 
 }  // namespace
 }  // namespace gridse::cli

@@ -63,8 +63,8 @@ void configure_status(CLI::App& command) {
   command.callback([arguments] { print_status(*arguments); });
 }
 
-const SubcommandRegistration kRegistration("status", "Show a cluster's nodes, placement and redundancy",
-                                           configure_status);
+const SubcommandRegistration kStatusCommand("status", "Show a cluster's nodes, placement and redundancy",
+                                            configure_status);
 
 }  // namespace
 }  // namespace gridse::cli

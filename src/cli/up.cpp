@@ -70,7 +70,7 @@ void configure_up(CLI::App& command) {
   });
 }
 
-const SubcommandRegistration kRegistration("up", "Run a whole cluster on this machine", configure_up);
+const SubcommandRegistration kUpCommand("up", "Run a whole cluster on this machine", configure_up);
 
 }  // namespace
 }  // namespace gridse::cli

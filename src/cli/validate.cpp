@@ -11,8 +11,8 @@ void configure_validate(CLI::App& command) {
   command.callback([options] { offline::run_validate(*options); });
 }
 
-const SubcommandRegistration kRegistration("validate", "List a network's errors, zones and observability",
-                                           configure_validate);
+const SubcommandRegistration kValidateCommand("validate", "List a network's errors, zones and observability",
+                                              configure_validate);
 
 }  // namespace
 }  // namespace gridse::cli

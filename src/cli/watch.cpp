@@ -19,7 +19,7 @@ void configure_watch(CLI::App& command) {
   });
 }
 
-const SubcommandRegistration kRegistration("watch", "Print each snapshot's outcome and each alarm as they occur",
+const SubcommandRegistration kWatchCommand("watch", "Print each snapshot's outcome and each alarm as they occur",
                                            configure_watch);
 
 }  // namespace

@@ -12,8 +12,8 @@ namespace {
 using api::Json;
 using namespace std::chrono_literals;
 
-constexpr auto kRequestTimeout = 120s;
-constexpr auto kHedgeDelay = 10s;
+constexpr auto kTelemetryRequestTimeout = 120s;
+constexpr auto kTelemetryHedgeDelay = 10s;
 constexpr auto kAdoptionTimeout = 120s;
 constexpr auto kPollInterval = 250ms;
 
@@ -53,13 +53,13 @@ void wait_for_gateways(ClusterClient& client, std::int64_t version) {
 }  // namespace
 
 void activate_telemetry(const TelemetryActivationOptions& options) {
-  ClusterClient client(options.cluster_file, kRequestTimeout);
+  ClusterClient client(options.cluster_file, kTelemetryRequestTimeout);
   std::string body = encode_files(options.config_path);
   if (options.replaces_only && !has_other_activated_files(client, body)) return;
   const std::string target =
       fmt::format("/v1/telemetry?request_id={}&dry_run={}", generate_request_id(), options.is_dry_run);
   const Json result = Json::parse(client.send_request(
-      {.method = "POST", .target = target, .body = net::share_bytes(std::move(body))}, kHedgeDelay));
+      {.method = "POST", .target = target, .body = net::share_bytes(std::move(body))}, kTelemetryHedgeDelay));
   for (const Json& warning : result.at("warnings")) fmt::print(stderr, "warning: {}\n", warning.get<std::string>());
   const std::string counts =
       fmt::format("{} points of {} sources", result.at("point_count").dump(), result.at("source_count").dump());

@@ -21,7 +21,7 @@ using protocol::TopologyVersion;
 
 constexpr Milliseconds kStartRetryDelay{100};
 constexpr Milliseconds kClockSampleInterval{100};
-constexpr Milliseconds kPollInterval{1000};
+constexpr Milliseconds kFilesPollInterval{1000};
 // Limits the share of the time that refused files take.
 constexpr int kRetryDelayFactor = 5;
 // For a gateway to reconnect and copy the held values, before the next one disconnects.
@@ -90,7 +90,7 @@ class Telemetry::Implementation {
   }
 
   void update_report() {
-    report_timer_.start(kPollInterval, [this] { update_report(); });
+    report_timer_.start(kFilesPollInterval, [this] { update_report(); });
     read_pipeline_status([this, version = setup_.files_version](const Pipeline::Status& status) {
       has_unbound_row_ = status.has_unbound_row;
       report_ = make_telemetry_report(status.sources);
@@ -108,7 +108,7 @@ class Telemetry::Implementation {
       std::erase_if(stopped_pipelines_, [](const auto& pipeline) { return pipeline->is_idle(); });
       reader_.log.read_topology(std::nullopt).on_ready([this](const Future<TopologyRecord>& head) {
         if (head.get_error() || !ingest_.get_cluster_time_ms() || !needs_new_setup(head.get_value())) {
-          schedule_poll(is_starting_ ? kStartRetryDelay : kPollInterval);
+          schedule_poll(is_starting_ ? kStartRetryDelay : kFilesPollInterval);
         } else {
           sample_cluster_time();
           const std::int64_t start_time_ms = get_monotonic_time_ms();
@@ -157,7 +157,7 @@ class Telemetry::Implementation {
       tried_model_version_ = head.model_version();
       if (setup.input == setup_.input && !setup.binding.active_model_error.empty()) {
         setup_.binding.active_model_error = setup.binding.active_model_error;
-        schedule_poll(kPollInterval);
+        schedule_poll(kFilesPollInterval);
         return;
       }
       poll_timer_.start(pipeline_ ? compute_turn_delay(setup) : Milliseconds(0),
@@ -165,10 +165,10 @@ class Telemetry::Implementation {
     } catch (const InputError& error) {
       tried_model_version_ = head.model_version();
       handle_refusal(head.telemetry_version(), remove_invalid_utf8(error.what()));
-      schedule_poll(kPollInterval + kRetryDelayFactor * Milliseconds(get_monotonic_time_ms() - start_time_ms));
+      schedule_poll(kFilesPollInterval + kRetryDelayFactor * Milliseconds(get_monotonic_time_ms() - start_time_ms));
     } catch (const std::exception& error) {
       status_.record_error("failed_reads", error.what());
-      schedule_poll(is_starting_ ? kStartRetryDelay : kPollInterval);
+      schedule_poll(is_starting_ ? kStartRetryDelay : kFilesPollInterval);
     }
   }
 
@@ -228,9 +228,9 @@ class Telemetry::Implementation {
     load_error_.clear();
     has_unbound_row_ = false;
     // After a replacement, a report from before the sources have reconnected would be a false alarm.
-    held_points ? report_timer_.start(kPollInterval, [this] { update_report(); }) : update_report();
+    held_points ? report_timer_.start(kFilesPollInterval, [this] { update_report(); }) : update_report();
     read_pipeline_status([this](const Pipeline::Status& /*status*/) { is_starting_ = false; });
-    schedule_poll(kPollInterval);
+    schedule_poll(kFilesPollInterval);
   }
 
   const TelemetryOptions options_;

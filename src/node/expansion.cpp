@@ -53,7 +53,7 @@ std::vector<NodeConfig> plan_host(const ExpansionOptions& options, const std::st
   return nodes;
 }
 
-void check_hosts(const ClusterConfig& config, const std::vector<std::string>& hosts) {
+void check_added_hosts(const ClusterConfig& config, const std::vector<std::string>& hosts) {
   const std::string& existing_host = config.nodes.front().host;
   for (const std::string& host : hosts) {
     net::check_host(host);
@@ -77,7 +77,7 @@ void add_machines(const ExpansionOptions& options, const Members& members,
         "into a cluster with several",
         options.site.string());
   }
-  check_hosts(config, options.hosts);
+  check_added_hosts(config, options.hosts);
   if (config.tls) {
     read_file(options.site / kSigningAuthorityFileName);  // Fails before the cluster changes.
   }

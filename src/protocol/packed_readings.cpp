@@ -19,14 +19,14 @@ constexpr int kOriginShift = 6;
 constexpr std::size_t kMaxReadingBytes = 1 + sizeof(Index) + (4 * sizeof(double));
 
 template <typename Number>
-bool have_equal_bits(Number left, Number right) {
+bool are_bits_equal(Number left, Number right) {
   using Bits = std::conditional_t<std::is_floating_point_v<Number>, std::uint64_t, Number>;
   return std::bit_cast<Bits>(left) == std::bit_cast<Bits>(right);
 }
 
 template <typename Number>
 unsigned append_if_different(char*& end, Number number, Number predicted, unsigned flag) {
-  if (have_equal_bits(number, predicted)) {
+  if (are_bits_equal(number, predicted)) {
     return 0;
   }
   std::memcpy(std::exchange(end, end + sizeof(Number)), &number, sizeof(Number));
@@ -64,7 +64,7 @@ void ReadingPacker::append_reading(Index index, const grid::Reading& reading, do
   flags |= append_if_different(end, value[0], predicted.value[0], kHasValue[0]);
   flags |= append_if_different(end, value[1], predicted.value[1], kHasValue[1]);
   flags |= append_if_different(end, variance[0], predicted.variance[0], kHasVariance[0]);
-  flags |= have_equal_bits(variance[1], variance[0])
+  flags |= are_bits_equal(variance[1], variance[0])
                ? kHasEqualVariances
                : append_if_different(end, variance[1], predicted.variance[1], kHasVariance[1]);
   *std::exchange(end_, end) = static_cast<char>(flags);

@@ -1,6 +1,7 @@
 if(BUILD_TESTING)
   find_package(CLI11 REQUIRED)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  gridse_combine_sources(sources)
   add_executable(simulate ${sources})
   gridse_use_precompiled_headers(simulate source_headers)
   target_include_directories(simulate PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -40,7 +40,7 @@ net::HttpResponse make_status_response(const TopologyRecord& record, const Calib
                              {"parts", std::move(parts)}});
 }
 
-Future<net::HttpResponse> get_status(Services& services, const Request& /*request*/) {
+Future<net::HttpResponse> get_calibration_status(Services& services, const Request& /*request*/) {
   protocol::Reader& reader = services.reader;
   return reader.log.read_topology(std::nullopt).then([&reader](const TopologyRecord& record) {
     return reader.calibrations.load_index(record.tolerances()).then([&reader, record](const IndexPointer& index) {
@@ -55,7 +55,7 @@ Future<net::HttpResponse> get_status(Services& services, const Request& /*reques
   });
 }
 
-Future<net::HttpResponse> get_changes(Services& services, const Request& /*request*/) {
+Future<net::HttpResponse> get_calibration_changes(Services& services, const Request& /*request*/) {
   protocol::Reader& reader = services.reader;
   return reader.log.read_topology(std::nullopt)
       .then(
@@ -222,8 +222,8 @@ void add_calibration_routes(Router& router, Services& services) {
   const auto add_read = [&](const char* path, std::vector<std::string> parameters, auto handler) {
     router.add_route({"GET", path, AccessRole::kViewer, std::move(parameters), bind_services(handler, services)});
   };
-  add_read("/v1/calibration", {}, get_status);
-  add_read("/v1/calibration/changes", {}, get_changes);
+  add_read("/v1/calibration", {}, get_calibration_status);
+  add_read("/v1/calibration/changes", {}, get_calibration_changes);
   add_read("/v1/topology/{version}/calibration", {"feeder"}, get_calibration);
   add_read("/v1/topology/{version}/findings", {"feeder", "limit"}, get_findings);
   add_read("/v1/topology/{version}/corrected-network", {}, get_corrected_network);

@@ -27,7 +27,7 @@ ingest::Telemetry& get_telemetry(Services& services) {
   return *services.telemetry;
 }
 
-Future<net::HttpResponse> get_status(Services& services, const Request& /*request*/) {
+Future<net::HttpResponse> get_telemetry_status(Services& services, const Request& /*request*/) {
   const Future<net::SharedBytes> body;
   get_telemetry(services).read_status([body](std::string json) { body.set_result(net::share_bytes(std::move(json))); });
   return respond_with_body(body);
@@ -115,7 +115,7 @@ Future<net::HttpResponse> get_files(Services& services, const Request& request) 
 }  // namespace
 
 void add_telemetry_routes(Router& router, Services& services) {
-  router.add_route({"GET", "/v1/telemetry", AccessRole::kViewer, {}, bind_services(get_status, services)});
+  router.add_route({"GET", "/v1/telemetry", AccessRole::kViewer, {}, bind_services(get_telemetry_status, services)});
   router.add_route({"POST",
                     "/v1/telemetry",
                     AccessRole::kAdmin,

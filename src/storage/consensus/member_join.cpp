@@ -9,7 +9,7 @@
 namespace gridse::storage {
 namespace {
 
-constexpr std::chrono::seconds kCallTimeout{5};
+constexpr std::chrono::seconds kJoinCallTimeout{5};
 // Raft abandons a transfer after one election timeout, but etcd does not answer then.
 constexpr std::chrono::milliseconds kTransferTimeout{500};
 constexpr std::chrono::milliseconds kRetryDelay{100};
@@ -68,7 +68,7 @@ void JoinBarrier::handle_member_list(const Json& response) {
 
 void JoinBarrier::call_leader(const std::string& path, const Json& request,
                               const std::function<void(const Json&)>& next_step) {
-  leader_.post_json(path, request, kCallTimeout, [this, path, next_step](const GatewayResult& result) {
+  leader_.post_json(path, request, kJoinCallTimeout, [this, path, next_step](const GatewayResult& result) {
     if (result.body) {
       next_step(*result.body);
     } else {
@@ -88,7 +88,7 @@ MemberIdQuery::MemberIdQuery(net::EventLoop& loop, const ConsensusOptions& optio
 }
 
 void MemberIdQuery::read_members() {
-  peer_port_.get_json("/members", kCallTimeout, [this](const GatewayResult& result) {
+  peer_port_.get_json("/members", kJoinCallTimeout, [this](const GatewayResult& result) {
     // The list is out of date, and keeps changing, while the contact replays its log.
     const bool is_stable = std::exchange(previous_members_, result.body) == result.body;
     if (!is_stable || !result.body || result.body->empty()) {

@@ -7,10 +7,10 @@
 namespace gridse::storage {
 namespace {
 
-constexpr std::chrono::seconds kPageTimeout{2};
-constexpr std::int64_t kPageSize = 1024;
+constexpr std::chrono::seconds kScrubPageTimeout{2};
+constexpr std::int64_t kScrubPageSize = 1024;
 // As a key, the lowest one; as the end of a range, no upper limit.
-constexpr std::string_view kUnboundedKey{"\0", 1};
+constexpr std::string_view kScrubRangeEnd{"\0", 1};
 
 }  // namespace
 
@@ -24,16 +24,16 @@ ValueScrub::ValueScrub(net::EventLoop& loop, const ConsensusOptions& options, st
       members_.emplace_back(loop, url, options.tls);
     }
   }
-  read_page(std::string(kUnboundedKey), 0);
+  read_page(std::string(kScrubRangeEnd), 0);
 }
 
 void ValueScrub::read_page(const std::string& first_key, int corrupt_value_count) {
-  const protocol::RangeOperation range{first_key, std::string(kUnboundedKey), kPageSize};
+  const protocol::RangeOperation range{first_key, std::string(kScrubRangeEnd), kScrubPageSize};
   const auto handle_page = [this, corrupt_value_count](const GatewayResult& response) {
     const auto page = decode_transaction_result(response);
     if (!page || page->result.ranges.empty()) {
       finish_member(std::nullopt);
-    } else if (const auto& entries = page->result.ranges.front(); std::ssize(entries) == kPageSize) {
+    } else if (const auto& entries = page->result.ranges.front(); std::ssize(entries) == kScrubPageSize) {
       read_page(entries.back().key + '\0', corrupt_value_count + page->corrupt_value_count);
     } else {
       finish_member(corrupt_value_count + page->corrupt_value_count);
@@ -42,7 +42,7 @@ void ValueScrub::read_page(const std::string& first_key, int corrupt_value_count
   // etcd 3.5 answers a read-only transaction partly from a cache, which would hide corruption of the file.
   members_[member_index_].post_json(
       kTransactionPath, encode_transaction({.on_success = {protocol::DeleteOperation{.key = kUnusedKey}, range}}),
-      kPageTimeout, handle_page);
+      kScrubPageTimeout, handle_page);
 }
 
 void ValueScrub::finish_member(std::optional<int> corrupt_value_count) {
@@ -55,7 +55,7 @@ void ValueScrub::finish_member(std::optional<int> corrupt_value_count) {
   if (is_corrupt || own_corrupt_value_count_ == 0 || member_index_ == members_.size()) {
     std::exchange(on_result_, {})(is_corrupt);
   } else {
-    read_page(std::string(kUnboundedKey), 0);
+    read_page(std::string(kScrubRangeEnd), 0);
   }
 }
 

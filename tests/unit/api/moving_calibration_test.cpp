@@ -5,8 +5,8 @@
 namespace gridse::api {
 namespace {
 
-constexpr int kSnapshotsPerRound = 6;
-constexpr int kRoundLimit = 15;
+constexpr int kSnapshotsPerMovingRound = 6;
+constexpr int kMovingRoundLimit = 15;
 
 // The parameter is the area size.
 class MovingCalibrationTest : public testing::TestWithParam<Index>, public SubstationCluster {
@@ -28,8 +28,8 @@ class MovingCalibrationTest : public testing::TestWithParam<Index>, public Subst
 
   void learn_faults(const std::set<Id>& meter_ids) {
     faulty_meter_ids = meter_ids;
-    for (int round = 0; round < kRoundLimit && list_findings() != meter_ids; ++round) {
-      publish_snapshots(kSnapshotsPerRound);
+    for (int round = 0; round < kMovingRoundLimit && list_findings() != meter_ids; ++round) {
+      publish_snapshots(kSnapshotsPerMovingRound);
     }
     ASSERT_EQ(list_findings(), meter_ids);
   }
@@ -96,7 +96,7 @@ TEST_P(MovingCalibrationTest, StorageLimitKeepsNoOutdatedFinding) {
   int unlisted_count = 0;
   for (int step = 0; step < 18; ++step) {
     faulty_meter_ids = {get_meter_id(2, 0, 2 + (step % 7))};
-    publish_snapshots(5 * kSnapshotsPerRound);
+    publish_snapshots(5 * kSnapshotsPerMovingRound);
     const std::set<Id> ids = list_findings();
     ASSERT_THAT(ids, testing::IsSubsetOf(faulty_meter_ids)) << step;
     unlisted_count += ids.empty() ? 1 : 0;
@@ -141,7 +141,7 @@ TEST_P(MovingCalibrationTest, DeenergizedSectionKeepsItsEntriesAndFindings) {
 TEST_P(MovingCalibrationTest, FeederIsCalibratedWhileItsNeighborIsSwitchedAtEverySample) {
   faulty_meter_ids = {meter_id};
   // Five loads are switched in turn, so that no plan recurs within a round.
-  for (int count = 0; count < 5 * kSnapshotsPerRound; ++count) {
+  for (int count = 0; count < 5 * kSnapshotsPerMovingRound; ++count) {
     change_topology({{"sym_load", {{{"id", get_node_id(2, 1, count % 5) + 2}, {"status", count / 5 % 2}}}}});
     publish_snapshots(1);
   }
@@ -151,9 +151,9 @@ TEST_P(MovingCalibrationTest, FeederIsCalibratedWhileItsNeighborIsSwitchedAtEver
 TEST_P(MovingCalibrationTest, FeederIsCalibratedWhileItIsSwitchedInEveryRound) {
   faulty_meter_ids = {meter_id};
   // Consecutive rounds end in different states, and none has a whole window of one.
-  for (int count = 0; count < 3 * kRoundLimit; ++count) {
+  for (int count = 0; count < 3 * kMovingRoundLimit; ++count) {
     change_topology({{"sym_load", {{{"id", get_node_id(2, 0, 3) + 2}, {"status", count % 2}}}}});
-    publish_snapshots(kSnapshotsPerRound / 3);
+    publish_snapshots(kSnapshotsPerMovingRound / 3);
   }
   EXPECT_THAT(list_findings(), testing::Contains(meter_id));
 }

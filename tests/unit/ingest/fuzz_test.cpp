@@ -18,7 +18,7 @@ namespace {
 
 constexpr int kIterationCount = 20'000;
 constexpr std::int64_t kSnapshotId = std::int64_t{kSecond} * 1000;
-constexpr Timing kTiming{Milliseconds(2000), Milliseconds(300)};
+constexpr Timing kFuzzTiming{Milliseconds(2000), Milliseconds(300)};
 
 class FuzzTest : public testing::Test {
  protected:
@@ -43,7 +43,7 @@ class FuzzTest : public testing::Test {
       EXPECT_NO_THROW(
           grid::decode_frame(model_.network.catalog, frame.stream, grid::encode_binary_frame(frame.updates)));
     };
-    return {model_, kTiming, kSnapshotId - 1, {on_frame, [](const protocol::SwitchReportBatch&) {}}};
+    return {model_, kFuzzTiming, kSnapshotId - 1, {on_frame, [](const protocol::SwitchReportBatch&) {}}};
   }
 
   // Returns the number of iterations that threw InputError.
@@ -77,7 +77,7 @@ TEST_F(FuzzTest, C37118Stream) {
   run_iterations([&] {
     Collector collector = make_collector();
     Session session(
-        options, kTiming.period, collector.get_statuses()[0], [](Command) {},
+        options, kFuzzTiming.period, collector.get_statuses()[0], [](Command) {},
         [&](const Message& message) { collector.handle_message(0, message, kSnapshotId); });
     std::string bytes;
     for (Frame frame : frames) {

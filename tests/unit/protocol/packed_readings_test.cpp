@@ -11,7 +11,7 @@
 namespace gridse::protocol {
 namespace {
 
-auto get_bits(const grid::Reading& reading) {
+auto get_packed_bits(const grid::Reading& reading) {
   using Words = std::array<std::uint64_t, 2>;
   return std::tuple(std::bit_cast<Words>(reading.value), std::bit_cast<Words>(reading.variance), reading.origin);
 }
@@ -37,7 +37,7 @@ TEST(PackedReadingsTest, PreservesEveryBit) {
   }
   std::vector<grid::Reading> readings(expected.size());
   unpack_readings(packer.get_bytes(), default_variances, readings);
-  EXPECT_TRUE(std::ranges::equal(readings, expected, {}, get_bits, get_bits));
+  EXPECT_TRUE(std::ranges::equal(readings, expected, {}, get_packed_bits, get_packed_bits));
 }
 
 TEST(PackedReadingsTest, OmitsAbsentAndEqualNumbers) {
