@@ -16,6 +16,8 @@ Run scripts/build.sh first, or set GRIDSE to another executable. TMPDIR selects 
                       that `scripts/build.sh --with-tests` unpacks
   --kill-gateway-every SECONDS
                       send SIGKILL to the two gateways in turn
+  --activate-every SECONDS
+                      with --telemetry: activate the point map again, this long after the previous activation
   Other options are those of `gridse replay`, such as --scale 2, --frames json or --summary FILE.
 USAGE
 }
@@ -40,6 +42,7 @@ while (($#)); do
     --switch-every) switching_interval=${1?$option requires a value} && shift ;;
     --telemetry) telemetry_port=${1?$option requires a value} && shift ;;
     --kill-gateway-every) kill_interval_s=${1?$option requires a value} && shift ;;
+    --activate-every) activation_interval_s=${1?$option requires a value} && shift ;;
     --period-ms | --workers | --base-port) cluster_options+=("$option" "${1?$option requires a value}") && shift ;;
     --seed | --scale | --metering | --meshing | --loading | --conditions | --severity)
       network_options+=("$option" "${1?$option requires a value}") && shift
@@ -70,6 +73,14 @@ kill_gateways() {
   done
 }
 
+activate_point_maps() {
+  for ((elapsed_s = 1; ; elapsed_s++)); do
+    sleep 1
+    ((elapsed_s % activation_interval_s == 0)) || continue
+    "$gridse" points activate "$work_directory/telemetry.toml" --cluster "$work_directory/cluster/cluster.json"
+  done
+}
+
 if [[ -v telemetry_port ]]; then
   generate_options=(--telemetry --telemetry-port "$telemetry_port")
   cluster_options+=(--telemetry "$work_directory/telemetry.toml")
@@ -89,5 +100,6 @@ until [[ -f $work_directory/cluster/cluster.json ]]; do
 done
 
 if [[ -v kill_interval_s ]]; then kill_gateways & fi
+if [[ -v activation_interval_s ]]; then activate_point_maps & fi
 "$gridse" replay --cluster "$work_directory/cluster/cluster.json" "${network_options[@]}" \
   --snapshots "$snapshot_count" --switch-every "$switching_interval" "${replay_options[@]}"
