@@ -71,6 +71,8 @@ value from a row whose ratio was just corrected must not survive.
   none of which is ambiguous. A stateless rule is true of both readings: a `q` that is a good code leaves the value valid, whether it is a
   quality or a power; any other makes it invalid, and the error names both edits. So most of `metadata.cpp` stays: its conventional key
   names are a documented default, not an inference.
+- **A status's encoding** is a condition. An open double-point switch and a closed single-point one both send 1, so the dry run lists each
+  state that differs from the network's.
 
 ## Replaced tests
 
@@ -84,3 +86,4 @@ value from a row whose ratio was just corrected must not survive.
 | `test_unsolicited_stream_falls_back_to_configuration_2` (expected failure) | `test_unsolicited_stream_needs_its_configuration_type`: it demanded the impossible |
 | `ShortKeyThatHasHadAFractionIsNoQuality`, `test_integer_reactive_power_is_no_quality` | They declare `quality_key` as `none`, and the first expects the edit without it |
 | `test_refused_message_ends_the_hold_and_the_known_state` | Its Latin-1 payload is now read, so a truncated one stands for a refused message |
+| `test_double_point_breaker_of_a_single_point_source_is_not_read_as_closed` (expected failure) | `test_dry_run_gives_each_rows_cause_and_lists_a_state_that_differs`: it demanded the impossible |

@@ -3,12 +3,17 @@
 #include <algorithm>
 
 namespace gridse::ingest {
+namespace {
+
+constexpr std::string_view kExpiryError = "a value had expired when it arrived; check the device's clock and time_zone";
+
+}  // namespace
 
 Collector::Collector(const TelemetryModel& model, Timing timing, std::int64_t time_ms, Handlers handlers)
     : model_(model),
       timing_(timing),
       handlers_(std::move(handlers)),
-      matcher_(model, statuses_, handlers_.on_unmapped_sample),
+      matcher_(model, statuses_, handlers_.observers),
       live_interruption_counts_(model.map.points.size()),
       tracker_(model, statuses_, timing.period),
       monitor_(model, statuses_, tracker_, timing.period),
@@ -54,7 +59,9 @@ void Collector::handle_sample(Index source, const PointSample& sample, const Del
   // A switching operation may be announced as early as the topology log accepts it.
   const bool is_early = Milliseconds(sample.time_ms.value_or(0) - arrival_time_ms) >
                         (point.is_measurement() ? timing_.wait : timing_.period);
-  if (is_early && !sample.is_heartbeat) status.increment_counter("early_values");
+  if (is_early && !sample.is_heartbeat) {
+    status.record_error("early_values", "a value's time is in the future; check the device's clock and time_zone");
+  }
   if (!point.is_measurement()) {
     add_switch_state(source, sample, delivery);
     return;
@@ -66,7 +73,7 @@ void Collector::handle_sample(Index source, const PointSample& sample, const Del
   if (point.hold && (!is_early || point.hold->is_reported_on_change)) {
     substitutes_.record_sample(is_early ? PointSample{sample.point} : sample, delivery);
     if (!monitor_held_value(sample.point, arrival_time_ms) && sample.value && !is_undated) {
-      status.increment_counter("expired_values");
+      status.record_error("expired_values", kExpiryError);
     }
   }
   if (!is_early && !is_undated && !sample.is_heartbeat) add_measurement(source, sample, delivery);
@@ -109,7 +116,7 @@ void Collector::add_measurement(Index source, const PointSample& sample, const D
   } else if (!sample.value) {
     monitor_.record_invalid_value(sample.point);
   } else if (!monitor_.record_measurement(sample.point, time.earliest_ms, delivery.arrival.latest_ms)) {
-    statuses_[source].increment_counter("expired_values");
+    statuses_[source].record_error("expired_values", kExpiryError);
   }
 }
 

@@ -16,7 +16,7 @@ class Collector {
   struct Handlers {
     FrameAssembler::FrameHandler on_frame;
     std::function<void(protocol::SwitchReportBatch)> on_switch_reports;
-    PointMatcher::UnmappedSampleHandler on_unmapped_sample;  // optional
+    PointMatcher::Observers observers;
   };
 
   // `model` must outlive the collector.

@@ -32,6 +32,9 @@ std::vector<PointSample> PointMatcher::match_message(Index source, const Message
     const std::int64_t time_ms = arrival.metadata->find_message_time_ms().value_or(0);
     for (PointSample& sample : samples) sample.message_time_ms = sample.time_ms ? time_ms : 0;
   }
+  for (std::size_t index = 0; observers_.on_value && index < samples.size(); ++index) {
+    if (samples[index].value) observers_.on_value(samples[index], arrival_time_ms);
+  }
   append_heartbeats(arrival, samples);
   return samples;
 }
@@ -82,7 +85,7 @@ std::vector<PointMatcher::Match> PointMatcher::match_samples(Arrival& arrival) {
     }
     if (entry == group.points_by_key.end()) {
       if (metadata) metadata->add_unmapped_sample(sample);
-      if (on_unmapped_sample_) on_unmapped_sample_(source, message.group, sample);
+      if (observers_.on_unmapped_sample) observers_.on_unmapped_sample(source, message.group, sample);
       continue;
     }
     // A heartbeat word, or true, is no value of a plain measurement. A fetched one may have replaced any value.
@@ -174,6 +177,7 @@ std::string PointMatcher::describe_configuration_error() const {
 }
 
 void PointMatcher::record_error(Index point, std::string_view error) {
+  if (observers_.on_error) observers_.on_error(point, error);
   record_point_error(model_.map.points[point], error, statuses_[*model_.point_sources[point]]);
 }
 

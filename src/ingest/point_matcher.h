@@ -13,15 +13,16 @@ void record_point_error(const Point& point, std::string_view error, SourceStatus
 
 class PointMatcher {
  public:
-  using UnmappedSampleHandler = std::function<void(Index source, const std::string& group, const Sample&)>;
+  // For a dry run. Each is optional.
+  struct Observers {
+    std::function<void(Index source, const std::string& group, const Sample&)> on_unmapped_sample;
+    std::function<void(const PointSample&, std::int64_t arrival_time_ms)> on_value;
+    std::function<void(Index point, std::string_view error)> on_error;
+  };
 
-  // The first two arguments must outlive this object. The handler is optional.
-  PointMatcher(const TelemetryModel& model, std::vector<SourceStatus>& statuses,
-               UnmappedSampleHandler on_unmapped_sample)
-      : model_(model),
-        statuses_(statuses),
-        on_unmapped_sample_(std::move(on_unmapped_sample)),
-        point_states_(model.map.points.size()) {}
+  // The first two arguments must outlive this object.
+  PointMatcher(const TelemetryModel& model, std::vector<SourceStatus>& statuses, Observers observers)
+      : model_(model), statuses_(statuses), observers_(std::move(observers)), point_states_(model.map.points.size()) {}
 
   // Returns one sample per point that the message gives a value or invalidates, followed by the heartbeats.
   std::vector<PointSample> match_message(Index source, const Message& message, std::int64_t arrival_time_ms);
@@ -54,7 +55,7 @@ class PointMatcher {
 
   const TelemetryModel& model_;
   std::vector<SourceStatus>& statuses_;
-  UnmappedSampleHandler on_unmapped_sample_;
+  Observers observers_;
   std::vector<PointState> point_states_;
   std::set<Index> undeclared_status_points_;
 };

@@ -9,6 +9,7 @@
 #include "grid/network_json.h"
 #include "ingest/dry_run/diagnosis.h"
 #include "ingest/dry_run/recording.h"
+#include "ingest/text.h"
 #include "protocol/cluster.h"
 
 namespace gridse::ingest {
@@ -52,6 +53,49 @@ void print_suspect_sensor(const PointMap& map, Id sensor_id, const Diagnosis& di
     row_numbers.insert(point.row_number);
   fmt::print("suspect: row {}, sensor {}: {} ({})\n", fmt::join(row_numbers, " and "), sensor_id, diagnosis.cause,
              diagnosis.evidence);
+}
+
+std::string describe_silence(const PointObservation& observation) {
+  if (!observation.error.empty()) return remove_invalid_utf8(observation.error);
+  if (!observation.value) return "no value has arrived";
+  if (!observation.age)
+    return "its values have no time, and are retained or miss the snapshots; set hold_s or tolerance_ms";
+  return fmt::format("its time was {:.3f} s {} its arrival; check the device's clock, time_zone and hold_s",
+                     std::abs(std::chrono::duration<double>(*observation.age).count()),
+                     observation.age->count() < 0 ? "after" : "before");
+}
+
+// A state that differs from the network's may be read the wrong way round, which no message can show.
+void print_differing_states(const PointMap& map, const Recording& recording) {
+  for (Index index = 0; index < recording.observations.size(); ++index) {
+    const Point& point = map.points[index];
+    const std::optional<double> value = recording.observations[index].value;
+    if (point.kind != PointKind::kStatus || !value ||
+        std::ranges::count(point.attributes, static_cast<int>(*value), &SwitchAttribute::initial_value) > 0) {
+      continue;
+    }
+    fmt::print("differs: row {}, element {} is reported {}, but the network has it {}\n", point.row_number,
+               point.element_id, *value == 0 ? "open" : "closed", *value == 0 ? "closed" : "open");
+  }
+}
+
+void print_time_proposals(const TelemetryModel& model, const Recording& recording) {
+  std::map<Index, std::set<bool>> time_presences;  // by source index
+  for (Index point = 0; point < recording.observations.size(); ++point) {
+    const PointObservation& observation = recording.observations[point];
+    if (!observation.value || !model.map.points[point].get_encoding().time_key.empty()) continue;
+    time_presences[*model.point_sources[point]].insert(observation.age.has_value());
+  }
+  for (const auto& [index, presences] : time_presences) {
+    const SourceConfig& source = model.config.sources[index];
+    if (presences.size() > 1 || source.time_source != TimeSource::kPerMessage ||
+        !std::holds_alternative<mqtt::ClientOptions>(source.options)) {
+      continue;
+    }
+    fmt::print("proposal: sources: {}: add {}\n", source.name,
+               presences.contains(true) ? R"(`time = "device"`, because each value has a time)"
+                                        : R"(`time = "arrival"`, because no value has a time with a zone)");
+  }
 }
 
 // Returns the number of edits.
@@ -116,8 +160,11 @@ bool run_dry_run(const DryRunOptions& options) {
   const std::size_t unmapped_sensor_count = print_unmapped_sensors(model);
   for (const Index index : recording.silent_points) {
     const Point& point = model.map.points[index];
-    fmt::print("silent: row {}, {:?}\n", point.row_number, format_point_address(*point.address));
+    fmt::print("silent: row {}, {:?}: {}\n", point.row_number, format_point_address(*point.address),
+               describe_silence(recording.observations[index]));
   }
+  print_differing_states(model.map, recording);
+  print_time_proposals(model, recording);
   const std::map<Id, Diagnosis> errors = find_persistent_errors(model, recording);
   for (const auto& [sensor_id, diagnosis] : errors) print_suspect_sensor(model.map, sensor_id, diagnosis);
   const std::size_t edit_count = print_required_edits(model, recording);

@@ -36,6 +36,7 @@ grid::TopologyChange compute_topology(const std::vector<protocol::SwitchReportBa
 
 Recording record_sources(const TelemetryModel& model, Timing timing, int snapshot_count) {
   Recording recording;
+  recording.observations.resize(model.map.points.size());
   std::vector<protocol::SwitchReportBatch::Group> reports;
   const auto on_frame = [&](StreamFrame frame) {
     std::ranges::move(frame.updates, std::back_inserter(recording.snapshots[frame.snapshot_id].updates));
@@ -48,9 +49,15 @@ Recording record_sources(const TelemetryModel& model, Timing timing, int snapsho
     const std::string& key = sample.named_key.empty() ? sample.key : sample.named_key;
     recording.unmapped_samples[format_point_address({model.config.sources[source].name, group, key})] = sample;
   };
+  const auto on_value = [&](const PointSample& sample, std::int64_t arrival_time_ms) {
+    recording.observations[sample.point] = {
+        sample.get_number(),
+        sample.time_ms ? std::optional(Milliseconds(arrival_time_ms - *sample.time_ms)) : std::nullopt};
+  };
+  const auto on_error = [&](Index point, std::string_view error) { recording.observations[point].error = error; };
   net::EventLoop loop;
   Receiver receiver(loop, model, timing, /*gateway_index=*/0, /*gateway_name=*/"check", get_wall_time_ms,
-                    {on_frame, on_reports, on_unmapped_sample});
+                    {on_frame, on_reports, {on_unmapped_sample, on_value, on_error}});
   Collector& collector = receiver.get_collector();
   for (Milliseconds elapsed{0}; elapsed < kConnectTimeout; elapsed += kConnectPollInterval) {
     if (std::ranges::all_of(collector.get_statuses(), &SourceStatus::is_connected)) break;

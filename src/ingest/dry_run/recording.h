@@ -12,7 +12,15 @@ struct RecordedSnapshot {
   std::vector<grid::SensorUpdate> updates;
 };
 
+// What last arrived for a point.
+struct PointObservation {
+  std::optional<double> value;
+  std::optional<Milliseconds> age;  // at its arrival, if it had a time
+  std::string error;
+};
+
 struct Recording {
+  std::vector<PointObservation> observations;  // by point index; empty without snapshots
   std::map<std::int64_t, RecordedSnapshot> snapshots;
   std::map<std::string, Sample> unmapped_samples;  // the last one of each address
   std::vector<Index> silent_points;

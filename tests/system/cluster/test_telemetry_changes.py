@@ -183,21 +183,6 @@ def test_activation_that_changes_an_element_stops_only_its_rows(telemetry_site, 
     site.wait_for_power(site.meters[0], None)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="1 is the same message for an open double-point and a closed single-point switch",
-)
-def test_double_point_breaker_of_a_single_point_source_is_not_read_as_closed(telemetry_site, broker):
-    site = telemetry_site
-    site.elements[site.breaker]["from_status"] = 0
-    broker.publish_json("bay", {"s": 1}, retain=True)
-    site.start_gateways([f"meters/bay#s,{site.breaker},from_status"], 'status_encoding = "single_point"')
-    wait_until(lambda: site.read_logged_statuses() or "invalid_values" in site.read_source(0)["counters"], "it is read")
-    if site.read_logged_statuses():
-        pytest.fail("the breaker is logged as closed")
-
-
 def test_retained_value_that_a_bridge_repeats_is_not_used(telemetry_site, broker, tmp_path, base_port):
     site = telemetry_site
     site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900"], 'time = "device"')

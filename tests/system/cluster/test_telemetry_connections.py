@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import socket
 import ssl
 import subprocess
@@ -110,6 +111,33 @@ def run_dry_run(gridse_binary, directory, *arguments, addresses=()):
     command = [gridse_binary, *CHECK_ARGUMENTS, *arguments]
     options = {"cwd": directory, "env": environment, "stdin": subprocess.DEVNULL, "stderr": subprocess.STDOUT}
     return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False, **options).stdout
+
+
+def test_dry_run_gives_each_rows_cause_and_lists_a_state_that_differs(gridse_binary, broker, tmp_path):
+    feeder = Feeder(node_count=3)
+    meters = [feeder.add_power_sensor(element) for element in (*feeder.loads.values(), feeder.lines[0])]
+    feeder.elements[feeder.lines[1]]["from_status"] = 0
+    write_dataset(tmp_path / "network.json", feeder.dataset)
+    rows = [
+        f"a#m.0.v,{meters[0]},kW,900",
+        f"b#p,{meters[1]},kW,900",
+        f"c,{meters[2]},kW",
+        f"a#s,{feeder.lines[1]},from_status",
+    ]
+    (tmp_path / "points.csv").write_text("\nmeters/".join(["address,sensor,unit,hold_s", *rows]))
+    write_broker_config(tmp_path, broker.port, 'status_encoding = "single_point"')
+    # A double-point switch sends 1 while it is open.
+    broker.publish_json("a", {"s": 1, "m": [{"name": "p", "v": 1}], "time_ms": get_time_ms()}, retain=True)
+    broker.publish_json("b", {"p": 1, "time_ms": get_time_ms() + 3_600_000}, retain=True)
+    output = run_dry_run(gridse_binary, tmp_path)
+    for pattern in (
+        r"silent: row 2, .* change the key to m\[name=p\].v",
+        r"silent: row 3, .* its time was 35\d\d.\d+ s after its arrival",
+        r"silent: row 4, .* no value has arrived",
+        r"differs: row 5, element \d+ is reported closed, but the network has it open",
+        r'proposal: sources: meters: add `time = "device"`',
+    ):
+        assert re.search(pattern, output), output
 
 
 def create_certificate(directory, *options):
