@@ -44,7 +44,7 @@ if grep --quiet '^console/' <<<"$files"; then
 fi
 if grep --quiet '\.cpp$' <<<"$files"; then
   generate_compiler_inputs
-  check_files '\.cpp$' --max-args=1 --max-procs="${CMAKE_BUILD_PARALLEL_LEVEL:-$(get_job_count)}" \
-    clang-tidy-19 -p build/lint --quiet
+  check_files '\.cpp$' "$VENV_DIRECTORY/bin/python" scripts/cached_clang_tidy.py build/lint \
+    "${CMAKE_BUILD_PARALLEL_LEVEL:-$(get_job_count)}"
 fi
 exit "$exit_status"

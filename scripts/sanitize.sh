@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Usage: scripts/sanitize.sh asan|tsan [--build-only]
-# Builds that CMake preset, and runs a live cluster, the simulator and the unit tests with it. Any report fails, also
-# that of a node whose failure the cluster tolerates. Run scripts/build.sh --with-tests first.
+# Usage: scripts/sanitize.sh asan|tsan [compute|wall-clock]
+# Builds that CMake preset, and runs both stages with it: the simulator and the unit tests, and a live cluster. Any report
+# fails, also that of a node whose failure the cluster tolerates. Run scripts/build.sh --with-tests first.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/setup.sh
@@ -14,9 +14,6 @@ job_count=${CMAKE_BUILD_PARALLEL_LEVEL:-$(get_job_count)}
 cmake --preset "$preset" --log-level=WARNING >/dev/null
 cmake --build --preset "$preset" --parallel "$job_count"
 ln -sfn "$PWD/$BUILD_DIRECTORY/libexec" "build/$preset/libexec"
-if [[ ${2:-} == --build-only ]]; then
-  exit
-fi
 
 report_directory=$PWD/build/$preset/reports
 rm -rf "$report_directory"
@@ -28,7 +25,12 @@ export TSAN_OPTIONS=log_path=$report_directory/tsan
 # This test of scaling takes 30 s without a sanitizer. The other tests of its suite run the same code on fewer buses.
 export GTEST_FILTER=-AreasTest.TrafficPerNodeDoesNotGrowWithTheNetwork
 
-OPENBLAS_NUM_THREADS=1 "$VENV_DIRECTORY/bin/pytest" --gridse="build/$preset/gridse" "${SYSTEM_TESTS[@]}"
-"build/$preset/simulate" --seeds "$SEED_COUNT" --threads "$job_count"
-ctest --test-dir "build/$preset" --parallel "$job_count" --timeout 1800 --output-on-failure --no-tests=error \
-  --tests-regex '_test/'
+if [[ ${2:-} != wall-clock ]]; then
+  "build/$preset/simulate" --seeds "$SEED_COUNT" --threads "$job_count"
+  ctest --test-dir "build/$preset" --parallel "$job_count" --timeout 1800 --output-on-failure --no-tests=error \
+    --tests-regex '_test/'
+fi
+if [[ ${2:-} != compute ]]; then
+  OPENBLAS_NUM_THREADS=1 "$VENV_DIRECTORY/bin/pytest" --numprocesses=${#SYSTEM_TESTS[@]} --dist=loadfile \
+    --gridse="build/$preset/gridse" "${SYSTEM_TESTS[@]}"
+fi

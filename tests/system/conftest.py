@@ -10,6 +10,9 @@ from gridse_check.case import EXACT_MODEL, Case
 pytest.register_assert_rewrite("small_networks", "wireshark")
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+WALL_CLOCK_PATHS = [
+    Path(__file__).resolve().parent / name for name in ("cluster", "console", "faults", "test_replay.py")
+]
 
 
 def pytest_addoption(parser):
@@ -24,6 +27,11 @@ def pytest_addoption(parser):
         type=Path,
         help="directory of third-party data sets (see docs/testing.md); tests that read it are skipped without it",
     )
+
+
+def pytest_itemcollected(item):
+    if any(item.path.resolve().is_relative_to(path) for path in WALL_CLOCK_PATHS):
+        item.add_marker(pytest.mark.wall_clock)
 
 
 @pytest.fixture(scope="session")

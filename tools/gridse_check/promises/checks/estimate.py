@@ -8,7 +8,12 @@ from gridse_check.promises.bodies import Document
 from gridse_check.promises.checks.alarms import AlarmClaims, check_alarm_claims
 from gridse_check.promises.checks.calibration import read_calibration
 from gridse_check.promises.checks.findings import Check, Findings
-from gridse_check.promises.checks.inputs import check_frozen_sensors, check_inputs, check_missing_streams, read_sent_frames
+from gridse_check.promises.checks.inputs import (
+    check_frozen_sensors,
+    check_inputs,
+    check_missing_streams,
+    read_sent_frames,
+)
 from gridse_check.promises.checks.subnetwork import compare_subnetwork
 from gridse_check.promises.checks.summary import BusChecksum
 from gridse_check.promises.checks.values import (

@@ -26,7 +26,16 @@ RETRY_DELAY_S = 0.05
 # Parsing a whole estimate would hold the interpreter lock for long enough to delay the frames.
 SNAPSHOT_ID_PATTERN = re.compile(rb'"snapshot_id":\s*(\d+)')
 MEDIA_TYPES = {Kind.FLOWS: BINARY_MEDIA_TYPE, Kind.BINARY: BINARY_MEDIA_TYPE, Kind.CSV: "text/csv"}
-FILTERED_KINDS = (Kind.LATEST, Kind.ESTIMATE, Kind.INPUTS, Kind.FROZEN, Kind.SENSORS, Kind.WEIGHTS, Kind.SUBSCRIPTION, *MEDIA_TYPES)
+FILTERED_KINDS = (
+    Kind.LATEST,
+    Kind.ESTIMATE,
+    Kind.INPUTS,
+    Kind.FROZEN,
+    Kind.SENSORS,
+    Kind.WEIGHTS,
+    Kind.SUBSCRIPTION,
+    *MEDIA_TYPES,
+)
 BINARY_KINDS = (Kind.LATEST, Kind.ESTIMATE, Kind.ZONE)
 _CLOCK_OFFSET_S = time.time() - time.monotonic()
 
