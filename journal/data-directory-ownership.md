@@ -18,7 +18,13 @@ The file also names the original. A copy with the original's paths then uses its
 
 Cost: a copy with the absolute paths of 0.2.0 needs one edit if its original has started since, as does a moved one. The logs used to decide some of those cases. The error names the edit.
 
-Limit: data on another disk has no owner until 0.3.0 first starts on it. Before that, only [creation times](bug-copy-takes-unowned-data.md) tell a copy from its original.
+**Data without an owner is refused (0.4.0).** Data on another disk has no owner until a start writes one. 0.3.0 told a copy from its original by [creation times](bug-copy-takes-unowned-data.md),
+which failed for a copy into an older directory, and on file systems without them. An original and its copy have equal files, so no rule can tell them apart: the operator says so, with `gridse adopt`,
+which the refusal prints. It is a command and no option of `up`, because an option would stay in a service's unit and be copied with it. An empty disk needs no adoption. Cost: one command after moving data to another disk,
+or after a corrupt `owner` file.
+
+Replaced tests: `test_copy_is_refused_before_the_first_start_on_another_disk` and the expected failure for an older directory became one test that demands the refusal for both ages.
+`test_corrupt_owner_file_is_replaced` demanded the guess, and now demands the refusal. `LocalPathsTest` now fails if a directory runs on data without an owner.
 
 Tests: `LocalPathsTest` runs random sequences of 40 copies, moves, edits and starts of both releases against a model of their history. Its 5,000 seeds found one bug of the new code,
 a copy that ignored an `owner` naming it; 200 are kept. `test_data_on_another_disk_follows_a_move_but_not_a_copy` failed before.

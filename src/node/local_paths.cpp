@@ -1,10 +1,10 @@
 #include "node/local_paths.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <sstream>
 
@@ -25,15 +25,6 @@ std::string get_directory_id(const fs::path& directory) {
     throw std::system_error(errno, std::generic_category(), "cannot stat " + directory.string());
   }
   return fmt::format("device {} inode {}", status.st_dev, status.st_ino);
-}
-
-// Returns std::nullopt if `path` is absent, or its file system does not record that time. No copy keeps it.
-std::optional<std::pair<std::int64_t, std::uint32_t>> find_birth_time(const fs::path& path) {
-  struct statx status{};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0) {
-    return std::nullopt;
-  }
-  return std::pair(status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
 }
 
 // Returns the innermost cluster directory that contains `path`, or an empty path.
@@ -144,45 +135,45 @@ std::vector<fs::path> list_data_locations(const fs::path& directory, const Clust
   return paths;
 }
 
-std::string describe_remedies(const fs::path& directory, const ClusterConfig& config, const fs::path& data_directory) {
-  return fmt::format("{} To run on the data in {} and exclude any other directory from it, write the line {} to {}",
-                     describe_own_data(directory, config), data_directory.string(), fs::canonical(directory).string(),
-                     (data_directory / kOwnerFileName).string());
+// Returns why `directory` may not run on `data_directory`, if so.
+std::optional<std::string> find_ownership_violation(const fs::path& directory, const fs::path& data_directory) {
+  if (!fs::exists(data_directory)) return std::nullopt;
+  if (const std::optional<fs::path> owner = find_other_owner(directory, data_directory)) {
+    // A copy of `directory` that has never started owns nothing yet: the operator has moved the data with it.
+    if (const auto used_data = find_data_of_shared_start(directory, *owner);
+        used_data && is_same_directory(used_data->parent_path(), directory) &&
+        !fs::exists(data_directory / kOwnerFileName)) {
+      return std::nullopt;
+    }
+    return fmt::format("the data in {} belongs to {}, of which {} may be a copy.", data_directory.string(),
+                       owner->string(), fs::canonical(directory).string());
+  }
+  const bool is_empty = std::ranges::all_of(fs::directory_iterator(data_directory),
+                                            [](const fs::path& entry) { return entry.filename() == "lost+found"; });
+  if (is_empty || !read_owner_record(data_directory).empty() || !find_containing_directory(data_directory).empty()) {
+    return std::nullopt;
+  }
+  return fmt::format("the data in {} is outside {} and has no owner, so it may belong to another directory.",
+                     data_directory.string(), fs::canonical(directory).string());
 }
 
-// Data without an owner belongs to the directory that has created it, which is therefore older than its files.
-void check_data_age(const fs::path& directory, const ClusterConfig& config, const fs::path& data_directory) {
-  if (!fs::exists(data_directory) || !read_owner_record(data_directory).empty() ||
-      !find_containing_directory(data_directory).empty()) {
-    return;
-  }
-  for (const NodeConfig& node : config.nodes) {
-    const fs::path node_directory = directory / config.data_directory / node.name;
-    // A node creates one of these at its first start, and keeps it.
-    for (const fs::path& path : {node_directory / storage::kBlobDirectoryName / "0.blobs",
-                                 node_directory / storage::kEtcdDirectoryName / "member"}) {
-      if (const auto birth_time = find_birth_time(path); path.string().starts_with((data_directory / "").string()) &&
-                                                         birth_time && birth_time < find_birth_time(directory)) {
-        throw InputError("the data in {} is older than {}, so it may belong to a directory of which that is a copy.{}",
-                         data_directory.string(), fs::canonical(directory).string(),
-                         describe_remedies(directory, config, data_directory));
-      }
+std::string quote_shell_argument(const fs::path& path) {
+  return fmt::format("'{}'", boost::algorithm::replace_all_copy(path.string(), "'", R"('\'')"));
+}
+
+void check_data_owners(const fs::path& directory, const ClusterConfig& config, const std::vector<fs::path>& locations) {
+  std::optional<std::string> first_violation;
+  std::string command = "gridse adopt --data-dir " + quote_shell_argument(fs::canonical(directory));
+  for (const fs::path& location : locations) {
+    if (const std::optional<std::string> violation = find_ownership_violation(directory, location)) {
+      first_violation = first_violation.value_or(*violation);
+      command += " " + quote_shell_argument(fs::canonical(location));
     }
   }
-}
-
-void check_data_owner(const fs::path& directory, const ClusterConfig& config, const fs::path& data_directory) {
-  const auto owner = fs::exists(data_directory) ? find_other_owner(directory, data_directory) : std::nullopt;
-  if (!owner) return;
-  // A copy of `directory` that has never started owns nothing yet: the operator has moved the data with it.
-  if (const auto used_data = find_data_of_shared_start(directory, *owner);
-      used_data && is_same_directory(used_data->parent_path(), directory) &&
-      !fs::exists(data_directory / kOwnerFileName)) {
-    return;
+  if (first_violation) {
+    throw InputError("{}{} To run on that data and exclude any other directory from it, run: {}", *first_violation,
+                     describe_own_data(directory, config), command);
   }
-  throw InputError("the data in {} belongs to {}, of which {} may be a copy.{}", data_directory.string(),
-                   owner->string(), fs::canonical(directory).string(),
-                   describe_remedies(directory, config, data_directory));
 }
 
 }  // namespace
@@ -197,32 +188,33 @@ bool select_data_directory(const fs::path& directory, ClusterConfig& config) {
     remove_path_prefix(prefix, config);
   }
   check_data_present(directory, config);
-  for (const fs::path& path : list_data_locations(directory, config)) {
-    check_data_owner(directory, config, path);
-    check_data_age(directory, config, path);
-  }
+  check_data_owners(directory, config, list_data_locations(directory, config));
   return should_remove_prefix;
 }
 
 void check_new_data_directory(const fs::path& directory, const ClusterConfig& config) {
   // Any other data is inside `directory`, which find_containing_directory does not recognize yet.
-  for (const fs::path& path : list_data_locations(directory, config)) {
-    if (fs::is_symlink(path) || fs::exists(path / kOwnerFileName)) {
-      check_data_owner(directory, config, path);
-    }
+  std::vector<fs::path> locations = list_data_locations(directory, config);
+  std::erase_if(locations,
+                [](const fs::path& path) { return !fs::is_symlink(path) && !fs::exists(path / kOwnerFileName); });
+  check_data_owners(directory, config, locations);
+}
+
+void adopt_data(const fs::path& directory, const fs::path& data_directory) {
+  const std::string record = fmt::format("{}\n{}\n", fs::canonical(directory).string(), get_directory_id(directory));
+  if (read_owner_record(data_directory) != record) {
+    write_file_atomically(data_directory / kOwnerFileName, record, {.is_durable = true});
   }
 }
 
 void record_data_owner(const fs::path& directory, const ClusterConfig& config) {
-  const std::string record = fmt::format("{}\n{}\n", fs::canonical(directory).string(), get_directory_id(directory));
   for (const fs::path& data_directory : list_data_locations(directory, config)) {
-    const fs::path path = data_directory / kOwnerFileName;
     try {
       fs::create_directories(data_directory);
       if (is_same_directory(find_containing_directory(data_directory), directory)) {
-        fs::remove(path);
-      } else if (!fs::exists(path) || read_file(path) != record) {
-        write_file_atomically(path, record, {.is_durable = true});
+        fs::remove(data_directory / kOwnerFileName);
+      } else {
+        adopt_data(directory, data_directory);
       }
     } catch (const std::system_error& error) {  // A cluster with a full or read-only disk still serves reads.
       spdlog::warn("{}", error.what());

@@ -1,8 +1,8 @@
 """A copy of a directory of `gridse up` uses its own data."""
 
 import re
+import shlex
 import shutil
-import subprocess
 
 import pytest
 
@@ -20,6 +20,13 @@ def assert_start_is_refused(run_gridse, directory, owner):
     process = run_gridse("up", "--data-dir", directory, "--period-ms", 123, check=False)
     assert f"belongs to {owner}," in process.stderr
     assert process.returncode == 2
+
+
+def adopt_after_refusal(run_gridse, directory):
+    """Run the command that the refusal prints."""
+    process = run_gridse("up", "--data-dir", directory, "--period-ms", 123, check=False)
+    assert (process.returncode, "has no owner" in process.stderr) == (2, True), process.stderr
+    run_gridse(*shlex.split(process.stderr.partition("run: gridse ")[2]))
 
 
 def delete_prefix_after_refusal(run_gridse, directory, owner):
@@ -210,7 +217,7 @@ DISK_LAYOUTS = [
 
 
 def move_to_disk(directory, relative_path, is_linked):
-    disk = (directory / relative_path).rename(directory.with_name("disk"))
+    disk = (directory / relative_path).rename(directory.with_name("the site's disk" if is_linked else "disk"))
     if is_linked:
         (directory / relative_path).symlink_to(disk)
     else:
@@ -226,6 +233,7 @@ def test_data_on_another_disk_follows_a_move_but_not_a_copy(
     original = start_cluster("--workers", 2)
     original.stop_process()
     disk = move_to_disk(original.directory, relative_path, is_linked)
+    adopt_after_refusal(run_gridse, original.directory)
     start_cluster().stop_process()
     copy = shutil.copytree(original.directory, tmp_path / "copy", symlinks=True)
     original.directory.rename(tmp_path / "moved")
@@ -247,51 +255,50 @@ def test_new_directory_leaves_the_linked_data_of_another_unchanged(run_gridse, n
 
 
 @pytest.mark.parametrize(("relative_path", "is_linked"), DISK_LAYOUTS)
-def test_copy_is_refused_before_the_first_start_on_another_disk(
+def test_data_without_an_owner_is_refused_whatever_the_age_of_the_copy(
     start_cluster, run_gridse, tmp_path, relative_path, is_linked
 ):
-    if subprocess.check_output(["stat", "--format=%W", tmp_path]).strip() == b"0":
-        pytest.skip(f"the file system of {tmp_path} records no birth times")
+    older_copy = tmp_path / "older"
+    older_copy.mkdir()
     original = start_cluster("--workers", 2)
     original.stop_process()
     disk = move_to_disk(original.directory, relative_path, is_linked)
-    copy = shutil.copytree(original.directory, tmp_path / "copy", symlinks=True)
-    process = run_gridse("up", "--data-dir", copy, "--period-ms", 123, check=False)
-    assert f"is older than {copy}," in process.stderr
+    for copy in (older_copy, tmp_path / "newer"):
+        shutil.copytree(original.directory, copy, symlinks=True, dirs_exist_ok=True)
+        assert "has no owner" in run_gridse("up", "--data-dir", copy, "--period-ms", 123, check=False).stderr
     assert not (disk / "owner").exists()
-    (disk / "owner").write_text(f"{copy}\n")
-    start_cluster(name="copy").stop_process()
+    adopt_after_refusal(run_gridse, older_copy)
+    start_cluster(name="older").stop_process()
+    assert_start_is_refused(run_gridse, original.directory, older_copy)
     shutil.rmtree(disk)
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="both directories are older than the data")
-def test_copy_into_an_older_directory_is_refused_before_the_first_start(start_cluster, run_gridse, tmp_path):
-    copy = tmp_path / "copy"
-    copy.mkdir()
-    original = start_cluster("--workers", 2)
-    original.stop_process()
-    disk = move_to_disk(original.directory, "data", is_linked=False)
-    shutil.copytree(original.directory, copy, dirs_exist_ok=True)
-    process = run_gridse("up", "--data-dir", copy, "--period-ms", 123, check=False)
-    shutil.rmtree(disk)
-    if "is older than" not in process.stderr:
-        raise LookupError(f"the copy accepts {disk}")
+def test_new_directory_refuses_linked_data_without_an_owner(run_gridse, network_file, base_port, tmp_path):
+    disk, directory = tmp_path / "disk", tmp_path / "new"
+    for path in (disk, directory):
+        path.mkdir()
+    (disk / "network.json").write_text("{}")
+    (directory / "data").symlink_to(disk)
+    options = ("--network", network_file, "--base-port", base_port, "--telemetry", network_file)
+    assert "has no owner" in run_gridse("up", "--data-dir", directory, *options, check=False).stderr
+    assert (disk / "network.json").read_text() == "{}"
 
 
 @pytest.fixture
-def linked_store(start_cluster, tmp_path):
+def linked_store(start_cluster, run_gridse, tmp_path):
     """The directory of a stopped cluster, and the disk of its store-1, which it owns."""
     cluster = start_cluster("--workers", 2)
     cluster.stop_process()
     disk = (cluster.directory / "data/store-1").rename(tmp_path / "disk")
     (cluster.directory / "data/store-1").symlink_to(disk)
-    start_cluster().stop_process()
+    adopt_after_refusal(run_gridse, cluster.directory)
     return cluster.directory, disk
 
 
-def test_corrupt_owner_file_is_replaced(linked_store, start_cluster):
+def test_corrupt_owner_file_needs_another_adoption(linked_store, start_cluster, run_gridse):
     directory, disk = linked_store
     (disk / "owner").write_bytes(bytes(100))
+    adopt_after_refusal(run_gridse, directory)
     start_cluster().stop_process()
     assert (disk / "owner").read_text().startswith(f"{directory}\n")
 

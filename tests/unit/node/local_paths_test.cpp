@@ -130,9 +130,7 @@ class LocalPathsTest : public ::testing::TestWithParam<unsigned> {
     try {
       if (select_data_directory(directory.path, config)) save_config(directory.path / kConfigFileName, config);
     } catch (const InputError& error) {
-      EXPECT_TRUE(!fs::exists(configured_data) ||
-                  (owners_.contains(configured_data) && !is_owner(index, configured_data)))
-          << error.what();
+      EXPECT_TRUE(!fs::exists(configured_data) || !is_owner(index, configured_data)) << error.what();
       return false;
     }
     record_data_owner(directory.path, config);
@@ -146,7 +144,8 @@ class LocalPathsTest : public ::testing::TestWithParam<unsigned> {
   void check_selection(std::size_t index, const fs::path& configured_data) {
     const Directory& directory = directories_[index];
     const fs::path data = get_configured_data(index);
-    if (owners_.contains(data) && !is_owner(index, data)) {
+    ASSERT_TRUE(owners_.contains(data)) << directory.path << " runs on " << data << ", which has no owner";
+    if (!is_owner(index, data)) {
       const Owner& owner = owners_.at(data);
       const fs::path& start_path = directories_[owner.index].start_path;
       const bool is_unused_copy = start_path.empty() || start_path == directory.path;
@@ -196,7 +195,7 @@ class LocalPathsTest : public ::testing::TestWithParam<unsigned> {
   TemporaryDirectory temporary_directory_;
   fs::path root_ = fs::canonical(temporary_directory_.get_path());
   std::vector<Directory> directories_;
-  // By data directory. Data on another disk has no owner before the new release has started on it.
+  // By data directory. Data on another disk has no owner until the operator adopts it.
   std::map<fs::path, Owner> owners_;
   int start_count_ = 0;
 };
