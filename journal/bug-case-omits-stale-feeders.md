@@ -1,9 +1,9 @@
-# An exported case did not say which feeders were stale: fixed in part
+# An exported case did not say which feeders were stale: fixed
 
 **Found by** a tester, connectors14-12. The documented command estimated the stale feeders without their readings, and fresh buses differed by up to 1.2e-3 pu.
 
 **Cause.** `gridse estimate` needs `--stale-feeder`, but neither the case nor the manual named the feeders or the option.
 
-**Fix.** `sym_output.json` lists the wholly stale feeders, and the manual has the option. No cost. The command has no option for single zones; `gridse audit` recomputes those.
+**Fix.** `sym_output.json` lists the wholly stale feeders, and the manual has the option. No cost. Since 0.4.0 it also lists the stale zones, for `--stale-zone`.
 
-**Test.** `AreaOverloadTest.ExportedCaseListsTheStaleFeeders`. `StalledZoneCaseTest.PartlyStaleFeederIsRecomputedExactly` is an expected failure; a fix needs a new option, and none was attempted.
+**Test.** `AreaOverloadTest.ExportedCaseListsTheStaleFeeders`. `StalledZoneCaseTest.PartlyStaleFeederIsRecomputedExactly` was an expected failure until then.

@@ -23,6 +23,11 @@ void configure_estimate(CLI::App& command) {
       .add_option("--stale-feeder", options->solver.estimator.stale_feeder_ids,
                   "Leave out this feeder, as if it had missed the deadline")
       ->allow_extra_args(false);
+  command
+      .add_option("--stale-zone", options->solver.estimator.stale_zone_ids,
+                  "Leave out these zones, separated by commas, as if they had missed the deadline")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   command.callback([options] { offline::run_estimate(*options); });
 }
 

@@ -84,6 +84,7 @@ void apply_readings(const std::unordered_map<Id, grid::Reading>& readings, grid:
     } else {
       network.excluded_sensors.erase(entry.sensor.id);
       network.names.erase(entry.sensor.id);
+      network.external_ids.erase(entry.sensor.id);
     }
   }
 }
@@ -136,6 +137,16 @@ std::set<Id> list_stale_feeders(const api::Table& zones) {
   return stale_ids;
 }
 
+std::vector<Id> list_stale_zones(const api::Table& zones) {
+  std::vector<Id> stale_ids;
+  for (std::size_t row = 0; row < zones.row_count; ++row) {
+    if (zones.get_column<api::LabelColumn>("status")[row] == "stale") {
+      stale_ids.push_back(zones.get_column<api::IdColumn>("id")[row]);
+    }
+  }
+  return stale_ids;
+}
+
 std::string format_voltages(const api::Report& estimate) {
   const api::Table& buses = estimate.get_table("buses");
   api::Json::array_t nodes;
@@ -148,6 +159,7 @@ std::string format_voltages(const api::Report& estimate) {
   }
   api::Json metadata = estimate.metadata;
   metadata["stale_feeder_ids"] = list_stale_feeders(estimate.get_table("zones"));
+  metadata["stale_zone_ids"] = list_stale_zones(estimate.get_table("zones"));
   return api::format_json({{"version", "1.0"},
                            {"type", "sym_output"},
                            {"is_batch", false},

@@ -42,7 +42,7 @@ NetworkPass NetworkEstimator::run_pass(std::span<const std::vector<grid::Reading
   pass.feeders.resize(feeders_.size());
   visit_in_parallel(feeders_.size(), thread_count_, [&](std::size_t feeder) {
     const grid::FeederPlan& plan = feeders_[feeder].get_plan();
-    std::vector<Id> stale_zone_ids;
+    std::vector<Id> stale_zone_ids = options_.stale_zone_ids;
     if (std::ranges::count(options_.stale_feeder_ids, plan.id) > 0) {
       std::ranges::transform(plan.zones, std::back_inserter(stale_zone_ids), &grid::ZonePlan::id);
     }

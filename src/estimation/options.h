@@ -12,8 +12,9 @@ inline constexpr std::uint32_t kEstimatorVersion = 4;
 struct EstimatorOptions {
   // When false, the estimate is plain weighted least squares: no tolerances, no faults and no priors.
   bool reject_bad_data = true;
-  // NetworkEstimator leaves these feeders out, as a cluster does those that miss the deadline.
+  // NetworkEstimator leaves these feeders and zones out, as a cluster does those that miss the deadline.
   std::vector<Id> stale_feeder_ids;
+  std::vector<Id> stale_zone_ids;
   // Fills FeederResult::row_weights. The corrections must come from the same process, without encoding.
   bool report_weights = false;
   // A pseudo voltage or flow keeps its weight against any reading. The calibration fixes values that way.

@@ -31,6 +31,8 @@ inline void expect_reproducible_case(SubstationCluster& service, SnapshotId snap
   if (std::filesystem::exists(path / "calibration.json")) {
     options.calibration_path = path / "calibration.json";
   }
+  const Json published = Json::parse(read_file(path / "sym_output.json"));
+  published.at("gridse").at("stale_zone_ids").get_to(options.solver.estimator.stale_zone_ids);
   offline::run_estimate(options);
   const Json output = Json::parse(read_file(options.output_path));
   const auto index_by_id = [](const Json& rows) {
@@ -45,7 +47,7 @@ inline void expect_reproducible_case(SubstationCluster& service, SnapshotId snap
   EXPECT_TRUE(std::ranges::equal(std::views::keys(zones),
                                  std::views::keys(index_by_id(output.at("gridse").at("snapshots").at(0).at("zones")))));
   const auto recomputed = index_by_id(output.at("data").at(0).at("node"));
-  for (const auto& [id, node] : index_by_id(Json::parse(read_file(path / "sym_output.json")).at("data").at("node"))) {
+  for (const auto& [id, node] : index_by_id(published.at("data").at("node"))) {
     ASSERT_EQ(recomputed.at(id).at("status"), node.at("status")) << id;
     for (const char* column : {"u_pu", "u_sigma_pu"}) {
       if (node.at(column).is_number()) {

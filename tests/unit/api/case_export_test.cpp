@@ -1,7 +1,5 @@
 // An exported case recomputes its estimate.
 
-#include <gtest/gtest-spi.h>
-
 #include "grid/network_json.h"
 #include "unit/api/case_comparison.h"
 
@@ -67,7 +65,6 @@ class StalledZoneCaseTest : public testing::Test, public SubstationCluster {
   bool is_task_stalled_ = false;
 };
 
-// Expected failure: `gridse estimate` cannot omit a single zone (journal/bug-case-omits-stale-feeders.md).
 TEST_F(StalledZoneCaseTest, PartlyStaleFeederIsRecomputedExactly) {
   const SnapshotId fresh_id = publish_snapshots(1);
   expect_reproducible_case(*this, fresh_id, 0);
@@ -75,13 +72,7 @@ TEST_F(StalledZoneCaseTest, PartlyStaleFeederIsRecomputedExactly) {
   const SnapshotId snapshot_id = publish_snapshots(2);
   ASSERT_EQ(get_zone(snapshot_id, kOverloadPosition).at("status"), "stale");
   ASSERT_EQ(get_zone(snapshot_id, 2).at("status"), "fresh");
-  testing::TestPartResultArray failures;
-  {
-    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-    expect_reproducible_case(*this, snapshot_id, 0);
-  }
-  ASSERT_EQ(failures.size(), 1);
-  EXPECT_THAT(failures.GetTestPartResult(0).message(), testing::HasSubstr("recomputed.at(id)"));
+  expect_reproducible_case(*this, snapshot_id, 0);
 }
 
 TEST(NormalStatesTest, AreValidatedLikeATopologyChange) {
