@@ -28,6 +28,9 @@ struct Model {
     if (const auto name = network.names.find(id); name != network.names.end()) {
       attributes["name"] = name->second;
     }
+    if (const auto external_id = network.external_ids.find(id); external_id != network.external_ids.end()) {
+      attributes["external_id"] = external_id->second;
+    }
     if (const std::optional<Index> sensor = catalog.find_sensor(id)) {
       attributes["stream"] = catalog.get_stream_names()[catalog.get_entries()[*sensor].stream];
     }
@@ -62,18 +65,20 @@ void erase_equal_attributes(Json& before, Json& after) {
   }
 }
 
-void compare_elements(const Model& current, const Model& next, Json& difference) {
+void compare_elements(const Model& current, const Model& next, const grid::Renumbering& renumbering, Json& difference) {
   Json counts = Json::object();
   Json elements = Json::array();
+  std::size_t renumbered_count = 0;
   grid::visit_element_pairs(
-      current.network, next.network, [&](Component component, const auto* before, const auto* after) {
-        const Id id = before != nullptr ? before->id : after->id;
+      current.network, next.network, renumbering, [&](Component component, const auto* before, const auto* after) {
+        const Id id = after != nullptr ? after->id : before->id;
         const char* change = before == nullptr ? "added" : "removed";
         if (before != nullptr && after != nullptr) {
           if (*before == *after && current.describe_extension(id) == next.describe_extension(id)) {
             return;
           }
           change = "changed";
+          renumbered_count += before->id == after->id ? 0 : 1;
         }
         const std::string component_name(grid::get_component_name(component));
         Json& count =
@@ -83,6 +88,10 @@ void compare_elements(const Model& current, const Model& next, Json& difference)
           Json old_attributes = describe_attributes(component, before, current);
           Json new_attributes = describe_attributes(component, after, next);
           erase_equal_attributes(old_attributes, new_attributes);
+          if (before != nullptr && before->id != id) {
+            old_attributes["id"] = before->id;
+            new_attributes["id"] = id;
+          }
           elements.push_back({{"component", component_name},
                               {"id", id},
                               {"change", change},
@@ -91,6 +100,7 @@ void compare_elements(const Model& current, const Model& next, Json& difference)
         }
       });
   difference["counts"] = std::move(counts);
+  difference["renumbered_count"] = renumbered_count;
   difference["elements"] = std::move(elements);
 }
 
@@ -123,13 +133,14 @@ Json compare_settings(const grid::Network& current, const grid::Network& next) {
 }  // namespace
 
 Json compare_models(grid::Network current, grid::Network next, const grid::TopologyChange& restored) {
-  grid::TopologyChange retained = grid::compute_retained_states(current, next);
+  const grid::Renumbering renumbering = grid::match_elements(current, next).renumbering;
+  grid::TopologyChange retained = grid::compute_retained_states(current, next, renumbering);
   grid::merge_tap_positions(restored, retained);
   grid::apply_topology_change(retained, grid::ElementIndex(next), next);
   const Model current_model(std::move(current));
   const Model next_model(std::move(next));
   Json difference;
-  compare_elements(current_model, next_model, difference);
+  compare_elements(current_model, next_model, renumbering, difference);
   difference["streams"] = compare_streams(current_model.catalog, next_model.catalog);
   difference["settings"] = compare_settings(current_model.network, next_model.network);
   difference["retained_states"] = Json::parse(grid::format_topology_change(retained));

@@ -11,6 +11,8 @@ using protocol::Future;
 using protocol::TopologyRecord;
 
 struct TapState {
+  // In that model.
+  Id id = 0;
   grid::Component component = grid::Component::kTransformer;
   int position = 0;
   grid::TapRange range;
@@ -39,18 +41,19 @@ struct Search {
   std::map<Id, TapHistory> taps;
 };
 
-void add_tap_states(const grid::Network& network, const TopologyRecord& record, Search& search) {
+void add_tap_states(const grid::Network& network, const grid::Renumbering& renumbering, const TopologyRecord& record,
+                    Search& search) {
   const std::size_t index = search.last_records.size();
   search.last_records.push_back(record);
   grid::visit_element_pairs(
-      network, search.model, [&](grid::Component component, const auto* earlier, const auto* own) {
+      network, search.model, renumbering, [&](grid::Component component, const auto* earlier, const auto* own) {
         if constexpr (requires { own->tap_pos; }) {
           if (earlier != nullptr && own != nullptr) {
             TapHistory& tap =
                 search.taps.try_emplace(own->id, TapHistory{grid::get_tap_range(*own), index}).first->second;
             if (tap.first_index + tap.states.size() == index) {
               tap.states.push_back(
-                  {component, earlier->tap_pos.value_or(earlier->tap_nom), grid::get_tap_range(*earlier)});
+                  {earlier->id, component, earlier->tap_pos.value_or(earlier->tap_nom), grid::get_tap_range(*earlier)});
             }
           }
         }
@@ -62,7 +65,8 @@ grid::TopologyChange list_reset_taps(const Search& search, const ChangedTaps& ch
   for (const auto& [id, tap] : search.taps) {
     std::size_t index = 0;
     bool was_reset = false;
-    for (; index + 1 < tap.states.size() && !changed_taps[tap.first_index + index].contains(id); ++index) {
+    for (; index + 1 < tap.states.size() && !changed_taps[tap.first_index + index].contains(tap.states[index].id);
+         ++index) {
       was_reset |= !tap.states[index].range.contains(tap.states[index + 1].position);
     }
     if (const TapState& state = tap.states[index]; was_reset && tap.range.contains(state.position)) {
@@ -109,16 +113,18 @@ Future<grid::TopologyChange> restore_reset_taps(protocol::Reader& reader, const 
 }
 
 // `network` is older than those so far. Returns whether every element is found.
-bool add_network(const grid::Network& network, bool is_base, Search& search) {
+bool add_network(const grid::Network& network, const grid::Renumbering& renumbering, bool is_base, Search& search) {
   if (!is_base) {
-    std::ranges::copy_if(grid::compute_retained_states(network, search.model), std::back_inserter(search.restored),
+    std::ranges::copy_if(grid::compute_retained_states(network, search.model, renumbering),
+                         std::back_inserter(search.restored),
                          [&search](const grid::ElementChange& change) { return !search.is_found.at(change.id); });
   }
-  grid::visit_element_pairs(network, search.model, [&search](grid::Component, const auto* earlier, const auto* own) {
-    if (own != nullptr) {
-      search.is_found[own->id] |= earlier != nullptr;
-    }
-  });
+  grid::visit_element_pairs(network, search.model, renumbering,
+                            [&search](grid::Component, const auto* earlier, const auto* own) {
+                              if (own != nullptr) {
+                                search.is_found[own->id] |= earlier != nullptr;
+                              }
+                            });
   return std::ranges::all_of(search.is_found, [](const auto& entry) { return entry.second; });
 }
 
@@ -128,11 +134,13 @@ Future<grid::TopologyChange> search_models(protocol::Reader& reader, const std::
       .then([&reader, search, is_base, record](const protocol::NetworkSources& sources) {
         return reader.bulk_tasks.run_task([=] {
           const grid::Network network = sources.build_network();
+          const grid::Renumbering renumbering = grid::match_elements(network, search->model).renumbering;
           if (!search->has_reached_model) {
-            add_tap_states(network, record, *search);
+            add_tap_states(network, renumbering, record, *search);
             search->has_reached_model = record.model_version() <= search->model_version;
           }
-          return add_network(network, is_base, *search) && (search->has_reached_model || search->taps.empty());
+          return add_network(network, renumbering, is_base, *search) &&
+                 (search->has_reached_model || search->taps.empty());
         });
       })
       .then([&reader, search, model_version = record.model_version()](bool is_complete) {

@@ -5,14 +5,14 @@
 namespace gridse::api {
 namespace {
 
+using protocol::kNetworkMemoryFactor;
 using protocol::ReadQueue;
 using Response = Future<net::HttpResponse>;
 
 // With one, a request would often wait for two reads in a row.
 constexpr int kRunningSummaryReadLimit = 3;
 constexpr int kRunningTopologyReadLimit = 16;
-// The peak memory of parsing or compiling a network, and of estimating it, in multiples of the size of its file.
-constexpr double kNetworkMemoryFactor = 8;
+// The peak memory of estimating a network, in multiples of the size of its file.
 constexpr double kEstimationMemoryFactor = 16;
 
 // Their responses depend on no parameter.
@@ -22,7 +22,7 @@ constexpr std::array kSummaryPaths = {
 constexpr std::array kTopologyPaths = {"/v1/topology/changes", "/v1/topology/{version}",
                                        "/v1/topology/{version}/calibration", "/v1/topology/{version}/findings"};
 constexpr std::array kNetworkPaths = {"/v1/topology/{version}/network", "/v1/topology/{version}/corrected-network",
-                                      "/v1/models/{version}/network"};
+                                      "/v1/topology/{version}/states", "/v1/models/{version}/network"};
 constexpr std::array kRecomputationPaths = {"/v1/estimates/{snapshot_id}/audit", "/v1/estimates/{snapshot_id}/weights"};
 constexpr std::array kActivationPaths = {"/v1/models", "/v1/models/{version}/activation"};
 
@@ -87,9 +87,8 @@ Route::Handler check_memory(protocol::Reader& reader, const std::shared_ptr<Memo
   };
 }
 
-// The handler refuses a larger file, whatever the memory.
 double estimate_download_bytes(const Request& /*request*/, double file_bytes) {
-  return file_bytes > (protocol::kLoadableNetworkMib << 20) ? 0 : kNetworkMemoryFactor * file_bytes;
+  return kNetworkMemoryFactor * file_bytes;
 }
 
 // The comparison holds both models.
@@ -112,6 +111,7 @@ void limit_routes(Router& router, protocol::Reader& reader, const MemoryProbe& p
   const auto add_queue = [&router](const char* path, const std::shared_ptr<ReadQueue>& queue) {
     router.wrap_handler("GET", path, std::bind_front(queue_reads, queue));
   };
+  reader.probe_memory = probe_memory;
   const auto budget = std::make_shared<MemoryBudget>(MemoryBudget{probe_memory});
   const auto add_memory_check = [&](const char* method, const char* path, const MemoryEstimator& estimate_bytes) {
     router.wrap_handler(method, path, std::bind_front(check_memory, std::ref(reader), budget, estimate_bytes));

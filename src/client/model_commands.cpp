@@ -37,6 +37,12 @@ std::vector<std::string> format_difference(const Json& difference) {
     lines.push_back(fmt::format("{}: {} added, {} removed, {} changed", component, counts.at("added").dump(),
                                 counts.at("removed").dump(), counts.at("changed").dump()));
   }
+  if (const int count = difference.value("renumbered_count", 0); count > 0) {
+    lines.push_back(
+        fmt::format("{} elements have another ID. Their states follow them; frames, point maps and topology changes "
+                    "must use the new IDs.",
+                    count));
+  }
   const auto add_list = [&lines](std::string_view label, const Json& list) {
     if (!list.empty()) {
       lines.push_back(fmt::format("{}: {}", label, list.dump()));

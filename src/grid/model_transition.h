@@ -1,10 +1,12 @@
 #pragma once
 
 // What a new network model inherits from the one that it replaces. Both networks are validated. An element exists in
-// both if it has the same ID and component.
+// both if its predecessor under the Renumbering exists and has the same component.
 
+#include <span>
 #include <utility>
 
+#include "grid/element_matching.h"
 #include "grid/sensor_catalog.h"
 #include "grid/topology_change.h"
 
@@ -13,18 +15,25 @@ namespace gridse::grid {
 // Calls visit(Component, const Element* in_current, const Element* in_next) for each element of either network. The
 // pointer is null for the network that lacks it.
 template <typename Visitor>
-void visit_element_pairs(const Network& current, const Network& next, Visitor visit) {
+void visit_element_pairs(const Network& current, const Network& next, const Renumbering& renumbering, Visitor visit) {
   const auto visit_lists = [&]<typename Element>(const std::vector<Element>& current_list,
                                                  const std::vector<Element>& next_list, auto get_component) {
-    boost::unordered_flat_map<std::pair<Id, Component>, const Element*> unmatched;
+    boost::unordered_flat_map<std::pair<Id, Component>, const Element*> successors;
     for (const Element& element : next_list) {
-      unmatched.emplace(std::pair(element.id, get_component(element)), &element);
+      if (const std::optional<Predecessor> predecessor = find_predecessor(renumbering, element.id)) {
+        successors.emplace(std::pair(predecessor->id, get_component(element)), &element);
+      }
     }
+    std::vector<bool> is_paired(next_list.size());
     for (const Element& element : current_list) {
-      visit(get_component(element), &element, std::exchange(unmatched[{element.id, get_component(element)}], nullptr));
+      const Element* successor = successors[{element.id, get_component(element)}];
+      if (successor != nullptr) {
+        is_paired[successor - next_list.data()] = true;
+      }
+      visit(get_component(element), &element, successor);
     }
     for (const Element& element : next_list) {
-      if (unmatched.at({element.id, get_component(element)}) != nullptr) {
+      if (!is_paired[&element - next_list.data()]) {
         visit(get_component(element), static_cast<const Element*>(nullptr), &element);
       }
     }
@@ -43,7 +52,12 @@ void visit_element_pairs(const Network& current, const Network& next, Visitor vi
 
 // Returns the change that gives each element of `next` the statuses and the tap position that it has in `current`. A
 // position outside the new tap range is not retained.
-TopologyChange compute_retained_states(const Network& current, const Network& next);
+TopologyChange compute_retained_states(const Network& current, const Network& next,
+                                       const Renumbering& renumbering = {});
+
+// Throws InputError if the states that `next` gets depend on whether one of `pairs` is a single element.
+void check_ambiguous_states(const Network& current, const Network& next,
+                            std::span<const ElementMatching::AmbiguousPair> pairs);
 
 // The streams of `current` that `next` lacks, or in which it has other sensors or another order, each with the
 // ascending IDs of the sensors that it has lost.

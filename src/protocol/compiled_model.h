@@ -15,7 +15,9 @@ inline constexpr std::uint32_t kCompilerVersion = 3;
 
 // The uncompressed size of each of Model.network_chunks except the last.
 inline constexpr std::size_t kNetworkChunkBytes = std::size_t{4} << 20;
-// Parsing a network file takes several times its size in memory, so nodes do not load a larger one from the stores.
+// The peak memory of parsing, compiling or planning a network, in multiples of the size of its file.
+inline constexpr double kNetworkMemoryFactor = 8;
+// A coordinator parses no larger network file, and a gateway only on request and if it has the memory.
 inline constexpr std::size_t kLoadableNetworkMib = 256;
 
 // The contents of a Model's blobs, before stores are chosen for them. `model` and `directory` lack their references.

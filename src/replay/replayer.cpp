@@ -15,8 +15,6 @@
 namespace gridse::replay {
 namespace {
 
-constexpr const char* kEmptyLogPageTarget = "/v1/topology/changes?after=9007199254740991";
-
 using std::chrono::milliseconds;
 using Clock = std::chrono::system_clock;
 using SnapshotTime = std::chrono::time_point<Clock, milliseconds>;
@@ -105,11 +103,8 @@ class Replayer {
     const auto record_page = [this](std::string_view page) {
       if (topology_sender_.record_log_page(page)) {
         read_topology_log();
-      } else if (topology_sender_.has_model_changed() && !scope_ && !has_requested_states_) {
-        read_newest_states([this] {
-          fmt::print(stderr, "warning: the cluster refused the network download, so retained states are not undone\n");
-          read_topology_log();
-        });
+      } else if (topology_sender_.has_model_changed() && !has_requested_states_) {
+        read_newest_states();
       } else {
         wait_for_devices(Clock::now() + options_.startup_timeout);
         if (source_.accepts_overrides() && !scope_) poll_operator_changes();
@@ -119,15 +114,11 @@ class Replayer {
   }
 
   // Replaces the part of the log that a restored backup lacked, and an activation, whose record lists no states.
-  void read_newest_states(const std::function<void()>& on_refusal = {}) {
+  void read_newest_states() {
     has_requested_states_ = true;
-    fetch_at_startup(kEmptyLogPageTarget, [this, on_refusal](std::string_view page) {
-      const std::int64_t version = nlohmann::json::parse(page).at("latest_topology_version");
-      const auto record_network = [this, version](std::string_view network) {
-        topology_sender_.record_network(version, network);
-        read_topology_log();
-      };
-      fetch_at_startup(fmt::format("/v1/topology/{}/network", version), record_network, on_refusal);
+    fetch_at_startup("/v1/topology/latest/states", [this](std::string_view states) {
+      topology_sender_.record_states(states);
+      read_topology_log();
     });
   }
 

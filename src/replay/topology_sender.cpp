@@ -5,8 +5,6 @@
 #include <random>
 
 #include "common/input_error.h"
-#include "grid/model_transition.h"
-#include "grid/network_json.h"
 #include "synthetic/generator/switching.h"
 
 namespace gridse::replay {
@@ -37,15 +35,20 @@ std::vector<TopologySender::LoggedChange> TopologySender::parse_log_page(std::st
     const bool is_by_operator = !request_id.starts_with(request_id_prefix_) && !request_id.starts_with("telemetry-");
     last_recorded_version_ = change.at("topology_version");
     if (change.contains("model_sha256") || change.value("model_version", 1) > 1) has_model_changed_ = true;
-    LoggedChange& entry = changes.emplace_back(is_by_operator);
-    for (const auto& [component, elements] : change.at("update").items()) {
-      for (const nlohmann::json& element : elements) {
-        if (is_foreign(element.at("id"))) continue;
-        boost::push_back(entry.change, parse_logged_update(fmt::format(R"({{"{}":[{}]}})", component, element.dump())));
-      }
-    }
+    changes.push_back({is_by_operator, parse_own_elements(change.at("update"))});
   }
   return changes;
+}
+
+grid::TopologyChange TopologySender::parse_own_elements(const nlohmann::json& update) const {
+  grid::TopologyChange change;
+  for (const auto& [component, elements] : update.items()) {
+    for (const nlohmann::json& element : elements) {
+      if (is_foreign(element.at("id"))) continue;
+      boost::push_back(change, parse_logged_update(fmt::format(R"({{"{}":[{}]}})", component, element.dump())));
+    }
+  }
+  return change;
 }
 
 grid::TopologyChange TopologySender::parse_logged_update(std::string_view json) const {
@@ -69,11 +72,19 @@ bool TopologySender::record_log_page(std::string_view json) {
   return !entries.empty();
 }
 
-void TopologySender::record_network(std::int64_t version, std::string_view json) {
-  grid::TopologyChange deviation = grid::compute_retained_states(grid::parse_network(json), network_);
-  std::erase_if(deviation, [this](const grid::ElementChange& element) { return is_foreign(element.id); });
-  tracker_.advance_to_state(deviation);
-  last_recorded_version_ = version - 1;  // The record of `version` changes no state again, and names the model.
+void TopologySender::record_states(std::string_view json) {
+  const auto states = nlohmann::json::parse(json);
+  last_recorded_version_ = states.at("topology_version");
+  has_model_changed_ |= states.at("model_version") > 1;
+  tracker_.advance_to_state({});
+  for (const Id id : states.at("element_ids")) {
+    const std::optional<grid::ElementLocation> location = index_.find_element(id);
+    if (!location || is_foreign(id)) continue;
+    grid::ElementChange state = tracker_.get_state(id);
+    std::ranges::replace(state.statuses, std::optional(false), std::optional(true));
+    tracker_.record_change({state});
+  }
+  tracker_.record_change(parse_own_elements(states.at("update")));
 }
 
 bool TopologySender::record_operator_changes(std::string_view json) {

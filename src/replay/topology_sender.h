@@ -5,6 +5,8 @@
 // A change that does not fit both networks throws InputError. Once an operator has activated another model, the
 // networks are expected to differ, and it is only a warning.
 
+#include <nlohmann/json_fwd.hpp>
+
 #include "replay/hedged_client.h"
 #include "replay/topology_tracker.h"
 
@@ -20,8 +22,8 @@ class TopologySender {
   [[nodiscard]] std::string get_next_log_target() const;
   // Records changes that the cluster already has. Returns false if the page is empty.
   bool record_log_page(std::string_view json);
-  // Records the states of the cluster's network at `version`, instead of the changes that led to them.
-  void record_network(std::int64_t version, std::string_view json);
+  // Records a response of GET /v1/topology/{version}/states, instead of the changes that led to that version.
+  void record_states(std::string_view json);
   // Reads a page of changes made during the replay. A line or transformer that an operator has changed keeps that state
   // as an override. Returns whether the overrides have changed.
   bool record_operator_changes(std::string_view json);
@@ -40,6 +42,8 @@ class TopologySender {
   };
 
   std::vector<LoggedChange> parse_log_page(std::string_view json);
+  // Omits the elements of other parts.
+  [[nodiscard]] grid::TopologyChange parse_own_elements(const nlohmann::json& update) const;
   [[nodiscard]] grid::TopologyChange parse_logged_update(std::string_view json) const;
   void report_mismatch(std::string_view message) const;
   [[nodiscard]] bool is_foreign(Id id) const { return switched_ids_ && !switched_ids_->contains(id); }

@@ -66,8 +66,9 @@ class MockGateway(ThreadingHTTPServer):
             return 200, self.cluster.changes_by_request_id.setdefault(change["request_id"], change)
         if match := re.match(r"/v1/topology/changes\?after=(\d+)", path):
             return 200, self.cluster.get_topology_page(int(match[1]))
-        if path.endswith("/network"):
-            return 400, {"error": "the network file exceeds the download limit"}
+        if path == "/v1/topology/latest/states":
+            version = len(self.cluster.changes_by_request_id)
+            return 200, {"topology_version": version, "model_version": version, "element_ids": [], "update": {}}
         if match := re.match(r"/v1/estimates/(\d+)", path):
             return 200, self.cluster.get_estimate(int(match[1]))
         return (200 if path == "/readyz" else 404), {}

@@ -201,8 +201,9 @@ Future<net::SharedBytes> load_corrected_network(Services& services, const Topolo
       });
     });
   };
-  return services.bodies.find_or_load(fmt::format("corrected-network/{}", record.version()),
-                                      [&] { return load_network_sources(services, record).then(encode_network); });
+  return services.bodies.find_or_load(fmt::format("corrected-network/{}", record.version()), [&] {
+    return services.reader.networks.load_sources(record).then(encode_network);
+  });
 }
 
 Future<net::HttpResponse> get_calibration(Services& services, const Request& request) {

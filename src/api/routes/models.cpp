@@ -2,6 +2,7 @@
 #include "api/restored_states.h"
 #include "api/routes/activation.h"
 #include "grid/json/dataset_reader.h"
+#include "grid/model_transition.h"
 #include "grid/network_json.h"
 #include "protocol/compiled_model.h"
 #include "protocol/placement.h"
@@ -43,6 +44,22 @@ Future<Json> load_difference(Services& services, const ModelFile& file, const To
   });
 }
 
+// Throws InputError if a state of `base` could move to another element. Lost states move nowhere.
+Future<grid::Renumbering> load_renumbering(Services& services, const ModelFile& file, const TopologyRecord& base) {
+  protocol::Reader& reader = services.reader;
+  const auto match_networks = [&reader, file](const protocol::NetworkSources& sources) {
+    return reader.bulk_tasks.run_task([file, sources] {
+      const grid::Network current = sources.build_network();
+      const grid::Network next = grid::parse_network(*file.json);
+      grid::ElementMatching matching = grid::match_elements(current, next);
+      grid::check_ambiguous_states(current, next, matching.ambiguous_pairs);
+      return std::move(matching.renumbering);
+    });
+  };
+  return catch_lost_versions(reader.networks.load_sources(base).then(match_networks),
+                             [](const protocol::LostVersionsError&) { return grid::Renumbering(); });
+}
+
 // Compiles with the zone and area sizes of the model of `base`.
 Future<std::vector<protocol::Blob>> compile_model_blobs(Services& services, const ModelFile& file,
                                                         const TopologyRecord& base,
@@ -61,8 +78,9 @@ Future<std::vector<protocol::Blob>> compile_model_blobs(Services& services, cons
 Future<Json> validate_and_compare(Services& services, const ModelFile& file, const TopologyRecord& base) {
   return compile_model_blobs(services, file, base)
       .then([&services, file, base](const std::vector<protocol::Blob>& /*blobs*/) {
-        return load_difference(services, file, base);
-      });
+        return load_renumbering(services, file, base);
+      })
+      .then([&services, file, base](const grid::Renumbering&) { return load_difference(services, file, base); });
 }
 
 // Returns `change` with the model set.
@@ -105,8 +123,18 @@ Future<protocol::TopologyChangeRequest> prepare_activation(Services& services, p
         if (!restored.empty()) {
           change.restored_update_json = grid::format_topology_change(restored);
         }
-        change.restored_version = file.earlier_model_version ? base.version() : 0;
+        change.restored_version = base.version();
         return store_valid_model(services, std::move(change), file, base);
+      })
+      .then([&services, file, base](protocol::TopologyChangeRequest stored) {
+        // The active file may be activated again to replace its lost blobs.
+        if (stored.network_digest == base.network_digest()) {
+          return Future(std::move(stored));
+        }
+        return load_renumbering(services, file, base).then([stored](const grid::Renumbering& renumbering) mutable {
+          stored.renumbering = renumbering;
+          return std::move(stored);
+        });
       });
 }
 

@@ -61,8 +61,6 @@ std::function<Result(Arguments...)> bind_services(Result (*handler)(Services&, A
 std::string_view get_state_name(protocol::NodeState state);
 // Returns the members of a topology version that come from its log record.
 Json describe_topology_record(const protocol::TopologyRecord& record);
-// Fails with InputError if the network file is too large to download.
-Future<protocol::NetworkSources> load_network_sources(Services& services, const protocol::TopologyRecord& record);
 // Returns why GET /readyz fails, if it does.
 std::optional<std::string> find_unready_reason(const Services& services);
 Future<protocol::TopologyChangeResult> send_topology_change(Services& services,

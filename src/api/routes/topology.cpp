@@ -127,7 +127,7 @@ Future<net::SharedBytes> load_network(Services& services, std::string_view key_p
     return reader.bulk_tasks.run_task([=] { return make_cached_body(grid::format_network(sources.build_network())); });
   };
   return services.bodies.find_or_load(fmt::format("{}/{}", key_prefix, record.version()),
-                                      [&] { return load_network_sources(services, record).then(encode_network); });
+                                      [&] { return reader.networks.load_sources(record).then(encode_network); });
 }
 
 // Without its activation and checkpoint, the first version of a model has the states of the file.
@@ -150,6 +150,40 @@ Future<net::HttpResponse> get_network(Services& services, const Request& request
   return respond_with_body(
       report_lost_versions(services.reader.log.read_topology(request.get_integer_or_latest("version"))
                                .then(std::bind_front(load_network, std::ref(services), "network"))));
+}
+
+std::string encode_states(const TopologyRecord& record, const grid::IncrementalPlanner& planner) {
+  const grid::TopologyChange states = planner.list_open_states_and_taps();
+  JsonWriter writer;
+  writer.begin_object();
+  writer.write_member("topology_version", record.version());
+  writer.write_member("model_version", record.model_version());
+  writer.write_key("element_ids");
+  writer.begin_array();
+  for (const grid::PlanningModel::Element& element : planner.get_elements()) {
+    if (element.component != grid::Component::kNode && !grid::is_sensor(element.component)) {
+      writer.write_value(element.id);
+    }
+  }
+  writer.end_array();
+  writer.write_key("update");
+  writer.write_raw(states.empty() ? "{}" : grid::format_topology_change(states));
+  writer.end_object();
+  return writer.take_text();
+}
+
+// Parses no network file.
+Future<net::HttpResponse> get_states(Services& services, const Request& request) {
+  const auto load_body = [&services, &reader = services.reader](const TopologyRecord& record) {
+    return services.bodies.find_or_load(fmt::format("states/{}", record.version()), [&] {
+      return reader.networks.load_planner_sources(record).then([&reader, record](const auto& sources) {
+        return reader.bulk_tasks.run_task(
+            [=] { return make_cached_body(encode_states(record, *sources.build_planner())); });
+      });
+    });
+  };
+  return respond_with_body(report_lost_versions(
+      services.reader.log.read_topology(request.get_integer_or_latest("version")).then(load_body)));
 }
 
 net::HttpResponse make_area_response(const protocol::Directory& directory,
@@ -203,17 +237,6 @@ Future<net::HttpResponse> get_changes(Services& services, const Request& request
 
 }  // namespace
 
-Future<protocol::NetworkSources> load_network_sources(Services& services, const TopologyRecord& record) {
-  protocol::NetworkLoader& networks = services.reader.networks;
-  return networks.load_model_record(record).then([&networks, record](const auto& model) {
-    if (is_too_large_to_load(*model)) {
-      throw InputError("the network file of topology version {} exceeds the download limit of {} MiB", record.version(),
-                       protocol::kLoadableNetworkMib);
-    }
-    return networks.load_sources(record);
-  });
-}
-
 Json describe_topology_record(const TopologyRecord& record) {
   Json json = {{"topology_version", record.version()}, {"effective_snapshot_id", record.effective_snapshot_id()}};
   json["model_version"] = record.model_version();
@@ -266,6 +289,7 @@ void add_topology_routes(Router& router, Services& services) {
                     {"area", "feeder", "zone", "bus"},
                     bind_services(get_topology, services)});
   router.add_route({"GET", "/v1/topology/{version}/network", kRole, {}, bind_services(get_network, services)});
+  router.add_route({"GET", "/v1/topology/{version}/states", kRole, {}, bind_services(get_states, services)});
   router.add_route({"GET", "/v1/models/{version}/network", kRole, {}, bind_services(get_model_network, services)});
 }
 

@@ -75,16 +75,37 @@ TopologyChange IncrementalPlanner::get_cumulative_change() const {
   return change;
 }
 
-TopologyChange IncrementalPlanner::compute_retained_states(const IncrementalPlanner& previous) const {
+TopologyChange IncrementalPlanner::list_open_states_and_taps() const {
+  TopologyChange states;
+  for (const auto& [id, component, index] : elements_) {
+    if (component == Component::kNode) {
+      continue;
+    }
+    const ElementChange state =
+        remove_invalid_tap(topology_.graph.get_state({component, index}), topology_.graph, {component, index});
+    if (state.tap_pos || std::ranges::count(state.statuses, std::optional(false)) > 0) {
+      states.push_back(state);
+    }
+  }
+  return states;
+}
+
+TopologyChange IncrementalPlanner::compute_retained_states(const IncrementalPlanner& previous,
+                                                           const Renumbering& renumbering) const {
   TopologyChange retained;
   for (const auto& [id, component, index] : elements_) {
-    const std::optional<ElementLocation> previous_location = previous.find_element(id);
+    const std::optional<Predecessor> predecessor = find_predecessor(renumbering, id);
+    const auto previous_location = predecessor ? previous.find_element(predecessor->id) : std::nullopt;
     if (component == Component::kNode || !previous_location || previous_location->component != component) {
       continue;
     }
     const ElementChange own_state = topology_.graph.get_state({component, index});
-    const ElementChange state =
+    ElementChange state =
         remove_invalid_tap(previous.topology_.graph.get_state(*previous_location), topology_.graph, {component, index});
+    state.id = id;
+    if (predecessor->is_reversed) {
+      std::swap(state.statuses[0], state.statuses[1]);
+    }
     if (state.statuses != own_state.statuses || (state.tap_pos && state.tap_pos != own_state.tap_pos)) {
       retained.push_back(state);
     }

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "grid/element_matching.h"
 #include "grid/planning/planning_model.h"
 #include "grid/planning/topology.h"
 
@@ -39,7 +40,10 @@ class IncrementalPlanner {
   // Returns one change that leads from the model to the current states; it is empty if they are equal.
   [[nodiscard]] TopologyChange get_cumulative_change() const;
   // Has the effect of grid::compute_retained_states on the networks of `previous` and of this planner.
-  [[nodiscard]] TopologyChange compute_retained_states(const IncrementalPlanner& previous) const;
+  [[nodiscard]] TopologyChange compute_retained_states(const IncrementalPlanner& previous,
+                                                       const Renumbering& renumbering = {}) const;
+  // Returns the change that sets every status that is 0, and every tap position that is within its range.
+  [[nodiscard]] TopologyChange list_open_states_and_taps() const;
 
   // Ascending. Includes every feeder that has a plan.
   [[nodiscard]] std::vector<Id> list_feeder_ids() const { return topology_.feeders.list_feeder_ids(); }

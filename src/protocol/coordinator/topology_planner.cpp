@@ -42,6 +42,31 @@ grid::TopologyChange parse_update(const grid::IncrementalPlanner& planner, std::
   return update_json.empty() ? grid::TopologyChange() : planner.parse_change(update_json);
 }
 
+// Drops the state of a removed element whose ID now belongs to another.
+SwitchStates renumber_switch_states(SwitchStates states, const grid::Renumbering& renumbering) {
+  std::map<Id, grid::RenumberedRange> ranges_by_last_previous_id;
+  for (const grid::RenumberedRange& range : renumbering) {
+    if (range.first_previous_id) {
+      ranges_by_last_previous_id[*range.first_previous_id + (range.last_id - range.first_id)] = range;
+    }
+  }
+  for (SwitchState& state : std::exchange(*states.mutable_states(), {})) {
+    const Id previous_id = state.element_id();
+    if (const auto entry = ranges_by_last_previous_id.lower_bound(previous_id);
+        entry != ranges_by_last_previous_id.end() && entry->second.first_previous_id <= previous_id) {
+      state.set_element_id(entry->second.last_id - (entry->first - previous_id));
+      if (entry->second.is_reversed && state.attribute() < 2) {
+        state.set_attribute(1 - state.attribute());
+      }
+    }
+    if (const auto predecessor = grid::find_predecessor(renumbering, state.element_id());
+        predecessor && predecessor->id == previous_id) {
+      *states.add_states() = std::move(state);
+    }
+  }
+  return states;
+}
+
 }  // namespace
 
 std::vector<BlobReference> list_planner_blobs(const Model& model) {
@@ -136,11 +161,12 @@ std::vector<Blob> TopologyPlanner::plan_version(TopologyVersion version, Topolog
 
 std::vector<Blob> TopologyPlanner::plan_activation(TopologyPlanner& previous,
                                                    const ModelActivation& previous_activation,
+                                                   const grid::Renumbering& renumbering,
                                                    std::string_view restored_update_json,
                                                    TopologyVersion restored_version, const NetworkLayout& stored_layout,
                                                    const LayoutOptions& options) {
   previous.seek_version(previous.get_last_version());
-  grid::TopologyChange retained = planner_.compute_retained_states(previous.planner_);
+  grid::TopologyChange retained = planner_.compute_retained_states(previous.planner_, renumbering);
   // A change that was recorded while the model loaded is newer than the restored states.
   const auto has_newer_tap = [&](Id id) {
     const auto change = previous.tap_change_versions_.find(id);
@@ -148,14 +174,16 @@ std::vector<Blob> TopologyPlanner::plan_activation(TopologyPlanner& previous,
   };
   grid::TopologyChange restored;
   for (const grid::ElementChange& state : parse_update(planner_, restored_update_json)) {
-    if (const auto location = previous.planner_.find_element(state.id);
+    const std::optional<grid::Predecessor> predecessor = grid::find_predecessor(renumbering, state.id);
+    if (const auto location = predecessor ? previous.planner_.find_element(predecessor->id) : std::nullopt;
         !location || location->component != state.component) {
       restored.push_back(state);
-    } else if (state.tap_pos && !has_newer_tap(state.id)) {
+    } else if (state.tap_pos && !has_newer_tap(predecessor->id)) {
       restored.push_back({.id = state.id, .component = state.component, .tap_pos = state.tap_pos});
     }
   }
   grid::merge_tap_positions(restored, retained);
+  previous.set_switch_states(renumber_switch_states(previous.switch_states_, renumbering));
   return plan_activation_with_states(previous, previous_activation, retained, stored_layout, options);
 }
 

@@ -45,8 +45,9 @@ class TopologyPlanner {
   // preceded by the ModelActivation. `restored_update_json` applies to the elements that `previous` lacks, and to the
   // taps that no change after `restored_version` has set. That version must not precede the first one of `previous`.
   std::vector<Blob> plan_activation(TopologyPlanner& previous, const ModelActivation& previous_activation,
-                                    std::string_view restored_update_json, TopologyVersion restored_version,
-                                    const NetworkLayout& stored_layout, const LayoutOptions& options);
+                                    const grid::Renumbering& renumbering, std::string_view restored_update_json,
+                                    TopologyVersion restored_version, const NetworkLayout& stored_layout,
+                                    const LayoutOptions& options);
   // The same with `states`, a change from this model's file, instead of any state of `previous`.
   std::vector<Blob> plan_activation_with_states(const TopologyPlanner& previous,
                                                 const ModelActivation& previous_activation,

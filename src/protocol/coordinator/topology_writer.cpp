@@ -51,6 +51,16 @@ bool is_overtaken(const TopologyRequest& request, const TopologyRecord& head,
           std::ranges::any_of(selected, &TopologyRequest::has_calibration_change));
 }
 
+grid::Renumbering decode_renumbering(const TopologyRequest& request) {
+  grid::Renumbering renumbering;
+  for (const auto& range : request.renumbering()) {
+    renumbering.push_back({range.first_id(), range.last_id(),
+                           range.has_first_previous_id() ? std::optional(range.first_previous_id()) : std::nullopt,
+                           range.is_reversed()});
+  }
+  return renumbering;
+}
+
 }  // namespace
 
 void TopologyWriter::add_own_request(TopologyRequest request) {
@@ -425,7 +435,7 @@ void TopologyWriter::plan_activation(const TopologyRequest& request, const Topol
   is_step_in_flight_ = true;
   driver.run_planner_task(
       [planner, previous_activation, discards_states, restored_json = request.restored_update_json(),
-       restored_version = request.restored_version(), layout,
+       restored_version = request.restored_version(), renumbering = decode_renumbering(request), layout,
        switch_states = discards_states ? SwitchStates() : driver.get_switch_table().encode_states(),
        options = LayoutOptions{.stores = context_.stores,
                                .unwritable_stores = context_.store_monitor.get_unwritable_stores()}](
@@ -433,8 +443,8 @@ void TopologyWriter::plan_activation(const TopologyRequest& request, const Topol
         previous.set_switch_states(switch_states);
         return discards_states
                    ? planner->plan_activation_with_states(previous, *previous_activation, {}, *layout, options)
-                   : planner->plan_activation(previous, *previous_activation, restored_json, restored_version, *layout,
-                                              options);
+                   : planner->plan_activation(previous, *previous_activation, renumbering, restored_json,
+                                              restored_version, *layout, options);
       },
       [this, proposal](std::vector<Blob> blobs) {
         TopologyRecord record = proposal;

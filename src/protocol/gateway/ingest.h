@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 
+#include "grid/element_matching.h"
 #include "grid/reading.h"
 #include "grid/types.h"
 #include "protocol/cluster.h"
@@ -46,6 +47,7 @@ struct TopologyChangeRequest {
   std::string original_update_json;
   std::string restored_update_json;
   TopologyVersion restored_version = 0;
+  grid::Renumbering renumbering;
   // A caller that works on a request before submitting it sets this first, from Ingest::get_arrival_position.
   std::optional<ArrivalPosition> arrival;
   // As in TopologyRequest.

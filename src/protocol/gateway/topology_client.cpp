@@ -64,6 +64,15 @@ void TopologyClient::submit_change(const TopologyChangeRequest& request, std::in
   for (const std::int32_t id : request.released_element_ids) {
     message.mutable_switching()->add_released_element_ids(id);
   }
+  for (const grid::RenumberedRange& range : request.renumbering) {
+    auto& entry = *message.add_renumbering();
+    entry.set_first_id(range.first_id);
+    entry.set_last_id(range.last_id);
+    if (range.first_previous_id) {
+      entry.set_first_previous_id(*range.first_previous_id);
+    }
+    entry.set_is_reversed(range.is_reversed);
+  }
   message.set_accepts_lost_states(request.accepts_lost_states);
   if (request.arrival) {
     *message.mutable_arrival() = *request.arrival;

@@ -47,6 +47,8 @@ struct Reader final : Role {
   FutureCache<std::shared_ptr<const PlannedVersion>> planned_versions{environment, 0};
   NetworkLoader networks{environment, blobs, bulk_tasks, log};
   CalibrationLoader calibrations{environment, blobs, bulk_tasks, log};
+  // Returns the bytes that the process can still allocate.
+  std::function<std::uint64_t()> probe_memory = std::numeric_limits<std::uint64_t>::max;
   bool has_preloaded_plans = false;
 };
 

@@ -98,9 +98,15 @@ Future<SizedValue<PlannedPointer>> plan_version(Reader& reader, const TopologyRe
       throw UnavailableError(fmt::format("topology version {} is not planned before snapshot {}", record.version(),
                                          record.effective_snapshot_id()));
     }
-    throw InputError(
-        "no retained estimate starts topology version {}, and its network file exceeds the limit of {} MiB",
-        record.version(), kLoadableNetworkMib);
+    const double required_bytes =
+        kNetworkMemoryFactor * static_cast<double>(model->network_chunks_size() * kNetworkChunkBytes);
+    if (const auto available_bytes = static_cast<double>(reader.probe_memory()); required_bytes > available_bytes) {
+      throw UnavailableError(fmt::format(
+          "no retained estimate starts topology version {}, and planning it needs about {:.0f} MB of memory, but this "
+          "gateway has {:.0f} MB available",
+          record.version(), required_bytes / 1e6, available_bytes / 1e6));
+    }
+    return reader.networks.load_planner_sources(record);
   };
   return reader.networks.load_model_record(record).then(load_sources).then([=, &reader](const PlannerSources& sources) {
     return reader.plans.load_directory(record.base_layout()).then([=, &reader](const auto& directory) {

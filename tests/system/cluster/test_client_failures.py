@@ -31,10 +31,6 @@ INGEST_TOKEN = "secret-of-the-ingest-token"
 SHORT_PERIOD = ("--period-ms", 1000, "--workers", 2)
 
 
-def mark_retained_state_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=LookupError, reason=reason)
-
-
 def test_masked_values_are_not_delivered():
     table = np.genfromtxt(io.StringIO("id,p_measured\n1,5\n2,\n"), delimiter=",", names=True, dtype=int, usemask=True)
     expected = encode_frame({"sym_power_sensor": {"id": [1, 2], "p_measured": [5, np.nan]}})
@@ -361,8 +357,8 @@ def test_replay_undoes_the_states_that_an_activation_has_retained(start_cluster,
     ("options", "padding_size"),
     [
         ((), 0),
-        pytest.param(("--part=0/1",), 0, marks=mark_retained_state_bug("a part does not download the network")),
-        pytest.param((), 256 << 20, marks=mark_retained_state_bug("the gateways refuse the download")),
+        (("--part=0/1",), 0),
+        ((), 256 << 20),
     ],
     ids=["whole", "part", "large_file"],
 )
@@ -386,8 +382,6 @@ def test_replay_of_a_preset_undoes_a_retained_open_point(
     run_gridse("replay", *access, *SMALL_PRESET, "--snapshots=1", *options)
     changes = cluster.exchange_json("GET", "/v1/topology/changes?after=0")["changes"]
     opened_ids = {line["id"] for change in changes for line in change["update"].get("line", [])}
-    if not opened_ids:
-        raise LookupError(f"the lines {expected_ids} are still closed")
     assert opened_ids == expected_ids
 
 

@@ -1,9 +1,7 @@
-"""A gateway refuses the requests that would load a network file above 256 MiB."""
+"""A gateway serves a network file above 256 MiB if it has the memory."""
 
 import time
 import uuid
-
-import pytest
 
 from gridse_check.reference.dataset import write_dataset
 from small_networks import Feeder
@@ -13,8 +11,7 @@ from .harness import wait_until
 LIMIT_MIB = 256
 
 
-@pytest.mark.xfail(strict=True, raises=OverflowError, reason="the file's size stands for the cost of loading it")
-def test_topology_version_without_an_estimate_is_readable(start_cluster, tmp_path):
+def test_network_and_a_topology_version_without_an_estimate_are_readable(start_cluster, tmp_path):
     network = Feeder(node_count=3)
     path = tmp_path / "input.json"
     write_dataset(path, network.dataset)
@@ -39,6 +36,6 @@ def test_topology_version_without_an_estimate_is_readable(start_cluster, tmp_pat
 
     change = wait_until(post_two_changes, "two changes start at one snapshot")
     (response,) = wait_until(read_version, "the version's snapshot is decided")
-    if response.status_code == 400 and f"exceeds the limit of {LIMIT_MIB} MiB" in response.text:
-        raise OverflowError(response.text)
     assert response.ok, response.text
+    for path in ("topology/latest/network", "models/latest/network"):
+        assert len(cluster.exchange_json("GET", f"/v1/{path}")["data"]["node"]) == 3

@@ -96,6 +96,37 @@ TEST_F(ModelsTest, DryRunReportsTheDifferenceAndChangesNothing) {
   EXPECT_EQ(activate_revision().at("difference"), difference);
 }
 
+TEST_F(ModelsTest, OpenPointFollowsItsLineThroughARenumberingAndARollback) {
+  revision = network.get_network();
+  for (const grid::Line& line : revision.lines) revision.external_ids[line.id] = fmt::format("mRID {}", line.id);
+  const Json labelled_version = activate_revision("labelled").at("topology_version");
+  const Id old_id = revision.lines[5].id;
+  const Id new_id = revision.lines[6].id;
+  open_line(old_id);
+  std::swap(revision.lines[5].id, revision.lines[6].id);
+  std::swap(revision.external_ids[old_id], revision.external_ids[new_id]);
+  const auto get_states = [this] { return get_json("/v1/topology/latest/states").at("update").at("line"); };
+  const Json old_states = get_states();
+  Json new_states = old_states;
+  std::ranges::find(new_states, old_id, [](const Json& line) { return line.at("id").get<Id>(); })->at("id") = new_id;
+
+  EXPECT_EQ(activate_revision("renumbered").at("difference").at("renumbered_count"), 2);
+  EXPECT_EQ(get_states(), new_states);
+  EXPECT_EQ(post_body(fmt::format("/v1/models/{}/activation?request_id=back", labelled_version.dump()), "").status,
+            200);
+  EXPECT_EQ(get_states(), old_states);
+}
+
+TEST_F(ModelsTest, RefusesARenumberingWithoutNamesThatCouldMoveAnOpenPoint) {
+  revision = network.get_network();
+  open_line(revision.lines[5].id);
+  std::swap(revision.lines[5].id, revision.lines[6].id);
+  for (const char* query : {"dry_run=true", "request_id=a"}) {
+    EXPECT_THAT(post_revision(query).body, testing::AllOf(HasSubstr("400"), HasSubstr("gridse.external_ids")));
+  }
+  EXPECT_EQ(get_json("/v1/topology/latest").at("model_version"), 1);
+}
+
 TEST_F(ModelsTest, RefusesInvalidRequestsAndRepeatsTheResponseOfARecordedOne) {
   EXPECT_THAT(post_revision("").body, HasSubstr("request_id"));
   EXPECT_EQ(post_body("/v1/models/9/activation?request_id=a", "").status, 404);

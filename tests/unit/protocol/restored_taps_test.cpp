@@ -35,7 +35,7 @@ TEST(RestoredTapsTest, ChangeWhileTheModelLoadsOverridesTheRestoredPosition) {
     previous.set_first_version(1, "");
     previous.add_next_version(update_json);
     const std::vector<Blob> blobs = create_planner(9).plan_activation(
-        previous, {}, format_tap_change(7), 1, {}, {.stores = describe_test_cluster().get_store_pool()});
+        previous, {}, {}, format_tap_change(7), 1, {}, {.stores = describe_test_cluster().get_store_pool()});
     EXPECT_THAT(decode_record<ModelActivation>(blobs.front().content()).update_json(),
                 testing::MatchesRegex(expected_pattern));
   }

@@ -1,0 +1,25 @@
+# Which element of a new model keeps a switch state
+
+**Problem.** An activation gave each element the state of the one with the same ID. Converters number elements by position, so one added bus shifted every line's ID by one:
+on SimBench `1-MV-rural` an open line became closed and two others open, without a warning.
+
+| Option | Verdict |
+|---|---|
+| Refuse whenever a name changes its ID | Safe for named models only, and a weekly export from a GIS could never be activated |
+| Compute the states in the gateway, and append only if no change came between | An activation takes seconds, so it would starve under switching |
+| Put names into the compiled model, for the coordinator to match | Changes a stored format, and makes every coordinator hold every name |
+| **The gateway matches the two files, and sends the renumbering as ranges** | Chosen. The coordinator applies it to the states at the moment of the append. A shift is one range. The request names the version that it was derived from, as a rollback's already did, so it is derived again if the model has changed |
+
+The gateway now parses both files before the activation as well as after it.
+
+**The rules** use the strongest evidence first, for nodes, then equipment, then sensors, because each layer's terminals are in the one before: the external ID; name and terminals;
+the ID with the terminals; the ID with the name; the name with one terminal. The same terminals under another ID and name contradict the later rules. That is what names such as
+"Line 10" give when the converter numbers them by position too.
+
+**Two indistinguishable states.** A line that was renamed and renumbered, and one that replaced it between the same buses, give the same two files. So do renumbered parallel lines without names, in either order.
+Such a pair is *ambiguous*. If the file gives the new element the old one's current state, both readings lead to the same result and the activation proceeds. Otherwise it is refused.
+
+**What remains.** The ambiguous pairs are checked against the states at the start of the request. A change to such an element in the seconds until the append is not carried over, like one to a removed element.
+Without any name or external ID, a renumbering that maps the network onto itself is invisible. Alarms and a bus's history follow IDs.
+
+**Test.** `ElementMatchingTest` converts 500 random networks for each of five kinds of labels, before and after an added spur, a removed line and a reversed line. Every accepted activation must have each open point at its own end of its own line.

@@ -1,0 +1,143 @@
+#include "grid/element_matching.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <random>
+
+#include "common/input_error.h"
+#include "grid/model_transition.h"
+#include "grid/network_json.h"
+#include "unit/grid/sample_network.h"
+
+namespace gridse::grid {
+namespace {
+
+// An asset of a source system. A converter numbers the buses first and the lines after them.
+struct SourceLine {
+  int asset = 0;
+  int from_bus = 0;
+  int to_bus = 0;
+  bool is_open = false;  // at `from_bus`
+  bool is_reversed = false;
+};
+
+enum class Labels : std::uint8_t { kExternalIds, kNames, kBusNames, kPositionalNames, kNone };
+
+struct Source {
+  [[nodiscard]] Network convert(Labels labels, bool has_states) const {
+    Network network;
+    std::map<int, Id> node_ids;
+    for (const int bus : buses) {
+      const Id id = node_ids[bus] = static_cast<Id>(network.nodes.size());
+      network.nodes.push_back({id, 10e3});
+      if (labels != Labels::kNone) {
+        (labels == Labels::kExternalIds ? network.external_ids : network.names)[id] = fmt::format("bus {}", bus);
+      }
+    }
+    for (const SourceLine& source : lines) {
+      Line line{static_cast<Id>(buses.size() + network.lines.size()), node_ids.at(source.from_bus),
+                node_ids.at(source.to_bus), !(has_states && source.is_open)};
+      if (source.is_reversed) {
+        std::swap(line.from_node, line.to_node);
+        std::swap(line.from_status, line.to_status);
+      }
+      if (labels == Labels::kPositionalNames) {
+        network.names[line.id] = fmt::format("line {}", network.lines.size());
+      } else if (labels == Labels::kExternalIds || labels == Labels::kNames) {
+        (labels == Labels::kNames ? network.names : network.external_ids)[line.id] =
+            fmt::format("line {}", source.asset);
+      }
+      network.lines.push_back(line);
+    }
+    return network;
+  }
+
+  // Adds a bus, and a line that supplies it, at random positions.
+  void add_spur(std::mt19937& random) {
+    const int bus = next_asset++;
+    const SourceLine line{next_asset++, buses[random() % buses.size()], bus};
+    buses.insert(buses.begin() + static_cast<int>(random() % (buses.size() + 1)), bus);
+    lines.insert(lines.begin() + static_cast<int>(random() % (lines.size() + 1)), line);
+  }
+
+  std::vector<int> buses{0};
+  std::vector<SourceLine> lines;
+  int next_asset = 1;
+};
+
+// Returns `next` with its retained states, or std::nullopt for a refusal.
+std::optional<Network> activate_network(const Network& current, Network next) {
+  const ElementMatching matching = match_elements(current, next);
+  try {
+    check_ambiguous_states(current, next, matching.ambiguous_pairs);
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+  apply_topology_change(compute_retained_states(current, next, matching.renumbering), ElementIndex(next), next);
+  return next;
+}
+
+TEST(ElementMatchingTest, OpenPointsStayOnTheirLinesOrTheActivationIsRefused) {
+  for (const Labels labels :
+       {Labels::kExternalIds, Labels::kNames, Labels::kBusNames, Labels::kPositionalNames, Labels::kNone}) {
+    for (unsigned seed = 0; seed < 500; ++seed) {
+      SCOPED_TRACE(fmt::format("labels {}, seed {}", static_cast<int>(labels), seed));
+      std::mt19937 random(seed);
+      Source source;
+      while (source.lines.size() < 30) source.add_spur(random);
+      for (SourceLine& line : source.lines) line.is_open = random() % 10 == 0;
+      const Network current = source.convert(labels, /*has_states=*/true);
+      source.add_spur(random);
+      source.lines.erase(source.lines.begin() + static_cast<int>(random() % source.lines.size()));
+      source.lines[random() % source.lines.size()].is_reversed = true;
+      const std::optional<Network> activated = activate_network(current, source.convert(labels, /*has_states=*/false));
+      if (activated || labels == Labels::kExternalIds) {
+        ASSERT_TRUE(activated == source.convert(labels, /*has_states=*/true));
+      }
+    }
+  }
+}
+
+TEST(ElementMatchingTest, AppendedBusIsAcceptedWithNamesOfLinesOrOfBuses) {
+  for (const Labels labels : {Labels::kNames, Labels::kBusNames}) {
+    Source source{{0, 1, 2, 3}, {{4, 0, 1}, {5, 1, 2, true}, {6, 2, 3}}};
+    const Network current = source.convert(labels, /*has_states=*/true);
+    source.buses.push_back(7);
+    source.lines.push_back({8, 3, 7});
+    EXPECT_TRUE(activate_network(current, source.convert(labels, false)) == source.convert(labels, true));
+    EXPECT_EQ(match_elements(current, source.convert(labels, false)).renumbering,
+              (Renumbering{{.first_id = 4, .last_id = 4}, {5, 7, 4}}));
+  }
+}
+
+TEST(ElementMatchingTest, RenumberedParallelLinesWithoutNamesAreRefused) {
+  Source source{{0, 1}, {{2, 0, 1}, {3, 0, 1, true}}};
+  const Network current = source.convert(Labels::kBusNames, /*has_states=*/true);
+  source.buses.push_back(4);
+  EXPECT_FALSE(activate_network(current, source.convert(Labels::kBusNames, /*has_states=*/false)));
+  EXPECT_TRUE(activate_network(current, source.convert(Labels::kBusNames, /*has_states=*/true)));
+}
+
+TEST(ElementMatchingTest, ElementKeepsItsIdentityThroughOneEdit) {
+  const Network current = parse_network(kSampleNetwork);
+  const auto expect_identity = [&current](const std::function<void(Network&)>& edit) {
+    Network next = current;
+    edit(next);
+    const ElementMatching matching = match_elements(current, next);
+    EXPECT_THAT(matching.renumbering, testing::IsEmpty());
+    EXPECT_EQ(matching.ambiguous_pairs.size(), 0);
+  };
+  expect_identity([](Network&) {});
+  expect_identity([](Network& next) { next.names.clear(); });
+  expect_identity([](Network& next) { next.names[next.lines.front().id] = "renamed"; });
+  expect_identity([](Network& next) { next.external_ids[next.lines.front().id] = "added"; });
+  expect_identity([](Network& next) {
+    next.nodes.push_back({900, 10e3});
+    next.lines.front().to_node = next.sym_loads.front().node = 900;
+  });
+}
+
+}  // namespace
+}  // namespace gridse::grid
