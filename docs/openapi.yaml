@@ -355,6 +355,26 @@ paths:
               schema: {type: object}
         default: *problem
 
+  /v1/topology/{version}/states:
+    get:
+      operationId: getStates
+      summary: The switch states and taps of a version, without its network
+      parameters: [*version]
+      responses:
+        "200":
+          description: Each status that the update does not set is 1
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [topology_version, model_version, element_ids, update]
+                properties:
+                  topology_version: {type: integer}
+                  model_version: {type: integer}
+                  element_ids: {type: array, items: {type: integer}, description: Of all branches and appliances}
+                  update: {type: object, description: The elements that have a tap or a status of 0}
+        default: *problem
+
   /v1/models:
     post:
       operationId: activateModel
@@ -786,6 +806,22 @@ paths:
               schema: {$ref: "#/components/schemas/Status"}
         default: *problem
 
+  /v1/status/accepted-losses:
+    post:
+      operationId: acceptLoss
+      summary: Report the unreadable estimates of a range as a warning instead of a problem
+      security: *model_security
+      parameters:
+        - {name: from, in: query, required: true, schema: {type: integer, format: int64}}
+        - {name: to, in: query, required: true, schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: The range
+          content:
+            application/json:
+              schema: {type: object, required: [first_snapshot_id, last_snapshot_id]}
+        default: *problem
+
   /v1/nodes:
     get:
       operationId: listNodes
@@ -1148,6 +1184,7 @@ components:
             type: object
             required: [component, id, change, old, new]
             properties: {change: {enum: [added, removed, changed]}, old: {type: object}, new: {type: object}}
+        renumbered_count: {type: integer, description: The elements of both models whose ID has changed}
         streams: {type: object, required: [added, removed, changed]}
         settings: {type: array, items: {enum: [frequency_hz, coordinates, zones, feeders, normal_states, tolerances]}}
         retained_states: {type: object, description: The current states that override those of the file}
@@ -1219,9 +1256,26 @@ components:
         topology_version: {type: integer}
         decided_snapshot_id: *snapshot_id
         published_snapshot_id: *snapshot_id
+        unreadable_estimates:
+          type: array
+          items:
+            type: object
+            required: [first_snapshot_id, last_snapshot_id, accepted]
+            properties: {first_snapshot_id: *snapshot_id, last_snapshot_id: *snapshot_id, accepted: {type: boolean}}
         redundancy:
           type: object
           properties:
+            summary: *strings
+            tolerated_failures: {type: integer}
+            copy_count: {type: integer}
+            new_copy_count: {type: integer}
+            risks:
+              type: array
+              items:
+                type: object
+                required: [stops_publication, loses_data, needs_operator]
+                properties: {machine: {type: string}, site: {type: string}}
+                additionalProperties: {type: boolean}
             etcd_quorum: {type: boolean}
             synchronized_store_count: {type: integer}
             workers_per_feeder: {type: integer}
@@ -1234,6 +1288,7 @@ components:
               name: {type: string}
               role: {enum: [gateway, worker, coordinator, store, consensus]}
               machine: {type: string}
+              site: {type: string}
               state: *node_state
               reachable: {type: boolean}
               tls:

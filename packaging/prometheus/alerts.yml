@@ -77,6 +77,16 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "The etcd member of {{ $labels.node }} may have lost records; see gridse status."}
+      - alert: GridseRedundancyLost
+        expr: max by (job, consequence) (gridse_loss_risk) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "One more failure has the consequence {{ $labels.consequence }}; see gridse status."}
+      - alert: GridseEstimatesUnreadable
+        expr: max by (job) (gridse_unreadable_estimate_ranges) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Acknowledged estimates cannot be read; gridse status has their times."}
       - alert: GridseStoreNotSynchronized
         expr: max by (job, node) (gridse_store_synchronized) == 0
         for: 30m

@@ -38,6 +38,10 @@ tests:
         values: "1x120"
       - series: gridse_etcd_ready{job="gridse", instance="a", node="consensus-1"}
         values: "1x60 0+0x60"
+      - series: gridse_loss_risk{job="gridse", instance="a", domain="site", name="a", consequence="loses_data"}
+        values: "0+0x60 1x60"
+      - series: gridse_unreadable_estimate_ranges{job="gridse", instance="a"}
+        values: "0+0x60 1x60"
       - series: gridse_store_synchronized{job="gridse", instance="a", node="store-0"}
         values: "1x50 0+0x70"
       - series: gridse_store_writable{job="gridse", instance="a", node="store-0"}
@@ -83,6 +87,8 @@ tests:
           - {value: 1, labels: '{alertname="GridseFeederWithoutTwin", job="gridse"}'}
           - {value: 1, labels: '{alertname="GridseEtcdMemberNotVoting", job="gridse", node="consensus-0"}'}
           - {value: 1, labels: '{alertname="GridseEtcdMemberNotReady", job="gridse", node="consensus-1"}'}
+          - {value: 1, labels: '{alertname="GridseRedundancyLost", job="gridse", consequence="loses_data"}'}
+          - {value: 1, labels: '{alertname="GridseEstimatesUnreadable", job="gridse"}'}
           - {value: 1, labels: '{alertname="GridseStoreNotSynchronized", job="gridse", node="store-0"}'}
           - {value: 1, labels: '{alertname="GridseStoreCannotWrite", job="gridse", node="store-0"}'}
           - {value: 1, labels: '{alertname="GridseStoreCorruption", job="gridse", node="store-0"}'}

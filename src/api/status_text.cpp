@@ -39,10 +39,15 @@ std::string format_node_state(const Json& node) {
   return state;
 }
 
+std::string format_machine(const Json& node) {
+  const std::string machine = node.at("machine");
+  return node.contains("site") ? fmt::format("{}@{}", machine, node["site"].get<std::string>()) : machine;
+}
+
 std::string format_node_table(const Json& nodes) {
   std::vector<std::array<std::string, 4>> rows = {{"NODE", "ROLE", "MACHINE", "STATE"}};
   for (const Json& node : nodes) {
-    rows.push_back({node.at("name"), node.at("role"), node.at("machine"), format_node_state(node)});
+    rows.push_back({node.at("name"), node.at("role"), format_machine(node), format_node_state(node)});
   }
   std::size_t width = 0;
   for (const auto& [name, role, machine, state] : rows) {
@@ -82,6 +87,9 @@ std::string format_status_text(const Json& status) {
   add_line("Retention", format_retention(status));
   add_line("Workers per feeder", format_member(redundancy, "workers_per_feeder"));
   add_line("Synchronized stores", format_member(redundancy, "synchronized_store_count"));
+  for (const Json& sentence : redundancy.value("summary", Json::array())) {
+    add_line("Redundancy", sentence);
+  }
   for (const Json& source : status.value("telemetry", Json::array())) {
     add_line("Telemetry", format_source(source));
   }

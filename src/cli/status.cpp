@@ -58,11 +58,34 @@ void configure_status(CLI::App& command) {
   command.add_option("--wait-s", arguments->wait_s, "Wait up to this many seconds until the cluster is healthy");
   command.add_flag("--ignore-telemetry", arguments->ignores_telemetry, "Judge only the nodes, as in a rolling restart");
   command.footer(
-      "Exits with 1 unless the cluster is healthy: every node is ready, so any one machine may be stopped, and no "
-      "telemetry source is lost.");
+      "Exits with 1 unless the cluster is healthy: every node is ready, so any one machine may be stopped, no "
+      "estimate is known to be unreadable, and no telemetry source is lost.");
   command.callback([arguments] { print_status(*arguments); });
 }
 
+struct AcceptLossArguments {
+  std::filesystem::path cluster_file;
+  std::int64_t first_snapshot_id = 0;
+  std::int64_t last_snapshot_id = 0;
+};
+
+void configure_accept_loss(CLI::App& command) {
+  const auto arguments = std::make_shared<AcceptLossArguments>();
+  command.add_option("--cluster", arguments->cluster_file, "The cluster's cluster.json")->required();
+  command.add_option("--from", arguments->first_snapshot_id, "The first snapshot ID, as the status gives it")
+      ->required();
+  command.add_option("--to", arguments->last_snapshot_id, "The last snapshot ID")->required();
+  command.callback([arguments] {
+    client::ClusterClient(arguments->cluster_file)
+        .send_request({.method = "POST",
+                       .target = fmt::format("/v1/status/accepted-losses?from={}&to={}", arguments->first_snapshot_id,
+                                             arguments->last_snapshot_id)});
+    fmt::print("Unreadable estimates in that range are now a warning in the status. Nothing was deleted.\n");
+  });
+}
+
+const SubcommandRegistration kAcceptLossCommand("accept-loss", "Stop reporting unreadable estimates as a problem",
+                                                configure_accept_loss);
 const SubcommandRegistration kStatusCommand("status", "Show a cluster's nodes, placement and redundancy",
                                             configure_status);
 

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "protocol/coordinator/coordinator.h"
+#include "protocol/failure_domains.h"
 #include "protocol/gateway/ingest.h"
 #include "protocol/membership/membership_follower.h"
 #include "protocol/store/store_role.h"
@@ -37,25 +38,31 @@ struct SimulatedCluster {
         std::bind_front(plan_initial_version, compile_model(network_json, options));
   }
 
+  void answer_pings(SimulatedNode& node, const Role& role) const {
+    node.add_message_handler([&node, &role, digest = compute_failure_domains_digest(cluster)](const std::string& sender,
+                                                                                              const Envelope& message) {
+      if (message.has_ping()) {
+        Envelope reply;
+        reply.mutable_pong()->set_nonce(message.ping());
+        reply.mutable_pong()->mutable_report()->set_failure_domains_digest(digest);
+        role.fill_report(*reply.mutable_pong()->mutable_report());
+        node.send_message(sender, reply);
+      }
+    });
+  }
+
   // Starts the node, or kills and restarts it. A store keeps its disk.
   void start_node(const NodeDescription& description) {
     SimulatedNode& node = simulation.start_node(description.name);
     node.add_role(make_membership_follower(node, cluster, description.role));
     if (description.role == NodeRole::kStore) {
       const auto disk = disks.try_emplace(description.name, std::make_shared<MemoryBlobDisk>()).first->second;
-      node.add_role(
+      const Role& role = node.add_role(
           make_store_role(node, description.name, cluster.get_node_names(NodeRole::kStore), disk, cluster.period));
+      if (do_all_nodes_answer_pings) answer_pings(node, role);
     } else if (description.role == NodeRole::kCoordinator) {
       coordinator_options.node_name = description.name;
-      const Role& role = node.add_role(make_coordinator(node, cluster, coordinator_options));
-      node.add_message_handler([&node, &role](const std::string& sender, const Envelope& message) {
-        if (message.has_ping()) {
-          Envelope reply;
-          reply.mutable_pong()->set_nonce(message.ping());
-          role.fill_report(*reply.mutable_pong()->mutable_report());
-          node.send_message(sender, reply);
-        }
-      });
+      answer_pings(node, node.add_role(make_coordinator(node, cluster, coordinator_options)));
     } else if (description.role == NodeRole::kGateway) {
       Ingest* ingest = gateways[description.name] = &node.add_role(make_ingest(node, cluster));
       // Takes the place of the read path.
@@ -63,7 +70,8 @@ struct SimulatedCluster {
         ingest->record_delivery(message.proposed_publication().publication().snapshot_id());
       });
     } else {
-      node.add_role(make_worker(node, cluster, worker_options));
+      const Role& role = node.add_role(make_worker(node, cluster, worker_options));
+      if (do_all_nodes_answer_pings) answer_pings(node, role);
     }
   }
 
@@ -77,6 +85,8 @@ struct SimulatedCluster {
   ClusterDescription cluster = describe_test_cluster();
   CoordinatorOptions coordinator_options;
   WorkerOptions worker_options;
+  // Otherwise only the coordinators do.
+  bool do_all_nodes_answer_pings = false;
   std::map<std::string, std::shared_ptr<MemoryBlobDisk>> disks;
   // An entry is valid while its node is alive.
   std::map<std::string, Ingest*> gateways;

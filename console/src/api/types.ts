@@ -116,6 +116,7 @@ export interface NodeStatus {
   name: string;
   role: string;
   machine: string;
+  site?: string;
   reachable: boolean;
   feeder_ids?: number[];
   store?: { available_bytes: number };
@@ -153,7 +154,13 @@ export interface ClusterStatus {
   problems: string[];
   warnings: string[];
   telemetry?: TelemetrySource[];
-  redundancy: { etcd_quorum: boolean; workers_per_feeder?: number; synchronized_store_count: number };
+  redundancy: {
+    summary: string[];
+    risks: unknown[];
+    etcd_quorum: boolean;
+    workers_per_feeder?: number;
+    synchronized_store_count: number;
+  };
   nodes: NodeStatus[];
 }
 

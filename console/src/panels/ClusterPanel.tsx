@@ -11,7 +11,10 @@ function describeUsage({ feeder_ids, store }: NodeStatus): string {
 
 const NODE_COLUMNS: Column<NodeStatus>[] = [
   { title: "Node", renderCell: (node) => node.name },
-  { title: "Machine", renderCell: (node) => <span class="muted">{node.machine}</span> },
+  {
+    title: "Machine",
+    renderCell: ({ machine, site }) => <span class="muted">{site ? `${machine} in ${site}` : machine}</span>,
+  },
   { title: "Usage", isRightAligned: true, renderCell: describeUsage },
   {
     title: "State",
@@ -69,6 +72,13 @@ export function ClusterPanel() {
             "Failover gateways": failoverHosts.join(", ") || "None at this address",
           }}
         />
+      </Section>
+      <Section title="Redundancy" note={error ? "Unknown" : redundancy.risks.length > 0 ? "At risk" : undefined}>
+        {redundancy.summary.map((sentence) => (
+          <p key={sentence} class={redundancy.risks.length > 0 ? "message error" : "message"}>
+            {sentence.charAt(0).toUpperCase() + sentence.slice(1)}.
+          </p>
+        ))}
       </Section>
       {status.telemetry && (
         <Section title="Telemetry sources">

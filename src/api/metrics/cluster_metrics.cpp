@@ -4,8 +4,8 @@
 #include <prometheus/gauge.h>
 #include <prometheus/registry.h>
 
+#include "api/redundancy_status.h"
 #include "api/telemetry_health.h"
-#include "protocol/store/store_health.h"
 
 namespace gridse::api {
 namespace {
@@ -28,13 +28,14 @@ void add_available_bytes(const SeriesWriter& writer, std::uint64_t byte_count) {
   writer.add_gauge("gridse_disk_available_bytes", "Free space in the node's data directory.", byte_count);
 }
 
-void add_store_series(const SeriesWriter& writer, const protocol::StoreStatus& store) {
+void add_store_series(const SeriesWriter& writer, const protocol::StoreStatus& store,
+                      const protocol::ClusterStatus& status) {
   add_available_bytes(writer, store.available_bytes());
   writer.add_gauge("gridse_store_space_low", "Whether the store's disk is nearly full or will be soon.",
                    !store.space_warning().empty());
   writer.add_gauge("gridse_store_writable", "Whether the store's last write succeeded.", store.write_error().empty());
-  writer.add_gauge("gridse_store_synchronized", "Whether the store has its copy of every other store's blobs.",
-                   has_all_copies(store));
+  writer.add_gauge("gridse_store_synchronized", "Whether the store has its copy of every running store's blobs.",
+                   is_synchronized(store, status));
   writer.add_counter("gridse_store_corruptions_total", "Corrupt blobs and lost files that the store has found.",
                      store.corrupt_blob_count() + store.lost_file_count());
 }
@@ -57,7 +58,8 @@ void add_source_series(const SeriesWriter& writer, const SourceHealth& health) {
   }
 }
 
-void add_report_series(const SeriesWriter& writer, const protocol::NodeReport& report) {
+void add_report_series(const SeriesWriter& writer, const protocol::NodeReport& report,
+                       const protocol::ClusterStatus& status) {
   if (report.has_tls()) {
     writer.add_gauge("gridse_certificate_expiry_timestamp_seconds",
                      "When the node's certificate or a trusted authority expires.", report.tls().expiry_time_s());
@@ -67,7 +69,7 @@ void add_report_series(const SeriesWriter& writer, const protocol::NodeReport& r
                      report.telemetry().configuration_error().empty());
   }
   if (report.has_store()) {
-    add_store_series(writer, report.store());
+    add_store_series(writer, report.store(), status);
   }
   if (report.has_consensus()) {
     add_available_bytes(writer, report.consensus().available_bytes());
@@ -76,6 +78,25 @@ void add_report_series(const SeriesWriter& writer, const protocol::NodeReport& r
     writer.add_gauge("gridse_etcd_ready",
                      "Whether the member votes, has the others' database, and has no unacknowledged loss.",
                      report.unready_reason().empty());
+  }
+}
+
+void add_redundancy_series(prometheus::Registry& registry, const protocol::ClusterDescription& cluster,
+                           const protocol::ClusterStatus& status) {
+  const Redundancy redundancy = assess_redundancy(cluster, status);
+  const SeriesWriter writer{registry};
+  writer.add_gauge("gridse_new_estimate_copies", "The copies that a new estimate gets.", redundancy.new_copy_count);
+  writer.add_gauge("gridse_unreadable_estimate_ranges",
+                   "Time ranges of acknowledged estimates that cannot be read, unless their loss was accepted.",
+                   std::ranges::count(list_unreadable_estimates(status), false, &UnreadableRange::is_accepted));
+  for (const auto& [is_site, name, cost] : redundancy.losses) {
+    for (const auto& [consequence, would_follow] :
+         {std::pair("stops_publication", !cost.stopped_roles.empty()), std::pair("loses_data", cost.loses_data),
+          std::pair("needs_operator", cost.needs_operator)}) {
+      SeriesWriter{registry, {{"domain", is_site ? "site" : "machine"}, {"name", name}, {"consequence", consequence}}}
+          .add_gauge("gridse_loss_risk", "Whether the loss of the machine or site would now have the consequence.",
+                     would_follow);
+    }
   }
 }
 
@@ -93,6 +114,7 @@ std::vector<prometheus::MetricFamily> make_cluster_metrics(const protocol::Clust
     writer.add_gauge("gridse_workers_per_feeder", "The smallest number of live workers that any feeder has.",
                      *worker_count);
   }
+  add_redundancy_series(registry, cluster, status);
   if (status.heads && status.heads->topology) {
     const protocol::TopologyRecord& record = status.heads->topology->record;
     writer.add_gauge("gridse_calibration_version", "The topology version of the last calibration change, or 0.",
@@ -106,7 +128,7 @@ std::vector<prometheus::MetricFamily> make_cluster_metrics(const protocol::Clust
     node_writer.add_gauge("gridse_node_up", "Whether a coordinator receives the node's reports.",
                           report != status.reports.end());
     if (report != status.reports.end()) {
-      add_report_series(node_writer, report->second);
+      add_report_series(node_writer, report->second, status);
     }
   }
   for (const auto& [name, health] : combine_telemetry_reports(status)) {

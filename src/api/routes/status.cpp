@@ -1,5 +1,6 @@
 #include <fmt/chrono.h>
 
+#include "api/redundancy_status.h"
 #include "api/routes/routes.h"
 #include "api/settings_status.h"
 #include "api/stream_status.h"
@@ -7,9 +8,10 @@
 #include "api/token_status.h"
 #include "ingest/status_report.h"
 #include "protocol/failure_domains.h"
+#include "protocol/membership/membership.h"
 #include "protocol/placement.h"
+#include "protocol/reader/transaction.h"
 #include "protocol/role_names.h"
-#include "protocol/store/store_health.h"
 #include "protocol/timeouts.h"
 
 namespace gridse::api {
@@ -66,6 +68,9 @@ Json describe_nodes(const protocol::ClusterDescription& cluster, const ClusterSt
                      {"machine", node.machine},
                      {"state", get_state_name(node.state)},
                      {"reachable", status.reachable_nodes.contains(node.name)}});
+    if (!node.site.empty()) {
+      nodes.back()["site"] = node.site;
+    }
     if (node.role == protocol::NodeRole::kWorker && status.placement) {
       nodes.back()["feeder_ids"] = feeder_ids[node.name];
     } else if (const auto store = status.stores.find(node.name); store != status.stores.end()) {
@@ -184,14 +189,20 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
     problems.emplace_back("no quorum of etcd is reachable");
   }
   for (const protocol::NodeDescription& node : services.cluster.nodes) {
-    if (!status.reachable_nodes.contains(node.name)) {
+    if (!status.reachable_nodes.contains(node.name) ||
+        (node.role == protocol::NodeRole::kStore && !status.stores.contains(node.name))) {
       problems.push_back(node.name + " is unreachable");
     } else if (const std::string& reason = status.reports.at(node.name).unready_reason(); !reason.empty()) {
       problems.push_back(fmt::format("{} is not ready: {}", node.name, reason));
     }
   }
   const protocol::Duration wall_time(services.reader.environment.get_wall_time_ms());
+  const std::string failure_domains_digest = protocol::compute_failure_domains_digest(services.cluster);
+  std::vector<std::string> differing_nodes;
   for (const auto& [name, report] : status.reports) {
+    if (report.failure_domains_digest() != failure_domains_digest) {
+      differing_nodes.push_back(name);
+    }
     if (report.has_tls() && std::chrono::seconds(report.tls().expiry_time_s()) < wall_time) {
       problems.push_back(name + ": a certificate has expired, so new connections fail");
     }
@@ -199,12 +210,21 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
       problems.push_back(fmt::format("{}: {}", name, problem));
     }
   }
+  if (!differing_nodes.empty()) {
+    problems.push_back(
+        fmt::format("{} run with other sites or another tolerated_failures than this gateway; restart each machine "
+                    "with the same values in cluster.toml",
+                    fmt::join(differing_nodes, ", ")));
+  }
   for (const auto& [name, store] : status.stores) {
     if (!store.write_error().empty()) {
       problems.push_back(fmt::format("{} cannot write: {}", name, store.write_error()));
     }
-    if (!store.unsynchronized_stores().empty()) {
-      problems.push_back(fmt::format("{} may lack blobs of {}", name, fmt::join(store.unsynchronized_stores(), ", ")));
+    // A store that does not answer is a problem by itself.
+    if (const std::vector<std::string> sources = list_reachable_sources(store, status); !sources.empty()) {
+      problems.push_back(fmt::format("{} may lack blobs of {}", name, fmt::join(sources, ", ")));
+    } else if (store.store_version() != services.reader.environment.get_membership().get_store_version()) {
+      problems.push_back(name + " has yet to apply a change of the stores");
     }
     if (store.unchecked_segment_count() > 0) {
       problems.push_back(fmt::format("{} has yet to check {} segments", name, store.unchecked_segment_count()));
@@ -221,6 +241,10 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
   if (status.count_workers_per_feeder(services.cluster).value_or(expected_count) < expected_count) {
     problems.push_back(
         fmt::format("a feeder has fewer than {} reachable workers on different machines", expected_count));
+  } else if (status.placement &&
+             !protocol::has_separate_twins(*status.placement, services.cluster.get_nodes(protocol::NodeRole::kWorker),
+                                           expected_count)) {
+    problems.emplace_back("a feeder has all of its workers in one site");
   }
   if (status.heads && status.heads->commit && status.heads->commit->record.load_shedding().shed_fraction() > 0) {
     problems.push_back(describe_shedding(status.heads->commit->record.load_shedding()));
@@ -264,16 +288,6 @@ std::vector<std::string> list_warnings(const Services& services, const ClusterSt
   return warnings;
 }
 
-Json describe_redundancy(const protocol::ClusterDescription& cluster, const ClusterStatus& status) {
-  const auto is_synchronized = [](const auto& store) { return has_all_copies(store.second); };
-  Json redundancy = {{"etcd_quorum", status.heads.has_value()},
-                     {"synchronized_store_count", std::ranges::count_if(status.stores, is_synchronized)}};
-  if (const std::optional<std::size_t> worker_count = status.count_workers_per_feeder(cluster)) {
-    redundancy["workers_per_feeder"] = *worker_count;
-  }
-  return redundancy;
-}
-
 Json describe_switches(const auto& switches) {
   Json::array_t list;
   for (const protocol::TelemetryReport::Switch& entry : switches) {
@@ -311,10 +325,19 @@ net::HttpResponse make_status_response(Services& services, const ClusterStatus& 
   std::ranges::copy(list_dense_meshes(status), std::back_inserter(problems));
   const bool are_nodes_healthy = problems.empty();
   std::ranges::move(list_telemetry_problems(status), std::back_inserter(problems));
+  std::vector<std::string> warnings = list_warnings(services, status);
+  Json unreadable_estimates = Json::array();
+  for (const UnreadableRange& range : list_unreadable_estimates(status)) {
+    (range.is_accepted ? warnings : problems).push_back(describe_unreadable_estimates(range));
+    unreadable_estimates.push_back({{"first_snapshot_id", range.first_snapshot_id},
+                                    {"last_snapshot_id", range.last_snapshot_id},
+                                    {"accepted", range.is_accepted}});
+  }
   Json json = {{"healthy", problems.empty()},
                {"nodes_healthy", are_nodes_healthy},
                {"problems", problems},
-               {"warnings", list_warnings(services, status)},
+               {"warnings", warnings},
+               {"unreadable_estimates", unreadable_estimates},
                {"period_ms", services.cluster.period.count()}};
   const auto [commit, topology] = status.heads.value_or(protocol::LogHeads());
   if (topology) {
@@ -347,10 +370,31 @@ Future<net::HttpResponse> get_status(Services& services, const Request& /*reques
   });
 }
 
+Future<net::HttpResponse> accept_loss(Services& services, const Request& request) {
+  const std::optional<std::int64_t> first_id = request.find_integer("from");
+  const std::optional<std::int64_t> last_id = request.find_integer("to");
+  if (!first_id || !last_id || *first_id < 0 || *first_id > *last_id) {
+    throw InputError("from, to: expected two snapshot IDs with 0 <= from <= to");
+  }
+  return services.reader.log.read_heads()
+      .then([&services, first_id, last_id](const protocol::LogHeads& heads) {
+        if (const auto decided_id = heads.commit ? heads.commit->record.snapshot_id() : 0; *last_id > decided_id) {
+          throw InputError("to: snapshot {} is not decided yet; the last decided one is {}", *last_id, decided_id);
+        }
+        const std::string key = fmt::format("{}{}-{}", protocol::kAcceptedLossKeyPrefix, *first_id, *last_id);
+        return protocol::run_transaction(services.reader.environment, {.on_success = {protocol::PutOperation{key}}});
+      })
+      .then([first_id, last_id](const protocol::TransactionResult&) {
+        return make_json_response({{"first_snapshot_id", *first_id}, {"last_snapshot_id", *last_id}});
+      });
+}
+
 }  // namespace
 
 void add_status_routes(Router& router, Services& services) {
   router.add_route({"GET", "/v1/status", AccessRole::kViewer, {}, bind_services(get_status, services)});
+  router.add_route(
+      {"POST", "/v1/status/accepted-losses", AccessRole::kAdmin, {"from", "to"}, bind_services(accept_loss, services)});
 }
 
 }  // namespace gridse::api

@@ -2,6 +2,7 @@
 
 #include "protocol/calibration/scheduler.h"
 #include "protocol/coordinator/committer.h"
+#include "protocol/coordinator/estimate_scrubber.h"
 #include "protocol/coordinator/hint_delivery.h"
 #include "protocol/coordinator/log_archiver.h"
 #include "protocol/coordinator/membership_monitor.h"
@@ -35,6 +36,7 @@ class Coordinator final : public Role {
     run_periodically(context_.environment, context_.cluster.get_heartbeat_interval(), [this] { start_interval(); });
     run_periodically(context_.environment, kProbeTimeout, [this] { complete_membership_changes(context_); });
     run_periodically(context_.environment, kPollInterval, [this] { hint_delivery_.start_passes(); });
+    run_periodically(context_.environment, kPollInterval, [this] { scrubber_.advance_scrubber(); });
     run_periodically(context_.environment, kSlowPollInterval, [this] { send_retention_notice(); });
     const Duration archive_interval = context_.cluster.period * archive_record_count_ / kArchiveChecksPerArchive;
     run_periodically(context_.environment, archive_interval, [this] {
@@ -48,6 +50,7 @@ class Coordinator final : public Role {
     context_.view.apply_notice(message);
     report_relay_.handle_message(sender, message);
     if (message.store().has_unavailable_blobs()) {
+      scrubber_.record_unavailable_blobs(message.store().unavailable_blobs());
       topology_writer_.replace_blobs(message.store().unavailable_blobs());
       if (sender == context_.environment.get_node_name()) {
         context_.freshness.expire_load_deadline();
@@ -83,6 +86,7 @@ class Coordinator final : public Role {
     model_upgrader_.fill_report(report);
     topology_writer_.fill_report(report);
     context_.density.fill_report(report);
+    scrubber_.fill_report(report);
     if (newest_topology_) {
       *report.mutable_streams() = context_.streams.make_report(
           *newest_topology_, context_.view.get_decided_snapshot_id(), context_.get_cutoffs().inputs);
@@ -191,6 +195,7 @@ class Coordinator final : public Role {
   std::size_t archive_record_count_;
   LogArchiver commit_archiver_{context_, kCommitLog, archive_record_count_};
   HintDelivery hint_delivery_{context_.environment, context_.blobs};
+  EstimateScrubber scrubber_{context_};
   TopologyWriter topology_writer_;
   ModelUpgrader model_upgrader_{context_, topology_writer_};
   CalibrationScheduler calibration_scheduler_{context_, topology_writer_};

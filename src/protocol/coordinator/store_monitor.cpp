@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "protocol/areas.h"
+#include "protocol/membership/membership.h"
 #include "protocol/messages.pb.h"
 #include "protocol/placement.h"
 #include "protocol/timeouts.h"
@@ -27,6 +28,7 @@ void StoreMonitor::probe_stores() {
 void StoreMonitor::record_statuses(const std::vector<std::string>& stores,
                                    const std::map<std::string, StoreStatus>& statuses) {
   const std::set<std::string> previously_silent = std::exchange(silent_stores_, {});
+  statuses_ = statuses;
   unwritable_stores_.clear();
   for (const std::string& store : stores) {
     const auto status = statuses.find(store);
@@ -55,7 +57,9 @@ std::optional<std::string> StoreMonitor::describe_outage() const {
     return std::nullopt;
   }
   std::vector<std::string> stores = select_stores(kManifestKey);
-  if (!lacks_majority(stores, unwritable_stores_)) {
+  std::set<std::string> writable_stores(stores.begin(), stores.end());
+  std::erase_if(writable_stores, [this](const std::string& store) { return unwritable_stores_.contains(store); });
+  if (environment_.get_membership().has_write_quorum(stores, writable_stores)) {
     return std::nullopt;
   }
   std::erase_if(stores, [this](const std::string& store) { return !unwritable_stores_.contains(store); });

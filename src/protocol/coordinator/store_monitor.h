@@ -18,6 +18,8 @@ class StoreMonitor {
   // Schedules the next probe when this one has ended.
   void probe_stores();
   [[nodiscard]] const std::set<std::string>& get_unwritable_stores() const { return unwritable_stores_; }
+  // Of the stores that answered the last probe.
+  [[nodiscard]] const std::map<std::string, StoreStatus>& get_statuses() const { return statuses_; }
   // Returns the stores for a new blob with this placement key.
   [[nodiscard]] std::vector<std::string> select_stores(std::int64_t key) const;
   // Returns why no manifest can be stored, if so.
@@ -30,6 +32,7 @@ class StoreMonitor {
   const ClusterDescription& cluster_;
   BlobClient& blobs_;
   const Broadcaster& broadcaster_;
+  std::map<std::string, StoreStatus> statuses_;
   // They have not answered the last probe.
   std::set<std::string> silent_stores_;
   std::set<std::string> unwritable_stores_;

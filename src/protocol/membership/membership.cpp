@@ -1,5 +1,7 @@
 #include "protocol/membership/membership.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <set>
 
@@ -51,6 +53,14 @@ bool Membership::update_record(const ClusterDescription& configured_cluster, con
 
 bool Membership::is_active_store(const std::string& name) const { return !record_ || active_stores_.contains(name); }
 
+std::string_view Membership::find_site(const std::string& name) const {
+  if (const auto store = active_stores_.find(name); store != active_stores_.end()) {
+    return store->second.site;
+  }
+  const auto node = std::ranges::find(nodes_, name, &NodeDescription::name);
+  return node == nodes_.end() ? std::string_view() : node->site;
+}
+
 bool Membership::has_named_copies(const StoreNames& names) const {
   if (!record_) {
     return true;
@@ -74,14 +84,47 @@ std::vector<std::string> Membership::locate_copies(const BlobReference& referenc
   if (has_named_copies(named_stores)) {
     return {named_stores.begin(), named_stores.end()};
   }
-  const std::uint64_t digest_hash = hash_bytes(reference.digest(), 0);
+  // Blobs that move together keep comparable summaries, so a restart does not list them.
+  const bool are_all_active = std::ranges::all_of(named_stores, std::bind_front(&Membership::is_active_store, this));
+  const std::uint64_t seed =
+      hash_bytes(are_all_active ? fmt::to_string(fmt::join(named_stores, ",")) : reference.digest(), 0);
   NodeList candidates = list_active_nodes(stores_.nodes);
   std::ranges::sort(candidates, {}, [&](const NodeDescription* store) {
     return std::tuple(std::ranges::find(named_stores, store->name) - named_stores.begin(),
-                      hash_bytes(store->name, digest_hash), std::string_view(store->name));
+                      hash_bytes(store->name, seed), std::string_view(store->name));
   });
   return list_node_names(
       select_separate_nodes(std::move(candidates), std::max<std::size_t>(named_stores.size(), stores_.copy_count)));
+}
+
+// With sites, a substitute is as separate as the store that it replaces. Without them, only the stores' order says
+// which ones fail together, and select_stores follows it from its first result on. Stores are added at the end of that
+// order, so a selection that was usual before an addition is recognized without the stores after its last one.
+std::vector<std::string> Membership::list_replaced_stores(const StoreNames& names) const {
+  if (has_sites() || names.empty() || std::ssize(active_stores_) <= names.size()) {
+    return {};
+  }
+  const auto is_named = [&names](const std::string& name) { return std::ranges::count(names, name) > 0; };
+  const auto select_unnamed_stores = [&](NodeList stores) {
+    std::ranges::rotate(stores, std::ranges::find(stores, names[0], &NodeDescription::name));
+    std::vector<std::string> usual = list_node_names(select_separate_nodes(std::move(stores), names.size()));
+    std::erase_if(usual, is_named);
+    return usual;
+  };
+  const NodeList stores = list_active_nodes(stores_.nodes);
+  const auto last_named = std::ranges::find_if(stores.rbegin(), stores.rend(), is_named, &NodeDescription::name);
+  if (select_unnamed_stores({stores.begin(), last_named.base()}).empty()) {
+    return {};
+  }
+  return select_unnamed_stores(stores);
+}
+
+std::vector<std::string> Membership::list_holders(const BlobReference& reference) const {
+  std::vector<std::string> holders = locate_copies(reference);
+  if (has_named_copies(reference.stores())) {
+    std::ranges::move(list_replaced_stores(reference.stores()), std::back_inserter(holders));
+  }
+  return holders;
 }
 
 bool Membership::has_write_quorum(const std::vector<std::string>& copies,
@@ -102,7 +145,7 @@ bool Membership::has_write_quorum(const std::vector<std::string>& copies,
 std::vector<std::string> Membership::list_fallback_stores(const BlobReference& reference, bool is_exhaustive) const {
   std::vector<std::string> names;
   if (!is_exhaustive && has_named_copies(reference.stores())) {
-    return names;
+    return list_replaced_stores(reference.stores());
   }
   const std::vector<std::string> copies = locate_copies(reference);
   for (const NodeDescription& store : stores_.nodes) {

@@ -44,17 +44,23 @@ class Membership {
   [[nodiscard]] std::int64_t get_store_version() const {
     return record_ ? record_->store_version() : kUnknownStoreVersion;
   }
+  [[nodiscard]] bool has_sites() const { return !stores_.nodes.empty() && !stores_.nodes.front().site.empty(); }
+  // Empty for an unknown node, and in a cluster without sites.
+  [[nodiscard]] std::string_view find_site(const std::string& name) const;
   // True for every name before the first update.
   [[nodiscard]] bool is_active_store(const std::string& name) const;
 
   // Whether a reference names enough stores, which are all active, on different machines, and a minority in each site
   // if the cluster's stores permit that.
   [[nodiscard]] bool has_named_copies(const StoreNames& names) const;
-  // Returns the stores that must hold the blob: the named ones if has_named_copies holds, and otherwise those that
+  // Returns the stores that a write goes to: the named ones if has_named_copies holds, and otherwise those that
   // select_separate_nodes chooses, with a preference for the named ones.
   [[nodiscard]] std::vector<std::string> locate_copies(const BlobReference& reference) const;
-  // Returns the other stores that may hold the blob while its copies move; none if has_named_copies holds,
-  // unless `is_exhaustive`. That covers a store that is added under a name from a restored backup.
+  // Returns the stores that must hold the blob: those of locate_copies, and the usual stores that substitutes have
+  // replaced. They depend on the digest only if a named store is not active.
+  [[nodiscard]] std::vector<std::string> list_holders(const BlobReference& reference) const;
+  // Returns the other stores that may hold the blob while its copies move; only its other holders if has_named_copies
+  // holds, unless `is_exhaustive`. That covers a store that is added under a name from a restored backup.
   [[nodiscard]] std::vector<std::string> list_fallback_stores(const BlobReference& reference,
                                                               bool is_exhaustive = false) const;
   // Whether `acknowledged_stores` include a write quorum of `copies` (separation.h). An unknown store has no site.
@@ -62,6 +68,9 @@ class Membership {
                                       const std::set<std::string>& acknowledged_stores) const;
 
  private:
+  // `names` satisfy has_named_copies.
+  [[nodiscard]] std::vector<std::string> list_replaced_stores(const StoreNames& names) const;
+
   std::optional<MembershipRecord> record_;
   std::vector<NodeDescription> nodes_;
   StorePool stores_;

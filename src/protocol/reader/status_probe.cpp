@@ -4,8 +4,20 @@
 #include "protocol/messages.pb.h"
 #include "protocol/placement.h"
 #include "protocol/retention.h"
+#include "protocol/store/handoff.h"
 
 namespace gridse::protocol {
+namespace {
+
+SnapshotRange parse_accepted_loss(const KeyValue& entry) {
+  const std::string ids = entry.key.substr(std::string_view(kAcceptedLossKeyPrefix).size());
+  SnapshotRange range;
+  range.set_first_snapshot_id(std::stoll(ids));
+  range.set_last_snapshot_id(std::stoll(ids.substr(ids.find('-') + 1)));
+  return range;
+}
+
+}  // namespace
 
 std::optional<std::size_t> ClusterStatus::count_workers_per_feeder(const ClusterDescription& cluster) const {
   if (!placement) {
@@ -34,7 +46,7 @@ std::optional<std::size_t> ClusterStatus::count_workers_per_feeder(const Cluster
 Future<ClusterStatus> StatusProbe::probe_cluster(const ClusterDescription& cluster, ProbeScope scope) {
   if (!probes_.contains(scope)) {
     Probe& probe = probes_[scope] = {environment_.generate_random_number(), cluster.nodes.size()};
-    std::vector parts = {request_reports(probe, cluster), read_heads(probe), read_placement_and_retention(probe)};
+    std::vector parts = {request_reports(probe, cluster), read_heads(probe), read_settings(probe)};
     if (scope == ProbeScope::kAllNodes) {
       parts.insert(parts.end(), {ping_nodes(probe, cluster), query_stores(probe, cluster)});
     }
@@ -122,12 +134,16 @@ Future<std::monostate> StatusProbe::read_heads(Probe& probe) {
   return done;
 }
 
-Future<std::monostate> StatusProbe::read_placement_and_retention(Probe& probe) {
+Future<std::monostate> StatusProbe::read_settings(Probe& probe) {
   Future<std::monostate> done;
-  Transaction transaction{.on_success = {RangeOperation{kPlacementKey}, RangeOperation{kRetentionKey}}};
+  Transaction transaction{
+      .on_success = {RangeOperation{kPlacementKey}, RangeOperation{kRetentionKey},
+                     RangeOperation{kAcceptedLossKeyPrefix, get_prefix_end(kAcceptedLossKeyPrefix)}}};
   environment_.run_transaction(std::move(transaction), [&probe, done](const auto& result) {
     if (result) {
       probe.status.retention = decode_retention_settings(result->ranges.at(1));
+      std::ranges::transform(result->ranges.at(2), std::back_inserter(probe.status.accepted_losses),
+                             parse_accepted_loss);
     }
     if (result && !result->ranges.at(0).empty()) {
       probe.status.placement = decode_record<Placement>(result->ranges.at(0).front().value);

@@ -10,6 +10,9 @@
 
 namespace gridse::protocol {
 
+// Followed by the first snapshot ID of a range, "-" and the last. The value is empty.
+inline constexpr const char* kAcceptedLossKeyPrefix = "gridse/accepted-loss/";
+
 enum class ProbeScope : std::uint8_t {
   // Takes the nodes' state from their last reports to the coordinators, and leaves ClusterStatus::stores empty.
   kCoordinators,
@@ -35,6 +38,8 @@ struct ClusterStatus {
   std::optional<Placement> placement;
   // Empty if etcd did not answer.
   std::optional<RetentionSettings> retention;
+  // The estimates whose loss an operator has accepted.
+  std::vector<SnapshotRange> accepted_losses;
 };
 
 class StatusProbe {
@@ -62,7 +67,7 @@ class StatusProbe {
   Future<std::monostate> query_stores(Probe& probe, const ClusterDescription& cluster);
   Future<std::monostate> request_reports(Probe& probe, const ClusterDescription& cluster);
   Future<std::monostate> read_heads(Probe& probe);
-  Future<std::monostate> read_placement_and_retention(Probe& probe);
+  Future<std::monostate> read_settings(Probe& probe);
   void finish_probe(ProbeScope scope);
 
   Environment& environment_;

@@ -21,6 +21,11 @@ constexpr std::size_t kCachedBlobLimit = 128;
 constexpr Duration kTimerLatenessLimit{10};
 constexpr Duration kBackgroundHedgeDelay = kBackgroundReadDelayLimit + Duration(300);
 
+std::string find_own_site(Environment& environment) {
+  const Membership& membership = environment.get_membership();
+  return std::string(membership.has_sites() ? membership.find_site(environment.get_node_name()) : "");
+}
+
 class GetBlobsOperation final : public StoreOperation {
  public:
   GetBlobsOperation(StoreChannel& channel, std::vector<BlobReference> references, Duration timeout, ReadPurpose purpose,
@@ -53,7 +58,7 @@ class GetBlobsOperation final : public StoreOperation {
     [[nodiscard]] const std::string& get_store() const { return stores[attempt_index % stores.size()]; }
   };
 
-  // Spreads reads over the replicas by digest, and puts slow stores last.
+  // Spreads reads over the replicas by digest, starts in this node's site, and puts slow stores last.
   [[nodiscard]] std::vector<std::string> order_stores(const BlobReference& reference) const {
     const Membership& membership = channel_.get_environment().get_membership();
     std::vector<std::string> stores = membership.locate_copies(reference);
@@ -65,8 +70,16 @@ class GetBlobsOperation final : public StoreOperation {
       const auto first_index = static_cast<unsigned char>(reference.digest().front()) % std::ssize(candidates);
       std::ranges::rotate(candidates, candidates.begin() + first_index);
     }
+    if (!site_.empty()) {
+      std::ranges::stable_partition(candidates,
+                                    [&](const auto& store) { return membership.find_site(store) == site_; });
+    }
+    const std::size_t copy_count = stores.size();
     std::ranges::copy(membership.list_fallback_stores(reference, purpose_ == ReadPurpose::kCopy && store_version_ > 0),
                       std::back_inserter(stores));
+    if (stores.size() > copy_count) {
+      std::ranges::stable_partition(stores, [this](const auto& store) { return !channel_.is_slow(store); });
+    }
     return stores;
   }
 
@@ -248,7 +261,7 @@ class GetBlobsOperation final : public StoreOperation {
   [[nodiscard]] bool is_complete() const override { return std::ranges::all_of(reads_, &Read::is_finished); }
 
   void deliver_result() override {
-    if (purpose_ == ReadPurpose::kRecomputable) {
+    if (purpose_ != ReadPurpose::kCopy) {
       report_unavailable_blobs();
     }
     callback_(std::move(contents_));
@@ -258,17 +271,21 @@ class GetBlobsOperation final : public StoreOperation {
   void report_unavailable_blobs() {
     Envelope message;
     for (std::size_t index = 0; index < reads_.size(); ++index) {
-      if (reads_[index].is_finished && !contents_[index]) {
+      if (!contents_[index] && (reads_[index].is_finished || is_unavailable(reads_[index]))) {
         *message.mutable_store()->mutable_unavailable_blobs()->add_references() = reads_[index].reference;
       }
     }
+    if (!message.has_store()) {
+      return;
+    }
     for (const NodeDescription& node : channel_.get_environment().get_membership().get_nodes()) {
-      if (message.has_store() && node.role == NodeRole::kCoordinator) {
+      if (node.role == NodeRole::kCoordinator) {
         channel_.get_environment().send_message(node.name, message);
       }
     }
   }
 
+  std::string site_ = find_own_site(channel_.get_environment());
   std::vector<Read> reads_;
   std::vector<std::optional<std::string>> contents_;
   Duration timeout_;
@@ -354,6 +371,14 @@ void BlobClient::get_filtered_blobs(std::vector<BlobReference> references, Eleme
                                     GetCallback callback) {
   std::make_shared<GetBlobsOperation>(channel_, std::move(references), timeout, ReadPurpose::kDefault,
                                       std::move(callback), std::move(filter))
+      ->start(timeout);
+}
+
+void BlobClient::check_blobs(std::vector<BlobReference> references, Duration timeout, GetCallback callback) {
+  ElementFilter filter;
+  filter.set_omits_content(true);
+  std::make_shared<GetBlobsOperation>(channel_, std::move(references), timeout, ReadPurpose::kCopy, std::move(callback),
+                                      std::move(filter))
       ->start(timeout);
 }
 

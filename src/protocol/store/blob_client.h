@@ -45,8 +45,8 @@ class BlobClient {
   explicit BlobClient(Environment& environment) : channel_(environment) {}
 
   // Sends each blob to all of its stores, one message per store, with retries. Succeeds as soon as every blob is
-  // fsynced on a majority of its stores, and each other copy of a permanent blob is fsynced too or is in etcd
-  // (handoff.h). Fails after `timeout`.
+  // fsynced on a write quorum of its stores (separation.h), and each other copy of a permanent blob is fsynced too or
+  // is in etcd (handoff.h). Fails after `timeout`.
   void put_blobs(std::vector<Blob> blobs, Duration timeout, PutCallback callback);
   // The same for expiring blobs, of which none waits for another's stores. `on_durable` receives the index of each at
   // most once.
@@ -63,6 +63,8 @@ class BlobClient {
   // The same for the parts of the blobs that pass `filter`. Only the stores check the digests.
   void get_filtered_blobs(std::vector<BlobReference> references, ElementFilter filter, Duration timeout,
                           GetCallback callback);
+  // Like a read for ReadPurpose::kCopy, but each content that a store has intact is empty.
+  void check_blobs(std::vector<BlobReference> references, Duration timeout, GetCallback callback);
 
   // Receives the status of each of `stores` that answered within `timeout`, by name.
   void get_store_statuses(const std::vector<std::string>& stores, Duration timeout, StatusCallback callback);

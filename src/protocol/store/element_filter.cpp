@@ -56,6 +56,9 @@ std::string filter_message(std::span<const std::int32_t> path, std::int32_t elem
 }  // namespace
 
 std::string apply_element_filter(const ElementFilter& filter, std::string_view message) {
+  if (filter.omits_content()) {
+    return {};
+  }
   const std::span path(filter.field_numbers().data(), filter.field_numbers().size());
   return path.empty() ? std::string(message) : filter_message(path, filter.element_id(), message);
 }

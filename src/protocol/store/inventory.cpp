@@ -17,7 +17,7 @@ constexpr std::size_t kMaxRecentWrites = 16384;
 
 void Inventory::add_if_replica(const std::string& requester, const BlobReference& reference,
                                InventoryReply& page) const {
-  for (const std::string& store : environment_.get_membership().locate_copies(reference)) {
+  for (const std::string& store : environment_.get_membership().list_holders(reference)) {
     on_replica_(store);
     if (store == requester) {
       *page.add_references() = reference;
@@ -28,11 +28,14 @@ void Inventory::add_if_replica(const std::string& requester, const BlobReference
 SegmentSummary Inventory::select_shared_sets(const std::string& requester, SegmentSummary summary) const {
   const Membership& membership = environment_.get_membership();
   const auto excludes_requester = [&](const SegmentSummary::ReplicaSet& set) {
-    if (membership.has_named_copies(set.stores())) {
-      std::ranges::for_each(set.stores(), std::cref(on_replica_));
-      return std::ranges::count(set.stores(), requester) == 0;
+    if (std::ranges::all_of(set.stores(), std::bind_front(&Membership::is_active_store, &membership))) {
+      BlobReference any_blob;
+      *any_blob.mutable_stores() = set.stores();
+      const std::vector<std::string> holders = membership.list_holders(any_blob);
+      std::ranges::for_each(holders, std::cref(on_replica_));
+      return std::ranges::count(holders, requester) == 0;
     }
-    // The substitute for a named store depends on each blob's digest.
+    // The substitute for a drained store depends on each blob's digest.
     for (const NodeDescription& store : membership.get_stores()) {
       if (store.is_active()) {
         on_replica_(store.name);

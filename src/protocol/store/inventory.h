@@ -33,6 +33,7 @@ class Inventory {
   void record_write(const BlobReference& reference);
   // `callback` may run inside this call.
   void read_page(const std::string& requester, const InventoryRequest& request, const PageCallback& callback);
+  [[nodiscard]] std::uint64_t get_run_id() const { return run_id_; }
 
  private:
   void add_if_replica(const std::string& requester, const BlobReference& reference, InventoryReply& page) const;

@@ -33,6 +33,12 @@ class PutBlobsOperation final : public StoreOperation {
   // The index of a blob, and of one of its parts.
   using HintPartId = std::pair<std::size_t, std::size_t>;
 
+  struct Copies {
+    std::vector<std::string> stores;
+    std::set<std::string> acknowledged_stores;
+    bool is_durable = false;
+  };
+
   struct Batch {
     std::vector<std::size_t> blob_indices;
     // A resent request keeps its ID, so that a store that is still writing it can ignore it.
@@ -46,7 +52,7 @@ class PutBlobsOperation final : public StoreOperation {
   void assign_blobs() {
     const Membership& membership = channel_.get_environment().get_membership();
     store_version_ = membership.get_store_version();
-    missing_copy_counts_.clear();
+    copies_.clear();
     unacknowledged_.clear();
     // The store and the digest are the key of a hint, and etcd refuses a transaction that puts one key twice.
     std::set<std::pair<std::string, std::string>> hint_keys;
@@ -55,7 +61,7 @@ class PutBlobsOperation final : public StoreOperation {
       const std::vector<std::string> stores = recipient_ && membership.is_active_store(*recipient_)
                                                   ? std::vector{*recipient_}
                                                   : membership.locate_copies(reference);
-      missing_copy_counts_.push_back(static_cast<int>(recipient_ ? stores.size() : get_majority_count(stores.size())));
+      copies_.push_back({stores});
       const std::size_t part_count =
           reference.snapshot_id() == kPermanentSnapshotId ? count_hint_parts(blobs_[index]) : 0;
       for (const std::string& store : stores) {
@@ -138,7 +144,7 @@ class PutBlobsOperation final : public StoreOperation {
     if (is_write_acknowledgement(reply) && batch != unacknowledged_.end() &&
         batch->second.request_id == reply.request_id()) {
       for (const std::size_t index : batch->second.blob_indices) {
-        --missing_copy_counts_[index];
+        record_acknowledgement(store, copies_[index]);
       }
       report_durable_blobs(unacknowledged_.extract(batch).mapped().blob_indices);
       if (has_required_copies() && !is_complete() && !std::exchange(is_writing_hints_, true)) {
@@ -147,9 +153,19 @@ class PutBlobsOperation final : public StoreOperation {
     }
   }
 
+  void record_acknowledgement(const std::string& store, Copies& copies) const {
+    if (copies.is_durable) {
+      return;
+    }
+    copies.acknowledged_stores.insert(store);
+    copies.is_durable = recipient_ ? copies.acknowledged_stores.size() == copies.stores.size()
+                                   : channel_.get_environment().get_membership().has_write_quorum(
+                                         copies.stores, copies.acknowledged_stores);
+  }
+
   void report_durable_blobs(const std::vector<std::size_t>& indices) {
     for (const std::size_t index : indices) {
-      if (on_durable_ && missing_copy_counts_[index] <= 0 && reported_indices_.insert(index).second) {
+      if (on_durable_ && copies_[index].is_durable && reported_indices_.insert(index).second) {
         on_durable_(index);
       }
     }
@@ -191,9 +207,7 @@ class PutBlobsOperation final : public StoreOperation {
     });
   }
 
-  [[nodiscard]] bool has_required_copies() const {
-    return std::ranges::all_of(missing_copy_counts_, [](int count) { return count <= 0; });
-  }
+  [[nodiscard]] bool has_required_copies() const { return std::ranges::all_of(copies_, &Copies::is_durable); }
 
   [[nodiscard]] bool is_complete() const override {
     return has_required_copies() && std::ranges::none_of(unacknowledged_, lacks_hint_parts);
@@ -207,7 +221,7 @@ class PutBlobsOperation final : public StoreOperation {
   BlobClient::PutCallback callback_;
   std::function<void(std::size_t)> on_durable_;
   std::set<std::size_t> reported_indices_;
-  std::vector<int> missing_copy_counts_;         // Per blob.
+  std::vector<Copies> copies_;                   // Per blob.
   std::map<std::string, Batch> unacknowledged_;  // By store.
   std::int64_t store_version_ = 0;
   bool has_resent_ = false;  // Since the last probes.

@@ -23,7 +23,7 @@ namespace {
 // Further requests are dropped; their senders retry or turn to another store.
 constexpr std::size_t kMaxActiveRequests = 4096;
 
-// select_stores puts the copies of a blob on consecutive stores, unless those share a machine.
+// select_stores puts the copies of a blob on consecutive stores, unless those share a machine or a site.
 constexpr std::ptrdiff_t kNeighborDistance = 4;
 
 // Maintenance runs in the idle phase, once writes have paused for kMaintenanceIdleTime. The intervals apply without
@@ -107,7 +107,8 @@ class StoreRole final : public Role {
     }
     // Any store may be the substitute for a draining one, which is removed once all are synchronized.
     const bool is_draining = std::ranges::any_of(membership.get_stores(), &NodeDescription::is_draining);
-    repairer_.set_peers(list_neighbors(is_draining ? std::ssize(store_names_) : kNeighborDistance));
+    repairer_.set_peers(
+        list_neighbors(is_draining || membership.has_sites() ? std::ssize(store_names_) : kNeighborDistance));
   }
 
   // Returns the other stores within `distance_limit` of this one in the cyclic order of all stores.
@@ -193,6 +194,7 @@ class StoreRole final : public Role {
       status.add_unsynchronized_stores(name);
     }
     status.set_store_version(store_version_);
+    status.set_run_id(inventory_.get_run_id());
     status.set_repaired_blob_count(repairer_.get_repaired_blob_count());
     status.set_corrupt_blob_count(reader_.get_corrupt_blob_count());
     status.set_lost_file_count(lost_file_count_);

@@ -27,6 +27,19 @@ def pause_nodes(cluster, *names):
         yield
 
 
+def test_paused_store_shows_what_is_at_risk(console, cluster):
+    console.open_tab("Cluster")
+    redundancy = console.get_region("Redundancy")
+    expect(redundancy).to_contain_text("New estimates get 3 of 3 copies.")
+    with pause_nodes(cluster, "store-0"):
+        expect(redundancy).to_contain_text(re.compile("get 2 of 3 copies.*would stop publication"))
+        time.sleep(5)  # The other stores count it as unsynchronized after four missed polls.
+        expect(console.get_region("Cluster health")).to_contain_text("Synchronized stores2")
+        expect(console.get_region("Cluster health")).not_to_contain_text("may lack")
+        console.save_screenshot("store-failure")
+    expect(console.get_region("Cluster health")).to_contain_text("Healthy")
+
+
 def test_failure_of_both_workers_of_a_feeder_shows_stale_buses_and_unreachable_nodes(console, cluster):
     nodes = cluster.exchange_json("GET", "/v1/status")["nodes"]
     feeder_id = next(node["feeder_ids"][0] for node in nodes if node.get("feeder_ids"))

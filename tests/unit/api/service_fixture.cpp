@@ -74,6 +74,7 @@ void ServiceCluster::start_gateway(int gateway) {
       node, cluster,
       {{"viewer", kViewer}, {"ingest", kIngest}, {"operator", kOperator, "desk-1"}, {"admin", kAdmin, "admin"}},
       /*cluster_id=*/"", [this] { return available_memory_bytes; }));
+  if (do_all_nodes_answer_pings) answer_pings(node, *services_[gateway]);
 }
 
 Exchange& ServiceCluster::start_request(net::HttpRequest request, int gateway) {
