@@ -213,6 +213,7 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
     limit_current_sigmas(model_->tree, alternatives, settings.tolerances[grid::Tolerance::kSensorFault], solutions);
     limit_overload_sigmas({model_.get(), pass.zone_indices, pass.zones}, alternatives, solutions);
   }
+  const bool is_unbalanced = std::ranges::any_of(solutions, shows_unbalance);
   FeederResult result{.id = get_plan().id, .unproven_sensor_ids = alternatives.unproven_sensor_ids};
   result.evidence = pass.pseudo_evidence;
   result.zones.reserve(get_plan().zones.size());
@@ -229,7 +230,7 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
     if (!zone.suspicion && !is_covered) zone.suspicion = {SuspectReason::kResiduals};
     if (!zone.suspicion) zone.rejected_states = find_rejected_states(model_->tree, solutions, solution);
     add_evidence(solution, problem, zone.suspicion.has_value(), result.evidence);
-    if (!zone.suspicion && shows_unbalance(solution)) zone.suspicion = {SuspectReason::kUnbalance};
+    if (!zone.suspicion && is_unbalanced) zone.suspicion = {SuspectReason::kUnbalance};
     if (reports_weights_) append_row_weights(solution, result.row_weights);
   }
   if (!solutions.empty()) result.evidence.count_feeder(suspicions[0] == Suspicion{SuspectReason::kResiduals});

@@ -8,10 +8,10 @@ namespace gridse::grid {
 namespace {
 
 // The longest of 100 geometrically distributed intervals is exceeded with a probability of 1e-2, and so this multiple
-// of it with about 1e-6.
+// of it with about 1e-6. A coarse value that moves between steps has a heavier tail, and reaches about 1e-4.
 constexpr float kIntervalFactor = 3;
-constexpr float kIntervalDecay = 0.99F;
-// One repetition has decayed to this after about 300 changes.
+constexpr float kIntervalDecay = 0.997F;
+// One repetition has decayed to this after about 1,000 changes.
 constexpr float kForgottenRepeatCount = 0.05F;
 // The rounding errors of doubles hide a resolution below about a tenth of this fraction of the noise.
 constexpr double kChanceLimit = 1e-5;

@@ -75,17 +75,19 @@ Reading combine_phase_voltages(const PhaseVoltages& voltages, double variance) {
     magnitude = compute_mean_magnitude(live_phases);
   }
   const double deviation = compute_largest_deviation(voltages, magnitude);
-  if (voltages.size() == 1) {
-    reading.qualifier = Qualifier::kSinglePhase;
-  } else if (is_unbalance_significant(deviation, variance)) {
+  // Two magnitudes can be the legs of a center-tapped transformer, which has one phase.
+  const bool may_be_single_phase = live_phases.size() == 1 || (voltages.size() == 2 && !has_angles);
+  if (voltages.size() > 1 && is_unbalance_significant(deviation, variance)) {
     reading.qualifier = Qualifier::kUnbalanced;
+  } else if (may_be_single_phase) {
+    reading.qualifier = Qualifier::kSinglePhase;
   }
   if (reading.qualifier == Qualifier::kUnbalanced && !has_angles && voltages.size() == 3) {
     // With a low phase, a fuse and an earth fault give the same magnitudes at voltages that are over 20% apart.
     const double circumradius = compute_circumradius(voltages);
     if (live_phases.size() == 3 || std::abs(circumradius - 1) < std::abs(magnitude - 1)) magnitude = circumradius;
   }
-  if (live_phases.size() == 1) {
+  if (may_be_single_phase) {
     variance += kUnbalanceVariance;
   } else if (voltages.size() == 2) {
     // The unmeasured phase deviates about as much as these.

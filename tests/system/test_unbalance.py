@@ -28,7 +28,7 @@ def simulate_feeder(case, phase_shares, has_single_phase_meters):
     truth = model.calculate_power_flow(symmetric=False)
     for load in truth["asym_load"]:
         builder.elements[builder.add_power_sensor(int(load["id"]), 100)].update(
-            p_measured=load["p"].sum(), q_measured=load["q"].sum()
+            measured_terminal_type=4, p_measured=load["p"].sum(), q_measured=load["q"].sum()
         )
     for index, node in enumerate(truth["node"]):
         values = node["u"] + rng.normal(0, METER_SIGMA_PU * PHASE_VOLTAGE, 3)

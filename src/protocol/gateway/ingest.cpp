@@ -152,8 +152,11 @@ class GatewayIngest final : public Ingest {
     }
   }
 
-  void restore_frozen_reading(Id sensor_id, const grid::Reading& reading) override {
-    routers_.restore_frozen_reading(sensor_id, reading);
+  void await_frozen_readings() override { frozen_readings_deadline_.reset(); }
+
+  void restore_frozen_readings(std::map<Id, grid::Reading> readings) override {
+    frozen_readings_deadline_ = Duration(0);
+    routers_.restore_frozen_readings(std::move(readings));
   }
 
   [[nodiscard]] std::optional<std::string> find_unready_reason() const override {
@@ -299,10 +302,17 @@ class GatewayIngest final : public Ingest {
     submission.callback(result);
   }
 
+  // An estimate without the verdicts would also be the one from which the other gateway restores them.
+  bool is_awaiting_frozen_readings() {
+    const Duration now = environment_.get_monotonic_time();
+    frozen_readings_deadline_ = frozen_readings_deadline_.value_or(now + cluster_.cutoffs.get_resend_interval());
+    return now < *frozen_readings_deadline_;
+  }
+
   void decode_submission(const Submission& submission) {
     const SnapshotId snapshot_id = submission.snapshot_id;
     const AreaModel* model = routers_.find_or_load_model(snapshot_id, submission.stream);
-    if (model == nullptr) {
+    if (model == nullptr || is_awaiting_frozen_readings()) {
       wait_for_model(submission);
       return;
     }
@@ -456,6 +466,8 @@ class GatewayIngest final : public Ingest {
   // The proposed snapshots after that one.
   std::set<SnapshotId> undelivered_ids_;
   Duration delivery_wait_{0};
+  // Empty until the first frame that has to wait.
+  std::optional<Duration> frozen_readings_deadline_ = Duration(0);
   std::size_t decoding_count_ = 0;
   std::size_t decoding_byte_count_ = 0;
 };

@@ -5,6 +5,7 @@
 // thread, possibly inside the call that registered it.
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -77,8 +78,10 @@ class Ingest : public Role {
   [[nodiscard]] virtual std::optional<ArrivalPosition> get_arrival_position() const = 0;
   // Called when the responses that readers will request of a proposed estimate are encoded.
   virtual void record_delivery(SnapshotId snapshot_id) = 0;
-  // `reading` is frozen in a published estimate. It stays so until that sensor delivers another value.
-  virtual void restore_frozen_reading(Id sensor_id, const grid::Reading& reading) = 0;
+  // Lets the first frames wait briefly for the next call.
+  virtual void await_frozen_readings() = 0;
+  // `readings`, by sensor ID, are frozen in the newest estimate. Each stays so until its sensor delivers another value.
+  virtual void restore_frozen_readings(std::map<Id, grid::Reading> readings) = 0;
   // Returns why a snapshot sent to this gateway now would not be published, or std::nullopt if it would.
   [[nodiscard]] virtual std::optional<std::string> find_unready_reason() const = 0;
   // Empty until a coordinator has answered.

@@ -105,6 +105,7 @@ std::unique_ptr<grid::FreezeDetector> RouterPool::make_freeze_detector(TopologyV
                                                                        const grid::SensorCatalog& catalog) const {
   auto detector =
       std::make_unique<grid::FreezeDetector>(catalog.get_entries().size(), catalog.get_stream_names().size());
+  restore_verdicts(catalog, *detector);
   for (const auto& [key, model] : std::ranges::subrange(models_.begin(), models_.lower_bound({version, 0}))) {
     for (Index old_sensor = 0; const grid::SensorCatalog::Entry& entry : model.catalog->get_entries()) {
       if (const std::optional<Index> sensor = catalog.find_sensor(entry.sensor.id)) {
@@ -116,10 +117,17 @@ std::unique_ptr<grid::FreezeDetector> RouterPool::make_freeze_detector(TopologyV
   return detector;
 }
 
-void RouterPool::restore_frozen_reading(Id sensor_id, const grid::Reading& reading) {
+void RouterPool::restore_frozen_readings(std::map<Id, grid::Reading> readings) {
+  restored_readings_ = std::move(readings);
   for (const auto& [key, model] : models_) {
-    if (const std::optional<Index> sensor = model.catalog->find_sensor(sensor_id)) {
-      model.freeze_detector->restore_verdict(*sensor, reading);
+    restore_verdicts(*model.catalog, *model.freeze_detector);
+  }
+}
+
+void RouterPool::restore_verdicts(const grid::SensorCatalog& catalog, grid::FreezeDetector& detector) const {
+  for (const auto& [sensor_id, reading] : restored_readings_) {
+    if (const std::optional<Index> sensor = catalog.find_sensor(sensor_id)) {
+      detector.restore_verdict(*sensor, reading);
     }
   }
 }

@@ -40,8 +40,8 @@ class RouterPool {
   // Called when the view has changed or a blob is loaded. Removes the frames whose snapshot now has another model.
   void update_routers(const OutdatedFrameHandler& on_outdated_frame);
 
-  // Passes a frozen reading of a published estimate to the models that have its sensor.
-  void restore_frozen_reading(Id sensor_id, const grid::Reading& reading);
+  // Passes frozen readings, by sensor ID, to the models that are loaded now or later.
+  void restore_frozen_readings(std::map<Id, grid::Reading> readings);
 
   void visit_routers(const std::function<void(FrameRouter&)>& visit) const;
   // Whether the routes of this gateway's areas have been loaded once.
@@ -54,6 +54,7 @@ class RouterPool {
   // Returns one that continues the sensors' histories of the models before `version`.
   [[nodiscard]] std::unique_ptr<grid::FreezeDetector> make_freeze_detector(TopologyVersion version,
                                                                            const grid::SensorCatalog& catalog) const;
+  void restore_verdicts(const grid::SensorCatalog& catalog, grid::FreezeDetector& detector) const;
   void load_own_areas(const TopologyRecord& record);
 
   Environment& environment_;
@@ -66,6 +67,7 @@ class RouterPool {
   std::map<std::pair<TopologyVersion, Index>, AreaModel> models_;
   // The keys of the areas that load_own_areas loaded last.
   std::optional<std::vector<std::pair<TopologyVersion, Index>>> own_keys_;
+  std::map<Id, grid::Reading> restored_readings_;
   bool was_ready_ = false;
 };
 

@@ -1,0 +1,33 @@
+# Build speed
+
+## Problem
+
+A full build took about 98 minutes of CPU time, and a route of 23 lines 17 s. Several checkouts on one machine, three presets
+and clang-tidy each paid that again. The tests with real deadlines ran beside all of it, and failed from its load.
+
+The machine was shared and lost up to 60% of its time to other guests, so the figures are rough. They are CPU times.
+
+| Change | Its own gain |
+|---|---|
+| ccache with relative paths | A second checkout builds `gridse` in 10 s of wall time |
+| Precompiled third-party headers | Less than I expected: 29.6 to 25.7 s for a route, 21.9 to 21.2 s for the committer, 36.1 to 30.0 s for an API test |
+| `-O1` or `-Og` in place of `-O2` | 5 to 20% for those files. Not adopted: the tests would not run the shipped code |
+| Unity files of about 10 sources | `gridse` has 177 build steps instead of 535. The unit tests and the simulator took 21 minutes on the loaded machine. I have no run without unity files under the same load |
+| protoc as a target of its own | No CPU time. Before, the compilation of `alarms` and `api` waited until `protocol` was linked, which left one compiler running for 150 s |
+| A cache of clang-tidy's passes, by the contents of all includes | An unchanged file costs one run of the preprocessor |
+| mold | Not measured by itself |
+
+`-ftime-report` explains the second row. With the precompiled headers, a route spends 32% parsing the project's headers, 40%
+instantiating their templates and 28% generating code. g++ does not keep instantiations in a precompiled header, so only compiling
+several sources together shares them.
+
+## Details that failed first
+
+- CMake 3.25 writes absolute paths into its unity files, so no two checkouts would share a result. `gridse_combine_sources` writes its own.
+- clang-tidy cannot read the precompiled headers of g++, and needs one entry per source. The preset `lint` turns both off, which also
+  finds an `#include` that a neighbor or the precompiled header would hide.
+- About 20 names in anonymous namespaces collided. The numerical modules are cheap, have their own code generation options, and stay as they were.
+
+## Cost
+
+An edit of one source in a unity module compiles its nine neighbors too.

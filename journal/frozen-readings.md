@@ -1,0 +1,56 @@
+# Frozen readings
+
+## Problem
+
+A meter or a concentrator that stops keeps sending its last values, labelled as measured. They agree with each other and
+with the model, so they outvote the few sensors that still move. In 150 simulated freezes of one feeder's meters, during
+which its load changed, 0.3.0 gave:
+
+| Metering, 50 cases each | Misleading value | Suspect zone, with right switches | With the detector |
+|---|---|---|---|
+| Dense | 2% | 94% | 0% and 6% |
+| Sparse | 40% | 14% | 0% and 2% |
+
+One snapshot cannot decide this. Consecutive ones can, so the verdict is made where they pass, before the estimate.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Label repeated values as held | An earlier prototype left 3 of 200 cases misleading and 28 flagged, against 0 and 1 for removal. Not built |
+| A fixed number of repetitions | Drops every meter that is polled once a minute, or has a resolution of 1 V. Not built |
+| A test over the cohort of a stream, with a false discovery rate | The repetitions of polled meters are synchronous, so the independence that it needs is false. Not built |
+| **Three times the sensor's longest recent interval between changes** | Covers resolution, deadband and polling with one number per sensor |
+| **Also the first repetition, if the steps show a fine resolution** | Added, because the interval rule believes a frozen value for two snapshots even where a repetition is impossible |
+
+The resolution is the greatest common divisor of the last two steps, by Euclid's algorithm with a running error bound. It is
+computed only when a value repeats, so a moving sensor costs a comparison and a store.
+
+I expected the interval rule to drop 1e-6 of a working sensor's values, from geometric intervals. The test with 200,000
+readings per resolution found 5e-4 at a resolution of 2 to 4 sigma: the runs at the most likely value are much longer than
+the others, and a decay of 1% per change forgot them after about 30 runs. The decay is now 0.3%. A dropped value costs what a
+missing one does.
+
+## Exceptions, and why
+
+- **Zero.** Meters clamp it, solar plants hold it all night, and it is the evidence of an outage. Anything within 4 sigma of 0 is exempt.
+- **Nothing else moves.** A test feed is constant. A repetition counts only if some value of the area has changed. The design said
+  "of the substation", but the gateway does not know substations, and a whole substation's RTU can freeze.
+- **Fewer than three changes.** Unlabelled nominal values and the steps of a noise-free feed look like that.
+- **The calibration** still gets the repeated values. It lists the sensor for the operator, and it also finds one that has been constant from the start.
+
+## Two gateways, and restarts
+
+The verdict is two spare bits of the stored reading's form, so an audit needs no history. The frame's digest omits it, or
+two gateways with different histories would report a conflicting stream.
+
+A gateway that starts during a freeze sees a constant sensor. So it reads the verdicts of the newest estimate. My first
+version did that once the gateway was ready. The cluster test killed both gateways, and the first frame overtook the read:
+its estimate had no verdict, and was then the newest. Now the read starts with the plans, and the first frames wait for it for
+at most one resend interval.
+
+## What stays undecidable
+
+- A sensor that freezes, and a constant load behind a noise-free meter, give the same inputs. Leaving the value out is true of both.
+- A coarse or slowly polled sensor is believed until three of its intervals have passed.
+- A sensor that stops before a gateway has seen three changes, with no verdict in the newest estimate, looks constant.
