@@ -89,7 +89,7 @@ TEST(PointMapTest, RejectsInvalidRows) {
   for (const auto& [columns, rows, message] : cases) {
     EXPECT_THAT(describe_csv(fmt::format("address,sensor,unit,{}\n{}", columns, rows)), testing::HasSubstr(message));
   }
-  EXPECT_EQ(describe_csv("address,sensor\nmq/a,20"), "no header row has the columns address, sensor, unit");
+  EXPECT_EQ(describe_csv("address,sensor\nmq/a,20"), "points.csv: no header row has the columns address, sensor, unit");
 }
 
 // The ratio is 2.5, and the accuracy is empty.

@@ -27,6 +27,7 @@ inline IndexedNetwork make_sample_network() {
 inline TelemetryModel make_sample_model(std::string_view csv,
                                         StatusEncoding status_encoding = StatusEncoding::kSinglePoint) {
   const TelemetryConfig config{
+      .point_map_path = "points.csv",
       .sources = {{"pdc", c37118::ClientOptions()}, {"mq", mqtt::ClientOptions{.status_encoding = status_encoding}}},
       .profiles = {{"home", {1, 4}}},
       .profile_time_zone = TimeZone(std::chrono::hours(8))};
