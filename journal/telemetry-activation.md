@@ -47,8 +47,10 @@ that never restarted does. A mistyped ID is in no model, and is refused. If a la
 itself, unless external IDs or names show that a row's ID has moved. Without that check, my rebinding would have attached a meter to
 another load after a renumbering, as a restart did in 0.3.0.
 
-Two states remain indistinguishable before the first activation: own files that were edited for a renumbered model, and ones that
-were not. A starting gateway takes them as edited. Activated files have no such doubt.
+A gateway's own files name no model. I first took them as written for the active one, so a restart made the reported problem vanish, and
+attached the meter to the other load. Now the model of the map's modification time is tried first. If that is too early, rows are withheld and
+reported, which is safe. Two states remain indistinguishable: a map that was edited after a renumbering, and an outdated one that was copied
+anew after it. Activated files have no such doubt.
 
 ### Replacing a pipeline without losing a snapshot
 

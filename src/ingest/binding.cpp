@@ -123,6 +123,8 @@ TelemetryModel build_valid_model(const TelemetryInput& input, grid::Network netw
 TelemetryInput read_local_files(const std::filesystem::path& local_path) {
   TelemetryInput input{load_telemetry_config(local_path)};
   input.point_map_csv = read_file(input.config.point_map_path);
+  const auto time = std::chrono::file_clock::to_sys(std::filesystem::last_write_time(input.config.point_map_path));
+  input.modification_time_ms = time.time_since_epoch() / Milliseconds(1);
   return input;
 }
 
@@ -153,6 +155,21 @@ Future<Binding> bind_files(protocol::Reader& reader, const TelemetryInputPointer
             return follow_active_model(binding, *input, cluster, *json, version);
           });
         });
+      });
+}
+
+Future<Binding> bind_local_files(protocol::Reader& reader, const TelemetryInputPointer& input,
+                                 const TopologyRecord& head) {
+  const auto bind_to_head = [&reader, input, head] { return bind_files(reader, input, head, head.version()); };
+  return reader.networks.read_activations(std::numeric_limits<std::size_t>::max(), input->modification_time_ms)
+      .then([&reader, input, head, bind_to_head](const std::vector<TopologyRecord>& activations) {
+        // A model takes effect up to a period after it is recorded.
+        const auto base = std::find_if(
+            activations.begin(), activations.end() - 1,
+            [&input](const TopologyRecord& record) { return record.recorded_time_ms() < input->modification_time_ms; });
+        if (base->network_digest() == head.network_digest()) return bind_to_head();
+        return protocol::catch_error<InputError>(bind_files(reader, input, head, base->version()),
+                                                 [bind_to_head](const InputError&) { return bind_to_head(); });
       });
 }
 

@@ -16,6 +16,7 @@ namespace gridse::ingest {
 struct TelemetryInput {
   TelemetryConfig config;
   std::string point_map_csv;
+  std::int64_t modification_time_ms = 0;  // of a gateway's own point map
 };
 using TelemetryInputPointer = std::shared_ptr<const TelemetryInput>;
 
@@ -49,5 +50,9 @@ protocol::Future<protocol::TelemetryFiles> load_activated_files(protocol::Reader
 // stop them.
 protocol::Future<Binding> bind_files(protocol::Reader& reader, const TelemetryInputPointer& input,
                                      const protocol::TopologyRecord& head, std::int64_t last_version);
+// For a gateway's own files, which name no model. A model that was activated after their last edit may have renumbered
+// their IDs, so the one before it is tried first.
+protocol::Future<Binding> bind_local_files(protocol::Reader& reader, const TelemetryInputPointer& input,
+                                           const protocol::TopologyRecord& head);
 
 }  // namespace gridse::ingest

@@ -142,12 +142,13 @@ class Telemetry::Implementation {
     return load_input(head).then([this, head](const TelemetryInputPointer& input) {
       const Setup setup{head.telemetry_version(), input, select_gateways(input->config, cluster_)};
       if (std::ranges::count(setup.gateways, options_.gateway_name) == 0) return Future(setup);
-      const TopologyVersion last_version = input == setup_.input        ? setup_.binding.base_version
-                                           : head.has_telemetry_files() ? head.telemetry_version()
-                                                                        : head.version();
-      return bind_files(reader_, input, head, last_version).then([setup](const Binding& binding) {
-        return Setup{setup.files_version, setup.input, setup.gateways, binding};
-      });
+      const bool is_running = input == setup_.input;
+      const Future<Binding> result =
+          is_running || head.has_telemetry_files()
+              ? bind_files(reader_, input, head, is_running ? setup_.binding.base_version : head.telemetry_version())
+              : bind_local_files(reader_, input, head);
+      return result.then(
+          [setup](const Binding& binding) { return Setup{setup.files_version, setup.input, setup.gateways, binding}; });
     });
   }
 

@@ -147,7 +147,8 @@ def test_up_applies_its_option_after_an_activation(site, activate_files):
     wait_until(lambda: ",,2" in site.cluster.exchange_json("GET", "/v1/topology/latest/telemetry")["points"], "active")
 
 
-def test_renumbered_sensor_is_not_followed_by_its_old_id(site, activate_files):
+@pytest.mark.parametrize("is_activated", [True, False])
+def test_renumbered_sensor_is_not_followed_by_its_old_id(site, activate_files, is_activated):
     document = json.loads((site.directory / "network.json").read_text())
 
     def activate_names(request_id, sensor_ids):
@@ -155,7 +156,12 @@ def test_renumbered_sensor_is_not_followed_by_its_old_id(site, activate_files):
         return site.cluster.exchange_json("POST", f"/v1/models?request_id={request_id}", json=document)
 
     activate_names("named", site.meters[:2])
-    activate_files()
+    if is_activated:
+        activate_files()
+    else:
+        next(site.cluster.directory.rglob("points.csv")).touch()
+        for index in GATEWAY_INDICES:
+            site.restart_gateway(index)
     first, second = (
         next(sensor for sensor in document["data"]["sym_power_sensor"] if sensor["id"] == sensor_id)
         for sensor_id in site.meters[:2]
