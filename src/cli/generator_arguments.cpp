@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "grid/network_json.h"
+
 namespace gridse::cli {
 
 CLI::Validator make_range_validator(double minimum, double maximum) {
@@ -30,7 +32,7 @@ CLI::Option* add_conditions_option(CLI::App& command, synthetic::Conditions& con
 
 }  // namespace
 
-CLI::Option* add_generator_options(CLI::App& command, synthetic::GeneratorOptions& options) {
+CLI::App* add_generator_options(CLI::App& command, synthetic::GeneratorOptions& options) {
   using synthetic::Loading;
   using synthetic::Meshing;
   using synthetic::Metering;
@@ -38,12 +40,19 @@ CLI::Option* add_generator_options(CLI::App& command, synthetic::GeneratorOption
     return command.add_option(name, target, description)->check(make_range_validator(0, 1));
   };
 
-  CLI::Option* preset = command.add_option("--preset", "The synthetic network")
-                            ->type_name("TEXT")
-                            ->check(CLI::IsMember({"cuvara"}))
-                            ->group("Generator");
+  CLI::App* origin = command.add_option_group("Simulated network");
+  CLI::Option* preset =
+      origin->add_option("--preset", "The synthetic network")->type_name("TEXT")->check(CLI::IsMember({"cuvara"}));
+  const auto load_network = [&options, network = std::make_shared<grid::Network>()](const std::string& path) {
+    *network = grid::load_network(path);
+    options.network = network.get();
+  };
+  origin->add_option_function<std::string>("--network", load_network, "A network file; it gets sensors if it has none")
+      ->excludes(preset);
   for (CLI::Option* option : {
            command.add_option("--seed", options.seed, "Seed of all random numbers")->capture_default_str(),
+           command.add_flag("--three-phase", options.is_three_phase,
+                            "Simulate per phase; the preset becomes unbalanced"),
            command.add_option("--scale", options.scale, "Network size relative to 40,000 buses")
                ->check(make_range_validator(synthetic::kMinScale, synthetic::kMaxScale))
                ->capture_default_str(),
@@ -83,10 +92,11 @@ CLI::Option* add_generator_options(CLI::App& command, synthetic::GeneratorOption
            command.add_option("--unreported-switch-every", options.unreported_switching_interval,
                               "Snapshots between wrongly reported switch states (default 0: none)"),
        }) {
-    option->needs(preset)->group("Generator");
+    option->group("Generator");
   }
+  for (const char* name : {"--scale", "--meshing", "--loading"}) command.get_option(name)->needs(preset);
   command.get_option("--burst-at")->needs("--burst-events");
-  return preset;
+  return origin;
 }
 
 CLI::Option* add_part_option(CLI::App& command, std::optional<synthetic::Part>& part) {
@@ -102,6 +112,7 @@ CLI::Option* add_part_option(CLI::App& command, std::optional<synthetic::Part>& 
   return command.add_option("--part", "Only one of COUNT equal sets of substations, numbered from 0")
       ->type_name("INDEX/COUNT")
       ->each(store_part)
+      ->needs("--preset")
       ->group("Generator");
 }
 

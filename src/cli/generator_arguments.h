@@ -25,10 +25,11 @@ CLI::Option* add_choice_option(CLI::App& command, const std::string& name, Enume
       ->default_str(default_entry->first);
 }
 
-// Adds --preset, which it returns, and the generator's options, each of which requires --preset.
-CLI::Option* add_generator_options(CLI::App& command, synthetic::GeneratorOptions& options);
+// Adds the generator's options, and returns the group of --preset and --network. The others are in the group
+// "Generator".
+CLI::App* add_generator_options(CLI::App& command, synthetic::GeneratorOptions& options);
 
-// Adds --part INDEX/COUNT.
+// Adds --part INDEX/COUNT, after add_generator_options.
 CLI::Option* add_part_option(CLI::App& command, std::optional<synthetic::Part>& part);
 
 }  // namespace gridse::cli

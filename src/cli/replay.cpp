@@ -157,11 +157,17 @@ void configure_replay(CLI::App& command) {
   command.add_option("--summary", arguments->summary_file, "Also write the summary to this JSON file");
   add_timing_options(command, *arguments);
   add_stream_timing_options(command, options.stream_timing);
-  CLI::Option* preset = add_generator_options(command, arguments->generator)->excludes(network);
-  CLI::Option* part = add_part_option(command, arguments->part)->needs(preset)->excludes("--telemetry");
+  CLI::App* simulated = add_generator_options(command, arguments->generator);
+  for (CLI::Option* option : simulated->get_options()) option->excludes(network);
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_group() == "Generator") option->excludes(network);
+  }
+  CLI::Option* part = add_part_option(command, arguments->part)->excludes("--telemetry");
   command.add_option("--record", arguments->record_file, "Write this part's record for replay-report")->needs(part);
-  command.callback([arguments, preset] {
-    if (preset->empty() && arguments->files.network.empty()) throw InputError("a network file or --preset is required");
+  command.callback([arguments, simulated] {
+    if (simulated->count_all() == 0 && arguments->files.network.empty()) {
+      throw InputError("a network file, --network or --preset is required");
+    }
     run_replay(*arguments);
   });
 }

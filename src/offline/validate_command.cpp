@@ -7,6 +7,7 @@
 #include "grid/network_json.h"
 #include "offline/model_warnings.h"
 #include "offline/no_load_readings.h"
+#include "power_flow/circuit.h"
 #include "results/status_names.h"
 
 namespace gridse::offline {
@@ -62,12 +63,34 @@ void print_observability(const grid::Network& network, const SnapshotEstimate& e
   }
 }
 
+void print_conductors(const grid::Network& network, const grid::ElementIndex& index) {
+  const power_flow::Circuit circuit = power_flow::build_circuit(network, index);
+  std::array<std::size_t, grid::kPhaseCount + 1> node_counts{};
+  std::size_t deenergized_count = 0;
+  for (Index node = 0; node < network.nodes.size(); ++node) {
+    std::size_t phase_count = 0;
+    for (Index conductor = node * grid::kPhaseCount; conductor < (node + 1) * grid::kPhaseCount; ++conductor) {
+      phase_count += circuit.is_present[conductor] ? 1 : 0;
+      deenergized_count += circuit.is_present[conductor] && !circuit.is_energized[conductor] ? 1 : 0;
+    }
+    ++node_counts[phase_count];
+  }
+  fmt::print("nodes with 1, 2 and 3 phases: {}; de-energized phases: {}; sensors: {}\n",
+             fmt::join(std::span(node_counts).subspan(1), ", "), deenergized_count, network.sensors.size());
+}
+
 }  // namespace
 
 void run_validate(const ValidateOptions& options) {
   const grid::Network network =
       grid::load_network(options.network_path, grid::ViolationList::kUnlimited, options.solver.thread_count);
   const grid::ElementIndex index(network);
+  if (network.is_three_phase) {
+    print_conductors(network, index);
+    fmt::print("{} is valid for `gridse power-flow`; the estimator is balanced, and refuses it\n",
+               options.network_path.string());
+    return;
+  }
   const grid::SensorCatalog catalog(network);
 
   const bool uses_file_values = std::ranges::all_of(network.sensors, has_measured_value);

@@ -7,7 +7,7 @@ import pytest
 
 from gridse_check.case import EXACT_MODEL, Case
 
-pytest.register_assert_rewrite("small_networks", "wireshark")
+pytest.register_assert_rewrite("imported_models", "small_networks", "wireshark")
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 WALL_CLOCK_PATHS = [

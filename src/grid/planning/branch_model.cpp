@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "grid/tap_changer.h"
+
 namespace gridse::grid {
 namespace {
 
@@ -14,56 +16,6 @@ struct Nameplate {
   double u1 = 0, u2 = 0, sn = 0, uk = 0, pk = 0, i0 = 0, p0 = 0;
   int clock = 0;
 };
-
-class TapChanger {
- public:
-  template <typename AnyTransformer>
-  explicit TapChanger(const AnyTransformer& transformer)
-      : side_(static_cast<std::size_t>(transformer.tap_side)),
-        min_offset_(transformer.tap_min - transformer.tap_nom),
-        max_offset_(transformer.tap_max - transformer.tap_nom),
-        offset_(std::clamp(transformer.tap_pos.value_or(transformer.tap_nom) - transformer.tap_nom,
-                           std::min(min_offset_, max_offset_), std::max(min_offset_, max_offset_))),
-        step_voltage_(max_offset_ > min_offset_ ? transformer.tap_size : -transformer.tap_size) {}
-
-  [[nodiscard]] double adjust_voltage(std::size_t side, double nominal_voltage) const {
-    return side == side_ ? nominal_voltage + (offset_ * step_voltage_) : nominal_voltage;
-  }
-
-  // Interpolates linearly between tap_nom and the end of the tap range on the side of tap_pos.
-  [[nodiscard]] double interpolate_value(double at_nominal, std::optional<double> at_min,
-                                         std::optional<double> at_max) const {
-    const bool is_toward_max = std::min(0, max_offset_) <= offset_ && offset_ <= std::max(0, max_offset_);
-    const int end_offset = is_toward_max ? max_offset_ : min_offset_;
-    const double at_end = (is_toward_max ? at_max : at_min).value_or(at_nominal);
-    return end_offset == 0 ? at_nominal : at_nominal + (offset_ * (at_end - at_nominal) / end_offset);
-  }
-
-  // Returns BranchModel::tap_step of a branch whose u1 is that of `from_side` and whose u2 is that of `to_side`.
-  [[nodiscard]] double compute_tap_step(const Nameplate& nameplate, std::size_t from_side,
-                                        std::optional<std::size_t> to_side) const {
-    if (min_offset_ == max_offset_) {
-      return 0;
-    }
-    const double from_factor = from_side == side_ ? 1 + (step_voltage_ / nameplate.u1) : 1;
-    const double to_factor = to_side == side_ ? 1 + (step_voltage_ / nameplate.u2) : 1;
-    return (from_factor / to_factor) - 1;
-  }
-
-  [[nodiscard]] int count_steps_to_farthest_end() const {
-    return std::max(std::abs(min_offset_ - offset_), std::abs(max_offset_ - offset_));
-  }
-
- private:
-  std::size_t side_;
-  int min_offset_, max_offset_, offset_;  // tap_min, tap_max and the clamped tap_pos, each minus tap_nom
-  double step_voltage_;
-};
-
-// Returns the magnitude of the imaginary part of a complex number, or 0 if `real_part` exceeds `magnitude`.
-double compute_imaginary_part(double magnitude, double real_part) {
-  return std::sqrt(std::max((magnitude * magnitude) - (real_part * real_part), 0.0));
-}
 
 // Returns exp(j * clock * pi / 6). A table keeps the plan's bytes independent of the C library's sin and cos.
 Complex get_clock_phasor(int clock) {
@@ -118,7 +70,8 @@ BranchModel compute_transformer_model(const Transformer& transformer, double u_r
                             .i0 = transformer.i0,
                             .p0 = transformer.p0,
                             .clock = transformer.clock};
-  return convert_nameplate(nameplate, tap, tap.compute_tap_step(nameplate, 0, 1), u_rated_from, u_rated_to);
+  return convert_nameplate(nameplate, tap, tap.compute_tap_step(nameplate.u1, nameplate.u2, 0, 1), u_rated_from,
+                           u_rated_to);
 }
 
 BranchModel compute_leg_model(const ThreeWindingTransformer& transformer, std::size_t side, double u_rated_side,
@@ -143,8 +96,8 @@ BranchModel compute_leg_model(const ThreeWindingTransformer& transformer, std::s
     nameplate.pk += weight * power_ratio * power_ratio * tap.interpolate_value(pair.pk, pair.pk_min, pair.pk_max);
   }
   // A tap on side 1 scales the star point, which is arbitrary. So a step is one error, that of its own leg's ratio.
-  return convert_nameplate(nameplate, tap, tap.compute_tap_step(nameplate, side, std::nullopt), u_rated_side,
-                           u_rated_star);
+  return convert_nameplate(nameplate, tap, tap.compute_tap_step(nameplate.u1, nameplate.u2, side, std::nullopt),
+                           u_rated_side, u_rated_star);
 }
 
 AdmittanceMatrix compute_admittance_matrix(const BranchModel& model, bool is_from_closed, bool is_to_closed) {

@@ -23,11 +23,16 @@ grid::Network make_input_network(grid::Network network, const Conditions& condit
                                  const GeneratedSnapshot& snapshot) {
   // The estimator takes priors from the specified powers, so an inexact model must not hold the true ones.
   if (conditions.effects == 0) store_operating_point(snapshot.truth.operating_point, network);
-  for (grid::Sensor& sensor : network.sensors) sensor.phases[0].measured = {};
+  for (grid::Sensor& sensor : network.sensors) {
+    for (grid::SensorValues& phase : sensor.phases) phase.measured = {};
+  }
   const grid::ElementIndex index(network);
   for (const grid::SensorUpdate& update : snapshot.scenario.sensors) {
     if (update.origin != grid::Origin::kMeasured) continue;
-    network.sensors[index.get_element(update.id).index].phases[0].measured = update.phases[0].measured;
+    for (std::size_t phase = 0;
+         grid::SensorValues & values : network.sensors[index.get_element(update.id).index].phases) {
+      values.measured = update.phases[phase++].measured;
+    }
   }
   return network;
 }
@@ -47,31 +52,52 @@ std::string format_rows(std::size_t row_count, RowFormatter format_row) {
 
 constexpr std::string_view kTruthAttributes = R"({"node":["id","energized","u_pu","u_angle"]})";
 
-std::string format_truth(const grid::Network& network, const TrueState& truth) {
-  return fmt::format(R"({{"node":{}}})", format_rows(network.nodes.size(), [&](Index node) {
-                       const Complex voltage = truth.voltages[node];
-                       return fmt::format("[{},{:d},{},{}]", network.nodes[node].id, voltage != 0.0,
-                                          quantize_value(compute_magnitude(voltage), 1e11),
-                                          quantize_value(compute_angle(voltage), 1e11));
-                     }));
+std::string format_truth(const grid::Network& network, const power_flow::Circuit& circuit, const TrueState& truth) {
+  const auto format_node = [&](Index node) {
+    bool is_energized = false;
+    std::array<std::string, grid::kPhaseCount> magnitudes{"null", "null", "null"};
+    std::array<std::string, grid::kPhaseCount> angles = magnitudes;
+    for (Index phase = 0, conductor = node * circuit.phase_count; phase < circuit.phase_count; ++phase, ++conductor) {
+      if (!circuit.is_present[conductor]) continue;
+      is_energized = is_energized || circuit.is_energized[conductor];
+      magnitudes[phase] = fmt::to_string(quantize_value(compute_magnitude(truth.voltages[conductor]), 1e11));
+      angles[phase] = fmt::to_string(quantize_value(compute_angle(truth.voltages[conductor]), 1e11));
+    }
+    const Id id = network.nodes[node].id;
+    return network.is_three_phase ? fmt::format("[{},{:d},[{}],[{}]]", id, is_energized, fmt::join(magnitudes, ","),
+                                                fmt::join(angles, ","))
+                                  : fmt::format("[{},{:d},{},{}]", id, is_energized, magnitudes[0], angles[0]);
+  };
+  return fmt::format(R"({{"node":{}}})", format_rows(network.nodes.size(), format_node));
 }
 
 constexpr std::string_view kPowerFlowAttributes = R"({"source":["id","u_ref_angle"],)"
                                                   R"("sym_load":["id","p_specified","q_specified"],)"
                                                   R"("sym_gen":["id","p_specified","q_specified"]})";
 
-std::string format_power_flow_update(const grid::Network& network, const TrueState& truth) {
+// `nominal_network` has the specified powers and the source angles of no snapshot.
+std::string format_power_flow_update(const grid::Network& nominal_network, const TrueState& truth) {
+  grid::Network network = copy_equipment(nominal_network);
+  store_operating_point(truth.operating_point, network);
   Json update = Json::parse(grid::format_topology_change(truth.topology));
-  for (const grid::Source& source : network.sources) {
-    update["source"].push_back({source.id, truth.operating_point.source_angle});
-  }
-  const auto add_powers = [&](const char* component, const auto& appliances, const std::vector<Complex>& powers) {
-    for (Index index = 0; index < powers.size(); ++index) {
-      update[component].push_back({appliances[index].id, powers[index].real(), powers[index].imag()});
-    }
+  for (const grid::Source& source : network.sources) update["source"].push_back({source.id, source.u_ref_angle});
+  const auto convert_power = [](const std::optional<double>& power) { return power ? Json(*power) : Json(); };
+  const auto convert_phases = [&](const auto& powers) {
+    return Json{convert_power(powers[0]), convert_power(powers[1]), convert_power(powers[2])};
   };
-  add_powers("sym_load", network.sym_loads, truth.operating_point.load_powers);
-  add_powers("sym_gen", network.sym_generators, truth.operating_point.generator_powers);
+  grid::visit_equipment(network, [&]<typename Element>(grid::Component component,
+                                                       const std::vector<Element>& elements) {
+    const std::string name(grid::get_component_name(component));
+    for ([[maybe_unused]] const Element& element : elements) {
+      if constexpr (std::is_same_v<Element, grid::SymLoadOrGenerator>) {
+        update[name].push_back({element.id, convert_power(element.p_specified), convert_power(element.q_specified)});
+      } else if constexpr (std::is_same_v<Element, grid::AsymLoadOrGenerator>) {
+        update[name].push_back({{"id", element.id},
+                                {"p_specified", convert_phases(element.p_specified)},
+                                {"q_specified", convert_phases(element.q_specified)}});
+      }
+    }
+  });
   return update.dump();
 }
 
@@ -85,6 +111,7 @@ Json describe_errors(const InjectedErrors& errors) {
                                            {"kind", get_gross_error_name(error.kind)},
                                            {"normalized_error", quantize_value(error.normalized_error, 100)},
                                            {"persistent", error.is_persistent}});
+    if (error.phase) description["gross_errors"].back()["phase"] = *error.phase;
   }
   if (const auto& switching = errors.unreported_switching) {
     description["unreported_switching"] = {{"id", switching->id},
@@ -135,14 +162,15 @@ void generate_region_output(const GeneratorOptions& generator_options, const Reg
     GeneratedSnapshot snapshot =
         generator.generate_snapshot(options.first_snapshot_index + (std::uint64_t{index} * options.snapshot_step));
     scenarios.push_back(std::move(snapshot.scenario));
-    truths.push_back(format_truth(network, snapshot.truth));
+    truths.push_back(format_truth(network, generator.get_circuit(), snapshot.truth));
     output.errors.push_back(std::move(snapshot.errors));
     if (options.include_power_flow_updates) {
-      power_flow_updates.push_back(format_power_flow_update(network, snapshot.truth));
+      power_flow_updates.push_back(format_power_flow_update(generator.get_grid().network, snapshot.truth));
     }
   }
   output.datasets["updates.json"] = grid::format_scenarios(scenarios);
-  output.datasets["truth.json"] = format_batch("sym_output", kTruthAttributes, truths);
+  output.datasets["truth.json"] =
+      format_batch(network.is_three_phase ? "asym_output" : "sym_output", kTruthAttributes, truths);
   if (options.include_power_flow_updates) {
     output.datasets["power_flow_updates.json"] = format_batch("update", kPowerFlowAttributes, power_flow_updates);
     grid::Network true_network = generator.get_true_equipment().network;

@@ -20,6 +20,7 @@ inline constexpr double kExtraHighVoltage = 400e3;
 inline constexpr double kHighVoltage = 110e3;
 inline constexpr double kMediumVoltage = 20e3;
 inline constexpr double kLowVoltage = 400;
+inline constexpr double kMaxLowVoltage = 1e3;
 
 struct ConductorType {
   double ohm_per_km = 0;

@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <boost/range/algorithm_ext/push_back.hpp>
 
+#include "grid/wiring.h"
+#include "synthetic/generator/given_network.h"
 #include "synthetic/generator/metering.h"
 #include "synthetic/generator/model_errors.h"
+#include "synthetic/generator/phase_assignment.h"
 #include "synthetic/generator/region_layout.h"
 #include "synthetic/numerics/portable_math.h"
 
@@ -64,6 +67,7 @@ void add_border_operations(const Region& region, RegionGrid& grid) {
 }  // namespace
 
 RegionGrid generate_region_grid(GeneratorOptions options, const Region& region) {
+  if (options.network) return prepare_given_network(options);
   options.seed = region.seed;
   GridBuilder builder(region.ids, region.substations);
   add_region(region, builder);
@@ -74,6 +78,10 @@ RegionGrid generate_region_grid(GeneratorOptions options, const Region& region) 
   if (options.loading == Loading::kExtreme) calibrate_extreme_loading(grid.border_generators, builder.get_network());
   add_sensors(options, builder);
   if (options.conditions.has_effect(Effect::kCapacitors)) add_feeder_capacitors(options.seed, builder);
+  if (options.is_three_phase) {
+    assign_phases(options.seed, builder);
+    convert_sensors_to_phases(builder.get_network());
+  }
   grid.network = std::move(builder.get_network());
   grid.substations = std::move(builder.get_substations());
   add_border_operations(region, grid);
@@ -85,6 +93,10 @@ RegionGrid generate_region_grid(GeneratorOptions options, const Region& region) 
 }
 
 void append_region_grid(const Region& region, const SyntheticGrid& region_grid, SyntheticGrid& grid) {
+  if (grid.network.nodes.empty()) {
+    grid = region_grid;
+    return;
+  }
   const grid::Network& addition = region_grid.network;
   grid::Network& network = grid.network;
   network.nodes.insert(network.nodes.end(), addition.nodes.begin(), addition.nodes.end() - region.duplicate_node_count);
@@ -98,6 +110,9 @@ void append_region_grid(const Region& region, const SyntheticGrid& region_grid, 
   network.names.insert(addition.names.begin(), addition.names.end());
   network.coordinates.insert(addition.coordinates.begin(), addition.coordinates.end());
   network.streams.insert(addition.streams.begin(), addition.streams.end());
+  grid::WiringTable::Entries wirings = network.wirings.get_entries();
+  wirings.insert(addition.wirings.get_entries().begin(), addition.wirings.get_entries().end());
+  network.wirings = grid::WiringTable(std::move(wirings));
   boost::push_back(grid.switching_operations, region_grid.switching_operations);
 }
 

@@ -14,8 +14,8 @@ inline constexpr Index kPollingGroupCount = 15;
 
 // Where a sensor is installed.
 struct SensorSite {
-  Index node = 0;  // at the measured terminal
-  double u_rated = 0;
+  Index node = 0;            // at the measured terminal
+  double u_rated = 0;        // line to line
   bool is_customer = false;  // a directly connected meter, without instrument transformers
 };
 

@@ -18,17 +18,6 @@ constexpr double kMagnitudeSigmaPu = 0.004;
 constexpr double kFlowSigmaOfRating = 0.002;
 constexpr double kCurrentAngleSigma = 0.01;
 
-struct MeteringProfile {
-  // Probabilities per feeder node or feeder branch.
-  double phasor_probability;
-  double magnitude_probability;
-  double line_power_probability;
-  double line_current_probability;
-  double transformer_power_probability;
-  // Sigma of a load's or generator's sensor, relative to its nominal apparent power.
-  double injection_relative_sigma;
-};
-
 constexpr MeteringProfile kDenseProfile{0.02, 0.95, 0.033, 0.005, 1, 0.02};
 constexpr MeteringProfile kSparseProfile{0, 0.005, 0, 0, 0, 0.3};
 
@@ -37,7 +26,7 @@ enum class StreamKind : std::uint8_t { kPhasorUnits, kTelemetry, kMeters };
 class SensorInstaller {
  public:
   SensorInstaller(const GeneratorOptions& options, GridBuilder& builder)
-      : profile_(options.metering == Metering::kDense ? kDenseProfile : kSparseProfile),
+      : profile_(get_metering_profile(options.metering)),
         random_(options.seed, RandomPurpose::kSensors),
         builder_(builder),
         network_(builder.get_network()),
@@ -58,19 +47,15 @@ class SensorInstaller {
   void equip_node(const grid::Node& node) {
     const Site& site = get_site(node.id);
     if (site.is_border) return;
-    grid::Sensor sensor{.component = Component::kSymVoltageSensor, .measured_object = node.id};
     if (!site.feeder || (node.u_rated == kMediumVoltage && random_.draw_bernoulli(profile_.phasor_probability))) {
-      sensor.phases[0] = {.measured = {0, 0}, .sigma = quantize_value(kPhasorSigmaPu * node.u_rated, 1e3)};
-      add_sensor(sensor, StreamKind::kPhasorUnits, site);
+      add_sensor(make_voltage_sensor(node, true), StreamKind::kPhasorUnits, site);
       if (site.parent_line) {
         add_sensor(
             make_current_sensor(network_.lines[*site.parent_line], TerminalType::kBranchTo, grid::AngleType::kGlobal),
             StreamKind::kPhasorUnits, site);
       }
     } else if (random_.draw_bernoulli(profile_.magnitude_probability)) {
-      sensor.phases[0] = {.measured = {0, std::nullopt},
-                          .sigma = quantize_value(kMagnitudeSigmaPu * node.u_rated, 1e3)};
-      add_sensor(sensor, StreamKind::kMeters, site);
+      add_sensor(make_voltage_sensor(node, false), StreamKind::kMeters, site);
     }
   }
 
@@ -97,19 +82,8 @@ class SensorInstaller {
 
   void equip_appliance(const grid::SymLoadOrGenerator& appliance, TerminalType terminal) {
     const double apparent_power = compute_magnitude(get_specified_power(appliance));
-    const double sigma = std::ceil(profile_.injection_relative_sigma * apparent_power);
-    add_sensor({.component = Component::kSymPowerSensor,
-                .measured_object = appliance.id,
-                .measured_terminal_type = terminal,
-                .phases = {{.measured = {0, 0}, .component_sigma = {sigma, sigma}}}},
+    add_sensor(make_appliance_sensor(appliance.id, terminal, profile_.injection_relative_sigma * apparent_power),
                StreamKind::kMeters, get_site(appliance.node));
-  }
-
-  static grid::Sensor make_flow_sensor(Id branch, TerminalType terminal, double rating) {
-    return {.component = Component::kSymPowerSensor,
-            .measured_object = branch,
-            .measured_terminal_type = terminal,
-            .phases = {{.measured = {0, 0}, .sigma = std::ceil(kFlowSigmaOfRating * rating)}}};
   }
 
   static grid::Sensor make_current_sensor(const grid::Line& line, TerminalType terminal, grid::AngleType angle_type) {
@@ -149,6 +123,31 @@ class SensorInstaller {
 };
 
 }  // namespace
+
+const MeteringProfile& get_metering_profile(Metering metering) {
+  return metering == Metering::kDense ? kDenseProfile : kSparseProfile;
+}
+
+grid::Sensor make_voltage_sensor(const grid::Node& node, bool is_phasor) {
+  return {.component = Component::kSymVoltageSensor,
+          .measured_object = node.id,
+          .phases = {{.measured = {0, is_phasor ? std::optional(0.0) : std::nullopt},
+                      .sigma = quantize_value((is_phasor ? kPhasorSigmaPu : kMagnitudeSigmaPu) * node.u_rated, 1e3)}}};
+}
+
+grid::Sensor make_flow_sensor(Id branch, TerminalType terminal, double rating) {
+  return {.component = Component::kSymPowerSensor,
+          .measured_object = branch,
+          .measured_terminal_type = terminal,
+          .phases = {{.measured = {0, 0}, .sigma = std::ceil(kFlowSigmaOfRating * rating)}}};
+}
+
+grid::Sensor make_appliance_sensor(Id appliance, TerminalType terminal, double sigma) {
+  return {.component = Component::kSymPowerSensor,
+          .measured_object = appliance,
+          .measured_terminal_type = terminal,
+          .phases = {{.measured = {0, 0}, .component_sigma = {std::ceil(sigma), std::ceil(sigma)}}}};
+}
 
 void add_sensors(const GeneratorOptions& options, GridBuilder& builder) {
   SensorInstaller(options, builder).install_sensors();

@@ -18,18 +18,48 @@ constexpr double kWrongTapProbability = 0.03;
 constexpr std::size_t kNodesPerCapacitor = 4000;
 constexpr double kCapacitorRatingVar = 900e3;
 
-void perturb_line(double severity, Random random, grid::Line& line) {
-  const double length_factor = random.draw_lognormal(1, severity * kLineLengthSigma);
-  const double thermal_factor = compute_exp(severity * kThermalResistanceIncrease);
-  line.r1 *= random.draw_lognormal(length_factor * thermal_factor, severity * kConductorSigma);
-  line.x1 *= random.draw_lognormal(length_factor, severity * kConductorSigma);
+void scale_impedance(double resistance_factor, double reactance_factor, grid::Line& line) {
+  line.r1 *= resistance_factor;
+  line.x1 *= reactance_factor;
+  if (line.r0) *line.r0 *= resistance_factor;
+  if (line.x0) *line.x0 *= reactance_factor;
 }
 
-void perturb_transformer(double severity, Random random, grid::Transformer& transformer) {
+void scale_impedance(double resistance_factor, double reactance_factor, grid::AsymLine& line) {
+  for (std::size_t entry = 0; entry < line.r.size(); ++entry) {
+    if (line.r[entry]) *line.r[entry] *= resistance_factor;
+    if (line.x[entry]) *line.x[entry] *= reactance_factor;
+  }
+}
+
+template <typename Line>
+void perturb_lines(double severity, std::uint64_t seed, std::vector<Line>& lines) {
+  for (Line& line : lines) {
+    Random random(seed, RandomPurpose::kTolerances, 0, line.id);
+    const double length_factor = random.draw_lognormal(1, severity * kLineLengthSigma);
+    const double thermal_factor = compute_exp(severity * kThermalResistanceIncrease);
+    const double resistance_factor = random.draw_lognormal(length_factor * thermal_factor, severity * kConductorSigma);
+    scale_impedance(resistance_factor, random.draw_lognormal(length_factor, severity * kConductorSigma), line);
+  }
+}
+
+template <typename Transformer>
+void perturb_transformer(double severity, Random random, Transformer& transformer) {
   const auto draw_factor = [&](double tolerance) { return 1 + severity * random.draw_uniform(-tolerance, tolerance); };
-  transformer.uk *= draw_factor(kTransformerImpedanceTolerance);
-  transformer.pk *= draw_factor(kTransformerImpedanceTolerance);
-  transformer.u2 *= draw_factor(kTransformerRatioTolerance);
+  const double impedance_factor = draw_factor(kTransformerImpedanceTolerance);
+  const double loss_factor = draw_factor(kTransformerImpedanceTolerance);
+  const double ratio_factor = draw_factor(kTransformerRatioTolerance);
+  if constexpr (requires { transformer.pairs; }) {
+    for (grid::WindingPair& pair : transformer.pairs) {
+      pair.uk *= impedance_factor;
+      pair.pk *= loss_factor;
+    }
+    transformer.sides[0].u /= ratio_factor;
+  } else {
+    transformer.uk *= impedance_factor;
+    transformer.pk *= loss_factor;
+    transformer.u2 *= ratio_factor;
+  }
 }
 
 }  // namespace
@@ -51,20 +81,36 @@ void add_feeder_capacitors(std::uint64_t seed, GridBuilder& builder) {
   }
 }
 
+grid::Network copy_equipment(const grid::Network& network) {
+  return {.nodes = network.nodes,
+          .lines = network.lines,
+          .links = network.links,
+          .generic_branches = network.generic_branches,
+          .transformers = network.transformers,
+          .three_winding_transformers = network.three_winding_transformers,
+          .shunts = network.shunts,
+          .sources = network.sources,
+          .sym_loads = network.sym_loads,
+          .asym_loads = network.asym_loads,
+          .sym_generators = network.sym_generators,
+          .asym_generators = network.asym_generators,
+          .asym_lines = network.asym_lines,
+          .frequency_hz = network.frequency_hz,
+          .is_three_phase = network.is_three_phase,
+          .wirings = network.wirings};
+}
+
 TrueEquipment draw_true_equipment(const grid::Network& model, const Conditions& conditions, std::uint64_t seed) {
-  TrueEquipment equipment{.network = {.nodes = model.nodes,
-                                      .lines = model.lines,
-                                      .transformers = model.transformers,
-                                      .shunts = model.shunts,
-                                      .sources = model.sources,
-                                      .sym_loads = model.sym_loads,
-                                      .sym_generators = model.sym_generators}};
-  for (grid::Line& line : equipment.network.lines) {
-    perturb_line(conditions.get_severity(Effect::kLines), Random(seed, RandomPurpose::kTolerances, 0, line.id), line);
+  TrueEquipment equipment{.network = copy_equipment(model)};
+  perturb_lines(conditions.get_severity(Effect::kLines), seed, equipment.network.lines);
+  perturb_lines(conditions.get_severity(Effect::kLines), seed, equipment.network.asym_lines);
+  for (grid::ThreeWindingTransformer& transformer : equipment.network.three_winding_transformers) {
+    perturb_transformer(conditions.get_severity(Effect::kTransformers),
+                        Random(seed, RandomPurpose::kTolerances, 0, transformer.id), transformer);
   }
   for (grid::Transformer& transformer : equipment.network.transformers) {
     Random random(seed, RandomPurpose::kWrongTap, 0, transformer.id);
-    if (transformer.u2 == kLowVoltage &&
+    if (transformer.u2 < kMaxLowVoltage && transformer.tap_min != transformer.tap_max &&
         random.draw_bernoulli(kWrongTapProbability * conditions.get_severity(Effect::kTaps))) {
       // Unlike an offset of tap_pos, this persists when a topology change sets tap_pos.
       transformer.tap_nom += static_cast<int>(random.draw_sign());
@@ -74,7 +120,8 @@ TrueEquipment draw_true_equipment(const grid::Network& model, const Conditions& 
                         Random(seed, RandomPurpose::kTolerances, 0, transformer.id), transformer);
   }
   for (grid::Shunt& shunt : equipment.network.shunts) {
-    if (!std::exchange(shunt.status, true)) equipment.wrong_element_ids.push_back(shunt.id);
+    if (conditions.has_effect(Effect::kCapacitors) && !std::exchange(shunt.status, true))
+      equipment.wrong_element_ids.push_back(shunt.id);
   }
   return equipment;
 }

@@ -10,8 +10,11 @@ namespace gridse::synthetic {
 // Adds capacitors on medium-voltage feeders, switched off in the model.
 void add_feeder_capacitors(std::uint64_t seed, GridBuilder& builder);
 
+// Returns what a power flow needs of `network`.
+grid::Network copy_equipment(const grid::Network& network);
+
 struct TrueEquipment {
-  // Has the model's elements at the same indices, but no sensors and no `gridse` key.
+  // Has the model's elements at the same indices, but no sensors, names or coordinates.
   grid::Network network;
   // The transformers and shunts whose tap or status in the model is wrong.
   std::vector<Id> wrong_element_ids;

@@ -4,6 +4,10 @@
 
 #include "synthetic/generator/conditions.h"
 
+namespace gridse::grid {
+struct Network;
+}
+
 namespace gridse::synthetic {
 
 inline constexpr double kMinScale = 0.005;
@@ -39,6 +43,12 @@ struct GeneratorOptions {
   std::uint32_t burst_event_count = 0;
   // Snapshots from one wrongly reported switch state to the next; 0 disables them.
   std::uint32_t unreported_switching_interval = 0;
+
+  // A network that replaces the preset, and must outlive the options. `scale`, `meshing` and `loading` then have no
+  // effect.
+  const grid::Network* network = nullptr;
+  // Makes the preset unbalanced, or simulates `network` per phase although it does not ask for that.
+  bool is_three_phase = false;
 };
 
 // One of `count` sets of whole substations, of equal size, into which a network is divided.

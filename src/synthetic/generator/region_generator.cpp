@@ -12,10 +12,6 @@ constexpr double kNightLoadFactor = 0.3;
 constexpr double kSpikeProbability = 0.0005;
 constexpr double kDropoutProbability = 0.02;
 
-Index get_branch_end(const grid::Sensor& sensor) {
-  return sensor.measured_terminal_type == grid::TerminalType::kBranchTo ? 1 : 0;
-}
-
 }  // namespace
 
 void InjectedErrors::append_errors(const InjectedErrors& other) {
@@ -38,11 +34,14 @@ RegionGenerator::RegionGenerator(const GeneratorOptions& options, const Region& 
     if (substation.is_in_part) part_streams_.insert(substation.streams.begin(), substation.streams.end());
   }
   const TrueState night = solve_state({}, scale_specified_powers(grid_.network, kNightLoadFactor, 0));
-  sensors_.reserve(grid_.network.sensors.size());
+  channels_.reserve(grid_.network.sensors.size());
   for (const grid::Sensor& sensor : grid_.network.sensors) {
-    sensors_.push_back({.element = index_.get_element(sensor.measured_object),
-                        .instrument = draw_instrument(sensor, locate_sensor(sensor), options.conditions, seed_)});
-    sensors_.back().frozen_value = compute_true_value(sensors_.size() - 1, night);
+    for (const Channel& channel : list_channels(grid_.network, index_, get_circuit(), sensor)) {
+      channels_.push_back(
+          {channel, sensor.id, draw_instrument(channel.sensor, locate_channel(channel), options.conditions, seed_)});
+      channels_.back().frozen_value = read_true_value(channels_.back(), night);
+    }
+    channel_offsets_.push_back(channels_.size());
   }
 }
 
@@ -72,25 +71,26 @@ GeneratedSnapshot RegionGenerator::generate_snapshot(std::uint64_t snapshot_inde
   return snapshot;
 }
 
-const grid::SymLoadOrGenerator& RegionGenerator::get_appliance(grid::ElementLocation element) const {
-  const bool is_load = element.component == grid::Component::kSymLoad;
-  return (is_load ? grid_.network.sym_loads : grid_.network.sym_generators)[element.index];
+Complex RegionGenerator::sum_specified_power(const Channel& channel) const {
+  const power_flow::Circuit& circuit = get_circuit();
+  const power_flow::ElementRange& range = circuit.get_range(channel.element);
+  Complex sum;
+  for (const power_flow::Load& load : std::span(circuit.loads).subspan(range.first_value, range.port_count)) {
+    if (!std::isfinite(std::norm(load.specified_power))) continue;
+    if (circuit.phase_count == 1) return load.specified_power / (channel.leg ? 3.0 : 1.0);
+    if (!channel.leg || circuit.ports[load.port].phase == grid::get_phase_index(*channel.leg))
+      sum += load.specified_power;
+  }
+  return sum;
 }
 
-SensorSite RegionGenerator::locate_sensor(const grid::Sensor& sensor) const {
-  const grid::ElementLocation element = index_.get_element(sensor.measured_object);
-  const std::vector<grid::Node>& nodes = grid_.network.nodes;
-  if (element.component == grid::Component::kNode) {
-    const double u_rated = nodes[element.index].u_rated;
-    return {.node = element.index, .u_rated = u_rated, .is_customer = u_rated == kLowVoltage};
-  }
-  if (element.component == grid::Component::kSymLoad || element.component == grid::Component::kSymGenerator) {
-    const Index node = index_.get_element(get_appliance(element).node).index;
-    const bool is_border = node >= nodes.size() - grid_.border_generators.size();
-    return {.node = node, .u_rated = nodes[node].u_rated, .is_customer = !is_border};
-  }
-  const Index node = power_flow_.get_branch(element).nodes[get_branch_end(sensor)];
-  return {.node = node, .u_rated = nodes[node].u_rated};
+SensorSite RegionGenerator::locate_channel(const Channel& channel) const {
+  const double u_rated = grid_.network.nodes[channel.node].u_rated;
+  const bool is_border = channel.node >= grid_.network.nodes.size() - grid_.border_generators.size();
+  const bool is_customer = channel.sensor.component == grid::Component::kSymVoltageSensor
+                               ? u_rated < kMaxLowVoltage
+                               : power_flow::is_load_or_generator(channel.element.component) && !is_border;
+  return {channel.node, u_rated, is_customer};
 }
 
 TrueState RegionGenerator::solve_state(grid::TopologyChange topology, OperatingPoint point) {
@@ -100,21 +100,8 @@ TrueState RegionGenerator::solve_state(grid::TopologyChange topology, OperatingP
   return {std::move(topology), std::move(point), std::move(voltages)};
 }
 
-Complex RegionGenerator::compute_true_value(Index sensor_index, const TrueState& state) const {
-  const grid::Sensor& sensor = grid_.network.sensors[sensor_index];
-  const grid::ElementLocation element = sensors_[sensor_index].element;
-  const auto [node, u_rated, is_customer] = sensors_[sensor_index].instrument.site;
-  const Complex voltage = state.voltages[node];
-  if (voltage == 0.0) return 0;
-  if (element.component == grid::Component::kNode) return voltage * u_rated;
-  if (element.component == grid::Component::kSymLoad) return state.operating_point.load_powers[element.index];
-  if (element.component == grid::Component::kSymGenerator) return state.operating_point.generator_powers[element.index];
-
-  const Complex current = power_flow_.get_branch(element).compute_current(get_branch_end(sensor), state.voltages);
-  const Complex power = voltage * std::conj(current);
-  if (sensor.component == grid::Component::kSymPowerSensor) return power * kBasePower;
-  const bool is_global = sensor.angle_measurement_type == grid::AngleType::kGlobal;
-  return (is_global ? current : power / compute_magnitude(voltage)) * grid::compute_base_current(u_rated);
+Complex RegionGenerator::read_true_value(const SimulatedChannel& channel, const TrueState& state) const {
+  return compute_true_value(channel, channel.instrument.site.u_rated, power_flow_.get_solver(), state);
 }
 
 // The regions take turns, so that the whole network has switching_event_count events per interval.
@@ -142,10 +129,9 @@ void RegionGenerator::poll_held_meters(std::int64_t snapshot_index, const grid::
     const TrueState state =
         solve_state(compute_reported_topology(std::max<std::int64_t>(polling_index, 0), overrides),
                     draw_operating_point(grid_.network, seed_, polling_index, options_.load_factor));
-    for (Index index = 0; index < sensors_.size(); ++index) {
-      const Instrument& instrument = sensors_[index].instrument;
-      if (instrument.origin != grid::Origin::kHeld || instrument.polling_group != group) continue;
-      sensors_[index].polled_value = compute_true_value(index, state);
+    for (SimulatedChannel& channel : channels_) {
+      if (channel.instrument.origin != grid::Origin::kHeld || channel.instrument.polling_group != group) continue;
+      channel.polled_value = read_true_value(channel, state);
     }
   }
 }
@@ -165,7 +151,7 @@ void RegionGenerator::add_unreported_switching(std::uint64_t snapshot_index, Gen
   const TrueState reported = std::move(snapshot.truth);
   snapshot.truth = solve_state(std::move(topology), reported.operating_point);
   UnreportedSwitching switching{.id = change.id, .component = change.component};
-  for (Index node = 0; node < reported.voltages.size(); ++node) {
+  for (Index node = 0; node < grid_.network.nodes.size() * get_circuit().phase_count; ++node) {
     const Complex before = reported.voltages[node];
     const Complex after = snapshot.truth.voltages[node];
     switching.max_magnitude_change_pu =
@@ -177,49 +163,61 @@ void RegionGenerator::add_unreported_switching(std::uint64_t snapshot_index, Gen
 
 void RegionGenerator::add_reading(std::uint64_t snapshot_index, Index sensor_index, GeneratedSnapshot& snapshot) const {
   const grid::Sensor& sensor = grid_.network.sensors[sensor_index];
-  const auto& [element, instrument, frozen_value, polled_value] = sensors_[sensor_index];
-  const auto signed_index = static_cast<std::int64_t>(snapshot_index);
-  const auto add_values = [&, origin = instrument.origin](const grid::SensorValues& values) {
-    snapshot.scenario.sensors.push_back({sensor.id, sensor.component, {values}, origin});
-  };
+  const Index first = channel_offsets_[sensor_index];
+  const Index end = channel_offsets_[sensor_index + 1];
+  if (first == end || !channels_[first].instrument.is_installed) return;
+
+  grid::SensorUpdate update{
+      .id = sensor.id, .component = sensor.component, .origin = channels_[first].instrument.origin};
   const double dropout_probability =
       options_.sensor_dropout_fraction + kDropoutProbability * options_.conditions.get_severity(Effect::kDropout);
-  std::vector<GrossError>& gross_errors = snapshot.errors.gross_errors;
-
-  if (!instrument.is_installed) return;
-  if (instrument.origin == grid::Origin::kPseudo) {
-    add_values(make_forecast(sensor, get_specified_power(get_appliance(element)), seed_, signed_index));
-  } else if (Random(seed_, RandomPurpose::kSensorDropout, snapshot_index, sensor_index)
-                 .draw_bernoulli(dropout_probability)) {
+  if (update.origin != grid::Origin::kPseudo &&
+      Random(seed_, RandomPurpose::kSensorDropout, snapshot_index, sensor_index).draw_bernoulli(dropout_probability)) {
     snapshot.errors.dropped_sensor_ids.push_back(sensor.id);
-  } else if (instrument.origin == grid::Origin::kHeld) {
-    const std::int64_t polling_index = compute_polling_index(instrument.polling_group, signed_index);
-    grid::SensorValues values = measure_value(polling_index, sensor_index, polled_value, gross_errors);
-    set_held_sigmas(sensor, signed_index - polling_index, values);
-    add_values(values);
-  } else {
-    add_values(
-        measure_value(signed_index, sensor_index, compute_true_value(sensor_index, snapshot.truth), gross_errors));
+    return;
   }
+  for (Index index = first; index < end; ++index) {
+    store_channel_values(channels_[index], read_channel(static_cast<std::int64_t>(snapshot_index), index, snapshot),
+                         update);
+  }
+  snapshot.scenario.sensors.push_back(std::move(update));
 }
 
-grid::SensorValues RegionGenerator::measure_value(std::int64_t snapshot_index, Index sensor_index, Complex true_value,
+grid::SensorValues RegionGenerator::read_channel(std::int64_t snapshot_index, Index channel_index,
+                                                 GeneratedSnapshot& snapshot) const {
+  const SimulatedChannel& channel = channels_[channel_index];
+  std::vector<GrossError>& gross_errors = snapshot.errors.gross_errors;
+  if (channel.instrument.origin == grid::Origin::kPseudo) {
+    return make_forecast(channel.sensor, sum_specified_power(channel), seed_, snapshot_index);
+  }
+  if (channel.instrument.origin == grid::Origin::kHeld) {
+    const std::int64_t polling_index = compute_polling_index(channel.instrument.polling_group, snapshot_index);
+    grid::SensorValues values = measure_value(polling_index, channel_index, channel.polled_value, gross_errors);
+    set_held_sigmas(channel.sensor, snapshot_index - polling_index, values);
+    return values;
+  }
+  return measure_value(snapshot_index, channel_index, read_true_value(channel, snapshot.truth), gross_errors);
+}
+
+grid::SensorValues RegionGenerator::measure_value(std::int64_t snapshot_index, Index channel_index, Complex true_value,
                                                   std::vector<GrossError>& gross_errors) const {
-  const auto make_random = [&](RandomPurpose purpose) { return Random(seed_, purpose, snapshot_index, sensor_index); };
-  const grid::Sensor& sensor = grid_.network.sensors[sensor_index];
-  const Instrument& instrument = sensors_[sensor_index].instrument;
-  const double u_rated = instrument.site.u_rated;
+  const auto make_random = [&](RandomPurpose purpose) { return Random(seed_, purpose, snapshot_index, channel_index); };
+  const SimulatedChannel& channel = channels_[channel_index];
+  const grid::Sensor& sensor = channel.sensor;
+  const Instrument& instrument = channel.instrument;
+  const double u_rated = channel.leg ? instrument.site.u_rated / std::numbers::sqrt3 : instrument.site.u_rated;
 
   Random noise_random = make_random(RandomPurpose::kNoise);
   Complex value = add_noise(sensor, u_rated, true_value * instrument.gain, noise_random);
   const auto inject_error = [&](GrossErrorKind kind, Random random) {
-    value = add_gross_error(kind, sensor, u_rated, value, sensors_[sensor_index].frozen_value, random);
-    gross_errors.push_back({sensor.id, kind, compute_normalized_error(sensor, u_rated, true_value, value),
-                            instrument.persistent_fault.has_value()});
+    value = add_gross_error(kind, sensor, u_rated, value, channel.frozen_value, random);
+    gross_errors.push_back({channel.sensor_id, kind, compute_normalized_error(sensor, u_rated, true_value, value),
+                            instrument.persistent_fault.has_value(),
+                            channel.leg ? std::optional(grid::get_phase_index(*channel.leg)) : std::nullopt});
   };
   const double spike_probability = kSpikeProbability * options_.conditions.get_severity(Effect::kFaulty);
   if (instrument.persistent_fault) {
-    inject_error(*instrument.persistent_fault, Random(seed_, RandomPurpose::kPersistentFaultSize, 0, sensor_index));
+    inject_error(*instrument.persistent_fault, Random(seed_, RandomPurpose::kPersistentFaultSize, 0, channel_index));
   } else if (Random random = make_random(RandomPurpose::kGrossError);
              random.draw_bernoulli(options_.gross_error_fraction)) {
     const GrossErrorKind kind = draw_gross_error_kind(sensor, random);

@@ -6,6 +6,7 @@
 #include "synthetic/generator/instruments.h"
 #include "synthetic/generator/model_errors.h"
 #include "synthetic/generator/part_scope.h"
+#include "synthetic/generator/true_values.h"
 
 namespace gridse::synthetic {
 
@@ -14,6 +15,7 @@ struct GrossError {
   GrossErrorKind kind = GrossErrorKind::kSpike;
   double normalized_error = 0;  // in standard deviations; a frozen or zero value may be close to the truth
   bool is_persistent = false;
+  std::optional<std::size_t> phase;  // of an asymmetric sensor
 };
 
 // A line or transformer whose true state differs from the reported one.
@@ -34,12 +36,6 @@ struct InjectedErrors {
   void append_errors(const InjectedErrors& other);
 };
 
-struct TrueState {
-  grid::TopologyChange topology;  // relative to the network
-  OperatingPoint operating_point;
-  std::vector<Complex> voltages;  // per unit, in the phasor units' frame, by node index
-};
-
 struct GeneratedSnapshot {
   grid::Scenario scenario;  // what the estimator receives
   TrueState truth;
@@ -53,6 +49,7 @@ class RegionGenerator {
   RegionGenerator& operator=(const RegionGenerator&) = delete;
 
   [[nodiscard]] const RegionGrid& get_grid() const { return grid_; }
+  [[nodiscard]] const power_flow::Circuit& get_circuit() const { return power_flow_.get_solver().get_circuit(); }
   [[nodiscard]] const TrueEquipment& get_true_equipment() const { return true_equipment_; }
 
   // Has the readings of the substations that are in the part. `overrides` are states of lines and transformers, of any
@@ -60,18 +57,18 @@ class RegionGenerator {
   GeneratedSnapshot generate_snapshot(std::uint64_t snapshot_index, const grid::TopologyChange& overrides = {});
 
  private:
-  struct SimulatedSensor {
-    grid::ElementLocation element;  // that it measures
+  struct SimulatedChannel : Channel {
+    Id sensor_id = 0;
     Instrument instrument;
     Complex frozen_value;
     Complex polled_value;  // if held: the true value when its group last reported
   };
 
-  [[nodiscard]] const grid::SymLoadOrGenerator& get_appliance(grid::ElementLocation element) const;
-  [[nodiscard]] SensorSite locate_sensor(const grid::Sensor& sensor) const;
+  [[nodiscard]] Complex sum_specified_power(const Channel& channel) const;
+  [[nodiscard]] SensorSite locate_channel(const Channel& channel) const;
   TrueState solve_state(grid::TopologyChange topology, OperatingPoint point);
   // Requires that `state` is the result of the last call to solve_state.
-  [[nodiscard]] Complex compute_true_value(Index sensor_index, const TrueState& state) const;
+  [[nodiscard]] Complex read_true_value(const SimulatedChannel& channel, const TrueState& state) const;
   [[nodiscard]] grid::TopologyChange compute_switching_state(std::uint64_t snapshot_index) const;
   [[nodiscard]] grid::TopologyChange compute_reported_topology(std::uint64_t snapshot_index,
                                                                const grid::TopologyChange& overrides) const;
@@ -79,8 +76,9 @@ class RegionGenerator {
   [[nodiscard]] bool has_unreported_switching(std::uint64_t snapshot_index) const;
   void add_unreported_switching(std::uint64_t snapshot_index, GeneratedSnapshot& snapshot);
   void add_reading(std::uint64_t snapshot_index, Index sensor_index, GeneratedSnapshot& snapshot) const;
-  // Returns what the sensor reads at `snapshot_index`, and appends its gross error, if any, to `gross_errors`.
-  grid::SensorValues measure_value(std::int64_t snapshot_index, Index sensor_index, Complex true_value,
+  grid::SensorValues read_channel(std::int64_t snapshot_index, Index channel_index, GeneratedSnapshot& snapshot) const;
+  // Returns what the channel reads at `snapshot_index`, and appends its gross error, if any, to `gross_errors`.
+  grid::SensorValues measure_value(std::int64_t snapshot_index, Index channel_index, Complex true_value,
                                    std::vector<GrossError>& gross_errors) const;
 
   GeneratorOptions options_;
@@ -92,7 +90,8 @@ class RegionGenerator {
   grid::ElementIndex index_;
   TrueEquipment true_equipment_;
   PowerFlow power_flow_;
-  std::vector<SimulatedSensor> sensors_;  // by sensor index
+  std::vector<SimulatedChannel> channels_;
+  std::vector<Index> channel_offsets_{0};  // by sensor index, and one more
   // By polling group: the snapshot index of its polled values.
   std::array<std::optional<std::int64_t>, kPollingGroupCount> polling_indices_;
 };

@@ -191,6 +191,9 @@ class RegionPlanner {
 }  // namespace
 
 std::vector<Region> plan_regions(const GeneratorOptions& options, Part part) {
+  if (options.network) {
+    return {{.seed = options.seed, .layout_random = {options.seed, RandomPurpose::kLayout}, .ids = {options.seed, 0}}};
+  }
   return RegionPlanner(options).plan_part(part);
 }
 

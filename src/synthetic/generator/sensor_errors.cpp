@@ -10,6 +10,11 @@ using grid::Quantity;
 Quantity get_quantity(const grid::Sensor& sensor) { return grid::get_quantity(sensor.component); }
 bool has_two_values(const grid::Sensor& sensor) { return sensor.phases[0].measured[1].has_value(); }
 
+// Whether its errors are those of a magnitude and an angle, and not of a real and an imaginary part.
+bool is_polar(const grid::Sensor& sensor) {
+  return get_quantity(sensor) == Quantity::kVoltage || !has_two_values(sensor);
+}
+
 Complex multiply_parts(Complex first, Complex second) {
   return {first.real() * second.real(), first.imag() * second.imag()};
 }
@@ -33,6 +38,7 @@ Complex compute_current_sigmas(const grid::Sensor& sensor, double magnitude_squa
 Complex compute_sigmas(const grid::Sensor& sensor, double u_rated, Complex value) {
   const auto& [measured, sigma, component_sigma] = sensor.phases[0];
   if (get_quantity(sensor) == Quantity::kVoltage) return {sigma.value(), sigma.value() / u_rated};
+  if (is_polar(sensor)) return {component_sigma[0].value(), 1};
   if (get_quantity(sensor) == Quantity::kCurrent) {
     return compute_current_sigmas(sensor, std::norm(value), compute_cosine_squared(value));
   }
@@ -60,7 +66,8 @@ Complex add_current_errors(const grid::Sensor& sensor, Complex current, Complex 
 }
 
 Complex add_normalized_errors(const grid::Sensor& sensor, double u_rated, Complex value, Complex normalized_errors) {
-  if (get_quantity(sensor) == Quantity::kCurrent) return add_current_errors(sensor, value, normalized_errors);
+  if (get_quantity(sensor) == Quantity::kCurrent && !is_polar(sensor))
+    return add_current_errors(sensor, value, normalized_errors);
   const Complex errors = multiply_parts(compute_sigmas(sensor, u_rated, value), normalized_errors);
   if (get_quantity(sensor) == Quantity::kPower) return value + errors;
   const double magnitude = compute_magnitude(value) + errors.real();
@@ -101,7 +108,7 @@ Complex add_noise(const grid::Sensor& sensor, double u_rated, Complex true_value
 
 double compute_normalized_error(const grid::Sensor& sensor, double u_rated, Complex true_value, Complex value) {
   Complex errors = value - true_value;
-  if (get_quantity(sensor) == Quantity::kVoltage) {
+  if (is_polar(sensor)) {
     errors = {compute_magnitude(value) - compute_magnitude(true_value),
               has_two_values(sensor) ? wrap_angle(compute_angle(value) - compute_angle(true_value)) : 0};
   }
@@ -148,7 +155,7 @@ Complex add_gross_error(GrossErrorKind kind, const grid::Sensor& sensor, double 
   const double sign = random.draw_sign();
   switch (kind) {
     case GrossErrorKind::kSpike: {
-      const Complex direction = get_quantity(sensor) == Quantity::kVoltage ? sign : random.draw_unit_phasor();
+      const Complex direction = is_polar(sensor) ? sign : random.draw_unit_phasor();
       return add_normalized_errors(sensor, u_rated, value, direction * random.draw_uniform(10, 50));
     }
     case GrossErrorKind::kReversedSign:

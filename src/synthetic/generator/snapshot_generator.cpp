@@ -18,11 +18,13 @@ GeneratedSnapshot SnapshotGenerator::generate_snapshot(std::uint64_t snapshot_in
   GeneratedSnapshot snapshot;
   for (Index region = 0; region < regions_.size(); ++region) {
     auto [scenario, truth, errors] = generators_[region].generate_snapshot(snapshot_index, overrides);
+    const std::size_t node_count =
+        generators_[region].get_grid().network.nodes.size() - regions_[region].duplicate_node_count;
+    truth.voltages.resize(node_count * generators_[region].get_circuit().phase_count);
     if (region == 0) {
       snapshot = {std::move(scenario), std::move(truth), std::move(errors)};
       continue;
     }
-    truth.voltages.resize(truth.voltages.size() - regions_[region].duplicate_node_count);
     boost::push_back(snapshot.scenario.topology_change, scenario.topology_change);
     boost::push_back(snapshot.scenario.sensors, scenario.sensors);
     boost::push_back(snapshot.truth.topology, truth.topology);

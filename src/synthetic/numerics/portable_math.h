@@ -7,7 +7,7 @@
 
 #include <cmath>
 
-#include "grid/types.h"
+#include "power_flow/complex_math.h"
 
 namespace gridse::synthetic {
 
@@ -21,8 +21,7 @@ double compute_angle(Complex phasor);
 // Returns the equivalent angle in [-pi, pi].
 double wrap_angle(double angle);
 
-inline double compute_magnitude(Complex phasor) { return std::sqrt(std::norm(phasor)); }
-inline Complex compute_reciprocal(Complex value) { return std::conj(value) / std::norm(value); }
+using power_flow::compute_magnitude;
 
 // Returns the nearest multiple of 1 / steps_per_unit. With a power of ten, the result prints as a short decimal.
 inline double quantize_value(double value, double steps_per_unit) {

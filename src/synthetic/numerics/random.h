@@ -41,6 +41,7 @@ enum class RandomPurpose : std::uint8_t {
   kOutageLength,
   kOutage,
   kFrameJitter,
+  kPhases,
 };
 
 class Random {

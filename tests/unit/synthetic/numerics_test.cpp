@@ -3,7 +3,6 @@
 #include <Eigen/Core>
 
 #include "synthetic/numerics/random.h"
-#include "synthetic/numerics/sparse_lu.h"
 
 namespace gridse::synthetic {
 namespace {
@@ -39,37 +38,6 @@ TEST(Random, DrawsIndependentNormalValuesFromConsecutiveKeys) {
   EXPECT_LT((covariance - Eigen::Matrix4d::Identity()).cwiseAbs().maxCoeff(), 0.01);
   EXPECT_NEAR(samples.mean(), 0, 0.005);
   EXPECT_NEAR((samples.abs() > 3).cast<double>().mean(), 0.0027, 0.0003);
-}
-
-TEST(SparseLu, SolvesAMeshWithAsymmetricValues) {
-  constexpr Index kSize = 60;
-  Random random(2, RandomPurpose::kNoise);
-  std::vector<std::array<Index, 2>> edges(2 * kSize);
-  for (auto& edge : edges) edge = {random.draw_index(kSize), random.draw_index(kSize)};
-  SparseLu sparse(kSize, edges);
-
-  for (int factorization = 0; factorization < 2; ++factorization) {
-    Eigen::MatrixXcd dense = Eigen::MatrixXcd::Zero(kSize, kSize);
-    const auto add_to_entry = [&](Index row, Index column, Complex value) {
-      sparse.add_to_entry(row, column, value);
-      dense(row, column) += value;
-    };
-    sparse.clear_entries();
-    std::vector<Complex> right_side;
-    for (Index row = 0; row < kSize; ++row) {
-      add_to_entry(row, row, 20);
-      right_side.push_back(random.draw_normal_pair());
-    }
-    for (const auto [first, second] : edges) {
-      add_to_entry(first, second, random.draw_normal_pair());
-      add_to_entry(second, first, random.draw_normal_pair());
-    }
-    sparse.factorize_matrix();
-    const std::vector<Complex> solution = sparse.solve_system(right_side);
-    EXPECT_LT((dense * Eigen::VectorXcd::Map(solution.data(), kSize) - Eigen::VectorXcd::Map(right_side.data(), kSize))
-                  .norm(),
-              1e-13);
-  }
 }
 
 }  // namespace

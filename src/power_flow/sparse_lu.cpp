@@ -1,14 +1,17 @@
-#include "synthetic/numerics/sparse_lu.h"
+#include "power_flow/sparse_lu.h"
 
 #include <algorithm>
 #include <boost/container/flat_set.hpp>
 #include <functional>
 #include <queue>
 
-#include "synthetic/numerics/portable_math.h"
+#include "power_flow/complex_math.h"
 
-namespace gridse::synthetic {
+namespace gridse::power_flow {
 namespace {
+
+// Relative to the diagonal entry, a smaller pivot is a rounding error.
+constexpr double kZeroPivot = 1e-14;
 
 using NeighborSets = std::vector<boost::container::flat_set<Index>>;
 
@@ -57,18 +60,15 @@ SparseLu::SparseLu(Index size, std::span<const std::array<Index, 2>> edges)
   }
 }
 
-void SparseLu::clear_entries() {
-  std::ranges::fill(diagonal_, 0);
-  for (EntryPair& pair : pairs_) pair.lower = pair.upper = 0;
-}
-
 void SparseLu::add_to_entry(Index row, Index column, Complex value) {
   get_entry(permuted_index_[row], permuted_index_[column]) += value;
 }
 
 void SparseLu::factorize_matrix() {
+  const std::vector<Complex> original_diagonal = diagonal_;
   for (Index pivot = 0; pivot < diagonal_.size(); ++pivot) {
-    diagonal_[pivot] = compute_reciprocal(diagonal_[pivot]);
+    const bool is_zero = std::norm(diagonal_[pivot]) <= kZeroPivot * kZeroPivot * std::norm(original_diagonal[pivot]);
+    diagonal_[pivot] = is_zero ? 0 : compute_reciprocal(diagonal_[pivot]);
     const std::span<EntryPair> pairs = get_pairs(pivot);
     for (EntryPair& row : pairs) {
       row.lower *= diagonal_[pivot];
@@ -108,4 +108,4 @@ Complex& SparseLu::get_entry(Index row, Index column) {
   return row > column ? pair.lower : pair.upper;
 }
 
-}  // namespace gridse::synthetic
+}  // namespace gridse::power_flow

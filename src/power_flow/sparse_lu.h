@@ -11,17 +11,17 @@
 
 #include "grid/types.h"
 
-namespace gridse::synthetic {
+namespace gridse::power_flow {
 
 class SparseLu {
  public:
   // Analyzes the pattern. Entries (i, j) and (j, i) may be nonzero for each edge {i, j}. The matrix starts as zero.
   SparseLu(Index size, std::span<const std::array<Index, 2>> edges);
 
-  void clear_entries();
   // Requires that the entry is on the diagonal or belongs to an edge.
   void add_to_entry(Index row, Index column, Complex value);
-  // Replaces the entries with the factors.
+  // Replaces the entries with the factors. A variable with a zero pivot, such as the last one of an island without a
+  // path to ground, is 0 in every solution.
   void factorize_matrix();
   // Requires factorize_matrix() after the last change.
   [[nodiscard]] std::vector<Complex> solve_system(std::span<const Complex> right_side) const;
@@ -44,4 +44,4 @@ class SparseLu {
   std::vector<EntryPair> pairs_;  // ordered by (pivot, other)
 };
 
-}  // namespace gridse::synthetic
+}  // namespace gridse::power_flow

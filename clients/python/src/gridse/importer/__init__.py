@@ -1,0 +1,1 @@
+"""Converts OpenDSS, CIM100 and pandapower models into gridse network files (docs/import.md)."""

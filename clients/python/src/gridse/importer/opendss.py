@@ -1,0 +1,54 @@
+"""Converts a solved OpenDSS circuit into a per-phase network."""
+
+import math
+from collections.abc import Callable
+from pathlib import Path
+
+from gridse.importer.network import Identity, ModelError, Network, round_value
+from gridse.importer.opendss_appliances import convert_appliance, convert_source, find_referenced_pins
+from gridse.importer.opendss_branches import convert_linear_element
+from gridse.importer.opendss_circuit import Circuit, read_circuit, run_file
+from gridse.importer.opendss_context import Context
+from gridse.importer.opendss_transformers import convert_transformer
+
+
+def import_opendss(path: Path) -> Network:
+    return convert_circuit(read_circuit(lambda: run_file(path.resolve())), lambda name: Identity(name, name))
+
+
+def convert_circuit(circuit: Circuit, get_identity: Callable[[str], Identity]) -> Network:
+    """`get_identity` takes the name of a bus, or that of an element with its class, such as Line.l1."""
+    network = Network(circuit.frequency_hz, is_three_phase=True)
+    for name, bus in circuit.buses.items():
+        identity = get_identity(name)
+        if not bus.base_voltage > 0:
+            raise ModelError(f"bus {identity.name}: it has no voltage base; add `set voltagebases` and `calcv`")
+        network.add_element("node", identity, {"u_rated": round_value(bus.base_voltage * math.sqrt(3))})
+        phases = {number - 1: value / bus.base_voltage for number, value in bus.voltages.items() if number <= 3}
+        network.source_voltages[identity.external_id] = phases
+        if bus.position:
+            network.coordinates[identity.external_id] = bus.position
+
+    context = Context(circuit, network, get_identity, find_referenced_pins(circuit))
+    for element in circuit.elements:
+        if element.kind == "vsource":
+            convert_source(context, element)
+        elif element.is_appliance:
+            convert_appliance(context, element)
+        elif element.admittances:
+            convert_linear_element(context, element)
+        else:
+            convert_transformer(context, element)
+    _add_notes(circuit, get_identity, network)
+    return network
+
+
+def _add_notes(circuit: Circuit, get_identity: Callable[[str], Identity], network: Network) -> None:
+    for name in circuit.control_names:
+        network.notes[f"Dropped {name.partition('.')[0]}"].append(name)
+    for name in circuit.outside_names:
+        network.notes["Dropped, since it is disabled and no enabled element has its bus"].append(
+            get_identity(name).name
+        )
+    if not circuit.have_controls_settled:
+        network.notes["The controls did not settle, and their last states are kept"] += circuit.control_names[:1]

@@ -1,0 +1,1 @@
+gridse_add_module(power_flow gridse_grid)

@@ -1,0 +1,211 @@
+#include "power_flow/output.h"
+
+#include <fmt/format.h>
+
+#include "grid/json/dataset_writer.h"
+#include "grid/planning/branch_model.h"
+#include "power_flow/flows.h"
+
+namespace gridse::power_flow {
+namespace {
+
+using grid::Component;
+// Empty for a phase that does not exist. A balanced circuit uses only the first.
+using PhaseValues = std::array<std::optional<Complex>, grid::kPhaseCount>;
+
+struct TerminalFlow {
+  PhaseValues powers;          // in VA
+  PhaseValues currents;        // in A
+  Complex total_power;         // with that of a neutral
+  double largest_current = 0;  // of all conductors
+  bool is_energized = false;
+};
+
+double get_real_part(Complex value) { return value.real(); }
+double get_imaginary_part(Complex value) { return value.imag(); }
+double compute_absolute_value(Complex value) { return std::abs(value); }
+
+class OutputWriter {
+ public:
+  OutputWriter(const grid::Network& network, const grid::ElementIndex& index, const Circuit& circuit,
+               std::span<const Complex> voltages, std::vector<Complex> currents)
+      : network_(network),
+        index_(index),
+        circuit_(circuit),
+        voltages_(voltages),
+        currents_(std::move(currents)),
+        injections_(sum_injections()) {}
+
+  std::string format_dataset() {
+    writer_.begin_object();
+    grid::write_dataset_header(network_.is_three_phase ? "asym_output" : "sym_output", /*is_batch=*/false, writer_);
+    writer_.write_raw(R"("attributes":{},"data":{)");
+    grid::visit_equipment(network_, [this](Component component, const auto& elements) {
+      if (elements.empty()) return;
+      writer_.write_key(grid::get_component_name(component));
+      writer_.begin_array();
+      for (Index index = 0; index < elements.size(); ++index) {
+        writer_.begin_line();
+        writer_.begin_object();
+        writer_.write_member("id", elements[index].id);
+        write_element({component, index}, elements[index]);
+        writer_.end_object();
+      }
+      writer_.end_array();
+    });
+    writer_.end_object();
+    writer_.end_object();
+    return writer_.take_text() + '\n';
+  }
+
+ private:
+  // Returns the current that sources, loads and generators inject into each conductor.
+  [[nodiscard]] std::vector<Complex> sum_injections() const {
+    std::vector<Complex> injections(circuit_.get_conductor_count());
+    for (auto number = static_cast<std::size_t>(Component::kSource);
+         number <= static_cast<std::size_t>(Component::kAsymGenerator); ++number) {
+      for (const ElementRange& range : circuit_.elements[number]) {
+        for (Index port = range.first_port; port < range.first_port + range.port_count; ++port) {
+          const auto [first, second] = circuit_.ports[port].conductors;
+          if (first != kGroundIndex) injections[first] -= currents_[port];
+          if (second != kGroundIndex) injections[second] += currents_[port];
+        }
+      }
+    }
+    return injections;
+  }
+
+  void write_values(std::string_view name, const PhaseValues& values, auto convert) {
+    writer_.write_key(name);
+    if (network_.is_three_phase) writer_.begin_array();
+    for (const std::optional<Complex>& value : std::span(values).first(circuit_.phase_count)) {
+      writer_.write_value(value ? std::optional(convert(*value) + 0.0) : std::nullopt);  // never -0
+    }
+    if (network_.is_three_phase) writer_.end_array();
+  }
+
+  void write_element(grid::ElementLocation location, const grid::Node& node) {
+    PhaseValues voltages;
+    PhaseValues powers;
+    bool is_energized = false;
+    for (Index phase = 0; phase < circuit_.phase_count; ++phase) {
+      const Index conductor = (location.index * circuit_.phase_count) + phase;
+      if (!circuit_.is_present[conductor]) continue;
+      voltages[phase] = voltages_[conductor] + Complex();
+      powers[phase] = voltages_[conductor] * std::conj(injections_[conductor]) * circuit_.get_base_power();
+      is_energized = is_energized || circuit_.is_energized[conductor];
+    }
+    const double base = network_.is_three_phase ? node.u_rated / std::numbers::sqrt3 : node.u_rated;
+    writer_.write_member("energized", static_cast<int>(is_energized));
+    write_values("u_pu", voltages, compute_absolute_value);
+    write_values("u", voltages, [base](Complex voltage) { return std::abs(voltage) * base; });
+    write_values("u_angle", voltages, [](Complex voltage) { return std::arg(voltage); });
+    write_values("p", powers, get_real_part);
+    write_values("q", powers, get_imaginary_part);
+    if (!network_.is_three_phase) return;
+    PhaseValues differences;
+    for (Index phase = 0; phase < grid::kPhaseCount; ++phase) {
+      const std::optional<Complex>& next = voltages[(phase + 1) % grid::kPhaseCount];
+      if (voltages[phase] && next) differences[phase] = (*voltages[phase] - *next) / std::numbers::sqrt3;
+    }
+    write_values("u_line_pu", differences, compute_absolute_value);
+  }
+
+  // `sign` is 1 for the direction into the element.
+  [[nodiscard]] TerminalFlow compute_flow(grid::ElementLocation location, std::size_t terminal, Id node,
+                                          double sign) const {
+    const double base_current = grid::compute_base_current(network_.nodes[index_.get_element(node).index].u_rated);
+    const ElementRange& range = circuit_.get_range(location);
+    TerminalFlow flow;
+    for (Index index = range.first_port; index < range.first_port + range.port_count; ++index) {
+      const Port& port = circuit_.ports[index];
+      if (port.terminal != terminal) continue;
+      const Complex current = port.is_closed ? sign * currents_[index] : 0;
+      const Complex power =
+          compute_voltage(port.conductors, voltages_) * std::conj(current) * circuit_.get_base_power();
+      flow.total_power += power;
+      flow.largest_current = std::max(flow.largest_current, std::abs(current) * base_current);
+      flow.is_energized = flow.is_energized || (port.is_closed && port.conductors[0] != kGroundIndex &&
+                                                circuit_.is_energized[port.conductors[0]]);
+      if (port.phase >= grid::kPhaseCount) continue;
+      flow.powers[port.phase] = flow.powers[port.phase].value_or(0) + power;
+      flow.currents[port.phase] = flow.currents[port.phase].value_or(0) + (current * base_current);
+    }
+    return flow;
+  }
+
+  void write_flow(const TerminalFlow& flow, std::string_view suffix) {
+    write_values(fmt::format("p{}", suffix), flow.powers, get_real_part);
+    write_values(fmt::format("q{}", suffix), flow.powers, get_imaginary_part);
+    write_values(fmt::format("i{}", suffix), flow.currents, compute_absolute_value);
+    write_values(fmt::format("s{}", suffix), flow.powers, compute_absolute_value);
+  }
+
+  // PGM adds the apparent powers of the phases. That would overstate the load of a coil between two phases.
+  [[nodiscard]] double compute_apparent_power(Id id, const TerminalFlow& flow) const {
+    if (network_.wirings.find_wiring(id) != nullptr) return std::abs(flow.total_power);
+    double sum = 0;
+    for (const std::optional<Complex>& power : flow.powers) sum += std::abs(power.value_or(0));
+    return sum;
+  }
+
+  template <typename Element>
+  void write_element(grid::ElementLocation location, const Element& element) {
+    const bool is_producer = location.component == Component::kSource ||
+                             location.component == Component::kSymGenerator ||
+                             location.component == Component::kAsymGenerator;
+    std::vector<TerminalFlow> flows;
+    for (const Id node : grid::list_terminal_nodes(element)) {
+      flows.push_back(compute_flow(location, flows.size(), node, is_producer ? -1 : 1));
+    }
+    writer_.write_member("energized", static_cast<int>(std::ranges::any_of(flows, &TerminalFlow::is_energized)));
+    if constexpr (requires { element.sides; }) {
+      double loading = 0;
+      for (std::size_t side = 0; side < flows.size(); ++side) {
+        const double side_loading = compute_apparent_power(element.id, flows[side]) / element.sides[side].sn;
+        write_flow(flows[side], fmt::format("_{}", side + 1));
+        writer_.write_member(fmt::format("loading_{}", side + 1), side_loading);
+        loading = std::max(loading, side_loading);
+      }
+      writer_.write_member("loading", loading);
+    } else if constexpr (requires { element.from_node; }) {
+      write_flow(flows[0], "_from");
+      write_flow(flows[1], "_to");
+      writer_.write_member("loading", std::max(compute_loading(element, flows[0]), compute_loading(element, flows[1])));
+    } else {
+      write_flow(flows[0], "");
+      write_values("pf", flows[0].powers,
+                   [](Complex power) { return power == 0.0 ? 0 : power.real() / std::abs(power); });
+    }
+  }
+
+  template <typename Branch>
+  [[nodiscard]] std::optional<double> compute_loading(const Branch& branch, const TerminalFlow& flow) const {
+    if constexpr (requires { branch.i_n; }) {
+      return branch.i_n ? std::optional(flow.largest_current / *branch.i_n) : std::nullopt;
+    } else if constexpr (requires { branch.sn; }) {
+      const double rating = std::optional<double>(branch.sn).value_or(0);
+      return rating > 0 ? compute_apparent_power(branch.id, flow) / rating : 0;
+    } else {
+      return 0;
+    }
+  }
+
+  const grid::Network& network_;
+  const grid::ElementIndex& index_;
+  const Circuit& circuit_;
+  std::span<const Complex> voltages_;
+  std::vector<Complex> currents_;    // by port
+  std::vector<Complex> injections_;  // by conductor
+  JsonWriter writer_;
+};
+
+}  // namespace
+
+std::string format_output(const grid::Network& network, const grid::ElementIndex& index, const Solver& solver,
+                          const Inputs& inputs, std::span<const Complex> voltages) {
+  return OutputWriter(network, index, solver.get_circuit(), voltages, compute_port_currents(solver, inputs, voltages))
+      .format_dataset();
+}
+
+}  // namespace gridse::power_flow

@@ -1,0 +1,34 @@
+#pragma once
+
+// Finds the conductors that a source reaches through wires and cores.
+
+#include <array>
+#include <vector>
+
+#include "grid/types.h"
+
+namespace gridse::power_flow {
+
+class SupplyTracer {
+ public:
+  // The conductors of one terminal that share a core or a sequence.
+  struct Coil {
+    std::vector<Index> conductors;
+    // With so many energized conductors, it energizes all coils of its core.
+    Index required_count = 1;
+  };
+
+  void add_source(Index conductor) { sources_.push_back(conductor); }
+  void add_wire(Index first, Index second) { wires_.push_back({first, second}); }
+  void add_core(std::vector<Coil> coils);
+
+  // Returns a flag for each conductor.
+  [[nodiscard]] std::vector<bool> find_energized_conductors(Index conductor_count) const;
+
+ private:
+  std::vector<Index> sources_;
+  std::vector<std::array<Index, 2>> wires_;
+  std::vector<std::vector<Coil>> cores_;
+};
+
+}  // namespace gridse::power_flow

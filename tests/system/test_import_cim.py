@@ -1,0 +1,94 @@
+"""gridse-import on CIM100 files, against the OpenDSS circuits that they describe."""
+
+import re
+import subprocess
+import sys
+
+import pytest
+
+from imported_models import (
+    BASES,
+    FEEDER,
+    compute_largest_error,
+    import_model,
+    run_importer,
+    solve_circuit,
+    write_circuit,
+)
+
+ADDITION = """
+new wiredata.wire gmrac=0.007 radius=0.009 rac=0.0003 runits=m gmrunits=m radunits=m normamps=300
+new linegeometry.pole nconds=4 nphases=3 units=m cond=1 wire=wire x=0 h=8 cond=2 wire=wire x=0.7 h=8
+~ cond=3 wire=wire x=2 h=8 cond=4 wire=wire x=1.2 h=7 reduce=yes
+new line.overhead bus1=plant bus2=far geometry=pole length=1200 units=m
+new line.sequence bus1=far bus2=end r1=0.2 x1=0.4 r0=0.6 x0=1.3 c1=0 c0=0 length=1
+new transformer.low phases=3 buses=[end low] conns=[delta wye] kvs=[12.47 0.48] kvas=[500 500] xhl=5 %imag=1
+new load.low bus1=low.1 phases=1 kv=0.27713 kw=80 kvar=20
+new load.end bus1=end kv=12.47 kw=500 kvar=200 model=2
+new generator.engine bus1=far kv=12.47 kw=200 kvar=30
+new line.tie bus1=head bus2=end switch=yes
+open line.tie 2
+load.a.kv=7.199558  ! CIM has no rated voltage of a load
+batchedit load..* vminpu=0.7 vmaxpu=1.3
+"""
+
+
+@pytest.fixture(scope="module")
+def exported_feeder(tmp_path_factory):
+    """The paths of a circuit and of its export by OpenDSS."""
+    directory = tmp_path_factory.mktemp("cim")
+    (directory / "xy.csv").write_text("head,1.5,2\nfar,3,-4\n")
+    master = write_circuit(directory, FEEDER + ADDITION + BASES + "buscoords xy.csv\nsolve\n")
+    commands = [f'compile "{master}"', f'export cim100 file="{directory / "feeder.xml"}"']
+    script = f"import opendssdirect as dss\nfor command in {commands!r}: dss.Text.Command(command)"
+    subprocess.run([sys.executable, "-c", script], check=True)
+    return master, directory / "feeder.xml"
+
+
+def test_export_of_a_circuit_has_its_power_flow_and_keeps_its_mrids(gridse_binary, exported_feeder, tmp_path):
+    master, xml = exported_feeder
+    model = import_model(gridse_binary, xml, tmp_path)
+    assert compute_largest_error(model, solve_circuit(master)) < 1e-5
+    extension = model.network["gridse"]
+    assert set(extension["external_ids"].values()) <= set(re.findall(r"mRID>([^<]+)<", xml.read_text()))
+    ids = {name: key for key, name in extension["names"].items()}
+    assert extension["coordinates"][ids["head"]] == [1.5, 2]
+    assert model.get_element(extension["external_ids"][ids["trunk"]])["i_n"] == 530
+    assert model.get_element(extension["external_ids"][ids["tie"]])["to_status"] == 0
+    assert model.get_element(extension["external_ids"][ids["reg_a"]])["tap_max"] == 16
+
+
+@pytest.mark.parametrize(
+    ("pattern", "replacement", "message"),
+    [
+        ("cim:SynchronousMachine([ >])", r"cim:StaticVarCompensator\1", "StaticVarCompensator engine ("),
+        (r"length>1200<", "length>long<", "length: expected a number, got 'long'"),
+        ("</rdf:RDF>", "", "invalid XML"),
+        ("cim:EnergySource([ >])", r"cim:Junction\1", "with an EnergySource"),
+    ],
+)
+def test_error_names_the_cause(gridse_binary, exported_feeder, tmp_path, pattern, replacement, message):
+    path = tmp_path / "edited.xml"
+    path.write_text(re.sub(pattern, replacement, exported_feeder[1].read_text()))
+    process = run_importer(gridse_binary, path, tmp_path / "network.json")
+    assert process.returncode == 2 and message in process.stderr
+
+
+@pytest.mark.parametrize(
+    ("name", "twin", "max_error_pu"),
+    [
+        ("ACEP_PSIL.xml", "cim100/ACEP_PSIL.dss", 1e-6),
+        # The twins' loads are rated at 2,400 V, and CIM gives only the base of 2,401.8 V.
+        ("IEEE123.xml", "opendss/123Bus/IEEE123Master.dss", 1e-4),
+        # Its substation transformer and the powers of its batteries differ from the twin's.
+        ("IEEE13.xml", "cim100/IEEE13_CDPSM.dss", 2e-3),
+    ],
+)
+def test_public_model_agrees_with_its_twin(gridse_binary, reference_data, tmp_path, name, twin, max_error_pu):
+    # IEEE13.xml alone has a neutral reactor.
+    path = tmp_path / name
+    path.write_text((reference_data / "cim100" / name).read_text().replace("xground>0.4<", "xground>0<"))
+    voltages = import_model(gridse_binary, path, tmp_path).get_voltages()
+    reference = solve_circuit(reference_data / twin)
+    errors = [abs(voltages[key] - voltage) / base for key, (voltage, base) in reference.items() if key in voltages]
+    assert len(errors) > 0.98 * len(reference) and max(errors) < max_error_pu
