@@ -1,16 +1,24 @@
 #include "protocol/cluster_clock.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace gridse::protocol {
 namespace {
 
 constexpr std::size_t kProbeCountLimit = 32;
 constexpr std::size_t kRecentProbeCount = 4;
+constexpr std::size_t kProbesPerRoundTrip = 100;
 
 }  // namespace
 
 std::uint64_t ClusterClock::start_probe() {
+  if (++probe_count_ % kProbesPerRoundTrip == 0) {
+    round_trip_ = {};
+    for (const auto& [source, round_trip] : std::exchange(shortest_round_trips_, {})) {
+      round_trip_ = std::max(round_trip_, round_trip);
+    }
+  }
   if (probes_.size() == kProbeCountLimit) {
     probes_.pop_front();
   }
@@ -23,6 +31,9 @@ void ClusterClock::add_reply(std::uint64_t probe_id, const std::string& source, 
   if (probe == probes_.end()) {
     return;
   }
+  const Duration round_trip = environment_.get_monotonic_time() - probe->start_time;
+  Duration& shortest = shortest_round_trips_.try_emplace(source, round_trip).first->second;
+  shortest = std::min(shortest, round_trip);
   probe->replies.try_emplace(source, Duration(time_ms) - environment_.get_monotonic_time(),
                              Duration(time_ms) - probe->start_time);
   if (probe->replies.size() >= quorum_size_) {

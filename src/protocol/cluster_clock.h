@@ -20,6 +20,10 @@ namespace gridse::protocol {
 // The cluster time trails a correct clock by a network delay and by rounding.
 inline constexpr Duration kClockLagTolerance{10};
 
+// The cluster time may be this far beyond the last snapshot that is decided or has a frame. More is either an outage or
+// a step of the clocks, and only a frame tells which (journal/clock-steps.md).
+inline constexpr Duration kUnconfirmedTimeLimit{60'000};
+
 class ClusterClock {
  public:
   ClusterClock(Environment& environment, std::size_t quorum_size)
@@ -36,6 +40,8 @@ class ClusterClock {
   [[nodiscard]] std::optional<std::int64_t> get_time_ms() const;
   // Whether a quorum has answered one of the last few probes.
   [[nodiscard]] bool has_quorum() const;
+  // To the most distant source. Each source's is the shortest of many probes, so that load does not count.
+  [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
 
  private:
   // Bounds on a source's clock minus the local monotonic clock.
@@ -57,6 +63,10 @@ class ClusterClock {
   // Oldest first. Only the oldest can have a quorum.
   std::deque<Probe> probes_;
   std::optional<Duration> offset_;
+  std::size_t probe_count_ = 0;
+  // By source, since `round_trip_` was last set.
+  std::map<std::string, Duration> shortest_round_trips_;
+  Duration round_trip_{};
 };
 
 }  // namespace gridse::protocol

@@ -53,8 +53,9 @@ void CalibrationScheduler::start_round(const CommitRecord& commit, const Topolog
     progress.clear_states();
   }
   // Readers' barriers follow the commit, and must not wait for this write.
-  scope_.set_timer(compute_idle_phase_delay(context_.get_time_ms(), context_.cluster.period, WorkLength::kShort),
-                   [this, progress] { write_progress(progress, [this] { read_roots(); }); });
+  scope_.set_timer(
+      compute_idle_phase_delay(context_.clock.get_time_ms().value_or(0), context_.cluster.period, WorkLength::kShort),
+      [this, progress] { write_progress(progress, [this] { read_roots(); }); });
 }
 
 void CalibrationScheduler::read_roots() {
@@ -233,7 +234,8 @@ void CalibrationScheduler::request_version(const BlobReference& index) {
   request.set_model_version(round.topology.model_version());
   request.mutable_calibration_change()->set_source_version(round.topology.calibration_version());
   *request.mutable_calibration_change()->mutable_calibration() = index;
-  const Duration delay = compute_idle_phase_delay(context_.get_time_ms(), context_.cluster.period, WorkLength::kLong);
+  const Duration delay =
+      compute_idle_phase_delay(context_.clock.get_time_ms().value_or(0), context_.cluster.period, WorkLength::kLong);
   context_.environment.set_timer(delay, [this, request] {
     writer_.add_own_request(request);
     context_.trigger.schedule_run();

@@ -83,6 +83,7 @@ void Committer::start_interval() {
 }
 
 SnapshotRound* Committer::find_or_add_round(SnapshotId snapshot_id) {
+  context_.newest_frame_id = std::max(context_.newest_frame_id, snapshot_id);
   if (snapshot_id <= get_expired_snapshot_id()) {
     return nullptr;
   }

@@ -27,6 +27,21 @@ CoordinatorContext::CoordinatorContext(Environment& environment, ClusterDescript
   std::erase(twins, node_name);
 }
 
+std::int64_t CoordinatorContext::get_time_ms() const {
+  return is_time_confirmed() ? clock.get_time_ms().value_or(0) : view.get_decided_snapshot_id();
+}
+
+bool CoordinatorContext::is_time_confirmed() const {
+  const LogHeads& heads = view.get_heads();
+  if (!heads.commit || !heads.topology) {
+    return true;
+  }
+  const SnapshotId confirmed_id =
+      std::max({heads.commit->record.snapshot_id(), heads.topology->record.effective_snapshot_id(), newest_frame_id});
+  return Duration(clock.get_time_ms().value_or(0) - confirmed_id) <=
+         cluster.period + cluster.cutoffs.commit + kUnconfirmedTimeLimit;
+}
+
 Cutoffs CoordinatorContext::get_cutoffs() const {
   const std::optional<CommitEntry>& head = view.get_heads().commit;
   return head ? adjust_cutoffs(cluster.cutoffs, head->record) : cluster.cutoffs;
@@ -40,7 +55,9 @@ void CoordinatorContext::broadcast_notice(const Envelope& notice) const {
 bool CoordinatorContext::check_time_reached(std::int64_t time_ms) {
   const Duration remaining(time_ms - get_time_ms());
   if (remaining > Duration(0)) {
-    trigger.schedule_run(remaining);
+    if (is_time_confirmed()) {
+      trigger.schedule_run(remaining);
+    }
     return false;
   }
   return true;

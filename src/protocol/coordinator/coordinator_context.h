@@ -25,8 +25,11 @@ struct CoordinatorContext {
   CoordinatorContext(Environment& environment, ClusterDescription description, const std::string& node_name,
                      Callback advance);
 
-  // Valid once `clock` has a time; the coordinator advances nothing before that.
-  [[nodiscard]] std::int64_t get_time_ms() const { return clock.get_time_ms().value_or(0); }
+  // Valid once `clock` has a time; the coordinator advances nothing before that. While that time is unconfirmed, the
+  // result stays at the last decided snapshot, so that nothing final rests on the clocks alone.
+  [[nodiscard]] std::int64_t get_time_ms() const;
+  // Whether `clock` is within kUnconfirmedTimeLimit of the logs or of `newest_frame_id`.
+  [[nodiscard]] bool is_time_confirmed() const;
   // If the cluster time is earlier than `time_ms`, returns false and schedules `trigger` for that time.
   bool check_time_reached(std::int64_t time_ms);
   // The configured cutoffs, adjusted to the measured duration of an attempt.
@@ -48,6 +51,8 @@ struct CoordinatorContext {
   BlobClient blobs;
   StoreMonitor store_monitor{environment, cluster, blobs, broadcaster};
   ClusterClock clock;
+  // The newest snapshot of which a frame is known.
+  SnapshotId newest_frame_id = 0;
   ClusterView view;
   FreshnessTracker freshness;
   StreamMonitor streams{cluster};

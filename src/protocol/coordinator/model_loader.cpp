@@ -38,7 +38,7 @@ bool ModelLoader::is_ready_for_activation(const BlobReference& model) const {
     return false;
   }
   const std::int64_t time_ms = context_.get_time_ms();
-  return context_.view.get_decided_snapshot_id() > decided_id_at_load_ ||
+  return context_.view.get_decided_snapshot_id() > decided_id_at_load_ || !context_.is_time_confirmed() ||
          context_.cluster.round_up_to_snapshot(time_ms) - time_ms >= kModelTransferTimeout.count();
 }
 

@@ -294,6 +294,7 @@ void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitReco
   for (const TopologyRequest* request : requests) {
     TopologyRecord& record = records.emplace_back(
         make_next_record(records.empty() ? head : records.back(), *request, context_.cluster, commit_head, time_ms));
+    record.set_recorded_time_ms(context_.clock.get_time_ms().value());  // Also while that time is unconfirmed.
     record.set_first_recognized_version(window_start);
     planners_.at(head.model_version()).attach_checkpoint(record);
   }

@@ -115,7 +115,8 @@ void WorkerPool::advance_pool() {
     update_assignments(topology->layout);
     assign_calibration(context_.view.get_calibration());
   }
-  if (is_placement_check_due_ && (!has_placement || !is_ready_ || check_idle_phase())) {
+  if (is_placement_check_due_ &&
+      (!has_placement || !is_ready_ || !context_.is_time_confirmed() || check_idle_phase())) {
     is_placement_check_due_ = false;
     update_placement(*topology->layout);
   }

@@ -252,6 +252,15 @@ class GatewayIngest final : public Ingest {
                          fmt::format("snapshot ID {} is more than {} ms ahead of the cluster time {}", snapshot_id,
                                      cluster_.get_frame_lead_limit().count(), *time_ms)};
     }
+    // The coordinators do not expire such a snapshot on the clocks' word alone.
+    if (const Duration age(*time_ms - snapshot_id);
+        snapshot_id > expired_snapshot_id_ && age > cluster_.cutoffs.commit + kUnconfirmedTimeLimit) {
+      return FrameResult{
+          IngestStatus::kLate,
+          fmt::format("snapshot ID {} is {} s behind the cluster time {}; check the clocks of the source "
+                      "and of the stores",
+                      snapshot_id, age / std::chrono::seconds(1), *time_ms)};
+    }
     std::size_t byte_count = decoding_byte_count_ + body_size;
     routers_.visit_routers([&byte_count](const FrameRouter& router) { byte_count += router.get_byte_count(); });
     if (byte_count > kFrameByteLimit) {

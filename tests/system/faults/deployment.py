@@ -93,7 +93,7 @@ class Deployment(ClusterClient):
     def get_group_ids(self, role):
         return [machine.get_pids()[name] for machine, name in self.find_nodes(role)]
 
-    def _read_document(self, path):
+    def read_document(self, path):
         """Returns the response of the first gateway that has one, else an empty dictionary."""
         for gateway_index in range(len(self.read_cluster_file()["gateways"])):
             with contextlib.suppress(requests.RequestException):
@@ -106,7 +106,7 @@ class Deployment(ClusterClient):
         start_ms = 1000 * time.time()
 
         def is_latest_complete():
-            estimate = self._read_document("/v1/estimates/latest")
+            estimate = self.read_document("/v1/estimates/latest")
             is_new = estimate.get("snapshot_id", 0) > start_ms
             return (
                 is_new
@@ -120,22 +120,22 @@ class Deployment(ClusterClient):
         """The checker's limits are in sigmas, which fall once the cluster knows that its model is exact."""
 
         def has_exact_model():
-            version = self._read_document("/v1/estimates/latest").get("topology_version", 1)
-            tolerances = self._read_document(f"/v1/topology/{version}").get("tolerances")
+            version = self.read_document("/v1/estimates/latest").get("topology_version", 1)
+            tolerances = self.read_document(f"/v1/topology/{version}").get("tolerances")
             return tolerances and tolerances["impedance"] == 0 and tolerances["sensor_fault"] <= 1e-4
 
         wait_until(has_exact_model, "an estimate has the tolerances of an exact model")
 
     def is_calibrated(self):
-        return self._read_document("/v1/calibration").get("calibration_version") is not None
+        return self.read_document("/v1/calibration").get("calibration_version") is not None
 
     def wait_for_recovery(self):
         self.wait_until_ready()
         self.wait_for_complete_estimate()
         try:
-            wait_until(lambda: self._read_document("/v1/status").get("healthy"), "the cluster is healthy")
+            wait_until(lambda: self.read_document("/v1/status").get("healthy"), "the cluster is healthy")
         except AssertionError as error:
-            error.add_note(f"problems: {self._read_document('/v1/status').get('problems')}")
+            error.add_note(f"problems: {self.read_document('/v1/status').get('problems')}")
             raise
 
     def run_workload(self, seed=WorkloadOptions.seed, activation_interval=None):

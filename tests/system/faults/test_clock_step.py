@@ -2,33 +2,28 @@
 
 import time
 
-import pytest
-
 from cluster.harness import wait_until
 
 from .deployment import start_deployment
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="the skips that were decided under the wrong time are final")
-def test_cluster_is_ready_once_the_clocks_are_corrected(gridse_binary, workload_directory, tmp_path):
+def test_publication_resumes_once_the_clocks_are_corrected(gridse_binary, workload_directory, tmp_path):
     with start_deployment(gridse_binary, workload_directory, tmp_path, has_fake_clocks=True) as deployment:
 
-        def get_lead_s():
-            return (
-                deployment.send_request("GET", "/v1/status").json().get("decided_snapshot_id", 0) / 1000 - time.time()
-            )
+        def is_frame_refused_for_the_clocks():
+            path = f"/v1/snapshots/{int(time.time() + 2) * 1000}/streams/unknown"
+            return "check the clocks" in deployment.send_request("POST", path, json={}).text
 
-        for machine in deployment.machines:
-            machine.set_clock_offset(3600)
-        wait_until(lambda: get_lead_s() > 60, "a snapshot is decided under the wrong time")
-        for machine in deployment.machines:
-            machine.set_clock_offset(0)
-
-        def read_verdict():
-            response = deployment.send_request("GET", "/readyz")
-            has_recovered = response.ok and abs(get_lead_s()) < 60
-            return (has_recovered or "clocks have gone back" in response.text) and response.text
-
-        verdict = wait_until(read_verdict, "the coordinators have the corrected time")
-    if "clocks have gone back" in verdict:
-        raise ValueError("the snapshots of the next hour are decided")
+        with deployment.start_replay():
+            deployment.wait_for_complete_estimate()
+            for machine in deployment.machines:
+                machine.set_clock_offset(3600)
+            wait_until(is_frame_refused_for_the_clocks, "the cluster time is an hour ahead")
+            for machine, name in deployment.find_nodes("coordinator"):
+                machine.kill_node(name)
+            deployment.wait_until_ready()
+            reply = deployment.exchange_json("POST", "/v1/calibration/freeze", params={"request_id": "gap"})
+            for machine in deployment.machines:
+                machine.set_clock_offset(0)
+            deployment.wait_for_complete_estimate()
+        assert deployment.read_document("/v1/estimates/latest")["topology_version"] >= reply["topology_version"]

@@ -36,6 +36,13 @@ TEST_F(ClusterClockTest, IgnoresTheDelayOfReplies) {
   EXPECT_EQ(run_probe({0, 0, 0}, Duration(3000)), 0);
 }
 
+TEST_F(ClusterClockTest, RoundTripIgnoresSlowReplies) {
+  for (int index = 0; index < 100; ++index) {
+    run_probe({0, 0}, Duration(index % 10 == 0 ? 40 : 300));
+  }
+  EXPECT_EQ(clock.get_round_trip(), Duration(40));
+}
+
 TEST_F(ClusterClockTest, FollowsAMajorityInBothDirections) {
   EXPECT_EQ(run_probe({0, kHourMs, kHourMs}), kHourMs);
   EXPECT_EQ(run_probe({0, 0, kHourMs}), 0);

@@ -1,0 +1,35 @@
+# Publication after the clocks were ahead
+
+## The problem
+
+A snapshot without frames was skipped, for good, on the word of the stores' clocks. One bad time server moves all of them. The cluster then skipped every
+snapshot up to the wrong time, and after the correction published nothing until that time.
+
+From inside, a step ahead and an outage look the same: the clocks are far beyond the last record. A frame tells them apart, because its ID comes from the source's clock.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Compare with the monotonic clock | Rejected. It misses a coordinator that restarts during the step, and a boot with a wrong clock |
+| Hold back only long skips and the expired ID (a 7-line prototype) | Incomplete. A topology change in the gap got a version that starts in the future, and every later change queues behind it: wrong estimates after the correction. Gateways also kept the refused frames until their memory limit |
+| Make topology changes wait for a frame | Rejected. After a restore or a long stop, switch states are entered before the sources are connected |
+| Let the frames drive the time, and publish during the step | Rejected. After a real outage, a source that replays its backlog would get old snapshots published under changes that were made later |
+| **The coordinator's time stands still at the last decided snapshot while it is unconfirmed** | Chosen. One accessor, so skips, expiry, planning and the start of versions all follow |
+
+The time is confirmed within 60 s of the commit log's head, of the newest frame, or of the newest version's first snapshot. The last lets a change with a current effective time confirm it, from the log, for all coordinators.
+A change without one starts at the first undecided snapshot. That is right in both states: after an outage the gap is skipped anyway, and after a step it is the true present.
+Gateways refuse a frame that is more than 60 s behind, and say which clocks to check.
+
+The limit is 60 s because a step below it costs at most that long, and an idle cluster still reports a short outage at once.
+
+## What remains
+
+- Frames with the same wrong time confirm it. Gateways stamp undated and pseudo telemetry with the cluster time, so such a source is no protection, and defeats the others.
+- Clocks that slew, or step by less than a minute at a time, are followed.
+- An undated change in the gap can apply to the first snapshot after it although that began up to 1.4 s earlier.
+
+## Replaced test
+
+`test_clock_step.py` expected a snapshot to be decided under the wrong time, and readiness afterwards, which contradicts promise 3. It now requires complete estimates after the correction,
+with coordinator restarts and a version in the gap.
