@@ -71,6 +71,12 @@ std::vector<std::string> list_setting_warnings(const protocol::ClusterDescriptio
   }
   std::map<Digest, std::string> gateways_by_digest;
   for (const auto& [name, report] : status.reports) {
+    if (protocol::Duration(report.round_trip_ms()) > cluster.round_trip + protocol::kHedgeDelay) {
+      warnings.push_back(
+          fmt::format("{} has a round trip of {} ms to a store, but the timeouts allow for {} ms; set round_trip_ms in "
+                      "cluster.toml",
+                      name, report.round_trip_ms(), cluster.round_trip.count()));
+    }
     if (uses_own_telemetry_files(report)) {
       gateways_by_digest.emplace(report.telemetry_files_digest(), name);
     }

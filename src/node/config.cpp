@@ -5,6 +5,7 @@
 #include <map>
 
 #include "common/input_error.h"
+#include "protocol/round_trip.h"
 
 namespace gridse::node {
 namespace {
@@ -72,12 +73,18 @@ std::optional<protocol::Duration> parse_retention(const std::string& text) {
   return count * units.at(unit);
 }
 
+protocol::Duration ClusterConfig::get_round_trip() const {
+  const bool has_sites = std::ranges::adjacent_find(nodes, std::not_equal_to(), &NodeConfig::site) != nodes.end();
+  return round_trip.value_or(has_sites ? protocol::kDefaultSiteRoundTrip : protocol::Duration(0));
+}
+
 protocol::ClusterDescription ClusterConfig::describe_cluster() const {
-  protocol::ClusterDescription cluster{.period = period,
-                                       .cutoffs = cutoffs.value_or(protocol::scale_cutoffs(period)),
-                                       .retention = parse_retention(retention),
-                                       .tolerated_failures = tolerated_failures,
-                                       .round_trip = round_trip};
+  protocol::ClusterDescription cluster{
+      .period = period,
+      .cutoffs = cutoffs.value_or(protocol::allow_for_round_trip(protocol::scale_cutoffs(period), get_round_trip())),
+      .retention = parse_retention(retention),
+      .tolerated_failures = tolerated_failures,
+      .round_trip = get_round_trip()};
   // A cluster on one host has only one file, which no outdated copy replaces.
   if (std::ranges::adjacent_find(nodes, std::not_equal_to(), &NodeConfig::host) != nodes.end()) {
     cluster.retention_confirmation = retention_confirmation;

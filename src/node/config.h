@@ -76,7 +76,7 @@ struct ClusterConfig {
   protocol::Duration period = protocol::kDefaultPeriod;
   std::optional<protocol::Cutoffs> cutoffs;  // Default: scaled to `period`.
   std::size_t tolerated_failures = protocol::kDefaultToleratedFailures;
-  protocol::Duration round_trip{0};
+  std::optional<protocol::Duration> round_trip;
   std::string retention = kUnlimitedRetention;
   // The value from the status that permits `retention` to be shorter than the cluster's.
   std::string retention_confirmation;
@@ -108,6 +108,8 @@ struct ClusterConfig {
   [[nodiscard]] std::vector<std::string> get_urls(NodeRole role, std::uint16_t NodeConfig::* port) const;
   // Returns `token`, which has the name kAdminTokenName, and `access_tokens`. A name's newest secret comes first.
   [[nodiscard]] std::vector<api::AccessToken> list_tokens() const;
+  // Returns `round_trip`, or its default, which depends on whether there are several sites.
+  [[nodiscard]] protocol::Duration get_round_trip() const;
   [[nodiscard]] protocol::ClusterDescription describe_cluster() const;
 };
 

@@ -120,12 +120,17 @@ storage::ConsensusOptions make_consensus_options(const ClusterConfig& config, co
       .are_disks_never_restored = config.are_disks_never_restored,
       .etcd_path = config.etcd_path,
       .tls = tls,
-      .period = config.period};
+      .period = config.period,
+      .round_trip = config.get_round_trip()};
   for (const NodeConfig& node : config.nodes) {
     if (node.role == NodeRole::kConsensus) {
+      const auto is_near_coordinator = [&node](const NodeConfig& other) {
+        return other.role == NodeRole::kCoordinator && other.site == node.site;
+      };
       options.members.push_back({.name = node.name,
                                  .client_address = {node.host, node.etcd_client_port},
-                                 .peer_address = {node.host, node.etcd_peer_port}});
+                                 .peer_address = {node.host, node.etcd_peer_port},
+                                 .is_distant = std::ranges::none_of(config.nodes, is_near_coordinator)});
     }
   }
   return options;

@@ -8,6 +8,7 @@
 
 #include "node/cpu_affinity.h"
 #include "protocol/messages.pb.h"
+#include "protocol/round_trip.h"
 
 namespace gridse::node {
 namespace {
@@ -47,7 +48,8 @@ net::TransportOptions make_transport_options(const ClusterConfig& config, const 
 storage::EtcdClientOptions make_etcd_options(const ClusterConfig& config, const NodeConfig& node,
                                              const net::TlsFiles& tls) {
   storage::EtcdClientOptions options{.urls = config.get_urls(NodeRole::kConsensus, &NodeConfig::etcd_client_port),
-                                     .tls = tls};
+                                     .tls = tls,
+                                     .transit_duration = protocol::compute_commit_duration(config.get_round_trip())};
   if (node.role == NodeRole::kGateway) {
     const auto gateway_count = std::ranges::count(config.nodes, NodeRole::kGateway, &NodeConfig::role);
     options.hedge_delay = std::max<net::Duration>(options.hedge_delay, kEtcdHedgeDelayPerGateway * gateway_count);

@@ -22,6 +22,7 @@ struct ConsensusMember {
   std::string name;  // The node name.
   net::Address client_address;
   net::Address peer_address;
+  bool is_distant = false;  // Its site has no coordinator, so as the leader it would add a round trip to each commit.
 };
 
 struct ConsensusOptions {
@@ -44,6 +45,8 @@ struct ConsensusOptions {
   std::optional<protocol::Duration> period;
   // The stores to query until the membership is known, which needs a quorum.
   std::vector<std::string> configured_stores;
+  // The longest between two members.
+  protocol::Duration round_trip{0};
 
   // Throws InputError if there is no such member.
   [[nodiscard]] const ConsensusMember& get_member(const std::string& member_name) const;

@@ -43,7 +43,7 @@ class EtcdClient::Implementation {
     call.callback = std::move(callback);
     call.timeout_timer.start(options_.timeout, [this, id] { finish_call(id, std::nullopt); });
     if (is_available_) {
-      call.hedge_timer.start(options_.hedge_delay, [this, id] { start_hedging(id); });
+      call.hedge_timer.start(options_.hedge_delay + options_.transit_duration, [this, id] { start_hedging(id); });
       send_attempt(id, leader_index_.value_or(last_answering_index_));
     } else {
       start_hedging(id);

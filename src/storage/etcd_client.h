@@ -24,6 +24,8 @@ struct EtcdClientOptions {
   net::TlsFiles tls;              // Used for https URLs.
   net::Duration hedge_delay = std::chrono::milliseconds(30);
   net::Duration timeout = std::chrono::seconds(1);
+  // What the distance to the members adds to a transaction, and so to the delay before its first hedge.
+  net::Duration transit_duration{0};
 };
 
 class EtcdClient {

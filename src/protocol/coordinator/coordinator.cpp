@@ -82,6 +82,7 @@ class Coordinator final : public Role {
 
   void fill_report(NodeReport& report) const override {
     report.set_unready_reason(describe_unreadiness());
+    report.set_round_trip_ms(context_.clock.get_round_trip().count());
     context_.retention.fill_report(report);
     model_upgrader_.fill_report(report);
     topology_writer_.fill_report(report);

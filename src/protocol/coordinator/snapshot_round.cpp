@@ -5,6 +5,7 @@
 
 #include "protocol/frame_witness.h"
 #include "protocol/placement.h"
+#include "protocol/round_trip.h"
 
 namespace gridse::protocol {
 
@@ -392,7 +393,10 @@ Duration SnapshotRound::get_publication_delay(const Attempt& attempt) {
   }
   const int rank = gaps.stale_zone_count > 0 ? 2 : static_cast<int>(is_better_known);
   const Cutoffs& configured = context_.cluster.cutoffs;
-  const Duration rank_duration = (configured.commit - configured.factors) / kRankCount;
+  const Duration rank_duration =
+      std::max(configured.commit - configured.factors - compute_commit_duration(context_.cluster.round_trip),
+               (configured.commit - configured.factors) / 2) /
+      kRankCount;
   return context_.get_cutoffs().factors + (rank_duration * rank) +
          std::chrono::round<Duration>(rank_duration * compute_gap_share(gaps) / 4);
 }

@@ -9,8 +9,8 @@ constexpr std::size_t kCorrectionBytesPerMillisecond = 64'000;
 }  // namespace
 
 CorrectionHedge::CorrectionHedge(Environment& environment, const MessageTimes& last_message_times,
-                                 std::map<Id, std::string> first_workers, std::size_t byte_count, HedgeRule rule,
-                                 HedgeHandler on_hedge)
+                                 std::map<Id, std::string> first_workers, std::size_t byte_count, Duration round_trip,
+                                 HedgeRule rule, HedgeHandler on_hedge)
     : environment_(environment),
       last_message_times_(last_message_times),
       first_workers_(std::move(first_workers)),
@@ -19,7 +19,7 @@ CorrectionHedge::CorrectionHedge(Environment& environment, const MessageTimes& l
       shards_until_median_(std::ssize(first_workers_) / 2),
       start_time_(environment.get_monotonic_time()) {
   const Duration transfer_duration(byte_count / kCorrectionBytesPerMillisecond);
-  trigger_.schedule_run(std::max(kHedgeDelay, transfer_duration + kKeepaliveInterval));
+  trigger_.schedule_run(round_trip + std::max(kHedgeDelay, transfer_duration + kKeepaliveInterval));
 }
 
 void CorrectionHedge::record_shard(Id feeder_id) {

@@ -28,7 +28,7 @@ class CorrectionHedge {
   // Call it after sending `byte_count` bytes of corrections to `first_workers`, which is keyed by feeder ID. `on_hedge`
   // receives each feeder at most once.
   CorrectionHedge(Environment& environment, const MessageTimes& last_message_times,
-                  std::map<Id, std::string> first_workers, std::size_t byte_count, HedgeRule rule,
+                  std::map<Id, std::string> first_workers, std::size_t byte_count, Duration round_trip, HedgeRule rule,
                   HedgeHandler on_hedge);
 
   // At most once per feeder.

@@ -16,7 +16,7 @@ class CorrectionSender {
 
   // Sends `corrections`, which has one entry per child of `node`.
   CorrectionSender(Environment& environment, const MessageTimes& last_message_times, const ReductionNode& node,
-                   CorrectionBatch corrections, HedgeRule hedge_rule, WorkerLookup list_workers);
+                   CorrectionBatch corrections, Duration round_trip, HedgeRule hedge_rule, WorkerLookup list_workers);
 
   // Sends the corrections of the children that lack a shard to all their workers.
   void resend_corrections();

@@ -30,7 +30,7 @@ FactorCollector::FactorCollector(Environment& environment, const ClusterDescript
 
 void FactorCollector::request_factors() {
   send_requests(/*is_hedge=*/false);
-  scope_.set_timer(kHedgeDelay, [this] { send_requests(/*is_hedge=*/true); });
+  scope_.set_timer(cluster_.round_trip + kHedgeDelay, [this] { send_requests(/*is_hedge=*/true); });
   scope_.set_timer(cluster_.cutoffs.get_resend_interval(), [this] {
     if (!is_complete()) {
       report_missing_leaves();

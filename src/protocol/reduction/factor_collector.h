@@ -35,6 +35,7 @@ class FactorCollector {
   bool add_factors(const std::string& worker, const SubtreeFactorBatch& batch);
 
   [[nodiscard]] bool is_complete() const { return std::ranges::count(factors_, nullptr) == 0; }
+  [[nodiscard]] Duration get_round_trip() const { return cluster_.round_trip; }
   [[nodiscard]] const ReductionNode& get_node() const { return node_; }
   [[nodiscard]] const ChildFactors& get_factors() const { return factors_; }
   // Those that have sent the factor come first.

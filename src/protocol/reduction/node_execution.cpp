@@ -73,8 +73,8 @@ void NodeExecution::start_expansion(const Digest& solve_digest) {
         CorrectionBatch batch = collector_.address_corrections(std::move(corrections));
         batch.set_solve_digest(solve_digest);
         solves_.at(solve_digest).sender = std::make_unique<CorrectionSender>(
-            environment_, last_message_times_, collector_.get_node(), std::move(batch), HedgeRule::kOnlySilent,
-            std::bind_front(&FactorCollector::list_workers, &collector_));
+            environment_, last_message_times_, collector_.get_node(), std::move(batch), collector_.get_round_trip(),
+            HedgeRule::kOnlySilent, std::bind_front(&FactorCollector::list_workers, &collector_));
       });
 }
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/file_io.h"
+#include "protocol/round_trip.h"
 #include "storage/consensus/member_disk.h"
 #include "storage/directory.h"
 
@@ -50,8 +51,7 @@ std::vector<std::string> make_arguments(const ConsensusOptions& options, std::op
       std::string("--initial-cluster-state=") + (bootstrap_id ? "new" : "existing"),
       fmt::format("--initial-cluster-token={}-{:x}", options.cluster_id, bootstrap_id.value_or(0)),
       "--heartbeat-interval=10",
-      // A split vote costs one more timeout. 70 ms causes spurious elections (journal/machine-failure.md).
-      "--election-timeout=100",
+      fmt::format("--election-timeout={}", protocol::compute_election_timeout(options.round_trip).count()),
       "--pre-vote",
       // At the quota, etcd would refuse the very writes with which archiving frees space.
       "--quota-backend-bytes=-1",

@@ -47,9 +47,17 @@ JoinBarrier::JoinBarrier(net::EventLoop& loop, const ConsensusOptions& options, 
 void JoinBarrier::handle_member_list(const Json& response) {
   const Json& members = get_array(response, "members");
   const Json* member = find_member(members, options_, options_.name);
-  // Release 0.1.0 replaced a member at each restart, and may have been stopped halfway.
   const auto handle_new_list = std::bind_front(&JoinBarrier::handle_member_list, this);
   if (member == nullptr) {
+    // `gridse reconfigure --replace` has given this node another address.
+    for (const Json& moved : members) {
+      if (moved.value("name", "") == options_.name) {
+        call_leader("/v3/cluster/member/update",
+                    {{"ID", moved.at("ID")}, {"peerURLs", get_peer_urls(options_, options_.name)}}, handle_new_list);
+        return;
+      }
+    }
+    // Release 0.1.0 replaced a member at each restart, and may have been stopped halfway.
     call_leader("/v3/cluster/member/add", {{"peerURLs", get_peer_urls(options_, options_.name)}}, handle_new_list);
     return;
   }

@@ -118,6 +118,8 @@ void MemberRun::handle_status(const MemberStatus& status) {
     scrub_values();
   }
   start_due_comparison();
+  leader_monitor_.handle_poll(has_leader && status.is_leader, supervisor_.get_view().list_serving_members(),
+                              get_wall_time_ms());
   if (status.is_leader && status.has_space_alarm) {
     clear_space_alarms();
   }

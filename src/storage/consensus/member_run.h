@@ -7,6 +7,7 @@
 
 #include "storage/consensus/database_comparison.h"
 #include "storage/consensus/etcd_process.h"
+#include "storage/consensus/leader_monitor.h"
 #include "storage/consensus/log_continuity.h"
 #include "storage/consensus/member_disk.h"
 #include "storage/consensus/member_join.h"
@@ -50,6 +51,7 @@ class MemberRun {
   int unconfirmed_poll_count_ = 0;
   bool is_confirmation_pending_ = false;
   EtcdGateway gateway_;
+  LeaderMonitor leader_monitor_{loop_, options_};
   net::Timer poll_timer_;
   net::Timer scrub_timer_;
   net::Timer failure_timer_;
