@@ -13,9 +13,7 @@ namespace {
 void run_add(const node::ExpansionOptions& options) {
   client::ClusterClient client(options.site / node::kClientFileName);
   node::add_machines(options, fetch_members(client), [&client](const node::NodeConfig& node) {
-    const api::Json body = {
-        {"role", get_role_name(node.role)}, {"machine", node.machine}, {"host", node.host}, {"port", node.port}};
-    client.send_request({.method = "PUT", .target = "/v1/nodes/" + node.name, .body = net::share_bytes(body.dump())});
+    register_node(client, node);
     fmt::print("Added {} on {}.\n", node.name, node.host);
   });
   fmt::print("Copy {} to each new HOST and run `gridse start` on that copy.\n",
@@ -25,7 +23,7 @@ void run_add(const node::ExpansionOptions& options) {
 void configure_add(CLI::App& command) {
   const auto options = std::make_shared<node::ExpansionOptions>();
   command.add_option("site", options->site, "The output directory of `gridse init`")->required();
-  command.add_option("--hosts", options->hosts, "DNS names or IP addresses, separated by commas")
+  command.add_option("--hosts", options->hosts, "Each as HOST or HOST@SITE, separated by commas")
       ->delimiter(',')
       ->required();
   auto* roles = command.add_option_group("Roles", "What each new host runs")->require_option(1, 2);

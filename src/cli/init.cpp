@@ -8,7 +8,9 @@
 #include "common/file_io.h"
 #include "node/config_file.h"
 #include "node/deployment.h"
+#include "node/layout_summary.h"
 #include "node/site.h"
+#include "protocol/round_trip.h"
 
 namespace gridse::cli {
 namespace {
@@ -25,11 +27,17 @@ std::vector<std::string> read_hosts(const std::string& path) {
 }
 
 void run_init(const node::DeploymentOptions& options) {
-  const node::ClusterConfig config = node::create_deployment(options);
+  const auto [config, bus_count] = node::create_deployment(options);
   fmt::print("Created a cluster of {} machines, with TLS {}:\n", node::list_hosts(config).size(),
              config.tls ? "on" : "off");
   for (const auto& [role, name] : node::kRoleNames) {
     fmt::print("{:>6} {} nodes\n", std::ranges::count(config.nodes, role, &node::NodeConfig::role), name);
+  }
+  fmt::print("{}\n", node::describe_tolerance(config));
+  for (const protocol::NodeDescription& witness : node::parse_hosts(options.layout.witness_hosts)) {
+    if (const std::optional<std::string> size = node::describe_store_size(config, witness.machine, bus_count)) {
+      fmt::print("The witness {} holds a store, which needs {}.\n", witness.machine, *size);
+    }
   }
   fmt::print("Copy {} to each HOST and run `gridse start` on that copy.\nClients use {}.\n",
              node::get_machine_directory(options.output_directory, "HOST").string(),
@@ -38,13 +46,22 @@ void run_init(const node::DeploymentOptions& options) {
 
 void configure_init(CLI::App& command) {
   const auto options = std::make_shared<node::DeploymentOptions>();
-  auto* hosts = command.add_option_group("Hosts", "At least three DNS names or IP addresses")->require_option(1);
+  auto* hosts =
+      command.add_option_group("Hosts", "DNS names or IP addresses, each as HOST or HOST@SITE")->require_option(1);
   hosts->add_option("--hosts", options->layout.hosts, "Separated by commas")->delimiter(',');
   const auto* hosts_file = hosts->add_option("--hosts-file", "One per line; # starts a comment")->type_name("FILE");
   command
       .add_option("--witness", options->layout.witness_hosts,
-                  "One or two small further hosts that run only a consensus node")
+                  "One or two further hosts that run a consensus node, and a store if the layout needs it")
       ->delimiter(',');
+  command
+      .add_option("--tolerated-failures", options->layout.tolerated_failures,
+                  "How many machines may fail together: 1 or 2")
+      ->capture_default_str();
+  command
+      .add_option("--round-trip-ms", options->round_trip_ms,
+                  "The longest between two hosts. Default: 40 with sites, else 0")
+      ->check(CLI::Range(std::int64_t{0}, protocol::kMaxRoundTrip.count()));
   command.add_flag("--disks-never-restored", options->are_disks_never_restored,
                    "Declare that no disk is ever restored from a copy, so that two of three machines can start alone");
   command.add_option("--network", options->network_path, "The network, as PGM JSON")->required();

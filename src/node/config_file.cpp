@@ -1,6 +1,7 @@
 #include "node/config_file.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <limits>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -8,6 +9,7 @@
 
 #include "common/error_context.h"
 #include "common/toml_table.h"
+#include "protocol/round_trip.h"
 
 namespace gridse::node {
 namespace {
@@ -89,34 +91,19 @@ NodeConfig parse_node(toml::table& table) {
 
 void check_sites(const std::vector<NodeConfig>& nodes) {
   std::map<std::string, const NodeConfig*> first_nodes;
+  std::map<std::string, std::string> spellings;
   for (const NodeConfig& node : nodes) {
     if (const NodeConfig& first = nodes.front(); node.site.empty() != first.site.empty()) {
       throw InputError("of the nodes {} and {} only one has a site, expected all nodes or none", first.name, node.name);
+    }
+    if (const std::string& spelling = spellings.emplace(boost::to_lower_copy(node.site), node.site).first->second;
+        spelling != node.site) {
+      throw InputError("the sites {:?} and {:?} differ only in letter case", spelling, node.site);
     }
     if (const NodeConfig& neighbor = *first_nodes.emplace(node.machine, &node).first->second;
         neighbor.site != node.site) {
       throw InputError("machine {} has the site {:?} in node {} and {:?} in node {}", node.machine, neighbor.site,
                        neighbor.name, node.site, node.name);
-    }
-  }
-}
-
-void check_nodes(const std::vector<NodeConfig>& nodes) {
-  std::set<std::string> names;
-  std::set<net::Address> addresses;
-  for (const NodeConfig& node : nodes) {
-    if (!names.insert(node.name).second) {
-      throw InputError("node name {:?} is used twice", node.name);
-    }
-    for (const net::Address& address : node.get_addresses()) {
-      if (!addresses.insert(address).second) {
-        throw InputError("node {}: address {} is used twice", node.name, net::format_address(address));
-      }
-    }
-  }
-  for (const auto& [role, name] : kRoleNames) {
-    if (std::ranges::count(nodes, role, &NodeConfig::role) == 0) {
-      throw InputError("no node has role {:?}", name);
     }
   }
 }
@@ -138,6 +125,9 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
   if (root.contains("tolerated_failures")) {
     config.tolerated_failures =
         take_integer<std::uint8_t>(root, "tolerated_failures", 1, protocol::kMaxToleratedFailures);
+  }
+  if (root.contains("round_trip_ms")) {
+    config.round_trip = Duration(take_integer<std::int64_t>(root, "round_trip_ms", 0, protocol::kMaxRoundTrip.count()));
   }
   if (root.contains("retention")) {
     config.retention = take_string(root, "retention");
@@ -177,7 +167,6 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
   check_tokens(config.list_tokens());
   config.nodes = take_table_array(root, "node", parse_node);
   check_nodes(config.nodes);
-  check_sites(config.nodes);
   return config;
 }
 
@@ -194,6 +183,27 @@ toml::table format_node(const NodeConfig& node) {
 }
 
 }  // namespace
+
+void check_nodes(const std::vector<NodeConfig>& nodes) {
+  check_sites(nodes);
+  std::set<std::string> names;
+  std::set<net::Address> addresses;
+  for (const NodeConfig& node : nodes) {
+    if (!names.insert(node.name).second) {
+      throw InputError("node name {:?} is used twice", node.name);
+    }
+    for (const net::Address& address : node.get_addresses()) {
+      if (!addresses.insert(address).second) {
+        throw InputError("node {}: address {} is used twice", node.name, net::format_address(address));
+      }
+    }
+  }
+  for (const auto& [role, name] : kRoleNames) {
+    if (std::ranges::count(nodes, role, &NodeConfig::role) == 0) {
+      throw InputError("no node has role {:?}", name);
+    }
+  }
+}
 
 ClusterConfig load_config(const fs::path& path) { return parse_config(path, read_file(path)); }
 
@@ -235,6 +245,9 @@ void save_config(const fs::path& path, const ClusterConfig& config) {
   }
   if (!config.retention_confirmation.empty()) {
     root.insert("retention_confirmation", config.retention_confirmation);
+  }
+  if (config.round_trip) {
+    root.insert("round_trip_ms", config.round_trip->count());
   }
   if (config.revocation_count > 0) {
     root.insert("revocation_count", config.revocation_count);

@@ -27,4 +27,7 @@ void save_client_file(const std::filesystem::path& path, const ClusterConfig& co
 // Returns the `data_directory` of the processes in the client file `path`, unless it lists none or is malformed.
 std::optional<std::filesystem::path> load_used_data_directory(const std::filesystem::path& path);
 
+// Throws InputError for a repeated name or address, a missing role, or sites that contradict each other.
+void check_nodes(const std::vector<NodeConfig>& nodes);
+
 }  // namespace gridse::node

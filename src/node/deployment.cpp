@@ -18,22 +18,25 @@
 #include "node/site.h"
 #include "node/supervisor.h"
 #include "protocol/compiled_model.h"
-#include "protocol/failure_domains.h"
 #include "storage/directory.h"
 
 namespace gridse::node {
 
 namespace fs = std::filesystem;
 
-ClusterConfig create_deployment(const DeploymentOptions& options) {
+Deployment create_deployment(const DeploymentOptions& options) {
   ClusterConfig config = create_cluster_config(protocol::Duration(options.period_ms));
   parse_retention(options.retention);
   config.retention = config.initial_retention = options.retention;
   config.area_size = options.area_size.value_or(config.area_size);
+  if (options.round_trip_ms) {
+    config.round_trip = protocol::Duration(*options.round_trip_ms);
+  }
   config.should_await_restore = options.should_await_restore;
   config.are_disks_never_restored = options.are_disks_never_restored;
-  check_layout_options(options.layout);
-  if (options.use_tls.value_or(!net::is_loopback_host(options.layout.hosts.front()))) {
+  config.tolerated_failures = options.layout.tolerated_failures;
+  config.nodes = lay_out_nodes(options.layout);  // Fails before the slow compilation.
+  if (options.use_tls.value_or(!net::is_loopback_host(config.nodes.front().host))) {
     config.tls = {
         .authority = kAuthorityFileName, .certificate = kCertificateFileName, .private_key = kPrivateKeyFileName};
   }
@@ -44,7 +47,10 @@ ClusterConfig create_deployment(const DeploymentOptions& options) {
     return protocol::compile_model(network_json, {.target_area_size = config.area_size}, thread_count);
   });
   config.nodes = lay_out_nodes(options.layout, model.directory.areas_size());
-  protocol::check_failure_domains(config.describe_cluster());
+  std::size_t bus_count = 0;
+  for (const protocol::Area& area : model.directory.areas()) {
+    bus_count += area.bus_count();
+  }
   config.network_path = kModelDirectoryName;
   if (options.telemetry_path) {
     ingest::check_telemetry(*options.telemetry_path, network_json, config.describe_cluster());
@@ -71,7 +77,7 @@ ClusterConfig create_deployment(const DeploymentOptions& options) {
     save_trusted_authorities(site, {}, create_authority_file(site / kSigningAuthorityFileName));
     write_machine_certificates(site, list_hosts(config));
   }
-  return config;
+  return {std::move(config), bus_count};
 }
 
 void run_machine(const fs::path& machine_directory) {

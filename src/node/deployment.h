@@ -18,13 +18,19 @@ struct DeploymentOptions {
   std::int64_t period_ms = protocol::kDefaultPeriod.count();
   std::string retention = kUnlimitedRetention;
   std::optional<Index> area_size;
+  std::optional<std::int64_t> round_trip_ms;
   bool should_await_restore = false;
   bool are_disks_never_restored = false;
   std::optional<bool> use_tls;  // Default: unless the hosts are loopback addresses.
 };
 
+struct Deployment {
+  ClusterConfig config;
+  std::size_t bus_count = 0;
+};
+
 // Writes cluster.json for clients, and machines/HOST with all that the machine HOST needs. Throws InputError.
-ClusterConfig create_deployment(const DeploymentOptions& options);
+Deployment create_deployment(const DeploymentOptions& options);
 
 // Starts and supervises the nodes of the machine that `machine_directory` was written for, until a termination signal.
 void run_machine(const std::filesystem::path& machine_directory);

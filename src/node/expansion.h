@@ -11,9 +11,9 @@
 namespace gridse::node {
 
 struct ExpansionOptions {
-  std::filesystem::path site;  // The output directory of `gridse init`.
-  std::vector<std::string> hosts;
-  std::vector<NodeRole> roles;  // Each host gets one node of each.
+  std::filesystem::path site;      // The output directory of `gridse init`.
+  std::vector<std::string> hosts;  // As for parse_hosts.
+  std::vector<NodeRole> roles;     // Each host gets one node of each.
   int base_port = kDefaultBasePort;
 };
 
@@ -25,6 +25,12 @@ struct Member {
 };
 // By name.
 using Members = std::map<std::string, Member>;
+
+Member get_member(const Members& members, const std::string& name);
+// Adds the nodes that `config` lacks: those of a call that failed, and the removed nodes of a host that has returned.
+std::vector<NodeConfig> list_known_nodes(const ClusterConfig& config, const Members& members);
+// Throws InputError unless `site` is the output directory of `gridse init`.
+ClusterConfig load_changeable_config(const std::filesystem::path& site);
 
 // Passes each new node to `register_node`, and then writes the machines' directories. A repeated call reuses the nodes
 // that are still joining. A host may return once its previous nodes are removed. Throws InputError.

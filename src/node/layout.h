@@ -20,21 +20,28 @@ ClusterConfig create_cluster_config(protocol::Duration period);
 // `base_port` and the next one. Only the workers' ports depend on `worker_count`.
 std::vector<NodeConfig> lay_out_local_nodes(std::size_t worker_count, int base_port);
 
+// Parses HOST or HOST@SITE into `machine` and `site`. Throws InputError for an invalid or repeated host, for hosts that
+// cannot reach each other, and unless all or none have a site.
+std::vector<protocol::NodeDescription> parse_hosts(const std::vector<std::string>& texts);
+
+// Throws InputError unless the nodes are valid and survive what `config` promises.
+void check_layout(const ClusterConfig& config);
+
 struct LayoutOptions {
+  // As for parse_hosts.
   std::vector<std::string> hosts;
   int base_port = kDefaultBasePort;
   // The defaults depend on the numbers of hosts and areas (docs/deployment.md).
   std::optional<std::size_t> gateway_count;
   std::optional<std::size_t> store_count;
   std::optional<std::size_t> worker_count;
-  // Further hosts, each of which runs only a consensus node.
+  // Further hosts, each of which runs a consensus node, and a store if the others cannot separate the copies.
   std::vector<std::string> witness_hosts;
+  std::size_t tolerated_failures = protocol::kDefaultToleratedFailures;
 };
 
-// Throws InputError for an invalid host or count.
-void check_layout_options(const LayoutOptions& options);
-
-// Consecutive nodes of a role are on different hosts. Throws InputError.
+// The result survives `tolerated_failures` machines or one site, whatever the order of the hosts. Throws InputError
+// for an invalid host or count, and with the reason if there is no such layout.
 std::vector<NodeConfig> lay_out_nodes(const LayoutOptions& options, std::size_t area_count = 1);
 
 // Returns 256 random bits in hexadecimal.

@@ -17,11 +17,13 @@ std::vector<NodeDescription> apply_membership(std::vector<NodeDescription> nodes
       node->state = state;
     } else if (!member.host().empty()) {
       const auto neighbor = std::ranges::find(nodes, member.machine(), &NodeDescription::machine);
+      const bool has_sites = !nodes.empty() && !nodes.front().site.empty();
+      const std::string site = neighbor != nodes.end() ? neighbor->site : member.site();
       nodes.push_back({.name = member.name(),
                        .role = member.is_store() ? NodeRole::kStore : NodeRole::kWorker,
                        .machine = member.machine(),
                        .state = state,
-                       .site = neighbor == nodes.end() || neighbor->site.empty() ? member.site() : neighbor->site});
+                       .site = has_sites ? site : ""});
     }
   }
   std::erase_if(nodes, [](const NodeDescription& node) { return node.state == NodeState::kRemoved; });

@@ -52,6 +52,70 @@ TEST(FailureDomainsTest, DrainKeepsEnoughMachines) {
   EXPECT_THROW(advance_member({workers}, "worker-2", NodeState::kDraining, record), InputError);
 }
 
+// Node N is on its own machine, in the site with letter N of `sites`.
+std::vector<NodeDescription> make_site_nodes(NodeRole role, std::string_view sites) {
+  const auto count = static_cast<int>(sites.size());
+  std::vector<NodeDescription> nodes = make_nodes(role, count, count);
+  for (int index = 0; index < count; ++index) {
+    nodes[index].site = sites[index];
+  }
+  return nodes;
+}
+
+std::vector<std::string> list_costly_losses(const ClusterDescription& cluster,
+                                            const std::set<std::string>& unavailable) {
+  std::vector<std::string> names;
+  for (const DomainLoss& loss : assess_losses(cluster, unavailable)) {
+    if (!loss.cost.is_tolerated()) {
+      names.push_back(loss.name + (loss.cost.loses_data ? " loses data" : "") +
+                      (loss.cost.needs_operator ? " needs an operator" : ""));
+    }
+  }
+  return names;
+}
+
+TEST(FailureDomainsTest, SaysWhatEachLossWouldCost) {
+  const ClusterDescription stores{make_site_nodes(NodeRole::kStore, "AABW")};
+  EXPECT_THAT(list_costly_losses(stores, {}), testing::IsEmpty());
+  EXPECT_THAT(list_costly_losses(stores, {"store-3"}), testing::IsSupersetOf({"A", "B", "2"}));
+  EXPECT_THAT(list_costly_losses({make_site_nodes(NodeRole::kConsensus, "AAABW")}, {}),
+              testing::ElementsAre("A loses data needs an operator"));
+  EXPECT_THAT(list_costly_losses({make_site_nodes(NodeRole::kGateway, "AB")}, {"gateway-0"}),
+              testing::ElementsAre("B", "1"));
+  EXPECT_THAT(list_layout_problems({.nodes = make_nodes(NodeRole::kStore, 3), .tolerated_failures = 2}),
+              testing::ElementsAre(testing::HasSubstr("need 5 machines")));
+}
+
+TEST(FailureDomainsTest, WriteQuorumNeedsTwoSitesEvenIfOneHasAMajority) {
+  Membership membership;
+  membership.update_record({make_site_nodes(NodeRole::kStore, "AAB")}, {});
+  const std::vector<std::string> copies = {"store-0", "store-1", "store-2"};
+  EXPECT_FALSE(membership.has_write_quorum(copies, {"store-0", "store-1"}));
+  EXPECT_TRUE(membership.has_write_quorum(copies, {"store-0", "store-2"}));
+}
+
+TEST(FailureDomainsTest, SubstituteStaysInItsSiteAndEachSiteIsLoadedEvenly) {
+  const StorePool pool{make_site_nodes(NodeRole::kStore, "AAAABBW")};
+  std::map<std::string, int> counts;
+  for (int key = 0; key < 4000; ++key) {
+    for (const std::string& name : select_stores(pool, key)) {
+      ++counts[name];
+    }
+    EXPECT_THAT(select_stores(pool, key, {"store-4", "store-6"}), testing::IsSupersetOf({"store-5", "store-6"}));
+  }
+  for (const NodeDescription& store : pool.nodes) {
+    EXPECT_NEAR(counts[store.name], 4000 / std::ranges::count(pool.nodes, store.site, &NodeDescription::site), 100);
+  }
+}
+
+TEST(FailureDomainsTest, DrainKeepsEachSiteDispensable) {
+  MembershipRecord record;
+  const ClusterDescription cluster{make_site_nodes(NodeRole::kStore, "AABBW")};
+  EXPECT_THROW(advance_member(cluster, "store-4", NodeState::kDraining, record), InputError);
+  advance_member(cluster, "store-0", NodeState::kDraining, record);
+  EXPECT_THROW(advance_member(cluster, "store-1", NodeState::kDraining, record), InputError);
+}
+
 TEST(FailureDomainsTest, CopiesOfARestoredReferenceAreOnThreeMachines) {
   const std::vector<NodeDescription> stores = make_nodes(NodeRole::kStore, 7);
   Membership membership;

@@ -120,17 +120,18 @@ class Client:
         held: Iterable[int] = (),
         pseudo: Iterable[int] = (),
     ) -> Literal["received", "late"]:
-        """Send all that `stream` has for the snapshot to its area's two gateways, and return the first answer.
+        """Send all that `stream` has for the snapshot to its area's gateways, and return the first answer.
 
         `held` has the IDs of the sensors whose readings were measured earlier, and `pseudo` of those not measured.
         """
+        area_urls = self._areas.find_gateways(stream)
         body = self._transport.send_request(
             "POST",
             f"/v1/snapshots/{snapshot_id}/streams/{quote(stream, safe='')}",
             encode_frame(frame, held, pseudo),
             media_type="application/octet-stream",
-            copy_count=2,
-            preferred_urls=self._areas.find_gateways(stream),
+            copy_count=max(GATEWAYS_PER_AREA, len(area_urls)),
+            preferred_urls=area_urls,
         )
         return json.loads(body)["status"]
 
