@@ -33,6 +33,9 @@ Context::Context(std::uint64_t seed, bool traces_messages)
   cluster.worker_options.read_thread_cpu_time = [stream = random.split_stream(), time = Duration(0)]() mutable {
     return time += stream.draw_log_duration(Duration(1000));
   };
+  for (const protocol::NodeDescription& node : scenario.cluster.nodes) {
+    descriptions[node.name] = node;
+  }
   for (const std::string& name : scenario.get_all_nodes()) {
     clock_offsets[name] = random.draw_duration(2 * scenario.clock_skew) - scenario.clock_skew;
   }
@@ -64,7 +67,14 @@ protocol::Membership Context::read_membership() const {
 
 void Context::set_clock_offset(const std::string& name, Duration offset) {
   clock_offsets[name] = offset;
-  simulation.get_node(name).set_clock_offset(offset);
+  simulation.get_node(name).set_clock_offset(offset + clock_step);
+}
+
+void Context::set_clock_step(Duration step) {
+  clock_step = step;
+  for (const auto& [name, offset] : clock_offsets) {
+    set_clock_offset(name, offset);
+  }
 }
 
 }  // namespace gridse::simulation

@@ -34,6 +34,12 @@ struct Context {
   // Starts the node, or kills and restarts it. It keeps its disk and its clock's error.
   void start_node(const std::string& name);
   void set_clock_offset(const std::string& name, Duration offset);
+  // Of all nodes, in addition to their own offsets.
+  void set_clock_step(Duration step);
+  // Also of an added node.
+  [[nodiscard]] const protocol::NodeDescription& get_description(const std::string& name) const {
+    return descriptions.at(name);
+  }
 
   // As etcd holds it now.
   [[nodiscard]] protocol::Membership read_membership() const;
@@ -52,7 +58,9 @@ struct Context {
   RunLog log;
   // By gateway. An entry is valid while its node is alive.
   std::map<std::string, api::Service*> services;
+  std::map<std::string, protocol::NodeDescription> descriptions;
   std::map<std::string, Duration> clock_offsets;
+  Duration clock_step{};
   // By store: the contents of its disk before each fault that destroyed data.
   std::map<std::string, std::vector<protocol::MemoryBlobDisk>> destroyed_disks;
 };

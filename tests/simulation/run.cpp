@@ -4,6 +4,7 @@
 
 #include "simulation/checks/history_checks.h"
 #include "simulation/checks/log_checker.h"
+#include "simulation/checks/twin_checks.h"
 #include "simulation/faults/fault_injector.h"
 #include "simulation/faults/store_outage.h"
 #include "simulation/workload/frame_source.h"
@@ -33,6 +34,7 @@ class Run {
     check_topology_changes(history_);
     wait_for_membership_changes();
     wait_for_repair();
+    check_twins(context_);
     read_back_outcomes();
   }
 
@@ -62,8 +64,9 @@ class Run {
     switch_operator_.schedule_changes();
     membership_operator_.schedule_changes();
     polling_reader_.start_polling();
-    subscribers_.emplace_back(context_, history_, response_checker_, context_.gateways.front());
-    subscribers_.emplace_back(context_, history_, response_checker_, context_.gateways.back());
+    for (const std::string& gateway : context_.gateways) {
+      subscribers_.emplace_back(context_, history_, response_checker_, gateway);
+    }
     subscribers_.emplace_back(context_, history_, response_checker_, std::nullopt);
     std::ranges::for_each(subscribers_, &Subscriber::maintain_connection);
     // Events have no gaps, so the other subscribers wait at the first estimate that only the failed store holds.
@@ -89,12 +92,18 @@ class Run {
     }
   }
 
-  // Kills and restarts every node, so that no cache can answer, with one more disk destroyed.
+  // Kills and restarts every node, so that no cache can answer, and destroys the disks of a tolerated set of machines.
   void read_back_outcomes() {
     context_.log.add_line("all nodes restart");
     if (context_.cluster.disks.size() > 1) {
-      const std::string store = context_.random.draw_element(scenario_.cluster.get_node_names(NodeRole::kStore));
-      context_.destroyed_disks[store].push_back(std::exchange(*context_.cluster.disks.at(store), {}));
+      NodeSet stores;
+      while (stores.empty()) {
+        stores = scenario_.get_machine_nodes(scenario_.draw_tolerated_machines(context_.random));
+        std::erase_if(stores, [this](const std::string& name) { return !context_.cluster.disks.contains(name); });
+      }
+      for (const std::string& store : stores) {
+        context_.destroyed_disks[store].push_back(std::exchange(*context_.cluster.disks.at(store), {}));
+      }
     }
     start_all_nodes();
     for (const auto& [snapshot_id, outcome] : history_.outcomes) {
@@ -130,6 +139,8 @@ std::string_view get_seed_mode(std::uint64_t seed) {
 RunResult run_seed(std::uint64_t seed, bool traces_messages) {
   Context context(seed, traces_messages);
   context.log.increment_counter(fmt::format("mode: {}", get_mode_name(context.scenario.fault_mode)));
+  context.log.increment_counter("cluster: with sites", context.scenario.has_sites());
+  context.log.increment_counter("cluster: tolerates two failures", context.scenario.cluster.tolerated_failures == 2);
   std::optional<Violation> violation;
   try {
     Run(context).run_phases();

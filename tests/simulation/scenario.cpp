@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "protocol/failure_domains.h"
+#include "protocol/role_names.h"
+#include "protocol/round_trip.h"
 #include "support/simulation.h"
 
 namespace gridse::simulation {
@@ -30,6 +33,55 @@ void add_nodes(Random& random, bool is_redundant, protocol::ClusterDescription& 
   add_role("worker", NodeRole::kWorker, random.draw_choice({2, 3, 3, 5}) - reduction);
 }
 
+// Roles go to random machines until the production check accepts the layout, so each seed also tests that check.
+void redraw_nodes(Random& random, bool has_sites, protocol::ClusterDescription& cluster) {
+  const auto failure_count = static_cast<int>(cluster.tolerated_failures);
+  do {
+    std::vector<protocol::NodeDescription> machines;
+    const auto site_sizes =
+        random.draw_choice<std::vector<int>>({{1, 1, 1}, {2, 2, 1}, {3, 3, 1}, {2, 2, 2}, {3, 2, 1, 1}});
+    for (char site = 'A'; const int size : site_sizes) {
+      for (int index = 0; index < size; ++index) {
+        machines.push_back(
+            {.machine = fmt::format("{}{}", site, index), .site = has_sites ? std::string(1, site) : ""});
+      }
+      ++site;
+    }
+    cluster.nodes.clear();
+    for (const NodeRole role : {NodeRole::kStore, NodeRole::kCoordinator, NodeRole::kGateway, NodeRole::kWorker}) {
+      const int extra_count = role == NodeRole::kStore || role == NodeRole::kWorker
+                                  ? random.draw_choice({0, 0, 1, 2, 3})
+                                  : random.draw_choice({0, 0, 1});
+      random.shuffle_elements(machines);
+      for (int index = 0; index <= (role == NodeRole::kStore ? 2 * failure_count : failure_count) + extra_count;
+           ++index) {
+        protocol::NodeDescription& node = cluster.nodes.emplace_back(machines[index % machines.size()]);
+        node.name = fmt::format("{}-{}", protocol::get_role_name(role), index);
+        node.role = role;
+      }
+    }
+  } while (!protocol::list_layout_problems(cluster).empty());
+}
+
+void draw_failure_domains(Random random, Scenario& scenario) {
+  protocol::ClusterDescription& cluster = scenario.cluster;
+  const bool has_sites = random.draw_bernoulli(0.3);
+  cluster.tolerated_failures = random.draw_bernoulli(0.2) ? 2 : 1;
+  if (!has_sites && cluster.tolerated_failures == 1) {
+    return;
+  }
+  redraw_nodes(random, has_sites, cluster);
+  if (has_sites) {
+    // Up to a round trip of 40 ms at the default period.
+    scenario.site_delay = random.draw_duration(cluster.cutoffs.get_resend_interval() * 2 / 15);
+    cluster.round_trip = 2 * scenario.site_delay;
+    cluster.cutoffs = protocol::allow_for_round_trip(cluster.cutoffs, cluster.round_trip);
+  }
+  if (scenario.fault_mode != FaultMode::kNone) {
+    scenario.faulty_machines = scenario.draw_tolerated_machines(random);
+  }
+}
+
 void draw_timeline(Random& random, Scenario& scenario) {
   const protocol::ClusterDescription& cluster = scenario.cluster;
   const bool has_startup_faults = scenario.fault_mode == FaultMode::kOverlapping && random.draw_bernoulli(0.2);
@@ -50,19 +102,36 @@ NodeSet Scenario::get_all_nodes() const {
   return names;
 }
 
-NodeSet Scenario::get_machine_nodes(const std::string& machine) const {
+NodeSet Scenario::get_machine_nodes(const std::set<std::string>& machines) const {
   NodeSet names;
   for (const protocol::NodeDescription& node : cluster.nodes) {
-    if (node.machine == machine) {
+    if (machines.contains(node.machine)) {
       names.insert(node.name);
     }
   }
   return names;
 }
 
+std::set<std::string> Scenario::draw_tolerated_machines(Random& random) const {
+  std::set<std::string> machines;
+  if (has_sites() && random.draw_bernoulli(0.7)) {
+    const std::string site = random.draw_element(cluster.nodes).site;
+    for (const protocol::NodeDescription& node : cluster.nodes) {
+      if (node.site == site) {
+        machines.insert(node.machine);
+      }
+    }
+    return machines;
+  }
+  while (machines.size() < cluster.tolerated_failures) {
+    machines.insert(random.draw_element(cluster.nodes).machine);
+  }
+  return machines;
+}
+
 std::int64_t Scenario::draw_event_time(Random& random) const {
   // A pass takes about 25 messages and tasks in sequence, each of half the latency bound on average.
-  const Duration pass_duration = 15 * latency + Duration(10);
+  const Duration pass_duration = 15 * latency + 8 * site_delay + Duration(10);
   const protocol::Cutoffs& cutoffs = cluster.cutoffs;
   std::int64_t time_ms = fault_start_ms + random.draw_index(fault_end_ms - fault_start_ms);
   if (random.draw_bernoulli(0.7)) {
@@ -80,9 +149,11 @@ std::string Scenario::format_parameters() const {
   std::ranges::transform(cluster.nodes, std::back_inserter(nodes),
                          [](const auto& node) { return fmt::format("{}@{}", node.name, node.machine); });
   return fmt::format(
-      "mode {}, faulty_machine {}, period {} ms, latency {} ms, clock_skew {} ms, late_frame_probability {}, "
+      "mode {}, tolerated_failures {}, has_sites {}, site_delay {} ms, faulty_machines {}, period {} ms, latency {} "
+      "ms, clock_skew {} ms, late_frame_probability {}, "
       "has_stream_delays {}, dead_stream_return_ms {}, fault_end_ms {}, nodes {}",
-      get_mode_name(fault_mode), faulty_machine, cluster.period.count(), latency.count(), clock_skew.count(),
+      get_mode_name(fault_mode), cluster.tolerated_failures, has_sites(), site_delay.count(),
+      fmt::join(faulty_machines, " "), cluster.period.count(), latency.count(), clock_skew.count(),
       late_frame_probability, has_stream_delays, dead_stream_return_ms, fault_end_ms, fmt::join(nodes, " "));
 }
 
@@ -93,14 +164,14 @@ std::string_view get_mode_name(FaultMode mode) {
 Scenario draw_scenario(Random random) {
   Scenario scenario;
   if (random.draw_bernoulli(0.95)) {
-    scenario.fault_mode = random.draw_bernoulli(0.35) ? FaultMode::kSingleMachine : FaultMode::kOverlapping;
+    scenario.fault_mode = random.draw_bernoulli(0.35) ? FaultMode::kTolerated : FaultMode::kOverlapping;
   }
   protocol::ClusterDescription& cluster = scenario.cluster;
   cluster.period = Duration(random.draw_choice({2000, 2000, 2000, 2000, 2000, 1000, 1000, 500, 500, 200}));
   cluster.cutoffs = protocol::scale_cutoffs(cluster.period);
   add_nodes(random, scenario.fault_mode != FaultMode::kOverlapping || random.draw_bernoulli(0.9), cluster);
   if (scenario.fault_mode != FaultMode::kNone) {
-    scenario.faulty_machine = random.draw_element(cluster.nodes).machine;
+    scenario.faulty_machines = {random.draw_element(cluster.nodes).machine};
   }
   scenario.archive_record_count = random.draw_choice({2, 4, 256});
   scenario.zone_size = random.draw_integer(2, 4);
@@ -119,6 +190,7 @@ Scenario draw_scenario(Random random) {
   // A run has about ten snapshots.
   cluster.periods_per_calibration_sample = 1;
   cluster.samples_per_calibration_round = random.draw_choice({1, 2, 2});
+  draw_failure_domains(random.split_stream(), scenario);
   return scenario;
 }
 

@@ -19,8 +19,8 @@ using NodeSet = std::set<std::string>;
 
 enum class FaultMode : std::uint8_t {
   kNone,
-  // Any number of faults, all on `faulty_machine`. They must not cost a snapshot.
-  kSingleMachine,
+  // Any number of faults, all on `faulty_machines`. They must not cost a snapshot.
+  kTolerated,
   // Faults on any nodes at once. They may cost snapshots until `recovery_time_ms`.
   kOverlapping,
 };
@@ -28,8 +28,9 @@ enum class FaultMode : std::uint8_t {
 struct Scenario {
   FaultMode fault_mode = FaultMode::kNone;
   protocol::ClusterDescription cluster;
-  // Also the only machine on which a store's clock jumps. Empty under FaultMode::kNone.
-  std::string faulty_machine;
+  // `tolerated_failures` machines or those of one site. Only there does a store's clock jump alone. Empty under
+  // FaultMode::kNone.
+  std::set<std::string> faulty_machines;
   // Also the renewal interval of plans.
   std::size_t archive_record_count = 0;
   std::size_t inline_update_byte_limit = 0;
@@ -38,6 +39,8 @@ struct Scenario {
   // Upper bounds without a fault: on the duration of one message or task, and on the error of a clock.
   Duration latency{};
   Duration clock_skew{};
+  // Added to each message between two sites.
+  Duration site_delay{};
   // The probability that a frame is late or is never sent.
   double late_frame_probability = 0;
   // Each stream has its own delay and jitter, which add up to at most get_punctuality_limit().
@@ -52,9 +55,14 @@ struct Scenario {
   SnapshotId last_snapshot_id = 0;
 
   // A frame sent this long after its snapshot's time reaches the workers before the input cutoff.
-  [[nodiscard]] Duration get_punctuality_limit() const { return cluster.cutoffs.inputs - clock_skew - (8 * latency); }
+  [[nodiscard]] Duration get_punctuality_limit() const {
+    return cluster.cutoffs.inputs - clock_skew - (8 * latency) - site_delay;
+  }
   [[nodiscard]] NodeSet get_all_nodes() const;
-  [[nodiscard]] NodeSet get_machine_nodes(const std::string& machine) const;
+  [[nodiscard]] NodeSet get_machine_nodes(const std::set<std::string>& machines) const;
+  [[nodiscard]] bool has_sites() const { return !cluster.nodes.front().site.empty(); }
+  // Returns the machines of one site, or `tolerated_failures` machines.
+  std::set<std::string> draw_tolerated_machines(Random& random) const;
   // Returns a time in [fault_start_ms, fault_end_ms), most often one at which a snapshot is in flight.
   std::int64_t draw_event_time(Random& random) const;
   [[nodiscard]] std::string format_parameters() const;

@@ -6,8 +6,6 @@
 namespace gridse::simulation {
 namespace {
 
-constexpr std::size_t kExpectedCopyCount = 3;
-
 std::optional<std::string> find_written_blob(Context& context, const std::string& store,
                                              const protocol::BlobReference& reference) {
   if (!context.cluster.disks.contains(store)) {  // An added store that has not started yet.
@@ -50,11 +48,12 @@ const std::string& AcknowledgedBlobs::add_blob(const protocol::BlobReference& re
   }
   *blob.mutable_reference() = reference;
   std::set<std::string> machines;
+  std::multiset<std::string> sites;
+  std::set<std::string> written_sites;
   std::size_t written_count = 0;
   for (const std::string& store : reference.stores()) {
-    // An added store has a machine of its own.
-    const auto node = std::ranges::find(context_.scenario.cluster.nodes, store, &protocol::NodeDescription::name);
-    machines.insert(node == context_.scenario.cluster.nodes.end() ? store : node->machine);
+    machines.insert(context_.get_description(store).machine);
+    sites.insert(context_.get_description(store).site);
   }
   std::set<std::string> stores(reference.stores().begin(), reference.stores().end());
   const protocol::Membership membership = context_.read_membership();
@@ -64,12 +63,19 @@ const std::string& AcknowledgedBlobs::add_blob(const protocol::BlobReference& re
     if (std::optional<std::string> content = find_written_blob(context_, store, reference)) {
       blob.set_content(std::move(*content));
       ++written_count;
+      written_sites.insert(context_.get_description(store).site);
     }
   }
-  const std::size_t copy_count = std::min(kExpectedCopyCount, context_.cluster.disks.size());
+  const std::size_t copy_count =
+      std::min((2 * context_.scenario.cluster.tolerated_failures) + 1, context_.cluster.disks.size());
   check_property(machines.size() == copy_count && 2 * written_count > copy_count, kDurability,
                  "{} is acknowledged with {} written copies, of {} on different machines", describe_blob(reference),
                  written_count, machines.size());
+  const auto is_minority = [&](const std::string& site) { return 2 * sites.count(site) < copy_count; };
+  check_property(
+      !context_.scenario.has_sites() || (written_sites.size() > 1 && std::ranges::all_of(sites, is_minority)),
+      kDurability, "{} is acknowledged with written copies in the sites [{}] of [{}]", describe_blob(reference),
+      fmt::join(written_sites, " "), fmt::join(sites, " "));
   if (reference.snapshot_id() == protocol::kPermanentSnapshotId && written_count < copy_count) {
     const std::size_t hint_count = std::ranges::count_if(stores, [&](const std::string& store) {
       return !find_written_blob(context_, store, reference) && has_complete_hint(context_, store, blob);

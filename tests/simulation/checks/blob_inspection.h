@@ -14,7 +14,8 @@ class AcknowledgedBlobs {
  public:
   explicit AcknowledgedBlobs(Context& context) : context_(context) {}
 
-  // Returns the content. Checks that a majority of the blob's stores, all on different machines, has written it.
+  // Returns the content. Checks that a majority of the blob's stores, all on different machines and a minority in each
+  // site, has written it.
   const std::string& add_blob(const protocol::BlobReference& reference);
 
   // Describes a copy that is absent or corrupt now.

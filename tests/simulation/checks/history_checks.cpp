@@ -27,7 +27,7 @@ SnapshotId find_noticed_frame(const Scenario& scenario, const History& history, 
                               const std::string& stream) {
   const bool has_faulty_coordinator =
       std::ranges::any_of(scenario.cluster.get_nodes(NodeRole::kCoordinator), [&](const auto& node) {
-        return scenario.fault_mode == FaultMode::kOverlapping || node.machine == scenario.faulty_machine;
+        return scenario.fault_mode == FaultMode::kOverlapping || scenario.faulty_machines.contains(node.machine);
       });
   SnapshotId noticed_id = 0;
   for (const auto& [sent_id, sent] : history.sent_snapshots) {

@@ -48,8 +48,20 @@ void DelayModel::freeze_etcd_replica(std::int64_t end_ms) {
   freeze_end_ms_ = end_ms;
 }
 
+// etcd's leader is in another site, and waits for a member in a third.
+Duration DelayModel::get_site_delay(const Transfer& transfer) const {
+  if (transfer.sender == kEtcd || transfer.receiver == kEtcd) {
+    return 2 * context_.scenario.site_delay;
+  }
+  const auto sender = context_.descriptions.find(transfer.sender);
+  const auto receiver = context_.descriptions.find(transfer.receiver);
+  const bool is_remote = sender != context_.descriptions.end() && receiver != context_.descriptions.end() &&
+                         sender->second.site != receiver->second.site;
+  return is_remote ? context_.scenario.site_delay : Duration(0);
+}
+
 std::vector<Duration> DelayModel::draw_delays(const Transfer& transfer) {
-  std::vector<Duration> delays{random_.draw_duration(context_.scenario.latency)};
+  std::vector<Duration> delays{random_.draw_duration(context_.scenario.latency) + get_site_delay(transfer)};
   for (const DelayFault& fault : faults_) {
     const bool is_affected =
         fault.start_ms <= transfer.time_ms && transfer.time_ms < fault.end_ms &&

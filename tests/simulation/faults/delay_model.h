@@ -58,6 +58,7 @@ class DelayModel {
     protocol::Envelope::BodyCase message_type = protocol::Envelope::BODY_NOT_SET;
   };
 
+  [[nodiscard]] Duration get_site_delay(const Transfer& transfer) const;
   // Returns one delay per delivered copy.
   std::vector<Duration> draw_delays(const Transfer& transfer);
   std::vector<Duration> draw_message_delays(const std::string& sender, const std::string& receiver,

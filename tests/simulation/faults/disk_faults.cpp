@@ -13,8 +13,19 @@ std::vector<BlobReference> list_all_blobs(MemoryBlobDisk& disk) {
   return disk.list_blobs(std::nullopt, disk.get_blob_count());
 }
 
+bool is_loss_tolerated(const Context& context, const std::string& store) {
+  std::set<std::string> machines = {context.get_description(store).machine};
+  std::set<std::string> sites = {context.get_description(store).site};
+  for (const auto& [name, disks] : context.destroyed_disks) {
+    machines.insert(context.get_description(name).machine);
+    sites.insert(context.get_description(name).site);
+  }
+  return machines.size() <= context.scenario.cluster.tolerated_failures ||
+         (context.scenario.has_sites() && sites.size() == 1);
+}
+
 bool can_lose_data(Context& context, const std::string& store) {
-  if (context.cluster.disks.size() >= 3 && context.destroyed_disks.size() == context.destroyed_disks.count(store)) {
+  if (context.cluster.disks.size() >= 3 && is_loss_tolerated(context, store)) {
     return true;
   }
   // No node reads from a removed store, and repair restores only the references that some store lists.

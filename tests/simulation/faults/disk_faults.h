@@ -6,9 +6,9 @@
 
 namespace gridse::simulation {
 
-// Replaces the disk's contents, and records the previous ones in Context::destroyed_disks. One of three or more stores
-// may lose data at any time. Once a second store is involved, this does nothing unless each blob on the disk has an
-// intact copy on another store.
+// Replaces the disk's contents, and records the previous ones in Context::destroyed_disks. The stores of
+// `tolerated_failures` machines or of one site may lose data at any time. Once another store is involved, this does
+// nothing unless each blob on the disk has an intact copy on another store.
 void replace_disk_if_tolerated(Context& context, const std::string& store, protocol::MemoryBlobDisk contents);
 
 // Returns a copy of `disk` in which each blob has a wrong bit with `probability`.

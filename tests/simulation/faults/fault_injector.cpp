@@ -1,5 +1,6 @@
 #include "simulation/faults/fault_injector.h"
 
+#include "protocol/log_keys.h"
 #include "simulation/faults/disk_faults.h"
 
 namespace gridse::simulation {
@@ -43,9 +44,8 @@ std::vector<FaultInjector::FaultType> FaultInjector::list_fault_types() const {
       {.name = "stalled passes", .schedule = &FaultInjector::schedule_stalled_passes, .is_local = false},
       {.name = "etcd outage", .schedule = &FaultInjector::schedule_etcd_outage, .is_local = false},
       {.name = "lagging etcd member", .schedule = &FaultInjector::schedule_lagging_etcd_member, .is_local = false}};
-  std::erase_if(types, [this](const FaultType& type) {
-    return !type.is_local && scenario_.fault_mode == FaultMode::kSingleMachine;
-  });
+  std::erase_if(
+      types, [this](const FaultType& type) { return !type.is_local && scenario_.fault_mode == FaultMode::kTolerated; });
   return types;
 }
 
@@ -63,6 +63,15 @@ void FaultInjector::schedule_faults() {
   // The faulty machine may hold the etcd leader.
   if (scenario_.late_frame_probability == 0 && random_.draw_bernoulli(0.5)) {
     schedule_fault({"etcd election", &FaultInjector::schedule_etcd_outage}, kMaximumElectionTime);
+  }
+  if (scenario_.fault_mode == FaultMode::kOverlapping && random_.draw_bernoulli(0.15)) {
+    schedule_fault({"step of all clocks", &FaultInjector::schedule_clock_step}, maximum_duration);
+  }
+  if (scenario_.faulty_machines.size() > 1 && random_.draw_bernoulli(0.5)) {
+    schedule_fault({"loss of all faulty machines", &FaultInjector::schedule_domain_loss}, kMaximumDelay * 2);
+  }
+  if (scenario_.has_sites() && random_.draw_bernoulli(0.3)) {
+    schedule_fault({"cut between two sites", &FaultInjector::schedule_site_cut}, kMaximumDelay * 2);
   }
 }
 
@@ -82,10 +91,10 @@ void FaultInjector::schedule_fault(const FaultType& type, Duration maximum_durat
 }
 
 NodeSet FaultInjector::draw_targets(bool is_disk_fault) {
-  const bool is_single_machine = scenario_.fault_mode == FaultMode::kSingleMachine;
+  const bool is_tolerated = scenario_.fault_mode == FaultMode::kTolerated;
   std::vector<protocol::NodeDescription> candidates = scenario_.cluster.nodes;
   std::erase_if(candidates, [&](const protocol::NodeDescription& node) {
-    return (is_single_machine && node.machine != scenario_.faulty_machine) ||
+    return (is_tolerated && !scenario_.faulty_machines.contains(node.machine)) ||
            (is_disk_fault && node.role != NodeRole::kStore);
   });
   if (candidates.empty()) {
@@ -95,8 +104,12 @@ NodeSet FaultInjector::draw_targets(bool is_disk_fault) {
   if (is_disk_fault || random_.draw_bernoulli(0.4)) {
     return {node.name};
   }
-  if (is_single_machine || random_.draw_bernoulli(0.5)) {
-    return scenario_.get_machine_nodes(node.machine);
+  if (is_tolerated || random_.draw_bernoulli(0.5)) {
+    if (scenario_.faulty_machines.size() > 1 && random_.draw_bernoulli(0.7)) {
+      return scenario_.get_machine_nodes(is_tolerated ? scenario_.faulty_machines
+                                                      : scenario_.draw_tolerated_machines(random_));
+    }
+    return scenario_.get_machine_nodes({node.machine});
   }
   const std::vector<std::string> role_nodes = scenario_.cluster.get_node_names(node.role);
   return random_.draw_choice({NodeSet(role_nodes.begin(), role_nodes.end()), draw_subset(scenario_.get_all_nodes()),
@@ -228,13 +241,48 @@ void FaultInjector::schedule_clock_jump(const Fault& fault) {
   const bool has_clock_majority = scenario_.cluster.get_nodes(NodeRole::kStore).size() >= 3;
   for (const protocol::NodeDescription& node : scenario_.cluster.nodes) {
     const bool is_tolerated =
-        node.role != NodeRole::kStore || (has_clock_majority && node.machine == scenario_.faulty_machine);
+        node.role != NodeRole::kStore || (has_clock_majority && scenario_.faulty_machines.contains(node.machine));
     if (fault.nodes.contains(node.name) && is_tolerated) {
       const auto set_offset = std::bind_front(&Context::set_clock_offset, &context_, node.name);
       context_.schedule_at(fault.start_ms, std::bind_front(set_offset, offset));
       context_.schedule_at(fault.end_ms, std::bind_front(set_offset, context_.clock_offsets.at(node.name)));
     }
   }
+}
+
+// As by a bad time server. The sources keep the right time. A new cluster has no record to compare its clocks with.
+void FaultInjector::schedule_clock_step(const Fault& fault) {
+  const auto step =
+      random_.draw_choice<Duration>({std::chrono::minutes(2), std::chrono::hours(1), std::chrono::years(10)});
+  context_.schedule_at(fault.start_ms, [this, step] {
+    if (context_.simulation.get_key_value_store().get_entries().contains(protocol::kCommitLog.get_head_key())) {
+      context_.set_clock_step(step);
+    }
+  });
+  context_.schedule_at(fault.end_ms, [this] { context_.set_clock_step(Duration(0)); });
+}
+
+// The machines return with empty disks.
+void FaultInjector::schedule_domain_loss(const Fault& fault) {
+  const NodeSet nodes = scenario_.get_machine_nodes(scenario_.faulty_machines);
+  schedule_power_loss({nodes, fault.start_ms, fault.end_ms});
+  for (const std::string& name : nodes) {
+    if (context_.get_description(name).role == NodeRole::kStore) {
+      context_.schedule_at(fault.start_ms, [this, name] { replace_disk_if_tolerated(context_, name, {}); });
+    }
+  }
+}
+
+// Both sides still reach the other sites and etcd.
+void FaultInjector::schedule_site_cut(const Fault& fault) {
+  const NodeSet first = scenario_.get_machine_nodes(scenario_.faulty_machines);
+  const std::string site = random_.draw_element(scenario_.cluster.nodes).site;
+  NodeSet second = scenario_.get_all_nodes();
+  std::erase_if(second, [&](const std::string& name) {
+    return context_.get_description(name).site != site || first.contains(name);
+  });
+  delays_.add_fault({kLoss, first, second, fault.start_ms, fault.end_ms});
+  delays_.add_fault({kLoss, second, first, fault.start_ms, fault.end_ms});
 }
 
 void FaultInjector::schedule_full_disk(const Fault& fault) {

@@ -48,6 +48,9 @@ class FaultInjector {
   void schedule_reordering(const Fault& fault);
   void schedule_duplication(const Fault& fault);
   void schedule_clock_jump(const Fault& fault);
+  void schedule_clock_step(const Fault& fault);
+  void schedule_domain_loss(const Fault& fault);
+  void schedule_site_cut(const Fault& fault);
   void schedule_slow_cpu(const Fault& fault) { add_task_fault(fault, kCpu); }
   void schedule_slow_disk(const Fault& fault) { add_task_fault(fault, kDisk); }
   void schedule_full_disk(const Fault& fault);

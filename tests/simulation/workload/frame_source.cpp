@@ -1,5 +1,6 @@
 #include "simulation/workload/frame_source.h"
 
+#include "protocol/separation.h"
 #include "protocol/slices.h"
 #include "simulation/workload/http_connection.h"
 
@@ -112,13 +113,17 @@ void FrameSource::record_reply(SnapshotId snapshot_id, const std::string& stream
 std::vector<std::string> FrameSource::draw_gateways(bool is_single_gateway, bool is_punctual) {
   const Scenario& scenario = context_.scenario;
   std::vector<std::string> gateways = context_.gateways;
-  if (is_single_gateway && is_punctual && scenario.fault_mode == FaultMode::kSingleMachine) {
-    const NodeSet faulty_nodes = scenario.get_machine_nodes(scenario.faulty_machine);
+  if (is_single_gateway && is_punctual && scenario.fault_mode == FaultMode::kTolerated) {
+    const NodeSet faulty_nodes = scenario.get_machine_nodes(scenario.faulty_machines);
     std::erase_if(gateways, [&](const std::string& gateway) { return faulty_nodes.contains(gateway); });
   }
   random_.shuffle_elements(gateways);
-  gateways.resize(std::min<std::size_t>(gateways.size(), is_single_gateway ? 1 : 2));
-  return gateways;
+  protocol::NodeList candidates;
+  for (const std::string& gateway : gateways) {
+    candidates.push_back(&context_.get_description(gateway));
+  }
+  return protocol::list_node_names(
+      protocol::select_separate_nodes(candidates, is_single_gateway ? 1 : scenario.cluster.get_quorums().twin_count));
 }
 
 const Model& FrameSource::draw_model(SnapshotId snapshot_id, const std::string& stream) {

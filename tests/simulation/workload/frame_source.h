@@ -24,7 +24,7 @@ class FrameSource {
   bool draw_anomaly(SnapshotId snapshot_id, double probability);
   // Relative to the snapshot's time. Returns std::nullopt for a frame that is never sent.
   std::optional<Duration> draw_send_delay(SnapshotId snapshot_id, const std::string& stream);
-  // Under FaultMode::kSingleMachine, a punctual frame goes to at least one gateway outside the faulty machine.
+  // Under FaultMode::kTolerated, a punctual frame goes to at least one gateway outside the faulty machine.
   std::vector<std::string> draw_gateways(bool is_single_gateway, bool is_punctual);
   const Model& draw_model(SnapshotId snapshot_id, const std::string& stream);
   // Whether no client can know yet that the snapshot's model has the stream.
@@ -48,7 +48,7 @@ class FrameSource {
   double single_gateway_probability_ = random_.draw_choice({0.0, 0.0, 0.3, 1.0});
   // Conflicting frames are a fault of the source, which would be a second faulty machine.
   double conflict_probability_ =
-      context_.scenario.fault_mode == FaultMode::kSingleMachine ? 0 : random_.draw_choice({0.0, 0.0, 0.1, 0.5});
+      context_.scenario.fault_mode == FaultMode::kTolerated ? 0 : random_.draw_choice({0.0, 0.0, 0.1, 0.5});
 };
 
 }  // namespace gridse::simulation

@@ -1,7 +1,7 @@
 #include "simulation/workload/membership_operator.h"
 
+#include "common/input_error.h"
 #include "protocol/membership/membership_change.h"
-#include "protocol/placement.h"
 
 namespace gridse::simulation {
 namespace {
@@ -13,6 +13,7 @@ constexpr Duration kRetryInterval{100};
 }  // namespace
 
 void MembershipOperator::schedule_changes() {
+  protocol::MembershipRecord drained;
   for (const NodeRole role : {NodeRole::kStore, NodeRole::kWorker}) {
     std::vector<std::string> names = context_.scenario.cluster.get_node_names(role);
     if (names.size() >= context_.scenario.cluster.get_quorums().copy_count && random_.draw_bernoulli(0.2)) {
@@ -21,7 +22,12 @@ void MembershipOperator::schedule_changes() {
     while (names.size() > context_.scenario.cluster.get_quorums().copy_count && random_.draw_bernoulli(0.5)) {
       const std::string name = random_.draw_element(names);
       std::erase(names, name);
-      schedule_drain(name);
+      try {
+        protocol::advance_member(context_.scenario.cluster, name, NodeState::kDraining, drained);
+        schedule_drain(name);
+      } catch (const InputError&) {
+        context_.log.increment_counter("membership: drain refused");
+      }
     }
   }
 }
@@ -34,9 +40,13 @@ void MembershipOperator::schedule_addition(NodeRole role) {
   member.set_is_store(role == NodeRole::kStore);
   member.set_machine(name);
   member.set_host(name);
+  member.set_site(context_.scenario.has_sites() ? random_.draw_element(context_.scenario.cluster.nodes).site : "");
+  context_.descriptions[name] = {.name = name, .role = role, .machine = name, .site = member.site()};
   ++pending_count_;
-  context_.schedule_at(context_.scenario.draw_event_time(random_),
-                       [this, name, role] { context_.cluster.start_node({name, role, name}); });
+  context_.schedule_at(context_.scenario.draw_event_time(random_), [this, name] {
+    context_.cluster.start_node(context_.get_description(name));
+    context_.set_clock_offset(name, Duration(0));
+  });
   context_.schedule_at(context_.scenario.draw_event_time(random_), [this, member] {
     context_.log.add_line("operator adds {}", member.name());
     request_change(member.name(), NodeState::kActive,
