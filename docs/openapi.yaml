@@ -845,6 +845,7 @@ paths:
                         name: {type: string}
                         state: &node_state {enum: [joining, active, draining, removed]}
                         role: {enum: [worker, store]}
+                        site: {type: string}
                         machine: {type: string}
                         host: {type: string}
                         port: {type: integer}
@@ -865,7 +866,8 @@ paths:
               required: [role, machine, host, port]
               properties:
                 role: {enum: [worker, store]}
-                machine: {type: string, description: The failure domain}
+                machine: {type: string}
+                site: {type: string, description: Required if the cluster has sites}
                 host: {type: string}
                 port: {type: integer, minimum: 1, maximum: 65535}
       responses: &node_responses

@@ -1,0 +1,61 @@
+# Sites and tolerated failures
+
+## The problem
+
+Release 0.3.0 knew machines only. An outside check on two control centres and a witness found:
+
+| Layout | Result |
+|---|---|
+| Two servers per centre, as the manual advised | `init` put two of three stores into the first centre. Its loss stopped publication |
+| Six stores | While one centre was down, substitutes put all three copies into the other. Its later loss cost 11 to 18 acknowledged estimates in each of four runs, under a healthy status |
+| Five servers | 4 of the 10 pairs stopped publication |
+
+The protocol was not at fault: references name their stores, and the write quorum was already a majority of those.
+
+## One invariant
+
+With `f` tolerated failures a blob has `2f + 1` copies on different machines, and **no site has more than `f`**. A majority is then
+always in two sites, and any site's loss leaves a majority. The same holds for the clock stores, the frame witnesses and the consensus members. Roles that
+need one survivor have `f + 1` replicas on different machines, in two sites.
+
+One greedy function, `select_separate_nodes`, serves blobs, relocated copies, clocks, area gateways, telemetry connections, `init` and
+`reconfigure`. It takes the candidate with the fewest selected neighbors on its machine, then in its site. Machines go first because among
+distinct machines the least used site gives the most even spread that exists. Callers differ only in the order of the candidates.
+
+| Option | Verdict |
+|---|---|
+| Use the site as the only failure domain | Rejected. Five copies in three sites need both levels, and twins in the surviving site must still be on two machines |
+| Substitutes anywhere, returned later | Rejected for named sites. Until they return, an estimate depends on one building, and waiting for two sites would stop publication instead. A dead site's store stays named and gets its copy by repair, as with three stores |
+| Keep one hash ring over all stores, and skip repeated sites | Rejected by counting: for the order AAAABBW, the first B store gets 6 of 7 of its site's blobs. Each site has its own bucket now; a test checks equal shares. Without sites the selection is that of 0.3.0 |
+| Four clock stores on four machines | Removed. They need three answers and tolerate one failure, like three; in two sites they tolerate no site |
+| As many consensus members as hosts | For AAB and a witness, four members lose their quorum with site A. `init` takes the most that leave every site a minority, there three |
+
+## Where the sites are recorded
+
+Only in `cluster.toml`, and for an added node in its membership entry. The alternative was the membership record, which needs no
+restart. But then the file and the record can disagree, coordinators and gateways could still not be added, and a cluster of 0.3.0 restarts for its upgrade anyway.
+A rolling restart converges without a version: each pair of stores compares its inventories when the later of the two restarts, and by then both
+have the new file. Nodes report a digest of their sites, so the status shows a machine that was left out.
+
+## A cut between two sites
+
+With the link between A and B cut, and both reaching the witness, each coordinator has its quorums and hears only its own
+site's workers. Each would evict the other's, and the placement would alternate for as long as the cut lasts. Keeping a silent site's workers in the
+placement was rejected, because after a real loss no feeder would ever regain a twin. The clock stores now relay the heartbeats of coordinators that
+do not hear each other, as they already did attempt notices.
+
+## Replacing a site
+
+A replacement keeps the node names, so references, the placement and etcd's member IDs stay valid, and an empty disk is a case that every role already handles.
+The only new step is that a joining member which finds its name under another peer URL updates it. The survivors learn the addresses by a restart, which
+skips a few snapshots, because all three are needed for the quorum. Pushing addresses through the membership record would avoid that; it was not built, since the etcd client,
+the supervisor and the clients' file hold them too.
+
+## A survivor's reboot while a site is gone
+
+This still needs an operator, or `disks_never_restored`. With members A1, A2, B1, B2 and W, and A silent, B1 reboots. Two states look the same to B1, B2 and W:
+
+1. A was destroyed, and B1 has its own disk.
+2. A is only cut off from B2 and W. A1, A2 and B1 committed further records, and then B1's disk was restored from a copy taken before.
+
+Resuming is right in the first and loses acknowledged records in the second, and one old disk is within the fault model. So it is a stated limit.
