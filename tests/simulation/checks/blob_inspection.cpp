@@ -92,7 +92,7 @@ const std::string& AcknowledgedBlobs::add_blob(const protocol::BlobReference& re
 std::optional<std::string> AcknowledgedBlobs::find_missing_copy() const {
   const protocol::Membership membership = context_.read_membership();
   for (const auto& [key, blob] : blobs_) {
-    for (const std::string& store : membership.locate_copies(blob.reference())) {
+    for (const std::string& store : membership.list_holders(blob.reference())) {
       if (context_.cluster.disks.at(store)->read_blob(blob.reference()) != blob.content()) {
         return fmt::format("{} on {}", describe_blob(blob.reference()), store);
       }
