@@ -39,7 +39,7 @@ class StoreOutageTest : public ClusterTest {
   // The padding gives an equal network another digest.
   void activate_padded_model() {
     const std::vector<Blob> blobs = make_model_blobs(
-        compile_model(grid::format_network(network.get_network()) + " ", {}), cluster.get_nodes(NodeRole::kStore));
+        compile_model(grid::format_network(network.get_network()) + " ", {}), cluster.get_store_pool());
     ASSERT_TRUE(write_blobs(blobs));
     change_topology({.request_id = "activation",
                      .model = blobs.back().reference(),
