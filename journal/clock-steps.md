@@ -19,7 +19,7 @@ From inside, a step ahead and an outage look the same: the clocks are far beyond
 
 The time is confirmed within 60 s of the commit log's head, of the newest frame, or of the newest version's first snapshot. The last lets a change with a current effective time confirm it, from the log, for all coordinators.
 A change without one starts at the first undecided snapshot. That is right in both states: after an outage the gap is skipped anyway, and after a step it is the true present.
-Gateways refuse a frame that is more than 60 s behind, and say which clocks to check.
+Gateways refuse a frame that is more than 60 s behind, and are not ready meanwhile. The first version had that text only in the frame's result, which HTTP drops, so the status stayed healthy as for an idle cluster; the test on real processes showed it.
 
 The limit is 60 s because a step below it costs at most that long, and an idle cluster still reports a short outage at once.
 

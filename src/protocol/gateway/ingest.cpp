@@ -121,6 +121,9 @@ class GatewayIngest final : public Ingest {
   void submit_frame(SnapshotId snapshot_id, const std::string& stream, std::string body,
                     FrameCallback callback) override {
     if (const std::optional<FrameResult> refusal = find_refusal(snapshot_id, body.size())) {
+      if (refusal->status == IngestStatus::kLate) {
+        clock_conflict_ = {snapshot_id, environment_.get_monotonic_time(), refusal->message};
+      }
       callback(*refusal);
       return;
     }
@@ -170,6 +173,10 @@ class GatewayIngest final : public Ingest {
     if (!reason.empty()) {
       return reason;
     }
+    if (clock_conflict_.snapshot_id > expired_snapshot_id_ &&
+        environment_.get_monotonic_time() - clock_conflict_.time <= cluster_.get_frame_lead_limit()) {
+      return clock_conflict_.description;
+    }
     if (!routers_.is_ready() || view_.get_placement_revision() == 0) {
       return kNoModelReason;
     }
@@ -182,6 +189,13 @@ class GatewayIngest final : public Ingest {
   struct UnsentNotice {
     Envelope message;
     std::set<Index> areas;
+  };
+
+  // The last frame that was refused because of a cluster time which no frame has confirmed.
+  struct ClockConflict {
+    SnapshotId snapshot_id = 0;
+    Duration time{};
+    std::string description;
   };
 
   struct CoordinatorStatus {
@@ -454,6 +468,7 @@ class GatewayIngest final : public Ingest {
   Environment& environment_;
   ClusterDescription cluster_;
   std::vector<std::string> coordinators_;
+  ClockConflict clock_conflict_;
   StorePool stores_ = cluster_.get_store_pool();
   BlobClient blobs_;
   ClusterClock clock_;

@@ -35,7 +35,9 @@ TEST_F(ClockStepTest, PublicationResumesWithTheChangesOfTheGap) {
   run_snapshot();
   set_all_clocks(std::chrono::years(3));
   const FrameResult refusal = send_frame("gateway-0", begin_snapshot(), ThreeFeederNetwork::get_stream_name(0), "");
-  EXPECT_THAT(refusal.message, testing::HasSubstr("check the clocks"));
+  EXPECT_EQ(refusal.status, IngestStatus::kLate);
+  EXPECT_THAT(gateways.at("gateway-0")->find_unready_reason(),
+              testing::Optional(testing::HasSubstr("check the clocks")));
   EXPECT_EQ(switch_load("undated", std::nullopt).status, IngestStatus::kAccepted);
   start_all_nodes();
   set_all_clocks(std::chrono::years(3));
