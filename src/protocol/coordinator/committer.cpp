@@ -92,6 +92,10 @@ SnapshotRound* Committer::find_or_add_round(SnapshotId snapshot_id) {
 }
 
 SnapshotId Committer::get_expired_snapshot_id() const {
+  // Gateways and workers keep the largest result, and without the log nothing has confirmed the time.
+  if (!context_.view.get_heads().commit) {
+    return 0;
+  }
   const SnapshotId overdue_id =
       context_.cluster.round_down_to_snapshot(context_.get_time_ms() - context_.cluster.cutoffs.commit.count());
   return std::max({context_.view.get_decided_snapshot_id(), overdue_id,
