@@ -1,6 +1,5 @@
 """The clocks of all machines are ahead for a moment."""
 
-import time
 
 from cluster.harness import wait_until
 
