@@ -74,10 +74,12 @@ kill_gateways() {
 }
 
 activate_point_maps() {
+  trap 'jobs -pr | xargs -r kill; exit' TERM
   for ((elapsed_s = 1; ; elapsed_s++)); do
     sleep 1
     ((elapsed_s % activation_interval_s == 0)) || continue
-    "$gridse" points activate "$work_directory/telemetry.toml" --cluster "$work_directory/cluster/cluster.json"
+    "$gridse" points activate "$work_directory/telemetry.toml" --cluster "$work_directory/cluster/cluster.json" &
+    wait $!
   done
 }
 
