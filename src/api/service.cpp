@@ -1,10 +1,12 @@
 #include "api/service.h"
 
 #include "api/frozen_readings.h"
+#include "api/coverage.h"
 #include "api/route_limits.h"
 #include "api/routes/routes.h"
 #include "protocol/membership/membership.h"
 #include "protocol/messages.pb.h"
+#include "protocol/record_codec.h"
 
 namespace gridse::api {
 namespace {
@@ -51,6 +53,9 @@ class RoutedService final : public Service {
     if (message.has_held_values() && services_.telemetry) {
       services_.telemetry->handle_message(sender, message.held_values());
     }
+    if (message.has_commit_notice()) {
+      coverage_.record_commit(protocol::decode_record<protocol::CommitRecord>(message.commit_notice().record()));
+    }
     if (message.has_proposed_publication()) {
       const protocol::Publication& publication = message.proposed_publication().publication();
       services_.encoder.prefetch_estimate(publication)
@@ -67,6 +72,7 @@ class RoutedService final : public Service {
   void fill_report(protocol::NodeReport& report) const override {
     report.set_unready_reason(find_unready_reason(services_).value_or(""));
     report.mutable_tokens()->set_digest(services_.access.get_token_set_digest());
+    coverage_.fill_report(report);
     if (services_.telemetry) {
       *report.mutable_telemetry() = services_.telemetry->get_report();
     }
@@ -85,6 +91,7 @@ class RoutedService final : public Service {
  private:
   Services services_;
   Router router_;
+  CoverageMonitor coverage_{services_.reader};
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <fmt/chrono.h>
 
+#include "api/coverage.h"
 #include "api/redundancy_status.h"
 #include "api/routes/routes.h"
 #include "api/settings_status.h"
@@ -325,6 +326,9 @@ net::HttpResponse make_status_response(Services& services, const ClusterStatus& 
   std::ranges::copy(list_dense_meshes(status), std::back_inserter(problems));
   const bool are_nodes_healthy = problems.empty();
   std::ranges::move(list_telemetry_problems(status), std::back_inserter(problems));
+  if (const std::optional<std::string> problem = find_coverage_problem(status)) {
+    problems.push_back(*problem);
+  }
   std::vector<std::string> warnings = list_warnings(services, status);
   Json unreadable_estimates = Json::array();
   for (const UnreadableRange& range : list_unreadable_estimates(status)) {

@@ -1,0 +1,32 @@
+#pragma once
+
+// How much of the network the estimates give a voltage. Every node and every source can be healthy while they give
+// almost none. Each gateway counts the buses of its own areas, and the status adds them up.
+
+#include "protocol/reader/reader.h"
+
+namespace gridse::api {
+
+class CoverageMonitor {
+ public:
+  // `reader` must outlive this object.
+  explicit CoverageMonitor(protocol::Reader& reader) : reader_(reader) {}
+
+  // Counts one estimate every few seconds, once its readers have had it.
+  void record_commit(const protocol::CommitRecord& record);
+  void fill_report(protocol::NodeReport& report) const;
+
+ private:
+  using Areas = std::map<Index, protocol::CoverageReport>;
+
+  protocol::Reader& reader_;
+  Areas areas_;
+  std::optional<protocol::Duration> start_time_;  // of the last count; monotonic
+  protocol::Duration count_time_{};               // likewise, of `areas_`
+  bool is_counting_ = false;
+};
+
+// Returns one sentence if over half of the energized buses have no voltage.
+std::optional<std::string> find_coverage_problem(const protocol::ClusterStatus& status);
+
+}  // namespace gridse::api
