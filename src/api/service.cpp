@@ -1,7 +1,7 @@
 #include "api/service.h"
 
-#include "api/frozen_readings.h"
 #include "api/coverage.h"
+#include "api/frozen_readings.h"
 #include "api/route_limits.h"
 #include "api/routes/routes.h"
 #include "protocol/membership/membership.h"

@@ -49,7 +49,9 @@ void Collector::handle_message(Index source, const Message& message, std::int64_
 void Collector::handle_sample(Index source, const PointSample& sample, const Delivery& delivery) {
   const Point& point = model_.map.points[sample.point];
   SourceStatus& status = statuses_[source];
+  const bool is_undated = delivery.is_fetched && !sample.time_ms;
   if (!sample.is_heartbeat) {
+    if (is_undated && point.is_measurement()) status.increment_counter("retained_values_without_time");
     std::optional<std::uint32_t>& live_count = live_interruption_counts_[sample.point];
     // Without an interruption, a newer message would have arrived live.
     if (delivery.is_fetched && live_count == status.get_interruption_count()) return;
@@ -66,9 +68,7 @@ void Collector::handle_sample(Index source, const PointSample& sample, const Del
     add_switch_state(source, sample, delivery);
     return;
   }
-  const bool is_undated = delivery.is_fetched && !sample.time_ms;
   if (sample.is_heartbeat && (is_early || is_undated)) return;
-  if (is_undated) status.increment_counter("retained_values_without_time");
   // An early value cannot be used, but no heartbeat may confirm the one that it has replaced.
   if (point.hold && (!is_early || point.hold->is_reported_on_change)) {
     substitutes_.record_sample(is_early ? PointSample{sample.point} : sample, delivery);

@@ -27,13 +27,21 @@ void Substitutes::record_sample(const PointSample& sample, const Delivery& deliv
   Entry& entry = entries_[sample.point];
   auto& records = entry.state.records;
   // The cluster's clock has been set back.
-  if (!records.empty() && records.back().time_ms > delivery.arrival.latest_ms + period_ms_) entry.state = {};
+  if (!records.empty() && records.back().time_ms > delivery.arrival.latest_ms + period_ms_) {
+    entry.state = {};
+    entry.required_progress_ms = 0;
+  }
   entry.update_time_ms = delivery.arrival.latest_ms;
   if (!sample.is_heartbeat) {
     delivery.is_fetched ? record_fetched_sample(sample, delivery, entry) : record_live_sample(sample, delivery, entry);
   } else if (!records.empty() && entry.confirmable_count == get_status(sample.point).get_interruption_count()) {
     records.back().confirmation_time_ms =
         std::max(records.back().confirmation_time_ms, delivery.get_time_range(sample).earliest_ms);
+    // The device itself has now stated that a fetched value is its last.
+    if (!delivery.is_fetched && records.back().value) {
+      entry.state.is_fetched = false;
+      entry.current_count = entry.confirmable_count;
+    }
   }
 }
 
@@ -41,7 +49,9 @@ void Substitutes::record_live_sample(const PointSample& sample, const Delivery& 
   HoldRegister& state = entry.state;
   const TimeRange time = delivery.get_time_range(sample);
   HoldRecord record{sample.get_number(), time.latest_ms, time.earliest_ms};
-  if (record.value && sample.time_ms && *sample.time_ms < state.device_time_ms) {
+  const bool follows_untimed_value = state.device_time_ms == 0 && !state.records.empty() && state.records.back().value;
+  if (record.value && sample.time_ms &&
+      *sample.time_ms < (follows_untimed_value ? state.records.back().confirmation_time_ms : state.device_time_ms)) {
     // It is either delayed, or current after a reset of the device's clock. So no heartbeat may confirm another value.
     if (!model_.map.points[sample.point].hold->is_reported_on_change || record.value == state.records.back().value) {
       return;
@@ -107,8 +117,9 @@ void Substitutes::merge_register(Index point, const HoldRegister& other) {
   } else if (is_other_later) {
     state = other;
     if (!was_current) entry.current_count = entry.confirmable_count = std::nullopt;
-  } else if (!was_current && !is_later(state, other)) {
-    // A gateway that is current waits for its own messages instead.
+  } else if (!is_later(state, other) && was_current) {
+    entry.required_progress_ms = std::max(entry.required_progress_ms, other.arrival_time_ms);
+  } else if (!is_later(state, other)) {
     state.records = {HoldRecord()};
     state.device_time_ms = std::max(state.device_time_ms, other.device_time_ms);
     state.arrival_time_ms = std::max(state.arrival_time_ms, other.arrival_time_ms);
@@ -169,6 +180,8 @@ std::optional<LabelledValue> Substitutes::find_held_value(Index point_index, std
   const auto position = entries_.find(point_index);
   if (position == entries_.end() || are_holds_suspended_) return std::nullopt;
   const Entry& entry = position->second;
+  if (entry.required_progress_ms > std::max(get_known_until_ms(point_index, entry), entry.state.arrival_time_ms))
+    return std::nullopt;
   const auto later_record = std::ranges::upper_bound(entry.state.records, snapshot_id, {}, &HoldRecord::time_ms);
   if (later_record == entry.state.records.begin()) return std::nullopt;
   const HoldRecord& record = *std::prev(later_record);

@@ -74,6 +74,8 @@ class Substitutes {
     std::optional<std::uint32_t> current_count;
     std::optional<std::uint32_t> confirmable_count;
     std::int64_t update_time_ms = 0;  // the arrival of the last sample
+    // A different write may have been sent up to this time. Nothing is held until the gateway's own messages tell.
+    std::int64_t required_progress_ms = 0;
     // The last one recorded. It may be announced ahead, so it does not apply to the snapshots before it.
     TimeRange last_switching;
     std::int64_t earlier_switching_time_ms = 0;  // the latest end of all others

@@ -14,7 +14,7 @@ constexpr Duration kFrameInterval{100};
 constexpr Duration kRepetitionInterval{1300};
 constexpr std::size_t kReplayLength = 4;
 
-// A chain of nodes 1 to 8 with the lines 11 to 17. Nodes 9 and 10 are behind the transformers 30 and 31.
+// Node 1 supplies nodes 2 to 8 by the lines 11 to 17, and nodes 9 and 10 by the transformers 30 and 31.
 std::string format_network() {
   std::string nodes = R"({"id": 9, "u_rated": 400}, {"id": 10, "u_rated": 400})";
   std::vector<std::string> lines;
@@ -30,9 +30,9 @@ std::string format_network() {
         fmt::format(R"({{"id": {}, "measured_object": {}, "measured_terminal_type": 4, "power_sigma": 10}})", 60 + node,
                     40 + node));
     if (node == kNodeCount) break;
-    lines.push_back(fmt::format(R"({{"id": {}, "from_node": {}, "to_node": {}, "from_status": 1, "to_status": 1,
+    lines.push_back(fmt::format(R"({{"id": {}, "from_node": 1, "to_node": {}, "from_status": 1, "to_status": 1,
                                     "r1": 0.5, "x1": 0.4, "c1": 0, "tan1": 0}})",
-                                10 + node, node, node + 1));
+                                10 + node, node + 1));
   }
   for (const Id index : {0, 1}) {
     transformers.push_back(fmt::format(

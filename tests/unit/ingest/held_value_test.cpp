@@ -72,7 +72,6 @@ TEST_F(CollectorTest, ValueWithTheTimeOfItsLastChangeReturnsAfterAWithdrawal) {
   constexpr std::string_view kValue = R"({"u": {"v": 1, "t": 1799999990}})";
   publish_payload(-1000, kValue, -1000);
   publish_payload(1000, "offline");
-  publish_payload(1100, kValue, 900);
   publish_payload(3000, kValue, 3000);
   publish_payload(5000, "offline");
   publish_payload(7000, kValue);

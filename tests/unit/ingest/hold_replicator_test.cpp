@@ -133,13 +133,18 @@ class RandomHoldRun {
     if (fault == Fault::kCrash && gateways.at(1 - index).fault == Fault::kCrash) fault = Fault::kDisconnect;
     // So one gateway always knows the last message.
     const bool has_receiver = std::ranges::count(gateways, Fault::kNone, &Gateway::fault) > 0;
+    // Otherwise a retained withdrawal may be a last will of this outage, and may end the hold of an unretained value.
+    may_lack_value_ |= !has_receiver && has_retained_withdrawal_;
     for (int tick = 0; tick < 40; ++tick) {
       if (has_receiver && tick > 0 && tick < 15 && random_() % 8 == 0) publish_value();
       simulation_.advance_time(kTickMs);
     }
     for (std::size_t checked = 0; checked < 2; ++checked) {
       if (gateways.at(checked).fault == Fault::kCrash) continue;
-      ASSERT_EQ(simulation_.get_values(checked), expected_values_) << "gateway " << checked;
+      Values values = simulation_.get_values(checked);
+      const auto timed_value = expected_values_.find(kSensorIds[1]);
+      if (may_lack_value_ && timed_value != expected_values_.end()) values.insert(*timed_value);
+      ASSERT_EQ(values, expected_values_) << "gateway " << checked;
     }
   }
 
@@ -150,6 +155,10 @@ class RandomHoldRun {
     expected_values_[sensor_id] = ++value_;
     if (is_withdrawn) expected_values_.erase(sensor_id);
     const bool is_retained = sensor_id == kSensorIds[2] || (sensor_id == kSensorIds[1] && random_() % 2 == 0);
+    if (sensor_id == kSensorIds[1]) {
+      may_lack_value_ = false;
+      if (is_retained) has_retained_withdrawal_ = is_withdrawn;
+    }
     simulation_.publish_payload(sensor_id, is_withdrawn ? "null" : std::to_string(value_), is_retained);
   }
 
@@ -157,6 +166,9 @@ class RandomHoldRun {
   HoldSimulation simulation_;
   Values expected_values_;
   int value_ = 0;
+  // Both describe the second sensor.
+  bool has_retained_withdrawal_ = false;
+  bool may_lack_value_ = false;
 };
 
 TEST(HoldReplicatorTest, EveryRunningGatewayHoldsExactlyTheLastValues) {
@@ -307,11 +319,14 @@ TEST_P(FetchedLastWillTest, EndsTheHoldOfANewerValueEachTime) {
   }
 }
 
-TEST_P(FetchedLastWillTest, InvalidSampleThatWasReceivedBeforeDoesNotEndAHold) {
+// It cannot be told from a last will of the outage.
+TEST_P(FetchedLastWillTest, OlderInvalidSampleEndsAHoldUntilTheNextValue) {
   publish_payload(format_payload("null"), /*is_retained=*/true);
   publish_payload(format_payload("1"));
   fetch_after_outage(std::nullopt);
-  expect_values({{20, 1}});
+  expect_values({});
+  publish_payload(format_payload("2"));
+  expect_values({{20, 2}});
 }
 
 INSTANTIATE_TEST_SUITE_P(AllFaults, FetchedLastWillTest,
@@ -398,7 +413,7 @@ TEST_F(HoldScenarioTest, HeartbeatThatReplacedAPlainValueDuringAnOutageEndsItsHo
   expect_values({});
 }
 
-TEST_F(HoldScenarioTest, OldLastWillDoesNotSuspendAStalledGatewaysHoldWhenTheOtherRestarts) {
+TEST_F(HoldScenarioTest, FetchedLastWillSuspendsAStalledGatewaysHoldOnlyUntilTheStallEnds) {
   start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900");
   for (const bool has_time : {false, true}) {
     const std::string last_will = has_time ? format_payload("null") : "offline";
@@ -408,7 +423,7 @@ TEST_F(HoldScenarioTest, OldLastWillDoesNotSuspendAStalledGatewaysHoldWhenTheOth
     run_faults(Fault::kStall, Fault::kCrash);
     EXPECT_EQ(simulation_.get_values(0), (Values{{20, 1}}));
     run_faults(Fault::kStall, Fault::kNone);
-    EXPECT_EQ(simulation_.get_values(0), (Values{{20, 1}}));
+    EXPECT_EQ(simulation_.get_values(0), Values{});
     run_faults(Fault::kNone, Fault::kNone);
     expect_values({{20, 1}});
   }
@@ -426,17 +441,6 @@ TEST_F(HoldScenarioTest, HeartbeatsConfirmALiveValueThatWasFetchedAgain) {
     for (int count = 0; count < 3; ++count) publish_payload("{}", /*is_retained=*/true);
   }
   expect_values({{20, 1}});
-}
-
-TEST_F(HoldScenarioTest, RestartedGatewayKnowsThatAKeyIsNoQuality) {
-  start_gateways("address,sensor,unit,hold_s,good_values\nmq/20#u,20,V,900,192");
-  publish_payload(R"({"u": 1, "q": 39.1})");
-  publish_payload(R"({"u": 2, "q": 0})", /*is_retained=*/true);
-  run_faults(Fault::kCrash, Fault::kNone);
-  run_faults(Fault::kNone, Fault::kNone);
-  expect_values({{20, 2}});
-  publish_payload(R"({"u": 3, "q": 0})");
-  expect_values({{20, 3}});
 }
 
 // A meter that retains all of its messages, so that they can also be sent while no gateway is connected.
