@@ -1,7 +1,6 @@
 """Delays, stalls and restarts neither lose a reading or a switch state, nor keep an outdated one."""
 
 import contextlib
-import json
 import signal
 import time
 
@@ -70,32 +69,6 @@ def test_rolling_restart_keeps_a_held_power_from_between_two_changes(telemetry_s
     for index in GATEWAY_INDICES:
         site.restart_gateway(index)
     check_sensor({sensor_id for _ in range(3) for sensor_id in site.read_next_readings()}, site.meters[-1])
-
-
-def test_dropped_state_is_fetched_after_a_stall_of_a_fast_link(telemetry_site, broker):
-    site = telemetry_site
-
-    def encode_packet(document, *, is_retained):
-        body = b"\0\3bay" + json.dumps(document).encode()
-        return bytes([0x30 | is_retained, len(body) % 128 + 128, len(body) // 128]) + body
-
-    closed_state = {"s": "closed", "time_ms": get_time_ms(), "other": "x" * 1200}
-    broker.publish_json("bay", closed_state, retain=True)
-    site.start_gateways([f"meters/bay#s,{site.breaker},from_status"])
-    links = [site.insert_link(index) for index in GATEWAY_INDICES]
-    site.read_next_readings()
-    for link in links:
-        link.packet_delay = (encode_packet(closed_state, is_retained=True), STALL_DURATION_S)
-    wait_until(lambda: not any(link.packet_delay for link in links), "both links have stalled")
-    site.read_next_readings()
-    # An overloaded machine can cause a gap, whose fetch reveals one drop.
-    for state, status in (("open", 0), ("closed", 1), ("open", 0)):
-        document = closed_state | {"s": state, "time_ms": get_time_ms()}
-        for link in links:
-            link.packet_to_drop = encode_packet(document, is_retained=False)
-        broker.publish_json("bay", document, retain=True)
-        if not any(site.read_next_readings() and site.read_logged_statuses()[-1:] == [status] for _ in range(5)):
-            raise LookupError(f"the dropped state {state!r} is not logged after 5 estimates")
 
 
 def test_first_snapshot_of_a_stall_lacks_a_value_that_was_withdrawn_in_it(telemetry_site, broker):

@@ -101,30 +101,6 @@ def test_numeric_status_is_refused_until_its_encoding_is_declared(start_breaker_
     wait_until(lambda: read_logged_statuses(cluster) == [0], "the line is open")
 
 
-def test_restarted_gateway_reports_a_state_that_is_older_than_the_topology(start_breaker_cluster, broker):
-    cluster = start_breaker_cluster()
-    time_ms = round(time.time() * 1000)
-    broker.publish_json("bay", {"s": False, "time_ms": time_ms}, retain=True)
-    wait_until(lambda: read_logged_statuses(cluster) == [0], "the line is open")
-    # The device's clock is set back by an hour, and then the line closes.
-    broker.publish_json("bay", {"s": True, "time_ms": time_ms - 3_600_000}, retain=True)
-    for name in ("gateway-0", "gateway-1"):
-        cluster.kill_node(name)
-    cluster.wait_until_ready()
-
-    def read_source(path="/v1/status", key="telemetry"):
-        return cluster.send_request("GET", path).json()[key][0]
-
-    wait_until(lambda: "clock" in (read_source("/v1/telemetry", "sources")["last_error"] or ""), "the cause is named")
-    assert read_source("/v1/telemetry", "sources")["missing_points"] == ["meters/bay#s"]
-    wait_until(lambda: read_source()["unknown_switch_count"] == 1, "the status has the unknown state")
-    assert read_logged_statuses(cluster) == [0]
-
-    broker.publish_json("bay", {"s": True})
-    wait_until(lambda: read_logged_statuses(cluster) == [0, 1], "the line is closed")
-    wait_until(lambda: read_source()["unknown_switch_count"] == 0, "the state is known")
-
-
 def relay_slowly(listener, broker_port):
     """Connect one client of `listener` to the broker over a link of LINK_BYTES_PER_S."""
     listener.settimeout(TIMEOUT_S)

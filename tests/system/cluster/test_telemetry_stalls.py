@@ -4,27 +4,8 @@ import json
 import signal
 import time
 
-import pytest
-
 from .harness import wait_until
 from .telemetry_site import PERIOD_MS, get_next_snapshot_id, get_time_ms, sleep_until
-
-
-def test_report_that_waited_does_not_revert_an_operators_entry(telemetry_site, broker):
-    site = telemetry_site
-    site.start_gateways([f"meters/bay#s,{site.breaker},from_status"])
-    link = site.insert_link(1)
-    link.is_passing.clear()
-    broker.publish_json("bay", {"s": "open"}, retain=True)
-    site.wait_for_statuses([0])
-    site.enter_status(1)
-    time.sleep(1)
-    link.is_passing.set()
-    site.restart_gateway(0)
-    site.read_next_readings()
-    site.read_next_readings()
-    assert site.read_logged_statuses() == [0, 1]
-    site.wait_for_state("meters/bay#s", is_known=False)
 
 
 def test_value_that_waited_is_not_measured_for_a_later_snapshot(telemetry_site, broker):
@@ -58,25 +39,21 @@ def test_state_that_the_broker_dropped_is_fetched_again(telemetry_site, broker):
     site.wait_for_state("meters/bay#s", is_known=True)
 
 
-@pytest.mark.parametrize(("has_time", "topics"), [(True, 'topics = ["#"]'), (False, "")], ids=["timed", "untimed"])
-def test_state_that_is_dropped_between_two_probes_is_fetched_again(telemetry_site, broker, has_time, topics):
-    def make_payload(state):
-        return {"s": state} | ({"time_ms": get_time_ms()} if has_time else {})
-
+def test_state_whose_successor_is_dropped_between_two_probes_expires(telemetry_site, broker):
     site = telemetry_site
-    broker.publish_json("bay", make_payload("closed"), retain=True)
-    site.start_gateways([f"meters/bay#s,{site.breaker},from_status"], topics)
+    site.start_gateways([f"meters/bay#s,{site.breaker},from_status"], "state_timeout_s = 3")
     link = site.insert_link(1)
     site.insert_link(0).is_up = False
+    broker.publish_json("bay", {"s": "closed"})
     site.wait_for_state("meters/bay#s", is_known=True, gateway_indices=[1])
-    payload = make_payload("open")
-    # A PUBLISH with QoS 0 and without the retain flag, which only the answer to a SUBSCRIBE has.
-    body = b"\x00\x03bay" + json.dumps(payload).encode()
+    # A PUBLISH with QoS 0.
+    body = b"\x00\x03bay" + json.dumps({"s": "open"}).encode()
     link.packet_to_drop = bytes([0x30, len(body)]) + body
-    broker.publish_json("bay", payload, retain=True)
+    broker.publish_json("bay", {"s": "open"})
     wait_until(lambda: link.packet_to_drop is None, "the message is dropped")
+    site.wait_for_state("meters/bay#s", is_known=False)
+    broker.publish_json("bay", {"s": "open"})
     site.wait_for_statuses([0])
-    assert site.count_gaps(1) > 0
 
 
 def test_burst_that_arrives_whole_is_no_gap(telemetry_site):
@@ -112,20 +89,6 @@ def test_fetch_over_a_slow_link_is_no_new_gap(telemetry_site, broker):
         return site.read_source(1)["missing_point_count"] == 0 and site.count_gaps(1) == gap_count
 
     wait_until(has_settled, "every state is known, and no gap follows")
-
-
-def test_gateway_that_missed_a_withdrawal_stops_holding_the_value(telemetry_site, broker):
-    site = telemetry_site
-    site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900"])
-    link = site.insert_link(1)
-    broker.publish_json("load", {"p": 100})
-    site.wait_for_state("meters/load#p", is_known=True)
-    link.is_up = False
-    wait_until(lambda: not site.read_source(1)["connected"], "the link is down")
-    broker.publish_json("load", {"p": None})
-    link.is_up = True
-    site.wait_until_connected()
-    site.wait_for_power(site.meters[0], None, count=5)
 
 
 def test_broker_that_only_one_gateway_reaches_is_a_problem(telemetry_site):

@@ -1,5 +1,7 @@
 """A stopped broker as the console shows it."""
 
+import time
+
 import pytest
 from playwright.sync_api import expect
 
@@ -30,7 +32,7 @@ def start_metered_cluster(broker, start_cluster, directory, hold_s):
     feeder = Feeder(node_count=2)
     sensor = feeder.add_voltage_sensor(feeder.nodes[0])
     write_dataset(directory / "network.json", feeder.dataset)
-    rows = ["address,sensor,unit,hold_s", f"meters/a#u,{sensor},kV,{hold_s}", f"meters/b,{feeder.lines[0]},status"]
+    rows = ["address,sensor,unit,hold_s", f"meters/a#u,{sensor},kV,{hold_s}", f"meters/b#s,{feeder.lines[0]},status"]
     (directory / "points.csv").write_text("\n".join(rows))
     config_file = write_broker_config(directory, broker.port)
     cluster = start_cluster("--network", directory / "network.json", "--telemetry", config_file, "--workers", 2)
@@ -73,3 +75,29 @@ def test_banner_names_a_connected_source_that_falls_silent(open_console, broker,
         console.open_tab("Cluster")
         expect(console.get_rows("Telemetry sources", "meters")).to_contain_text("Silent")
         expect(console.page.get_by_text("Telemetry lost: meters")).to_be_visible()
+
+
+def test_contradicted_state_is_shown_until_the_operator_follows_the_device(
+    open_console, broker, start_cluster, tmp_path
+):
+    cluster = start_metered_cluster(broker, start_cluster, tmp_path, hold_s=600)
+    with open_console(cluster) as console:
+        console.open_tab("Switching")
+        rows = console.get_rows("Unknown and overridden states")
+        expect(rows).to_contain_text("Unknown: no report")
+
+        time_ms = time.time_ns() // 1_000_000
+        broker.publish_json("b", {"s": "open", "time_ms": time_ms})
+        expect(rows).to_have_count(0)
+        broker.publish_json("b", {"s": "closed", "time_ms": time_ms - 60_000})
+        banner = console.page.get_by_text("The estimates use a state that the device contradicts")
+        expect(banner).to_be_visible()
+        expect(rows).to_contain_text("OpenUnknown: unordered; the device reports 1")
+        console.save_screenshot("unknown-switch")
+
+        rows.get_by_role("button", name="Follow device").click()
+        console.click_button("Confirm")
+        console.click_button("Done")
+        expect(banner).to_be_hidden()
+        expect(rows).to_have_count(0)
+        expect(console.get_rows("Recent changes", "meters").first).to_contain_text("Closed")
