@@ -15,6 +15,8 @@ A test changes a tap, a tie and a capacitor after the import, with loads that ma
 |---|---|---|
 | `ppm_antifloat=0` on regulators was replaced by the default of 1e-6. I first blamed OpenDSS's tolerance, but its taps were equal from 1e-4 to 1e-10 | 4.4e-6 on IEEE 8500 | 8e-7 |
 | An autotransformer's first terminal has conductors at the second bus, so pins must come from `NodeRef` | 1.0 | Below 1e-5 |
+| A coil between two phases that is declared as wye has a stray admittance at its "neutral" too. On a three-wire delta feeder that shifts the voltages to ground | 7.9e-5 | 1.3e-6 |
+| On an ungrounded island, `calcvoltagebases` gave 4.8 kV buses a base of 69 kV, which also shrank the tests' per-unit errors | | The line-to-line voltage selects the base |
 | The five disabled ties of IEEE 8500 end at phases that their buses lack, and added dead conductors | | They are dropped and listed |
 
 The remaining 8e-7 is not explained. That feeder has the smallest impedances, so I suspect rounding in OpenDSS's matrix.
@@ -31,7 +33,7 @@ Each by itself, at 28,807 buses: the search of an element by name took 12 s unde
 
 A direct conversion would repeat OpenDSS's line constants and have no reference to compare with, so the model becomes a script of numbers with generated names. That comparison cannot find a translation error.
 Round trips through OpenDSS's own exporter can. They differ by 4e-5 pu on IEEE 13 and 123, 9e-4 on P4U and 2e-3 on IEEE 8500. Comparing all attributes showed what the export loses: switch impedances, and loads' rated voltages.
-It also writes `bch` 1e9 times too small and `b0ch` twice, and it aborted on Ckt5. Concentric-neutral and tape-shield cables are translated, but no test has them.
+It also writes `bch` 1e9 times too small and `b0ch` twice, and it aborted on Ckt5. It exports an ungrounded wye capacitor as grounded, and every leading transformer as lagging. One round trip with concentric-neutral and tape-shield cables differed by 7e-6 pu.
 
 ## pandapower
 

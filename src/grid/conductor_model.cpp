@@ -162,6 +162,7 @@ Complex make_complex(double magnitude, double real_part) {
 // The nameplate of a transformer with a wiring. Impedances and admittances are relative to `sn`.
 struct Coils {
   std::vector<double> voltages;  // by terminal, without the tap changer
+  std::vector<Winding> windings;
   double sn = 0;
   Matrix impedance;  // of the drops from terminal 0 to each other terminal
   Complex magnetizing_admittance;
@@ -176,6 +177,9 @@ void add_coils(const Coils& coils, const TapChanger& tap, const Wiring& wiring, 
     std::vector<Leg> coil_ends;
     for (const Leg leg : builder.get_legs(terminal)) {
       coil_ends.insert(coil_ends.end(), {{leg.first}, {leg.second}});
+    }
+    if (coils.windings[terminal] == Winding::kWye) {
+      coil_ends.push_back({builder.get_legs(terminal).front().second});  // the neutral's own share
     }
     builder.add_shunt(builder.map_legs(terminal, coil_ends, coils.voltages[terminal]),
                       Complex(0, -0.5 * core_power * wiring.stray.value_or(kDefaultStray)));
@@ -198,6 +202,7 @@ Complex compute_short_circuit_impedance(const WindingPairOrTransformer& pair, do
 
 Coils describe_coils(const Transformer& transformer, const TapChanger& tap) {
   return {{transformer.u1, transformer.u2},
+          {transformer.winding_from, transformer.winding_to},
           transformer.sn,
           Matrix::Constant(1, 1, compute_short_circuit_impedance(transformer, transformer.sn, tap)),
           make_complex(-transformer.i0, transformer.p0 / transformer.sn)};
@@ -212,6 +217,7 @@ Coils describe_coils(const ThreeWindingTransformer& transformer, const TapChange
   const Complex z13 = compute_impedance(1, std::min(first.sn, third.sn));
   const Complex common = 0.5 * (z12 + z13 - compute_impedance(2, std::min(second.sn, third.sn)));
   return {{first.u, second.u, third.u},
+          {first.winding, second.winding, third.winding},
           first.sn,
           Matrix{{z12, common}, {common, z13}},
           make_complex(-transformer.i0, transformer.p0 / first.sn)};

@@ -124,4 +124,7 @@ def compute_largest_error(model, reference):
     """Returns the largest phasor error in per unit. The model must have the same conductors."""
     voltages = model.get_voltages()
     assert voltages.keys() == reference.keys()
-    return max(abs(voltages[key] - voltage) / base for key, (voltage, base) in reference.items())
+    names = model.network["gridse"]["names"]
+    bases = {names[str(node["id"])]: node["u_rated"] / 3**0.5 for node in model.network["data"]["node"]}
+    # OpenDSS's base can be far too large on an ungrounded island.
+    return max(abs(voltages[key] - voltage) / min(base, bases[key[0]]) for key, (voltage, base) in reference.items())

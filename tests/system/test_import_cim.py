@@ -26,6 +26,14 @@ new transformer.low phases=3 buses=[end low] conns=[delta wye] kvs=[12.47 0.48] 
 new load.low bus1=low.1 phases=1 kv=0.27713 kw=80 kvar=20
 new load.end bus1=end kv=12.47 kw=500 kvar=200 model=2
 new generator.engine bus1=far kv=12.47 kw=200 kvar=30
+new transformer.between phases=1 buses=[end.3.1 shed.1] kvs=[12.47 0.277] kvas=[25 25]
+new load.shed bus1=shed.1 phases=1 kv=0.277 kw=10
+new reactor.shunt bus1=end kv=12.47 kvar=100
+new cndata.cable k=13 diastrand=0.0016 gmrstrand=0.0006 rstrand=0.009 epsr=2.3 inslayer=0.0056 diains=0.027
+~ diacable=0.033 rac=0.00025 gmrac=0.005 radius=0.007 runits=m gmrunits=m radunits=m
+new linegeometry.trench nconds=1 nphases=1 units=m cond=1 cncable=cable x=0 h=-1
+new line.cable phases=1 bus1=end.2 bus2=vault.2 geometry=trench length=900 units=m
+new load.vault bus1=vault.2 phases=1 kv=7.2 kw=200
 new line.tie bus1=head bus2=end switch=yes
 open line.tie 2
 load.a.kv=7.199558  ! CIM has no rated voltage of a load

@@ -30,6 +30,8 @@ new line.two_wires phases=2 bus1=d3.1.3 bus2=d4.1.3 linecode=two length=0.4 unit
 new load.d3 bus1=d3.1.2 phases=1 conn=delta kv=4.8 kw=350 kvar=170 model=4
 new load.d4 bus1=d4.3.1 phases=1 conn=delta kv=4.8 kw=140 kvar=70
 new transformer.floating phases=3 buses=[d3 d5] conns=[delta delta] kvs=[4.8 0.48] kvas=[500 500] xhl=2
+new transformer.pole phases=1 buses=[d4.3.1 d6.1] kvs=[4.8 0.24] kvas=[167 167]
+new load.d6 bus1=d6.1 phases=1 kv=0.24 kw=60
 new capacitor.delta bus1=d3 phases=3 conn=delta kv=4.8 kvar=150
 new capacitor.floating bus1=d3 bus2=d3.4.4.4 phases=3 kv=4.8 kvar=150
 """
@@ -113,6 +115,11 @@ new line.isolator bus1=fork bus2=s2 switch=yes
 open line.isolator 1
 new load.s2 bus1=s2 kv=12.47 kw=60 kvar=30
 new capcontrol.bank element=line.main capacitor=bank type=voltage ptratio=60 onsetting=100 offsetting=105
+"""
+HUNTING_CAPACITOR = """
+new capacitor.hunting bus1=head kv=12.47 kvar=6000
+new capcontrol.hunting element=line.trunk capacitor=hunting type=voltage ptratio=60
+~ onsetting=121 offsetting=122 deadtime=0
 """
 
 
@@ -201,6 +208,16 @@ def test_master_file_as_people_save_it_gives_the_same_network(import_circuit, gr
         path = directory / "MASTER.DSS"
         path.write_bytes((text + BASES + "! caf\xe9").replace("\n", "\r\n").encode("cp1252"))
         assert import_model(gridse_binary, path, tmp_path).network == expected
+
+
+def test_ungrounded_bus_has_the_base_of_its_line_to_line_voltage(import_circuit):
+    model = import_circuit(FEEDER + THREE_WIRE_DELTA + BASES)
+    assert [model.get_element(bus)["u_rated"] for bus in ("d1", "d4", "d5")] == pytest.approx([4800, 4800, 480])
+
+
+def test_controls_that_do_not_settle_are_reported(import_circuit):
+    model = import_circuit(FEEDER + HUNTING_CAPACITOR + BASES)
+    assert "The controls did not settle" in model.stdout and "The power flow differs" in model.stdout
 
 
 def test_circuit_without_voltage_bases_gets_those_of_its_nameplates(import_circuit):

@@ -3,7 +3,13 @@
 import math
 from pathlib import Path
 
-from gridse.importer.cim_appliances import add_compensator, add_generator, add_load, describe_source
+from gridse.importer.cim_appliances import (
+    add_compensator,
+    add_generator,
+    add_grounded_impedance,
+    add_load,
+    describe_source,
+)
 from gridse.importer.cim_lines import add_line, add_switch
 from gridse.importer.cim_model import CimObject, read_objects
 from gridse.importer.cim_script import Script, format_properties
@@ -65,7 +71,9 @@ def _find_generation_sign(generators: list[CimObject]) -> float:
 
 
 def _add_equipment(script: Script, equipment: CimObject, angular_frequency: float, generation_sign: float) -> None:
-    if equipment.kind in ("ACLineSegment", "SeriesCompensator"):
+    if equipment.kind == "SeriesCompensator" and len(equipment.list_referrers("Terminal")) == 1:
+        add_grounded_impedance(script, equipment)
+    elif equipment.kind in ("ACLineSegment", "SeriesCompensator"):
         add_line(script, equipment, angular_frequency)
     elif equipment.kind in _SWITCH_KINDS:
         add_switch(script, equipment)

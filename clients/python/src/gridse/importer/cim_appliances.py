@@ -101,6 +101,13 @@ def add_generator(script: Script, generator: CimObject, sign: float) -> None:
     _add_powers(script, "generator", generator, sign, {})
 
 
+def add_grounded_impedance(script: Script, compensator: CimObject) -> None:
+    """OpenDSS exports a shunt reactor as a SeriesCompensator with one terminal."""
+    bus = script.format_terminal(list_terminals(compensator, 1)[0], ALL_PHASES)
+    properties: dict[str, Value] = {"bus1": bus, "r": compensator.get_number("r"), "x": compensator.get_number("x")}
+    script.add_object("reactor", compensator.identity, properties | describe_service(compensator))
+
+
 def add_compensator(script: Script, compensator: CimObject) -> None:
     phases = compensator.list_referrers("LinearShuntCompensatorPhase")
     terminal, is_delta = list_terminals(compensator, 1)[0], compensator.values.get("phaseConnection") == "D"

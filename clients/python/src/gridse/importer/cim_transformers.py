@@ -73,7 +73,8 @@ def _list_conductors(
 ) -> list[int]:
     kind = nameplates[index].values.get("connectionKind", "Y")
     if phase_count == 1:
-        if not 1 <= len(code) <= 2:
+        # OpenDSS appends N to a coil between two phases, unless it is declared as a delta.
+        if not code or any(code[2:]):
             raise unit.make_error("expected ends with one coil each, or all with three phases")
         # Before `orderedPhases`, the second half of a center tap had no way to say that it is reversed.
         is_reversed = end.values.get("phases") in ("s2", "s2N")

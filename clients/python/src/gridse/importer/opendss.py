@@ -2,14 +2,17 @@
 
 import math
 from collections.abc import Callable
+from itertools import combinations
 from pathlib import Path
 
 from gridse.importer.network import Identity, ModelError, Network, round_value
 from gridse.importer.opendss_appliances import convert_appliance, convert_source, find_referenced_pins
 from gridse.importer.opendss_branches import convert_linear_element
-from gridse.importer.opendss_circuit import Circuit, read_circuit, run_file
+from gridse.importer.opendss_circuit import Bus, Circuit, read_circuit, run_file
 from gridse.importer.opendss_context import Context
 from gridse.importer.opendss_transformers import convert_transformer
+
+_MAX_BASE_RATIO = 1.4
 
 
 def import_opendss(path: Path) -> Network:
@@ -19,8 +22,12 @@ def import_opendss(path: Path) -> Network:
 def convert_circuit(circuit: Circuit, get_identity: Callable[[str], Identity]) -> Network:
     """`get_identity` takes the name of a bus, or that of an element with its class, such as Line.l1."""
     network = Network(circuit.frequency_hz, is_three_phase=True)
+    referenced_pins = find_referenced_pins(circuit)
     for name, bus in circuit.buses.items():
         identity = get_identity(name)
+        if (name, 0) not in referenced_pins and (base := _find_better_base(circuit, bus)):
+            bus.base_voltage = base
+            network.notes["Its voltage base is replaced by that of its line-to-line voltage"].append(identity.name)
         if not bus.base_voltage > 0:
             raise ModelError(f"bus {identity.name}: it has no voltage base; add `set voltagebases` and `calcv`")
         network.add_element("node", identity, {"u_rated": round_value(bus.base_voltage * math.sqrt(3))})
@@ -29,7 +36,7 @@ def convert_circuit(circuit: Circuit, get_identity: Callable[[str], Identity]) -
         if bus.position:
             network.coordinates[identity.external_id] = bus.position
 
-    context = Context(circuit, network, get_identity, find_referenced_pins(circuit))
+    context = Context(circuit, network, get_identity, referenced_pins)
     for element in circuit.elements:
         if element.kind == "vsource":
             convert_source(context, element)
@@ -41,6 +48,18 @@ def convert_circuit(circuit: Circuit, get_identity: Callable[[str], Identity]) -
             convert_transformer(context, element)
     _add_notes(circuit, get_identity, network)
     return network
+
+
+def _find_better_base(circuit: Circuit, bus: Bus) -> float | None:
+    """OpenDSS chooses a base by the voltage to ground without load, which is arbitrary on an ungrounded island."""
+    phases = [voltage for number, voltage in bus.voltages.items() if number <= 3]
+    voltage = max((abs(first - second) for first, second in combinations(phases, 2)), default=0) / math.sqrt(3)
+
+    def is_plausible(base: float) -> bool:
+        return base / _MAX_BASE_RATIO < voltage < base * _MAX_BASE_RATIO
+
+    nearest = min(circuit.base_voltages, key=lambda base: abs(voltage / base - 1), default=0)
+    return nearest if is_plausible(nearest) and not is_plausible(bus.base_voltage) else None
 
 
 def _add_notes(circuit: Circuit, get_identity: Callable[[str], Identity], network: Network) -> None:

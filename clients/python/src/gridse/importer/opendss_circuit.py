@@ -95,6 +95,7 @@ class Circuit:
     """The equipment, in the state in which the controls leave it in a snapshot solution."""
 
     frequency_hz: float
+    base_voltages: list[float]  # line to neutral
     buses: dict[str, Bus]
     elements: list[CircuitElement]
     control_names: list[str]  # of controls, protection and meters
@@ -184,7 +185,10 @@ def _read_active_circuit() -> Circuit:
             bus.base_voltage = closed_bus.base_voltage or bus.base_voltage
     for step in range(max(len(element.step_states) for element in elements)):
         _read_matrices([element for element in elements if step < len(element.step_states)], step)
-    return Circuit(dss.Solution.Frequency(), buses, elements, control_names, outside_names, have_controls_settled)
+    bases = [1e3 * kv / math.sqrt(3) for kv in dss.Settings.VoltageBases() if kv > 0]
+    return Circuit(
+        dss.Solution.Frequency(), bases, buses, elements, control_names, outside_names, have_controls_settled
+    )
 
 
 def _set_nameplate_bases() -> None:
@@ -208,6 +212,7 @@ def _solve_circuit() -> bool:
         if error.args[0] != _CONTROL_LIMIT_ERROR:
             raise
         have_controls_settled = False
+        dss.Text.Command("solve controlmode=off")
     has_converged = dss.Solution.Converged()
     # Rounding errors may keep the voltages from reaching this tolerance.
     dss.Text.Command("set controlmode=off maxiterations=100 tolerance=1e-11")

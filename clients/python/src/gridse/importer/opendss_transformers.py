@@ -69,9 +69,7 @@ def convert_transformer(context: Context, element: CircuitElement) -> None:
     wiring = make_branch_wiring(element, coils) | ({"stray": stray} if stray != _DEFAULT_STRAY else {})
     context.network.add_element(component, context.get_identity(element.name), attributes, wiring)
     for index in range(len(windings)):
-        _add_neutral_shunt(
-            context, element, index, -0.5j * stray * ratings[0] / element.phase_count / voltages[index] ** 2
-        )
+        _add_neutral_shunt(context, element, index)
 
 
 def _list_coils(element: CircuitElement, index: int) -> list[Leg]:
@@ -104,20 +102,12 @@ def _describe_taps(element: CircuitElement, voltages: list[float]) -> tuple[dict
     return dict.fromkeys(("tap_side", "tap_pos", "tap_nom", "tap_min", "tap_max", "tap_size"), 0), taps
 
 
-def _add_neutral_shunt(context: Context, element: CircuitElement, index: int, stray_admittance: complex) -> None:
-    """OpenDSS gives an ungrounded neutral a stray admittance, which matters only if nothing else grounds its bus."""
+def _add_neutral_shunt(context: Context, element: CircuitElement, index: int) -> None:
     winding, bus = element.windings[index], element.buses[index]
     neutral = element.conductors[index][element.phase_count]
-    if winding.is_delta or neutral == 0:
+    if winding.is_delta or neutral == 0 or winding.neutral_impedance.real < 0:
         return
-    if winding.neutral_impedance.real >= 0:
-        admittance = 1 / winding.neutral_impedance if winding.neutral_impedance else _SOLID_GROUNDING_ADMITTANCE
-    elif index > 0 and all(
-        0 not in numbers for own, numbers in zip(element.buses, element.conductors, strict=True) if own == bus
-    ):
-        admittance = stray_admittance
-    else:
-        return
+    admittance = 1 / winding.neutral_impedance if winding.neutral_impedance else _SOLID_GROUNDING_ADMITTANCE
     attributes = {"node": context.get_node(bus), "status": int(element.is_enabled)} | describe_shunt_admittance(
         complex(admittance)
     )
