@@ -27,3 +27,5 @@ three stores up to 19 hosts; `--stores 4` or `gridse add --store` gives the four
 Cost: one message per worker and probe while a store is down. Nothing otherwise.
 
 Test: `tests/unit/api/spare_store_test.cpp`. `tests/system/cluster/test_known_storage_limits.py` has the case of three stores as an expected failure.
+
+Since 0.4.0 this is a [condition](storage-conditions.md), and the status reports the loss.

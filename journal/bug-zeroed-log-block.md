@@ -31,7 +31,7 @@ contradict, and that agree, replaces itself.
 If a whole disk returns to an earlier state, the only member that knows better is down, and the third lagged, then the survivors' disks
 are exactly those of a history in which the power failed at that earlier time. No rule can tell the two apart. The operator can, by
 the time: the status and the command now give the time until which the newest log's member voted, and a known loss needs `--accept-loss`.
-Under `disks_never_restored`, nobody is asked; that is the setting's meaning. `test_known_storage_limits.py` has the case as an expected failure.
+Under `disks_never_restored`, nobody is asked; that is the setting's meaning. `test_storage_conditions.py` has the case as an expected failure.
 
 Cost: a stopped member reads the zeros at its log's end once more, and a running one writes 51 bytes five times a second without a sync.
 

@@ -154,10 +154,7 @@ def test_added_store_shows_an_old_disk(deployment, start_supervisor, run_gridse,
     assert is_loss_reported(run_gridse, client, "consensus-1 is not ready.*store-3 has seen the cluster commit")
 
 
-NO_NEWER_DISK = pytest.mark.xfail(strict=True, raises=LookupError, reason="no reachable disk has the later position")
-
-
-@pytest.mark.parametrize("relative_path", ["data/consensus-1", pytest.param("data", marks=NO_NEWER_DISK)])
+@pytest.mark.parametrize("relative_path", ["data/consensus-1", "data"])
 def test_rollback_in_place_after_a_kill_is_noticed(deployment, run_gridse, tmp_path, relative_path):
     client, (lagging, restored, absent) = deployment
     wait_until_healthy(client)
@@ -199,7 +196,10 @@ def test_rollback_in_place_after_a_kill_is_noticed(deployment, run_gridse, tmp_p
     restored.start_process()
     wait_for_store(restored)
     lagging.start_process()
-    if not is_loss_reported(run_gridse, client, "store-1 has seen the cluster commit"):
-        raise LookupError("the members have resumed without an acknowledged estimate")
+    has_newer_store = relative_path != "data"
+    assert is_loss_reported(run_gridse, client, "store-1 has seen the cluster commit") == has_newer_store
     absent.start_process()
-    assert_estimate_is_kept(client, expected)
+    if has_newer_store:
+        assert_estimate_is_kept(client, expected)
+    else:  # The two disks equal those of an earlier SIGKILL, so only the third can show the loss.
+        wait_until(lambda: "etcd.lost-" in client.send_request("GET", "/v1/status").text, "the loss is reported")

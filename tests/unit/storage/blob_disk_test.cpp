@@ -2,7 +2,6 @@
 
 #include <SQLiteCpp/SQLiteCpp.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
@@ -374,15 +373,18 @@ TEST_F(IntegrityTest, CorruptBlobThatNoOtherStoreEverHadIsNoLoss) {
   EXPECT_THAT(disk_->get_integrity_status(), testing::FieldsAre(0, 0));
 }
 
-// A known issue of the README, so the check is expected to fail.
-TEST_F(IntegrityTest, CorruptionBeneathTheFileSystemIsReportedAtTheStart) {
+// No file changes, so only a read can show it.
+TEST_F(IntegrityTest, ScrubReportsCorruptionBeneathTheFileSystem) {
   Blob blob = make_blobs(kSnapshotId + 1, 1).front();
   blob.set_content("what the device returns instead");
   write_blobs(*disk_, {blob});
   reopen_disk();
-  const auto [unchecked_count, missing_count] = disk_->get_integrity_status();
-  const bool is_reported = unchecked_count > 0 || missing_count > 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reported), "is_reported");
+  protocol::Simulation simulation;
+  protocol::BlobReader reader(simulation.start_node("a"), protocol::kDefaultPeriod, *disk_, [](const auto&) {});
+  reader.start_scrubbing();
+  ASSERT_TRUE(simulation.run_until([&] { return reader.get_completed_scrub_count() == 1; }, std::chrono::minutes(1)));
+  EXPECT_EQ(disk_->get_integrity_status().missing_blob_count, 1);
+  EXPECT_FALSE(disk_->read_blob(blob.reference()));
 }
 
 TEST_F(IntegrityTest, ScrubResumesAfterARestart) {

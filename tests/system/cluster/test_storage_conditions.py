@@ -1,18 +1,14 @@
-"""Limits of the storage that are known issues."""
+"""Beyond the conditions of docs/promises.md estimates are lost, and the cluster says so."""
 
-import contextlib
+import datetime
 import re
 import shutil
 import signal
 
-import pytest
-import requests
-
 from .harness import delete_boot_records, wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="with three stores, one that is down leaves two copies")
-def test_estimate_survives_a_lagging_store_a_lost_disk_and_a_failed_store(start_cluster):
+def test_loss_of_both_copies_is_a_problem_until_it_is_accepted(start_cluster, run_gridse):
     cluster = start_cluster("--workers", 2)
     cluster.signal_node("store-0", signal.SIGSTOP)
     with cluster.start_replay():
@@ -23,8 +19,20 @@ def test_estimate_survives_a_lagging_store_a_lost_disk_and_a_failed_store(start_
     # Without its segments, store-2 serves as little of the estimate as if it were down, however late it is stopped.
     for path in cluster.directory.glob("data/store-2/blobs-v3/[1-9]*.blobs*"):
         path.unlink()
-    if start_cluster().send_request("GET", f"/v1/estimates/{snapshot_id}").status_code != 200:
-        raise LookupError(f"estimate {snapshot_id} is unreadable")
+    cluster = start_cluster()
+    assert cluster.send_request("GET", f"/v1/estimates/{snapshot_id}").status_code == 503
+
+    def read_status():
+        return run_gridse("status", "--cluster", cluster.cluster_file, check=False).stdout
+
+    pattern = r"Problem +acknowledged estimates from .* cannot be read \(snapshots (\d+) to (\d+)\)"
+    first_id, last_id = wait_until(lambda: re.search(pattern, read_status()), "the status names the loss").groups()
+    assert int(first_id) <= snapshot_id <= int(last_id)
+    metric = "gridse_unreadable_estimate_ranges 1"
+    wait_until(lambda: metric in cluster.send_request("GET", "/metrics").text, "the metrics have the loss")
+    decided_id = cluster.exchange_json("GET", "/v1/status")["decided_snapshot_id"]
+    run_gridse("accept-loss", "--cluster", cluster.cluster_file, "--from", 0, "--to", decided_id)
+    wait_until(lambda: re.search("Health +healthy.*accepted their loss", read_status(), re.DOTALL), "it is a warning")
 
 
 def restart_with_old_copy(deployment, tmp_path, relative_path):
@@ -74,17 +82,17 @@ def test_store_shows_that_a_consensus_disk_is_old(deployment, run_gridse, tmp_pa
     wait_until(lambda: run_gridse(*command, "--accept-loss", check=False).returncode == 0, "the loss is accepted")
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="the survivors' disks are those of an earlier power loss")
-def test_continuing_on_an_old_disk_keeps_the_estimates(deployment, run_gridse, tmp_path):
-    client, _ = deployment
+def test_continuing_on_an_old_disk_is_reported_when_the_newer_disk_returns(deployment, run_gridse, tmp_path):
+    client, (_, _, absent) = deployment
     expected, command = restart_with_old_copy(deployment, tmp_path, "data")
+
+    def read_status():
+        return run_gridse("status", "--cluster", client.cluster_file, check=False).stdout
+
+    match = wait_until(lambda: re.search(r"voted until (.{19})", read_status()), "the status has the disk's time")
+    voting_time = datetime.datetime.fromisoformat(match[1]).replace(tzinfo=datetime.UTC)
+    assert voting_time.timestamp() * 1000 <= expected.json()["snapshot_id"]
     wait_until(lambda: run_gridse(*command, check=False).returncode == 0, "the command is accepted")
-
-    def read_outcome():
-        with contextlib.suppress(requests.ConnectionError):
-            response = client.send_request("GET", f"/v1/estimates/{expected.json()['snapshot_id']}", gateway_index=1)
-            return response.ok and response.content
-        return None
-
-    if wait_until(read_outcome, "the snapshot has an outcome") != expected.content:
-        raise LookupError("the estimate has been dropped")
+    client.wait_until_ready()
+    absent.start_process()
+    wait_until(lambda: re.search(r"Problem .*etcd\.lost-", read_status()), "the status names the dropped records")
