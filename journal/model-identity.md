@@ -19,6 +19,9 @@ the ID with the terminals; the ID with the name; the name with one terminal. The
 **Two indistinguishable states.** A line that was renamed and renumbered, and one that replaced it between the same buses, give the same two files. So do renumbered parallel lines without names, in either order.
 Such a pair is *ambiguous*. If the file gives the new element the old one's current state, both readings lead to the same result and the activation proceeds. Otherwise it is refused.
 
+The first version accepted a wrong activation among 500 networks without any label. My first guess was a line that kept its ID and one terminal by coincidence, so once an ID of a component
+appears to have moved, every match of that component that rests on IDs alone is ambiguous too. That did not fix the seed. A line that seems removed is now ambiguous as well: its ID may have gone to a node.
+
 **What remains.** The ambiguous pairs are checked against the states at the start of the request. A change to such an element in the seconds until the append is not carried over, like one to a removed element.
 Without any name or external ID, a renumbering that maps the network onto itself is invisible. Alarms and a bus's history follow IDs.
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
+#include <utility>
 
 #include "grid/network.h"
 
@@ -107,8 +108,13 @@ class Matcher {
     }
     match_by_id();
     match_by_name();
+    pair_unlabelled_remainder();
     for (const Identity& element : next_) {
-      matches_.try_emplace(element.id);
+      Match& match = matches_[element.id];
+      if (match.predecessor && !match.is_named && element.name.empty() && !element.has_named_terminals &&
+          renumbered_components_.contains(element.component)) {
+        result_.ambiguous_pairs.push_back({std::exchange(match.predecessor, std::nullopt).value().id, element.id});
+      }
     }
   }
 
@@ -185,6 +191,10 @@ class Matcher {
         record_pair(*group.current.front(), *group.next.front(), /*is_certain=*/true, /*is_named=*/true);
       } else if (!is_node) {
         match_parallel_elements(group);
+        // Their names have identified them as a group, so their IDs say nothing about its members.
+        for (const auto& members : {group.current, group.next}) {
+          for (Identity* member : members) member->is_matched |= member->is_ambiguous && first.has_named_terminals;
+        }
       }
     };
     visit_groups([](const Identity& element) { return std::pair(element.name, element.get_location()); }, match_group);
@@ -241,6 +251,22 @@ class Matcher {
     visit_groups([](const Identity& element) { return element.name; }, match_group);
   }
 
+  // After a renumbering, an element that seems to be removed may be any unlabelled one.
+  void pair_unlabelled_remainder() {
+    const auto pair_group = [this](Group group) {
+      const auto erase_members = [](auto& members, auto predicate) {
+        members.erase(std::remove_if(members.begin(), members.end(), predicate), members.end());
+      };
+      erase_members(group.current, [](const Identity* element) { return element->is_ambiguous; });
+      erase_members(group.next, [](const Identity* element) { return element->has_named_terminals; });
+      if (!group.current.empty() && !group.next.empty() && group.next.front()->name.empty() &&
+          renumbered_components_.contains(group.next.front()->component)) {
+        record_ambiguous_group(group);
+      }
+    };
+    visit_groups([](const Identity& element) { return element.name.empty(); }, pair_group);
+  }
+
   // Pairs them in order, and the surplus of one model with the last element of the other.
   void record_ambiguous_group(const Group& group) {
     for (std::size_t index = 0; index < std::max(group.current.size(), group.next.size()); ++index) {
@@ -255,6 +281,10 @@ class Matcher {
   // Weaker evidence does not resolve an ambiguity.
   void record_pair(Identity& current, Identity& next, bool is_certain, bool is_named = false) {
     if (!is_certain || current.is_ambiguous || next.is_ambiguous) {
+      if (current.id == next.id || std::ranges::binary_search(current_, next.id, {}, &Identity::id) ||
+          std::ranges::binary_search(next_, current.id, {}, &Identity::id)) {
+        renumbered_components_.insert(next.component);
+      }
       current.is_ambiguous = next.is_ambiguous = true;
       result_.ambiguous_pairs.push_back({current.id, next.id});
       return;
@@ -284,6 +314,8 @@ class Matcher {
   // Of the current layer.
   std::vector<Identity> current_;
   std::vector<Identity> next_;
+  // Those of which an ID may have gone to another element. Then any match that rests on IDs alone may be a coincidence.
+  std::set<Component> renumbered_components_;
   // By ID in the new model.
   boost::unordered_flat_map<Id, Match> matches_;
   ElementMatching result_;
