@@ -21,3 +21,5 @@ The status needed no new state: a returning store is unsynchronized until it has
 
 **What remains.** Without sites, the substitute for the last stores of the order can look like a selection from before their addition. Those copies stay, on neighbors in the order. And a store counts as
 synchronized for four missed polls, so after a pause of 2 to 4 s the status can be healthy for about a second before the copies have returned. Neither affects a tolerated loss: each such blob has three machines.
+
+**Tests.** `test_substitute_copies.py` repeats the loss on six machines: 0.3.0 answers 503, and this release the same bytes. `RedundancyTest` does so in virtual time for six and twelve stores.

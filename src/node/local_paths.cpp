@@ -4,12 +4,12 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <sstream>
 
 #include "common/file_io.h"
 #include "common/input_error.h"
+#include "common/shell_word.h"
 #include "node/config_file.h"
 #include "storage/directory.h"
 
@@ -157,17 +157,13 @@ std::optional<std::string> find_ownership_violation(const fs::path& directory, c
                      data_directory.string(), fs::canonical(directory).string());
 }
 
-std::string quote_shell_argument(const fs::path& path) {
-  return fmt::format("'{}'", boost::algorithm::replace_all_copy(path.string(), "'", R"('\'')"));
-}
-
 void check_data_owners(const fs::path& directory, const ClusterConfig& config, const std::vector<fs::path>& locations) {
   std::optional<std::string> first_violation;
-  std::string command = "gridse adopt --data-dir " + quote_shell_argument(fs::canonical(directory));
+  std::string command = "gridse adopt --data-dir " + quote_shell_word(fs::canonical(directory));
   for (const fs::path& location : locations) {
     if (const std::optional<std::string> violation = find_ownership_violation(directory, location)) {
       first_violation = first_violation.value_or(*violation);
-      command += " " + quote_shell_argument(fs::canonical(location));
+      command += " " + quote_shell_word(fs::canonical(location));
     }
   }
   if (first_violation) {

@@ -5,11 +5,11 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/algorithm/string/replace.hpp>
 #include <utility>
 
 #include "common/file_io.h"
 #include "common/input_error.h"
+#include "common/shell_word.h"
 #include "net/tls_loader.h"
 #include "protocol/idle_phase.h"
 #include "protocol/membership/membership.h"
@@ -28,13 +28,6 @@ constexpr auto kStoreReplyTicks = protocol::kFailureTimeout.count() / MemberSupe
 // By StartOrder::Kind.
 constexpr std::array kStartDescriptions = {"on its current log", "to rejoin the quorum", "as a voter of a recovery",
                                            "as a voter of a new cluster"};
-
-std::string quote_shell_word(const std::string& word) {
-  const auto is_plain = [](unsigned char character) {
-    return std::isalnum(character) != 0 || std::string_view("/._-").find(character) != std::string_view::npos;
-  };
-  return std::ranges::all_of(word, is_plain) ? word : "'" + boost::replace_all_copy(word, "'", "'\\''") + "'";
-}
 
 class ConsensusRole final : public protocol::Role, private MemberHost {
  public:

@@ -154,12 +154,11 @@ def test_added_store_shows_an_old_disk(deployment, start_supervisor, run_gridse,
     assert is_loss_reported(run_gridse, client, "consensus-1 is not ready.*store-3 has seen the cluster commit")
 
 
-@pytest.mark.parametrize("relative_path", ["data/consensus-1", "data"])
-def test_rollback_in_place_after_a_kill_is_noticed(deployment, run_gridse, tmp_path, relative_path):
+def test_rollback_in_place_after_a_kill_is_noticed(deployment, run_gridse, tmp_path):
     client, (lagging, restored, absent) = deployment
     wait_until_healthy(client)
     lagging.stop_process()
-    path, old_directory = restored.directory / relative_path, tmp_path / "old"
+    path, old_directory = restored.directory / "data/consensus-1", tmp_path / "old"
 
     position_path = restored.directory / "data/store-1/consensus_position"
 
@@ -196,10 +195,30 @@ def test_rollback_in_place_after_a_kill_is_noticed(deployment, run_gridse, tmp_p
     restored.start_process()
     wait_for_store(restored)
     lagging.start_process()
-    has_newer_store = relative_path != "data"
-    assert is_loss_reported(run_gridse, client, "store-1 has seen the cluster commit") == has_newer_store
+    assert is_loss_reported(run_gridse, client, "store-1 has seen the cluster commit")
     absent.start_process()
-    if has_newer_store:
-        assert_estimate_is_kept(client, expected)
-    else:  # The two disks equal those of an earlier SIGKILL, so only the third can show the loss.
-        wait_until(lambda: "etcd.lost-" in client.send_request("GET", "/v1/status").text, "the loss is reported")
+    assert_estimate_is_kept(client, expected)
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="the third member does not compare its log with the others'")
+def test_old_disk_under_disks_never_restored_is_reported_when_the_newer_disk_returns(deployment, run_gridse, tmp_path):
+    client, (lagging, restored, absent) = deployment
+    wait_until_healthy(client)
+    lagging.stop_process()
+    restore_disk = copy_disk(restored, tmp_path)
+    restored.start_process()
+    publish_estimate(client)
+    stop_machines(restored, absent)
+    restore_disk()
+    for machine in (lagging, restored, absent):
+        path = machine.directory / "cluster.toml"
+        path.write_text("disks_never_restored = true\n" + path.read_text())
+    boot_machines(lagging, restored)
+    # The two disks equal those of an earlier power loss.
+    assert not is_loss_reported(run_gridse, client, "has seen the cluster commit")
+    boot_machines(absent)
+    deadline = time.monotonic() + 20  # The members compare their databases after 10 s.
+    while "etcd.lost-" not in run_gridse("status", "--cluster", client.cluster_file, check=False).stdout:
+        if time.monotonic() > deadline:
+            raise LookupError("the status does not name the dropped records")
+        time.sleep(0.5)

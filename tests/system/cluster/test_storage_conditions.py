@@ -93,6 +93,6 @@ def test_continuing_on_an_old_disk_is_reported_when_the_newer_disk_returns(deplo
     voting_time = datetime.datetime.fromisoformat(match[1]).replace(tzinfo=datetime.UTC)
     assert voting_time.timestamp() * 1000 <= expected.json()["snapshot_id"]
     wait_until(lambda: run_gridse(*command, check=False).returncode == 0, "the command is accepted")
-    client.wait_until_ready()
+    wait_until(lambda: re.search(r"Last decided +\d", read_status()), "the members continue")
     absent.start_process()
     wait_until(lambda: re.search(r"Problem .*etcd\.lost-", read_status()), "the status names the dropped records")

@@ -302,13 +302,16 @@ TEST_F(ModelsTest, ChangeOfARemovedLineIsRefusedUnlessItWasRecorded) {
   EXPECT_EQ(post_body("/v1/topology/changes", request.dump()).status, 400);
 }
 
-TEST_F(ModelsTest, RefusesToDownloadANetworkAboveTheSizeLimit) {
+TEST_F(ModelsTest, DownloadsALargeNetworkOnlyWithEnoughMemory) {
   std::string network_json = grid::format_network(revision);
   network_json.resize((std::size_t{256} << 20) + 1, ' ');
   ASSERT_EQ(post_body("/v1/models?request_id=large", std::move(network_json)).status, 200);
+  available_memory_bytes = std::uint64_t{1} << 30;
   const Exchange& download = send_request({"GET", "/v1/topology/latest/network"});
-  EXPECT_EQ(download.status, 400);
-  EXPECT_THAT(download.body, HasSubstr("limit of 256 MiB"));
+  EXPECT_EQ(download.status, 503);
+  EXPECT_THAT(download.body, HasSubstr("MB of memory"));
+  available_memory_bytes = std::uint64_t{4} << 30;
+  EXPECT_EQ(get_json("/v1/topology/latest/network").at("data").at("node").size(), revision.nodes.size());
   EXPECT_EQ(send_request({"GET", "/v1/topology/1/network"}).status, 200);
 }
 
