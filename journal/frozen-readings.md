@@ -36,7 +36,7 @@ missing one does.
 - **Zero.** Meters clamp it, solar plants hold it all night, and it is the evidence of an outage. Anything within 4 sigma of 0 is exempt.
 - **Nothing else moves.** A test feed is constant. A repetition counts only if some value of the area has changed. The design said
   "of the substation", but the gateway does not know substations, and a whole substation's RTU can freeze.
-- **Fewer than three changes.** Unlabelled nominal values and the steps of a noise-free feed look like that.
+- **Too few changes:** fewer than three for the interval, or two for the resolution. Unlabelled nominal values and the steps of a noise-free feed look like that.
 - **The calibration** still gets the repeated values. It lists the sensor for the operator, and it also finds one that has been constant from the start.
 
 ## Two gateways, and restarts

@@ -76,8 +76,8 @@ void FreezeDetector::History::add_reading(const Reading& reading, bool have_othe
     is_frozen = false;
   } else if (have_others_moved && !is_frozen && !is_near_zero(reading)) {
     ++repeat_count;
-    is_frozen = has_history && (static_cast<float>(repeat_count) >= get_repeat_limit() ||
-                                std::pow(estimate_repeat_probability(), repeat_count) < kChanceLimit);
+    is_frozen = (has_history && static_cast<float>(repeat_count) >= get_repeat_limit()) ||
+                std::pow(estimate_repeat_probability(), repeat_count) < kChanceLimit;
   }
 }
 

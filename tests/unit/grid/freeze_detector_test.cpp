@@ -60,7 +60,7 @@ class FreezeDetectorTest : public testing::Test {
 };
 
 TEST_F(FreezeDetectorTest, FineValueIsFrozenFromItsFirstRepetitionUntilItChanges) {
-  EXPECT_THAT(vary_value(5), IsEmpty());
+  EXPECT_THAT(vary_value(2), IsEmpty());
   EXPECT_THAT(repeat_value(4, draw_value()), ElementsAre(1, 2, 3));
   EXPECT_THAT(vary_value(1), IsEmpty());
 }
