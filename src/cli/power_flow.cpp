@@ -13,8 +13,8 @@ void configure_power_flow(CLI::App& command) {
   command.callback([options] { offline::run_power_flow(*options); });
 }
 
-const SubcommandRegistration kRegistration("power-flow", "Solve a network at its specified powers",
-                                           configure_power_flow);
+const SubcommandRegistration kPowerFlowCommand("power-flow", "Solve a network at its specified powers",
+                                               configure_power_flow);
 
 }  // namespace
 }  // namespace gridse::cli

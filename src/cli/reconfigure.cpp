@@ -64,7 +64,7 @@ void configure_reconfigure(CLI::App& command) {
   });
 }
 
-const SubcommandRegistration kRegistration(
+const SubcommandRegistration kReconfigureCommand(
     "reconfigure", "Give a cluster sites, change its tolerated failures, or replace destroyed machines",
     configure_reconfigure);
 
