@@ -35,7 +35,8 @@ That needed the loads of a node to be summed before the division by its voltage,
 | Constant powers behind an open phase have no solution | A leg that no source reaches is an impedance. A coil passes supply only with both ends energized; joining all conductors of a core would let a neutral energize a dead phase |
 
 Per phase it equals PGM to 1e-7 pu for all 25 pairs of winding types. PGM itself stalled at 5e-10 on that network, so the test asks it for 1e-8.
-A topology change now rebuilds the generator's whole circuit, not only the changed branches; that cost was not measured.
+The generality costs the generator CPU time. In single runs on a loaded host, 21 snapshots of the preset took 4.0 s instead of 3.4 s. With a switching event in each they took 5.6 s instead of 3.6 s,
+because a change now rebuilds the whole circuit and its elimination order.
 
 ## What remains
 

@@ -107,7 +107,12 @@ def test_balanced_network_is_estimated_from_its_added_sensors(run_gridse, tmp_pa
 
 def test_unbalanced_preset_has_a_mix_of_conductors(run_gridse, tmp_path):
     run_gridse("generate", "--preset", "cuvara", "--scale", 0.1, "--three-phase", "--output", tmp_path)
-    _, flow = assert_readings_follow_the_power_flow(run_gridse, tmp_path)
+    network, flow = assert_readings_follow_the_power_flow(run_gridse, tmp_path)
+    ammeters = [sensor for sensor in network.values() if sensor["component"] == "asym_current_sensor"]
+    assert len(ammeters) > 10
+    for sensor in ammeters:
+        true = to_array(flow[sensor["measured_object"]]["i_to" if sensor["measured_terminal_type"] else "i_from"])
+        np.testing.assert_allclose(to_array(sensor["i_measured"]), true, rtol=0.04, atol=5 * sensor["i_sigma"])
     voltages = np.array(
         [node["u_pu"] for node in flow.values() if node["component"] == "node" and node["energized"]], float
     )

@@ -66,6 +66,13 @@ def test_export_of_a_circuit_has_its_power_flow_and_keeps_its_mrids(gridse_binar
     assert model.get_element(extension["external_ids"][ids["reg_a"]])["tap_max"] == 16
 
 
+def test_line_without_length_joins_its_nodes(gridse_binary, exported_feeder, tmp_path):
+    path = tmp_path / "edited.xml"
+    path.write_text(exported_feeder[1].read_text().replace("length>1200<", "length>0<"))
+    voltages = import_model(gridse_binary, path, tmp_path).get_voltages()
+    assert voltages["far", 1] == pytest.approx(voltages["plant", 1], rel=1e-7)
+
+
 @pytest.mark.parametrize(
     ("pattern", "replacement", "message"),
     [

@@ -4,7 +4,7 @@ from gridse.importer.cim_model import CimObject
 from gridse.importer.cim_script import ALL_PHASES, Script, Value, describe_service, get_conductor, list_terminals
 
 # CIM's switches are ideal, and a sensor needs a branch with an impedance.
-_SWITCH_RESISTANCE = 1e-6
+_IDEAL_CONNECTION: dict[str, Value] = {"length": 1, "r1": 1e-6, "r0": 1e-6, "x1": 0, "x0": 0, "c1": 0, "c0": 0}
 _MICROSIEMENS = 1e6
 
 
@@ -31,8 +31,7 @@ def _add_line(script: Script, equipment: CimObject, ends: list[list[int]], prope
 def add_switch(script: Script, switch: CimObject) -> None:
     poles = switch.list_referrers("SwitchPhase")
     ends = [[get_conductor(pole, side) for pole in poles] or list(ALL_PHASES) for side in ("phaseSide1", "phaseSide2")]
-    impedances = {"r1": _SWITCH_RESISTANCE, "r0": _SWITCH_RESISTANCE} | dict.fromkeys(("x1", "x0", "c1", "c0"), 0)
-    name = _add_line(script, switch, ends, {"length": 1, **impedances})
+    name = _add_line(script, switch, ends, _IDEAL_CONNECTION)
     if switch.get_flag("open", switch.get_flag("normalOpen")):
         script.commands.append(f"open line.{name} 2")
     for number, pole in enumerate(poles, 1):
@@ -44,7 +43,10 @@ def add_line(script: Script, line: CimObject, angular_frequency: float) -> None:
     wires = line.list_referrers("ACLineSegmentPhase", "sequenceNumber")
     conductors = [get_conductor(wire) for wire in wires] or list(ALL_PHASES)
     impedance = line.references.get("PerLengthImpedance")
-    if impedance and impedance.kind == "PerLengthPhaseImpedance":
+    if line.get_number("length", 1) == 0 and not (line.get_number("r", 0) or line.get_number("x", 0)):
+        conductors = [conductor for conductor in conductors if conductor]
+        properties = _IDEAL_CONNECTION
+    elif impedance and impedance.kind == "PerLengthPhaseImpedance":
         properties = _describe_matrices(impedance, angular_frequency) | {"length": line.get_positive("length")}
         count = int(impedance.get_positive("conductorCount"))
         if count != len(conductors):
