@@ -74,7 +74,6 @@ def test_checker_reports_a_wrong_variance_of_unmeasured_taps(case, factor, proba
     assert "listed branch" in estimate.find_disagreements(network)
 
 
-@mark_known_failure("frozen meters that are not labelled held outvote the one flow that shows their outage")
 def test_outage_behind_frozen_meters_is_suspect(case):
     scenario = EventScenario(EventGrid(Metering.SPARSE), seed=1)
     village = scenario.grid.villages[0]
@@ -91,7 +90,7 @@ def test_outage_behind_frozen_meters_is_suspect(case):
         pytest.param(
             10516, marks=mark_known_failure("a zero flow into three loads is more likely idle than an outage")
         ),
-        pytest.param(20537, marks=mark_known_failure("frozen meters hide a bad joint")),
+        20537,
         pytest.param(21860, marks=mark_known_failure("a small grid whose only error is in its lines passes for exact")),
         pytest.param(11230, marks=mark_known_failure("a lone meter over 0.3 pu from the model counts as faulty")),
     ],
