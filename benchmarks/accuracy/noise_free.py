@@ -133,7 +133,7 @@ def measure_metrics(options: Options) -> Iterator[Metric]:
     yield Metric("all voltages: largest error, pu", max(errors[::2]), maximum=ERROR_LIMIT_PU)
     yield Metric("all voltages: withheld magnitudes", sum(withheld_counts[::2]), maximum=0)
     yield Metric("voltages at sources: largest error, pu", max(errors[1::2]), maximum=SOURCE_ONLY_ERROR_LIMIT_PU)
-    yield Metric("voltages at sources: magnitudes withheld for their sigma", sum(withheld_counts[1::2]))
+    yield Metric("voltages at sources: withheld magnitudes", sum(withheld_counts[1::2]), maximum=0)
     yield Metric("rejected sensors", sum(rejected_counts), maximum=0)
     yield Metric("suspect zones", sum(suspect_counts), maximum=0)
 

@@ -19,6 +19,9 @@ namespace gridse::estimation {
 namespace {
 
 constexpr int kSolveCount = 3;
+constexpr double kIntervalSigmaCount = 1.96;
+constexpr double kOutlierSigmaCount = 6;
+constexpr int kListedErrorCount = 5;
 
 // The vectors have one entry per substation.
 struct BorderProblem {
@@ -130,15 +133,24 @@ void print_errors(std::string_view label, const BorderProblem& problem, std::spa
                              solution.magnitude_sigma};
     }
   }
+  std::vector<std::tuple<double, double, Id>> sorted;
   double square_sum = 0;
-  double normalized_square_sum = 0;
-  for (const auto& [error, sigma] : errors | std::views::values) {
+  double covered_count = 0;
+  int outlier_count = 0;
+  for (const auto& [id, entry] : errors) {
+    const auto [error, sigma] = entry;
+    sorted.emplace_back(std::abs(error), sigma, id);
     square_sum += square(error);
-    normalized_square_sum += square(error / sigma);
+    covered_count += static_cast<int>(std::abs(error) < kIntervalSigmaCount * sigma);
+    outlier_count += static_cast<int>(std::abs(error) > kOutlierSigmaCount * sigma);
   }
+  std::ranges::sort(sorted, std::greater());
   const auto count = static_cast<double>(errors.size());
-  fmt::print("{}: RMS error of {} border buses {:.3e} pu, {:.3f} sigma\n", label, count, std::sqrt(square_sum / count),
-             std::sqrt(normalized_square_sum / count));
+  fmt::print("{}: {} border buses, RMS error {:.2e} pu, median {:.2e} pu, coverage {:.3f}, {} over {} sigma\n", label,
+             count, std::sqrt(square_sum / count), std::get<0>(sorted[sorted.size() / 2]), covered_count / count,
+             outlier_count, kOutlierSigmaCount);
+  for (const auto& [error, sigma, id] : sorted | std::views::take(kListedErrorCount))
+    fmt::print("  bus {}: error {:.2e} pu, sigma {:.2e} pu\n", id, error, sigma);
 }
 
 void run_benchmark(const synthetic::GeneratorOptions& options) {

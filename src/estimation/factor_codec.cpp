@@ -64,6 +64,10 @@ void visit_members(Record& record, const Visitor& visit) {
     auto parts = std::bit_cast<std::array<double, 2>>(record);
     visit_all(parts);
     record = Record{parts[0], parts[1]};
+  } else if constexpr (std::is_same_v<Record, std::complex<float>>) {
+    std::array parts{record.real(), record.imag()};
+    visit_all(parts);
+    record = {parts[0], parts[1]};
   } else if constexpr (std::is_same_v<Record, Residue>) {
     visit_all(record.value);
   } else if constexpr (std::is_same_v<Record, PassSettings>) {
@@ -85,7 +89,7 @@ void visit_members(Record& record, const Visitor& visit) {
     visit_all(record.value, record.variance, record.fallback, record.fault_variance, record.prior_odds,
               record.fault_probability, record.total_variance, record.error_sizes, record.error_classes,
               record.fault_class, record.kind, record.capacity, record.tap_range, record.first_term, record.term_count,
-              record.has_soft_prior);
+              record.load_factor, record.base_power, record.has_soft_prior);
   } else if constexpr (std::is_same_v<Record, VariableSolution>) {
     visit_all(record.value, record.magnitude_sigma, record.null_entries, record.fragment, record.has_live_owner,
               record.contradiction_count, record.evidence);
@@ -133,14 +137,21 @@ std::vector<Record> decode_records(const wire::Records& message) {
   return records;
 }
 
-// A row has one voltage, or two if it is a drop, and then its currents. All are distinct and in one fragment.
+// A row has one voltage, or two if it is a drop, and then its currents. All are distinct and in one fragment. That of a
+// load factor has only its variable.
 void validate_row(const BorderFactor& factor, const Row& row) {
-  const std::size_t voltage_count = row.kind == RowKind::kDrop ? 2 : 1;
-  require_consistent(row.kind <= RowKind::kDrop && row.term_count >= 1 &&
-                         std::size_t{row.first_term} + row.term_count <= factor.terms.size() &&
-                         (row.kind < RowKind::kBoundary || row.term_count == voltage_count + 1) &&
-                         (!row.is_observation() || row.term_count <= 2),
-                     "rows");
+  const auto is_load_factor = [&](Index variable) {
+    return variable < factor.variables.size() && factor.variables[variable].kind == VariableKind::kLoadFactor;
+  };
+  const bool is_factor_row = row.kind == RowKind::kLoadFactor;
+  const std::size_t voltage_count = is_factor_row ? 0 : 1 + static_cast<int>(row.kind == RowKind::kDrop);
+  require_consistent(
+      row.kind <= RowKind::kLoadFactor && row.term_count >= 1 &&
+          std::size_t{row.first_term} + row.term_count <= factor.terms.size() &&
+          (row.kind < RowKind::kBoundary || row.term_count == voltage_count + 1) &&
+          (!row.is_observation() || row.term_count <= 2) &&
+          (row.load_factor == kNoIndex || (row.kind == RowKind::kInjection && is_load_factor(row.load_factor))),
+      "rows");
   const auto terms = std::span(factor.terms).subspan(row.first_term, row.term_count);
   for (std::size_t index = 0; const Term& term : terms) {
     require_consistent(
@@ -148,6 +159,7 @@ void validate_row(const BorderFactor& factor, const Row& row) {
         "terms");
     const Variable& variable = factor.variables[term.variable];
     require_consistent(variable.is_voltage() == (index++ < voltage_count) &&
+                           is_load_factor(term.variable) == is_factor_row &&
                            variable.fragment == factor.variables[terms[0].variable].fragment,
                        "terms");
   }
@@ -158,7 +170,7 @@ void validate_factor(const BorderFactor& factor) {
                      "variables");
   std::vector<bool> has_voltage(factor.fragments.size());
   for (const Variable& variable : factor.variables) {
-    require_consistent(variable.fragment < factor.fragments.size() && variable.kind <= VariableKind::kBranchCurrent,
+    require_consistent(variable.fragment < factor.fragments.size() && variable.kind <= VariableKind::kLoadFactor,
                        "variables");
     if (variable.is_voltage()) has_voltage[variable.fragment] = true;
   }

@@ -14,7 +14,7 @@
 #include "estimation/report/rejected_states.h"
 #include "estimation/report/row_weights.h"
 #include "estimation/report/unbalance.h"
-#include "estimation/rows/pseudo_injections.h"
+#include "estimation/rows/load_prior.h"
 #include "estimation/rows/start_point.h"
 #include "estimation/rows/zone_problems.h"
 
@@ -27,7 +27,6 @@ struct FeederPass {
   // The zones that are left out like stale ones, because their rows have no finite solution.
   std::vector<Index> diverged_zone_indices;
   std::vector<SupplyEvidence> supply;
-  Evidence pseudo_evidence;
   std::vector<Level> zones;
   // Empty, or for each zone a factor that defers all its rows.
   std::vector<BorderFactor> stacked_zones;
@@ -39,6 +38,8 @@ namespace {
 
 // Each flow that a feeder defers adds two variables to its dense factor (journal/network-shapes.md).
 constexpr std::size_t kDeferredFlowLimit = 16;
+// The tolerances of a zone's branches are relative to its currents, which a load factor scales.
+constexpr double kLinearFactorStep = 0.5;
 
 // Returns how far the voltages of a child are from its linearization point, apart from a common factor.
 double compute_distortion(const Problem& problem, const Child& child) {
@@ -46,6 +47,10 @@ double compute_distortion(const Problem& problem, const Child& child) {
   double largest_square = 0;
   for (std::size_t position = 0; position < child.factor->column_count; ++position) {
     const Variable& variable = child.factor->variables[position];
+    if (variable.kind == VariableKind::kLoadFactor &&
+        compute_magnitude(problem.values[child.variables[position]] - child.factor->values[position]) >
+            kLinearFactorStep)
+      return kInfinity;
     if (!variable.is_voltage()) continue;
     const Complex ratio = problem.values[child.variables[position]] / child.factor->values[position];
     if (first_ratios[variable.fragment] == Complex()) first_ratios[variable.fragment] = ratio;
@@ -130,10 +135,14 @@ std::vector<ZoneSolution> solve_zones(const FeederModel& model, const FeederPass
         feeder_deviation ? *feeder_deviation : compute_deviation(pass.zones[child].get_factor(), own.columns);
     LevelSolution solution =
         has_stacked_rows(pass) ? LevelSolution{own.variables, own.verdicts} : pass.zones[child].solve(own);
+    const std::size_t row_count = model.circuits[zone].rows.size();
+    const std::span rows(pass.zones[child].get_problem().rows);
+    std::vector<Verdict> factor_verdicts(solution.verdicts.data() + row_count, solution.verdicts.data() + rows.size());
+    solution.verdicts.resize(row_count);
     solutions.push_back({zone, &model.plan->zones[zone], &model.circuits[zone],
                          model.select_readings(pass.readings, zone), std::move(solution.variables),
-                         std::move(solution.verdicts), disagreement, linearization_distance,
-                         pass.zones[child].get_problem().rows, solution.is_oscillating});
+                         std::move(solution.verdicts), disagreement, linearization_distance, rows.first(row_count),
+                         solution.is_oscillating, rows.subspan(row_count), std::move(factor_verdicts)});
   }
   return solutions;
 }
@@ -168,9 +177,8 @@ std::shared_ptr<const FeederPass> FeederEstimator::estimate_zones(std::span<cons
   if (settings.is_plain) settings.tolerances.values.fill(0);
   std::vector<Problem> problems = build_zone_problems(model_, pass->readings, settings);
   pass->supply = collect_supply_evidence(*model_, pass->readings, problems);
-  if (!is_plain_ && !trusts_pseudo_values_)
-    pass->pseudo_evidence = widen_pseudo_injections(*model_, pass->readings, problems);
   set_start_point(*model_, problems);
+  if (!trusts_pseudo_values_) add_load_factors(*model_, problems);
   pass->zones.reserve(problems.size());
   for (const Index zone : pass->zone_indices) {
     if (before_zone && !before_zone(get_plan().zones[zone].id)) return nullptr;
@@ -186,7 +194,7 @@ std::shared_ptr<const FeederPass> FeederEstimator::estimate_zones(std::span<cons
 std::shared_ptr<const FeederPass> FeederEstimator::repeat_pass(const FeederPass& pass,
                                                                const Correction& correction) const {
   const auto next = std::make_shared<FeederPass>(
-      FeederPass{pass.readings, pass.zone_indices, pass.diverged_zone_indices, pass.supply, pass.pseudo_evidence});
+      FeederPass{pass.readings, pass.zone_indices, pass.diverged_zone_indices, pass.supply});
   for (const ZoneSolution& solution : solve_zones(*model_, pass, correction)) {
     Problem problem = pass.zones[next->zones.size()].get_problem();
     problem.settings.is_repetition = true;
@@ -215,7 +223,6 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
   }
   const bool is_unbalanced = std::ranges::any_of(solutions, shows_unbalance);
   FeederResult result{.id = get_plan().id, .unproven_sensor_ids = alternatives.unproven_sensor_ids};
-  result.evidence = pass.pseudo_evidence;
   result.zones.reserve(get_plan().zones.size());
   for (const grid::ZonePlan& zone : get_plan().zones) result.zones.push_back({zone.id, ZoneStatus::kStale});
   for (const Index zone : pass.diverged_zone_indices)
@@ -229,10 +236,11 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
     if (!zone.suspicion && alternatives.has_contradicted_supply) zone.suspicion = {SuspectReason::kBorderDisagreement};
     if (!zone.suspicion && !is_covered) zone.suspicion = {SuspectReason::kResiduals};
     if (!zone.suspicion) zone.rejected_states = find_rejected_states(model_->tree, solutions, solution);
-    add_evidence(solution, problem, zone.suspicion.has_value(), result.evidence);
+    add_evidence(solution, problem.settings, zone.suspicion.has_value(), result.evidence);
     if (!zone.suspicion && is_unbalanced) zone.suspicion = {SuspectReason::kUnbalance};
     if (reports_weights_) append_row_weights(solution, result.row_weights);
   }
+  if (!solutions.empty() && !suspicions[0]) add_factor_evidence(solutions, result.evidence);
   if (!solutions.empty()) result.evidence.count_feeder(suspicions[0] == Suspicion{SuspectReason::kResiduals});
   return result;
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "estimation/error_model/constants.h"
+#include "estimation/rows/feeder_tree.h"
 #include "offline/no_load_readings.h"
 
 namespace gridse::offline {
@@ -27,9 +29,31 @@ std::vector<WindingVoltage> list_windings(const grid::ThreeWindingTransformer& t
   return {{"u1", first.u, first.node}, {"u2", second.u, second.node}, {"u3", third.u, third.node}};
 }
 
+// Reports the ratings that the estimator ignores.
+void check_ratings(const grid::FeederPlan& plan, const grid::ElementIndex& index, grid::ViolationList& warnings) {
+  const estimation::FeederTree tree(plan);
+  for (std::size_t zone = 0; zone < plan.zones.size(); ++zone) {
+    for (const float* next = tree.branch_capacities[zone].data();
+         const grid::PlanBranch& branch : plan.zones[zone].branches) {
+      const double capacity = *next++;
+      const double rated_power = estimation::compute_rated_power(branch);
+      if (rated_power == 0 || capacity < estimation::kHighestMeteredLoading * rated_power) continue;
+      const bool is_line = branch.kind == grid::BranchKind::kLine;
+      const std::string reason =
+          is_line && *branch.rating < estimation::kLowestAmpacity
+              ? "any line"
+              : fmt::format("the specified power of {:.0f} VA beyond this branch", capacity * kBasePower);
+      warnings.add(index.get_element(branch.id).component, branch.id, is_line ? "i_n" : "sn",
+                   fmt::format("{} {} is too small for {}; check the unit. Only its loading and its alarms use it",
+                               *branch.rating, is_line ? "A" : "VA", reason));
+    }
+  }
+}
+
 }  // namespace
 
-grid::ViolationList find_model_warnings(const grid::Network& network, const grid::ElementIndex& index) {
+grid::ViolationList find_model_warnings(const grid::Network& network, const grid::ElementIndex& index,
+                                        std::span<const std::shared_ptr<const grid::FeederPlan>> plans) {
   grid::ViolationList warnings(grid::ViolationList::kUnlimited);
   const auto check_transformer = [&](Component component, const auto& transformer) {
     const auto [lowest, highest] = std::minmax(transformer.tap_min, transformer.tap_max);
@@ -51,6 +75,7 @@ grid::ViolationList find_model_warnings(const grid::Network& network, const grid
   for (const grid::ThreeWindingTransformer& transformer : network.three_winding_transformers) {
     check_transformer(Component::kThreeWindingTransformer, transformer);
   }
+  for (const auto& plan : plans) check_ratings(*plan, index, warnings);
   for (const grid::Sensor& sensor : network.sensors) {
     if (!has_sigma(sensor)) {
       warnings.add(sensor.component, sensor.id, "", "has no sigma, so every frame must give one");

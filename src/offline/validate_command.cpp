@@ -104,7 +104,7 @@ void run_validate(const ValidateOptions& options) {
                        : compute_no_load_readings(catalog, estimator.get_plan());
   print_observability(network, estimator.estimate_snapshot(readings), uses_file_values);
 
-  const grid::ViolationList warnings = find_model_warnings(network, index);
+  const grid::ViolationList warnings = find_model_warnings(network, index, estimator.get_plan().get_feeder_plans());
   for (const grid::Violation& warning : warnings.get_violations()) {
     fmt::print("warning: {}\n", grid::format_violation(warning));
   }

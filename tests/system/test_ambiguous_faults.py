@@ -8,7 +8,6 @@ from gridse_check.simulation import PowerFlow
 from small_networks import Feeder, MeteredFeeder, find_element
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tap that nothing else measures absorbs the error")
 def test_error_bar_covers_a_lone_meter_with_a_small_gain_error_at_an_unmetered_load(case):
     feeder = Feeder(4)
     feeder.add_voltage_sensor(feeder.nodes[0], 0.002)
@@ -129,7 +128,6 @@ def test_sentinel_on_an_open_branch_makes_no_zone_suspect(case, sentinel):
     assert case.estimate_network(network).suspect_zones == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the flow takes the whole doubt, each meter a part of it")
 def test_good_flow_keeps_its_influence_against_faulty_load_meters(case):
     flow_sensor = 597914733
     case.generate_files("--seed=1", "--scale=0.1", "--snapshots=1", "--conditions=field")
@@ -166,7 +164,6 @@ def test_tolerance_with_few_degrees_of_freedom_does_not_rise_alone(case):
     assert estimate.report["tolerances"]["impedance"] <= 0.12
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="priors of silent loads widen far beyond their size")
 def test_village_with_good_meters_and_a_few_silent_ones_has_values(case):
     case.generate_files("--seed=16", "--scale=0.4", "--snapshots=1", "--conditions=field", "--metering=sparse")
 

@@ -31,11 +31,6 @@ def estimate_and_check(case, feeder, zone_option):
     return estimate
 
 
-def get_undetermined_status(estimate, leaf):
-    """The leaf has no sensor, so a zone that consists of it delivers no reading."""
-    return "unobservable" if any(zone["node_ids"] == [leaf] for zone in estimate.report["zones"]) else "inferred"
-
-
 def test_unmetered_leaf_load_is_observable_from_upstream(case, zone_option):
     feeder = Feeder(6)
     feeder.add_voltage_sensor(feeder.nodes[0])
@@ -135,7 +130,8 @@ def test_infinite_sigma_equals_an_absent_reading(case, zone_option, sigma):
 
     with_disabled, with_absent = estimate_and_check_batch(case, feeder, [disabled, absent], zone_option)
 
-    assert with_absent.statuses.tolist() == ["estimated"] * 3 + [get_undetermined_status(with_absent, feeder.nodes[-1])]
+    is_silent_zone = any(zone["node_ids"] == feeder.nodes[-1:] for zone in with_absent.report["zones"])
+    assert with_absent.statuses.tolist() == ["estimated"] * 3 + ["unobservable" if is_silent_zone else "inferred"]
     assert with_disabled.output["node"] == with_absent.output["node"]
 
 
@@ -199,7 +195,7 @@ def test_dependent_readings_do_not_determine_a_node(case, zone_option):
 
     estimate = estimate_and_check(case, feeder, zone_option)
 
-    assert estimate.statuses.tolist() == ["estimated", "estimated", get_undetermined_status(estimate, feeder.nodes[-1])]
+    assert estimate.statuses.tolist() == ["estimated", "estimated", "inferred"]
     assert "p_from" not in estimate.elements[feeder.lines[1]]
 
 

@@ -91,7 +91,7 @@ def test_outage_behind_frozen_meters_is_suspect(case):
             10516, marks=mark_known_failure("a zero flow into three loads is more likely idle than an outage")
         ),
         20537,
-        pytest.param(21860, marks=mark_known_failure("a small grid whose only error is in its lines passes for exact")),
+        21860,
         pytest.param(11230, marks=mark_known_failure("a lone meter over 0.3 pu from the model counts as faulty")),
     ],
 )
@@ -99,7 +99,6 @@ def test_combined_events_leave_no_misleading_value(case, seed):
     assert EventScenario.draw(seed).estimate_and_compare(case).misleading == {}
 
 
-@mark_known_failure("without redundant readings the starting tolerances stay, and push the sigmas above the limit")
 def test_heavily_loaded_exact_network_with_one_voltage_sensor_has_all_values(case):
     feeder = Feeder(3)
     feeder.add_voltage_sensor(feeder.nodes[0])

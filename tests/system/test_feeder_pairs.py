@@ -154,9 +154,14 @@ def test_unreported_transfer_between_feeders_with_pseudo_loads_is_suspect(case, 
 
 
 @pytest.mark.parametrize(
-    "is_reported", [True, pytest.param(False, marks=mark_known_issue("zones with wrong voltages are not suspect"))]
+    ("has_load_meters", "is_reported"),
+    [
+        (False, False),
+        (False, True),
+        (True, True),
+        pytest.param(True, False, marks=mark_known_issue("zones with wrong voltages are not suspect")),
+    ],
 )
-@pytest.mark.parametrize("has_load_meters", [False, True])
 def test_transfer_of_most_of_a_feeder_gives_no_misleading_voltage(case, has_load_meters, is_reported):
     voltage_indices = (39,) if has_load_meters else ()
     grid = FeederPair(3e6, 15, flow_indices=(0, 20), voltage_indices=voltage_indices, has_load_meters=has_load_meters)
@@ -178,9 +183,7 @@ def test_open_head_breaker_of_a_ring_gives_no_misleading_voltage(case, is_report
     assert count_misleading_estimates(grid.estimate_event(case, updates), true_magnitudes) == 0
 
 
-@pytest.mark.parametrize(
-    "gain", [1, pytest.param(3, marks=mark_known_issue("only flows of the same feeder prevent a widening"))]
-)
+@pytest.mark.parametrize("gain", [1, 3])
 def test_head_sensor_gets_no_good_transformer_sensor_rejected(case, gain):
     grid = FeederPair(4e6, 12, voltage_indices=(39,), has_transformer_sensor=True)
 

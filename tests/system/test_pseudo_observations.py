@@ -175,7 +175,9 @@ def test_checker_reports_pseudo_loads_that_are_wider_than_their_error(case, load
     feeder = ForecastFeeder()
     estimate, network = feeder.estimate_load_level(case, load_level)
 
-    assert "doubted reading" in scale_variances(estimate, set(feeder.pseudo_values), factor).find_disagreements(network)
+    disagreements = scale_variances(estimate, set(feeder.pseudo_values), factor).find_disagreements(network)
+
+    assert {"doubted reading", "load factor"} <= disagreements.keys()
 
 
 @pytest.mark.parametrize(("line_index", "p_measured"), [(10, 0), (95, 3e7)], ids=["lower_flow", "absurd_flow"])
@@ -188,7 +190,6 @@ def test_checker_reports_pseudo_loads_that_widen_for_a_flow_that_cannot_widen_th
     assert "doubted reading" in scale_variances(estimate, set(feeder.pseudo_values), 2).find_disagreements(network)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the injections beyond a radial branch widen")
 def test_measured_overload_in_a_loop_stands_against_pseudo_loads(case):
     feeder = ForecastFeeder()
     feeder.add_line(feeder.nodes[0], feeder.nodes[1], 3)

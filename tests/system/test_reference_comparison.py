@@ -284,8 +284,11 @@ def test_listed_limit_of_a_sigma_is_bounded_by_the_error_of_the_rejected_reading
     assert "widened bus" in estimate.find_disagreements(network)
 
 
-@pytest.mark.parametrize(("contradicted_count", "planted_factor"), [(0, 1.1), (1, 10), (11, 100)])
-def test_priors_may_widen_only_if_readings_contradict_them(case, contradicted_count, planted_factor):
+@pytest.mark.parametrize(
+    ("contradicted_count", "planted_factor", "finding"),
+    [(0, 1.1, "doubted reading"), (1, 10, "doubted reading"), (11, 100, "load factor")],
+)
+def test_priors_may_widen_only_if_readings_contradict_them(case, contradicted_count, planted_factor, finding):
     feeder = MeteredFeeder()
     network = remove_elements(feeder.simulate_network(), set(feeder.load_sensors.values()))
     for load in network["sym_load"][:contradicted_count]:
@@ -296,7 +299,7 @@ def test_priors_may_widen_only_if_readings_contradict_them(case, contradicted_co
     estimate = case.estimate_network(network, "--weights")
 
     assert estimate.find_disagreements(network) == {}
-    assert "doubted reading" in scale_variances(estimate, load_ids, planted_factor).find_disagreements(network)
+    assert finding in scale_variances(estimate, load_ids, planted_factor).find_disagreements(network)
 
 
 def test_variance_of_a_widened_prior_is_bounded_for_the_reactive_power_too(case):
@@ -309,7 +312,7 @@ def test_variance_of_a_widened_prior_is_bounded_for_the_reactive_power_too(case)
     planted = scale_variances(estimate, {load["id"] for load in network["sym_load"]}, 100)
     planted.report["weights"]["variance_0"] = estimate.report["weights"]["variance_0"]
 
-    assert "doubted reading" in planted.find_disagreements(network)
+    assert "load factor" in planted.find_disagreements(network)
 
 
 @pytest.mark.parametrize("is_checked", [True, False])

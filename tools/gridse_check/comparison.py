@@ -87,7 +87,7 @@ class Comparison:
     def find_wrong_statuses(self) -> BoolArray:
         """A value whose sigma is within a factor of 2 of the limit may be published or withheld."""
         statuses, expected = self.published.statuses, self.reference.rank_statuses
-        relative_sigmas = self.reference.sigmas / self.reference.sigma_limit
+        relative_sigmas = self.reference.sigmas / self.reference.sigma_limits
         relative_sigmas *= ~np.isin(expected, [BusStatus.STALE, BusStatus.DEENERGIZED])
         is_rightly_withheld = (statuses == BusStatus.UNOBSERVABLE) & (relative_sigmas > 1 / 2)
         return np.asarray(~is_rightly_withheld & ((statuses != expected) | (relative_sigmas > 2)))

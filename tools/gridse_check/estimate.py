@@ -32,22 +32,26 @@ def _is_switched_off(sensor: Element) -> bool:
     return all(value == np.inf for name, value in sensor.items() if name.endswith("_sigma"))
 
 
-def _find_sensor_zones(dataset: Dataset, zone_by_node: dict[int, Element]) -> dict[int, Element]:
-    """Returns the zone that owns each sensor with a value, by the rules of docs/zones.md."""
-    elements = {element["id"]: element for element in iterate_elements(dataset, *dataset)}
+def _is_delivered(sensor: Element) -> bool:
+    return not _is_switched_off(sensor) and any(key.endswith("_measured") for key in sensor)
 
-    def find_zone(sensor: Element) -> Element:
+
+def find_sensor_zones(dataset: Dataset, zone_by_node: dict[int, Element]) -> dict[int, Element]:
+    """Returns the zone that owns each sensor, by the rules of docs/zones.md. Those outside the zones are omitted."""
+    elements = {element["id"]: element for element in iterate_elements(dataset, *dataset)}
+    node_ids = {node["id"] for node in dataset["node"]}
+
+    def find_zone(sensor: Element) -> Element | None:
         element = elements[sensor["measured_object"]]
         attribute = NODE_ATTRIBUTE_BY_TERMINAL.get(sensor.get("measured_terminal_type", -1), "node")
-        zones = [zone_by_node[element[end]] for end in ("from_node", "to_node") if end in element]
-        feeder_end = find_feeder_end([zone["feeder_id"] for zone in zones], zone_by_node)
+        zones = [zone_by_node.get(element[end]) for end in ("from_node", "to_node") if end in element]
+        feeder_end = find_feeder_end([zone["feeder_id"] if zone else None for zone in zones], node_ids)
         is_closed = element.get("from_status") and element.get("to_status")
         if feeder_end is not None and is_closed and sensor.get("angle_measurement_type") != GLOBAL_ANGLE:
             return zones[feeder_end]
-        return zone_by_node[element[attribute if attribute in element else "id"]]
+        return zone_by_node.get(element[attribute if attribute in element else "id"])
 
-    sensors = (sensor for sensor in iterate_elements(dataset, *SENSORS) if not _is_switched_off(sensor))
-    return {sensor["id"]: find_zone(sensor) for sensor in sensors if any(key.endswith("_measured") for key in sensor)}
+    return {sensor["id"]: zone for sensor in iterate_elements(dataset, *SENSORS) if (zone := find_zone(sensor))}
 
 
 @dataclass(frozen=True)
@@ -112,13 +116,16 @@ class Estimate:
     def compare_with_reference(self, dataset: Dataset) -> Comparison:
         """Solves `dataset` with this estimate's tolerances, feeders, stale zones, rejected sensors and `--weights`."""
         zones = {node_id: zone for zone in self.report["zones"] for node_id in zone["node_ids"]}
-        sensor_zones = _find_sensor_zones(dataset, zones)
-        delivering_zone_ids = {zone["id"] for zone in sensor_zones.values()}
+        sensor_zones = find_sensor_zones(dataset, zones)
+        silent_zone_ids = {zone["id"] for zone in sensor_zones.values()}
+        silent_zone_ids -= {
+            sensor_zones[item["id"]]["id"] for item in iterate_elements(dataset, *SENSORS) if _is_delivered(item)
+        }
         model = ErrorModel(
             Tolerances(**self.report["tolerances"] or {}),
             feeder_by_node={node_id: zone["feeder_id"] for node_id, zone in zones.items()},
             stale_node_ids={node_id for node_id, zone in zones.items() if zone["status"] == "stale"},
-            silent_node_ids={node_id for node_id, zone in zones.items() if zone["id"] not in delivering_zone_ids},
+            silent_node_ids={node_id for node_id, zone in zones.items() if zone["id"] in silent_zone_ids},
             rejected_sensor_ids=self.rejected_sensor_ids,
             weights=parse_weights(self.report["weights"]) if "weights" in self.report else None,
             calibration=self.calibration,

@@ -6,7 +6,7 @@ each row. A zone chooses that probability and a branch's current by its own read
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Set
+from collections.abc import Hashable, Iterator, Set
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -17,6 +17,7 @@ from gridse_check.reference.branches import BRANCH_TERMINALS
 from gridse_check.reference.dataset import CURRENT_SENSORS, POWER_SENSORS, SENSORS, iterate_elements
 from gridse_check.reference.equipment_errors import SHUNT_FAULT_SIGMA
 from gridse_check.reference.estimator import ReferenceEstimate
+from gridse_check.reference.load_factors import FactorTerm
 from gridse_check.reference.network import Shunt
 from gridse_check.reference.priors import Prior, compute_priors, mix_with_prior
 from gridse_check.reference.problem import Problem
@@ -44,7 +45,7 @@ MAX_UNSUPPORTED_SHARE = 0.1
 SUSPECT_CHI_SQUARE = 40
 IGNORED_PROBABILITY = 0.05
 SHIFT_SIGMA_COUNT = 4.5
-ARBITRARY_LOAD_RATIO = 4
+MIN_FACTOR_VARIANCE = 1e-6
 
 
 class _Expectation(NamedTuple):
@@ -59,7 +60,7 @@ class _Expectation(NamedTuple):
 
 
 def _expect_injection(key: int, bus: int, reading: ComplexReading, prior: Prior, probability: float) -> _Expectation:
-    prior_row = ComplexReading(Scalar(prior.mean.real, prior.variance), Scalar(prior.mean.imag, prior.variance))
+    prior_row = prior.row
     squares = [(a.value - b.value) ** 2 * math.isfinite(a.variance) for a, b in zip(reading, prior_row, strict=True)]
 
     def compute_row(probability: float) -> ComplexReading:
@@ -76,6 +77,13 @@ def _expect_injection(key: int, bus: int, reading: ComplexReading, prior: Prior,
     row = compute_row(probability)
     undoubted = row if probability <= IGNORED_PROBABILITY else compute_row(IGNORED_PROBABILITY)
     return _Expectation(key, bus, row, undoubted, sum(squares) / prior.variance, reading == NO_WEIGHT.reading)
+
+
+def _remove_factor(expectation: _Expectation, term: FactorTerm | None) -> _Expectation:
+    if term is None:
+        return expectation
+    row = ComplexReading(*(Scalar(value, variance - term.independent_variance) for value, variance in expectation.row))
+    return expectation._replace(row=row, undoubted=row)
 
 
 def _expect_shunt_row(shunt: Shunt, probability: float) -> ComplexReading:
@@ -121,14 +129,33 @@ class WeightComparison:
         self._model = replace(reference.model, weights=None, rejected_sensor_ids=frozenset())
         self._listed, self._network = reference.problem, reference.problem.network
         self._documented = Problem(self._dataset, self._network, self._model)
+        self._builder = RowBuilder(self._dataset, self._network, self._model)
+        self._listed_terms = RowBuilder(self._dataset, self._network, reference.model).factor_terms
         self._is_checked = (
             self._network.select_buses(node_ids) & self._listed.is_live & self._listed.has_voltage_reading
         )
         self._is_trusted = self._is_checked & ~self._network.select_buses(suspect_node_ids)
+        self._factors, self._own_errors = self._split_bus_errors()
         self._faulty_ids = {item["id"] for item in iterate_elements(self._dataset, *SENSORS) if item.get("faulty")}
         expectations = (*self._iterate_sensor_expectations(), *self._iterate_injection_expectations())
         self._contradicted_buses = {item.bus for item in expectations if item.chi_square > CONTRADICTING_CHI_SQUARE}
         self._expectations = [item for item in expectations if self._is_checked[item.bus]]
+
+    def _split_bus_errors(self) -> tuple[dict[Hashable, complex], dict[int, complex]]:
+        """Returns the mean relative error of the priors of each listed factor, and the remaining error of each bus."""
+        errors, residuals = defaultdict[int, complex](complex), self._documented.compute_residuals(self._state).tolist()
+        for row, residual in zip(self._documented.rows, residuals, strict=True):
+            if row.origin == Origin.BUS:
+                errors[row.bus] -= residual * (1j if row.is_imaginary else 1)
+        bases = defaultdict[Hashable, defaultdict[int, complex]](lambda: defaultdict(complex))
+        for appliance in self._network.appliances:
+            if term := self._listed_terms.get(appliance.id):
+                bases[term.key][appliance.bus] += appliance.sign * term.base
+        factors = {key: sum(errors[bus] for bus in items) / (sum(items.values()) or 1) for key, items in bases.items()}
+        for key, items in bases.items():
+            for bus, base in items.items():
+                errors[bus] -= base * factors[key]
+        return factors, errors
 
     def _find_disputed_sensors(self) -> set[int]:
         return {
@@ -160,7 +187,7 @@ class WeightComparison:
             yield _Expectation(sensor_id, rows[0].bus, reading, reading, chi_squares[sensor_id])
 
     def _iterate_injection_expectations(self) -> Iterator[_Expectation]:
-        readings = RowBuilder(self._dataset, self._network, self._model).collect_appliance_readings()
+        readings = self._builder.collect_appliance_readings()
         sensor_ids, priors = group_power_sensors(self._dataset), compute_priors(self._network, self._model, readings)
         measured_buses = {bus for node_id, bus in self._network.bus_by_node.items() if node_id in sensor_ids}
         for appliance, prior in zip(self._network.appliances, priors, strict=True):
@@ -171,8 +198,18 @@ class WeightComparison:
             for key, reading in delivered.items():
                 probability = self._weights.get((key, 0), NO_WEIGHT).fault_probability
                 if self._model.feeder_by_node.get(appliance.node) not in self._incomplete_feeder_ids:
-                    yield _expect_injection(key, appliance.bus, reading, prior, probability)
-                elif probability <= 0.5 and all(math.isfinite(part.variance) for part in reading):
+                    expectation = _expect_injection(key, appliance.bus, reading, prior, probability)
+                    if self._model.origins.get(key) == "pseudo":
+                        expectation = expectation._replace(is_prior=True, chi_square=0)
+                    is_first = key == next(iter(delivered))
+                    yield _remove_factor(
+                        expectation, self._builder.factor_terms.get(appliance.id) if is_first else None
+                    )
+                elif (
+                    appliance.id not in self._listed_terms
+                    and probability <= 0.5
+                    and all(math.isfinite(part.variance) for part in reading)
+                ):
                     yield _Expectation(key, appliance.bus, reading, reading, math.inf)
 
     def _iterate_shunt_rows(self) -> Iterator[tuple[int, ComplexReading]]:
@@ -231,11 +268,11 @@ class WeightComparison:
         ]
         squared_errors = {bus: 0.0 for _, bus, _ in widened_priors}
         chi_squares, error_sums = defaultdict[int, float](float), defaultdict[int, float](float)
-        residuals = self._documented.compute_residuals(self._state).tolist()
-        for row, residual in zip(self._documented.rows, residuals, strict=True):
+        for row in self._documented.rows:
             if row.origin == Origin.BUS and row.bus in squared_errors:
-                squared_errors[row.bus] += residual**2
-                chi_squares[feeder_ids[row.bus]] += residual**2 / row.total_variance
+                error = self._own_errors[row.bus].imag if row.is_imaginary else self._own_errors[row.bus].real
+                squared_errors[row.bus] += error**2
+                chi_squares[feeder_ids[row.bus]] += error**2 / row.variance
         for bus, squared_error in squared_errors.items():
             error_sums[feeder_ids[bus]] += math.sqrt(squared_error)
         return {
@@ -245,74 +282,11 @@ class WeightComparison:
             and variance <= PRIOR_TOLERANCE_FACTOR * math.sqrt(squared_errors[bus]) * error_sums[feeder_ids[bus]]
         }
 
-    def _iterate_contradicted_flows(self, feeder_ids: dict[int, int]) -> Iterator[tuple[int, float]]:
-        """Yields the magnitude of each such component's residual, once with each feeder at its branch.
-
-        A reading below the estimated flow widens nothing, so it is omitted.
-        """
-        sensors = iterate_elements(self._dataset, *POWER_SENSORS, *CURRENT_SENSORS)
-        branch_ids = {sensor["id"]: sensor["measured_object"] for sensor in sensors}
-        branch_feeder_ids = defaultdict[int, set[int]](set)
-        for branch, buses, *_ in self._network.closed_branches:
-            branch_feeder_ids[branch.id].update(feeder_ids[bus] for bus in buses if bus in feeder_ids)
-        residuals = self._documented.compute_residuals(self._state).tolist()
-        excesses, errors = defaultdict[int, float](float), []
-        for row, residual in zip(self._documented.rows, residuals, strict=True):
-            if row.sensor_id is not None and row.sensor_id in branch_ids:
-                excesses[row.sensor_id] += row.value**2 - (row.value - residual) ** 2
-                if residual**2 > CONTRADICTING_CHI_SQUARE * row.variance:
-                    errors.append((row.sensor_id, abs(residual)))
-        for sensor_id, error in errors:
-            if excesses[sensor_id] > 0:
-                yield from ((key, error) for key in branch_feeder_ids[branch_ids[sensor_id]])
-
-    def _compute_pseudo_error_limits(self, feeder_ids: dict[int, int]) -> defaultdict[int, float]:
-        """Returns, by feeder ID, an upper bound of the error of a flow that may widen its pseudo injections."""
-        limits, sensor_ids = defaultdict[int, float](float), group_power_sensors(self._dataset)
-        injection_ids = {key for appliance in self._network.appliances for key in sensor_ids[appliance.id]}
-        for appliance in self._network.appliances:
-            limits[feeder_ids[appliance.bus]] += ARBITRARY_LOAD_RATIO * abs(appliance.specified_power)
-        for key, bus, row, *_ in self._expectations:
-            if self._model.origins.get(key) == "pseudo" and key in injection_ids:
-                limits[feeder_ids[bus]] += ARBITRARY_LOAD_RATIO * abs(row.value)
-        return limits
-
-    def _find_contradicted_pseudo_injections(self, feeder_ids: dict[int, int]) -> set[int]:
-        """They share the squared error of a flow. The estimate assigns that error to them, or back to the flow."""
-        extra_variances, widened_ids, buses = defaultdict[int, float](float), defaultdict(set), set()
-        for key, bus, expected, *_ in self._expectations:
-            listed = self._weights.get((key, 0), NO_WEIGHT).reading
-            if self._model.origins.get(key) == "pseudo" and _has_larger_variance(listed, expected):
-                extra_variances[feeder_ids[bus]] += sum(
-                    a.variance - b.variance for a, b in zip(listed, expected, strict=True) if math.isfinite(b.variance)
-                )
-                widened_ids[feeder_ids[bus]].add(key)
-                buses.add(bus)
-        chi_squares, error_sums = defaultdict[int, float](float), defaultdict[int, float](float)
-        residuals = self._documented.compute_residuals(self._state).tolist()
-        for row, residual in zip(self._documented.rows, residuals, strict=True):
-            if row.origin == Origin.BUS and row.bus in buses:
-                error_sums[feeder_ids[row.bus]] += abs(residual)
-                chi_squares[feeder_ids[row.bus]] += residual**2 / row.total_variance
-        error_limits = self._compute_pseudo_error_limits(feeder_ids)
-        for feeder_id, error in self._iterate_contradicted_flows(feeder_ids):
-            if error < error_limits[feeder_id]:
-                error_sums[feeder_id] += error
-                chi_squares[feeder_id] += CONTRADICTING_CHI_SQUARE
-        return {
-            key
-            for feeder_id, variance in extra_variances.items()
-            if chi_squares[feeder_id] > SUPPORTING_CHI_SQUARE
-            and variance <= PRIOR_TOLERANCE_FACTOR * error_sums[feeder_id] ** 2
-            for key in widened_ids[feeder_id]
-        }
-
     def _check_doubted_readings(self) -> Deviation:
         """The injections behind one contradicted flow share its doubt, so each counts by its fault probability."""
         feeder_ids = {bus: self._model.feeder_by_node.get(node, 0) for node, bus in self._network.bus_by_node.items()}
         row_counts, unsupported_counts = Counter[int](), defaultdict[int, float](float)
         supported_ids = self._faulty_ids | self._find_contradicted_priors(feeder_ids)
-        supported_ids |= self._find_contradicted_pseudo_injections(feeder_ids)
         for key, bus, row, undoubted, chi_square, _ in self._expectations:
             listed, _, probability = self._weights.get((key, 0), NO_WEIGHT)
             row_counts[feeder_ids[bus]] += 1
@@ -324,6 +298,32 @@ class WeightComparison:
             for key, count in row_counts.items()
         }
         return _summarize_margins("doubted reading", margins, "feeders doubt many readings that nothing contradicts")
+
+    def _check_load_factors(self) -> Deviation:
+        """Those that are contradicted together share their error, like the priors of single appliances."""
+        factor_sum, margins = sum(map(abs, self._factors.values())), {}
+        for appliance in self._network.appliances:
+            listed, expected = self._listed_terms.get(appliance.id), self._builder.factor_terms.get(appliance.id)
+            is_complete = self._model.feeder_by_node.get(appliance.node) not in self._incomplete_feeder_ids
+            if not (listed and expected and is_complete and self._is_checked[appliance.bus]):
+                continue
+            stated_variance, squared_error = (
+                max(*expected.variances, MIN_FACTOR_VARIANCE),
+                abs(self._factors[listed.key]) * factor_sum,
+            )
+            is_contradicted = squared_error > stated_variance
+            largest_variance = PRIOR_TOLERANCE_FACTOR * squared_error if is_contradicted else stated_variance
+            margins[appliance.id] = (
+                max(
+                    abs(listed.base / expected.base - 1),
+                    stated_variance / min(listed.variances) - 1,
+                    max(listed.variances) / largest_variance - 1,
+                )
+                / VARIANCE_TOLERANCE
+            )
+        return _summarize_margins(
+            "load factor", margins, "priors have a wrong base, or a wrong variance of their factor"
+        )
 
     def _check_certain_readings(self) -> Deviation:
         """A sensor that the calibration calls faulty has a fault probability of 1, and a pseudo value one of 0."""
@@ -401,6 +401,7 @@ class WeightComparison:
             *self._compare_rows(),
             self._check_kept_readings(),
             self._check_doubted_readings(),
+            self._check_load_factors(),
             self._check_certain_readings(),
             self._check_widened_buses(),
             self._compare_branches(),

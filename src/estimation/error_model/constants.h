@@ -12,6 +12,8 @@ inline constexpr double kHighestVoltage = 1.5;
 // The current, in A, that a branch without a rating can carry, and that no rating exceeds.
 inline constexpr double kDefaultAmpacity = 1000;
 inline constexpr double kHighestAmpacity = 30'000;
+// No line has a smaller rating in A, and none has a larger one in kA.
+inline constexpr double kLowestAmpacity = 10;
 // A transformer's impedance is measured at the factory, so it has this fraction of a line's tolerance.
 inline constexpr double kTransformerImpedanceShare = 0.5;
 // The standard deviation of P and Q in a closed tie, as a fraction of its capacity.

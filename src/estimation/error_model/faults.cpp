@@ -3,6 +3,8 @@
 #include <bitset>
 #include <map>
 
+#include "estimation/error_model/explanations.h"
+
 namespace gridse::estimation {
 namespace {
 
@@ -94,7 +96,7 @@ bool test_tap(const Problem& problem, Row& row, const Prediction& prediction, st
 
 // The row of a current's magnitude is linear along one direction. Its error grows with the uncertainty of the current
 // across that direction, and with the probability of the opposite one. That error is no fault of the sensor.
-bool test_ammeter(const Problem& problem, Row& row, const RowStatistics& statistics, bool has_other_ammeter) {
+bool test_ammeter(const Problem& problem, Row& row, const RowStatistics& statistics, bool has_rival) {
   if (row.prior_odds == 0) return std::exchange(row.total_variance, row.variance)[0] > row.variance[0];
   const auto [error, covariance] = predict_row(statistics, problem.compute_weight(row));
   const Complex current = to_complex(row.get_target() - error);
@@ -115,8 +117,8 @@ bool test_ammeter(const Problem& problem, Row& row, const RowStatistics& statist
                                     .compute_outcome(problem.settings.tolerances[grid::Tolerance::kSensorFault]);
   if (linearization_variance > square(kVisibleSigmaCount) * row.variance[0]) outcome.check_margin = 0;
   // It has had no weight so far. Before a rejection it gets one sweep with the starting weight of any other flow, so
-  // that ammeters can confirm each other.
-  if (!std::exchange(row.is_admitted, true) && has_other_ammeter && !problem.settings.is_repetition &&
+  // that ammeters can confirm each other, or contradict a prior.
+  if (!std::exchange(row.is_admitted, true) && has_rival && !problem.settings.is_repetition &&
       outcome.fault_probability > 0.5) {
     row.total_variance = widened.variance;
     row.total_variance[0] += square(kStartUncertainty * prediction.error[0]);
@@ -126,7 +128,8 @@ bool test_ammeter(const Problem& problem, Row& row, const RowStatistics& statist
 }
 
 template <std::size_t kLaneCount>
-bool test_readings(Problem& problem, RowKind kind, std::span<const Index> indices, const Posterior& posterior) {
+bool test_readings(Problem& problem, RowKind kind, std::span<const Index> indices, const Posterior& posterior,
+                   Explanations& explanations) {
   using Real = Lanes<kLaneCount>;
   Row* const rows = problem.rows.data();
   bool has_changed = false;
@@ -143,34 +146,17 @@ bool test_readings(Problem& problem, RowKind kind, std::span<const Index> indice
     std::array<TestOutcome<double>, kLaneCount> outcomes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
     scatter_records<Real>(test.compute_outcome(problem.settings.tolerances[grid::Tolerance::kSensorFault]),
                           outcomes.data());
-    for (std::size_t lane = 0; lane < std::min(kLaneCount, indices.size() - first); ++lane)
-      has_changed |= apply_outcome(outcomes[lane], rows[indices[first + lane]]);
-  }
-  return has_changed;
-}
-
-// The specified power of an appliance without a reading may be arbitrary. Then only its capacity bounds it. The priors
-// that the readings contradict together share the error of their sum.
-bool widen_priors(Problem& problem, std::span<const Index> indices, const Posterior& posterior) {
-  std::vector<std::pair<Row*, double>> squared_errors;
-  double variance_sum = 0;
-  for (const Index index : indices) {
-    Row& row = problem.rows[index];
-    const auto [error, covariance] = predict_row(posterior.rows[index], problem.compute_weight(row));
-    if (!(covariance.add_diagonal(row.total_variance).invert().compute_quadratic_form(error) >
-          square(kVisibleSigmaCount)))
-      continue;
-    squared_errors.emplace_back(&row, sum_entries(error * error));
-    variance_sum += row.fault_variance[0];
-  }
-  bool has_changed = false;
-  for (const auto& [row, squared_error] : squared_errors) {
-    const double share =
-        std::max(row->fault_variance[0] / variance_sum, 1 / static_cast<double>(squared_errors.size()));
-    const double variance = std::min(share * squared_error, square(row->capacity));
-    if (!(variance > row->fault_variance[0])) continue;
-    row->total_variance = row->fault_variance = Vector2{variance, variance};
-    has_changed = true;
+    for (std::size_t lane = 0; lane < std::min(kLaneCount, indices.size() - first); ++lane) {
+      const Index index = indices[first + lane];
+      if (outcomes[lane].fault_probability > kNegligibleFaultOdds && !rows[index].is_rejected()) {
+        if (explanations.is_explained(index)) {
+          has_changed = true;
+          continue;
+        }
+        if (kind == RowKind::kInjection && outcomes[lane].fault_probability > 0.5) explanations.add_rejection(index);
+      }
+      has_changed |= apply_outcome(outcomes[lane], rows[index]);
+    }
   }
   return has_changed;
 }
@@ -193,13 +179,20 @@ struct CommonError {
 // A pseudo observation is an assumption, so it loses against the other rows. It has had no weight so far, and gets its
 // stated variance plus the square of any error that they show.
 void admit_pseudo_observations(Problem& problem, std::span<const Index> indices, const Posterior& posterior) {
+  if (indices.empty()) return;
+  // Where no reading has shown the level of the loads, only other assumptions contradict a pseudo flow.
+  bool is_level_assumed = false;
+  for (const RowStatistics* statistics = posterior.rows.data(); const Row& row : problem.rows) {
+    is_level_assumed |= row.kind == RowKind::kLoadFactor && 2 * statistics->covariance(0, 0) > row.variance[0];
+    ++statistics;
+  }
   std::map<Index, CommonError> common_errors;
   for (const Index index : indices) {
     Row& row = problem.rows[index];
     const Prediction prediction = predict_row(posterior.rows[index], problem.compute_weight(row));
     row.predicted_variance = static_cast<float>(prediction.covariance(0, 0));
     row.total_variance = row.variance;
-    if (compute_chi_square(row, prediction) > kPseudoChiSquare)
+    if (compute_chi_square(row, prediction) > kPseudoChiSquare && !(row.is_flow() && is_level_assumed))
       row.total_variance += prediction.error * prediction.error;
     row.is_admitted = true;
     if (row.kind != RowKind::kVoltage) continue;
@@ -298,6 +291,24 @@ bool doubt_shunts(Problem& problem, std::span<const Index> injections, const Pos
   return true;
 }
 
+// The priors compete with the taps as those were before their tests, which are undone if a prior explains their error.
+bool test_priors(Problem& problem, std::span<const Index> priors, std::span<std::pair<Index, Row>> untested_taps,
+                 Explanations& explanations, std::vector<DoubtedTap>& doubted_taps) {
+  for (auto& [index, row] : untested_taps) std::swap(problem.rows[index], row);
+  bool has_changed = explanations.reweight_priors(priors);
+  for (const auto& [index, tested] : untested_taps) {
+    Row& row = problem.rows[index];
+    if (tested.large_error_count > 0 || tested.fault_probability <= kNegligibleFaultOdds ||
+        !explanations.is_explained(index)) {
+      row = tested;
+    } else {
+      std::erase_if(doubted_taps, [&](const DoubtedTap& tap) { return tap.row == &row; });
+      has_changed = true;
+    }
+  }
+  return has_changed;
+}
+
 bool has_fixed_weight(const Row& row) {
   return row.prior_odds == 0 ? !row.has_soft_prior : row.prior_odds == kInfinity || row.is_weightless();
 }
@@ -346,6 +357,8 @@ bool reweight_rows(Problem& problem, const Posterior& posterior) {
   auto& readings = storage;
   for (std::vector<Index>& indices : readings) indices.clear();
   std::vector<DoubtedTap> doubted_taps;
+  thread_local std::vector<std::pair<Index, Row>> untested_taps;
+  untested_taps.clear();
   std::vector<Index> soft_priors;
   std::vector<Index> pseudo_observations;
   std::vector<Index> ammeters;
@@ -362,6 +375,7 @@ bool reweight_rows(Problem& problem, const Posterior& posterior) {
       } else if (has_fixed_weight(row)) {
         continue;
       } else if (row.kind == RowKind::kDrop) {
+        untested_taps.emplace_back(index, row);
         has_changed |=
             test_tap(problem, row, predict_row(posterior.rows[index], problem.compute_weight(row)), doubted_taps);
       } else {
@@ -385,14 +399,17 @@ bool reweight_rows(Problem& problem, const Posterior& posterior) {
                 [&](Index index) { return problem.rows[index].is_admitted || problem.rows[index].is_weightless(); });
   admit_pseudo_observations(problem, pseudo_observations, posterior);
   has_changed |= !pseudo_observations.empty();
-  has_changed |= widen_priors(problem, soft_priors, posterior);
-  for (const Index index : ammeters)
-    has_changed |= test_ammeter(problem, problem.rows[index], posterior.rows[index], ammeters.size() > 1);
+  Explanations explanations(problem, posterior);
+  if (!soft_priors.empty()) has_changed |= test_priors(problem, soft_priors, untested_taps, explanations, doubted_taps);
+  for (const Index index : ammeters) {
+    has_changed |= explanations.is_explained(index) || test_ammeter(problem, problem.rows[index], posterior.rows[index],
+                                                                    ammeters.size() > 1 || !soft_priors.empty());
+  }
   std::vector<Prediction> voltage_predictions;
   if (!doubted_taps.empty()) std::ranges::transform(readings[0], std::back_inserter(voltage_predictions), predict);
   run_vectorized([&]<std::size_t kLaneCount>() {
-    for (std::size_t kind = 0; kind < kKinds.size(); ++kind)
-      has_changed |= test_readings<kLaneCount>(problem, kKinds[kind], readings[kind], posterior);
+    for (std::size_t kind = kKinds.size(); kind-- > 0;)
+      has_changed |= test_readings<kLaneCount>(problem, kKinds[kind], readings[kind], posterior, explanations);
   });
   double squared_tap_error = 0;
   bool is_hidden = false;

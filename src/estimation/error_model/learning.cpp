@@ -43,8 +43,8 @@ constexpr double kSufficientDegreesOfFreedom = 16;
 constexpr double kDecisiveLogRatio = 4;
 // That of two standard deviations, at which a tolerance is not set to 0.
 constexpr double kDoubtfulLogRatio = 2;
-// That by which each tolerance must then exclude its starting value: odds of 20.
-constexpr double kExcludingLogRatio = 3;
+// That by which each tolerance must then exclude its starting value: odds of 55.
+constexpr double kExcludingLogRatio = 4;
 
 enum Sum : std::size_t { kObserved, kExpected, kInformation, kObservedSquares, kProducts, kExpectedSquares };
 using Sums = std::span<const double, Evidence::kSumsPerTolerance>;
@@ -194,6 +194,15 @@ double learn_variance(Sums sums, double variance, double starting_variance, Vari
                     may_exceed_start ? variance * kLargestChange : std::max(variance, starting_variance));
 }
 
+// A network may have only a few load factors. The normal approximation of learn_variance can then never exclude the
+// present variance, while the likelihood of their chi-square can.
+bool is_variance_too_large(Sums sums, double variance) {
+  const double ratio = std::max(sums[kObserved] / sums[kExpected], kLeverageError);
+  const double row_count = square(sums[kExpected]) / sums[kInformation];
+  return variance * sums[kExpected] > 1 && ratio < 1.0 / 4 &&
+         row_count * (ratio - 1 - std::log(ratio)) / 2 > kDoubtfulLogRatio;
+}
+
 // Here `observed` is the derivative of the log likelihood itself, and `expected` the root of a row's information. Lines
 // in series measure one sum, so a zone has up to the square of the sum of those. Too little would make the steps
 // diverge. Zones can measure one sum too, which only the change of the derivative over the last step shows.
@@ -314,11 +323,13 @@ double ToleranceLearner::learn_sigma(grid::Tolerance tolerance, bool is_present,
   const auto index = static_cast<std::size_t>(tolerance);
   const Sums sums = get_sums(mean_evidence_, tolerance);
   const double starting_variance = square(grid::kToleranceDefinitions[index].starting_value);
-  const double value =
+  double value =
       std::sqrt(is_present && used_[tolerance] == 0
                     ? std::min(compute_upper_variance(sums, 0), starting_variance)
                     : learn_variance(sums, square(used_[tolerance]), starting_variance,
                                      {has_overshot_[index], is_zero_refuted_[index], is_present}, may_explore));
+  const bool is_common = tolerance == grid::Tolerance::kCommonLoad || tolerance == grid::Tolerance::kCommonGeneration;
+  if (is_common && value == used_[tolerance] && is_variance_too_large(sums, square(value))) value /= 2;
   const double step = used_[tolerance] > 0 ? value - used_[tolerance] : 0;
   has_overshot_[index] |= step * std::exchange(last_steps_[index], step) < 0;
   is_zero_refuted_[index] |= used_[tolerance] == 0 && value > 0;

@@ -18,7 +18,7 @@ FrameAlignment::FrameAlignment(const Child& child, std::span<const Complex> valu
     const Complex value = values[child.variables[position]];
     const Complex origin = factor_->values[position];
     const Index anchor = anchors[factor_->variables[position].fragment];
-    if (anchor == kNoIndex) {
+    if (anchor == kNoIndex || factor_->variables[position].kind == VariableKind::kLoadFactor) {
       columns_.push_back({.offset = to_vector(value - origin)});
       continue;
     }

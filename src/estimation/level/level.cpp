@@ -61,20 +61,24 @@ void judge_row(const Problem& problem, const Row& row, const RowStatistics& stat
   const bool is_complete = row.is_delivered(0) && (row.is_delivered(1) || row.kind == RowKind::kVoltage);
   if (!row.is_balance() && row.prior_odds > 0 && !row.is_weightless() && is_complete)
     record_error(problem, row, prediction, verdict);
+  // The weight of the row's prediction error. A prior that has widened shows nothing of its tolerance with its own.
+  const bool is_widened = row.has_soft_prior && !row.is_observation() && row.total_variance[0] > row.variance[0];
+  const Matrix2 error_weight =
+      is_widened ? prediction.covariance.add_diagonal(row.variance).invert() : weight * remainder;
+  const Vector2 weighted_error = is_widened ? error_weight * prediction.error : multiplier;
+  // A row that contradicts the model counts like one that barely fits.
+  const double share = std::min(kSuspectChiSquare / std::abs(sum_entries(weighted_error * prediction.error)), 1.0);
   for (std::size_t index = 0; index < verdict.scores.size(); ++index) {
     if (row.error_sizes[index] == 0 || !verdict.is_used) continue;
-    const Matrix2& shape = shapes[index];
-    const Matrix2 product = weight * remainder * shape;
-    // A row that contradicts the model counts like one that barely fits.
-    const double observed = shape.compute_quadratic_form(multiplier) *
-                            (chi_square > kSuspectChiSquare ? kSuspectChiSquare / chi_square : 1);
-    verdict.scores[index] = {static_cast<float>(observed), static_cast<float>(compute_trace(product)),
+    const Matrix2 product = error_weight * shapes[index];
+    verdict.scores[index] = {static_cast<float>(share * shapes[index].compute_quadratic_form(weighted_error)),
+                             static_cast<float>(compute_trace(product)),
                              static_cast<float>(compute_trace(product * product))};
   }
   if (row.error_classes[1] == grid::Tolerance::kResistance && row.kind == RowKind::kDrop &&
       chi_square < kSuspectChiSquare) {
     const Vector2 derivative = get_resistive_drop(row, problem.get_terms(row), problem.values);
-    const auto information = static_cast<float>(std::abs((weight * remainder).compute_quadratic_form(derivative)));
+    const auto information = static_cast<float>(std::abs(error_weight.compute_quadratic_form(derivative)));
     verdict.scores[1] = {static_cast<float>(sum_entries(derivative * multiplier)), std::sqrt(information), information};
   }
 }
@@ -288,7 +292,8 @@ LevelSolution Level::solve(const Correction& correction) const {
   solution.variables.resize(problem_.variables.size());
   const auto solve_variable = [&](Index index) {
     const Variable& variable = problem_.variables[index];
-    const auto& [origin_scale, scale] = scales[variable.fragment];
+    const auto [origin_scale, scale] =
+        variable.kind == VariableKind::kLoadFactor ? std::pair<double, Complex>(1, 1) : scales[variable.fragment];
     const Complex value = (origin_scale * problem_.values[index]) + to_complex(posterior.steps[index]);
     const double squared_magnitude = compute_squared_magnitude(value);
     const Matrix2& covariance = posterior.covariances[index];
@@ -325,6 +330,9 @@ LevelSolution Level::solve(const Correction& correction) const {
         verdict.is_overruled |= row.is_disputed && is_overruled(row, verdict);
       } else {
         judge_row(problem_, row, posterior.rows[index], verdict);
+        if (row.load_factor == kNoIndex) continue;
+        const Complex shift = Complex(row.base_power) * solution.variables[row.load_factor].value;
+        verdict.estimate = {verdict.estimate[0] + shift.real(), verdict.estimate[1] + shift.imag()};
       }
     }
   });

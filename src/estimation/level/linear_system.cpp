@@ -1,5 +1,6 @@
 #include "estimation/level/linear_system.h"
 
+#include "estimation/error_model/constants.h"
 #include "estimation/level/frame_alignment.h"
 #include "estimation/linear/covariance.h"
 #include "estimation/linear/row_covariance.h"
@@ -53,6 +54,14 @@ std::vector<double> compute_damping_sigmas(const Problem& problem, const Partiti
     const Row& row = problem.rows[index];
     const Index current = problem.get_terms(row).back().variable;
     if (row.kind == RowKind::kDrop && child_counts[current] > 1) sigmas[current] = kDampedCurrentSigma * row.capacity;
+  }
+  // The damping would vote against the reading of a large flow.
+  for (const Row& row : problem.rows) {
+    if (row.kind == RowKind::kPower || row.kind == RowKind::kLocalCurrent) {
+      const Index current = problem.get_terms(row).back().variable;
+      if (std::max(row.total_variance[0], row.total_variance[1]) < square(sigmas[current] / kVisibleSigmaCount))
+        sigmas[current] = 0;
+    }
   }
   return sigmas;
 }
@@ -115,7 +124,9 @@ void LinearSystem::append_row(const Problem& problem, const Row& row, const Node
     whitening = compute_whitening(covariance);
   }
   const auto is_in_trunk = [&](const Term& term) { return partition_->is_in_trunk(term); };
-  const std::size_t column_count = (kUnknownsPerVariable * std::ranges::count_if(terms, is_in_trunk)) + 1;
+  const bool has_factor = row.load_factor != kNoIndex;
+  const std::size_t column_count =
+      (kUnknownsPerVariable * (std::ranges::count_if(terms, is_in_trunk) + (has_factor ? 1 : 0))) + 1;
   const MatrixView<double> jacobian = jacobians_.append_matrix(2, column_count);
   const MatrixView<double> block =
       blocks.append_matrix(whitening(1, 1) > 0 ? 2 : static_cast<std::size_t>(whitening(0, 0) > 0), column_count);
@@ -128,12 +139,14 @@ void LinearSystem::append_row(const Problem& problem, const Row& row, const Node
     }
     ++column;
   };
-  for (std::size_t index = 0; index < terms.size(); ++index) {
-    if (!is_in_trunk(terms[index])) continue;
-    const Matrix2 derivative = linearization.differentiate(terms, index);
+  const auto write_derivative = [&](const Matrix2& derivative) {
     write_column(Vector2{derivative(0, 0), derivative(1, 0)});
     write_column(Vector2{derivative(0, 1), derivative(1, 1)});
+  };
+  for (std::size_t index = 0; index < terms.size(); ++index) {
+    if (is_in_trunk(terms[index])) write_derivative(linearization.differentiate(terms, index));
   }
+  if (has_factor) write_derivative(Matrix2::create_product(-to_vector(row.base_power)));
   write_column(linearization.residual);
 }
 
@@ -198,12 +211,16 @@ void LinearSystem::solve(const Problem& problem, const LinearSolution& columns, 
     const auto get_column = [&](std::size_t column) { return Vector2{jacobian[0][column], jacobian[1][column]}; };
     RowStatistics& statistics = posterior.rows[partition.trunk_rows[index]];
     statistics = {covariance.get_row_covariance(index), get_column(jacobian.column_count - 1)};
-    for (std::size_t column = 0; const Term& term : terms) {
-      if (!partition.is_in_trunk(term)) continue;
-      const Vector2 step = posterior.steps[term.variable];
+    std::size_t column = 0;
+    const auto subtract_step = [&](Index variable) {
+      const Vector2 step = posterior.steps[variable];
       statistics.residual -= (get_column(column) * step[0]) + (get_column(column + 1) * step[1]);
       column += kUnknownsPerVariable;
+    };
+    for (const Term& term : terms) {
+      if (partition.is_in_trunk(term)) subtract_step(term.variable);
     }
+    if (row.load_factor != kNoIndex) subtract_step(row.load_factor);
     if (index < first_junction) return;
     const Matrix2& weight = junction_weights_[index - first_junction];
     const Vector2 multiplier = weight * statistics.residual;

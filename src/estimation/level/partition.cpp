@@ -26,8 +26,9 @@ class PartitionBuilder {
       const Row& row = problem.rows[index];
       const auto terms = problem.get_terms(row);
       is_trunk_row_[index] = scope == Scope::kLocal || !row.is_deferred;
-      for (const Term& term : terms)
-        (is_trunk_row_[index] ? usages_[term.variable].is_used : usages_[term.variable].is_border) = true;
+      const auto usage = is_trunk_row_[index] ? &Usage::is_used : &Usage::is_border;
+      for (const Term& term : terms) usages_[term.variable].*usage = true;
+      if (row.load_factor != kNoIndex) usages_[row.load_factor].*usage = usages_[terms[0].variable].is_pinned = true;
       usages_[terms.back().variable].is_disputed |= row.is_disputed;
       if (!is_trunk_row_[index]) continue;
       if (row.is_observation()) observations.emplace_back(terms.back().variable, index);
@@ -88,6 +89,8 @@ class PartitionBuilder {
       for (const Term& term : get_terms(row)) {
         if (partition_.is_in_trunk(term)) pattern.block_variables.append_index(partition_.trunk_indices[term.variable]);
       }
+      if (const Index factor = problem_.rows[row].load_factor; factor != kNoIndex)
+        pattern.block_variables.append_index(partition_.trunk_indices[factor]);
       pattern.block_variables.finish_list();
     }
     pattern.first_factor = pattern.block_variables.size();
@@ -243,10 +246,14 @@ class PartitionBuilder {
   std::vector<Index> junction_rows_;
 };
 
-// A zone's rows never change, so its deferred rows identify a partition. A coordinator's depend on its children and its
+// A zone's load factors and deferred rows identify its partition. A coordinator's depends on its children and its
 // anchors.
 void describe_structure(const Problem& problem, Scope scope, std::vector<std::uint64_t>& key) {
   key.assign(1, static_cast<std::uint64_t>(scope));
+  for (const Variable& variable : std::views::reverse(problem.variables)) {
+    if (variable.kind != VariableKind::kLoadFactor) break;
+    key.push_back(variable.get_key());
+  }
   for (Index index = 0; index < problem.rows.size() && scope == Scope::kFactor; ++index) {
     if (problem.rows[index].is_deferred) key.push_back((2 * index) + (problem.rows[index].is_disputed ? 1 : 0));
   }
@@ -258,7 +265,8 @@ void describe_structure(const Problem& problem, Scope scope, std::vector<std::ui
     const BorderFactor& factor = *child.factor;
     key.insert(key.end(), {kNoIndex, factor.column_count, factor.variables.size(), factor.rows.size()});
     for (const Variable& variable : factor.variables) key.push_back(variable.get_key());
-    for (const Row& row : factor.rows) key.insert(key.end(), {static_cast<std::uint64_t>(row.kind), row.term_count});
+    for (const Row& row : factor.rows)
+      key.insert(key.end(), {static_cast<std::uint64_t>(row.kind), row.term_count, row.load_factor});
     // A lateral's node holds coefficients, which a dispute or another version of a child changes.
     for (const Term& term : factor.terms) {
       const auto [real, imaginary] = std::bit_cast<std::array<std::uint64_t, 2>>(term.coefficient);

@@ -54,7 +54,8 @@ std::vector<int> count_boundary_sides(const Problem& problem) {
   return side_counts;
 }
 
-// Both sides of a branch send its drop row and a boundary row. Where they meet, one drop row remains.
+// Both sides of a branch send its drop row and a boundary row. Where they meet, one drop row remains. So does one row
+// of a load factor.
 void merge_rows(Problem& problem) {
   const std::vector<int> side_counts = count_boundary_sides(problem);
   std::size_t row_count = 0;
@@ -62,18 +63,19 @@ void merge_rows(Problem& problem) {
   const auto terms = std::make_shared<std::vector<Term>>();
   problem.terms = terms;
   problem.rows.reserve(row_count);
-  std::vector<Index> drop_rows(problem.variables.size(), kNoIndex);
+  std::vector<Index> shared_rows(problem.variables.size(), kNoIndex);
   for (Child& child : problem.children) {
     for (const Row& row : child.factor->rows) {
       const Index current = get_current(child, row);
-      Index& index = child.rows.emplace_back(row.kind == RowKind::kDrop ? drop_rows[current] : kNoIndex);
-      if (index != kNoIndex) merge_drop(row, *child.factor, problem.rows[index], *terms);
+      Index& index = child.rows.emplace_back(row.kind >= RowKind::kDrop ? shared_rows[current] : kNoIndex);
+      if (index != kNoIndex && row.kind == RowKind::kDrop) merge_drop(row, *child.factor, problem.rows[index], *terms);
       if (index != kNoIndex || (row.kind == RowKind::kBoundary && side_counts[current] > 1)) continue;
       index = problem.rows.size();
-      if (row.kind == RowKind::kDrop) drop_rows[current] = index;
+      if (row.kind >= RowKind::kDrop) shared_rows[current] = index;
       Row& copy = problem.rows.emplace_back(row);
       copy.is_deferred = copy.is_disputed = false;
       copy.first_term = terms->size();
+      if (row.load_factor != kNoIndex) copy.load_factor = child.variables[row.load_factor];
       for (const Term& term : std::span(child.factor->terms).subspan(row.first_term, row.term_count)) {
         terms->emplace_back(term).variable = child.variables[term.variable];
       }
@@ -83,6 +85,7 @@ void merge_rows(Problem& problem) {
 
 // Multiplies a voltage by `scale`, and changes a current so that its power stays the same.
 Complex scale_value(const Variable& variable, Complex value, Complex scale) {
+  if (variable.kind == VariableKind::kLoadFactor) return value;
   return variable.is_voltage() ? scale * value : scale * value / compute_squared_magnitude(scale);
 }
 
@@ -232,6 +235,7 @@ BorderFactor extract_border(const Problem& problem, std::span<const Index> varia
     Row& copy = factor.rows.emplace_back(row);
     copy.first_term = factor.terms.size();
     copy.is_stacked = false;
+    if (row.load_factor != kNoIndex) copy.load_factor = positions[row.load_factor];
     if (row.is_observation() && row.is_rejected()) copy.fault_variance += row.suspected_error_squares;
     for (const Term& term : problem.get_terms(row)) factor.terms.emplace_back(term).variable = positions[term.variable];
   }

@@ -16,6 +16,13 @@ struct Child {
   [[nodiscard]] std::span<const Index> get_columns() const { return std::span(variables).first(factor->column_count); }
 };
 
+// An injection of a zone whose mean is a prior (rows/load_prior.h).
+struct PriorInjection {
+  Index row = 0;
+  double common_sigma = 0;     // of the relative error that it shares with others
+  double common_variance = 0;  // what that error has added to its row
+};
+
 struct Problem {
   PassSettings settings;
   std::vector<Variable> variables;
@@ -26,6 +33,7 @@ struct Problem {
   std::vector<Row> rows;
   std::shared_ptr<const std::vector<Term>> terms;
   std::vector<Child> children;
+  std::vector<PriorInjection> prior_injections;
   std::vector<Id> loaded_open_branch_ids;  // see BorderFactor
   Index contradicted_drop_count = 0;       // in the last sweep of a coordinator
   double largest_angle_variance = 0;       // of a voltage, in that sweep
@@ -45,6 +53,7 @@ struct Problem {
   [[nodiscard]] Complex compute_nominal_injection(const Row& row) const {
     return to_complex(row.get_target()) - std::conj(get_terms(row)[0].coefficient);
   }
+  [[nodiscard]] bool has_load_factor() const { return std::ranges::count(rows, RowKind::kLoadFactor, &Row::kind) > 0; }
   [[nodiscard]] Index get_fragment(const Row& row) const { return variables[get_terms(row)[0].variable].fragment; }
 
   // For a drop row: what the error that all lines share adds to its impedance.
@@ -58,6 +67,7 @@ struct Problem {
       result.extra_resistance = get_extra_resistance(row);
       result.residual -= result.by_sum * to_vector(values[get_terms(row)[2].variable] * result.extra_resistance);
     }
+    if (row.load_factor != kNoIndex) result.residual += to_vector(Complex(row.base_power) * values[row.load_factor]);
     // The unweighted second component of a magnitude is the current across its present direction, for its fault test.
     if (row.kind == RowKind::kCurrentMagnitude)
       result.by_sum = Matrix2::create_product(to_vector(std::conj(normalize(sum_terms(get_terms(row), values)))));

@@ -42,6 +42,7 @@ double apply_step(Problem& problem, std::span<const Index> roots, Posterior& pos
   double largest_square = 0;
   double square_sum = 0;
   for (std::size_t index = 0; index < problem.values.size(); ++index) {
+    if (problem.variables[index].kind == VariableKind::kLoadFactor) continue;
     const Complex common_step = common_steps[problem.variables[index].fragment].first;
     posterior.steps[index] -= to_vector(
         problem.values[index] * (problem.variables[index].is_voltage() ? common_step : -std::conj(common_step)));
@@ -55,8 +56,9 @@ double apply_step(Problem& problem, std::span<const Index> roots, Posterior& pos
   const double distance = std::sqrt(largest_square);
   const double scale = std::min(1.0, 2 * kNonlinearStep / distance);
   for (std::size_t index = 0; index < problem.values.size(); ++index) {
-    problem.values[index] = common_steps[problem.variables[index].fragment].second *
-                            (problem.values[index] + to_complex(posterior.steps[index] * scale));
+    problem.values[index] += to_complex(posterior.steps[index] * scale);
+    if (problem.variables[index].kind != VariableKind::kLoadFactor)
+      problem.values[index] *= common_steps[problem.variables[index].fragment].second;
   }
   return distance;
 }
@@ -171,10 +173,10 @@ void limit_deferred_pseudo_voltages(const Problem& problem, std::vector<Row*> ro
   }
 }
 
-void prepare_observation(const Problem& problem, Row& row) {
+void prepare_observation(const Problem& problem, bool keeps_rejection, Row& row) {
   // A row that a lower level has rejected starts three standard deviations off. That is too weak to reject
   // another, yet the flows at the two ends of a wrong tie can confirm each other.
-  const Vector2 suspected_variance = row.is_rejected() ? row.fault_variance / 9 : Vector2{};
+  const Vector2 suspected_variance = row.is_rejected() && keeps_rejection ? row.fault_variance / 9 : Vector2{};
   reset_row(row, problem.linearize(row).residual);
   row.total_variance += suspected_variance;
   // A magnitude is linearized along its current, so the other rows must find the direction of that first.
@@ -185,6 +187,20 @@ void prepare_observation(const Problem& problem, Row& row) {
   if (row.is_pseudo_observation()) row.total_variance += square((row.is_flow() ? row.capacity : 1) / kStartUncertainty);
 }
 
+// With its starting weight, a flow that has widened the load factor of `child` would be rejected before it could
+// contradict that factor again.
+void keep_accepted_flows(const Child& child, Problem& problem) {
+  const auto is_widened_factor = [](const Row& row) {
+    return row.kind == RowKind::kLoadFactor && row.total_variance[0] > row.variance[0];
+  };
+  if (std::ranges::none_of(child.factor->rows, is_widened_factor)) return;
+  for (const Index* index = child.rows.data(); const Row& row : child.factor->rows) {
+    if ((row.kind == RowKind::kPower || row.kind == RowKind::kLocalCurrent) && row.prior_odds > 0 && !row.is_rejected())
+      problem.rows[*index].total_variance = row.total_variance;
+    ++index;
+  }
+}
+
 }  // namespace
 
 void prepare_sweeps(Problem& problem) {
@@ -193,9 +209,12 @@ void prepare_sweeps(Problem& problem) {
     const bool is_measured = problem.fragments[fragment++].has_voltage_reading;
     problem.level_sigmas.push_back(is_complete && is_measured ? kFreeLevelSigma : kVoltageLevelSigma);
   }
+  // A zone knows only its own part of a load factor's effect, so its feeder decides anew between the factor and a
+  // sensor.
+  const bool keeps_rejections = problem.is_above_feeders || problem.children.empty() || !problem.has_load_factor();
   for (Row& row : problem.rows) {
     if (row.is_observation()) {
-      prepare_observation(problem, row);
+      prepare_observation(problem, keeps_rejections, row);
     } else if (!problem.children.empty()) {
       reset_row(row);
     }
@@ -203,6 +222,8 @@ void prepare_sweeps(Problem& problem) {
     if (row.kind == RowKind::kGlobalCurrent && !problem.fragments[problem.get_fragment(row)].has_phasor)
       row.total_variance = Vector2{kInfinity, kInfinity};
   }
+  if (problem.is_above_feeders)
+    std::ranges::for_each(problem.children, [&](const Child& child) { keep_accepted_flows(child, problem); });
 }
 
 void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partition, const std::stop_token& stop) {
@@ -287,8 +308,14 @@ void defer_rows(Problem& problem, PartitionCache& cache, std::size_t flow_limit)
     row.is_deferred = row.kind == RowKind::kBoundary;
     if (row.is_deferred) is_boundary_current[problem.get_terms(row).back().variable] = true;
   }
+  const std::vector<Boundaries> boundaries = count_boundaries(problem);
+  const bool defers_rejections = problem.children.empty() && problem.has_load_factor();
   std::vector<Row*> candidates;
   for (Row& row : problem.rows) {
+    // The readings that can show the error of a feeder's load factor include those of its substation.
+    if (row.kind == RowKind::kLoadFactor) row.is_deferred = !problem.is_above_feeders;
+    if (defers_rejections && row.is_flow() && row.is_rejected() && row.prior_odds < kInfinity)
+      row.is_deferred = boundaries[problem.get_fragment(row)].count > 0;
     if (row.kind == RowKind::kDrop) row.is_deferred = is_boundary_current[problem.get_terms(row).back().variable];
     if (row.is_observation() && is_boundary_current[problem.get_terms(row).back().variable]) {
       row.is_deferred = is_refutable(row);
@@ -297,7 +324,6 @@ void defer_rows(Problem& problem, PartitionCache& cache, std::size_t flow_limit)
     if (!row.is_deferred && (!row.is_checked || is_contradicted_injection(row)) && is_refutable(row))
       candidates.push_back(&row);
   }
-  const std::vector<Boundaries> boundaries = count_boundaries(problem);
   const auto partition = cache.get_partition(problem, Scope::kFactor);
   const std::size_t column_count = partition->get_columns().size();
   if (problem.children.empty() && column_count * column_count > kFactorEntriesPerRow * problem.rows.size()) {

@@ -61,6 +61,7 @@ void add_injections(const FeederTree& tree, const Alternatives& alternatives, co
       power.variance = variance < row.total_variance ? row.total_variance : variance;
     }
     sums[vertex].has_balance = true;
+    sums[vertex].has_unknown_injection |= row.load_factor != kNoIndex && row.has_soft_prior;
     sums[vertex].add_scaled(power, scale);
   }
 }

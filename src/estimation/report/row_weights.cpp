@@ -3,6 +3,13 @@
 #include "estimation/rows/kept_causes.h"
 
 namespace gridse::estimation {
+namespace {
+
+// These mark a further entry of an injection, with its base as the mean and the covariance of its load factor.
+constexpr std::uint8_t kLoadFactorLeg = 4;
+constexpr std::uint8_t kGenerationFactorLeg = 5;
+
+}  // namespace
 
 void append_row_weights(const ZoneSolution& solution, std::vector<RowWeight>& weights) {
   for (std::size_t index = 0; index < solution.verdicts.size(); ++index) {
@@ -10,13 +17,24 @@ void append_row_weights(const ZoneSolution& solution, std::vector<RowWeight>& we
     const Verdict& verdict = solution.verdicts[index];
     const std::optional<grid::RowKey> key = find_row_key(*solution.plan, source);
     if (!key || verdict.covariance[0] == 0) continue;
+    const Row& row = solution.rows[index];
+    const Complex base_power = row.load_factor == kNoIndex ? 0 : Complex(row.base_power);
+    const Complex shift = base_power == Complex() ? 0 : base_power * solution.variables[row.load_factor].value;
     weights.push_back({.id = key->id,
                        .leg = key->leg,
-                       .mean = {source.sign * (verdict.estimate[0] + verdict.residual[0]),
-                                source.sign * (verdict.estimate[1] + verdict.residual[1])},
+                       .mean = {source.sign * (verdict.estimate[0] + verdict.residual[0] - shift.real()),
+                                source.sign * (verdict.estimate[1] + verdict.residual[1] - shift.imag())},
                        .covariance = verdict.covariance,
                        .fault_probability = verdict.fault_probability,
                        .estimate = {source.sign * verdict.estimate[0], source.sign * verdict.estimate[1]}});
+    if (base_power == Complex()) continue;
+    const std::array base{source.sign * base_power.real(), source.sign * base_power.imag()};
+    weights.push_back(
+        {.id = key->id,
+         .leg = source.appliance_kind == grid::ApplianceKind::kLoad ? kLoadFactorLeg : kGenerationFactorLeg,
+         .mean = base,
+         .covariance = solution.factor_verdicts[row.load_factor - solution.circuit->variables.size()].covariance,
+         .estimate = base});
   }
 }
 

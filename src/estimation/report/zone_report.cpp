@@ -1,5 +1,7 @@
 #include "estimation/report/zone_report.h"
 
+#include <map>
+
 #include "estimation/error_model/constants.h"
 #include "estimation/report/rounding.h"
 
@@ -8,7 +10,8 @@ namespace {
 
 // With less redundancy, an error would have to exceed 400 standard deviations to be visible.
 constexpr double kUncheckedRedundancy = 1e-4;
-// Plain least squares withholds only what says nothing at all.
+// A magnitude that the readings determine is withheld only if it says nothing at all.
+constexpr double kDeterminedSigmaLimit = 0.5;
 constexpr double kPlainSigmaLimit = 0.2;
 
 // Keeps a published statistic finite.
@@ -23,7 +26,8 @@ BusEstimate classify_bus(const VariableSolution& bus, bool is_plain) {
   }
   const double magnitude = compute_magnitude(bus.value);
   if (!std::isfinite(magnitude + bus.magnitude_sigma)) return {BusStatus::kUnobservable, StatusReason::kDiverged};
-  if (bus.magnitude_sigma > (is_plain ? kPlainSigmaLimit : kSigmaLimit))
+  const double determined_limit = is_plain ? kPlainSigmaLimit : kDeterminedSigmaLimit;
+  if (bus.magnitude_sigma > (is_determined ? determined_limit : kSigmaLimit))
     return {BusStatus::kUnobservable, StatusReason::kSigmaAboveLimit};
   const bool has_angle = is_determined ? bus.null_entries[1].is_zero() : bus.fragment.has_frame;
   const BusStatus status = has_angle ? BusStatus::kEstimated : BusStatus::kMagnitudeOnly;
@@ -208,7 +212,7 @@ ZoneResult build_diverged_result(const grid::ZonePlan& plan) {
   return result;
 }
 
-void add_evidence(const ZoneSolution& solution, const Problem& problem, bool is_suspect, Evidence& evidence) {
+void add_evidence(const ZoneSolution& solution, const PassSettings& settings, bool is_suspect, Evidence& evidence) {
   std::array<std::array<double, 3>, grid::kToleranceCount> sums{};
   const auto add_score = [&](grid::Tolerance tolerance, const Score& score) {
     auto& [observed, expected, information] = sums[static_cast<std::size_t>(tolerance)];
@@ -216,7 +220,7 @@ void add_evidence(const ZoneSolution& solution, const Problem& problem, bool is_
     expected += score.expected;
     information += score.information;
   };
-  for (std::size_t index = 0; const Row& row : problem.rows) {
+  for (std::size_t index = 0; const Row& row : solution.rows) {
     const RowSource& source = solution.circuit->rows[index];
     const Verdict& verdict = solution.verdicts[index++];
     // Of the two zones that hold a branch, only the owner of its to bus knows whether it is calibrated.
@@ -227,12 +231,21 @@ void add_evidence(const ZoneSolution& solution, const Problem& problem, bool is_
     if (row.prior_odds > 0) add_score(row.fault_class, score_fault(row, verdict));
   }
   for (std::size_t index = 0; const auto& [observed, expected, information] : sums) {
-    const bool is_below_start =
-        problem.settings.tolerances.values[index] < grid::kToleranceDefinitions[index].starting_value;
+    const bool is_below_start = settings.tolerances.values[index] < grid::kToleranceDefinitions[index].starting_value;
     evidence.add_zone(static_cast<grid::Tolerance>(index), observed, expected, information,
                       is_suspect && !is_below_start);
     ++index;
   }
+}
+
+void add_factor_evidence(std::span<const ZoneSolution> zones, Evidence& evidence) {
+  std::map<grid::Tolerance, Score> scores;
+  for (const ZoneSolution& zone : zones) {
+    for (const Verdict* verdict = zone.factor_verdicts.data(); const Row& row : zone.factor_rows)
+      scores[row.error_classes[0]] = verdict++->scores[0];
+  }
+  for (const auto& [tolerance, score] : scores)
+    evidence.add_zone(tolerance, score.observed, score.expected, score.information);
 }
 
 }  // namespace gridse::estimation

@@ -20,6 +20,9 @@ struct ZoneSolution {
   double linearization_distance = 0;
   std::span<const Row> rows;
   bool is_oscillating = false;
+  // The rows of its load factors (rows/load_prior.h), which the circuit lacks, and their verdicts.
+  std::span<const Row> factor_rows;
+  std::vector<Verdict> factor_verdicts;
 };
 
 // Returns each border of the feeder whose zone is among `zones`, with the evidence of its current.
@@ -33,6 +36,9 @@ ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& s
 ZoneResult build_diverged_result(const grid::ZonePlan& plan);
 
 // The contradictions of a suspect zone raise a tolerance beyond its starting value only if most feeders are suspect.
-void add_evidence(const ZoneSolution& solution, const Problem& problem, bool is_suspect, Evidence& evidence);
+void add_evidence(const ZoneSolution& solution, const PassSettings& settings, bool is_suspect, Evidence& evidence);
+
+// Counts each load factor of the feeder once.
+void add_factor_evidence(std::span<const ZoneSolution> zones, Evidence& evidence);
 
 }  // namespace gridse::estimation

@@ -17,6 +17,10 @@ using Terms = boost::container::small_vector<Term, 4>;
 
 double compute_power(double current, double u_rated) { return std::numbers::sqrt3 * u_rated * current / kBasePower; }
 
+double get_rated_voltage(const grid::PlanBranch& branch) {
+  return std::max(branch.ends[0].u_rated, branch.ends[1].u_rated);
+}
+
 struct Injection {
   RowSource source{RowKind::kInjection};
   Indices sensors;
@@ -36,8 +40,12 @@ struct Bus {
 
 class CircuitBuilder {
  public:
-  CircuitBuilder(const grid::ZonePlan& plan, Circuit& circuit)
-      : plan_(plan), circuit_(circuit), buses_(plan.buses.size()), appliance_sensors_(plan.appliances.size()) {}
+  CircuitBuilder(const grid::ZonePlan& plan, std::span<const float> capacities, Circuit& circuit)
+      : plan_(plan),
+        capacities_(capacities),
+        circuit_(circuit),
+        buses_(plan.buses.size()),
+        appliance_sensors_(plan.appliances.size()) {}
 
   void build_circuit() {
     add_buses();
@@ -54,6 +62,10 @@ class CircuitBuilder {
       row.is_calibrated = plan_.sensors[row.sensor].correction.has_bias;
       row.is_faulty = plan_.sensors[row.sensor].correction.is_faulty;
     }
+    circuit_.appliance_count = std::ranges::count_if(circuit_.rows, &RowSource::is_load_or_generator);
+    circuit_.first_factor_term = circuit_.terms.size();
+    for (const Index offset : {0, 1})
+      circuit_.terms.push_back({static_cast<Index>(circuit_.variables.size()) + offset, 0, 1});
     // Loops over rows of equal kinds have predictable branches.
     std::ranges::stable_sort(circuit_.rows, {},
                              [](const RowSource& row) { return std::pair(row.kind, row.sensor == kNoIndex); });
@@ -110,7 +122,7 @@ class CircuitBuilder {
   void add_branch(Index index) {
     const grid::PlanBranch& branch = plan_.branches[index];
     const auto& [from, to] = branch.ends;
-    const auto capacity = static_cast<float>(compute_capacity(branch));
+    const float capacity = capacities_[index];
     Index& current = circuit_.branch_variables.emplace_back(kNoIndex);
     if (branch.is_closed() && from.bus != to.bus && plan_.buses[*to.bus].is_energized) {
       current =
@@ -163,7 +175,7 @@ class CircuitBuilder {
       if (sensor.kind == SensorKind::kGlobalCurrent) kind = RowKind::kGlobalCurrent;
       add_row({.kind = kind,
                .has_instrument_transformer = true,
-               .capacity = static_cast<float>(compute_capacity(branch)),
+               .capacity = capacities_[sensor.object],
                .bus = *branch.ends[sensor.end].bus,
                .sensor = index,
                .branch = sensor.object},
@@ -287,6 +299,7 @@ class CircuitBuilder {
   }
 
   const grid::ZonePlan& plan_;
+  std::span<const float> capacities_;
   Circuit& circuit_;
   std::vector<Bus> buses_;
   std::vector<Indices> appliance_sensors_;
@@ -294,14 +307,26 @@ class CircuitBuilder {
 
 }  // namespace
 
-double compute_capacity(const grid::PlanBranch& branch) {
-  const double u_rated = std::max(branch.ends[0].u_rated, branch.ends[1].u_rated);
-  const double rating = branch.rating.value_or(0);
-  if (!(rating > 0)) return compute_power(kDefaultAmpacity, u_rated);
-  return std::min(branch.kind == grid::BranchKind::kLine ? compute_power(rating, u_rated) : rating / kBasePower,
-                  compute_power(kHighestAmpacity, u_rated));
+double compute_rated_power(const grid::PlanBranch& branch) {
+  const double rating = std::fmax(branch.rating.value_or(0), 0);
+  return branch.kind == grid::BranchKind::kLine ? compute_power(rating, get_rated_voltage(branch))
+                                                : rating / kBasePower;
 }
 
-Circuit::Circuit(const grid::ZonePlan& plan) { CircuitBuilder(plan, *this).build_circuit(); }
+double compute_capacity(const grid::PlanBranch& branch, double specified_power) {
+  const double rated_power = compute_rated_power(branch);
+  const double default_capacity = compute_power(kDefaultAmpacity, get_rated_voltage(branch));
+  if (rated_power == 0 || (branch.kind == grid::BranchKind::kLine && *branch.rating < kLowestAmpacity))
+    return default_capacity;
+  // The rating of a transformer is a part of its impedance, which the readings check.
+  if (branch.kind < grid::BranchKind::kTransformer && specified_power > kHighestMeteredLoading * rated_power &&
+      specified_power < default_capacity)
+    return specified_power;
+  return std::min(rated_power, compute_power(kHighestAmpacity, get_rated_voltage(branch)));
+}
+
+Circuit::Circuit(const grid::ZonePlan& plan, std::span<const float> capacities) {
+  CircuitBuilder(plan, capacities, *this).build_circuit();
+}
 
 }  // namespace gridse::estimation

@@ -35,15 +35,21 @@ struct RowSource {
   Id appliance_id = 0;  // if it has an appliance_kind
   // As an injection. For a shunt, the injection that stands for the opposite of its status.
   Complex specified_power;
+
+  [[nodiscard]] bool is_load_or_generator() const { return appliance_kind >= grid::ApplianceKind::kLoad; }
 };
 
 struct Circuit {
-  explicit Circuit(const grid::ZonePlan& plan);
+  // `capacities` is by branch.
+  Circuit(const grid::ZonePlan& plan, std::span<const float> capacities);
 
   std::vector<Variable> variables;
   std::vector<Term> terms;
   std::vector<RowSource> rows;  // ordered by kind
   Index fragment_count = 0;
+  Index appliance_count = 0;  // of the rows of loads and generators
+  // The last two terms are those of the load factors that a snapshot may add (rows/load_prior.h).
+  Index first_factor_term = 0;
   // kNoIndex for a bus that is not energized, and for a branch that joins no two energized buses.
   std::vector<Index> bus_variables;
   std::vector<Index> branch_variables;
@@ -68,7 +74,11 @@ inline bool is_transformer(const grid::PlanBranch& branch) {
   return branch.kind >= grid::BranchKind::kTransformer || branch.ratio != 1.0;
 }
 
-// Returns the power, in pu, that `branch` can carry.
-double compute_capacity(const grid::PlanBranch& branch);
+// Returns the power, in pu, that `branch` can carry by its rating. That is ignored if it is impossible for a line, or
+// if `specified_power`, the sum of those beyond the branch, would trip it at once and not an unrated branch.
+double compute_capacity(const grid::PlanBranch& branch, double specified_power = 0);
+
+// Returns the rating as a power in pu, or 0.
+double compute_rated_power(const grid::PlanBranch& branch);
 
 }  // namespace gridse::estimation

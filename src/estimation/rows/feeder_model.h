@@ -30,7 +30,7 @@ struct FeederModel {
   explicit FeederModel(std::shared_ptr<const grid::FeederPlan> feeder_plan)
       : plan(std::move(feeder_plan)), tree(*plan), zone_partitions(plan->zones.size()) {
     for (const grid::ZonePlan& zone : plan->zones) {
-      circuits.emplace_back(zone);
+      circuits.emplace_back(zone, tree.branch_capacities[circuits.size()]);
       for (std::size_t index = first_sensors.back(); const grid::PlanSensor& sensor : zone.sensors) {
         if (sensor.correction != grid::SensorCorrection())
           sensor_corrections.push_back({index, sensor.kind, sensor.correction});

@@ -109,6 +109,43 @@ std::vector<Index> span_graph(const Graph& graph, FeederTree& tree) {
   return bus_vertices;
 }
 
+// Returns by vertex the magnitude of the sum of the specified powers in its subtree: that of the loads or that of the
+// generators, whichever is larger.
+std::vector<double> sum_specified_powers(const grid::FeederPlan& plan, const FeederTree& tree) {
+  std::vector<std::array<Complex, 2>> sums(tree.vertices.size());
+  for (const std::vector<Index>* vertices = tree.bus_vertices.data(); const grid::ZonePlan& zone : plan.zones) {
+    for (const grid::PlanAppliance& appliance : zone.appliances) {
+      if (!appliance.is_connected) continue;
+      sums[(*vertices)[zone.nodes[appliance.node].bus]][appliance.kind == grid::ApplianceKind::kGenerator ? 1 : 0] +=
+          appliance.specified_power.value_or(0);
+    }
+    ++vertices;
+  }
+  std::vector<double> magnitudes(sums.size());
+  for (std::size_t index = sums.size(); index-- > 0;) {
+    const auto& [load, generation] = sums[index];
+    magnitudes[index] = std::max(compute_magnitude(load), compute_magnitude(generation));
+    if (const Index parent = tree.vertices[index].parent; parent != kNoIndex)
+      sums[parent] = {sums[parent][0] + load, sums[parent][1] + generation};
+  }
+  return magnitudes;
+}
+
+std::vector<std::vector<float>> compute_capacities(const grid::FeederPlan& plan, const FeederTree& tree) {
+  const std::vector<double> specified_powers = sum_specified_powers(plan, tree);
+  std::vector<std::vector<float>> capacities(plan.zones.size());
+  for (std::size_t zone = 0; zone < plan.zones.size(); ++zone) {
+    for (const Index* next = tree.branch_vertices[zone].data();
+         const grid::PlanBranch& branch : plan.zones[zone].branches) {
+      const Index vertex = *next++;
+      const bool is_radial = vertex != kNoIndex && !tree.vertices[vertex].is_in_loop;
+      capacities[zone].push_back(
+          static_cast<float>(compute_capacity(branch, is_radial ? specified_powers[vertex] : 0)));
+    }
+  }
+  return capacities;
+}
+
 }  // namespace
 
 FeederTree::FeederTree(const grid::FeederPlan& plan) {
@@ -130,6 +167,7 @@ FeederTree::FeederTree(const grid::FeederPlan& plan) {
       }
     }
   }
+  branch_capacities = compute_capacities(plan, *this);
 }
 
 }  // namespace gridse::estimation

@@ -28,6 +28,7 @@ struct FeederTree {
   // By zone, and then by bus or branch. A branch has the vertex below it, or kNoIndex if it is not in the forest.
   std::vector<std::vector<Index>> bus_vertices;
   std::vector<std::vector<Index>> branch_vertices;
+  std::vector<std::vector<float>> branch_capacities;  // see compute_capacity
 };
 
 }  // namespace gridse::estimation

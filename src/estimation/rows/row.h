@@ -18,15 +18,15 @@ inline constexpr Index kNoIndex = std::numeric_limits<Index>::max();
 inline constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 // A terminal is a bus without an impedance to a real one. It gives an appliance, or all of a bus's, a balance of its
-// own.
-enum class VariableKind : std::uint8_t { kBusVoltage, kTerminalVoltage, kTerminalCurrent, kBranchCurrent };
+// own. A load factor is the relative error that the priors of a feeder's loads or generators share (rows/load_prior.h).
+enum class VariableKind : std::uint8_t { kBusVoltage, kTerminalVoltage, kTerminalCurrent, kBranchCurrent, kLoadFactor };
 
 struct Variable {
-  Id id = 0;  // of its bus, appliance or branch
+  Id id = 0;  // of its bus, appliance, branch or feeder
   VariableKind kind = VariableKind::kBusVoltage;
-  std::uint8_t branch_kind = 0;
+  std::uint8_t branch_kind = 0;  // or the appliance kind of a load factor
   bool is_angle_reference = false;
-  // The zone that owns the bus has delivered a reading.
+  // The zone that owns the bus has delivered a reading, or has no sensors.
   bool has_live_owner = false;
   // The first column of its zone's factor and of its feeder's (rows/anchors.h). Each higher level selects its own.
   bool is_anchor = false;
@@ -35,7 +35,7 @@ struct Variable {
   BorderEvidence evidence;
 
   [[nodiscard]] bool is_voltage() const { return kind <= VariableKind::kTerminalVoltage; }
-  [[nodiscard]] std::uint32_t get_kind_code() const { return (4U * branch_kind) + static_cast<std::uint32_t>(kind); }
+  [[nodiscard]] std::uint32_t get_kind_code() const { return (8U * branch_kind) + static_cast<std::uint32_t>(kind); }
   // Equal in every zone that has the variable.
   [[nodiscard]] std::uint64_t get_key() const {
     return (std::uint64_t{get_kind_code()} << 32U) + static_cast<std::uint32_t>(id);
@@ -52,6 +52,7 @@ enum class RowKind : std::uint8_t {
   kInjection,         // V conj(I), for all currents that leave a bus
   kBoundary,          // the same for one branch, at the end whose zone is not part of the problem
   kDrop,              // conj(V) I = 0, whose terms are the to voltage, the from voltage and the current
+  kLoadFactor,        // I = 0, whose only term is the factor
 };
 
 struct Term {
@@ -86,8 +87,12 @@ struct Row {
   float tap_range = 0;           // the largest relative error that the ratio of a tap changer can have
   Index first_term = 0;
   Index term_count = 0;
-  // An assumption, which widens if the other rows contradict it: the prior of an injection without a reading that rests
-  // on a specified power, or an observation with a pseudo value.
+  // Of an injection whose mean is a prior: its target is higher by `base_power` times the variable `load_factor`, if it
+  // has one. For every soft prior, the magnitude of `base_power` is its usual size.
+  Index load_factor = kNoIndex;
+  std::complex<float> base_power;
+  // An assumption, which may widen if the other rows contradict it: a pseudo value, the prior of an injection that
+  // rests on a specified power, or that of a load factor.
   bool has_soft_prior = false;
   // Of a pseudo observation or an ammeter: its level has tested it and given it its weight.
   bool is_admitted = false;
@@ -169,6 +174,7 @@ inline Linearization linearize_row(const Row& row, std::span<const Term> terms, 
                                             to_vector(Complex(0, 1) / std::conj(voltage)))};
     }
     case RowKind::kGlobalCurrent:
+    case RowKind::kLoadFactor:
       return {target - to_vector(sum), Matrix2::create_identity(), Matrix2{}};
     case RowKind::kCurrentMagnitude:
       return {Vector2{target[0] - compute_magnitude(sum), 0},

@@ -17,8 +17,9 @@ struct VertexState {
   Gaussian power;
   Gaussian reading{0, kInfinity};
   Gaussian injection;  // without any reading of a flow
-  // The largest squared distance in the subtree between an injection's possible reading and its prior.
+  // The largest squared distance in the subtree between a possible reading and the priors that it stands against.
   double squared_ambiguity = 0;
+  bool has_prior = false;  // in the subtree
   Complex voltage{1};
   Complex current;
   Complex losses;  // that the subtree's injections cause in its branches
@@ -51,6 +52,7 @@ void collect_powers(const FeederModel& model, std::span<Problem> problems, std::
       state.inner.variance += sum_entries(row.total_variance) / 2;
       state.injection = state.inner;
       state.squared_ambiguity = std::max(state.squared_ambiguity, compute_squared_ambiguity(row));
+      state.has_prior |= row.has_soft_prior;
     } else if (measures_branch_power(source)) {
       const Index vertex = model.tree.branch_vertices[zone][source.branch];
       const double variance = sum_entries(row.total_variance) / 2;
@@ -75,10 +77,13 @@ void smooth_powers(const FeederTree& tree, std::span<VertexState> states) {
       const double gain = state.inner.variance / variance /
                           (1 + square(compute_squared_magnitude(error) / variance / square(kVisibleSigmaCount)));
       state.power = {state.inner.mean + gain * error, (1 - gain) * state.inner.variance};
+      if (state.has_prior)
+        state.squared_ambiguity = std::max(state.squared_ambiguity, compute_squared_magnitude(error));
     }
     if (vertex.parent == kNoIndex) continue;
     VertexState& parent = states[vertex.parent];
     parent.inner = {parent.inner.mean + state.power.mean, parent.inner.variance + state.power.variance};
+    parent.has_prior |= state.has_prior;
     parent.injection.mean += state.injection.mean;
     parent.injection.variance += state.injection.variance;
     parent.squared_ambiguity = std::max(parent.squared_ambiguity, state.squared_ambiguity);

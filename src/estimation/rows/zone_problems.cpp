@@ -3,8 +3,8 @@
 #include <map>
 
 #include "estimation/error_model/faults.h"
-#include "estimation/error_model/load_profile.h"
 #include "estimation/rows/kept_causes.h"
+#include "estimation/rows/load_prior.h"
 
 namespace gridse::estimation {
 namespace {
@@ -24,12 +24,11 @@ constexpr double kSmallestDropSigma = 1e-12;
 // An injection reading above this multiple of the capacity has that fault probability until its first test.
 constexpr double kEmergencyLoading = 2;
 constexpr double kStartFaultProbability = 0.99;
+// The spread of the reactive power of an appliance without a reading scales with at most this share of the capacity.
+constexpr double kLargestReactiveShare = 1.0 / 3;
 
 bool is_delivered(const Reading& reading) { return reading.is_usable(0) || reading.is_usable(1); }
 bool is_generator(const RowSource& source) { return source.appliance_kind == ApplianceKind::kGenerator; }
-bool is_load_or_generator(const RowSource& source) {
-  return is_generator(source) || source.appliance_kind == ApplianceKind::kLoad;
-}
 
 Tolerance get_instrument_tolerance(const RowSource& source) {
   return source.is_calibrated ? Tolerance::kCalibratedInstrument : Tolerance::kInstrument;
@@ -118,10 +117,24 @@ bool has_flow_evidence(const FeederModel& model, std::span<const Reading> feeder
       const bool is_measured = source.sensor != kNoIndex && is_delivered(readings[source.sensor]) &&
                                readings[source.sensor].origin != Origin::kPseudo;
       if (is_measured && source.kind != RowKind::kVoltage && source.kind < RowKind::kInjection) return true;
-      if (!is_measured && is_load_or_generator(source)) is_fully_metered = false;
+      if (!is_measured && source.is_load_or_generator()) is_fully_metered = false;
     }
   }
   return is_fully_metered;
+}
+
+// Returns the mean magnitude of the feeder's specified powers that are not 0, or 0.
+double compute_usual_power(const FeederModel& model) {
+  double sum = 0;
+  double count = 0;
+  for (const Circuit& circuit : model.circuits) {
+    for (const RowSource& source : circuit.rows) {
+      if (!source.is_load_or_generator() || !source.has_specified_power) continue;
+      sum += compute_magnitude(source.specified_power);
+      ++count;
+    }
+  }
+  return sum / std::max(count, 1.0);
 }
 
 class ProblemBuilder {
@@ -141,12 +154,14 @@ class ProblemBuilder {
     const Circuit& circuit = model_.circuits[zone];
     const auto readings = model_.select_readings(readings_, zone);
     prefetch_arrays(circuit.rows, circuit.terms, circuit.variable_buses);
+    problem_ = &problem;
+    zone_ = &model_.plan->zones[zone];
     problem.settings = settings_;
     problem.variables = circuit.variables;
     problem.fragments.resize(circuit.fragment_count);
     problem.rows.reserve(circuit.rows.size());
-    const Index live_bus_count =
-        std::ranges::any_of(readings, is_delivered) ? model_.plan->zones[zone].owned_bus_count : 0;
+    const bool is_live = readings.empty() || std::ranges::any_of(readings, is_delivered);
+    const Index live_bus_count = is_live ? model_.plan->zones[zone].owned_bus_count : 0;
     for (std::size_t index = 0; Variable & variable : problem.variables)
       variable.has_live_owner = circuit.variable_buses[index++] < live_bus_count;
     const Reading absent;
@@ -171,43 +186,47 @@ class ProblemBuilder {
     }
   }
 
-  // An error that the injections of a section share would join all their rows. Each row gets its part of the variance
-  // of their sum instead, which is exact for that sum and too large for their differences.
+  // Adds the error that the injections of a section share to their variances (rows/load_prior.h).
   void add_common_errors() const {
     std::vector<Drift> drifts;
-    for (const auto [row, vertex, group, size, drift_variance] : shared_rows_) {
+    for (const auto [problem, row, vertex, group, size, drift_variance] : shared_rows_) {
+      if (group == kHeldVoltages) continue;
       const double product = size * section_sizes_[get_section_index(vertex, group)];
-      if (group <= kSubstitutedGenerators) {
-        const Tolerance common = group == kSubstitutedLoads ? Tolerance::kCommonLoad : Tolerance::kCommonGeneration;
+      const Tolerance common = group % 2 == 0 ? Tolerance::kCommonLoad : Tolerance::kCommonGeneration;
+      const double sigma = group < kMissingLoads ? settings_.tolerances[common] : profiles_[group % 2].level_sigma;
+      if (group < kMissingLoads) {
         add_tolerance(1, common, product, *row);
         drifts.resize(model_.tree.vertices.size());
-        drifts[vertex].injection_variance += drift_variance + (square(settings_.tolerances[common]) * product);
-      } else if (group <= kMissingGenerators) {
-        row->fault_variance += square(profiles_[group - kMissingLoads].level_sigma) * product;
+        drifts[vertex].injection_variance += drift_variance + (square(sigma) * product);
+      } else {
+        row->fault_variance += square(sigma) * product;
       }
+      if (row->has_soft_prior)
+        problem->prior_injections.push_back(
+            {static_cast<Index>(row - problem->rows.data()), sigma, square(sigma) * product});
       reset_row(*row);
     }
     if (drifts.empty() || settings_.is_plain) return;
     for (const SharedRow& shared : shared_rows_)
       drifts[shared.vertex].held_voltage_count += shared.group == kHeldVoltages ? 1 : 0;
     compute_voltage_drifts(model_.tree, drifts);
-    for (const auto [row, vertex, group, size, drift_variance] : shared_rows_) {
+    for (const auto [problem, row, vertex, group, size, drift_variance] : shared_rows_) {
       if (group == kHeldVoltages) row->variance += drifts[vertex].covariance_sum;
     }
   }
 
  private:
-  // The rows of one section that err together.
+  // The rows of one section that err together. Each group of loads is followed by one of generators.
   enum Group : std::size_t {
-    kSubstitutedLoads,
-    kSubstitutedGenerators,
-    kMissingLoads,
-    kMissingGenerators,
-    kHeldVoltages,
+    kHeldLoads = 0,
+    kPseudoLoads = 2,
+    kMissingLoads = 4,
+    kHeldVoltages = 6,
     kGroupsPerSection
   };
 
   struct SharedRow {
+    Problem* problem;
     Row* row;
     Index vertex;
     std::size_t group;
@@ -268,7 +287,7 @@ class ProblemBuilder {
   }
 
   void share_error(Row& row, Index vertex, std::size_t group, double size, double drift_variance = 0) {
-    shared_rows_.push_back({&row, vertex, group, size, drift_variance});
+    shared_rows_.push_back({problem_, &row, vertex, group, size, drift_variance});
     section_sizes_[get_section_index(vertex, group)] += size;
   }
 
@@ -335,19 +354,28 @@ class ProblemBuilder {
     reset_row(row);
   }
 
+  // Returns the power that scales the prior of an appliance, or 0. A specified power of 0 is a placeholder beside a
+  // sensor, or if all are 0. Otherwise it says that the appliance is idle, and it may be as large as its neighbors.
+  Complex find_base_power(const RowSource& source) {
+    if (source.has_specified_power || source.sensor != kNoIndex || !source.is_load_or_generator() ||
+        !std::ranges::find(zone_->appliances, source.appliance_id, &grid::PlanAppliance::id)->specified_power)
+      return source.specified_power;
+    if (!usual_power_) usual_power_ = compute_usual_power(model_);
+    return source.sign * std::min<double>(*usual_power_, source.capacity);
+  }
+
   void fill_appliance(const RowSource& source, const Reading& reading, Index vertex, Row& row) {
     const double squared_capacity = square(row.capacity * (settings_.is_plain ? kPlainPriorFactor : 1));
     const double squared_range = is_delivered(reading) ? set_power_reading(source, reading, row) : kInfinity;
     const LoadProfile& profile = profiles_[is_generator(source) ? 1 : 0];
+    const Complex base_power = find_base_power(source);
+    const double squared_base = compute_squared_magnitude(base_power);
     const bool has_rating =
-        source.has_specified_power && profile.is_usable &&
-        compute_squared_magnitude(source.specified_power) < square(kArbitraryLoadRatio) * squared_capacity;
-    const double squared_size =
-        has_rating ? compute_squared_magnitude(source.specified_power) : sum_entries(row.value * row.value);
+        squared_base > 0 && profile.is_usable && squared_base < square(kArbitraryLoadRatio) * squared_capacity;
+    const double squared_size = has_rating ? squared_base : sum_entries(row.value * row.value);
     const double prior_variance = has_rating ? square(profile.spread) * squared_size : squared_capacity;
     row.fallback = has_rating ? to_vector(source.specified_power) * profile.level : Vector2{};
     row.fault_variance += has_rating || settings_.is_plain ? prior_variance : std::min(squared_capacity, squared_range);
-    row.has_soft_prior = has_rating && !is_delivered(reading);
     // Good readings far from the prior are rare, but much less so than in a normal distribution.
     const double plausible_variance = has_rating ? prior_variance : squared_capacity / square(kVisibleSigmaCount);
     const Vector2 distance = row.variance < kInfinity ? row.value - row.fallback : Vector2{};
@@ -360,15 +388,29 @@ class ProblemBuilder {
       row.prior_odds = std::min(row.prior_odds, get_odds_limit(squared_reading / square(source.parallel_capacity),
                                                                squared_reading / squared_size));
     }
-    if (!is_load_or_generator(source) || (is_delivered(reading) && reading.origin == Origin::kMeasured)) return;
-    if (reading.origin == Origin::kHeld) add_tolerance(0, Tolerance::kHeldPower, squared_size, row);
-    // The sigma of a pseudo value is the error of a forecast, not a change over time.
-    const double drift_variance = reading.origin == Origin::kHeld
-                                      ? std::min(row.variance[0], row.variance[1])
-                                      : square(settings_.tolerances[Tolerance::kHeldPower]) * squared_size;
-    share_error(row, vertex,
-                (is_delivered(reading) ? kSubstitutedLoads : kMissingLoads) + (is_generator(source) ? 1 : 0),
-                std::sqrt(squared_size), drift_variance);
+    if (!source.is_load_or_generator() || (is_delivered(reading) && reading.origin == Origin::kMeasured)) return;
+    const std::size_t offset = is_generator(source) ? 1 : 0;
+    if (!is_delivered(reading)) {
+      row.has_soft_prior = has_rating;
+      if (has_rating) {
+        row.base_power = std::complex<float>(base_power);
+        // An idle one is mostly a generator, whose power factor is near 1.
+        const double limit = kLargestReactiveShare * (source.has_specified_power ? row.capacity : base_power.real());
+        row.fault_variance[1] =
+            square(profile.spread) * std::clamp(square(limit), square(base_power.imag()), squared_base);
+      }
+      share_error(row, vertex, kMissingLoads + offset, std::sqrt(squared_size));
+    } else if (reading.origin == Origin::kHeld) {
+      add_tolerance(0, Tolerance::kHeldPower, squared_size, row);
+      share_error(row, vertex, kHeldLoads + offset, std::sqrt(squared_size),
+                  std::min(row.variance[0], row.variance[1]));
+    } else {
+      row.has_soft_prior = !settings_.is_plain && !settings_.trusts_pseudo_values;
+      row.base_power = std::complex<float>(to_complex(row.get_target()));
+      // The sigma of a pseudo value is the error of a forecast, not a change over time.
+      share_error(row, vertex, kPseudoLoads + offset, compute_magnitude(row.base_power),
+                  square(settings_.tolerances[Tolerance::kHeldPower]) * squared_size);
+    }
   }
 
   void fill_injection(const RowSource& source, const Reading& reading, Index vertex, Row& row) {
@@ -407,6 +449,10 @@ class ProblemBuilder {
   std::span<const Reading> readings_;
   std::vector<Reading> informative_readings_;  // a copy, only if a value has been removed
   const PassSettings& settings_;
+  // These are being filled.
+  Problem* problem_ = nullptr;
+  const grid::ZonePlan* zone_ = nullptr;
+  std::optional<double> usual_power_;
   double floor_factor_;
   bool has_flow_evidence_ = false;
   std::array<LoadProfile, 2> profiles_;  // of loads and of generators

@@ -11,6 +11,7 @@ from gridse_check.reference.dataset import Dataset, Element, iterate_elements
 BASE_POWER = 1e6
 LINK_ADMITTANCE = 1e8 + 1e8j
 UNRATED_CAPACITY_A = 1e3
+MIN_LINE_RATING_A = 10
 MAX_CAPACITY_A = 30e3
 BRANCH_TERMINALS = 0, 1
 NODE_ATTRIBUTE_BY_TERMINAL = {0: "from_node", 1: "to_node", 6: "node_1", 7: "node_2", 8: "node_3"}
@@ -59,7 +60,8 @@ def get_base_current(rated_voltage: float) -> float:
 
 def _get_capacity(element: Element, rated_voltage: float) -> float:
     base_current = get_base_current(rated_voltage)
-    rating_a: float = element.get("i_n") or element.get("sn", 0) / BASE_POWER * base_current or UNRATED_CAPACITY_A
+    line_rating_a: float = element["i_n"] if element.get("i_n", 0) >= MIN_LINE_RATING_A else 0
+    rating_a = line_rating_a or element.get("sn", 0) / BASE_POWER * base_current or UNRATED_CAPACITY_A
     return min(rating_a, MAX_CAPACITY_A) / base_current
 
 

@@ -1,4 +1,4 @@
-"""The further variance of held and pseudo values (docs/estimator.md#errors-that-rows-share)."""
+"""The further variance of held and pseudo values (docs/estimator.md#held-values)."""
 
 from collections import Counter, defaultdict
 from typing import NamedTuple
@@ -30,16 +30,16 @@ def compute_injection_drifts(
         for sensor_id, reading in readings.get(appliance.id, {}).items()
         if sensor_id in model.origins
     ]
-    total_sizes, drifts = defaultdict[tuple[int, int], float](float), {}
-    for appliance, _, reading in rows:
-        total_sizes[sections[appliance.bus], appliance.sign] += abs(appliance.specified_power or reading.value)
+    total_sizes, drifts, bases = defaultdict[tuple[int, int, str], float](float), {}, {}
     for appliance, sensor_id, reading in rows:
-        size, total_size = (
-            abs(appliance.specified_power or reading.value),
-            total_sizes[sections[appliance.bus], appliance.sign],
-        )
+        origin = model.origins[sensor_id]
+        bases[sensor_id] = abs((origin == "held" and appliance.specified_power) or reading.value)
+        total_sizes[sections[appliance.bus], appliance.sign, origin] += bases[sensor_id]
+    for appliance, sensor_id, reading in rows:
+        size = abs(appliance.specified_power or reading.value)
+        total_size = total_sizes[sections[appliance.bus], appliance.sign, model.origins[sensor_id]]
         common_error = tolerances.common_generation if appliance.sign > 0 else tolerances.common_load
-        common_variance = common_error**2 * size * total_size
+        common_variance = common_error**2 * bases[sensor_id] * total_size
         held_variance = common_variance + (tolerances.held_power * size) ** 2
         if model.origins[sensor_id] == "held":
             stated_variance = min(part.variance for part in reading)

@@ -35,7 +35,8 @@ STARTING_TOLERANCES = Tolerances(0, 0.12, 0.003, 0.003, 0.01, 0.2, 0.25, 0.25, 0
 class ErrorModel:
     """By default there are no tolerances, and the network is one feeder.
 
-    `silent_node_ids` are the nodes of the zones that delivered no reading. `fixed_voltages` are exact, by node ID.
+    `silent_node_ids` are the nodes of the zones whose sensors delivered no reading.
+    `fixed_voltages` are exact, by node ID.
     With `weights`, each row has the listed mean and covariance instead of those that the reference would choose.
     `origins` has the label of each `held` or `pseudo` value, by sensor ID.
     Without `fits_priors`, the prior of a specified power S is 0.7 S, with the standard deviation |S|.

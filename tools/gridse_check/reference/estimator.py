@@ -10,7 +10,13 @@ from gridse_check.reference.calibration import correct_dataset
 from gridse_check.reference.dataset import Dataset, iterate_elements
 from gridse_check.reference.error_model import PLAIN_WLS, ErrorModel
 from gridse_check.reference.network import INJECTION_SIGNS, Network
-from gridse_check.reference.observability import PLAIN_WLS_SIGMA_LIMIT_PU, SIGMA_LIMIT_PU, BusStatus, classify_buses
+from gridse_check.reference.observability import (
+    DETERMINED_SIGMA_LIMIT_PU,
+    INFERRED_SIGMA_LIMIT_PU,
+    PLAIN_WLS_SIGMA_LIMIT_PU,
+    BusStatus,
+    classify_buses,
+)
 from gridse_check.reference.problem import Problem
 from gridse_check.reference.solver import AugmentedSystem, solve_problem
 from gridse_check.reference.weights import BUS_LEG
@@ -30,7 +36,6 @@ class ReferenceEstimate:
             self.problem, STEP_TOLERANCE_PU if model.has_priors else PLAIN_WLS_STEP_TOLERANCE_PU
         )
         self.voltages: ComplexArray = self.solution.state[self._buses] * network.is_energized[self._buses]
-        self.sigma_limit = SIGMA_LIMIT_PU if model.has_priors else PLAIN_WLS_SIGMA_LIMIT_PU
 
     @cached_property
     def polar_sigmas(self) -> FloatArray:
@@ -56,9 +61,14 @@ class ReferenceEstimate:
         """The statuses without the sigma limit."""
         return classify_buses(self.dataset, self.problem, self.model)[self._buses]
 
+    @property
+    def sigma_limits(self) -> FloatArray:
+        limit = DETERMINED_SIGMA_LIMIT_PU if self.model.has_priors else PLAIN_WLS_SIGMA_LIMIT_PU
+        return np.where(self.rank_statuses == BusStatus.INFERRED, INFERRED_SIGMA_LIMIT_PU, limit)
+
     @cached_property
     def statuses(self) -> StringArray:
-        is_withheld = self.problem.is_live[self._buses] & (self.sigmas > self.sigma_limit)
+        is_withheld = self.problem.is_live[self._buses] & (self.sigmas > self.sigma_limits)
         return np.where(is_withheld, BusStatus.UNOBSERVABLE, self.rank_statuses)
 
 

@@ -31,7 +31,7 @@ class _StartSweep:
         for real, imaginary in itertools.pairwise(rows):
             if real.is_imaginary or not imaginary.is_imaginary or real.terms is not imaginary.terms:
                 continue
-            variance = (real.variance + imaginary.variance) / 2
+            variance = (real.variance + imaginary.variance) / 2 + real.independent_variance
             if real.origin == Origin.BUS:
                 self._bus_variances[real.bus] = variance
             elif real.origin == Origin.SENSOR and real.quantity in (Quantity.POWER, Quantity.LOCAL_CURRENT):

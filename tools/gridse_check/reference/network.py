@@ -41,7 +41,10 @@ class ClosedBranch(NamedTuple):
 
 
 class Appliance(NamedTuple):
-    """A connected source, load or generator. `sign` converts its power to an injection."""
+    """A connected source, load or generator. `sign` converts its power to an injection.
+
+    It `is_idle` if its specified power is stated as 0, and no sensor measures it or its node.
+    """
 
     id: int
     node: int
@@ -49,6 +52,7 @@ class Appliance(NamedTuple):
     sign: int
     is_source: bool
     specified_power: complex
+    is_idle: bool
 
 
 class Shunt(NamedTuple):
@@ -189,11 +193,17 @@ class Network:
             self.terminals[branch.id, terminal_type] = Terminal(buses[end], rated_voltage, currents[end])
 
     def _add_appliances(self, dataset: Dataset) -> None:
+        measured_ids = {sensor["measured_object"] for sensor in iterate_elements(dataset, *POWER_SENSORS)}
         for component, sign in INJECTION_SIGNS.items():
             for item in iterate_elements(dataset, component):
                 if item["status"]:
                     bus, power = self.bus_by_node[item["node"]], _get_specified_power(item)
-                    self.appliances.append(Appliance(item["id"], item["node"], bus, sign, component == "source", power))
+                    is_idle = (
+                        "p_specified" in item and not power and measured_ids.isdisjoint({item["id"], item["node"]})
+                    )
+                    self.appliances.append(
+                        Appliance(item["id"], item["node"], bus, sign, component == "source", power, is_idle)
+                    )
         for shunt in iterate_elements(dataset, "shunt"):
             bus, rated_voltage = self.bus_by_node[shunt["node"]], self.rated_voltages[shunt["node"]]
             admittance = rated_voltage**2 / BASE_POWER * complex(shunt["g1"], shunt["b1"])

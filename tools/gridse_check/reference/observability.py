@@ -12,7 +12,8 @@ from gridse_check.reference.null_space import find_determined_voltages
 from gridse_check.reference.problem import Problem
 from gridse_check.reference.rows import Origin, RowBuilder
 
-SIGMA_LIMIT_PU = 0.05
+INFERRED_SIGMA_LIMIT_PU = 0.05
+DETERMINED_SIGMA_LIMIT_PU = 0.5
 PLAIN_WLS_SIGMA_LIMIT_PU = 0.2
 
 

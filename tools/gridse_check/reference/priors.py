@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from statistics import median_high
+from statistics import fmean, median_high
 from typing import NamedTuple
 
 from gridse_check.reference.branches import UNRATED_CAPACITY_A, BranchKind, get_base_current
@@ -18,20 +18,30 @@ COMMON_ERROR_COUNT = 16
 SECTION_LEVEL_SIGMA = 0.15
 FAULT_SIGMAS = 50
 MAX_READING_SPREAD = 2
+MAX_REACTIVE_SHARE = 1 / 3
 
 ReadingsBySensor = dict[int, ComplexReading]
 
 
 class Prior(NamedTuple):
-    """`variance` is that of P and of Q. `common_error` is relative, and shared within a section.
+    """`variance` is that of P and of Q. `common_error` is relative to `base`, and shared within a section.
 
-    `distance_variance` replaces `variance` in the odds of a fault.
+    `distance_variance` replaces `variance` in the odds of a fault. Without any reading, the variance of Q is lower by
+    `reactive_deficit`.
     """
 
     mean: complex
     variance: float
     common_error: float = 0
     distance_variance: float | None = None
+    base: complex = 0
+    reactive_deficit: float = 0
+
+    @property
+    def row(self) -> ComplexReading:
+        return ComplexReading(
+            Scalar(self.mean.real, self.variance), Scalar(self.mean.imag, self.variance - self.reactive_deficit)
+        )
 
 
 def _fit_relative_prior(ratios: list[complex]) -> Prior | None:
@@ -62,6 +72,11 @@ def _compute_independent_priors(
         group: _fit_relative_prior(values) if model.fits_priors else Prior(DEFAULT_LEVEL, 1)
         for group, values in ratios.items()
     }
+    sizes = defaultdict[int | None, list[float]](list)
+    for appliance in network.appliances:
+        if appliance.specified_power and network.is_energized[appliance.bus]:
+            sizes[get_group(appliance)[0]].append(abs(appliance.specified_power))
+    usual_sizes = {feeder_id: fmean(values) for feeder_id, values in sizes.items()}
     capacity_sums = [0.0] * network.bus_count
     for closed in network.closed_branches:
         for bus in closed.buses:
@@ -71,8 +86,18 @@ def _compute_independent_priors(
         unrated = UNRATED_CAPACITY_A / get_base_current(network.rated_voltages[appliance.node])
         capacity = capacity_sums[appliance.bus] + unrated if appliance.is_source else network.capacities[appliance.bus]
         capacity, power = capacity or unrated, appliance.specified_power
-        if 0 < abs(power) <= ARBITRARY_RATIO * capacity and (relative := relative_priors[get_group(appliance)]):
-            return Prior(relative.mean * power, relative.variance * abs(power) ** 2, relative.common_error)
+        base = (
+            min(usual_sizes.get(get_group(appliance)[0], 0), capacity)
+            if appliance.is_idle and model.fits_priors
+            else power
+        )
+        if 0 < abs(base) <= ARBITRARY_RATIO * capacity and (relative := relative_priors[get_group(appliance)]):
+            reactive_limit = max(MAX_REACTIVE_SHARE * (capacity if power else abs(base)), abs(base.imag))
+            deficit = max(abs(base) ** 2 - reactive_limit**2, 0)
+            deficit *= relative.variance * (model.fits_priors and not readings[appliance.id])
+            return Prior(
+                relative.mean * power, relative.variance * abs(base) ** 2, relative.common_error, None, base, deficit
+            )
         reading = average_readings(list(readings[appliance.id].values()))
         fault_variance = abs(reading.value) ** 2 + FAULT_SIGMAS**2 * max(part.variance for part in reading)
         return Prior(0, min(capacity**2, fault_variance), distance_variance=(capacity / 4) ** 2)
@@ -135,19 +160,18 @@ def compute_priors(network: Network, model: ErrorModel, readings: defaultdict[in
     """Returns one prior for each of `network.appliances`. `readings` is by appliance ID, rejected ones included."""
     sections = label_sections(network, model)
     unmeasured_sizes: dict[tuple[int, int], float] = defaultdict(float)
-    for appliance in network.appliances:
+    priors = _compute_independent_priors(network, model, readings)
+    for appliance, prior in zip(network.appliances, priors, strict=True):
         if not readings[appliance.id]:
-            unmeasured_sizes[sections[appliance.bus], appliance.sign] += abs(appliance.specified_power)
+            unmeasured_sizes[sections[appliance.bus], appliance.sign] += abs(prior.base)
 
     def add_common_error(appliance: Appliance, prior: Prior) -> Prior:
         if readings[appliance.id]:
             return prior
         total_size = unmeasured_sizes[sections[appliance.bus], appliance.sign]
-        return prior._replace(
-            variance=prior.variance + prior.common_error**2 * abs(appliance.specified_power) * total_size
-        )
+        return prior._replace(variance=prior.variance + prior.common_error**2 * abs(prior.base) * total_size)
 
-    return list(map(add_common_error, network.appliances, _compute_independent_priors(network, model, readings)))
+    return list(map(add_common_error, network.appliances, priors))
 
 
 def compute_appliance_powers(
@@ -169,8 +193,8 @@ def compute_appliance_powers(
             ]
         )
         return ComplexReading(
-            Scalar(prior.mean.real, prior.variance) if math.isinf(real.variance) else real,
-            Scalar(prior.mean.imag, prior.variance) if math.isinf(imaginary.variance) else imaginary,
+            prior.row.real if math.isinf(real.variance) else real,
+            prior.row.imaginary if math.isinf(imaginary.variance) else imaginary,
         )
 
     return list(map(compute_power, network.appliances, compute_priors(network, model, readings)))

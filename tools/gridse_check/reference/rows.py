@@ -20,8 +20,9 @@ from gridse_check.reference.dataset import (
 )
 from gridse_check.reference.drift import InjectionDrift, compute_injection_drifts, compute_voltage_drifts
 from gridse_check.reference.error_model import ErrorModel
+from gridse_check.reference.load_factors import FactorTerm, compute_factor_terms, find_listed_term
 from gridse_check.reference.network import NODE_TERMINAL, SHUNT_TERMINAL, Network, Terms, find_feeder_end
-from gridse_check.reference.priors import ReadingsBySensor, compute_appliance_powers, limit_variances
+from gridse_check.reference.priors import ReadingsBySensor, compute_appliance_powers, compute_priors, limit_variances
 from gridse_check.reference.readings import ComplexReading, Scalar
 from gridse_check.reference.weights import NO_WEIGHT, Weight, Weights
 
@@ -58,7 +59,8 @@ class Origin(Enum):
 class Row(NamedTuple):
     """One real equation. A variance of 0 makes it an exact constraint.
 
-    `shared_errors` has the key of each further error that other rows share, and its effect at one sigma.
+    `shared_errors` has the key of each further error that other rows share, and its effect at one sigma. The start
+    sweep takes the rows as independent, and adds `independent_variance` for their load factors.
     """
 
     origin: Origin
@@ -70,6 +72,7 @@ class Row(NamedTuple):
     is_imaginary: bool = False
     sensor_id: int | None = None
     shared_errors: tuple[tuple[Hashable, float], ...] = ()
+    independent_variance: float = 0
 
     @property
     def total_variance(self) -> float:
@@ -83,6 +86,12 @@ class Row(NamedTuple):
 def _split_reading(origin: Origin, quantity: Quantity, bus: int, terms: Terms, reading: ComplexReading) -> list[Row]:
     rows = [Row(origin, quantity, bus, terms, *part, is_imaginary=index == 1) for index, part in enumerate(reading)]
     return [row for row in rows if math.isfinite(row.variance)]
+
+
+def _add_load_factors(row: Row, terms: list[FactorTerm]) -> Row:
+    variance = sum(term.independent_variance for term in terms)
+    effects = (effect for term in terms for effect in term.list_effects(is_imaginary=row.is_imaginary))
+    return row._replace(variance=row.variance - variance, shared_errors=tuple(effects), independent_variance=variance)
 
 
 def _create_zero(sigma: float) -> ComplexReading:
@@ -246,6 +255,35 @@ class RowBuilder:
             powers = [weights[key].reading for key in keys if key in weights]
             yield appliance.bus, appliance.sign, readings.average_readings(powers)
 
+    @functools.cached_property
+    def factor_terms(self) -> dict[int, FactorTerm]:
+        """By the ID of the appliance, or of a node whose sensor stands for its appliances."""
+        network, model = self._network, self._model
+        if model.weights is None:
+            if not (model.has_priors and model.fits_priors):
+                return {}
+            delivered = self.collect_appliance_readings()
+            return compute_factor_terms(network, model, delivered, compute_priors(network, model, delivered))
+        node_ids = {item.id: item.node for item in network.appliances} | {
+            item.node: item.node for item in network.appliances
+        }
+        sensor_ids = group_power_sensors(self._dataset)
+        return {
+            element_id: term
+            for element_id, node_id in node_ids.items()
+            for key in (element_id, *sensor_ids[element_id])
+            if (term := find_listed_term(model.weights, key, model.feeder_by_node.get(node_id)))
+        }
+
+    def _group_factor_terms(self) -> defaultdict[int, list[FactorTerm]]:
+        """Returns those of each bus's injection."""
+        signs = {item.id: (item.bus, item.sign) for item in self._network.appliances}
+        terms = defaultdict(list)
+        for element_id, term in self.factor_terms.items():
+            bus, sign = signs.get(element_id) or (self._network.bus_by_node[element_id], 1)
+            terms[bus].append(term._replace(base=sign * term.base))
+        return terms
+
     def _find_disputing_buses(self) -> set[int]:
         """The feeder that disputes a flow says nothing about it, so its bus at that branch has no row."""
         weights, feeder_by_node, buses = self._model.weights or {}, self._model.feeder_by_node, set[int]()
@@ -273,12 +311,22 @@ class RowBuilder:
             signed_powers[bus].append((sign, power))
         for shunt in network.shunts:
             shunt_ids[shunt.bus].append(shunt.id)
+        factor_terms = self._group_factor_terms()
         for bus in sorted(set(self.is_live.nonzero()[0].tolist()) - self._find_disputing_buses()):
             quantity, total = Quantity.LINEAR, _create_zero(model.has_priors * MIN_BUS_SIGMA * network.capacities[bus])
             if bus in signed_powers:
-                quantity = Quantity.POWER
-                total = readings.average_readings([readings.sum_readings(signed_powers[bus]), *node_readings[bus]])
-            for row in _split_reading(Origin.BUS, quantity, bus, network.injections[bus], total):
+                quantity, total = Quantity.POWER, readings.sum_readings(signed_powers[bus])
+            equation, terms = (Origin.BUS, quantity, bus, network.injections[bus]), factor_terms[bus]
+            node_total = readings.average_readings(node_readings[bus] if bus in signed_powers else [])
+            if terms and math.isfinite(total.real.variance):
+                # The factors act on the appliances, and not on the reading of their sum.
+                rows = [_add_load_factors(row, terms) for row in _split_reading(*equation, total)]
+                rows += _split_reading(*equation, node_total)
+            else:
+                total = readings.average_readings([total, node_total]) if bus in signed_powers else total
+                listed_terms = terms if weights is not None else []
+                rows = [_add_load_factors(row, listed_terms) for row in _split_reading(*equation, total)]
+            for row in rows:
                 yield functools.reduce(self._add_shunt_error, shunt_ids.get(bus, ()), row)
 
     def _iterate_branch_rows(self) -> Iterator[Row]:

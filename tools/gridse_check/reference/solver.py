@@ -5,6 +5,7 @@
 
 R is the covariance, so a row can be exact, and the condition number of H is never squared. D damps the step of the
 voltages and not the state: it keeps the matrix regular when buses are unobservable, and does not move the optimum.
+An error that many rows share would fill R. It is a further column of H instead, with the inverse of its variance in D.
 """
 
 from typing import NamedTuple
@@ -33,6 +34,7 @@ FAULT_SWEEP_COUNT = 3
 CHECKED_TAP_SIGMAS = 4
 IGNORED_PROBABILITY = 0.05
 BATCH_SIZE = 32
+MAX_SHARING_ROW_COUNT = 8
 # A typical variance. In this unit, R has the size of H, without which pivoting costs the sigmas up to 8 digits.
 VARIANCE_UNIT = 1e-6
 
@@ -54,13 +56,15 @@ class AugmentedSystem:
     def __init__(self, problem: Problem, point: Solution, damping: float = COVARIANCE_DAMPING) -> None:
         self._problem, self._point = problem, point
         jacobian = problem.compute_jacobian(point.state)
-        self._row_count, self._column_count = jacobian.shape
         is_voltage = np.arange(problem.network.state_size) < problem.network.bus_count
-        is_damped = np.tile(is_voltage, 2) | (abs(jacobian).sum(axis=0) == 0)
-        damping_block = sparse.diags_array(-damping * VARIANCE_UNIT * is_damped).tocsr()
-        root = problem.compute_covariance_root(*point)
+        dampings = damping * VARIANCE_UNIT * (np.tile(is_voltage, 2) | (abs(jacobian).sum(axis=0) == 0))
+        root = problem.compute_covariance_root(*point).tocsc()
         root.data /= VARIANCE_UNIT**0.5
-        blocks = [[root @ root.T, jacobian], [jacobian.T.tocsr(), damping_block]]
+        is_dense = np.diff(root.indptr) > MAX_SHARING_ROW_COUNT
+        jacobian, root = sparse.csr_array(sparse.hstack([jacobian, root[:, is_dense]])), root[:, ~is_dense]
+        self._row_count, self._column_count = jacobian.shape
+        damping_block = sparse.diags_array(-np.concatenate([dampings, np.ones(is_dense.sum())])).tocsr()
+        blocks = [[(root @ root.T).tocsr(), jacobian], [jacobian.T.tocsr(), damping_block]]
         self._matrix = sparse.csc_array(sparse.block_array(blocks))
         try:
             self._factorization = splu(self._matrix, "MMD_ATA", relax=1, panel_size=1)
@@ -81,7 +85,7 @@ class AugmentedSystem:
         return forms
 
     def compute_next_state(self) -> ComplexArray:
-        radial, tangential = np.split(self._solve_residuals()[self._row_count :], 2)
+        radial, tangential = np.split(self._solve_residuals()[self._row_count :][: 2 * len(self._point.state)], 2)
         return self._point.state + (radial + 1j * tangential) * self._problem.get_directions(self._point.state)
 
     def compute_fault_variances(self) -> FloatArray:

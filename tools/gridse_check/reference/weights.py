@@ -11,6 +11,8 @@ COLUMNS = "id", "leg", "mean_0", "variance_0", "mean_1", "variance_1", "covarian
 MIN_DISPUTED_MEAN_PU = 1e-7
 # The entry of a bus has this leg, and the lower limit of the variance of its magnitude.
 BUS_LEG = 3
+# The further entry of a load, and of a generator, whose feeder has a load factor.
+LOAD_FACTOR_LEGS = 4, 5
 
 
 class Weight(NamedTuple):

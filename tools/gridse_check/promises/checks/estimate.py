@@ -100,7 +100,7 @@ def check_publication(record_path: Path, skips_contradicted: bool, publication: 
         findings.coverage["estimates compared although a change was too late for them"] += publication.has_late_change
         dataset = build_dataset(grid, publication.switch_state, frames, inputs)
         tolerances = Tolerances(**topology["tolerances"])
-        model = build_error_model(tolerances, calibration, estimate, inputs, sensors, weights, values)
+        model = build_error_model(dataset, tolerances, calibration, estimate, inputs, sensors, weights, values)
         compare_values = (
             partial(compare_subnetwork, findings=findings) if grid.scope else partial(compare_network, flows=flows)
         )

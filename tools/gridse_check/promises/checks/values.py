@@ -7,6 +7,7 @@ record of the writer.
 import numpy as np
 
 from gridse_check.comparison import ONE_PASS_LIMITS, Comparison, Deviation, PublishedNodes
+from gridse_check.estimate import find_sensor_zones
 from gridse_check.promises.bodies import Document
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.flows import compare_flows_with_reference, compare_flows_with_voltages
@@ -36,6 +37,7 @@ def build_dataset(grid: Grid, state: SwitchState, frames: FramesByStream, inputs
 
 
 def build_error_model(
+    dataset: Dataset,
     tolerances: Tolerances,
     calibration: Calibration,
     estimate: Document,
@@ -44,13 +46,15 @@ def build_error_model(
     weights: Document,
     values: dict[int, BusValue],
 ) -> ErrorModel:
-    zone_by_node = dict(zip(estimate["buses"]["id"], estimate["buses"]["zone_id"], strict=True))
-    delivering_zone_ids = set(inputs["readings"]["zone_id"])
+    zones, buses = {zone["id"]: zone for zone in estimate["zones"]}, estimate["buses"]
+    zone_by_node = {node_id: zones[key] for node_id, key in zip(buses["id"], buses["zone_id"], strict=True)}
+    silent_zone_ids = {zone["id"] for zone in find_sensor_zones(dataset, zone_by_node).values()}
+    silent_zone_ids -= set(inputs["readings"]["zone_id"])
     return ErrorModel(
         tolerances,
         feeder_by_node=get_feeder_ids(estimate),
         stale_node_ids={node_id for node_id, value in values.items() if value.status == "stale"},
-        silent_node_ids={node_id for node_id, zone_id in zone_by_node.items() if zone_id not in delivering_zone_ids},
+        silent_node_ids={node_id for node_id, zone in zone_by_node.items() if zone["id"] in silent_zone_ids},
         rejected_sensor_ids={rejected["id"] for rejected in sensors["rejected"]},
         weights=parse_weights(weights),
         calibration=calibration,
