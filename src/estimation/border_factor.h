@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "estimation/hypotheses/tie_records.h"
 #include "estimation/linear/matrix_list.h"
 #include "estimation/linear/residue.h"
 #include "estimation/rows/row.h"
@@ -44,6 +45,7 @@ struct BorderFactor {
   Index contradiction_count = 0;
   // The branches between feeders that are reported open, although a sensor shows a flow in them. Ascending.
   std::vector<Id> loaded_open_branch_ids;
+  std::vector<TieSide> tie_sides;  // whose other side is beyond the level
 
   [[nodiscard]] std::size_t get_unknown_count() const { return kUnknownsPerVariable * column_count; }
   [[nodiscard]] MatrixView<const double> get_matrix() const {
@@ -110,6 +112,8 @@ struct Correction {
   LinearSolution columns;
   std::vector<Verdict> verdicts;
   std::vector<Id> loaded_open_branch_ids;  // of the whole network
+  std::vector<TieFinding> tie_findings;
+  std::vector<BusShift> bus_shifts;
 
   [[nodiscard]] bool matches_factor(const BorderFactor& factor) const {
     return variables.size() == factor.variables.size() && verdicts.size() == factor.rows.size() &&

@@ -99,7 +99,24 @@ void visit_members(Record& record, const Visitor& visit) {
     visit_all(record.estimate, record.is_used, record.is_rejected, record.is_checked, record.is_overruled, record.cost,
               record.redundancy, record.chi_square, record.remaining_chi_square, record.error, record.error_variance,
               record.scores, record.fault_probability);
+  } else if constexpr (std::is_same_v<Record, TieSide>) {
+    visit_all(record.branch_id, record.end, record.is_closed, record.feeder_id, record.path_impedance, record.has_head,
+              record.head_id, record.anchor_id, record.head_magnitude, record.head_angle, record.modes);
+  } else if constexpr (std::is_same_v<Record, TieMode>) {
+    visit_all(record.state, record.open_branch_id, record.log_evidence, record.port.mean, record.port.covariance);
+  } else if constexpr (std::is_same_v<Record, TieFinding>) {
+    visit_all(record.branch_id, record.end, record.outcomes, record.other_side.mean, record.other_side.covariance);
+  } else if constexpr (std::is_same_v<Record, TieOutcome>) {
+    visit_all(record.log_odds, record.has_open_branch, record.open_branch_id, record.port_shift, record.head_shift);
+  } else if constexpr (std::is_same_v<Record, BusShift>) {
+    visit_all(record.bus_id, record.shift, record.probability);
   } else {
+    if constexpr (requires { record.resize(0); }) {
+      // The lists inside a record are short, and one byte bounds what a decoder allocates for them.
+      auto size = static_cast<std::uint8_t>(record.size());
+      visit(size);
+      record.resize(size);
+    }
     for (auto& element : record) visit_all(element);
   }
 }
@@ -188,6 +205,7 @@ std::string encode_factor(const BorderFactor& factor) {
   encode_records(factor.fragments, *message.mutable_fragments());
   encode_records(factor.rows, *message.mutable_rows());
   encode_records(factor.terms, *message.mutable_terms());
+  encode_records(factor.tie_sides, *message.mutable_tie_sides());
   message.set_column_count(factor.column_count);
   message.set_contradiction_count(factor.contradiction_count);
   message.mutable_loaded_open_branch_ids()->Assign(factor.loaded_open_branch_ids.begin(),
@@ -211,6 +229,7 @@ BorderFactor decode_factor(std::string_view bytes) {
                       .contradiction_count = message.contradiction_count()};
   factor.loaded_open_branch_ids.assign(message.loaded_open_branch_ids().begin(),
                                        message.loaded_open_branch_ids().end());
+  factor.tie_sides = decode_records<TieSide>(message.tie_sides());
   validate_factor(factor);
   factor.matrix = decode_matrix<double>(message.matrix(), factor.get_unknown_count() + 1);
   factor.generic_matrix = decode_matrix<Residue>(message.generic_matrix(), factor.get_unknown_count());
@@ -221,6 +240,8 @@ std::string encode_correction(const Correction& correction) {
   wire::Correction message;
   encode_records(correction.variables, *message.mutable_variables());
   encode_records(correction.verdicts, *message.mutable_verdicts());
+  encode_records(correction.tie_findings, *message.mutable_tie_findings());
+  encode_records(correction.bus_shifts, *message.mutable_bus_shifts());
   message.mutable_loaded_open_branch_ids()->Assign(correction.loaded_open_branch_ids.begin(),
                                                    correction.loaded_open_branch_ids.end());
   message.mutable_steps()->Assign(correction.columns.steps.begin(), correction.columns.steps.end());
@@ -242,7 +263,9 @@ Correction decode_correction(std::string_view bytes) {
       decode_records<VariableSolution>(message.variables()),
       {{message.steps().begin(), message.steps().end()}, decode_matrix<double>(message.covariance_root(), size)},
       decode_records<Verdict>(message.verdicts()),
-      {message.loaded_open_branch_ids().begin(), message.loaded_open_branch_ids().end()}};
+      {message.loaded_open_branch_ids().begin(), message.loaded_open_branch_ids().end()},
+      decode_records<TieFinding>(message.tie_findings()),
+      decode_records<BusShift>(message.bus_shifts())};
   require_consistent(correction.columns.covariance_root.size() == size * size, "covariance_root");
   return correction;
 }

@@ -4,6 +4,8 @@
 
 #include "common/input_error.h"
 #include "estimation/error_model/constants.h"
+#include "estimation/hypotheses/mixture.h"
+#include "estimation/hypotheses/tie_modes.h"
 #include "estimation/level/frame_alignment.h"
 #include "estimation/level/level.h"
 #include "estimation/report/alternatives.h"
@@ -84,6 +86,18 @@ bool is_representable(const BorderFactor& factor) {
          std::ranges::all_of(factor.rows, is_valid_row);
 }
 
+// Plain least squares has no priors, and the calibration fixes values that a table would not know. A table is larger
+// than all else in a pass, so the way down builds it again.
+std::optional<HypothesisTable> build_table(const FeederModel& model, const FeederPass& pass) {
+  if (pass.zones.empty()) return std::nullopt;
+  const PassSettings& settings = pass.zones[0].get_problem().settings;
+  if (settings.is_plain || settings.trusts_pseudo_values) return std::nullopt;
+  std::vector<const Problem*> problems(model.circuits.size());
+  for (std::size_t child = 0; child < pass.zones.size(); ++child)
+    problems[pass.zone_indices[child]] = &pass.zones[child].get_problem();
+  return build_table(model, problems, pass.readings, settings.tolerances);
+}
+
 // A factor holds only near its linearization point. A zone in a heavily loaded mesh may not have found that by itself.
 void combine_zones(const FeederModel& model, FeederPass& pass, bool must_stack_rows) {
   Problem problem = solve_borders(pass, model.feeder_partitions);
@@ -94,7 +108,10 @@ void combine_zones(const FeederModel& model, FeederPass& pass, bool must_stack_r
   }
   if (!problem.settings.is_plain) add_metered_head_power({&model, pass.zone_indices, pass.zones}, problem);
   pass.level = reduce_problem(std::move(problem), model.feeder_partitions, kDeferredFlowLimit);
-  if (is_representable(pass.level->get_factor())) return;
+  if (is_representable(pass.level->get_factor())) {
+    if (const auto table = build_table(model, pass)) pass.level->set_tie_sides(describe_ties(model, *table));
+    return;
+  }
   std::ranges::copy(std::exchange(pass.zone_indices, {}), std::back_inserter(pass.diverged_zone_indices));
   pass.zones.clear();
   pass.stacked_zones.clear();
@@ -213,10 +230,12 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
   std::vector<ZoneSolution> solutions = solve_zones(*model_, pass, correction);
   const PassSettings& settings = pass.level->get_problem().settings;
   const auto suspicions =
-      diagnose_feeder(model_, solutions, pass.readings, settings,
+      diagnose_feeder(model_->tree, solutions, settings,
                       check_energization(*model_, solutions, pass.supply, correction.loaded_open_branch_ids,
                                          settings.tolerances[grid::Tolerance::kSensorFault]));
   const Alternatives alternatives = settings.is_plain ? Alternatives() : find_alternatives(*model_, solutions);
+  const std::optional<HypothesisTable> table = build_table(*model_, pass);
+  const Mixture mixture = table ? compute_mixture(*model_, *table, solutions, correction) : Mixture();
   if (!settings.is_plain) {
     limit_current_sigmas(model_->tree, alternatives, settings.tolerances[grid::Tolerance::kSensorFault], solutions);
     limit_overload_sigmas({model_.get(), pass.zone_indices, pass.zones}, alternatives, solutions);
@@ -231,11 +250,13 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
     const Problem& problem = pass.zones[child].get_problem();
     const bool is_covered =
         cover_alternatives(model_->tree, alternatives, solution, reports_weights_ ? &result.row_weights : nullptr);
+    widen_sigmas(model_->tree, mixture, solution, reports_weights_ ? &result.row_weights : nullptr);
     ZoneResult& zone = result.zones[solution.zone] = build_zone_result(solution, problem.settings);
     zone.suspicion = suspicions[child++];
     if (!zone.suspicion && alternatives.has_contradicted_supply) zone.suspicion = {SuspectReason::kBorderDisagreement};
     if (!zone.suspicion && !is_covered) zone.suspicion = {SuspectReason::kResiduals};
     if (!zone.suspicion) zone.rejected_states = find_rejected_states(model_->tree, solutions, solution);
+    report_causes(mixture, solution.zone, zone);
     add_evidence(solution, problem.settings, zone.suspicion.has_value(), result.evidence);
     if (!zone.suspicion && is_unbalanced) zone.suspicion = {SuspectReason::kUnbalance};
     if (reports_weights_) append_row_weights(solution, result.row_weights);

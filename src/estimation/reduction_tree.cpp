@@ -7,7 +7,7 @@
 
 #include "common/input_error.h"
 #include "estimation/error_model/constants.h"
-#include "estimation/level/level.h"
+#include "estimation/hypotheses/tie_scoring.h"
 #include "estimation/report/metered_overloads.h"
 #include "estimation/substation_solver.h"
 
@@ -104,6 +104,12 @@ void close_stale_boundaries(Problem& problem, std::span<const Id> stale_bus_ids)
   }
 }
 
+std::shared_ptr<const Level> create_level(Problem problem, PartitionCache& partitions) {
+  const auto level = std::make_shared<Level>(reduce_problem(std::move(problem), partitions));
+  level->set_tie_sides(forward_tie_sides(*level));
+  return level;
+}
+
 }  // namespace
 
 Problem Reduction::sweep_factors(std::span<const BorderFactor* const> factors, PartitionCache& partitions) {
@@ -123,11 +129,11 @@ Reduction::Reduction(std::span<const BorderFactor* const> factors, std::span<con
   Problem problem = sweep_factors(factors, partitions);
   problem.is_tree_node = true;
   close_stale_boundaries(problem, stale_bus_ids);
-  level_ = std::make_shared<const Level>(reduce_problem(std::move(problem), partitions));
+  level_ = create_level(std::move(problem), partitions);
 }
 
 Reduction::Reduction(std::span<const BorderFactor* const> factors, PartitionCache& partitions)
-    : level_(std::make_shared<const Level>(reduce_problem(sweep_factors(factors, partitions), partitions))) {}
+    : level_(create_level(sweep_factors(factors, partitions), partitions)) {}
 
 const BorderFactor& Reduction::get_factor() const { return level_->get_factor(); }
 
@@ -139,10 +145,7 @@ std::vector<Correction> Reduction::expand_correction(const Correction& correctio
   }
   LevelSolution solution = level_->solve(correction);
   add_metered_border_powers(level_->get_problem(), local_partition_, solution);
-  std::vector<Correction> corrections(level_->get_problem().children.size());
-  for (std::size_t child = 0; child < corrections.size(); ++child)
-    corrections[child] = solution.take_correction(level_->get_problem(), child);
-  return corrections;
+  return distribute_corrections(*level_, std::move(solution), correction);
 }
 
 TreeLeaf describe_leaf(const BorderFactor& factor, Index area) {

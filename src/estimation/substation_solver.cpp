@@ -1,7 +1,7 @@
 #include "estimation/substation_solver.h"
 
 #include "estimation/error_model/constants.h"
-#include "estimation/level/level.h"
+#include "estimation/hypotheses/tie_scoring.h"
 #include "estimation/report/metered_overloads.h"
 
 namespace gridse::estimation {
@@ -66,10 +66,7 @@ std::vector<Correction> solve_substation(std::span<const BorderFactor* const> fa
   LevelSolution solution = level.solve({});
   add_metered_border_powers(level.get_problem(), partition, solution);
   turn_to_references(level.get_problem(), solution.variables);
-  std::vector<Correction> corrections(factors.size());
-  for (std::size_t child = 0; child < factors.size(); ++child)
-    corrections[child] = solution.take_correction(level.get_problem(), child);
-  return corrections;
+  return distribute_corrections(level, std::move(solution), {});
 }
 
 }  // namespace gridse::estimation

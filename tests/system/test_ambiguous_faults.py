@@ -25,20 +25,26 @@ def test_error_bar_covers_a_lone_meter_with_a_small_gain_error_at_an_unmetered_l
 
 
 @pytest.mark.parametrize("tap_position", [3, 4])
-def test_undervoltage_of_a_lone_meter_behind_an_unreported_tap_is_significant(case, tap_position):
+def test_undervoltage_of_a_lone_meter_behind_an_unreported_tap_lists_both_causes(case, tap_position):
+    """A sensor that reads 7 to 10% low at the reported tap position gives the same readings."""
     feeder = Feeder(2)
     for _ in range(2):
         feeder.add_voltage_sensor(feeder.nodes[0], 0.002)
     low_node = feeder.add_node(400)
     transformer = feeder.add_transformer(feeder.nodes[-1], low_node, 4e5, uk=0.06, tap_min=-4, tap_max=4, tap_size=500)
     feeder.add_load(low_node, 3e5 + 9e4j)
-    feeder.add_voltage_sensor(low_node, 0.002)
+    sensor = feeder.add_voltage_sensor(low_node, 0.002)
     true_states = {"transformer": [{"id": transformer, "tap_pos": tap_position}]}
     readings = PowerFlow(apply_update(feeder.dataset, true_states)).simulate_readings()
 
-    bus = case.estimate_network(apply_update(feeder.dataset, readings)).elements[low_node]
+    estimate = case.estimate_network(apply_update(feeder.dataset, readings))
 
-    assert bus["u_pu"] + 4 * bus["u_sigma_pu"] < 0.95
+    bus = estimate.elements[low_node]
+    assert bus["u_pu"] == pytest.approx(find_element(readings, sensor)["u_measured"] / 400, abs=0.004)
+    magnitude_at_reported_tap = abs(PowerFlow(feeder.dataset).node_voltages[-1])
+    assert 4 < (magnitude_at_reported_tap - bus["u_pu"]) / bus["u_sigma_pu"] < 6
+    causes = {(cause["id"], cause["kind"]) for cause in estimate.report["causes"]}
+    assert causes >= {(transformer, "tap_position"), (sensor, "sensor_fault")}
 
 
 def estimate_shunts(case, rated_powers, wrong_count):

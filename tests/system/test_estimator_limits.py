@@ -87,9 +87,7 @@ def test_outage_behind_frozen_meters_is_suspect(case):
 @pytest.mark.parametrize(
     "seed",
     [
-        pytest.param(
-            10516, marks=mark_known_failure("a zero flow into three loads is more likely idle than an outage")
-        ),
+        10516,
         20537,
         21860,
         pytest.param(11230, marks=mark_known_failure("a lone meter over 0.3 pu from the model counts as faulty")),

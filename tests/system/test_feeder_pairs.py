@@ -153,15 +153,8 @@ def test_unreported_transfer_between_feeders_with_pseudo_loads_is_suspect(case, 
     assert count_misleading_estimates(grid.estimate_event(case, updates), true_magnitudes) == 0
 
 
-@pytest.mark.parametrize(
-    ("has_load_meters", "is_reported"),
-    [
-        (False, False),
-        (False, True),
-        (True, True),
-        pytest.param(True, False, marks=mark_known_issue("zones with wrong voltages are not suspect")),
-    ],
-)
+@pytest.mark.parametrize("is_reported", [True, False])
+@pytest.mark.parametrize("has_load_meters", [False, True])
 def test_transfer_of_most_of_a_feeder_gives_no_misleading_voltage(case, has_load_meters, is_reported):
     voltage_indices = (39,) if has_load_meters else ()
     grid = FeederPair(3e6, 15, flow_indices=(0, 20), voltage_indices=voltage_indices, has_load_meters=has_load_meters)
@@ -171,9 +164,7 @@ def test_transfer_of_most_of_a_feeder_gives_no_misleading_voltage(case, has_load
     assert count_misleading_estimates(grid.estimate_event(case, updates), true_magnitudes) == 0
 
 
-@pytest.mark.parametrize(
-    "is_reported", [True, pytest.param(False, marks=mark_known_issue("an open loop is only sought within one feeder"))]
-)
+@pytest.mark.parametrize("is_reported", [True, False])
 def test_open_head_breaker_of_a_ring_gives_no_misleading_voltage(case, is_reported):
     grid = FeederPair(voltage_indices=(10, 30), has_load_meters=True, has_transformer_sensor=True)
     closing, opening = grid.build_transfer(0)["line"]

@@ -131,7 +131,8 @@ def test_small_section_is_suspect_only_if_its_energization_is_wrong(case, zone_o
     estimate = case.estimate_network(network, zone_option)
 
     assert busbar in estimate.suspect_node_ids
-    assert estimate.named_element_ids == ({transformer} if true_status else set())
+    is_decided = true_status or metering.keys() >= {"load_count", "load_sigma"}
+    assert estimate.named_element_ids == ({transformer} if is_decided else set())
 
 
 def test_idle_loads_with_a_specified_power_of_zero_are_not_suspect(case, zone_option):

@@ -1,4 +1,4 @@
-"""Bounds the shift of a voltage that would follow if a rejected reading were right (docs/estimator.md)."""
+"""Bounds the shift of a voltage that would follow from another explanation of the readings (docs/hypotheses.md)."""
 
 import math
 from collections import defaultdict
@@ -10,6 +10,9 @@ from gridse_check.reference.feeder_trees import FeederTree, build_feeder_trees
 from gridse_check.reference.network import Network
 from gridse_check.reference.problem import Problem
 from gridse_check.reference.rows import Quantity
+
+# A usual difference between the voltages of two feeders.
+TIE_SHIFT_PU = 0.02
 
 
 def _compute_longest_path(network: Network, tree: FeederTree) -> float:
@@ -29,27 +32,26 @@ def _find_largest_error(errors: dict[int, float], buses: Iterable[int]) -> float
 
 
 def compute_shift_limits(
-    problem: Problem, model: ErrorModel, state: ComplexArray, rejected_ids: Set[int], contradicted_buses: Set[int]
+    problem: Problem, model: ErrorModel, state: ComplexArray, rejected_ids: Set[int]
 ) -> dict[int, float]:
     """Returns, by bus, its feeder's largest voltage error plus the drop that its largest rejected flow could cause.
 
-    The readings at the far ends of the feeder's head and ties count too. Without a rejected or contradicted reading,
-    the limit is 0.
+    The readings at the far ends of the feeder's head and ties count too. A feeder with a tie may be supplied through it.
     """
     voltage_errors, flow_errors = defaultdict[int, float](float), defaultdict[int, float](float)
-    buses_with_evidence = set(contradicted_buses)
     for row, residual in zip(problem.rows, problem.compute_residuals(state).tolist(), strict=True):
         if row.sensor_id is not None and row.quantity == Quantity.MAGNITUDE:
             voltage_errors[row.bus] = max(voltage_errors[row.bus], abs(residual))
-        if row.sensor_id in rejected_ids:
-            buses_with_evidence.add(row.bus)
-            if row.quantity not in (Quantity.MAGNITUDE, Quantity.ANGLE):
-                # The row is one of two components.
-                flow_errors[row.bus] = max(flow_errors[row.bus], math.sqrt(2) * abs(residual))
+        if row.sensor_id in rejected_ids and row.quantity not in (Quantity.MAGNITUDE, Quantity.ANGLE):
+            # The row is one of two components.
+            flow_errors[row.bus] = max(flow_errors[row.bus], math.sqrt(2) * abs(residual))
     network, limits = problem.network, dict[int, float]()
+    open_ends = {network.bus_by_node[node] for branch in network.open_branches for node in branch.nodes}
     for tree in build_feeder_trees(network, model):
         buses = tree.buses.union(*(network.closed_branches[index].buses for index in tree.heads | tree.ties))
         drop = _find_largest_error(flow_errors, buses) * _compute_longest_path(network, tree)
-        limit = 0 if buses.isdisjoint(buses_with_evidence) else _find_largest_error(voltage_errors, buses) + drop
+        limit = _find_largest_error(voltage_errors, buses) + drop
+        if tree.ties or not buses.isdisjoint(open_ends):
+            limit = max(limit, TIE_SHIFT_PU)
         limits |= dict.fromkeys(tree.buses, limit)
     return limits

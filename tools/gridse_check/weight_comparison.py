@@ -138,7 +138,6 @@ class WeightComparison:
         self._factors, self._own_errors = self._split_bus_errors()
         self._faulty_ids = {item["id"] for item in iterate_elements(self._dataset, *SENSORS) if item.get("faulty")}
         expectations = (*self._iterate_sensor_expectations(), *self._iterate_injection_expectations())
-        self._contradicted_buses = {item.bus for item in expectations if item.chi_square > CONTRADICTING_CHI_SQUARE}
         self._expectations = [item for item in expectations if self._is_checked[item.bus]]
 
     def _split_bus_errors(self) -> tuple[dict[Hashable, complex], dict[int, complex]]:
@@ -344,9 +343,7 @@ class WeightComparison:
             if self._model.feeder_by_node.get(node) not in self._incomplete_feeder_ids
         }
         rejected_ids = {key for (key, _), weight in self._weights.items() if weight.fault_probability > 0.5}
-        limits = compute_shift_limits(
-            self._documented, self._model, self._state, rejected_ids, self._contradicted_buses
-        )
+        limits = compute_shift_limits(self._documented, self._model, self._state, rejected_ids)
         margins = {
             node: SHIFT_SIGMA_COUNT * sigma / (SHIFT_TOLERANCE_FACTOR * limit)
             if (limit := limits[bus_by_node[node]])

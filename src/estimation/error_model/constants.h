@@ -18,8 +18,6 @@ inline constexpr double kLowestAmpacity = 10;
 inline constexpr double kTransformerImpedanceShare = 0.5;
 // The standard deviation of P and Q in a closed tie, as a fraction of its capacity.
 inline constexpr double kTypicalTieFlow = 0.1;
-// The standard deviation of the difference between the voltage magnitudes at the ends of an open tie.
-inline constexpr double kTypicalTieVoltage = 0.02;
 // The power of an appliance as a fraction of its specified power, and the standard deviation of that fraction, where no
 // neighbor is metered. However alike the neighbors are, the deviation is at least kSmallestLoadSpread.
 inline constexpr double kDefaultLoadLevel = 0.7;

@@ -46,6 +46,32 @@ Complex create_rotor(double angle) {
 
 double wrap_angle(double angle) { return std::remainder(angle, 2 * std::numbers::pi); }
 
+double compute_logarithm(double value) {
+  if (!(value > 0 && std::isfinite(value))) return std::log(value);  // which is exact for these
+  int exponent = 0;
+  const double fraction = std::frexp(value, &exponent) * std::numbers::sqrt2;
+  const double ratio = (fraction - 1) / (fraction + 1);
+  double series = 0;
+  for (const double coefficient : {1.0 / 9, 1.0 / 7, 1.0 / 5, 1.0 / 3, 1.0})
+    series = coefficient + (series * square(ratio));
+  return (2 * ratio * series) + ((exponent - 0.5) * std::numbers::ln2);
+}
+
+double compute_exponential(double exponent) {
+  constexpr double kLimit = 700;
+  if (!(std::abs(exponent) < kLimit)) return exponent < 0 ? 0 : exponent * std::numeric_limits<double>::infinity();
+  const auto power = static_cast<int>(std::lround(exponent * std::numbers::log2e));
+  const double remainder = exponent - (power * std::numbers::ln2);
+  double series = 1;
+  for (int order = 9; order > 0; --order) series = 1 + (series * remainder / order);
+  return std::ldexp(series, power);
+}
+
+double add_logarithms(double first, double second) {
+  const auto [smaller, larger] = std::minmax(first, second);
+  return smaller > larger - 40 ? larger + compute_logarithm(1 + compute_exponential(smaller - larger)) : larger;
+}
+
 Complex compute_median_rotor(std::span<const Complex> rotors) {
   const Complex center = normalize(std::accumulate(rotors.begin(), rotors.end(), Complex()));
   std::vector<double> angles;

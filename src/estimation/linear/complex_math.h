@@ -27,6 +27,11 @@ double compute_angle(Complex value);
 Complex create_rotor(double angle);
 // Returns the equivalent angle between -pi and pi.
 double wrap_angle(double angle);
+// std::log and std::exp to within 1e-9. The logarithm of a negative number is NaN.
+double compute_logarithm(double value);
+double compute_exponential(double exponent);
+// Returns the logarithm of the sum of the two exponentials.
+double add_logarithms(double first, double second);
 // Returns the rotor with the median angle, or 1 if there is none.
 Complex compute_median_rotor(std::span<const Complex> rotors);
 

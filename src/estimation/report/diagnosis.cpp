@@ -3,8 +3,6 @@
 #include <numeric>
 
 #include "estimation/error_model/significance.h"
-#include "estimation/report/switch_search.h"
-#include "estimation/report/tie_hypotheses.h"
 
 namespace gridse::estimation {
 namespace {
@@ -133,21 +131,12 @@ std::optional<Suspicion> find_contradiction(const FeederTree& tree, std::span<co
 
 }  // namespace
 
-std::vector<std::optional<Suspicion>> diagnose_feeder(const std::shared_ptr<const FeederModel>& model,
-                                                      std::span<const ZoneSolution> zones,
-                                                      std::span<const grid::Reading> readings,
+std::vector<std::optional<Suspicion>> diagnose_feeder(const FeederTree& tree, std::span<const ZoneSolution> zones,
                                                       const PassSettings& settings,
                                                       const EnergizationCheck& energization) {
-  const FeederTree& tree = model->tree;
   const double fault_probability = settings.tolerances[grid::Tolerance::kSensorFault];
   std::optional<Suspicion> suspicion = energization.suspicion;
   if (!suspicion) suspicion = find_contradiction(tree, zones, fault_probability);
-  if (suspicion && suspicion->reason != SuspectReason::kSwitchState) {
-    if (const auto id = find_wrong_switch(model, zones, readings, settings))
-      suspicion = {SuspectReason::kSwitchState, id};
-  }
-  if (!suspicion && compute_wrong_tie_odds(tree, zones) > kNegligibleFaultOdds)
-    suspicion = {SuspectReason::kSwitchState};
   std::vector suspicions(zones.size(), suspicion);
   // Several such shunts share an error that the readings cannot assign. Their powers have no error bars.
   std::vector<int> shunt_counts;

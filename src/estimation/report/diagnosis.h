@@ -6,9 +6,7 @@ namespace gridse::estimation {
 
 // Returns for each of `zones` why its error bars cannot be trusted: a contradiction that no fault of the error model
 // has absorbed. A wrong flow moves the voltages of the whole feeder, wherever the evidence for it is.
-std::vector<std::optional<Suspicion>> diagnose_feeder(const std::shared_ptr<const FeederModel>& model,
-                                                      std::span<const ZoneSolution> zones,
-                                                      std::span<const grid::Reading> readings,
+std::vector<std::optional<Suspicion>> diagnose_feeder(const FeederTree& tree, std::span<const ZoneSolution> zones,
                                                       const PassSettings& settings,
                                                       const EnergizationCheck& energization);
 

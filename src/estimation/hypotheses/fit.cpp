@@ -1,0 +1,161 @@
+#include "estimation/hypotheses/fit.h"
+
+#include <numbers>
+
+namespace gridse::estimation {
+namespace {
+
+constexpr double kTwoPi = 2 * std::numbers::pi;
+
+double project_values(const Direction& direction, const std::vector<double>& values) {
+  double sum = 0;
+  for (const auto& [unknown, coefficient] : direction) sum += coefficient * values[unknown];
+  return sum;
+}
+
+void add_direction(const Direction& direction, double amplitude, std::vector<double>& values) {
+  for (const auto& [unknown, coefficient] : direction) values[unknown] += amplitude * coefficient;
+}
+
+constexpr std::size_t get_row_start(std::size_t row) { return row * (row - 1) / 2; }
+
+}  // namespace
+
+Hypothesis& Hypothesis::add_error(Direction direction, double mean, double variance) {
+  equations.push_back({std::move(direction), -1 / variance, -mean / variance});
+  log_weight -= (compute_logarithm(variance) + (square(mean) / variance)) / 2;
+  return *this;
+}
+
+Hypothesis& Hypothesis::add_free_term(Direction direction, double range) {
+  equations.push_back({std::move(direction), -1 / square(range)});
+  log_weight += compute_logarithm(kTwoPi) / 2;
+  return *this;
+}
+
+Hypothesis& Hypothesis::add_observation(Direction direction, double value, double variance) {
+  equations.push_back({std::move(direction), variance, value});
+  log_weight -= compute_logarithm(kTwoPi) / 2;
+  return *this;
+}
+
+Hypothesis& Hypothesis::add_fault(Direction direction, double value, double variance, double fault_variance) {
+  equations.push_back({std::move(direction), -variance - (square(variance) / fault_variance), value});
+  log_weight -= compute_logarithm(fault_variance / square(variance)) / 2;
+  return *this;
+}
+
+Member solve_columns(const TreeModel& model, Hypothesis hypothesis) {
+  for (Equation& equation : hypothesis.equations) {
+    if (equation.column) continue;
+    std::vector<double> column(model.get_means().size());
+    add_direction(equation.direction, 1, column);
+    model.solve_system(column);
+    equation.column = std::make_shared<const std::vector<double>>(std::move(column));
+  }
+  return std::make_shared<const Hypothesis>(std::move(hypothesis));
+}
+
+Fit::Fit(const TreeModel& model, std::span<const Member> members) : model_(&model) {
+  for (const Member& member : members) add_member(member);
+}
+
+double Fit::compute_covariance(const Equation& first, const Equation& second) const {
+  if (first.column && (!second.column || first.direction.size() >= second.direction.size()))
+    return project_values(second.direction, *first.column);
+  if (second.column) return project_values(first.direction, *second.column);
+  double sum = 0;
+  for (const Coefficient& row : first.direction) {
+    for (const Coefficient& column : second.direction)
+      sum += row.value * column.value * model_->get_covariance(row.unknown, column.unknown);
+  }
+  return sum;
+}
+
+double Fit::append_pivots(const Hypothesis& hypothesis) {
+  double determinant = 1;
+  double chi_square = 0;
+  thread_local std::vector<double> factors;  // the new row of L
+  for (const Equation& equation : hypothesis.equations) {
+    double diagonal = compute_covariance(equation, equation) + equation.curvature;
+    double residual = equation.target - project_values(equation.direction, model_->get_means());
+    factors.resize(pivots_.size());
+    for (std::size_t row = 0; row < pivots_.size(); ++row) {
+      double entry = compute_covariance(*pivots_[row].equation, equation);
+      const double* const earlier = lower_.data() + get_row_start(row);
+      for (std::size_t column = 0; column < row; ++column) entry -= earlier[column] * factors[column];
+      factors[row] = entry * pivots_[row].inverse_diagonal;
+      diagonal -= entry * factors[row];
+      residual -= pivots_[row].residual * factors[row];
+      lower_.push_back(entry);
+    }
+    pivots_.push_back({&equation, 1 / diagonal, residual});
+    // A pivot has the sign of its curvature, unless rounding errors dominate it.
+    determinant *= diagonal * equation.curvature < 0 ? kInfinity : std::abs(diagonal);
+    chi_square += square(residual) / diagonal;
+  }
+  const double gain = hypothesis.log_weight - ((chi_square + compute_logarithm(determinant)) / 2);
+  return std::isfinite(gain) ? gain : -kInfinity;
+}
+
+void Fit::truncate_pivots(std::size_t count) {
+  pivots_.resize(count);
+  lower_.resize(get_row_start(count));
+}
+
+void Fit::add_member(Member member) { log_evidence_ += append_pivots(*members_.emplace_back(std::move(member))); }
+
+double Fit::compute_gain(const Hypothesis& hypothesis) {
+  const std::size_t count = pivots_.size();
+  const double gain = append_pivots(hypothesis);
+  truncate_pivots(count);
+  return gain;
+}
+
+std::pair<std::vector<double>, std::vector<double>> Fit::predict_values(const Hypothesis& probe) {
+  const std::size_t count = pivots_.size();
+  const std::size_t size = probe.equations.size();
+  append_pivots(probe);
+  const auto get_row = [&](std::size_t index) { return lower_.data() + get_row_start(count + index); };
+  std::vector<double> means;
+  std::vector<double> covariance(size * size);
+  for (std::size_t row = 0; row < size; ++row) {
+    double& mean = means.emplace_back(project_values(probe.equations[row].direction, model_->get_means()));
+    for (std::size_t index = 0; index < count; ++index)
+      mean += get_row(row)[index] * pivots_[index].inverse_diagonal * pivots_[index].residual;
+    for (std::size_t column = 0; column <= row; ++column) {
+      double entry = compute_covariance(probe.equations[row], probe.equations[column]);
+      for (std::size_t index = 0; index < count; ++index)
+        entry -= get_row(row)[index] * pivots_[index].inverse_diagonal * get_row(column)[index];
+      covariance[(row * size) + column] = covariance[(column * size) + row] = entry;
+    }
+  }
+  truncate_pivots(count);
+  return {std::move(means), std::move(covariance)};
+}
+
+std::vector<double> Fit::compute_amplitudes() const {
+  std::vector<double> amplitudes(pivots_.size());
+  for (std::size_t row = pivots_.size(); row-- > 0;) {
+    amplitudes[row] = (amplitudes[row] + pivots_[row].residual) * pivots_[row].inverse_diagonal;
+    for (std::size_t column = 0; column < row; ++column)
+      amplitudes[column] -= lower_[get_row_start(row) + column] * amplitudes[row];
+  }
+  return amplitudes;
+}
+
+double Fit::compute_first_amplitude(std::size_t member_index) const {
+  const auto pivot = std::ranges::find(pivots_, members_[member_index]->equations.data(), &Pivot::equation);
+  return compute_amplitudes()[pivot - pivots_.begin()];
+}
+
+std::vector<double> Fit::compute_unknowns() const {
+  std::vector<double> unknowns(model_->get_means().size());
+  for (std::size_t row = 0; const double amplitude : compute_amplitudes())
+    add_direction(pivots_[row++].equation->direction, amplitude, unknowns);
+  model_->solve_system(unknowns);
+  std::ranges::transform(unknowns, model_->get_means(), unknowns.begin(), std::plus());
+  return unknowns;
+}
+
+}  // namespace gridse::estimation

@@ -1,0 +1,29 @@
+#pragma once
+
+// Weighs all hypotheses of one feeder, with what the coordinators have found about its borders.
+
+#include "estimation/hypotheses/table.h"
+#include "estimation/report/zone_report.h"
+
+namespace gridse::estimation {
+
+struct Mixture {
+  // By vertex: the lowest standard deviation of its magnitude that covers the hypotheses.
+  std::vector<double> sigmas;
+  // By zone.
+  std::vector<std::optional<Suspicion>> suspicions;
+  std::vector<std::vector<Cause>> causes;
+  std::vector<std::vector<RejectedState>> rejected_states;
+};
+
+Mixture compute_mixture(const FeederModel& model, const HypothesisTable& table, std::span<const ZoneSolution> zones,
+                        const Correction& correction);
+
+// Widens the standard deviations of `zone`, and appends the widened ones of its own buses to `weights` unless that is
+// null.
+void widen_sigmas(const FeederTree& tree, const Mixture& mixture, ZoneSolution& zone, std::vector<RowWeight>* weights);
+
+// Adds the causes of the zone with the index `zone` to its `result`, which has what the estimate's own residuals show.
+void report_causes(const Mixture& mixture, Index zone, ZoneResult& result);
+
+}  // namespace gridse::estimation

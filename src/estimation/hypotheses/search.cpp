@@ -1,0 +1,160 @@
+#include "estimation/hypotheses/search.h"
+
+namespace gridse::estimation {
+namespace {
+
+constexpr std::size_t kAnomalyLimit = 16;
+constexpr int kRoundLimit = 3;
+// A smaller gain may be a rounding error.
+constexpr double kSmallestGain = 1e-3;
+// The log odds below which a candidate does not compete with an anomaly.
+constexpr double kCompetitorLogOdds = -7;
+constexpr double kAdditionLogOdds = -4.5;
+
+void sort_by_evidence(std::vector<ScoredCandidate>& candidates) {
+  std::ranges::stable_sort(candidates, std::greater(), &ScoredCandidate::log_evidence);
+}
+
+bool is_excluded(const Explanation& explanation, const Hypothesis& hypothesis) {
+  return std::ranges::any_of(explanation.anomalies, [&](const Member& member) {
+    return member.get() == &hypothesis || member->excludes(hypothesis);
+  });
+}
+
+Explanation remove_anomaly(Explanation explanation, std::size_t index) {
+  explanation.anomalies.erase(explanation.anomalies.begin() + static_cast<std::ptrdiff_t>(index));
+  return explanation;
+}
+
+}  // namespace
+
+Fit Explanation::create_fit(const TreeModel& model) const {
+  Fit fit(model, fixed);
+  for (const Member& member : anomalies) fit.add_member(member);
+  return fit;
+}
+
+Fit ScoredCandidate::create_fit(const TreeModel& model) const {
+  Fit fit = rest->create_fit(model);
+  fit.add_member(std::make_shared<const Hypothesis>(*candidate));
+  return fit;
+}
+
+std::vector<ScoredCandidate> rank_candidates(const TreeModel& model, const Explanation& explanation,
+                                             std::span<const Hypothesis> candidates, double min_gain) {
+  const auto rest = std::make_shared<const Explanation>(explanation);
+  Fit fit = explanation.create_fit(model);
+  std::vector<ScoredCandidate> ranking;
+  for (const Hypothesis& candidate : candidates) {
+    const double gain = fit.compute_gain(candidate);
+    if (gain > min_gain && !is_excluded(explanation, candidate))
+      ranking.push_back({&candidate, fit.get_log_evidence() + gain, rest});
+  }
+  sort_by_evidence(ranking);
+  return ranking;
+}
+
+std::vector<Hypothesis> screen_candidates(const TreeModel& model, const Explanation& explanation,
+                                          std::span<const Hypothesis> candidates) {
+  std::vector<Hypothesis> supported;
+  for (const ScoredCandidate& score : rank_candidates(model, explanation, candidates, kAdditionLogOdds))
+    supported.push_back(*score.candidate);
+  return supported;
+}
+
+double refine_anomalies(const TreeModel& model, std::span<const Member> pool, Explanation& explanation) {
+  const Fit start(model, explanation.fixed);
+  std::vector<Member>& anomalies = explanation.anomalies;
+  for (std::size_t step = 0;; ++step) {
+    // The evidence after the best change, and the anomaly that it adds or removes.
+    std::pair<double, Member> best{-kInfinity, nullptr};
+    Fit fit = start;
+    for (std::size_t index = 0; index < anomalies.size(); fit.add_member(anomalies[index++])) {
+      Fit reduced = fit;
+      for (const Member& member : std::span(anomalies).subspan(index + 1)) reduced.add_member(member);
+      if (reduced.get_log_evidence() > best.first) best = {reduced.get_log_evidence(), anomalies[index]};
+    }
+    for (const Member& member : pool) {
+      if (is_excluded(explanation, *member)) continue;
+      const double log_evidence = fit.get_log_evidence() + fit.compute_gain(*member);
+      if (log_evidence > best.first) best = {log_evidence, member};
+    }
+    if (!(best.first > fit.get_log_evidence() + kSmallestGain) || step > kAnomalyLimit) return fit.get_log_evidence();
+    if (std::erase(anomalies, best.second) == 0) anomalies.push_back(best.second);
+  }
+}
+
+std::vector<Competition> select_anomalies(const TreeModel& model, std::span<const Hypothesis> candidates,
+                                          Explanation& explanation) {
+  std::vector<Competition> competitions;
+  bool has_changed = true;
+  for (int round = 0; round < kRoundLimit && std::exchange(has_changed, false); ++round) {
+    std::vector<ScoredCandidate> additions;
+    while (explanation.anomalies.size() < kAnomalyLimit) {
+      additions = rank_candidates(model, explanation, candidates, kAdditionLogOdds);
+      if (additions.empty() || additions[0].log_evidence < explanation.create_fit(model).get_log_evidence()) break;
+      explanation.anomalies.push_back(solve_columns(model, *std::exchange(additions, {})[0].candidate));
+    }
+    const std::size_t count = explanation.anomalies.size();
+    double log_evidence = refine_anomalies(model, {}, explanation);
+    has_changed = explanation.anomalies.size() != count;
+    competitions.assign(explanation.anomalies.size(), {});
+    for (std::size_t index = 0; index < competitions.size(); ++index) {
+      if (!explanation.anomalies[index]->cause) continue;
+      auto& [ranking, log_total] = competitions[index];
+      Explanation reduced = remove_anomaly(explanation, index);
+      const double own_gain = log_evidence - reduced.create_fit(model).get_log_evidence();
+      ranking = rank_candidates(model, reduced, candidates, std::max(own_gain, 0.0) + kCompetitorLogOdds);
+      log_total = refine_anomalies(model, {}, reduced);
+      for (const ScoredCandidate& score : ranking) log_total = add_logarithms(log_total, score.log_evidence);
+      if (ranking.empty() || ranking[0].log_evidence < log_evidence + kSmallestGain) continue;
+      explanation.anomalies[index] = solve_columns(model, *ranking[0].candidate);
+      log_evidence = ranking[0].log_evidence;
+      has_changed = true;
+    }
+    double log_total = log_evidence;
+    for (const ScoredCandidate& score : additions) log_total = add_logarithms(log_total, score.log_evidence);
+    competitions.push_back({std::move(additions), log_total});
+  }
+  return competitions;
+}
+
+Explanation merge_competitors(Explanation explanation, std::span<const Competition> competitions) {
+  for (const Competition* competition = competitions.data(); Member & member : explanation.anomalies) {
+    if (!competition->candidates.empty()) {
+      Hypothesis merged = *member;
+      merged.log_weight += competition->log_evidence - competition->candidates[0].log_evidence;
+      member = std::make_shared<const Hypothesis>(std::move(merged));
+    }
+    ++competition;
+  }
+  return explanation;
+}
+
+std::vector<ScoredCandidate> score_changes(const TreeModel& model, std::span<const Member> pool,
+                                           const Explanation& explanation, std::span<const Hypothesis> changes) {
+  std::vector<ScoredCandidate> scores(changes.size(), {nullptr, -kInfinity});
+  std::vector<std::vector<Member>> tested_sets;
+  // Anomalies hide where a change acts, and without them an unrelated fault dominates. So both sets are starts.
+  for (Explanation current : {explanation, Explanation{explanation.fixed}}) {
+    for (int round = 0; round < kRoundLimit; ++round) {
+      const auto is_current = [&](const auto& set) { return std::ranges::is_permutation(set, current.anomalies); };
+      if (std::ranges::any_of(tested_sets, is_current)) break;
+      tested_sets.push_back(current.anomalies);
+      const auto ranking = rank_candidates(model, current, changes, -kInfinity);
+      for (const ScoredCandidate& entry : ranking) {
+        ScoredCandidate& score = scores[entry.candidate - changes.data()];
+        if (entry.log_evidence > score.log_evidence) score = entry;
+      }
+      if (ranking.empty() || pool.empty()) break;
+      current.fixed.push_back(std::make_shared<const Hypothesis>(*ranking[0].candidate));
+      refine_anomalies(model, pool, current);
+      current.fixed.pop_back();
+    }
+  }
+  std::erase_if(scores, [](const ScoredCandidate& score) { return score.candidate == nullptr; });
+  sort_by_evidence(scores);
+  return scores;
+}
+
+}  // namespace gridse::estimation

@@ -1,0 +1,55 @@
+#pragma once
+
+// Finds the most probable sets of hypotheses. Every loop has a fixed limit.
+
+#include "estimation/hypotheses/fit.h"
+
+namespace gridse::estimation {
+
+struct Explanation {
+  std::vector<Member> fixed;      // what the topology and the prior require
+  std::vector<Member> anomalies;  // each may be removed
+
+  [[nodiscard]] Fit create_fit(const TreeModel& model) const;
+};
+
+// One of a list of candidates, with the anomalies that remain probable beside it.
+struct ScoredCandidate {
+  const Hypothesis* candidate = nullptr;
+  double log_evidence = 0;
+  std::shared_ptr<const Explanation> rest;
+
+  // The candidate is its last member.
+  [[nodiscard]] Fit create_fit(const TreeModel& model) const;
+};
+
+// Returns those of `candidates` that no anomaly excludes and whose gain exceeds `min_gain`, the best first.
+std::vector<ScoredCandidate> rank_candidates(const TreeModel& model, const Explanation& explanation,
+                                             std::span<const Hypothesis> candidates, double min_gain);
+
+// Returns those of `candidates` that the readings support beside `explanation`. The searches need no others.
+std::vector<Hypothesis> screen_candidates(const TreeModel& model, const Explanation& explanation,
+                                          std::span<const Hypothesis> candidates);
+
+// The candidates that could stand in place of one anomaly, itself included, the best first.
+struct Competition {
+  std::vector<ScoredCandidate> candidates;
+  double log_evidence = 0;  // of any or none of them
+};
+
+// Adds, removes and replaces anomalies while that raises the evidence. Returns the competition of each, and then that
+// of the additions.
+std::vector<Competition> select_anomalies(const TreeModel& model, std::span<const Hypothesis> candidates,
+                                          Explanation& explanation);
+
+// Returns `explanation` with the evidence of each anomaly's competitors added to its own.
+Explanation merge_competitors(Explanation explanation, std::span<const Competition> competitions);
+
+// Removes anomalies, and adds those of `pool`, while that raises the evidence. Returns the log evidence.
+double refine_anomalies(const TreeModel& model, std::span<const Member> pool, Explanation& explanation);
+
+// Scores each of the topology `changes` without the anomalies that it explains. The best is first.
+std::vector<ScoredCandidate> score_changes(const TreeModel& model, std::span<const Member> pool,
+                                           const Explanation& explanation, std::span<const Hypothesis> changes);
+
+}  // namespace gridse::estimation

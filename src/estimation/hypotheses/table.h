@@ -1,0 +1,59 @@
+#pragma once
+
+// The linear model of one feeder in one snapshot, with all its hypotheses (docs/hypotheses.md).
+
+#include "estimation/hypotheses/search.h"
+#include "estimation/rows/feeder_model.h"
+
+namespace gridse::estimation {
+
+// The first nodes are the vertices of the feeder's tree. Each other branch at an energized bus leads to a leaf.
+struct TableNode {
+  Index parent = kNoIndex;
+  Id bus_id = 0;
+  Index zone = kNoIndex;  // the one that reports its causes
+  const grid::PlanBranch* branch = nullptr;
+  // V = ratio * parent's V + impedance * the current that it exports.
+  Complex ratio{1};
+  Complex impedance;
+  double capacity = 1;
+  // The linearization point.
+  double squared_magnitude = 1;
+  Complex export_power;
+  bool is_energized = false;
+};
+
+// An open branch between energized buses, or a closed one that ends a loop or leads to another feeder.
+struct TableTie {
+  Index leaf = 0;
+  Index other_node = kNoIndex;  // the bus that the leaf stands for, if this feeder holds it
+  Index end = 0;                // of the branch, on the side of the leaf's parent
+};
+
+struct HypothesisTable {
+  std::vector<TableNode> nodes;
+  TreeModel model;
+  std::vector<TableTie> ties;
+  // The common load factors, and the loops of the reported topology.
+  std::vector<Member> fixed;
+  std::vector<Hypothesis> anomalies;
+  std::vector<Hypothesis> outages;
+
+  [[nodiscard]] Index find_root(Index node) const;
+  // Returns the nodes whose branches lead from the leaf of `tie` to its other node, or else to the root.
+  [[nodiscard]] std::vector<Index> list_path(const TableTie& tie) const;
+  // Returns the impedance of that path, as seen from the leaf.
+  [[nodiscard]] Complex sum_impedances(const TableTie& tie) const;
+  // Returns the Jacobian of the loop through a tie inside the feeder.
+  [[nodiscard]] double compute_loop_determinant(const TableTie& tie) const;
+  // The branch carries no power and has any drop, in a path that otherwise has the Jacobian `path_determinant`.
+  [[nodiscard]] Hypothesis create_opening(Index node, double odds, double path_determinant = 1) const;
+  // The leaf exchanges power with its other node, at one potential.
+  [[nodiscard]] Hypothesis create_closure(const TableTie& tie, double odds) const;
+};
+
+// `problems` are by zone, after their sweeps, and null for a zone that is left out.
+HypothesisTable build_table(const FeederModel& model, std::span<const Problem* const> problems,
+                            std::span<const grid::Reading> readings, const grid::Tolerances& tolerances);
+
+}  // namespace gridse::estimation

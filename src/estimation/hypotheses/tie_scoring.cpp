@@ -1,0 +1,394 @@
+#include "estimation/hypotheses/tie_scoring.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <numbers>
+
+#include "estimation/error_model/constants.h"
+#include "estimation/hypotheses/priors.h"
+
+namespace gridse::estimation {
+namespace {
+
+constexpr std::size_t kOutcomeLimit = 8;
+
+using TieKey = std::pair<Id, std::uint8_t>;
+using Weights = std::initializer_list<std::pair<std::size_t, double>>;
+
+// The variables of two modes.
+class PairPosterior {
+ public:
+  PairPosterior(const TieMode& first, const TieMode& second)
+      : log_evidence_(double{first.log_evidence} + second.log_evidence) {
+    // This share covers the rounding of a covariance.
+    constexpr double kRoundingShare = 1e-5;
+    for (std::size_t start = 0; const TieMode* mode : {&first, &second}) {
+      const float* entry = mode->port.covariance.data();
+      for (std::size_t row = start; row < start + kPortVariableCount; ++row) {
+        means_[row] = mode->port.mean[row - start];
+        for (std::size_t column = start; column <= row; ++column)
+          covariance_[row][column] = covariance_[column][row] = *entry++;
+        covariance_[row][row] = std::abs(covariance_[row][row]) * (1 + kRoundingShare);
+      }
+      start += kPortVariableCount;
+    }
+  }
+
+  [[nodiscard]] double get_log_evidence() const { return log_evidence_; }
+
+  [[nodiscard]] double compute_mean(Weights weights) const {
+    double sum = 0;
+    for (const auto& [index, weight] : weights) sum += weight * means_[index];
+    return sum;
+  }
+
+  [[nodiscard]] double compute_covariance(Weights first, Weights second) const {
+    double sum = 0;
+    for (const auto& [row, row_weight] : first) {
+      for (const auto& [column, weight] : second) sum += row_weight * weight * covariance_[row][column];
+    }
+    return sum;
+  }
+
+  [[nodiscard]] double compute_log_density(Weights weights, double value, double variance) const {
+    const double total = compute_covariance(weights, weights) + variance;
+    return -((square(value - compute_mean(weights)) / total) + compute_logarithm(2 * std::numbers::pi * total)) / 2;
+  }
+
+  void add_observation(Weights weights, double value, double variance, double log_weight = 0) {
+    log_evidence_ += log_weight + compute_log_density(weights, value, variance);
+    const double precision = 1 / (compute_covariance(weights, weights) + variance);
+    const double residual = value - compute_mean(weights);
+    std::array<double, kSize> cross{};
+    for (std::size_t row = 0; row < kSize; ++row) cross[row] = compute_covariance({{row, 1}}, weights);
+    for (std::size_t row = 0; row < kSize; ++row) {
+      means_[row] += cross[row] * precision * residual;
+      for (std::size_t column = 0; column < kSize; ++column)
+        covariance_[row][column] -= cross[row] * cross[column] * precision;
+    }
+  }
+
+  // A feeder may have judged its few voltage readings wrongly, so the observation can have a further error.
+  void add_potential(Weights weights, double value, double variance) {
+    const double wrong_variance = variance + square(kWrongPotentialSigma);
+    const double log_odds = compute_logarithm(kWrongBorderOdds);
+    const bool is_wrong =
+        log_odds + compute_log_density(weights, value, wrong_variance) > compute_log_density(weights, value, variance);
+    add_observation(weights, value, is_wrong ? wrong_variance : variance, is_wrong ? log_odds : 0);
+  }
+
+ private:
+  static constexpr std::size_t kSize = 2 * kPortVariableCount;
+
+  double log_evidence_;
+  std::array<double, kSize> means_{};
+  std::array<std::array<double, kSize>, kSize> covariance_{};
+};
+
+// A side with the estimate of its head.
+struct ResolvedSide {
+  const TieSide* side = nullptr;
+  std::size_t child = 0;
+  bool has_head = false;
+  double potential = 0;
+  double angle = 0;
+  double magnitude_variance = square(kForwardedHeadSigma);
+  double angle_variance = square(kForwardedHeadSigma);
+};
+
+// Returns the index of each bus voltage by its ID.
+boost::unordered_flat_map<Id, Index> index_buses(const Problem& problem) {
+  boost::unordered_flat_map<Id, Index> indices;
+  for (Index index = 0; index < problem.variables.size(); ++index) {
+    if (problem.variables[index].kind == VariableKind::kBusVoltage) indices[problem.variables[index].id] = index;
+  }
+  return indices;
+}
+
+std::map<TieKey, ResolvedSide> collect_sides(const Problem& problem) {
+  std::map<TieKey, ResolvedSide> sides;
+  for (std::size_t child = 0; child < problem.children.size(); ++child) {
+    for (const TieSide& side : problem.children[child].factor->tie_sides)
+      sides[{side.branch_id, side.end}] = {&side, child};
+  }
+  return sides;
+}
+
+void resolve_head(const VariableSolution& anchor, ResolvedSide& entry) {
+  const TieSide& side = *entry.side;
+  const bool is_head = side.anchor_id == side.head_id;
+  entry.potential = (is_head ? compute_squared_magnitude(anchor.value) : square(side.head_magnitude)) / 2;
+  entry.angle = compute_angle(anchor.value) + side.head_angle;
+  entry.has_head = anchor.fragment.has_voltage_reading && std::isfinite(entry.potential + entry.angle);
+  if (!is_head) return;
+  entry.magnitude_variance = square(std::fmax(anchor.magnitude_sigma, kHeadMagnitudeSigma));
+  entry.angle_variance = square(kHeadAngleSigma);
+}
+
+class TieScorer {
+ public:
+  TieScorer(const ResolvedSide& from, const ResolvedSide& to) : sides_{&from, &to} {
+    has_one_head_ = from.has_head && to.has_head && from.side->head_id == to.side->head_id;
+    const bool has_angles = from.has_head && to.has_head;
+    angle_difference_ = to.angle - from.angle;
+    angle_variance_ = has_angles ? from.angle_variance + to.angle_variance : kInfinity;
+    if (has_one_head_) angle_variance_ = square(kPotentialFloor);
+  }
+
+  // The outcomes of both are in the same order, the most probable first.
+  [[nodiscard]] std::array<TieFinding, 2> score_modes() const {
+    const bool is_closed = sides_[0]->side->is_closed;
+    std::optional<PairPosterior> reported;
+    std::array<const TieMode*, 2> reported_modes{};
+    double reported_evidence = -kInfinity;
+    std::map<std::optional<Id>, std::pair<double, PairPosterior>> changes;  // by the open branch
+    for (const TieMode& from : sides_[0]->side->modes) {
+      for (const TieMode& to : sides_[1]->side->modes) {
+        const bool is_idle = from.state == TieState::kIdle;
+        if (from.state == to.state ? from.state == TieState::kSupplied : is_idle || to.state == TieState::kIdle)
+          continue;
+        const PairPosterior pair = join_modes(from, to);
+        if (!std::isfinite(pair.get_log_evidence())) continue;
+        if (from.state == to.state && is_idle != is_closed) {
+          reported_evidence = add_logarithms(reported_evidence, pair.get_log_evidence());
+          if (reported && reported->get_log_evidence() >= pair.get_log_evidence()) continue;
+          reported = pair;
+          reported_modes = {&from, &to};
+          continue;
+        }
+        std::optional<Id> open_id = is_idle ? std::optional(sides_[0]->side->branch_id) : std::nullopt;
+        if (from.state != to.state) open_id = (from.state == TieState::kSupplied ? from : to).open_branch_id;
+        auto& [log_evidence, best] = changes.try_emplace(open_id, -kInfinity, pair).first->second;
+        log_evidence = add_logarithms(log_evidence, pair.get_log_evidence());
+        if (pair.get_log_evidence() > best.get_log_evidence()) best = pair;
+      }
+    }
+    std::array<TieFinding, 2> findings;
+    for (std::uint8_t end = 0; end < 2 && reported; ++end) {
+      TieFinding& finding = findings[end] = {sides_[end]->side->branch_id, end};
+      const std::size_t head = (end * kPortVariableCount) + kHeadPotential;
+      for (const auto& [open_id, change] : changes) {
+        const double odds = is_closed ? kOpeningOdds : kClosureOdds * (open_id ? kTransferOdds : 1);
+        const double log_odds = change.first + compute_logarithm(odds) - reported_evidence;
+        if (log_odds < compute_logarithm(kNegligibleProbability)) continue;
+        const Weights port{{head + kPortRise, 1}};
+        finding.outcomes.push_back(
+            {static_cast<float>(log_odds), open_id.has_value(), open_id.value_or(0),
+             static_cast<float>(change.second.compute_mean(port) - reported->compute_mean(port)),
+             static_cast<float>(sides_[end]->has_head ? change.second.compute_mean({{head, 1}}) - sides_[end]->potential
+                                                      : 0)});
+      }
+      std::ranges::stable_sort(finding.outcomes, std::greater(), &TieOutcome::log_odds);
+      finding.outcomes.resize(std::min(finding.outcomes.size(), kOutcomeLimit));
+      if (is_closed)
+        finding.other_side = describe_other_side(observe_heads(*reported_modes[0], *reported_modes[1]), end);
+    }
+    return findings;
+  }
+
+ private:
+  [[nodiscard]] PairPosterior observe_heads(const TieMode& from, const TieMode& to) const {
+    PairPosterior pair(from, to);
+    for (std::size_t end = 0; end < 2; ++end) {
+      const ResolvedSide& side = *sides_[end];
+      if (!side.has_head) continue;
+      pair.add_potential({{(end * kPortVariableCount) + kHeadPotential, 1}}, side.potential, side.magnitude_variance);
+    }
+    return pair;
+  }
+
+  [[nodiscard]] PairPosterior join_modes(const TieMode& from, const TieMode& to) const {
+    constexpr std::size_t kTo = kPortVariableCount;
+    PairPosterior pair = observe_heads(from, to);
+    if (from.state == TieState::kIdle) return pair;
+    // The tie's losses and charging, and the linearization of the feeders' losses, leave this share of its power.
+    constexpr double kImbalanceShare = 0.02;
+    const double imbalance =
+        square(kImbalanceShare) * compute_squared_magnitude({pair.compute_mean({{kPortActivePower, 1}}),
+                                                             pair.compute_mean({{kPortReactivePower, 1}})});
+    for (const std::size_t power : {kPortActivePower, kPortReactivePower})
+      pair.add_observation({{power, 1}, {kTo + power, 1}}, 0, imbalance + square(kPowerFloor));
+    const double head_weight = has_one_head_ ? 0 : 1;
+    // A loop has the determinant of its impedance as its Jacobian, and a radial path 1.
+    Complex impedance;
+    for (const ResolvedSide* entry : sides_)
+      impedance += Complex(entry->side->path_impedance[0], entry->side->path_impedance[1]);
+    const Weights potentials{
+        {kHeadPotential, head_weight}, {kPortRise, 1}, {kTo + kHeadPotential, -head_weight}, {kTo + kPortRise, -1}};
+    if (from.state == to.state) {
+      pair.add_observation(potentials, 0, square(kPotentialFloor),
+                           compute_logarithm(compute_squared_magnitude(impedance)));
+    } else {
+      pair.add_potential(potentials, 0, square(kPotentialFloor));
+    }
+    const Weights angles{{kPortAngle, 1}, {kTo + kPortAngle, -1}};
+    const double angle = pair.compute_mean(angles);
+    const bool is_known = angle_variance_ < kInfinity;
+    pair.add_observation(angles, angle + (is_known ? wrap_angle(angle_difference_ - angle) : 0),
+                         is_known ? angle_variance_ : square(kWrongPotentialSigma));
+    return pair;
+  }
+
+  [[nodiscard]] PackedGaussian<4> describe_other_side(const PairPosterior& pair, std::size_t end) const {
+    const std::size_t other = (1 - end) * kPortVariableCount;
+    const Weights potential{{other + kHeadPotential, 1}, {other + kPortRise, 1}};
+    const Weights angle{{other + kPortAngle, 1}};
+    const Weights active_power{{other + kPortActivePower, -1}};
+    const Weights reactive_power{{other + kPortReactivePower, -1}};
+    const std::array variables{potential, angle, active_power, reactive_power};
+    PackedGaussian<4> result;
+    float* entry = result.covariance.data();
+    for (std::size_t row = 0; row < variables.size(); ++row) {
+      result.mean[row] = static_cast<float>(pair.compute_mean(variables[row]));
+      for (std::size_t column = 0; column <= row; ++column)
+        *entry++ = static_cast<float>(pair.compute_covariance(variables[row], variables[column]));
+    }
+    result.mean[1] += static_cast<float>(end == 0 ? angle_difference_ : -angle_difference_);
+    result.covariance[2] += static_cast<float>(std::min(angle_variance_, square(kPotentialRange)));
+    return result;
+  }
+
+  std::array<const ResolvedSide*, 2> sides_;
+  bool has_one_head_;
+  double angle_difference_;  // of the to side's head, minus that of the from side's
+  double angle_variance_;
+};
+
+double sum_log_odds(const TieFinding& finding) {
+  double sum = -kInfinity;
+  for (const TieOutcome& outcome : finding.outcomes) sum = add_logarithms(sum, outcome.log_odds);
+  return sum;
+}
+
+// An outcome competes with the other ties of the far feeder too, which its receiver does not know.
+void discount_findings(const std::map<TieKey, ResolvedSide>& sides, std::map<TieKey, TieFinding>& findings) {
+  std::multimap<Id, std::pair<Id, double>> log_odds_by_feeder;
+  for (const auto& [key, finding] : findings) {
+    if (!finding.outcomes.empty())
+      log_odds_by_feeder.emplace(sides.at(key).side->feeder_id, std::pair(key.first, sum_log_odds(finding)));
+  }
+  for (auto& [key, finding] : findings) {
+    const auto other = sides.find({key.first, 1 - key.second});
+    if (other == sides.end()) continue;
+    double log_total = 0;
+    for (auto [entry, last] = log_odds_by_feeder.equal_range(other->second.side->feeder_id); entry != last; ++entry) {
+      // The receiver counts its own ties to that feeder.
+      const auto is_own = [&](std::uint8_t end) {
+        const auto side = sides.find({entry->second.first, end});
+        return side != sides.end() && side->second.side->feeder_id == sides.at(key).side->feeder_id;
+      };
+      if (!is_own(0) && !is_own(1)) log_total = add_logarithms(log_total, entry->second.second);
+    }
+    for (TieOutcome& outcome : finding.outcomes) outcome.log_odds -= static_cast<float>(log_total);
+  }
+}
+
+// The readings that a wrong topology misplaces have also pulled the estimate of the head, by an unknown amount.
+BusShift compute_head_shift(Id head_id, const TieFinding& finding) {
+  const double log_odds = sum_log_odds(finding);
+  double square_sum = square(kHeadDistortion);
+  for (const TieOutcome& outcome : finding.outcomes)
+    square_sum += compute_exponential(outcome.log_odds - log_odds) * square(outcome.head_shift);
+  return {head_id, static_cast<float>(std::sqrt(square_sum)),
+          static_cast<float>(compute_exponential(log_odds - add_logarithms(0, log_odds)))};
+}
+
+// Only the level that solves a shared bus can widen its standard deviation. This covers `head` and the buses next to
+// it.
+void widen_shared_sigmas(const Problem& problem, Index head, double shift, const BorderFactor& factor,
+                         std::span<VariableSolution> variables) {
+  for (const Row& row : problem.rows) {
+    if (row.kind != RowKind::kDrop || std::ranges::count(problem.get_terms(row), head, &Term::variable) == 0) continue;
+    for (const Term& term : problem.get_terms(row).first(2)) {
+      double& sigma = variables[term.variable].magnitude_sigma;
+      if (std::ranges::count(factor.variables, problem.variables[term.variable].get_key(), &Variable::get_key) == 0)
+        sigma = std::max(sigma, std::min(shift / kAlternativeSigmaCount, kSigmaLimit));
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<TieSide> forward_tie_sides(const Level& level) {
+  const Problem& problem = level.get_problem();
+  const std::vector<Variable>& border = level.get_factor().variables;
+  const auto buses = index_buses(problem);
+  const auto sides = collect_sides(problem);
+  std::vector<TieSide> forwarded;
+  for (const auto& [key, entry] : sides) {
+    const auto is_current = [&](const Variable& variable) {
+      return !variable.is_voltage() && variable.id == key.first;
+    };
+    // The other side of a closed branch that is no border any more is a feeder's head.
+    if (sides.contains({key.first, 1 - key.second}) ||
+        (entry.side->is_closed && std::ranges::none_of(border, is_current)))
+      continue;
+    TieSide& side = forwarded.emplace_back(*entry.side);
+    side.has_head &= buses.contains(side.anchor_id);
+    const auto is_bus = [](const Variable& variable) { return variable.kind == VariableKind::kBusVoltage; };
+    if (!side.has_head || std::ranges::any_of(border, [&](const Variable& variable) {
+          return is_bus(variable) && variable.id == side.anchor_id;
+        }))
+      continue;
+    const Index old_anchor = buses.at(side.anchor_id);
+    const auto anchor = std::ranges::find_if(border, [&](const Variable& variable) {
+      return is_bus(variable) && variable.fragment == problem.variables[old_anchor].fragment;
+    });
+    side.has_head = anchor != border.end();
+    if (!side.has_head) continue;
+    if (side.anchor_id == side.head_id)
+      side.head_magnitude = static_cast<float>(compute_magnitude(problem.values[old_anchor]));
+    side.head_angle +=
+        static_cast<float>(compute_angle(problem.values[old_anchor] / problem.values[buses.at(anchor->id)]));
+    side.anchor_id = anchor->id;
+  }
+  return forwarded;
+}
+
+std::vector<Correction> distribute_corrections(const Level& level, LevelSolution solution, const Correction& parent) {
+  const Problem& problem = level.get_problem();
+  const auto buses = index_buses(problem);
+  auto sides = collect_sides(problem);
+  for (auto& [key, entry] : sides) {
+    const auto anchor = buses.find(entry.side->anchor_id);
+    if (entry.side->has_head && anchor != buses.end()) resolve_head(solution.variables[anchor->second], entry);
+  }
+  std::map<TieKey, TieFinding> findings;
+  for (const TieFinding& finding : parent.tie_findings) {
+    if (sides.contains({finding.branch_id, finding.end})) findings[{finding.branch_id, finding.end}] = finding;
+  }
+  for (const auto& [key, from] : sides) {
+    const auto to = sides.find({key.first, 1});
+    if (key.second != 0 || to == sides.end()) continue;
+    for (std::uint8_t end = 0; TieFinding & finding : TieScorer(from, to->second).score_modes())
+      findings[{key.first, end++}] = std::move(finding);
+  }
+  discount_findings(sides, findings);
+
+  std::vector<BusShift> shifts = parent.bus_shifts;
+  for (const auto& [key, finding] : findings) {
+    const BusShift shift = compute_head_shift(sides.at(key).side->head_id, finding);
+    if (shift.probability > kSuspectProbability && buses.contains(shift.bus_id)) shifts.push_back(shift);
+  }
+  for (const BusShift& shift : shifts) {
+    if (const auto bus = buses.find(shift.bus_id); bus != buses.end())
+      widen_shared_sigmas(problem, bus->second, shift.shift, level.get_factor(), solution.variables);
+  }
+  std::vector<Correction> corrections(problem.children.size());
+  for (std::size_t child = 0; child < corrections.size(); ++child)
+    corrections[child] = solution.take_correction(problem, child);
+  for (auto& [key, finding] : findings) {
+    if (!finding.outcomes.empty() || finding.other_side.covariance[0] > 0)
+      corrections[sides.at(key).child].tie_findings.push_back(std::move(finding));
+  }
+  for (const BusShift& shift : shifts) {
+    const auto bus = buses.find(shift.bus_id);
+    for (std::size_t child = 0; child < corrections.size() && bus != buses.end(); ++child) {
+      if (std::ranges::count(problem.children[child].variables, bus->second) > 0)
+        corrections[child].bus_shifts.push_back(shift);
+    }
+  }
+  return corrections;
+}
+
+}  // namespace gridse::estimation

@@ -1,0 +1,80 @@
+#pragma once
+
+// The branch flow equations of one feeder, linearized and with Gaussian errors, on a forest. A node is a bus with the
+// branch to its parent. With its potential u = (|V|^2 / 2, arg V) and the power f that it exports into that branch:
+//
+//   balance   f + B u - injection - sum of A f over its children = error       multiplier lambda
+//   drop      u - Z f - N u of its parent - offset = error                     multiplier mu
+//
+// Readings of powers and magnitudes are linear in these, so one linearization holds for other switch states too.
+// The posterior solves the symmetric system K x = b in all four pairs. Adding t g to b changes the log evidence by
+// t g'x + t^2 g' K^-1 g / 2. At a multiplier, t is an extra injection or an extra rise of the potential.
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "estimation/linear/matrix2.h"
+#include "estimation/linear/matrix4.h"
+#include "estimation/rows/row.h"
+
+namespace gridse::estimation {
+
+// The first of the two components of each pair of a node's unknowns.
+enum Quantity : std::uint8_t { kPotential = 0, kBalanceMultiplier = 2, kDropMultiplier = 4, kExport = 6 };
+inline constexpr Index kUnknownsPerNode = 8;
+
+constexpr Index get_unknown(Index node, Quantity quantity, Index component = 0) {
+  return (kUnknownsPerNode * node) + quantity + component;
+}
+
+class TreeModel {
+ public:
+  using Block = Matrix4<Matrix2>;
+  using Pair = Vector4<Matrix2>;
+
+  struct Node {
+    Index parent = kNoIndex;  // a smaller index
+    // On (u, lambda): [information of the readings, B'; B, -covariance of the injection].
+    Block bus{};
+    Pair bus_right_side{};
+    // On (mu, f): [-covariance of the drop, -Z; -Z', information of the readings].
+    Block branch{};
+    Pair branch_right_side{};
+    Matrix2 potential_gain{};  // N
+    Matrix2 export_gain{};     // A
+  };
+
+  explicit TreeModel(std::vector<Node> nodes);
+
+  [[nodiscard]] const std::vector<double>& get_means() const { return means_; }
+  // Returns an entry of the inverse of K. Both unknowns must be of one node.
+  [[nodiscard]] double get_covariance(Index first, Index second) const {
+    const Index row = std::min(first, second) % kUnknownsPerNode;
+    const Index column = std::max(first, second) % kUnknownsPerNode;
+    const Block& block = covariances_[first / kUnknownsPerNode][(row / 4) + (column / 4)];
+    static constexpr std::array kCorners{&Block::top_left, &Block::top_right, &Block::bottom_left,
+                                         &Block::bottom_right};
+    return (block.*kCorners[(row & 2U) + (column % 4 / 2)])(static_cast<int>(row % 2), static_cast<int>(column % 2));
+  }
+  // Replaces `values` by its product with the inverse of K.
+  void solve_system(std::span<double> values) const;
+
+ private:
+  // With M and E as the blocks of a bus and its branch after the elimination of its children:
+  struct Factor {
+    Index parent;
+    Block branch;   // E
+    Block inverse;  // (I - M E)^-1
+    Block message;  // (I - M E)^-1 M
+    Matrix2 potential_gain;
+    Matrix2 export_gain;
+  };
+
+  std::vector<Factor> factors_;
+  // Of the bus, of the bus with the branch, and of the branch.
+  std::vector<std::array<Block, 3>> covariances_;
+  std::vector<double> means_;
+};
+
+}  // namespace gridse::estimation
