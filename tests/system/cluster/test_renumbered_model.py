@@ -1,0 +1,44 @@
+"""A converter that numbers elements by position shifts every ID when a bus is added."""
+
+import json
+
+LINE_COUNT = 12
+
+
+def write_network(path, bus_count, has_names):
+    """Write a chain whose lines are numbered after its buses. Return the ID of each line."""
+    line_ids = [bus_count + index for index in range(bus_count - 1)]
+    parameters = {"from_status": 1, "to_status": 1, "r1": 0.1, "x1": 0.1, "c1": 0, "tan1": 0}
+    data = {
+        "node": [{"id": index, "u_rated": 10e3} for index in range(bus_count)],
+        "line": [
+            {"id": line_id, "from_node": index, "to_node": index + 1} | parameters
+            for index, line_id in enumerate(line_ids)
+        ],
+        "source": [{"id": 2 * bus_count, "node": 0, "status": 1, "u_ref": 1}],
+    }
+    names = {line_id: f"Line {index}" for index, line_id in enumerate(line_ids) if has_names}
+    document = {"version": "1.0", "type": "input", "is_batch": False, "attributes": {}, "data": data}
+    path.write_text(json.dumps(document | {"gridse": {"names": names}}))
+    return line_ids
+
+
+def test_open_point_follows_a_named_line_and_is_refused_without_names(start_cluster, run_gridse, tmp_path):
+    old_ids = write_network(tmp_path / "old.json", LINE_COUNT + 1, has_names=True)
+    new_ids = write_network(tmp_path / "new.json", LINE_COUNT + 2, has_names=True)
+    write_network(tmp_path / "unnamed.json", LINE_COUNT + 2, has_names=False)
+    cluster = start_cluster("--workers", 2, network=tmp_path / "old.json")
+    change = {"request_id": "open", "update": {"line": [{"id": old_ids[9], "from_status": 0}]}}
+    cluster.exchange_json("POST", "/v1/topology/changes", json=change)
+
+    def list_open_line_ids():
+        return [line["id"] for line in cluster.exchange_json("GET", "/v1/topology/latest/states")["update"]["line"]]
+
+    access = ("--cluster", cluster.cluster_file)
+    refusal = run_gridse("model", "activate", *access, tmp_path / "unnamed.json", check=False)
+    assert refusal.returncode != 0
+    assert f'the active line {old_ids[9]} ("Line 9")' in refusal.stderr
+    assert "elements have another ID" in run_gridse("model", "activate", *access, tmp_path / "new.json").stdout
+    assert list_open_line_ids() == [new_ids[9]]
+    run_gridse("model", "rollback", *access)
+    assert list_open_line_ids() == [old_ids[9]]
