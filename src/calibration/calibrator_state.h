@@ -2,6 +2,7 @@
 
 // All that a FeederCalibrator remembers.
 
+#include "calibration/streaks.h"
 #include "calibration/validation.h"
 #include "common/digest.h"
 
@@ -26,7 +27,9 @@ struct CalibratorState {
   std::vector<TopologyState> earlier;
   // The latest fit, under any topology.
   std::optional<Proposal> candidate;
-  std::uint32_t suspect_count = 0;  // the recent suspect samples minus the others
+  std::uint32_t suspect_count = 0;     // the recent suspect samples minus the others
+  std::uint32_t unaveraged_count = 0;  // the samples since the last window
+  Streaks streaks;
 };
 
 std::string encode_calibrator_state(const CalibratorState& state);

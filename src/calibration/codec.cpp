@@ -164,6 +164,11 @@ std::string encode_calibrator_state(const CalibratorState& state) {
   for (const TopologyState& earlier : state.earlier) encode_topology_state(earlier, *message.add_earlier());
   if (state.candidate) message.set_candidate(encode_proposal(*state.candidate));
   message.set_suspect_count(state.suspect_count);
+  message.set_unaveraged_count(state.unaveraged_count);
+  for (const auto& [id, count] : state.streaks) {
+    message.add_streak_id(id);
+    message.add_streak_count(count);
+  }
   return message.SerializeAsString();
 }
 
@@ -171,6 +176,9 @@ CalibratorState decode_calibrator_state(std::string_view bytes) {
   auto message = parse_versioned_message<stored::CalibratorState>(bytes, kFormatVersion);
   CalibratorState state{.current = decode_topology_state(message), .suspect_count = message.suspect_count()};
   std::ranges::transform(*message.mutable_earlier(), std::back_inserter(state.earlier), decode_topology_state);
+  state.unaveraged_count = message.unaveraged_count();
+  for (int index = 0; index < std::min(message.streak_id_size(), message.streak_count_size()); ++index)
+    state.streaks[message.streak_id(index)] = message.streak_count(index);
   if (!message.candidate().empty()) state.candidate = decode_proposal(message.candidate());
   return state;
 }

@@ -65,26 +65,41 @@ class FeederCalibrator::State {
     if (sample.zones.empty() ||
         std::ranges::count(sample.results, estimation::ZoneStatus::kStale, &estimation::ZoneResult::status) > 0)
       return std::nullopt;
-    if (std::ranges::any_of(sample.results, &estimation::ZoneResult::is_contradicted)) {
-      // An outdated calibration may be the cause, and would then never be replaced.
-      if (++state_.suspect_count < options_.window_size) return std::nullopt;
-      state_ = {.current = {.history = {.repeat_rates = state_.current.history.repeat_rates}}};
-      layout_.reset();
-      return withdraw_calibration(sample);
-    }
-    if (state_.suspect_count > 0) --state_.suspect_count;
-    update_layout(remove_calibration(copy_plan(sample)));
-    if (!admit_readings(sample.readings)) return std::nullopt;
-    if (state_.current.history.add_sample(*layout_, sample)) state_.current.remaining_sample_count = 0;
-    --state_.current.remaining_sample_count;
-    state_.current.last_snapshot_id = sample.snapshot_id;
-    if (state_.current.history.window.sample_count < static_cast<float>(options_.window_size)) return std::nullopt;
-    return close_window(copy_plan(sample), sample.tolerances);
+    ++state_.unaveraged_count;
+    std::optional<Proposal> proposal = average_sample(sample);
+    // Topologies that alternate fill a window within twice its size.
+    if (proposal || state_.unaveraged_count <= 2 * options_.window_size) return proposal;
+    return extend_streaks(copy_plan(sample), sample, options_.window_size, state_.streaks);
   }
 
   [[nodiscard]] const CalibratorState& get_state() const { return state_; }
 
  private:
+  std::optional<Proposal> average_sample(const Sample& sample) {
+    if (std::ranges::any_of(sample.results, &estimation::ZoneResult::is_contradicted)) {
+      // An outdated calibration may be the cause, and would then never be replaced.
+      if (++state_.suspect_count < options_.window_size) return std::nullopt;
+      state_ = {.current = {.history = {.repeat_rates = state_.current.history.repeat_rates}},
+                .unaveraged_count = state_.unaveraged_count,
+                .streaks = state_.streaks};
+      layout_.reset();
+      return withdraw_calibration(sample);
+    }
+    if (state_.suspect_count > 0) --state_.suspect_count;
+    update_layout(remove_calibration(copy_plan(sample)));
+    if (!admit_readings(sample.readings)) {
+      state_.unaveraged_count = 0;
+      return std::nullopt;
+    }
+    if (state_.current.history.add_sample(*layout_, sample)) state_.current.remaining_sample_count = 0;
+    --state_.current.remaining_sample_count;
+    state_.current.last_snapshot_id = sample.snapshot_id;
+    if (state_.current.history.window.sample_count < static_cast<float>(options_.window_size)) return std::nullopt;
+    state_.unaveraged_count = 0;
+    state_.streaks.clear();
+    return close_window(copy_plan(sample), sample.tolerances);
+  }
+
   void clear_history() {
     state_.current.history.clear_samples(*layout_);
     state_.current.misfit = {};

@@ -45,7 +45,7 @@ class FeederCalibrator {
   ~FeederCalibrator();
 
   // Samples must have increasing snapshot IDs. It detects switching and new calibrations by itself, and ignores a
-  // sample with a stale or suspect zone. Only the last sample of a window can cost passes.
+  // sample with a stale zone. The last sample of a window costs passes, and so does one that cannot be averaged.
   // A proposal may be dropped: a later one replaces it.
   std::optional<Proposal> add_sample(const Sample& sample);
 

@@ -66,7 +66,6 @@ def simulate_new_topologies(village, samples_per_state):
     return history
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="averages hold for one topology, and eight are kept")
 @pytest.mark.parametrize("samples_per_state", [1, 4])
 def test_faulty_meter_is_found_while_no_topology_recurs(case, samples_per_state):
     village = Village()
