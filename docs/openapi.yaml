@@ -1111,7 +1111,7 @@ components:
       description: alarms.md defines the fields
       properties:
         id: {type: integer}
-        kind: {enum: [undervoltage, overvoltage, overload]}
+        kind: {enum: [undervoltage, overvoltage, overload, unreported_opening]}
         feeder_id: {type: integer}
         state: {enum: [active, cleared]}
         raised_snapshot_id: *snapshot_id
@@ -1125,6 +1125,11 @@ components:
         element_count: {type: integer}
         data_missing: {type: boolean}
         suspect: {type: boolean}
+        unconfirmed: {type: boolean}
+        probable_cause:
+          type: [object, "null"]
+          description: What else can explain an unconfirmed alarm
+          properties: {kind: {enum: [sensor_fault]}, element_id: {type: integer}}
         acknowledged: {type: boolean}
         acknowledged_by: {type: [string, "null"]}
         acknowledged_time_ms: {type: [integer, "null"]}
@@ -1171,6 +1176,7 @@ components:
         calibration_version: {type: integer, description: The newest version up to this one with a calibration_action}
         telemetry_version: {type: integer, description: The newest version up to this one that activated telemetry files}
         calibration_action: {enum: [update, freeze, resume, rollback]}
+        has_kept_causes: {const: true, description: Its calibration has causes (alarms.md)}
         restored_topology_version: {type: integer, description: Only in a rollback}
         too_late_for: *too_late_for
 

@@ -3,14 +3,13 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <chrono>
 #include <iostream>
 #include <unordered_map>
 
-#include "alarms/evaluation.h"
 #include "grid/sensor_catalog.h"
-#include "offline/snapshot_estimator.h"
 #include "results/flows.h"
-#include "support/published_estimate.h"
+#include "support/offline_alarms.h"
 #include "synthetic/generator/region_generator.h"
 
 namespace gridse::alarms {
@@ -24,7 +23,7 @@ struct Options {
   unsigned thread_count = 4;
   int snapshot_count = 300;
   double loading_limit = 1;
-  std::vector<double> significances{0, 2, 3, 4};
+  double significance = 4;
 };
 
 TrueValues compute_true_values(const grid::Network& network, const synthetic::PowerFlow& power_flow,
@@ -53,23 +52,48 @@ TrueValues compute_true_values(const grid::Network& network, const synthetic::Po
 }
 
 struct AlarmScore {
-  void add_estimate(const protocol::Estimate& estimate, const TrueValues& truth) {
-    evaluate_estimate(estimate, 0, state);
-    for (const Alarm& alarm : state.open_alarms()) {
+  void add_estimate(const offline::SnapshotEstimate& estimate, std::int64_t snapshot_id, const TrueValues& truth) {
+    const auto start_time = std::chrono::steady_clock::now();
+    alarms.evaluate_estimate(estimate, snapshot_id, state);
+    duration += std::chrono::steady_clock::now() - start_time;
+    const auto is_violated = [&](const Alarm& alarm) {
       const double value = truth.at(alarm.element_id());
-      if (alarm.raised_snapshot_id() == estimate.manifest->snapshot_id() &&
-          (alarm.kind() == UNDERVOLTAGE ? value >= alarm.limit() : value <= alarm.limit())) {
-        ++false_count;
-        fmt::print(stderr,
-                   "{} sigmas, {} ms: false {} of element {}: {:.4f} with sigma {:.4f}, true {:.4f}, suspect {}\n",
-                   state.settings().significance_sigmas(), alarm.raised_snapshot_id(), Kind_Name(alarm.kind()),
-                   alarm.element_id(), alarm.value(), alarm.sigma(), value, alarm.suspect());
+      return alarm.kind() == UNDERVOLTAGE ? value > 0 && value < alarm.limit() : value > alarm.limit();
+    };
+    for (const Alarm& alarm : state.open_alarms()) {
+      missing_count += alarm.has_id() && alarm.data_missing() ? 1 : 0;
+      if (alarm.raised_snapshot_id() == snapshot_id) {
+        ++raised_counts.at(alarm.is_unconfirmed() ? 1 : 0);
+        false_counts.at(alarm.is_unconfirmed() ? 1 : 0) += is_violated(alarm) ? 0 : 1;
+      }
+    }
+    for (const Alarm& alarm : state.cleared_alarms()) {
+      if (alarm.cleared_snapshot_id() == snapshot_id) {
+        ++cleared_count;
+        wrong_clear_count += is_violated(alarm) ? 1 : 0;
       }
     }
   }
 
+  void print_score(int snapshot_count) const {
+    fmt::print("confirmed: {} alarms, {} for an element within its limit\n", raised_counts[0], false_counts[0]);
+    fmt::print("unconfirmed: {} alarms, {} for an element within its limit\n", raised_counts[1], false_counts[1]);
+    fmt::print("cleared: {} alarms, {} during their violation\n", cleared_count, wrong_clear_count);
+    fmt::print("kept causes: {} topology versions with {} bytes\n", alarms.version_count, alarms.stored_byte_count);
+    fmt::print("per snapshot: {:.1f} alarms with data_missing, {:.1f} examinations, {:.0f} ms\n",
+               1.0 * missing_count / snapshot_count, 1.0 * alarms.examination_count / snapshot_count,
+               duration.count() / snapshot_count);
+  }
+
+  OfflineAlarms alarms;
   AlarmState state;
-  int false_count = 0;
+  // Both are by Alarm.is_unconfirmed.
+  std::array<int, 2> raised_counts{};
+  std::array<int, 2> false_counts{};
+  int cleared_count = 0;
+  int wrong_clear_count = 0;
+  int missing_count = 0;
+  std::chrono::duration<double, std::milli> duration{};
 };
 
 struct LoadingScore {
@@ -104,12 +128,9 @@ void run_benchmark(const Options& options) {
   synthetic::PowerFlow power_flow(true_network, index);
   offline::SnapshotEstimator estimator(network, {.thread_count = options.thread_count});
 
-  std::vector<AlarmScore> scores;
-  for (const double significance : options.significances) {
-    Settings& settings = *scores.emplace_back().state.mutable_settings();
-    settings.set_significance_sigmas(significance);
-    settings.set_loading_limit(options.loading_limit);
-  }
+  AlarmScore score;
+  score.state.mutable_settings()->set_significance_sigmas(options.significance);
+  score.state.mutable_settings()->set_loading_limit(options.loading_limit);
   LoadingScore loadings;
   for (int snapshot_index = 0; snapshot_index < options.snapshot_count; ++snapshot_index) {
     const synthetic::GeneratedSnapshot snapshot = generator.generate_snapshot(snapshot_index);
@@ -121,15 +142,13 @@ void run_benchmark(const Options& options) {
     for (const offline::ZoneEstimate& zone : estimate.list_zones()) {
       loadings.add_zone(zone, truth);
     }
-    for (const auto converted = protocol::convert_offline_estimate(estimate, (snapshot_index + 1) * kPeriodMs);
-         AlarmScore & score : scores) {
-      score.add_estimate(converted, truth);
+    const int version_count = score.alarms.version_count;
+    score.add_estimate(estimate, (snapshot_index + 1) * kPeriodMs, truth);
+    if (score.alarms.version_count != version_count) {
+      estimator.set_calibration(score.alarms.get_calibration());
     }
   }
-  for (const AlarmScore& score : scores) {
-    fmt::print("significance_sigmas {}: {} alarms raised, {} for an element within its limit\n",
-               score.state.settings().significance_sigmas(), score.state.last_alarm_id(), score.false_count);
-  }
+  score.print_score(options.snapshot_count);
   fmt::print("loadings: RMS error {:.4f}, maximum error {:.3f}, maximum {:.3f}, coverage of the 95% interval {:.3f}\n",
              std::sqrt(loadings.squared_error_sum / loadings.count), loadings.max_error, loadings.max_loading,
              loadings.covered_count / loadings.count);
@@ -149,7 +168,7 @@ int main(int argc, char** argv) try {
   app.add_option("--snapshots", options.snapshot_count, "Number of snapshots")->check(CLI::PositiveNumber);
   app.add_option("--threads", options.thread_count, "Number of solver threads")->check(CLI::PositiveNumber);
   app.add_option("--loading-limit", options.loading_limit, "The alarm setting loading_limit");
-  app.add_option("--significance-sigmas", options.significances, "Values of that alarm setting");
+  app.add_option("--significance-sigmas", options.significance, "The alarm setting significance_sigmas");
   CLI11_PARSE(app, argc, argv);
   options.generator.conditions.effects = effects.at(conditions);
   gridse::alarms::run_benchmark(options);

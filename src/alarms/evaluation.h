@@ -1,33 +1,56 @@
 #pragma once
 
-// The alarm rules of docs/alarms.md, as a pure function of the previous state and one published estimate.
+// The alarm rules of docs/alarms.md, as pure functions of the previous state and the published values and sigmas.
 //
 // An alarm holds the elements that violated a limit. An element leaves it only when a zone that is neither stale nor
 // suspect reports it recovered or de-energized, and the alarm clears when none is left. So missing data cannot clear an
 // alarm, even if switching has moved its elements to another feeder.
 
+#include "alarms/element_search.h"
 #include "alarms/foreign_alarms.h"
-#include "alarms/input_scope.h"
-#include "protocol/reader/estimate.h"
+#include "alarms/observation.h"
 
 namespace gridse::alarms {
 
 // These keep an AlarmState below etcd's default request limit of 1.5 MiB.
 inline constexpr std::size_t kOpenAlarmLimit = 2500;
 inline constexpr std::size_t kTrackedElementLimit = 100'000;
-inline constexpr std::size_t kDeviationLimit = 4500;
 inline constexpr int kClearedAlarmLimit = 200;
 
-// `estimate` must be a result of load_alarm_estimate, and be newer than every estimate that `state` reflects. The
-// feeders of other areas raise no alarm; they only update the open ones. Returns the scope of the inputs that
-// `estimate` must have for the result to be final. In a feeder that is not `exposed`, a value that is no violation
-// counts as missing.
-InputScope evaluate_estimate(const protocol::Estimate& estimate, Index area, AlarmState& state,
-                             const ForeignAlarms& foreign = {}, const ExposedFeeders& exposed = std::nullopt);
+using ElementKey = std::pair<Kind, Id>;
 
-// The same without exposures, so `estimate` needs no inputs. Returns the IDs of the feeders that need them
-// nevertheless, because an element joins an alarm or an alarm may end. Unless that is empty, `state` is not final.
-std::set<Id> evaluate_violations(const protocol::Estimate& estimate, Index area, AlarmState& state,
-                                 const ForeignAlarms& foreign = {});
+// What one estimate says about the alarms of one area.
+struct Observations {
+  // Keeps the value of the element, unless only `trusted` is a violation.
+  void add_trusted_value(const Observation& trusted, const Settings& settings);
+
+  std::int64_t snapshot_id = 0;
+  // The violations, and the known values of the elements of the open alarms.
+  std::map<ElementKey, Observation> values;
+  // These raise no alarm; they only update the open ones.
+  std::set<Id> foreign_feeder_ids;
+  // The feeders in which the doubt about a sensor may hide a violation, each with one of its nodes.
+  std::map<Id, Id> doubted_feeders;
+  // Likewise those with a flow that has dropped since `previous_snapshot_id`, or with an unreported opening.
+  std::map<Id, Id> interrupted_feeders;
+  std::int64_t previous_snapshot_id = 0;
+  // The elements of the open alarms that the model lacks.
+  AbsentElements absent;
+};
+
+// `estimate` must be a result of load_alarm_estimate. `previous` is the last one before it, or empty.
+Observations collect_observations(const protocol::Estimate& estimate, Index area, const AlarmState& state,
+                                  const protocol::Estimate& previous = {});
+
+// The smallest standard deviation of the violations of alarm.element_ids(index).
+double get_violation_sigma(const Alarm& alarm, int index);
+
+// Whether `observation` takes its element out of `alarm`. `settings` are complete.
+bool has_recovered(const Alarm& alarm, const Observation& observation, double violation_sigma,
+                   const Settings& settings);
+
+// `observations` must be newer than every estimate that `state` reflects. A new alarm is unconfirmed.
+void apply_observations(const Observations& observations, Index area, AlarmState& state,
+                        const ForeignAlarms& foreign = {});
 
 }  // namespace gridse::alarms

@@ -1,6 +1,6 @@
 #pragma once
 
-// The open alarms of the other areas. Switching and model activations move feeders and elements between areas, while
+// The alarms of the other areas. Switching and model activations move feeders and elements between areas, while
 // an alarm stays with the area that raised it. So an area must leave their violations to that alarm.
 
 #include <algorithm>
@@ -24,21 +24,29 @@ class ForeignAlarms {
     auto operator<=>(const Rank&) const = default;
   };
 
+  // An own alarm in the snapshot that is being evaluated.
+  struct Claim {
+    Rank rank;
+    std::int64_t snapshot_id = 0;
+  };
+
+  // A cleared alarm has no elements. It counts for its feeder, in the snapshots before it cleared.
   void add_alarm(const Alarm& alarm, std::int64_t area) {
-    const Rank rank{!alarm.has_id(), alarm.first_snapshot_id(), area};
-    add_rank(feeders_.at(alarm.kind()), alarm.feeder_id(), rank);
+    const Entry entry{{!alarm.has_id(), alarm.first_snapshot_id(), area},
+                      alarm.has_cleared_snapshot_id() ? alarm.cleared_snapshot_id() : INT64_MAX};
+    feeders_.at(alarm.kind()).emplace(alarm.feeder_id(), entry);
     for (const Id element_id : alarm.element_ids()) {
-      add_rank(elements_.at(alarm.kind()), element_id, rank);
+      elements_.at(alarm.kind()).emplace(element_id, entry);
     }
     is_empty_ = false;
   }
 
   [[nodiscard]] bool is_empty() const { return is_empty_; }
   // Whether an alarm that is active, or has a lower rank than `own`, has that feeder or element.
-  [[nodiscard]] bool has_feeder(Kind kind, Id feeder_id, const Rank& own) const {
+  [[nodiscard]] bool has_feeder(Kind kind, Id feeder_id, const Claim& own) const {
     return has_precedence(feeders_.at(kind), feeder_id, own);
   }
-  [[nodiscard]] bool has_element(Kind kind, Id element_id, const Rank& own) const {
+  [[nodiscard]] bool has_element(Kind kind, Id element_id, const Claim& own) const {
     return has_precedence(elements_.at(kind), element_id, own);
   }
   // Whether an active alarm has the feeder or an element of `alarm`.
@@ -48,20 +56,23 @@ class ForeignAlarms {
   }
 
  private:
-  using Ranks = std::unordered_map<Id, Rank>;
+  struct Entry {
+    Rank rank;
+    std::int64_t cleared_snapshot_id = 0;
+  };
+  using Entries = std::unordered_multimap<Id, Entry>;
 
-  static void add_rank(Ranks& ranks, Id id, const Rank& rank) {
-    Rank& lowest = ranks.try_emplace(id, rank).first->second;
-    lowest = std::min(lowest, rank);
-  }
-  static bool has_precedence(const Ranks& ranks, Id id, const Rank& own) {
-    const auto entry = ranks.find(id);
-    return entry != ranks.end() && (!entry->second.is_pending || entry->second < own);
+  static bool has_precedence(const Entries& entries, Id id, const Claim& own) {
+    const auto [first, last] = entries.equal_range(id);
+    return std::any_of(first, last, [&](const auto& match) {
+      const Entry& entry = match.second;
+      return own.snapshot_id < entry.cleared_snapshot_id && (!entry.rank.is_pending || entry.rank < own.rank);
+    });
   }
 
   // By kind.
-  std::array<Ranks, Kind_ARRAYSIZE> feeders_;
-  std::array<Ranks, Kind_ARRAYSIZE> elements_;
+  std::array<Entries, Kind_ARRAYSIZE> feeders_;
+  std::array<Entries, Kind_ARRAYSIZE> elements_;
   bool is_empty_ = true;
 };
 

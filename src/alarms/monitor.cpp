@@ -2,8 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "alarms/element_search.h"
-#include "alarms/evaluation.h"
+#include "alarms/evaluator.h"
+#include "protocol/calibration/cause_writer.h"
+#include "protocol/calibration/feeder_loader.h"
 #include "protocol/record_codec.h"
 
 namespace gridse::alarms {
@@ -15,8 +16,6 @@ constexpr Duration kMinPollInterval{250};
 // Each poll interval, about this many areas are synchronized with etcd.
 constexpr int kAreasPerPoll = 10;
 constexpr int kTakeoverPollCount = 2;
-// A single slow evaluation can be a pause of the process.
-constexpr int kSlowEvaluationLimit = 2;
 constexpr std::size_t kRecordsPerPoll = 32;
 // Older snapshots count as missing data, so an unreadable estimate cannot block the alarms indefinitely.
 constexpr std::int64_t kBacklogSnapshotLimit = 64;
@@ -71,13 +70,20 @@ bool is_claimed(const AlarmState& own, const AreaStates& claims, protocol::Snaps
   return std::ranges::any_of(own.open_alarms(), std::bind_front(&ForeignAlarms::has_active_overlap, &claimed));
 }
 
-// An area that is not evaluated beyond `stalled_id` would never raise its pending alarms, so those are omitted.
+// An area that is not evaluated beyond `stalled_id` would never raise its pending alarms, so those are omitted. So are
+// the alarms that had cleared at `evaluated_id`.
 std::shared_ptr<const ForeignAlarms> index_foreign_alarms(const AreaStates& states, Id own_area,
-                                                          protocol::SnapshotId stalled_id) {
+                                                          protocol::SnapshotId stalled_id,
+                                                          protocol::SnapshotId evaluated_id) {
   const auto foreign = std::make_shared<ForeignAlarms>();
   for (const auto& [area, state] : states) {
     for (const Alarm& alarm : state.open_alarms()) {
       if (area != own_area && (alarm.has_id() || state.evaluated_snapshot_id() > stalled_id)) {
+        foreign->add_alarm(alarm, area);
+      }
+    }
+    for (const Alarm& alarm : state.cleared_alarms()) {
+      if (area != own_area && alarm.cleared_snapshot_id() > evaluated_id) {
         foreign->add_alarm(alarm, area);
       }
     }
@@ -87,8 +93,12 @@ std::shared_ptr<const ForeignAlarms> index_foreign_alarms(const AreaStates& stat
 
 }  // namespace
 
-Monitor::Monitor(protocol::Reader& reader, AlarmStore& store, Duration period)
-    : reader_(reader), store_(store), period_(period), evaluator_id_(reader.environment.generate_random_number()) {}
+Monitor::Monitor(protocol::Reader& reader, protocol::Ingest& ingest, AlarmStore& store, Duration period)
+    : reader_(reader),
+      ingest_(ingest),
+      store_(store),
+      period_(period),
+      evaluator_id_(reader.environment.generate_random_number()) {}
 
 void Monitor::schedule_poll() {
   // After three quarters of the period, the readers' deadline has passed and the next frames are not due.
@@ -126,10 +136,29 @@ void Monitor::poll_area(Id area) {
   }
   const bool is_due =
       (poll_count_ + area) % ((reader_.plans.get_area_count() + kAreasPerPoll - 1) / kAreasPerPoll) == 0;
-  (is_due ? synchronize_area(area) : evaluate_without_etcd(area)).on_ready([&progress](const Future<bool>& poll) {
+  (is_due ? synchronize_area(area) : evaluate_without_etcd(area)).on_ready([this, &progress](const Future<bool>& poll) {
     log_failure(poll);
     progress.is_polling = false;
+    write_causes(progress);
   });
+}
+
+// A change that is lost is found again, because its alarm still seems to have recovered.
+void Monitor::write_causes(AreaProgress& progress) {
+  if (!progress.stored_state || progress.is_writing_causes) {
+    return;
+  }
+  const auto update =
+      std::bind_front(update_kept_causes, std::exchange(*progress.cause_changes, {}), progress.current_state);
+  protocol::KeptCauses causes = *kept_causes_;
+  update(causes);
+  if (causes.SerializeAsString() != kept_causes_->SerializeAsString()) {
+    progress.is_writing_causes = true;
+    protocol::replace_kept_causes(reader_, ingest_, update).on_ready([&progress](const Future<bool>& write) {
+      log_failure(write);
+      progress.is_writing_causes = false;
+    });
+  }
 }
 
 Future<bool> Monitor::evaluate_without_etcd(Id area) {
@@ -176,13 +205,15 @@ Future<bool> Monitor::synchronize_area(Id area) {
 
 Future<AlarmState> Monitor::remove_replaced_alarms(Id area, const AlarmState& state) {
   const int area_count = reader_.plans.get_area_count();
-  const auto is_of_earlier_release = [](const Alarm& alarm) { return alarm.element_exposures().empty(); };
+  const auto is_of_earlier_release = [](const Alarm& alarm) {
+    return alarm.element_exposures().empty() && alarm.element_sigmas().empty();
+  };
   if (area < area_count || std::ranges::none_of(state.open_alarms(), is_of_earlier_release)) {
     return Future(state);
   }
   return store_.read_areas(0, Consistency::kLinearizable).then([=](AreaStates states) {
     states.erase(states.lower_bound(area_count), states.end());
-    const std::shared_ptr<const ForeignAlarms> listed = index_foreign_alarms(states, area, 0);
+    const std::shared_ptr<const ForeignAlarms> listed = index_foreign_alarms(states, area, 0, INT64_MAX);
     AlarmState remaining = state;
     remaining.clear_open_alarms();
     for (const Alarm& alarm : state.open_alarms()) {
@@ -209,7 +240,7 @@ Future<AlarmState> Monitor::evaluate_with_other_areas(Id area, const AlarmState&
   const protocol::SnapshotId stalled_id = decided_id - (kBacklogSnapshotLimit * period_.count());
   const auto evaluate_again = [=, this, &progress](const AlarmState& state, const AreaStates& states) {
     const bool was_empty = progress.foreign->is_empty();
-    progress.foreign = index_foreign_alarms(states, area, stalled_id);
+    progress.foreign = index_foreign_alarms(states, area, stalled_id, initial.evaluated_snapshot_id());
     return was_empty && progress.foreign->is_empty() ? Future(state) : evaluate_backlog(area, initial, decided_id);
   };
   // If another area is about to store the same violation, the next poll evaluates these snapshots with its alarm.
@@ -262,6 +293,7 @@ Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& 
   const protocol::SnapshotId last_omitted_id =
       is_published && !is_expired ? record.snapshot_id() - period_.count() : record.last_publication().snapshot_id();
   record_unevaluated_range(last_omitted_id, state);
+  const protocol::SnapshotId previous_id = state.evaluated_snapshot_id();
   state.set_evaluated_snapshot_id(record.snapshot_id());
   state.set_last_alarm_id(std::max(state.last_alarm_id(), area * kAlarmIdsPerArea));
   if (!is_published || is_expired) {
@@ -270,9 +302,12 @@ Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& 
     }
     return Future(std::move(state));
   }
+  const Future<protocol::Estimate> previous = load_previous_estimate(area, previous_id);
   return load_alarm_estimate(reader_, record.last_publication(), area, state, areas_[area].host_feeder_ids)
       .then([=, this](const protocol::Estimate& estimate) {
-        return apply_estimate(area, record.last_publication(), has_successor, state, estimate)
+        return previous
+            .then(
+                [=, this](const auto& loaded) { return apply_estimate(area, has_successor, state, loaded, estimate); })
             .then([is_removed = area >= estimate.manifest->areas_size()](AlarmState next_state) {
               next_state.set_is_retired(is_removed && next_state.open_alarms().empty());
               return next_state;
@@ -280,69 +315,52 @@ Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& 
       });
 }
 
-Future<AlarmState> Monitor::apply_estimate(Id area, const protocol::Publication& publication, bool has_successor,
-                                           const AlarmState& state, const protocol::Estimate& estimate) {
-  AreaProgress& progress = areas_[area];
-  // The cost of all exposures must not delay the violations.
-  if (has_successor && progress.slow_evaluation_count >= kSlowEvaluationLimit) {
-    return evaluate_changes(area, publication, state, estimate);
+Future<protocol::Estimate> Monitor::load_previous_estimate(Id area, protocol::SnapshotId snapshot_id) {
+  if (snapshot_id == 0 || snapshot_id < reader_.log.get_first_retained_id()) {
+    return Future(protocol::Estimate());
   }
-  const Duration start_time = reader_.environment.get_monotonic_time();
-  return add_exposure_inputs(reader_, publication, area, state, std::nullopt, progress.input_scope, estimate)
-      .then(std::bind_front(&Monitor::evaluate_with_exposures, this, area, publication, state, std::nullopt))
-      .then([this, start_time, &progress](const AlarmState& next_state) {
-        const bool is_slow =
-            !next_state.open_alarms().empty() && reader_.environment.get_monotonic_time() - start_time > period_ / 2;
-        progress.slow_evaluation_count =
-            is_slow ? std::min(progress.slow_evaluation_count + 1, kSlowEvaluationLimit) : 0;
-        return next_state;
+  Future<protocol::Estimate> previous;
+  reader_.log.read_commits(snapshot_id, 1)
+      .then([this, area](const std::vector<protocol::CommitRecord>& records) {
+        return records.at(0).has_last_publication()
+                   ? reader_.estimates.load_estimate(records[0].last_publication(),
+                                                     {.allows_absent_ids = true, .area_ids = {area}})
+                   : Future(protocol::Estimate());
+      })
+      .on_ready([previous](const Future<protocol::Estimate>& read) {
+        previous.set_result(read.get_error() ? protocol::Estimate() : read.get_value());
+      });
+  return previous;
+}
+
+Future<std::shared_ptr<const protocol::KeptCauses>> Monitor::load_kept_causes(protocol::TopologyVersion version) {
+  if (version == cause_version_) {
+    return Future(kept_causes_);
+  }
+  return reader_.log.read_topology(version)
+      .then([this](const protocol::TopologyRecord& record) {
+        return reader_.calibrations.load_causes(record.tolerances());
+      })
+      .then([this, version](const std::shared_ptr<const protocol::KeptCauses>& causes) {
+        cause_version_ = version;
+        return kept_causes_ = causes;
       });
 }
 
-Future<AlarmState> Monitor::evaluate_changes(Id area, const protocol::Publication& publication, const AlarmState& state,
-                                             const protocol::Estimate& estimate) {
-  AreaProgress& progress = areas_[area];
-  return reader_.tasks
-      .run_task([estimate, area, next_state = state, foreign = progress.foreign]() mutable {
-        std::set<Id> feeder_ids = evaluate_violations(estimate, area, next_state, *foreign);
-        return std::pair(std::move(next_state), std::move(feeder_ids));
-      })
-      .then([=, this, &progress](const std::pair<AlarmState, std::set<Id>>& result) {
-        if (result.second.empty()) {
-          return Future(result.first);
-        }
-        return add_exposure_inputs(reader_, publication, area, result.first, result.second, progress.input_scope,
-                                   estimate)
-            .then(std::bind_front(&Monitor::evaluate_with_exposures, this, area, publication, state, result.second));
-      });
-}
-
-Future<AlarmState> Monitor::evaluate_with_exposures(Id area, const protocol::Publication& publication,
-                                                    const AlarmState& state, const ExposedFeeders& exposed,
-                                                    const protocol::Estimate& estimate) {
-  AreaProgress& progress = areas_[area];
-  // Only the evaluation finds a feeder's first violation, and the feeders that its exposure depends on.
-  const auto repeat_with_new_inputs = [=, this, &progress](const std::pair<AlarmState, InputScope>& result) {
-    const bool has_scope_grown = result.second > progress.input_scope;
-    // Without the inputs of its own area, an exposure seems to depend on the other areas too.
-    if (has_scope_grown || !exposed) {
-      progress.input_scope =
-          has_scope_grown && progress.input_scope == InputScope::kAdjacentFeeders ? InputScope::kArea : result.second;
-    }
-    return add_exposure_inputs(reader_, publication, area, result.first, exposed, progress.input_scope, estimate)
-        .then([=, this](const protocol::Estimate& extended) {
-          const auto inputs = &protocol::FeederEstimate::inputs;
-          return !has_scope_grown && std::ranges::equal(estimate.feeders, extended.feeders, {}, inputs, inputs)
-                     ? Future(result.first)
-                     : evaluate_with_exposures(area, publication, state, exposed, extended);
-        });
-  };
-  return reader_.tasks
-      .run_task([estimate, area, exposed, next_state = state, foreign = progress.foreign]() mutable {
-        const InputScope scope = evaluate_estimate(estimate, area, next_state, *foreign, exposed);
-        return std::pair(std::move(next_state), scope);
-      })
-      .then(repeat_with_new_inputs);
+Future<AlarmState> Monitor::apply_estimate(Id area, bool has_successor, const AlarmState& state,
+                                           const protocol::Estimate& previous, const protocol::Estimate& estimate) {
+  EvaluationContext context{
+      .load_feeders = std::bind_front(protocol::load_published_feeders, std::ref(reader_)),
+      .run_task = [this](std::function<bool()> task) { return reader_.bulk_tasks.run_task(std::move(task)); },
+      .area = static_cast<Index>(area),
+      .foreign = areas_[area].foreign,
+      .has_successor = has_successor,
+      .cause_changes = areas_[area].cause_changes};
+  return load_kept_causes(estimate.manifest->topology_version()).then([=, this](const auto& causes) mutable {
+    context.kept_causes = causes;
+    return reader_.tasks.run_task([=] { return collect_observations(estimate, area, state, previous); })
+        .then([=](const Observations& observations) { return evaluate_observations(context, observations, state); });
+  });
 }
 
 // The range starts after the last evaluated snapshot. It is empty for an area that did not exist then.

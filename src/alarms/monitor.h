@@ -5,15 +5,16 @@
 // The gateways of area 0 also evaluate the areas of earlier models, until their alarms have cleared.
 
 #include "alarms/alarm_store.h"
+#include "alarms/cause_changes.h"
 #include "alarms/foreign_alarms.h"
-#include "alarms/input_scope.h"
+#include "protocol/gateway/ingest.h"
 #include "protocol/reader/reader.h"
 
 namespace gridse::alarms {
 
 class Monitor {
  public:
-  Monitor(protocol::Reader& reader, AlarmStore& store, protocol::Duration period);
+  Monitor(protocol::Reader& reader, protocol::Ingest& ingest, AlarmStore& store, protocol::Duration period);
 
   // Schedules the next poll, which schedules the one after it.
   void schedule_poll();
@@ -31,10 +32,9 @@ class Monitor {
     std::shared_ptr<const ForeignAlarms> foreign = std::make_shared<const ForeignAlarms>();
     // For load_alarm_estimate.
     std::set<Id> host_feeder_ids;
-    // What the last evaluation required.
-    InputScope input_scope = InputScope::kAdjacentFeeders;
-    // Consecutive evaluations with exposures that took over half a period.
-    int slow_evaluation_count = 0;
+    // Of the evaluations since the last write.
+    std::shared_ptr<CauseChanges> cause_changes = std::make_shared<CauseChanges>();
+    bool is_writing_causes = false;
   };
 
   void poll_removed_areas();
@@ -52,23 +52,25 @@ class Monitor {
   Future<AlarmState> evaluate_with_other_areas(Id area, const AlarmState& initial, protocol::SnapshotId decided_id);
   Future<AlarmState> evaluate_backlog(Id area, const AlarmState& initial, protocol::SnapshotId decided_id);
   Future<AlarmState> apply_record(Id area, const protocol::CommitRecord& record, bool has_successor, AlarmState state);
-  // `estimate` has the inputs of the area's `input_scope`. Adds more and repeats while the result requires that.
-  Future<AlarmState> evaluate_with_exposures(Id area, const protocol::Publication& publication, const AlarmState& state,
-                                             const ExposedFeeders& exposed, const protocol::Estimate& estimate);
-  // Computes exposures only for the feeders in which an element joins an alarm, or an alarm may end.
-  Future<AlarmState> evaluate_changes(Id area, const protocol::Publication& publication, const AlarmState& state,
-                                      const protocol::Estimate& estimate);
   // `has_successor`: a later estimate is applied before the state is stored.
-  Future<AlarmState> apply_estimate(Id area, const protocol::Publication& publication, bool has_successor,
-                                    const AlarmState& state, const protocol::Estimate& estimate);
+  Future<AlarmState> apply_estimate(Id area, bool has_successor, const AlarmState& state,
+                                    const protocol::Estimate& previous, const protocol::Estimate& estimate);
+  // Returns the last estimate of `area` up to `snapshot_id`, or an empty one if that cannot be read.
+  Future<protocol::Estimate> load_previous_estimate(Id area, protocol::SnapshotId snapshot_id);
+  Future<std::shared_ptr<const protocol::KeptCauses>> load_kept_causes(protocol::TopologyVersion version);
+  void write_causes(AreaProgress& progress);
   void record_unevaluated_range(protocol::SnapshotId last_id, AlarmState& state) const;
 
   protocol::Reader& reader_;
+  protocol::Ingest& ingest_;
   AlarmStore& store_;
   protocol::Duration period_;
   std::uint64_t evaluator_id_;
   std::int64_t poll_count_ = 0;
   std::map<Id, AreaProgress> areas_;
+  // Of the last estimate that any area has evaluated.
+  protocol::TopologyVersion cause_version_ = 0;
+  std::shared_ptr<const protocol::KeptCauses> kept_causes_ = std::make_shared<const protocol::KeptCauses>();
 };
 
 }  // namespace gridse::alarms

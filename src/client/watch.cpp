@@ -102,6 +102,7 @@ AlarmStates print_alarm_changes(const Json& alarms, const std::optional<AlarmSta
       continue;
     }
     states[id] = alarm.at("state").get<std::string>() + (alarm.at("acknowledged") ? ", acknowledged" : "");
+    states[id] += alarm.value("unconfirmed", false) ? ", unconfirmed" : "";
     const bool has_changed =
         previous ? !previous->contains(id) || previous->at(id) != states[id] : alarm.at("state") == "active";
     if (has_changed) {

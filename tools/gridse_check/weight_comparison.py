@@ -285,7 +285,8 @@ class WeightComparison:
         """The injections behind one contradicted flow share its doubt, so each counts by its fault probability."""
         feeder_ids = {bus: self._model.feeder_by_node.get(node, 0) for node, bus in self._network.bus_by_node.items()}
         row_counts, unsupported_counts = Counter[int](), defaultdict[int, float](float)
-        supported_ids = self._faulty_ids | self._find_contradicted_priors(feeder_ids)
+        supported_ids = self._faulty_ids | self._model.calibration.cause_ids
+        supported_ids |= self._find_contradicted_priors(feeder_ids)
         for key, bus, row, undoubted, chi_square, _ in self._expectations:
             listed, _, probability = self._weights.get((key, 0), NO_WEIGHT)
             row_counts[feeder_ids[bus]] += 1

@@ -166,7 +166,7 @@ export interface ClusterStatus {
 
 export interface Alarm {
   id: number;
-  kind: "undervoltage" | "overvoltage" | "overload";
+  kind: "undervoltage" | "overvoltage" | "overload" | "unreported_opening";
   state: "active" | "cleared";
   feeder_id: number;
   raised_snapshot_id: number;
@@ -177,6 +177,8 @@ export interface Alarm {
   limit: number;
   data_missing: boolean;
   suspect: boolean;
+  unconfirmed: boolean;
+  probable_cause: { kind: "sensor_fault"; element_id: number } | null;
   acknowledged: boolean;
   acknowledged_by: string | null;
 }

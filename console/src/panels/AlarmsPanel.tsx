@@ -19,10 +19,16 @@ function formatValue({ kind }: Alarm, value: number): string {
 }
 
 function renderValue(alarm: Alarm) {
+  const isOpening = alarm.kind === "unreported_opening";
+  const value = isOpening ? "Probable" : formatValue(alarm, alarm.value);
+  const cause = alarm.probable_cause && `Only sensor ${alarm.probable_cause.element_id} shows it, and may be faulty`;
   return (
     <>
-      {alarm.data_missing ? <span class="badge">No data</span> : formatValue(alarm, alarm.value)}
-      <div class="detail">limit {formatValue(alarm, alarm.limit)}</div>
+      {alarm.data_missing ? <span class="badge">No data</span> : value}
+      <div class="detail" title={cause ?? undefined}>
+        {isOpening ? "no supply" : `limit ${formatValue(alarm, alarm.limit)}`}
+        {alarm.unconfirmed && "\nUnconfirmed"}
+      </div>
       {alarm.suspect && <ConditionLabel condition="suspect" />}
     </>
   );

@@ -16,7 +16,8 @@ using alarms::StoredState;
 constexpr std::size_t kUpdateSizeLimit = std::size_t{16} << 10;
 constexpr int kConcurrentUpdateLimit = 128;
 // By enumerator of alarms::Kind.
-constexpr std::array<std::string_view, 3> kKindNames = {"undervoltage", "overvoltage", "overload"};
+constexpr std::array<std::string_view, alarms::Kind_ARRAYSIZE> kKindNames = {"undervoltage", "overvoltage", "overload",
+                                                                             "unreported_opening"};
 
 Json make_nullable(bool is_present, Json value) { return is_present ? std::move(value) : Json(); }
 
@@ -36,6 +37,9 @@ Json describe_alarm(const Alarm& alarm) {
           {"element_count", alarm.element_ids_size()},
           {"data_missing", alarm.data_missing()},
           {"suspect", alarm.suspect()},
+          {"unconfirmed", alarm.is_unconfirmed()},
+          {"probable_cause", make_nullable(alarm.has_lone_sensor_id(),
+                                           {{"kind", "sensor_fault"}, {"element_id", alarm.lone_sensor_id()}})},
           {"acknowledged", alarm.has_acknowledged_by()},
           {"acknowledged_by", make_nullable(alarm.has_acknowledged_by(), alarm.acknowledged_by())},
           {"acknowledged_time_ms", make_nullable(alarm.has_acknowledged_by(), alarm.acknowledged_time_ms())}};

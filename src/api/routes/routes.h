@@ -31,7 +31,7 @@ struct Services {
   BodyCache bodies{reader.environment, kBodyCacheBytes};
   EstimateEncoder encoder{reader, bodies};
   alarms::AlarmStore alarm_store{reader.environment};
-  alarms::Monitor alarm_monitor{reader, alarm_store, cluster.period};
+  alarms::Monitor alarm_monitor{reader, *ingest, alarm_store, cluster.period};
   AccessControl access;
   std::optional<ingest::Telemetry> telemetry;
 };

@@ -46,6 +46,10 @@ std::shared_ptr<const NetworkLayout> find_reusable_layout(ClusterView& view, con
 bool is_overtaken(const TopologyRequest& request, const TopologyRecord& head,
                   const std::vector<const TopologyRequest*>& selected) {
   const CalibrationChange& change = request.calibration_change();
+  if (change.action() == CalibrationChange::REPLACE_CAUSES) {
+    return change.source_version() != head.tolerances().version() ||
+           std::ranges::any_of(selected, &TopologyRequest::has_calibration_change);
+  }
   return request.has_calibration_change() && change.action() == CalibrationChange::UPDATE &&
          (change.source_version() != head.calibration_version() ||
           std::ranges::any_of(selected, &TopologyRequest::has_calibration_change));
@@ -355,6 +359,10 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
       continue;
     }
     if (is_overtaken(request, head, selected)) {
+      // The gateway merges its causes again.
+      if (!gateway.empty() && request.calibration_change().source_version() < head.tolerances().version()) {
+        refuse_request(request.call_id(), "a later version has changed the causes or the tolerances");
+      }
       continue;
     }
     if (request.has_model()) {

@@ -96,12 +96,7 @@ def test_held_meters_that_pseudo_flows_outweigh_do_not_clear_an_overload(start_a
     assert has_active_alarm(cluster, readings, pseudo=[sensor_id], held=meter_ids)
 
 
-UNEQUAL_SCALING_FAILURE = pytest.mark.xfail(
-    strict=True, raises=LookupError, reason="exposures are converted only if all specified powers scale alike"
-)
-
-
-@pytest.mark.parametrize("load_interval", [1, pytest.param(2, marks=UNEQUAL_SCALING_FAILURE)])
+@pytest.mark.parametrize("load_interval", [1, 2])
 def test_alarm_clears_after_an_activation_has_corrected_specified_powers(
     start_alarmed_cluster, run_gridse, tmp_path, load_interval
 ):
@@ -118,5 +113,4 @@ def test_alarm_clears_after_an_activation_has_corrected_specified_powers(
 
     readings = grid.simulate_readings(grid.source, u_ref=1)
     publish_readings(cluster, readings)
-    if has_active_alarm(cluster, readings):
-        raise LookupError("the alarm is active after the recovery")
+    assert not has_active_alarm(cluster, readings)

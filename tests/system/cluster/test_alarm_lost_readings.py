@@ -15,7 +15,7 @@ from .harness import wait_until
 PERIOD_MS = 500
 
 
-def publish_readings(cluster, readings, **origins):
+def publish_readings(cluster, readings, zone_statuses=("fresh",), **origins):
     """Send `readings` until an estimate has them, and return the alarms after its evaluation."""
     frame = {"version": "1.0", "type": "update", "is_batch": False, "attributes": {}, "data": readings}
     frame["gridse"] = origins  # sensor IDs by origin, "held" or "pseudo"
@@ -24,9 +24,10 @@ def publish_readings(cluster, readings, **origins):
         snapshot_id = (int(time.time() * 1000) // PERIOD_MS + 2) * PERIOD_MS
         cluster.exchange_json("POST", f"/v1/snapshots/{snapshot_id}/streams/default", json=frame)
         estimate = cluster.exchange_json("GET", f"/v1/estimates/{snapshot_id}?wait_ms=10000")
-        return {zone["status"] for zone in estimate.get("zones", [])} == {"fresh"} and snapshot_id
+        statuses = {zone["status"] for zone in estimate.get("zones", [])}
+        return statuses and statuses <= set(zone_statuses) and snapshot_id
 
-    published_id = wait_until(publish_frame, "an estimate has only fresh zones")
+    published_id = wait_until(publish_frame, f"the zones of an estimate are {zone_statuses}")
     wait_until(
         lambda: (cluster.exchange_json("GET", "/v1/alarms")["complete_snapshot_id"] or 0) >= published_id,
         f"snapshot {published_id} is evaluated",

@@ -4,8 +4,7 @@
 
 #include <random>
 
-#include "alarms/evaluation.h"
-#include "support/published_estimate.h"
+#include "support/offline_alarms.h"
 #include "synthetic/generator/power_flow.h"
 
 namespace gridse::alarms {
@@ -103,23 +102,18 @@ class AlarmScenario {
   bool evaluate_snapshot(Kind kind = OVERLOAD) {
     simulate_readings();
     offline::SnapshotEstimator estimator(network, {.estimator = {.stale_feeder_ids = stale_feeder_ids}});
-    protocol::Estimate estimate =
-        protocol::convert_offline_estimate(estimator.estimate_snapshot(readings_), ++snapshot_id_);
-    for (protocol::FeederEstimate& feeder : estimate.feeders) {
-      const auto inputs = std::make_shared<protocol::FeederInputs>(*feeder.inputs);
-      inputs->set_model_version(model_version);
-      feeder.inputs = inputs;
-    }
+    const offline::SnapshotEstimate estimate = estimator.estimate_snapshot(readings_);
+    evaluate_without_causes(convert_offline_estimate(estimate, ++snapshot_id_));
+    const calibration::Calibration calibration = alarms.get_calibration();
+    estimator.set_calibration(calibration);
     state.mutable_settings()->set_delay_ms(delay_ms);
-    evaluate_estimate(estimate, 0, state);
-    std::ranges::for_each(estimate.feeders, [](protocol::FeederEstimate& feeder) { feeder.inputs = nullptr; });
-    state_without_exposures.mutable_settings()->set_delay_ms(delay_ms);
-    evaluate_estimate(estimate, 0, state_without_exposures);
+    alarms.evaluate_estimate(calibration.causes.empty() ? estimate : estimator.estimate_snapshot(readings_),
+                             snapshot_id_, state);
     return has_active_alarm(state, kind);
   }
 
-  static bool has_active_alarm(const AlarmState& alarms, Kind kind) {
-    return std::ranges::any_of(alarms.open_alarms(),
+  static bool has_active_alarm(const AlarmState& evaluated, Kind kind) {
+    return std::ranges::any_of(evaluated.open_alarms(),
                                [=](const Alarm& alarm) { return alarm.has_id() && alarm.kind() == kind; });
   }
 
@@ -145,12 +139,13 @@ class AlarmScenario {
   double ratio_factor = 1;
   // Turns a copy of the model into the true network.
   std::function<void(grid::Network&)> modify_true_network;
-  std::int64_t model_version = 1;
   // The period is 1 ms.
   std::uint32_t delay_ms = 0;
 
+  OfflineAlarms alarms;
   AlarmState state;
-  AlarmState state_without_exposures;
+  // Its alarms clear whenever their values are two standard deviations inside the limit.
+  AlarmState state_without_causes;
   // By kind: how far the worst element of the last snapshot truly is beyond its default limit.
   std::array<double, Kind_ARRAYSIZE> true_excesses{};
 
@@ -192,6 +187,14 @@ class AlarmScenario {
   }
 
  private:
+  void evaluate_without_causes(const protocol::Estimate& estimate) {
+    state_without_causes.mutable_settings()->set_delay_ms(delay_ms);
+    for (Alarm& alarm : *state_without_causes.mutable_open_alarms()) {
+      std::ranges::fill(*alarm.mutable_element_sigmas(), INFINITY);
+    }
+    apply_observations(collect_observations(estimate, 0, state_without_causes), 0, state_without_causes);
+  }
+
   Feeder add_feeder(Id busbar_id, double load_power, double line_length_km) {
     Feeder feeder{.node_ids = {busbar_id}};
     for (int index = 0; index < 34; ++index) {

@@ -56,7 +56,7 @@ class EvaluationTest : public testing::Test {
   void evaluate_feeders(std::vector<protocol::FeederEstimate> feeders) {
     const auto manifest = std::make_shared<protocol::Manifest>();
     manifest->set_snapshot_id(snapshot_id += kPeriodMs);
-    evaluate_estimate({manifest, std::move(feeders)}, 0, state);
+    apply_observations(collect_observations({manifest, std::move(feeders)}, 0, state), 0, state);
   }
 
   // Returns the number of active alarms.
@@ -257,18 +257,12 @@ TEST_P(StateSizeTest, LargestStateFitsIntoAnEtcdRequest) {
   for (Alarm& alarm : *state.mutable_open_alarms()) {
     ASSERT_EQ(alarm.element_ids_size(), elements_per_alarm);
     maximize_scalar_fields(alarm);
-    maximize_scalar_fields(*alarm.mutable_nominal_powers());
-    while (alarm.deviation_keys_size() < static_cast<int>(kDeviationLimit / kOpenAlarmLimit)) {
-      alarm.add_deviation_keys(std::uint64_t{1} << 37U);
-      alarm.add_deviation_real_parts(1);
-      alarm.add_deviation_imaginary_parts(1);
-    }
   }
   while (state.cleared_alarms_size() < kClearedAlarmLimit) {
     maximize_scalar_fields(*state.add_cleared_alarms());
   }
   maximize_scalar_fields(state);
-  // An uneven distribution can add one byte to the length prefix of each alarm's element_exposures.
+  // An uneven distribution can add one byte to the length prefix of each alarm's element_sigmas.
   EXPECT_LE(state.SerializeAsString().size() + kOpenAlarmLimit + kReservedSize, kRequestLimit);
 }
 

@@ -1,7 +1,6 @@
 // Alarms in a feeder whose sensors report in turn, and are held in between. A power flow is the truth.
 
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "alarm_scenario.h"
@@ -91,7 +90,7 @@ TEST(HeldValueTest, ValuesFromBeforeTheViolationDoNotClear) {
     scenario.reduce_common_error();
     scenario.set_origins(fast_ids, std::nullopt);
     EXPECT_TRUE(scenario.evaluate_snapshot(scenario.kind));
-    hidden_count += AlarmScenario::has_active_alarm(scenario.state_without_exposures, scenario.kind) ? 0 : 1;
+    hidden_count += AlarmScenario::has_active_alarm(scenario.state_without_causes, scenario.kind) ? 0 : 1;
     // The slow sensors alone show the recovery.
     scenario.set_levels(scenario.own.load_ids, 0.25);
     EXPECT_FALSE(scenario.evaluate_slow_snapshots(kReportInterval + 1));
@@ -134,14 +133,12 @@ TEST(HeldValueTest, HoldingTheMetersThatContradictPseudoValuesDoesNotClear) {
     if (raise_alarm_against_pseudo_values(seed, scenario)) {
       scenario.set_origins(scenario.slow_sensor_ids, grid::Origin::kHeld);
       EXPECT_TRUE(scenario.evaluate_snapshot(scenario.kind));
-      hidden_count += AlarmScenario::has_active_alarm(scenario.state_without_exposures, scenario.kind) ? 0 : 1;
+      hidden_count += AlarmScenario::has_active_alarm(scenario.state_without_causes, scenario.kind) ? 0 : 1;
     }
   }
   EXPECT_GT(hidden_count, kSeedCount / 2);
 }
 
-// Expected failure: the violation stores a larger shift than the later estimate has
-// (journal/bug-held-meters-clear-overload.md).
 TEST(HeldValueTest, ShiftThatTheViolationHadTooDoesNotHideIt) {
   constexpr unsigned kSeed = 4528;
   SlowSensorScenario scenario(kSeed);
@@ -149,7 +146,7 @@ TEST(HeldValueTest, ShiftThatTheViolationHadTooDoesNotHideIt) {
   scenario.set_origins(scenario.slow_sensor_ids, grid::Origin::kHeld);
   const bool is_active = scenario.evaluate_snapshot(scenario.kind);
   ASSERT_GT(scenario.true_excesses[OVERLOAD], 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_active), "is_active");
+  EXPECT_TRUE(is_active);
 }
 
 }  // namespace

@@ -1,11 +1,9 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <bitset>
 
 #include "alarm_scenario.h"
-#include "alarms/exposure.h"
 
 namespace gridse::alarms {
 namespace {
@@ -23,7 +21,6 @@ class LostReadingTest : public testing::Test, public AlarmScenario {
       load.p_specified = factor * load.p_specified.value_or(0);
       load.q_specified = factor * load.q_specified.value_or(0);
     }
-    ++model_version;
   }
 
   void remove_other_alarms() {
@@ -102,8 +99,8 @@ TEST_F(LostReadingTest, ValueOfAPriorCountsAsMissing) {
   ASSERT_TRUE(evaluate_snapshot());
   set_origins({meter_id}, std::nullopt);
   ASSERT_TRUE(evaluate_snapshot());
-  ASSERT_EQ(state_without_exposures.open_alarms_size(), 1);
-  ASSERT_LT(state_without_exposures.open_alarms(0).value(), 1);
+  ASSERT_EQ(state_without_causes.open_alarms_size(), 1);
+  ASSERT_LT(state_without_causes.open_alarms(0).value(), 1);
   EXPECT_TRUE(state.open_alarms(0).data_missing());
   EXPECT_GT(state.open_alarms(0).value(), 1.2);
 }
@@ -117,7 +114,7 @@ TEST_F(LostReadingTest, GradualLossOfReadingsDoesNotClear) {
     ASSERT_TRUE(evaluate_snapshot());
   }
   EXPECT_TRUE(state.open_alarms(0).data_missing());
-  EXPECT_FALSE(has_active_alarm(state_without_exposures, OVERLOAD));
+  EXPECT_FALSE(has_active_alarm(state_without_causes, OVERLOAD));
 }
 
 TEST_F(LostReadingTest, SubstitutesThatShowedTheViolationShowItsEnd) {
@@ -136,7 +133,7 @@ TEST_F(LostReadingTest, LossOfTheVoltageReadingsKeepsOnlyTheVoltageAlarm) {
   set_levels(own.load_ids, 0.4);
   EXPECT_FALSE(evaluate_snapshot());
   EXPECT_EQ(state.open_alarms_size(), 3);
-  EXPECT_FALSE(has_active_alarm(state_without_exposures, OVERVOLTAGE));
+  EXPECT_FALSE(has_active_alarm(state_without_causes, OVERVOLTAGE));
 }
 
 TEST_F(LostReadingTest, VoltmeterOfAnotherFeederShowsARecovery) {
@@ -162,17 +159,20 @@ TEST_F(LostReadingTest, OnlyEvidenceOfARecoveryRestartsTheDelay) {
   EXPECT_TRUE(evaluate_snapshot());
 }
 
-TEST_F(LostReadingTest, AlarmWithoutExposuresClearsAfterARecovery) {
+TEST_F(LostReadingTest, AlarmOfAnEarlierReleaseClearsAfterARecovery) {
   set_origins({own.head_sensor_id}, std::nullopt);
   ASSERT_TRUE(evaluate_snapshot());
   // As release 0.2.0 stored it.
-  state.mutable_open_alarms(0)->clear_element_exposures();
-  state.mutable_open_alarms(0)->clear_load_ratio();
+  state.mutable_open_alarms(0)->clear_element_sigmas();
+  state.mutable_open_alarms(0)->clear_reference_snapshot_id();
+  state.mutable_open_alarms(0)->clear_violation_snapshot_id();
   stale_feeder_ids = {own.line_ids[0]};
   ASSERT_TRUE(evaluate_snapshot());
   ASSERT_TRUE(state.open_alarms(0).data_missing());
   stale_feeder_ids.clear();
-  set_origins(own.meter_ids, kPseudo);
+  lose_feeder_readings();
+  EXPECT_TRUE(evaluate_snapshot());
+  set_origins(own.meter_ids, kMeasured);
   set_levels(own.load_ids, 0.2);
   EXPECT_FALSE(evaluate_snapshot());
 }
@@ -189,9 +189,11 @@ TEST_F(LostReadingTest, BusWithManyLoadsDependsOnEach) {
   ASSERT_TRUE(evaluate_snapshot());
   set_origins({meter_ids.begin() + 5, meter_ids.end()}, kPseudo);
   ASSERT_TRUE(evaluate_snapshot());
-  ASSERT_FALSE(has_active_alarm(state_without_exposures, OVERLOAD));
+  ASSERT_FALSE(has_active_alarm(state_without_causes, OVERLOAD));
   set_origins({meter_ids.begin(), meter_ids.end() - 4}, kMeasured);
   set_levels(load_ids, 0.1);
+  // The next topology version has only the causes of the four.
+  evaluate_snapshot();
   EXPECT_FALSE(evaluate_snapshot());
 }
 
@@ -206,7 +208,7 @@ TEST_F(LostReadingTest, AbsentMeterOfAnOverloadDoesNotClear) {
     set_origins({meter_id}, index % 2 == 0 ? Replacement(kMeasured) : std::nullopt);
     EXPECT_EQ(evaluate_snapshot(), index >= 4);
   }
-  EXPECT_EQ(state_without_exposures.open_alarms_size(), 0);
+  EXPECT_EQ(state_without_causes.open_alarms_size(), 0);
 }
 
 TEST_F(LostReadingTest, LossOfTheVoltmetersBehindAWrongRatioDoesNotClear) {
@@ -223,7 +225,7 @@ TEST_F(LostReadingTest, LossOfTheVoltmetersBehindAWrongRatioDoesNotClear) {
     set_origins(voltmeter_ids, replacement);
     ASSERT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
     EXPECT_TRUE(state.open_alarms(0).data_missing());
-    EXPECT_FALSE(has_active_alarm(state_without_exposures, UNDERVOLTAGE));
+    EXPECT_FALSE(has_active_alarm(state_without_causes, UNDERVOLTAGE));
     // One voltmeter shows the repair.
     ratio_factor = 0.98;
     set_origins({voltmeter_ids[0]}, kMeasured);
@@ -239,7 +241,7 @@ TEST_F(LostReadingTest, LossInAFeederDoesNotClearTheAlarmOfItsSubstation) {
   ASSERT_EQ(state.open_alarms(0).feeder_id(), own.node_ids[0]);
   lose_feeder_readings();
   EXPECT_TRUE(evaluate_snapshot());
-  EXPECT_FALSE(has_active_alarm(state_without_exposures, OVERLOAD));
+  EXPECT_FALSE(has_active_alarm(state_without_causes, OVERLOAD));
 }
 
 TEST_F(LostReadingTest, LossInAFeederDoesNotClearTheAlarmOfTheLineToItsSubstation) {
@@ -248,7 +250,7 @@ TEST_F(LostReadingTest, LossInAFeederDoesNotClearTheAlarmOfTheLineToItsSubstatio
   ASSERT_TRUE(evaluate_snapshot());
   lose_feeder_readings();
   EXPECT_TRUE(evaluate_snapshot());
-  EXPECT_FALSE(has_active_alarm(state_without_exposures, OVERLOAD));
+  EXPECT_FALSE(has_active_alarm(state_without_causes, OVERLOAD));
   set_origins(own.meter_ids, kMeasured);
   set_levels(own.load_ids, 0.4);
   EXPECT_FALSE(evaluate_snapshot());
@@ -274,7 +276,7 @@ TEST_F(LostReadingTest, OnlyAFlowSensorShowsARecoveryAfterADistantLoss) {
     lose_feeder_readings();
     set_origins({sensor_id}, std::nullopt);
     ASSERT_TRUE(evaluate_snapshot());
-    EXPECT_FALSE(has_active_alarm(state_without_exposures, OVERLOAD));
+    EXPECT_FALSE(has_active_alarm(state_without_causes, OVERLOAD));
     set_origins({sensor_id}, kMeasured);
     set_levels(own.load_ids, 0.1);
     EXPECT_FALSE(evaluate_snapshot());
@@ -290,7 +292,7 @@ TEST_F(LostReadingTest, LossOfTheSensorsAroundUnderspecifiedLoadsDoesNotClear) {
   lose_feeder_readings();
   set_origins({sensor_id}, std::nullopt);
   EXPECT_TRUE(evaluate_snapshot());
-  EXPECT_FALSE(has_active_alarm(state_without_exposures, OVERLOAD));
+  EXPECT_FALSE(has_active_alarm(state_without_causes, OVERLOAD));
 }
 
 TEST_F(LostReadingTest, ActivationOfOtherSpecifiedPowersIsNeitherALossNorARecovery) {
@@ -321,7 +323,6 @@ TEST_F(LostReadingTest, ActivationThatAddsAnUnrelatedLoadDoesNotClear) {
   lose_feeder_readings();
   ASSERT_TRUE(evaluate_snapshot());
   add_metered_load(own.node_ids[1], 6e6);
-  ++model_version;
   EXPECT_TRUE(evaluate_snapshot());
 }
 
@@ -335,7 +336,6 @@ TEST_F(LostReadingTest, ActivationThatChangesAnUnrelatedLoadDoesNotHideARecovery
   ASSERT_TRUE(evaluate_snapshot());
   network.sym_loads.back().p_specified = 2e5;
   network.sym_loads.back().q_specified = 6e4;
-  ++model_version;
   set_levels(own.load_ids, 0.55);
   EXPECT_FALSE(evaluate_snapshot());
 }
@@ -359,10 +359,7 @@ class ActivationScenario : public AlarmScenario {
     scale_selected_powers(seed % 2 == 0 ? 1 / factor_ : 1);
   }
 
-  void activate_model() {
-    scale_selected_powers(factor_);
-    ++model_version;
-  }
+  void activate_model() { scale_selected_powers(factor_); }
 
   bool evaluate_loss() {
     set_origins(meter_ids_, kPseudo);
@@ -389,7 +386,6 @@ class ActivationScenario : public AlarmScenario {
   std::bitset<32> selection_;
 };
 
-// Expected failure: only a common factor is converted (journal/bug-partial-power-correction-holds-alarm.md).
 TEST(ActivationTest, UnequallyScaledPowersHideNoRecovery) {
   int cleared_count = 0;
   int wrong_state_count = 0;
@@ -398,15 +394,13 @@ TEST(ActivationTest, UnequallyScaledPowersHideNoRecovery) {
     scenario.evaluate_snapshot();
     scenario.activate_model();
     const bool is_active = scenario.evaluate_recovery();
-    wrong_state_count +=
-        is_active == AlarmScenario::has_active_alarm(scenario.state_without_exposures, OVERLOAD) ? 0 : 1;
-    cleared_count += scenario.state_without_exposures.cleared_alarms_size();
+    wrong_state_count += is_active == AlarmScenario::has_active_alarm(scenario.state_without_causes, OVERLOAD) ? 0 : 1;
+    cleared_count += scenario.state_without_causes.cleared_alarms_size();
   }
   EXPECT_GT(cleared_count, 100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_state_count, 0), "wrong_state_count");
+  EXPECT_EQ(wrong_state_count, 0);
 }
 
-// Expected failure, for the same cause.
 TEST(ActivationTest, UnequallyScaledPowersHideNoLoss) {
   int hidden_count = 0;
   int wrong_clear_count = 0;
@@ -420,10 +414,10 @@ TEST(ActivationTest, UnequallyScaledPowersHideNoLoss) {
       scenario.evaluate_snapshot();
     }
     wrong_clear_count += scenario.evaluate_loss() ? 0 : 1;
-    hidden_count += AlarmScenario::has_active_alarm(scenario.state_without_exposures, OVERLOAD) ? 0 : 1;
+    hidden_count += AlarmScenario::has_active_alarm(scenario.state_without_causes, OVERLOAD) ? 0 : 1;
   }
   EXPECT_GT(hidden_count, 100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_clear_count, 0), "wrong_clear_count");
+  EXPECT_EQ(wrong_clear_count, 0);
 }
 
 TEST(ActivationTest, LossDuringTheActivationHidesNoLaterRecovery) {
@@ -432,7 +426,7 @@ TEST(ActivationTest, LossDuringTheActivationHidesNoLaterRecovery) {
   scenario.activate_model();
   ASSERT_TRUE(scenario.evaluate_loss());
   const bool is_active = scenario.evaluate_recovery();
-  ASSERT_FALSE(AlarmScenario::has_active_alarm(scenario.state_without_exposures, OVERLOAD));
+  ASSERT_FALSE(AlarmScenario::has_active_alarm(scenario.state_without_causes, OVERLOAD));
   EXPECT_FALSE(is_active);
 }
 
@@ -477,7 +471,6 @@ TEST_F(LostReadingTest, HeldVoltageOfAnotherFeederIsAMeasuredLevel) {
   EXPECT_FALSE(evaluate_snapshot(UNDERVOLTAGE));
 }
 
-// Expected failure: a newly undetermined loading counts as missing (journal/bug-small-meter-holds-overload.md).
 TEST_F(LostReadingTest, LossOfASmallMeterDoesNotHideARecovery) {
   const Id meter_id = add_metered_load(own.node_ids[20], 1e3).second;
   set_origins({own.head_sensor_id, own.end_voltmeter_id}, std::nullopt);
@@ -485,7 +478,7 @@ TEST_F(LostReadingTest, LossOfASmallMeterDoesNotHideARecovery) {
   set_origins({meter_id}, std::nullopt);
   set_levels(own.load_ids, 0.3);
   const bool is_active = evaluate_snapshot();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_active), "is_active");
+  EXPECT_FALSE(is_active);
 }
 
 TEST_F(LostReadingTest, LossOfTheFlowSensorOfAnUnexplainedLoadDoesNotClear) {
@@ -519,7 +512,7 @@ TEST_F(LostReadingTest, VoltmeterThatTheViolationContradictedDoesNotClear) {
   ASSERT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
   set_origins(voltmeter_ids, std::nullopt);
   EXPECT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
-  EXPECT_FALSE(has_active_alarm(state_without_exposures, UNDERVOLTAGE));
+  EXPECT_FALSE(has_active_alarm(state_without_causes, UNDERVOLTAGE));
   ratio_factor = 1;
   set_origins({busbar_voltmeter_id}, kMeasured);
   EXPECT_FALSE(evaluate_snapshot(UNDERVOLTAGE));
@@ -564,14 +557,6 @@ TEST_F(LostReadingTest, LineChargingDoesNotShowTheVoltageLevel) {
   }
 }
 
-TEST_F(LostReadingTest, SmallerShiftByPseudoValuesDoesNotOffsetALoss) {
-  ASSERT_TRUE(evaluate_snapshot());
-  // As after a violation whose meters contradicted pseudo flows.
-  state.mutable_open_alarms(0)->set_element_exposures(0, encode_exposure({.load_error = 0, .other_error = 3}));
-  lose_feeder_readings();
-  EXPECT_TRUE(evaluate_snapshot());
-}
-
 TEST_F(LostReadingTest, PlaceholderPowerDoesNotScaleTheErrorsOfOtherLoads) {
   network.sym_loads[0].p_specified = network.sym_loads[0].q_specified = 1;
   set_origins({own.head_sensor_id}, std::nullopt);
@@ -590,7 +575,7 @@ TEST_F(LostReadingTest, LossOfAMeterWithAPlaceholderPowerDoesNotClear) {
   pseudo_levels[meter_id] = 0.3;
   set_origins({meter_id, own.head_sensor_id}, kPseudo);
   EXPECT_TRUE(evaluate_snapshot());
-  EXPECT_FALSE(has_active_alarm(state_without_exposures, OVERLOAD));
+  EXPECT_FALSE(has_active_alarm(state_without_causes, OVERLOAD));
   set_origins({meter_id, own.head_sensor_id}, kMeasured);
   set_levels({load_id}, 0.3);
   EXPECT_FALSE(evaluate_snapshot());
@@ -610,14 +595,14 @@ TEST_F(LostReadingTest, UndeterminedLoadingRaisesAndClearsAnAlarm) {
   EXPECT_FALSE(evaluate_snapshot());
 }
 
-TEST_F(LostReadingTest, PriorsRaiseNoOverloadAlarm) {
+TEST_F(LostReadingTest, PriorsConfirmNoOverloadAlarm) {
   set_origins({own.head_sensor_id, own.end_voltmeter_id}, std::nullopt);
   set_origins({own.meter_ids.begin() + 12, own.meter_ids.end()}, std::nullopt);
   set_levels(own.load_ids, 1.5);
   set_levels({own.load_ids.begin() + 12, own.load_ids.end()}, 0.1);
-  EXPECT_FALSE(evaluate_snapshot());
+  evaluate_snapshot();
   EXPECT_LT(true_excesses[OVERLOAD], 0);
-  EXPECT_TRUE(has_active_alarm(state_without_exposures, OVERLOAD));
+  EXPECT_TRUE(std::ranges::all_of(state.open_alarms(), &Alarm::is_unconfirmed));
 }
 
 // A violation under random metering, followed by a random remedy and a random loss of readings.
@@ -713,7 +698,7 @@ TEST(RandomLostReadingTest, AlarmFollowsThePowerFlow) {
   int kept_count = 0;
   int cleared_count = 0;
   for (unsigned seed = 0; seed < kSeedCount; ++seed) {
-    const auto kind = static_cast<Kind>(seed % Kind_ARRAYSIZE);
+    const auto kind = std::array{UNDERVOLTAGE, OVERVOLTAGE, OVERLOAD}.at(seed % 3);
     RandomScenario scenario(seed, kind);
     if (!scenario.evaluate_snapshot(kind)) {
       continue;
@@ -722,7 +707,7 @@ TEST(RandomLostReadingTest, AlarmFollowsThePowerFlow) {
     const bool is_loss_negligible = scenario.lose_readings();
     const bool is_active = scenario.evaluate_snapshot(kind);
     // Only these estimates show a recovery.
-    if (AlarmScenario::has_active_alarm(scenario.state_without_exposures, kind)) {
+    if (AlarmScenario::has_active_alarm(scenario.state_without_causes, kind)) {
       continue;
     }
     const double excess = scenario.true_excesses.at(kind);

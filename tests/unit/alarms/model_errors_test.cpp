@@ -1,7 +1,6 @@
 // A violation that an error of the model causes, and that only some sensors show. A power flow is the truth.
 
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "alarm_scenario.h"
@@ -15,10 +14,7 @@ struct ModelErrorScenario : AlarmScenario {
   // `power` is the reactive power that it produces, in var.
   void add_misreported_shunt(double power, bool reported_status) {
     network.shunts.push_back({.id = 100'000, .node = own.node_ids[30], .status = reported_status, .b1 = power / 4e8});
-    // The power flow ignores the statuses of appliances.
-    modify_true_network = [=, this](grid::Network& actual) {
-      actual.shunts[0].b1 *= reported_status == has_error ? 0 : 1;
-    };
+    modify_true_network = [=, this](grid::Network& actual) { actual.shunts[0].status = reported_status != has_error; };
     witness_ids = {own.head_sensor_id, own.end_voltmeter_id, add_voltmeter(own.node_ids[20]),
                    add_voltmeter(own.node_ids[30]), add_flow_sensor(own.line_ids[5], 0.02)};
   }
@@ -94,7 +90,8 @@ void add_connected_load(ModelErrorScenario& scenario, double size) {
   scenario.set_levels(scenario.own.load_ids, 0.62);
   const Id load_id = scenario.add_metered_load(scenario.own.node_ids[20], 0.7e6 + (size * 2e6)).first;
   scenario.network.sym_loads.back().status = false;
-  scenario.modify_true_network = [=, &scenario](grid::Network&) {
+  scenario.modify_true_network = [=, &scenario](grid::Network& actual) {
+    actual.sym_loads.back().status = true;
     scenario.set_levels({load_id}, scenario.has_error ? 1 : 0);
   };
   scenario.witness_ids = {scenario.own.head_sensor_id, scenario.add_flow_sensor(scenario.cable_id, 0.01),
@@ -154,7 +151,7 @@ TEST_P(ModelErrorTest, AlarmOutlastsTheSensorsThatShowTheError) {
     if (!AlarmScenario::has_active_alarm(scenario.state, kind)) {
       return;
     }
-    hidden_count += AlarmScenario::has_active_alarm(scenario.state_without_exposures, kind) ? 0 : 1;
+    hidden_count += AlarmScenario::has_active_alarm(scenario.state_without_causes, kind) ? 0 : 1;
   });
   EXPECT_GT(hidden_count, kSeedCount / 6);
 }
@@ -167,14 +164,15 @@ TEST_P(ModelErrorTest, RepairClearsTheAlarm) {
       scenario.set_origins({scenario.witness_ids.back()}, std::nullopt);
     }
     scenario.has_error = false;
-    const bool is_active = scenario.evaluate_snapshot(kind);
-    EXPECT_EQ(is_active, AlarmScenario::has_active_alarm(scenario.state_without_exposures, kind));
+    // Causes apply from the next topology version.
+    const bool is_active =
+        scenario.evaluate_snapshot(kind) && (scenario.alarms.version_count == 0 || scenario.evaluate_snapshot(kind));
+    EXPECT_EQ(is_active, AlarmScenario::has_active_alarm(scenario.state_without_causes, kind));
     cleared_count += is_active ? 0 : 1;
   });
   EXPECT_GT(cleared_count, kSeedCount / 6);
 }
 
-// Expected failure: see journal/bug-shunt-beside-unmetered-loads-clears-alarm.md.
 TEST(UnmeteredModelErrorTest, AlarmOutlastsTheSensorsThatShowAShunt) {
   int wrong_clear_count = 0;
   for (unsigned seed = 0; seed < 300; ++seed) {
@@ -190,7 +188,7 @@ TEST(UnmeteredModelErrorTest, AlarmOutlastsTheSensorsThatShowAShunt) {
       wrong_clear_count += clears_during_violation(scenario, generator, OVERVOLTAGE) ? 1 : 0;
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_clear_count, 0), "wrong_clear_count");
+  EXPECT_EQ(wrong_clear_count, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Errors, ModelErrorTest,

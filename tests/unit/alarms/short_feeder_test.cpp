@@ -1,6 +1,5 @@
 // Activations and lost readings in a substation with one short feeder, where each load has a large share of the flow.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "alarm_scenario.h"
@@ -70,7 +69,6 @@ class ShortFeederScenario : public AlarmScenario {
       load.p_specified = factor * load.p_specified.value_or(0);
       load.q_specified = factor * load.q_specified.value_or(0);
     }
-    ++model_version;
   }
 
   // Returns whether an undervoltage alarm is active.
@@ -100,7 +98,7 @@ TEST_F(ShortFeederTest, LossAtAnActivationOfSmallerPowersDoesNotClear) {
   set_origins(own.meter_ids, std::nullopt);
   EXPECT_TRUE(evaluate_load_level(3));
   EXPECT_TRUE(evaluate_load_level(3));
-  EXPECT_FALSE(has_active_alarm(state_without_exposures, UNDERVOLTAGE));
+  EXPECT_FALSE(has_active_alarm(state_without_causes, UNDERVOLTAGE));
 }
 
 TEST_F(ShortFeederTest, RedundantLossAfterARollbackOfSmallerPowersHidesNoRecovery) {
@@ -150,7 +148,6 @@ using ShortFeederShuntTest = testing::TestWithParam<double>;
 
 INSTANTIATE_TEST_SUITE_P(ToleranceFactor, ShortFeederShuntTest, testing::Values(1, 0.3));
 
-// Expected failure: see journal/bug-unreported-capacitor-clears-overload.md.
 TEST_P(ShortFeederShuntTest, LossOfTheSensorThatShowsACapacitorDoesNotClear) {
   using enum grid::Tolerance;
   int wrong_clear_count = 0;
@@ -163,12 +160,10 @@ TEST_P(ShortFeederShuntTest, LossOfTheSensorThatShowsACapacitorDoesNotClear) {
       auto& tolerance = scenario.network.tolerances.at(static_cast<std::size_t>(kind));
       tolerance = GetParam() * tolerance.value_or(0);
     }
-    // The power flow ignores the statuses of appliances.
+    scenario.modify_true_network = [](grid::Network& actual) { actual.shunts[0].status = true; };
     scenario.network.shunts.push_back(
         {.id = 200'000, .node = scenario.own.node_ids.back(), .status = false, .b1 = (2.8e6 + (2e3 * seed)) / 4e8});
-    if (!scenario.evaluate_snapshot()) {
-      continue;
-    }
+    ASSERT_TRUE(scenario.evaluate_snapshot());
     scenario.set_origins({sensor_id}, std::nullopt);
     bool is_active = true;
     for (int snapshot = 0; snapshot < 10 && is_active; ++snapshot) {
@@ -176,8 +171,7 @@ TEST_P(ShortFeederShuntTest, LossOfTheSensorThatShowsACapacitorDoesNotClear) {
     }
     wrong_clear_count += is_active ? 0 : 1;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_clear_count, 0), "wrong_clear_count");
-  RecordProperty("wrong_clear_count", wrong_clear_count);
+  EXPECT_EQ(wrong_clear_count, 0);
 }
 
 }  // namespace

@@ -1,6 +1,4 @@
-// How a gateway reads the inputs that the exposures of alarms need.
-
-#include <gtest/gtest-spi.h>
+// How a gateway reads the inputs that the examinations of alarms need.
 
 #include "unit/api/substation_cluster.h"
 
@@ -117,14 +115,13 @@ TEST_F(AlarmInputsTest, LossInAnAdjacentAreaDoesNotClear) {
   expect_only_measured_recovery_clears();
 }
 
-// Expected failure: an exposure covers three areas (journal/bug-distant-loss-clears-alarm.md).
 TEST_F(AlarmInputsTest, LossInADistantAreaDoesNotClear) {
   start_chain(kSubstationBusCount, {0, 2, 4, 6});
   ASSERT_EQ(get_json("/v1/areas").at("areas").size(), 4);
   ASSERT_EQ(settle_alarms().size(), 1);
   pseudo_stream_names = {"6"};
   const bool is_active = settle_alarms().begin()->second.at("state") == "active";
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_active), "is_active");
+  EXPECT_TRUE(is_active);
 }
 
 TEST_F(AlarmInputsTest, EvaluationKeepsUpWhileInputsTakeLongerThanAPeriod) {
@@ -180,7 +177,6 @@ TEST_F(AlarmInputsTest, EvaluationKeepsUpWhileLostReadingsHoldAlarms) {
   EXPECT_EQ(count_alarms("active"), 10);
 }
 
-// Expected failure: under lag, only the newest snapshot checks lost readings again (journal/bug-lag-hides-recovery.md).
 TEST_F(AlarmInputsTest, ShortReturnOfLostReadingsShowsARecoveryUnderLag) {
   start_slow_evaluation();
   idle_stream_names = pseudo_stream_names = switched_stream_names;
@@ -189,7 +185,7 @@ TEST_F(AlarmInputsTest, ShortReturnOfLostReadingsShowsARecoveryUnderLag) {
   publish_short_events(
       [this](const std::string& name, bool is_event) { set_membership(pseudo_stream_names, name, !is_event); });
   const std::ptrdiff_t cleared_count = count_alarms("cleared");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cleared_count, 8), "cleared_count");
+  EXPECT_EQ(cleared_count, 8);
 }
 
 }  // namespace

@@ -1,7 +1,5 @@
 // Alarms whose feeders and elements move between areas.
 
-#include <gtest/gtest-spi.h>
-
 #include "alarms/alarm_store.h"
 #include "protocol/record_codec.h"
 #include "unit/api/substation_cluster.h"
@@ -176,11 +174,10 @@ TEST_P(MovingAlarmsTest, AreRaisedOnceIfALaggingAreaAndTheirNewAreaEvaluateToget
 
 TEST_P(MovingAlarmsTest, AreRaisedOnceAcrossARenumbering) { EXPECT_EQ(count_alarms_across_renumbering(false), 2); }
 
-// Expected failure: a lagging area ignores cleared alarms (journal/bug-lagging-area-duplicates-alarm.md).
 TEST_P(MovingAlarmsTest, AreRaisedOnceIfTheirEarlierAreaLagsUntilTheyHaveCleared) {
   const std::size_t alarm_count = count_alarms_across_renumbering(true);
   ASSERT_GE(alarm_count, 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alarm_count, 2), "alarm_count");
+  EXPECT_EQ(alarm_count, 2);
 }
 
 TEST_P(MovingAlarmsTest, AreEvaluatedWhileEachEvaluationMeetsAnAcknowledgement) {
@@ -215,14 +212,14 @@ TEST_P(MovingAlarmsTest, AreEvaluatedWhileEachEvaluationMeetsAnAcknowledgement) 
 TEST_P(MovingAlarmsTest, ThatAnEarlierReleaseHidAndRaisedAgainStayHidden) {
   start_with_acknowledged_alarms({2, 3});
   const AlarmStates expected = read_states();
-  // Release 0.2.0 left the key of a removed area, whose alarms lack element_exposures.
+  // Release 0.2.0 left the key of a removed area, whose alarms lack element_sigmas.
   protocol::MemoryKeyValueStore& store = simulation.get_key_value_store();
   const auto read = store.apply_transaction({.on_success = {protocol::RangeOperation{alarms::get_area_key(1)}}});
   auto hidden = protocol::decode_record<alarms::AlarmState>(read.ranges.at(0).at(0).value);
   hidden.set_last_alarm_id(hidden.last_alarm_id() + alarms::kAlarmIdsPerArea);
   for (alarms::Alarm& alarm : *hidden.mutable_open_alarms()) {
     alarm.set_id(alarm.id() + alarms::kAlarmIdsPerArea);
-    alarm.clear_element_exposures();
+    alarm.clear_element_sigmas();
   }
   store.apply_transaction(
       {.on_success = {protocol::PutOperation{alarms::get_area_key(2), protocol::encode_record(hidden)}}});

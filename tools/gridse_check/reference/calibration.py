@@ -10,7 +10,7 @@ import numpy as np
 from gridse_check.reference.branches import Branch
 from gridse_check.reference.dataset import SENSORS, Dataset, Element
 
-ENTRY_LISTS = "branches", "sensors", "shunts", "buses"
+ENTRY_LISTS = "branches", "sensors", "shunts", "buses", "causes"
 MODEL_TOLERANCE = 1e-6
 # In steps. The ratio is not linear in the position of a tap on the to side.
 WHOLE_STEP_TOLERANCE = 0.25
@@ -25,6 +25,7 @@ class Calibration(NamedTuple):
     sensors: Mapping[int, Element]
     shunt_statuses: Mapping[int, bool]
     systematic_sigmas: Mapping[int, float]
+    cause_ids: frozenset[int] = frozenset()
 
 
 NO_CALIBRATION = Calibration({}, {}, {}, {})
@@ -37,6 +38,7 @@ def parse_calibration(document: Element) -> Calibration:
         {entry["id"]: entry for entry in document["sensors"]},
         {entry["id"]: entry["connected"] for entry in document["shunts"]},
         {entry["id"]: entry["systematic_sigma_pu"] for entry in document["buses"]},
+        frozenset(entry["id"] for entry in document.get("causes", [])),
     )
 
 

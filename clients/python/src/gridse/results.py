@@ -94,7 +94,7 @@ class Alarm(_Record):
     """One feeder's violation of one kind of limit (docs/alarms.md)."""
 
     id: int
-    kind: Literal["undervoltage", "overvoltage", "overload"]
+    kind: Literal["undervoltage", "overvoltage", "overload", "unreported_opening"]
     feeder_id: int
     state: Literal["active", "cleared"]
     raised_snapshot_id: int
@@ -111,6 +111,8 @@ class Alarm(_Record):
     acknowledged_by: str | None
     acknowledged_time_ms: int | None
     sigma: float | None = None
+    unconfirmed: bool = False
+    probable_cause: dict[str, Any] | None = None
 
 
 @dataclass(frozen=True)

@@ -91,7 +91,8 @@ def collect_alarm_claims(record: Record, history: History, findings: Findings) -
     for body in record.read_responses(Kind.ALARMS):
         alarms = [alarm for alarm in body["alarms"] if alarm["kind"] == "undervoltage"]
         for alarm in alarms:
-            claims[alarm["observed_snapshot_id"]].values.add((alarm["element_id"], alarm["value"]))
+            if not alarm["unconfirmed"]:  # Otherwise it may have the value that a doubted sensor gives.
+                claims[alarm["observed_snapshot_id"]].values.add((alarm["element_id"], alarm["value"]))
             if alarm["state"] == "cleared" and alarm["raised_snapshot_id"] > settings_time_ms:
                 claims[alarm["cleared_snapshot_id"]].recovered_ids.add(alarm["element_id"])
         snapshot_id = body["complete_snapshot_id"] or 0

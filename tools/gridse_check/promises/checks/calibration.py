@@ -26,7 +26,7 @@ def read_calibration(record: Record, grid: Grid, topology: Document, views: list
         return element is not None and feeder_id in map(feeder_by_node.get, get_element_nodes(element))
 
     def list_entries(name: str) -> list[Document]:
-        items = ((feeder_id, entry) for feeder_id, document in documents.items() for entry in document[name])
+        items = ((feeder_id, entry) for feeder_id, document in documents.items() for entry in document.get(name, []))
         return [entry for _, entry in sorted(items, key=is_in_feeder)]
 
     return parse_calibration({name: list_entries(name) for name in ENTRY_LISTS})

@@ -31,10 +31,11 @@ def build_history_request(name: str, bus_id: int, snapshot_ids: range) -> Reques
 
 def build_calibration_paths(grid: Grid, topology: Document, views: list[Document]) -> dict[int | None, str]:
     """Returns one path for the whole network or, in a scope, one for each feeder of `views`, by its ID."""
-    if "calibration_version" not in topology:
+    version = topology.get("topology_version" if "has_kept_causes" in topology else "calibration_version")
+    if version is None:
         return {}
     if not grid.scope:
-        return {None: f"/v1/topology/{topology['calibration_version']}/calibration"}
+        return {None: f"/v1/topology/{version}/calibration"}
     feeder_ids = sorted({zone["feeder_id"] for view in views for zone in view["zones"]})
     return {key: f"/v1/topology/{topology['topology_version']}/calibration?feeder={key}" for key in feeder_ids}
 

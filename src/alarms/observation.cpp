@@ -1,0 +1,109 @@
+#include "alarms/observation.h"
+
+#include "calibration/plan_elements.h"
+#include "estimation/error_model/constants.h"
+#include "estimation/rows/circuit.h"
+#include "results/bus_values.h"
+#include "results/flows.h"
+
+namespace gridse::alarms {
+namespace {
+
+results::ZoneFlows compute_all_flows(const grid::ZonePlan& plan, estimation::ZoneResult result) {
+  result.undetermined_branches.clear();
+  // With the priors, the ends of each closed branch are in one angle frame.
+  for (estimation::BusEstimate& bus : result.buses) {
+    if (results::has_magnitude(bus)) {
+      bus.status = estimation::BusStatus::kEstimated;
+      bus.reason = estimation::StatusReason::kNone;
+    }
+  }
+  return results::compute_branch_flows(plan, result);
+}
+
+const VoltageLevel& get_voltage_level(const Settings& settings, double u_rated) {
+  return *std::prev(std::partition_point(settings.voltage_levels().begin(), settings.voltage_levels().end(),
+                                         [=](const VoltageLevel& level) { return level.min_u_rated() <= u_rated; }));
+}
+
+}  // namespace
+
+void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& result, const Settings& settings,
+                  const std::function<void(const Observation&)>& add_observation) {
+  if (result.status == estimation::ZoneStatus::kStale || plan.nodes.empty()) {
+    return;
+  }
+  const auto add_value = [&](Kind kind, Id id, double value, double sigma, double limit, bool is_energized) {
+    const bool is_suspect = kind == OVERLOAD ? result.is_contradicted() : result.suspicion.has_value();
+    add_observation({kind,
+                     id,
+                     value,
+                     sigma,
+                     limit,
+                     is_energized,
+                     is_suspect,
+                     plan.feeder_id,
+                     plan.nodes.front().id,
+                     false,
+                     {},
+                     result.held_share > 0});
+  };
+  for (const grid::PlanNode& node : plan.get_owned_nodes()) {
+    if (const estimation::BusEstimate& bus = result.buses.at(node.bus); results::has_magnitude(bus)) {
+      const bool is_energized = bus.status != estimation::BusStatus::kDeenergized;
+      const VoltageLevel& level = get_voltage_level(settings, node.u_rated);
+      add_value(UNDERVOLTAGE, node.id, bus.u_pu, bus.u_sigma_pu, level.low_pu(), is_energized);
+      add_value(OVERVOLTAGE, node.id, bus.u_pu, bus.u_sigma_pu, level.high_pu(), is_energized);
+    }
+  }
+  const auto add_loadings = [&](const auto& flows) {
+    for (const auto& flow : flows) {
+      if (flow.loading) {
+        add_value(OVERLOAD, flow.id, *flow.loading, flow.loading_sigma.value_or(0), settings.loading_limit(),
+                  flow.is_energized);
+      }
+    }
+  };
+  const results::ZoneFlows flows = result.undetermined_branches.empty() ? results::compute_branch_flows(plan, result)
+                                                                        : compute_all_flows(plan, result);
+  add_loadings(flows.branches);
+  add_loadings(flows.three_winding_transformers);
+}
+
+void observe_unproven_readings(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
+                               const Settings& settings,
+                               const std::function<void(const Observation&)>& add_observation) {
+  // By sensor index: the squares of its reading, of the expected value, and of the sigma of their difference.
+  std::map<Index, std::array<double, 3>> squares;
+  for (const estimation::RejectedValue& value : result.rejected_values) {
+    if (value.expected && (value.component == 0 || plan.sensors[value.sensor].kind != grid::SensorKind::kVoltage)) {
+      squares[value.sensor][0] += value.measured * value.measured;
+      squares[value.sensor][1] += *value.expected * *value.expected;
+      squares[value.sensor][2] += estimation::square((value.measured - *value.expected) / value.normalized_residual);
+    }
+  }
+  for (const auto& [index, square] : squares) {
+    const grid::PlanSensor& sensor = plan.sensors[index];
+    const double reading = std::sqrt(square[0]);
+    const double smallest_sigma = std::abs(reading - std::sqrt(square[1])) / (estimation::kAlternativeSigmaCount + 1);
+    const double sigma =
+        std::sqrt(sensor.default_variance > 0 ? std::fmin(sensor.default_variance, square[2]) : square[2]);
+    const auto add_reading = [&](Kind kind, Id id, double unit, double limit) {
+      add_observation({kind, id, reading / unit, sigma / unit, limit, true, result.suspicion.has_value(),
+                       plan.feeder_id, plan.nodes.front().id, true, sensor.id});
+    };
+    if (sensor.kind == grid::SensorKind::kVoltage) {
+      const grid::PlanNode& node = plan.nodes[sensor.object];
+      if (result.buses[node.bus].u_sigma_pu > smallest_sigma) {
+        add_reading(UNDERVOLTAGE, node.id, 1, get_voltage_level(settings, node.u_rated).low_pu());
+        add_reading(OVERVOLTAGE, node.id, 1, get_voltage_level(settings, node.u_rated).high_pu());
+      }
+    } else if (calibration::is_flow(sensor) && plan.branches[sensor.object].rating && !result.branch_errors.empty() &&
+               result.branch_errors[sensor.object].current_sigma > smallest_sigma) {
+      const grid::PlanBranch& branch = plan.branches[sensor.object];
+      add_reading(OVERLOAD, branch.id, estimation::compute_capacity(branch), settings.loading_limit());
+    }
+  }
+}
+
+}  // namespace gridse::alarms

@@ -1,0 +1,53 @@
+#pragma once
+
+// The published values of one zone, beside their limits.
+
+#include <functional>
+
+#include "alarms/alarms.pb.h"
+#include "estimation/result.h"
+#include "grid/plan.h"
+
+namespace gridse::alarms {
+
+// One known value of a bus or branch, and the limit of one kind of alarm.
+struct Observation {
+  Kind kind = UNDERVOLTAGE;
+  Id element_id = 0;
+  double value = 0;
+  double sigma = 0;
+  double limit = 0;
+  bool is_energized = true;
+  bool is_suspect = false;
+  Id feeder_id = 0;
+  Id node_id = 0;  // one that its zone owns
+  // The value and the sigma are not the published ones, but those if a doubted sensor is right.
+  bool is_trusted = false;
+  std::optional<Id> lone_sensor_id;
+  bool has_held_values = false;  // in its zone
+
+  // Positive beyond the limit.
+  [[nodiscard]] double get_excess() const {
+    return kind == OVERVOLTAGE || kind == OVERLOAD ? value - limit : limit - value;
+  }
+  // Positive for a violation.
+  [[nodiscard]] double compute_significant_excess(double sigma_count) const {
+    return is_energized ? get_excess() - (sigma_count * sigma) : -1;
+  }
+};
+
+inline double get_deadband(const Settings& settings, Kind kind) {
+  return kind == OVERLOAD ? settings.loading_deadband() : settings.voltage_deadband_pu();
+}
+
+// `settings` are complete. It includes the loadings that are not published because they depend on a prior.
+void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& result, const Settings& settings,
+                  const std::function<void(const Observation&)>& add_observation);
+
+// Gives the rejected voltage and flow readings that the published sigma still covers, because nothing proves them
+// wrong.
+void observe_unproven_readings(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
+                               const Settings& settings,
+                               const std::function<void(const Observation&)>& add_observation);
+
+}  // namespace gridse::alarms

@@ -1,0 +1,190 @@
+#include "calibration/lost_readings.h"
+
+#include <unordered_map>
+#include <unordered_set>
+
+#include "calibration/calibration.h"
+#include "estimation/linear/complex_math.h"
+
+namespace gridse::calibration {
+namespace {
+
+using estimation::RowWeight;
+using estimation::square;
+using grid::Origin;
+using grid::Reading;
+
+// A cause adds at least this share to the variance of its row.
+constexpr double kSmallestVarianceShare = 0.25;
+// A measured reading is a cause only if the complete estimate contradicts it by this many standard deviations.
+constexpr double kContradictionSigmaCount = 3;
+
+std::unordered_map<Id, Reading> index_readings(const Case& feeders) {
+  std::unordered_map<Id, Reading> readings;
+  change_readings(feeders, [&](const grid::PlanSensor& sensor, const Reading& reading) {
+    readings[sensor.id] = reading;
+    return false;
+  });
+  return readings;
+}
+
+std::unordered_set<Id> list_rejected_sensors(const PublishedFeeders& feeders) {
+  std::unordered_set<Id> sensor_ids;
+  for (const auto& [feeder_id, feeder] : feeders) {
+    for (auto zone = feeder.inputs.plan->zones.begin(); const estimation::ZoneResult& result : feeder.zones) {
+      for (const estimation::RejectedValue& value : result.rejected_values)
+        sensor_ids.insert(zone->sensors[value.sensor].id);
+      ++zone;
+    }
+  }
+  return sensor_ids;
+}
+
+std::unordered_set<Id> list_stale_nodes(const PublishedFeeders& feeders) {
+  std::unordered_set<Id> node_ids;
+  for (const auto& [feeder_id, feeder] : feeders) {
+    for (const grid::ZonePlan& zone : feeder.inputs.plan->zones) {
+      if (std::ranges::count(feeder.inputs.stale_zone_ids, zone.id) == 0) continue;
+      for (const grid::PlanNode& node : zone.get_owned_nodes()) node_ids.insert(node.id);
+    }
+  }
+  return node_ids;
+}
+
+std::map<grid::RowKey, const RowWeight*> index_rows(const CaseResults& results) {
+  std::map<grid::RowKey, const RowWeight*> rows;
+  for (const auto& [feeder_id, result] : results) {
+    for (const RowWeight& row : result.row_weights) {
+      if (row.leg < RowWeight::kBusLeg) rows[{row.id, row.leg}] = &row;
+    }
+  }
+  return rows;
+}
+
+// The sigma of a current's magnitude omits errors across the current, as from a capacitor. So both components get all.
+std::array<float, 2> spread_variance(double variance) {
+  return {static_cast<float>(variance), static_cast<float>(variance)};
+}
+
+bool is_delivered(const Reading& reading) { return reading.is_usable(0) || reading.is_usable(1); }
+
+// Returns what the sensor would have delivered in the earlier snapshot. `row` is its row there, or null.
+Reading reduce_reading(const Reading& earlier, Reading later, const RowWeight* row) {
+  if (later.origin == Origin::kPseudo && is_delivered(later))
+    return earlier.origin == Origin::kPseudo && is_delivered(earlier) ? earlier : later;
+  const bool is_new = !is_delivered(earlier) || (!earlier.is_measured() && earlier.value[0] != later.value[0]);
+  if (is_new && row == nullptr) return is_delivered(later) ? earlier : later;
+  for (std::size_t component = 0; component < 2; ++component) {
+    if (!is_new && !earlier.is_usable(component)) later.variance[component] = earlier.variance[component];
+    if (later.is_usable(component))
+      later.value[component] = is_new ? row->estimate[component] : earlier.value[component];
+  }
+  return later;
+}
+
+bool has_equal_weight(const Reading& first, const Reading& second) {
+  return first.variance == second.variance && first.is_measured() == second.is_measured() &&
+         (first.origin == second.origin || !is_delivered(first));
+}
+
+}  // namespace
+
+Case collect_inputs(const PublishedFeeders& feeders) {
+  Case inputs;
+  for (const auto& [feeder_id, feeder] : feeders) inputs[feeder_id] = feeder.inputs;
+  return inputs;
+}
+
+Case reduce_case(const PublishedFeeders& earlier, const PublishedFeeders& later, const CaseResults& earlier_results) {
+  std::unordered_map<Id, Reading> later_readings = index_readings(collect_inputs(later));
+  const std::unordered_set<Id> rejected_ids = list_rejected_sensors(earlier);
+  for (const Id sensor_id : list_rejected_sensors(later)) {
+    if (!rejected_ids.contains(sensor_id)) later_readings.erase(sensor_id);
+  }
+  const auto rows = index_rows(earlier_results);
+  Case reduced = change_readings(collect_inputs(earlier), [&](const grid::PlanSensor& sensor, Reading& reading) {
+    const auto row = rows.find({sensor.id});
+    const Reading previous = std::exchange(
+        reading, reduce_reading(reading, later_readings[sensor.id], row == rows.end() ? nullptr : row->second));
+    return !has_equal_weight(previous, reading) || (reading.is_usable(0) && reading.value[0] != previous.value[0]);
+  });
+  const std::unordered_set<Id> stale_node_ids = list_stale_nodes(later);
+  const auto is_stale = [&](const grid::PlanNode& node) { return stale_node_ids.contains(node.id); };
+  for (auto& [feeder_id, feeder] : reduced) {
+    for (const grid::ZonePlan& zone : feeder.plan->zones) {
+      if (std::ranges::any_of(zone.get_owned_nodes(), is_stale) &&
+          std::ranges::count(feeder.stale_zone_ids, zone.id) == 0)
+        feeder.stale_zone_ids.push_back(zone.id);
+    }
+  }
+  return reduced;
+}
+
+std::vector<grid::KeptCause> find_causes(const CaseResults& complete, const Case& reduced_case,
+                                         const CaseResults& reduced, double scale) {
+  const auto complete_rows = index_rows(complete);
+  const std::unordered_map<Id, Reading> readings = index_readings(reduced_case);
+  std::vector<grid::KeptCause> causes;
+  for (const auto& [key, row] : index_rows(reduced)) {
+    const auto match = complete_rows.find(key);
+    if (match == complete_rows.end()) continue;
+    const auto reading = readings.find(key.id);
+    const bool is_sensor_fault = reading != readings.end() && reading->second.is_measured();
+    double variance_sum = 0;
+    for (std::size_t component = 0; component < 2; ++component) {
+      const double row_variance = row->covariance[2 * component];
+      const double deviation = match->second->estimate[component] - row->mean[component];
+      const double remainder = row->estimate[component] - row->mean[component];
+      const double variance = scale * square(deviation - remainder);
+      const double smallest_square = is_sensor_fault ? square(kContradictionSigmaCount) * row_variance : 0;
+      if (square(deviation) > std::max(square(remainder), smallest_square) &&
+          variance > kSmallestVarianceShare * row_variance)
+        variance_sum += variance;
+    }
+    if (variance_sum > 0) causes.push_back({key, spread_variance(variance_sum), is_sensor_fault});
+  }
+  return causes;
+}
+
+std::vector<grid::KeptCause> list_rejected_states(const Case& feeders, const CaseResults& results) {
+  const std::unordered_map<Id, Reading> readings = index_readings(feeders);
+  std::vector<grid::KeptCause> causes;
+  for (const auto& [key, row] : index_rows(results)) {
+    if (row->fault_probability > 0.5 && !readings.contains(key.id))
+      causes.push_back({key, spread_variance((square(row->estimate[0]) + square(row->estimate[1])) / 2)});
+  }
+  return causes;
+}
+
+std::vector<grid::KeptCause> list_idle_appliances(const Case& feeders, const CaseResults& results) {
+  std::unordered_map<Id, Reading> readings = index_readings(feeders);
+  std::vector<grid::KeptCause> causes;
+  for (const auto& [feeder_id, result] : results) {
+    std::map<grid::RowKey, double> sizes;
+    double size_sum = 0;
+    for (const RowWeight& row : result.row_weights) {
+      if (const double size = std::hypot(row.mean[0], row.mean[1]);
+          size > 0 && row.leg == 0 && row.fault_probability == 0 && !is_delivered(readings[row.id]))
+        size_sum += sizes[{row.id}] = size;
+    }
+    for (const auto& [key, size] : sizes) causes.push_back({key, spread_variance(size * size_sum / 2)});
+  }
+  std::ranges::sort(causes, {}, &grid::KeptCause::key);
+  return causes;
+}
+
+Case apply_causes(Case feeders, std::span<const grid::KeptCause> causes) {
+  for (auto& [feeder_id, feeder] : feeders) {
+    std::shared_ptr<grid::FeederPlan> plan;
+    for (std::size_t zone = 0; zone < feeder.plan->zones.size(); ++zone) {
+      std::vector<grid::KeptCause> selected = select_zone_causes(causes, feeder.plan->zones[zone]);
+      if (selected == feeder.plan->zones[zone].causes) continue;
+      if (!plan) plan = std::make_shared<grid::FeederPlan>(*feeder.plan);
+      plan->zones[zone].causes = std::move(selected);
+    }
+    if (plan) feeder.plan = std::move(plan);
+  }
+  return feeders;
+}
+
+}  // namespace gridse::calibration

@@ -1,0 +1,42 @@
+#pragma once
+
+// What readings have shown that a later snapshot lacks (docs/alarms.md#lost-readings). The earlier snapshot is
+// estimated twice: as it was, and *reduced* to the sensors and origins of the later one. A real change of the grid
+// enters neither, so their difference is the effect of the loss alone.
+
+#include "calibration/case_solver.h"
+
+namespace gridse::calibration {
+
+// One feeder of a published estimate.
+struct PublishedFeeder {
+  FeederCase inputs;  // with its calibration, but without causes
+  grid::Tolerances tolerances;
+  std::vector<estimation::ZoneResult> zones;
+};
+
+// By feeder ID.
+using PublishedFeeders = std::map<Id, PublishedFeeder>;
+
+Case collect_inputs(const PublishedFeeders& feeders);
+
+// Returns `earlier` with the variances and origins of `later`, its new pseudo values, and its stale zones. A reading
+// that `later` has newly rejected counts as lost. The measurement of a sensor that has reported in between is taken
+// from `earlier_results`; without those it stays as it was.
+Case reduce_case(const PublishedFeeders& earlier, const PublishedFeeders& later, const CaseResults& earlier_results);
+
+// Returns the rows that deviate from their mean in `complete`, and less so in `reduced`. Each has the variance `scale`
+// times the square of that difference. It omits the rows whose own variance is much larger.
+std::vector<grid::KeptCause> find_causes(const CaseResults& complete, const Case& reduced_case,
+                                         const CaseResults& reduced, double scale);
+
+// Returns the taps and shunts that `results` reject, each with half the square of its error.
+std::vector<grid::KeptCause> list_rejected_states(const Case& feeders, const CaseResults& results);
+
+// Returns the causes by which a feeder's appliances without a reading are all idle, with odds of 1.
+std::vector<grid::KeptCause> list_idle_appliances(const Case& feeders, const CaseResults& results);
+
+// `causes` are ascending. They replace those of the plans.
+Case apply_causes(Case feeders, std::span<const grid::KeptCause> causes);
+
+}  // namespace gridse::calibration
