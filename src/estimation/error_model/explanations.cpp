@@ -8,7 +8,7 @@ namespace {
 // A moderate error beyond a prior is this much more probable than a faulty sensor. An injection reading must be as much
 // more probably faulty than an observation to take the blame alone.
 constexpr double kDecisiveOdds = 4;
-// From this chi-square on, a lone voltage reading that contradicts the prior of an injection would lose weight.
+// From this chi-square on, a lone voltage reading that contradicts a prior would lose weight.
 constexpr double kDoubtfulChiSquare = 6;
 // The smallest plausible fraction of their priors that the loads of a feeder take together.
 constexpr double kLowestLoadLevel = 0.25;
@@ -114,9 +114,8 @@ bool Explanations::reweight_priors(std::span<const Index> indices) {
     Row& row = problem_.rows[index];
     const double chi_square = sum_entries(posterior_.rows[index].residual / row.total_variance *
                                           predict_error(problem_, posterior_, index).error);
-    const bool is_factor = row.kind == RowKind::kLoadFactor;
-    if (chi_square > (is_factor ? kPseudoChiSquare : kDoubtfulChiSquare)) {
-      (is_factor ? factors : injections).push_back(index);
+    if (chi_square > kDoubtfulChiSquare) {
+      (row.kind == RowKind::kLoadFactor ? factors : injections).push_back(index);
     } else if (chi_square < 1 / kDecisiveOdds) {
       // The marginal likelihood is largest at a chi-square of 1.
       const Vector2 stated = compute_injection_variance(row, 0);
