@@ -25,6 +25,9 @@ constexpr double kPooledSnapshotCount = 8;
 // A variance changes only by more than the first factor, and in one step by at most the second.
 constexpr double kSmallestChange = 1.25;
 constexpr double kLargestChange = 16;
+// The tolerance of the impedances shrinks only to its optimum plus this many standard deviations. Those assume
+// independent rows, which the lines of a mesh are not.
+constexpr double kImpedanceSigmaCount = 3;
 // The prior standard deviation of the shared resistance error, which is that of 12 K. It also bounds a step.
 constexpr double kResistanceSigma = 0.05;
 // The smallest learned probability.
@@ -108,13 +111,13 @@ double compute_start_log_ratio(Sums sums, double observed, double snapshot_count
   return sums[kExpected] * total * (std::log1p(gain) - ((1 + (excess / mean_noise)) * gain / (1 + gain))) / 2;
 }
 
-// Returns the optimum plus its standard deviation, which a chance result cannot bring near 0.
-double compute_upper_variance(Sums sums, double variance) {
+// Returns the optimum plus `sigma_count` standard deviations, which a chance result cannot bring near 0.
+double compute_upper_variance(Sums sums, double variance, double sigma_count = 1) {
   const auto [optimum, margin, information] = compute_newton_step(sums, variance);
   if (information == 0) return margin;
   const double positive_optimum = std::max(optimum, 0.0);
   const double scale = std::max(1 + ((positive_optimum - variance) * information / sums[kExpected]), 0.0);
-  return positive_optimum + (scale * margin / kVisibleSigmaCount);
+  return positive_optimum + (sigma_count * scale * margin / kVisibleSigmaCount);
 }
 
 struct AbsenceTest {
@@ -166,10 +169,11 @@ struct VarianceHistory {
   bool is_zero_refuted = false;
   // The model is not exact, and so has this error.
   bool is_present = false;
+  double sigma_count = 1;  // by which it then stays above its optimum
 };
 
 double learn_variance(Sums sums, double variance, double starting_variance, VarianceHistory history, bool may_explore) {
-  const auto [has_overshot, is_zero_refuted, is_present] = history;
+  const auto [has_overshot, is_zero_refuted, is_present, sigma_count] = history;
   const auto [optimum, margin, information] = compute_newton_step(sums, variance);
   // The readings exclude the starting value and cannot tell the present one from zero, so the error may be absent.
   const bool may_be_exact = may_explore && !is_present && !has_overshot && variance > 0 && variance < margin &&
@@ -183,7 +187,7 @@ double learn_variance(Sums sums, double variance, double starting_variance, Vari
   double target = has_overshot && variance > 0 ? variance * compute_safe_factor(sums, may_explore) : optimum;
   if (is_present && target < variance) {
     // In a mesh the information is too low, and so is the optimum.
-    target = std::max({target, compute_upper_variance(sums, variance), variance / 4});
+    target = std::max({target, compute_upper_variance(sums, variance, sigma_count), variance / 4});
     if (target * kSmallestChange > variance * (1 + kLeverageError)) return variance;
   }
   // One wrong switch state must not pass for a tolerance. So beyond the starting value, it takes many measurable
@@ -323,11 +327,12 @@ double ToleranceLearner::learn_sigma(grid::Tolerance tolerance, bool is_present,
   const auto index = static_cast<std::size_t>(tolerance);
   const Sums sums = get_sums(mean_evidence_, tolerance);
   const double starting_variance = square(grid::kToleranceDefinitions[index].starting_value);
-  double value =
-      std::sqrt(is_present && used_[tolerance] == 0
-                    ? std::min(compute_upper_variance(sums, 0), starting_variance)
-                    : learn_variance(sums, square(used_[tolerance]), starting_variance,
-                                     {has_overshot_[index], is_zero_refuted_[index], is_present}, may_explore));
+  double value = std::sqrt(is_present && used_[tolerance] == 0
+                               ? std::min(compute_upper_variance(sums, 0), starting_variance)
+                               : learn_variance(sums, square(used_[tolerance]), starting_variance,
+                                                {has_overshot_[index], is_zero_refuted_[index], is_present,
+                                                 tolerance == grid::Tolerance::kImpedance ? kImpedanceSigmaCount : 1},
+                                                may_explore));
   const bool is_common = tolerance == grid::Tolerance::kCommonLoad || tolerance == grid::Tolerance::kCommonGeneration;
   if (is_common && value == used_[tolerance] && is_variance_too_large(sums, square(value))) value /= 2;
   const double step = used_[tolerance] > 0 ? value - used_[tolerance] : 0;
