@@ -199,7 +199,6 @@ def test_measured_overload_in_a_loop_stands_against_pseudo_loads(case):
     assert estimate.elements[feeder.lines[0]].get("loading", 0) > 1.3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the injections of a reading's own feeder widen")
 def test_measured_overload_of_a_substation_stands_against_the_pseudo_loads_of_its_feeder(case):
     feeder = ForecastFeeder()
     feeder.dataset["sym_power_sensor"].remove(feeder.elements[feeder.head_sensor])

@@ -47,6 +47,9 @@ std::vector<double> compute_damping_sigmas(const Problem& problem, const Partiti
   if (!problem.has_damped_currents) return {};
   std::vector<int> child_counts(problem.variables.size());
   for (const Child& child : problem.children) {
+    // The priors of its loads determine the flow into a radial feeder.
+    const auto count_rows = [&](RowKind kind) { return std::ranges::count(child.factor->rows, kind, &Row::kind); };
+    if (count_rows(RowKind::kLoadFactor) > 0 && count_rows(RowKind::kBoundary) == 1) continue;
     for (const Index variable : child.variables) ++child_counts[variable];
   }
   std::vector<double> sigmas(problem.variables.size());

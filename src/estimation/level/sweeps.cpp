@@ -187,17 +187,23 @@ void prepare_observation(const Problem& problem, bool keeps_rejection, Row& row)
   if (row.is_pseudo_observation()) row.total_variance += square((row.is_flow() ? row.capacity : 1) / kStartUncertainty);
 }
 
-// With its starting weight, a flow that has widened the load factor of `child` would be rejected before it could
-// contradict that factor again.
-void keep_accepted_flows(const Child& child, Problem& problem) {
-  const auto is_widened_factor = [](const Row& row) {
-    return row.kind == RowKind::kLoadFactor && row.total_variance[0] > row.variance[0];
-  };
-  if (std::ranges::none_of(child.factor->rows, is_widened_factor)) return;
-  for (const Index* index = child.rows.data(); const Row& row : child.factor->rows) {
-    if ((row.kind == RowKind::kPower || row.kind == RowKind::kLocalCurrent) && row.prior_odds > 0 && !row.is_rejected())
-      problem.rows[*index].total_variance = row.total_variance;
-    ++index;
+// For a level above the feeders that has load factors. With a low starting weight, a flow would be rejected before it
+// could contradict one. So a flow that has widened its own feeder's keeps its weight, and one that was rejected without
+// any factor starts anew.
+void restart_flows(const Child& child, Problem& problem) {
+  bool has_factor = false;
+  bool has_widened_factor = false;
+  for (const Row& row : child.factor->rows) {
+    has_factor |= row.kind == RowKind::kLoadFactor;
+    has_widened_factor |= row.kind == RowKind::kLoadFactor && row.total_variance[0] > row.variance[0];
+  }
+  for (const Index* next = child.rows.data(); const Row& row : child.factor->rows) {
+    const Index index = *next++;
+    if ((row.kind != RowKind::kPower && row.kind != RowKind::kLocalCurrent) || row.prior_odds == 0 ||
+        row.prior_odds > 1)
+      continue;
+    if (row.is_rejected() && !has_factor) prepare_observation(problem, /*keeps_rejection=*/false, problem.rows[index]);
+    if (!row.is_rejected() && has_widened_factor) problem.rows[index].total_variance = row.total_variance;
   }
 }
 
@@ -222,8 +228,8 @@ void prepare_sweeps(Problem& problem) {
     if (row.kind == RowKind::kGlobalCurrent && !problem.fragments[problem.get_fragment(row)].has_phasor)
       row.total_variance = Vector2{kInfinity, kInfinity};
   }
-  if (problem.is_above_feeders)
-    std::ranges::for_each(problem.children, [&](const Child& child) { keep_accepted_flows(child, problem); });
+  if (!problem.is_above_feeders || !problem.has_load_factor()) return;
+  for (const Child& child : problem.children) restart_flows(child, problem);
 }
 
 void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partition, const std::stop_token& stop) {
