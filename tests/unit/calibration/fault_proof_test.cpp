@@ -32,7 +32,7 @@ TEST(TieInjections, HaveVariablesWithUniqueKeys) {
 
   std::set<std::uint64_t> keys;
   for (const grid::ZonePlan& zone : extended_plan.zones) {
-    const estimation::Circuit circuit(zone);
+    const estimation::Circuit circuit(zone, std::vector<float>(zone.branches.size(), 1));
     for (const estimation::Variable& variable : circuit.variables) keys.insert(variable.get_key());
   }
   // The bus has a voltage. The second load and each tie have a terminal with a voltage and a current.
