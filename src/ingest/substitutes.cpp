@@ -102,21 +102,36 @@ void Substitutes::append_record(HoldRecord record, HoldRegister& state) const {
   records.push_back(record);
 }
 
+// The other gateway's earlier records may be of messages that have waited, and so seem later than their successors
+// here.
+void Substitutes::take_last_write(const HoldRegister& other, HoldRegister& state) const {
+  const auto records = std::exchange(state, other).records;
+  state.records = records;
+  for (const HoldRecord& record : other.records) {
+    if (records.empty() || &record == &other.records.back() ||
+        (record.value ? std::min(record.time_ms, record.confirmation_time_ms) : record.time_ms) >
+            records.back().time_ms) {
+      append_record(record, state);
+    }
+  }
+}
+
 void Substitutes::merge_register(Index point, const HoldRegister& other) {
   Entry& entry = entries_[point];
   HoldRegister& state = entry.state;
   const SourceStatus& status = get_status(point);
   const bool was_current = entry.current_count == status.get_interruption_count();
   state.known_until_ms = get_known_until_ms(point, entry);
-  const bool is_other_later = state.records.empty() || is_later(other, state);
-  if (!state.records.empty() && state.records.back().value == other.records.back().value) {
-    const std::int64_t confirmation_time_ms =
+  const bool has_same_value = !state.records.empty() && state.records.back().value == other.records.back().value;
+  // A record that was never confirmed is that of a fetched value without a time.
+  const bool is_other_later = state.records.empty() || is_later(other, state) ||
+                              (has_same_value && state.records.back().confirmation_time_ms == 0);
+  if (is_other_later) {
+    take_last_write(other, state);
+    if (!was_current && !has_same_value) entry.confirmable_count.reset();
+  } else if (has_same_value) {
+    state.records.back().confirmation_time_ms =
         std::max(state.records.back().confirmation_time_ms, other.records.back().confirmation_time_ms);
-    if (is_other_later) state = other;
-    state.records.back().confirmation_time_ms = confirmation_time_ms;
-  } else if (is_other_later) {
-    state = other;
-    if (!was_current) entry.current_count = entry.confirmable_count = std::nullopt;
   } else if (!is_later(state, other) && was_current) {
     entry.required_progress_ms = std::max(entry.required_progress_ms, other.arrival_time_ms);
   } else if (!is_later(state, other)) {

@@ -87,6 +87,7 @@ class Substitutes {
   void record_live_sample(const PointSample& sample, const Delivery& delivery, Entry& entry);
   void record_fetched_sample(const PointSample& sample, const Delivery& delivery, Entry& entry);
   void append_record(HoldRecord record, HoldRegister& state) const;
+  void take_last_write(const HoldRegister& other, HoldRegister& state) const;
   [[nodiscard]] std::optional<LabelledValue> find_held_value(Index point_index, std::int64_t snapshot_id) const;
   [[nodiscard]] double compute_profile_factor(const std::string& profile, std::int64_t time_ms) const;
 

@@ -28,7 +28,9 @@ void set_effective_snapshot(const ClusterDescription& cluster, const CommitRecor
   const SnapshotId last_missed_id = effective_id > undecided_id ? effective_id - cluster.period.count()
                                                                 : commit_head.last_publication().snapshot_id();
   record.clear_too_late_for();
-  const bool is_switching = record.has_effective_time_ms() || !record.update_json().empty();
+  // A report without an effective time only agrees with an entry.
+  const bool is_switching =
+      record.has_effective_time_ms() || (!record.update_json().empty() && !record.switching().has_report_time());
   if (is_switching && last_missed_id > 0 && requested_id <= last_missed_id) {
     record.mutable_too_late_for()->set_first_snapshot_id(requested_id);
     record.mutable_too_late_for()->set_last_snapshot_id(last_missed_id);

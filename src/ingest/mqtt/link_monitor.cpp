@@ -26,6 +26,7 @@ std::optional<LinkMonitor::Time> LinkMonitor::record_acknowledgement(int request
   acknowledged_time_ = probe->time;
   probes_.erase(probes_.begin(), probe + 1);
   min_round_trip_time_ = std::min(min_round_trip_time_.value_or(Time::duration::max()), time - acknowledged_time_);
+  if (!first_acknowledgement_time_) first_acknowledgement_time_ = time;
   const bool is_late = get_lag(time) > kDelayResolution;
   if (!is_late || acknowledged_time_ >= silence_end_time_) {
     silence_end_time_.reset();
@@ -58,7 +59,10 @@ void LinkMonitor::begin_fetch() {
 
 Milliseconds LinkMonitor::get_max_delay(Time time) const {
   // On a link with a long round trip time, every message is as old as one that has waited.
-  const Time::duration lag = std::max(get_lag(time), time - acknowledged_time_ - kStallDelay);
+  // The first round trip may itself have been stalled, so only a second one shows the link's latency.
+  const bool has_second_round_trip = acknowledged_time_ >= first_acknowledgement_time_.value_or(Time::max());
+  const Time::duration lag = has_second_round_trip ? std::max(get_lag(time), time - acknowledged_time_ - kStallDelay)
+                                                   : time - acknowledged_time_;
   return lag > kDelayResolution ? std::chrono::ceil<Milliseconds>(lag) : Milliseconds(0);
 }
 

@@ -59,6 +59,7 @@ class LinkMonitor {
   Time input_time_;
   std::optional<Time> fetch_end_time_ = Time::max();  // until a later probe is acknowledged in time
   std::optional<Time::duration> min_round_trip_time_;
+  std::optional<Time> first_acknowledgement_time_;
   std::optional<Time> silence_end_time_;  // until the backlog of that silence has been read
   std::size_t backlog_byte_count_ = 0;
   int stalled_probe_count_ = 0;

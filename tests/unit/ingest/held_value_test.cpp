@@ -137,6 +137,21 @@ TEST_F(CollectorTest, CopiedWithdrawalReplacesAFetchedValueWithItsTime) {
   EXPECT_TRUE(frames_.empty());
 }
 
+// The other gateway was paused, and has read value 2 only after the snapshot's time.
+TEST_F(CollectorTest, MergeDoesNotReviveAValueForAnOpenSnapshot) {
+  start_collector("hold_s", "mq/t,20,V,60");
+  publish_payload(-1000, "1");
+  publish_payload(-500, "2");
+  advance_time(200);
+  const HoldRegister other{{{1, kSnapshotId - 1000, kSnapshotId - 1000}, {2, kSnapshotId + 150, kSnapshotId - 900}},
+                           0,
+                           kSnapshotId + 150,
+                           kSnapshotId + 190};
+  collector_->merge_hold(0, other, kSnapshotId + time_ms_);
+  advance_time(1000);
+  EXPECT_EQ(get_values(0).measured[0], 2);
+}
+
 TEST_F(CollectorTest, RetainedValueDoesNotUndoItsSuccessorAfterAGap) {
   start_collector("hold_s", "mq/t,20,V,60");
   publish_payload(-1000, "1", -1000);

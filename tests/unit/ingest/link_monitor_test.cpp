@@ -10,6 +10,7 @@ class LinkMonitorTest : public testing::Test {
  protected:
   LinkMonitorTest() {
     monitor_.end_fetch(get_time(1000));
+    exchange_probe(950, 970);
     exchange_probe(1000, 1020);
   }
 
@@ -34,6 +35,14 @@ TEST_F(LinkMonitorTest, MessageAfterAStallMayBeAsOldAsTheLastAcknowledgedProbe) 
   EXPECT_TRUE(exchange_probe(4020, 4040));
   EXPECT_FALSE(monitor_.is_stalled());
   EXPECT_FALSE(monitor_.has_gap());
+}
+
+TEST_F(LinkMonitorTest, StallAtTheStartOfAConnectionIsNotTakenForItsLatency) {
+  monitor_ = LinkMonitor(get_time(0));
+  exchange_probe(0, 480);
+  EXPECT_EQ(monitor_.get_max_delay(get_time(480)), Milliseconds(480));
+  exchange_probe(500, 980);
+  EXPECT_EQ(monitor_.get_max_delay(get_time(980)), Milliseconds(0));
 }
 
 TEST_F(LinkMonitorTest, LargeBacklogIsAGapOnlyAfterASilence) {

@@ -113,6 +113,8 @@ TEST_F(SwitchTrackerTest, EntryStandsAgainstEveryReportUntilTheDeviceAgrees) {
   report_state(1, std::nullopt);
   fetch_state(1, 1500);
   EXPECT_EQ(find_doubt(), kOverridden);
+  // Another switching has been announced for a later snapshot.
+  records_.back().set_effective_snapshot_id(kSnapshotId + 4000);
   report_state(0, 0);
   EXPECT_FALSE(records_.back().has_too_late_for());
   report_state(1, 0);
