@@ -60,12 +60,14 @@ void Checker::check_record(const protocol::TopologyRecord& record) {
     if (std::ranges::count(record.switching().released_element_ids(), device.key.first) > 0) {
       log_.increment_counter("an override was released", logged.entry_time_ms.has_value());
       logged.entry_time_ms.reset();
+      logged.has_operator_action = true;
     }
     const auto element = std::ranges::find(change, device.key.first, &grid::ElementChange::id);
     if (element == change.end()) continue;
     const int value = grid::get_attribute(*element, device.key.second).value();
     if (record.author() == "operator") {
       logged.entry_time_ms = record.recorded_time_ms();
+      logged.has_operator_action = true;
     } else {
       check_report(device, value, record);
     }
@@ -80,8 +82,13 @@ void Checker::check_record(const protocol::TopologyRecord& record) {
 void Checker::check_report(const Switch& device, int value, const protocol::TopologyRecord& record) {
   LoggedSwitch& logged = switches_.at(device.key);
   const bool is_unchanged = value == logged.history.back().second;
-  const bool has_exact_order =
-      !scenario_.is_lossy && !device.has_had_wrong_clock && context_.max_clock_error_ms <= kSmallClockErrorMs;
+  // Only distinct times order a replay. After an operator's action, any last message counts as the current state.
+  const bool has_distinct_times =
+      device.source == kTimedSource && !device.has_whole_seconds &&
+      std::ranges::adjacent_find(device.history, {}, &History::value_type::first) == device.history.end();
+  const bool has_exact_order = !device.has_had_wrong_clock && context_.max_clock_error_ms <= kSmallClockErrorMs &&
+                               (!device.has_replayed || has_distinct_times) &&
+                               (!scenario_.is_lossy || !logged.has_operator_action);
   ++logged.report_count;
   log_.increment_counter("a report was logged");
   if (const std::optional<std::int64_t> entry_time_ms = std::exchange(logged.entry_time_ms, std::nullopt)) {
@@ -243,6 +250,7 @@ void Checker::check_final_states(const std::vector<const Gateway*>& gateways, bo
     };
     check_condition(is_overridden(device) == (cause == "overridden"), kOverride, "the log says otherwise");
     check_condition(is_logged || cause != "known", kKnownState, "the log has another state");
+    check_condition(cause != "not_yet_logged", kRecovery, "the faults have ended");
     log_.increment_counter("a state ended unknown", cause != "known" && cause != "overridden");
     if (allows_unknown) continue;
     check_condition(cause == (is_logged ? "known" : "overridden"), kRecovery,

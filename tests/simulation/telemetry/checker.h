@@ -51,6 +51,7 @@ class Checker {
     std::optional<std::int64_t> entry_time_ms;          // of an override
     std::size_t operation_index = 0;  // into the device's history; the earliest that the last report can stand for
     std::size_t report_count = 0;
+    bool has_operator_action = false;
   };
   struct Switching {
     std::int64_t effective_time_ms = 0;

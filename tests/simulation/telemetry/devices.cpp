@@ -197,6 +197,7 @@ void Devices::replay_messages(Device& device) {
   if (recent.empty() || !brokers.at(device.source).is_up) return;
   const std::size_t first = random_.draw_index(recent.size());
   const std::size_t end = random_.draw_index(2) == 0 ? first + 1 : recent.size();
+  device.has_replayed = true;
   log_.increment_counter("a device replayed messages");
   log_.add_line("{}/{} replays {} of its last {}", kSourceNames.at(device.source), device.topic, end - first,
                 recent.size() - first);

@@ -16,7 +16,7 @@ inline constexpr Index kTimedSource = 0;
 inline constexpr Index kUntimedSource = 1;
 inline constexpr Index kPhasorSource = 2;
 inline constexpr Index kSourceCount = 3;
-inline constexpr Duration kHoldDuration{8000};
+inline constexpr Duration kHoldDuration{10'000};
 inline constexpr Duration kStateTimeout{4000};
 
 struct Scenario {
@@ -48,6 +48,7 @@ struct Device {
   bool has_whole_seconds = false;
   Duration clock_error{0};
   bool has_had_wrong_clock = false;
+  bool has_replayed = false;
   std::deque<Publication> recent_publications;
 };
 

@@ -13,6 +13,8 @@ constexpr Duration kFaultDuration{20'000};
 constexpr Duration kMaxFaultLength{12'000};
 // Covers a restart, a reconnection, a request's timeout and a period.
 constexpr Duration kSettlingDuration{4000};
+// A rolling restart and four periods fit into kHoldDuration.
+constexpr Duration kRestartDuration{900};
 constexpr Duration kStatusInterval{250};
 constexpr std::size_t kGatewayCount = 2;
 
@@ -335,6 +337,12 @@ class Run {
                    kRecovery, "a release is not logged");
     for (Meter& meter : devices_.meters) {
       if (meter.kind != Meter::Kind::kEverySnapshot) devices_.send_sample(meter, Meter::Content::kValue);
+    }
+    simulation_.run_for(2 * scenario_.timing.period);
+    checker_.check_final_values(list_running_gateways());
+    for (const protocol::NodeDescription& gateway : nodes_.cluster.get_nodes(NodeRole::kGateway)) {
+      start_node(gateway);
+      simulation_.run_for(kRestartDuration);
     }
     simulation_.run_for(2 * scenario_.timing.period);
     checker_.check_final_values(list_running_gateways());
