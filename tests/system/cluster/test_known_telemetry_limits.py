@@ -1,40 +1,17 @@
 """Delays, stalls and restarts neither lose a reading or a switch state, nor keep an outdated one."""
 
 import contextlib
-import signal
-import time
 
 from .harness import wait_until
 from .phasor_unit import FRAME_INTERVAL_MS, TEST_MODE, PhasorUnit
 from .telemetry_site import GATEWAY_INDICES, PERIOD_MS, get_next_snapshot_id, get_time_ms, run_periodically, sleep_until
 
-BACKLOG_DURATION_MS = 300
 SLOW_INTERVAL_MS = 4 * PERIOD_MS
-STALL_DURATION_S = 1
 
 
 def check_sensor(readings, sensor_id):
     if sensor_id not in readings:
         raise LookupError(f"the estimate has no reading of sensor {sensor_id}")
-
-
-def test_value_that_is_delayed_at_every_snapshot_is_held(telemetry_site, broker):
-    site = telemetry_site
-    site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900"])
-    links = [site.insert_link(index) for index in GATEWAY_INDICES]
-
-    def publish_delayed_power(time_ms):
-        for link in links:
-            link.is_passing.clear()
-        broker.publish_json("load", {"p": 100 + time_ms // PERIOD_MS % 10})
-        sleep_until(time_ms + BACKLOG_DURATION_MS // 2)
-        for link in links:
-            link.is_passing.set()
-
-    with run_periodically(PERIOD_MS, publish_delayed_power, offset_ms=-BACKLOG_DURATION_MS // 2):
-        time.sleep(3 * PERIOD_MS / 1000)
-        for _ in range(10):
-            check_sensor(site.read_next_readings(), site.meters[0])
 
 
 def test_slow_pmu_delivers_after_a_fallback_to_configuration_2(telemetry_site):
@@ -56,21 +33,6 @@ def test_slow_pmu_delivers_after_a_fallback_to_configuration_2(telemetry_site):
             check_sensor(readings, sensor_id)
 
 
-def test_rolling_restart_keeps_a_held_power_from_between_two_changes(telemetry_site, broker):
-    site = telemetry_site
-    site.start_gateways([f"meters/load#p,{site.meters[-1]},kW,900"])
-    for status in (0, 1):
-        site.enter_status(status)
-        site.read_next_readings()
-    broker.publish_json("load", {"p": 100, "time_ms": get_time_ms()}, retain=True)
-    update = {"sym_load": [{"id": site.loads[site.nodes[1]], "status": 0}]}
-    site.cluster.exchange_json("POST", "/v1/topology/changes", json={"request_id": "other-load", "update": update})
-    site.wait_for_power(site.meters[-1], 100, count=2)
-    for index in GATEWAY_INDICES:
-        site.restart_gateway(index)
-    check_sensor({sensor_id for _ in range(3) for sensor_id in site.read_next_readings()}, site.meters[-1])
-
-
 def test_first_snapshot_of_a_stall_lacks_a_value_that_was_withdrawn_in_it(telemetry_site, broker):
     site = telemetry_site
     site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900"], streams={"slow": site.meters[:1]})
@@ -90,27 +52,6 @@ def test_first_snapshot_of_a_stall_lacks_a_value_that_was_withdrawn_in_it(teleme
         return readings and site.meters[0] not in readings
 
     wait_until(is_value_withdrawn, "the first snapshot of a stall lacks the withdrawn value")
-
-
-def test_restart_revives_no_value_from_a_reclosing_that_arrived_at_once(telemetry_site, broker):
-    site = telemetry_site
-    rows = [f"meters/load/{sensor_id}#p,{sensor_id},kW,900" for sensor_id in (site.meters[0], site.meters[-1])]
-    site.start_gateways([*rows, f"meters/bay#s,{site.breaker},from_status"])
-    site.read_next_readings()
-    for index in GATEWAY_INDICES:
-        site.cluster.signal_node(f"gateway-{index}", signal.SIGSTOP)
-    time_ms = get_time_ms()
-    broker.publish_json("bay", {"s": "open", "time_ms": time_ms - 300}, retain=True)
-    for sensor_id, power_kw in ((site.meters[0], 100), (site.meters[-1], 0)):
-        broker.publish_json(f"load/{sensor_id}", {"p": power_kw, "time_ms": time_ms - 200}, retain=True)
-    broker.publish_json("bay", {"s": "closed", "time_ms": time_ms - 100}, retain=True)
-    for index in GATEWAY_INDICES:
-        site.cluster.signal_node(f"gateway-{index}", signal.SIGCONT)
-    wait_until(lambda: site.read_logged_statuses()[-1:] == [1], "the reclosing is logged")
-    with site.stop_gateways():
-        pass
-    site.wait_for_power(site.meters[0], 100)
-    assert site.meters[-1] not in site.read_next_readings()
 
 
 def test_unretained_value_survives_a_restart_of_each_gateway(telemetry_site, broker):

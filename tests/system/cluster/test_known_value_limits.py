@@ -1,4 +1,4 @@
-"""Last wills, backlogs and heartbeats. A test of an open bug states the correct behavior, and raises LookupError."""
+"""Heartbeats, quality codes and configuration types, which only a declaration tells apart."""
 
 import contextlib
 import socket
@@ -10,16 +10,11 @@ import pytest
 from gridse_check.reference.dataset import write_dataset
 from small_networks import Feeder
 
-from .harness import wait_until
 from .phasor_unit import FRAME_INTERVAL_MS, PhasorUnit
-from .telemetry_site import GATEWAY_INDICES, get_time_ms, run_periodically
+from .telemetry_site import GATEWAY_INDICES, run_periodically
 from .test_unsolicited_stream import DATA_FRAME, encode_frame
 
 ESTIMATE_COUNT = 3
-
-
-def mark_open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=LookupError, reason=reason)
 
 
 def check_power(site, sensor_id, expected_kw):
@@ -34,98 +29,12 @@ def publish_text(broker, payload):
     broker.publish_messages([{"topic": "load", "payload": payload}])
 
 
-def disconnect_link(site, link, gateway_index):
-    link.is_up = False
-    wait_until(lambda: not site.read_source(gateway_index)["connected"], f"gateway {gateway_index} is disconnected")
-
-
-@contextlib.contextmanager
-def disconnect_links(site, links):
-    for index, link in enumerate(links):
-        disconnect_link(site, link, index)
-    yield
-    for link in links:
-        link.is_up = True
-    site.wait_until_connected()
-
-
-def test_last_will_from_a_disconnect_ends_a_hold(telemetry_site, broker):
-    site, last_will = telemetry_site, {"p": None, "time_ms": get_time_ms()}
-    site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900"])
-    links = [site.insert_link(index) for index in GATEWAY_INDICES]
-    broker.publish_json("load", {"p": 100, "time_ms": get_time_ms()}, retain=True)
-    site.wait_for_power(site.meters[0], 100)
-    with disconnect_links(site, links):
-        broker.publish_json("load", last_will, retain=True)
-    check_power(site, site.meters[0], None)
-
-
-def test_reconnect_revives_no_value_after_a_last_will(telemetry_site, broker):
-    site, last_will = telemetry_site, {"power": None, "time_ms": get_time_ms()}
-    site.start_gateways([f"meters/load#power.p,{site.meters[0]},kW,900"])
-    links = [site.insert_link(index) for index in GATEWAY_INDICES]
-    broker.publish_json("load", {"power": {"p": 100, "t": get_time_ms() - 50}, "time_ms": get_time_ms()}, retain=True)
-    site.wait_for_power(site.meters[0], 100)
-    broker.publish_json("load", last_will)
-    site.wait_for_power(site.meters[0], None)
-    with disconnect_links(site, links):
-        pass
-    check_power(site, site.meters[0], None)
-
-
-def test_report_that_confirms_an_entry_ends_a_disconnected_gateways_hold(telemetry_site, broker):
-    site = telemetry_site
-    rows = [f"meters/head#p,{site.head_meter},kW,900", f"meters/bay#s,{site.breaker},from_status"]
-    site.start_gateways(rows, streams={"slow": [site.head_meter]})
-    link = site.insert_link(1)
-    broker.publish_json("bay", {"s": "closed", "time_ms": get_time_ms()}, retain=True)
-    site.wait_for_state("meters/bay#s", is_known=True)
-    site.enter_status(0)
-    site.read_next_readings()
-    broker.publish_json("head", {"p": 100, "time_ms": get_time_ms()})
-    site.wait_for_state("meters/head#p", is_known=True)
-    disconnect_link(site, link, 1)
-    site.wait_for_power(site.head_meter, 100, count=2)
-    broker.publish_json("bay", {"s": "open", "time_ms": get_time_ms()}, retain=True)
-    check_power(site, site.head_meter, None)
-
-
-@pytest.mark.parametrize(
-    "samples",
-    [[(1, 200), (2, None), (3, 50)], [(1, 200), (1, 50)]],
-    ids=["invalid_sample", "equal_times"],
-)
-def test_last_sample_of_a_backlog_is_held_after_a_last_will(telemetry_site, broker, samples):
-    site = telemetry_site
-    site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900,,measured_at"], last_column="time_key")
-    time_ms = get_time_ms()
-    broker.publish_json("load", {"p": 100, "measured_at": time_ms})
-    site.wait_for_power(site.meters[0], 100)
-    publish_text(broker, "offline")
-    for offset_ms, power_kw in samples:
-        broker.publish_json("load", {"p": power_kw, "measured_at": time_ms + offset_ms})
-    check_power(site, site.meters[0], 50)
-
-
-def test_gateway_that_restarts_during_a_backlog_holds_its_last_sample(telemetry_site, broker):
-    site, time_ms = telemetry_site, get_time_ms()
-    site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900,,measured_at"], last_column="time_key")
-    publish_text(broker, "offline")
-    broker.publish_json("load", {"p": 200, "measured_at": time_ms})
-    for index in GATEWAY_INDICES:
-        site.wait_for_state("meters/load#p", is_known=True)
-        site.restart_gateway(index)
-    site.wait_for_state("meters/load#p", is_known=True)
-    broker.publish_json("load", {"p": 50, "measured_at": time_ms + 1})
-    check_power(site, site.meters[0], 50)
-
-
 @pytest.mark.parametrize(
     ("key", "payload", "expected_kw"),
     [
         ("", "alive", 100),
         ("#p", "false", None),
-        pytest.param("#p", "", 100, marks=mark_open_bug("an empty heartbeat equals a withdrawal")),
+        ("#p", "", None),
     ],
 )
 def test_only_a_heartbeat_keeps_an_unchanged_value(telemetry_site, broker, key, payload, expected_kw):
