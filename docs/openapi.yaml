@@ -1088,9 +1088,9 @@ components:
           items:
             type: object
             properties:
-              id: {type: integer, description: The transformer or shunt.}
+              id: {type: integer, description: 'The transformer, shunt or line.'}
               zone_id: {type: integer}
-              attribute: {enum: [tap_pos, status]}
+              attribute: {enum: [tap_pos, status, r1]}
               estimated_offset: {type: number, description: The estimated value minus the reported one.}
               normalized_residual: {type: number}
 

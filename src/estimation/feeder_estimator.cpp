@@ -5,6 +5,7 @@
 #include "common/input_error.h"
 #include "estimation/error_model/constants.h"
 #include "estimation/hypotheses/mixture.h"
+#include "estimation/hypotheses/table_builder.h"
 #include "estimation/hypotheses/tie_modes.h"
 #include "estimation/level/frame_alignment.h"
 #include "estimation/level/level.h"

@@ -55,7 +55,7 @@ export interface RejectedReading {
 
 export interface RejectedState {
   id: number;
-  attribute: "tap_pos" | "status";
+  attribute: "tap_pos" | "status" | "r1";
   estimated_offset: number;
   normalized_residual: number;
 }

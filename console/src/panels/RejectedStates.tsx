@@ -6,6 +6,7 @@ import { useSnapshotResource } from "../state/snapshotResource";
 
 function describeOffset({ attribute, estimated_offset: offset }: RejectedState): string {
   if (attribute === "status") return offset > 0 ? "On, reported off" : "Off, reported on";
+  if (attribute === "r1") return `Bad joint, ${formatFixed(offset, 3)} Ω`;
   return formatTapOffset(offset);
 }
 

@@ -52,8 +52,7 @@ struct HypothesisTable {
   [[nodiscard]] Hypothesis create_closure(const TableTie& tie, double odds) const;
 };
 
-// `problems` are by zone, after their sweeps, and null for a zone that is left out.
-HypothesisTable build_table(const FeederModel& model, std::span<const Problem* const> problems,
-                            std::span<const grid::Reading> readings, const grid::Tolerances& tolerances);
+// Returns one without equations. `offset` is that of its cause per unit of amplitude.
+Hypothesis create_hypothesis(CauseKind kind, Id element_id, Index node, double odds, double offset = 0);
 
 }  // namespace gridse::estimation

@@ -1,0 +1,518 @@
+#include "estimation/hypotheses/table_builder.h"
+
+#include <map>
+
+#include "estimation/error_model/constants.h"
+#include "estimation/hypotheses/priors.h"
+
+namespace gridse::estimation {
+namespace {
+
+using grid::ApplianceKind;
+using grid::Tolerance;
+
+// Each loop adds four rows to every fit, and each tie a search. The flows of further ones are unknown.
+constexpr std::size_t kLoopLimit = 6;
+constexpr std::size_t kTieLimit = 16;
+// With a smaller drop in pu, a line's joint moves no voltage by a sensor's error.
+constexpr double kSmallestJointDrop = 1e-4;
+// The linearization is no more exact than this share of a drop.
+constexpr double kSmallestImpedanceTolerance = 0.02;
+
+Direction create_direction(Index node, Quantity quantity, Complex weights) {
+  Direction direction;
+  if (weights.real() != 0) direction.push_back({get_unknown(node, quantity), weights.real()});
+  if (weights.imag() != 0) direction.push_back({get_unknown(node, quantity, 1), weights.imag()});
+  return direction;
+}
+
+// Odds below the range of the learning are declared, and stand.
+double limit_odds(double odds) {
+  return std::max(odds, odds < kLowestLearnedOdds ? kLowestDeclaredOdds : kLowestFaultOdds);
+}
+
+double get_fault_odds(const Row& row) { return limit_odds(row.prior_odds); }
+
+// What the readings of a subtree say about its supply.
+struct SupplyReadings {
+  double log_ratio = 0;  // of their likelihood without supply, over that with supply
+  bool has_tie = false;
+  bool has_zero_flow = false;  // in the branch above it
+};
+
+class TableBuilder {
+ public:
+  TableBuilder(const FeederModel& model, std::span<const Problem* const> problems, const grid::Tolerances& tolerances)
+      : model_(model), problems_(problems), tolerances_(tolerances), branch_nodes_(model.tree.branch_vertices) {
+    for (const FeederTree::Vertex& vertex : model.tree.vertices) {
+      TableNode& node = nodes_.emplace_back(TableNode{.parent = vertex.parent, .branch = vertex.branch});
+      if (vertex.branch == nullptr) continue;
+      node.ratio = vertex.ratio;
+      node.impedance = vertex.impedance;
+      node.capacity = compute_capacity(*vertex.branch);
+    }
+    visit_zones([&](Index zone) { add_buses(zone); });
+    visit_zones([&](Index zone) { add_branches(zone); });
+    select_ties();
+    blocks_.resize(nodes_.size());
+    supplies_.resize(nodes_.size());
+    has_balance_.resize(nodes_.size());
+  }
+
+  HypothesisTable build_table(std::span<const grid::Reading> readings) && {
+    mark_tie_paths();
+    for (Index node = 0; node < nodes_.size(); ++node) add_drop(node);
+    visit_zones([&](Index zone) { add_rows(zone, model_.select_readings(readings, zone)); });
+    for (Index node = 0; node < nodes_.size(); ++node) {
+      if (!has_balance_[node]) add_injection(node, {}, Vector2{} + square(nodes_[node].capacity));
+    }
+    HypothesisTable table{
+        std::move(nodes_), TreeModel(std::move(blocks_)), std::move(ties_), {}, std::move(anomalies_)};
+    add_load_factors(table);
+    for (const TableTie& tie : table.ties) {
+      if (tie.other_node != kNoIndex && table.nodes[tie.leaf].branch->is_closed())
+        table.fixed.push_back(solve_columns(table.model, table.create_closure(tie, 1)));
+    }
+    add_outages(table);
+    return table;
+  }
+
+ private:
+  void visit_zones(const auto& visit) const {
+    for (Index zone = 0; zone < problems_.size(); ++zone) {
+      if (problems_[zone] != nullptr) visit(zone);
+    }
+  }
+
+  [[nodiscard]] Complex get_voltage(Index zone, Index bus) const {
+    return problems_[zone]->values[model_.circuits[zone].bus_variables[bus]];
+  }
+
+  void add_buses(Index zone) {
+    const grid::ZonePlan& plan = model_.plan->zones[zone];
+    for (Index bus = 0; bus < plan.buses.size(); ++bus) {
+      TableNode& node = nodes_[model_.tree.bus_vertices[zone][bus]];
+      if (!plan.buses[bus].is_energized || (node.is_energized && bus >= plan.owned_bus_count)) continue;
+      node.is_energized = true;
+      node.zone = zone;
+      node.bus_id = plan.buses[bus].id;
+      node.squared_magnitude = std::clamp(compute_squared_magnitude(get_voltage(zone, bus)), 0.25, 2.25);
+    }
+  }
+
+  void add_branches(Index zone) {
+    const grid::ZonePlan& plan = model_.plan->zones[zone];
+    const std::vector<Index>& vertices = model_.tree.bus_vertices[zone];
+    for (Index index = 0; index < plan.branches.size(); ++index) {
+      const grid::PlanBranch& branch = plan.branches[index];
+      if (!branch.is_closed()) add_open_branch(zone, branch);
+      const Index variable = model_.circuits[zone].branch_variables[index];
+      if (variable == kNoIndex) continue;
+      const auto& [from, to] = branch.ends;
+      Index& node = branch_nodes_[zone][index];
+      if (node == kNoIndex) node = add_leaf(zone, branch, 0, vertices[*from.bus], vertices[*to.bus]);
+      const Complex current = std::conj(problems_[zone]->values[variable]);
+      nodes_[node].export_power = is_child_at_to_end(node, vertices[*to.bus])
+                                      ? -get_voltage(zone, *to.bus) * current
+                                      : get_voltage(zone, *from.bus) / branch.get_actual_ratio() * current;
+    }
+  }
+
+  void add_open_branch(Index zone, const grid::PlanBranch& branch) {
+    const grid::ZonePlan& plan = model_.plan->zones[zone];
+    for (Index end = 0; end < 2 && !is_transformer(branch); ++end) {
+      const std::optional<Index> bus = branch.ends[end].bus;
+      if (bus && *bus < plan.owned_bus_count && plan.buses[*bus].is_energized)
+        add_leaf(zone, branch, end, model_.tree.bus_vertices[zone][*bus], kNoIndex);
+    }
+  }
+
+  // Two zones can hold a branch, and the second end of an open one completes its tie.
+  Index add_leaf(Index zone, const grid::PlanBranch& branch, Index end, Index parent, Index other_node) {
+    const auto [entry, is_new] = tie_indices_.try_emplace({branch.id, branch.kind}, ties_.size());
+    if (!is_new) {
+      if (!branch.is_closed()) ties_[entry->second].other_node = parent;
+      return ties_[entry->second].leaf;
+    }
+    ties_.push_back({static_cast<Index>(nodes_.size()), other_node, end});
+    TableNode leaf{.parent = parent, .zone = zone, .branch = &branch, .capacity = compute_capacity(branch)};
+    leaf.is_energized = true;
+    leaf.squared_magnitude = nodes_[branch.is_closed() ? other_node : parent].squared_magnitude;
+    if (branch.is_closed()) {
+      leaf.ratio = 1.0 / branch.get_actual_ratio();
+      leaf.impedance = compute_calibrated_impedance(branch);
+    }
+    nodes_.push_back(leaf);
+    return ties_.back().leaf;
+  }
+
+  [[nodiscard]] bool is_child_at_to_end(Index node, Index to_vertex) const {
+    return node == to_vertex || node >= model_.tree.vertices.size();
+  }
+
+  void select_ties() {
+    std::erase_if(ties_, [&](const TableTie& tie) { return tie.other_node == nodes_[tie.leaf].parent; });
+    std::size_t loop_count = 0;
+    std::erase_if(ties_, [&](const TableTie& tie) {
+      if (!nodes_[tie.leaf].branch->is_closed() || ++loop_count <= kLoopLimit) return false;
+      unknown_flow_nodes_.insert(unknown_flow_nodes_.end(), {tie.leaf, tie.other_node});
+      return true;
+    });
+    std::ranges::stable_partition(ties_, [&](const TableTie& tie) { return nodes_[tie.leaf].branch->is_closed(); });
+    for (const FeederBorder& border : model_.borders) {
+      if (nodes_[border.foreign_vertex].parent == border.own_vertex && problems_[border.zone] != nullptr &&
+          nodes_[border.foreign_vertex].branch->id == model_.circuits[border.zone].variables[border.current].id)
+        ties_.push_back({border.foreign_vertex, kNoIndex, border.own_end});
+    }
+    ties_.resize(std::min(ties_.size(), kTieLimit));
+  }
+
+  void mark_tie_paths() {
+    for (Index node = 0; node < nodes_.size(); ++node) {
+      const bool is_leaf = node >= model_.tree.vertices.size();
+      has_balance_[node] = is_leaf;
+      supplies_[node].has_tie = is_leaf ? nodes_[node].branch->is_closed()
+                                        : !model_.tree.vertices[node].is_owned || model_.tree.vertices[node].is_in_loop;
+    }
+    is_on_path_.resize(nodes_.size());
+    for (const TableTie& tie : ties_) {
+      for (Index node : {tie.leaf, tie.other_node}) {
+        for (; node != kNoIndex && !is_on_path_[node]; node = nodes_[node].parent) is_on_path_[node] = true;
+      }
+    }
+    for (const Index node : unknown_flow_nodes_) add_injection(node, {}, Vector2{} + square(nodes_[node].capacity));
+  }
+
+  void add_injection(Index node, Complex mean, Vector2 variance) {
+    blocks_[node].bus_right_side.bottom += to_vector(mean);
+    blocks_[node].bus.bottom_right += Matrix2::create_diagonal(-variance);
+  }
+
+  void add_root(Index index) {
+    TreeModel::Node& block = blocks_[index];
+    const bool is_owned = model_.tree.vertices[index].is_owned;
+    block.branch.top_left =
+        -Matrix2::create_symmetric(square(is_owned ? kVoltageLevelSigma : kPotentialRange), 0, square(kPotentialFloor));
+    block.branch_right_side.top = Vector2{nodes_[index].squared_magnitude / 2, 0};
+    // A foreign root supplies any power.
+    if (is_owned) block.branch.bottom_right = Matrix2::create_identity() * (1 / square(kPowerFloor));
+  }
+
+  void add_drop(Index index) {
+    TableNode& node = nodes_[index];
+    if (node.parent == kNoIndex) return add_root(index);
+    const bool is_line = !is_transformer(*node.branch);
+    if (is_line) node.impedance.real(node.impedance.real() * (1 + tolerances_[Tolerance::kResistance]));
+    const Vector2 power = to_vector(node.export_power);
+    const double squared_current = compute_squared_magnitude(node.export_power) / node.squared_magnitude;
+    const Complex rise = node.impedance * std::conj(node.export_power);
+    const double angle_scale = 1 / std::max(node.squared_magnitude - rise.real(), node.squared_magnitude / 2);
+    const double second_order = compute_squared_magnitude(node.impedance) / node.squared_magnitude;
+    const Matrix2 impedance =
+        Matrix2::create_symmetric(1, 0, angle_scale) * Matrix2::create_conjugate_product(to_vector(node.impedance)) -
+        Matrix2::create_outer_product(Vector2{second_order, 0}, power);
+    TreeModel::Node& block = blocks_[index];
+    block.parent = node.parent;
+    block.potential_gain = Matrix2::create_symmetric(compute_squared_magnitude(node.ratio), 0, 1);
+    block.export_gain = Matrix2::create_identity() -
+                        Matrix2::create_outer_product(to_vector(node.impedance), power * (2 / node.squared_magnitude));
+    block.branch.top_right = -impedance;
+    block.branch.bottom_left = -impedance.transpose();
+    block.branch_right_side.top = Vector2{second_order * sum_entries(power * power) / 2, compute_angle(node.ratio)};
+
+    const bool is_calibrated = node.branch->correction.has_value();
+    const double tolerance =
+        std::max(kSmallestImpedanceTolerance,
+                 tolerances_[is_calibrated ? Tolerance::kCalibratedImpedance : Tolerance::kImpedance] *
+                     (is_line ? 1 : kTransformerImpedanceShare));
+    // Another topology has other flows in the path to a tie. The plan has no impedance for an open branch.
+    const double flow_variance = is_on_path_[index] ? square(kTypicalTieFlow * node.capacity) : 0;
+    const double variance = node.branch->is_closed()
+                                ? square(tolerance) * compute_squared_magnitude(node.impedance) * flow_variance
+                                : compute_squared_magnitude(nodes_[node.parent].impedance) * flow_variance;
+    const double ratio_tolerance = tolerances_[is_calibrated ? Tolerance::kCalibratedRatio : Tolerance::kRatio];
+    block.branch.top_left = -to_matrix(compute_impedance_shape<double>({rise.real(), rise.imag()}, square(tolerance)))
+                                 .add_diagonal(Vector2{is_line ? 0 : square(ratio_tolerance), 0} + variance);
+    const Complex losses = node.impedance * squared_current;
+    add_injection(node.parent, losses, Vector2{} + compute_squared_magnitude(2 * tolerance * losses));
+    std::ranges::copy(create_direction(node.parent, kBalanceMultiplier, losses), std::back_inserter(losses_));
+  }
+
+  void add_rows(Index zone, std::span<const grid::Reading> readings) {
+    const Problem& problem = *problems_[zone];
+    for (const Row* next = problem.rows.data(); const RowSource& source : model_.circuits[zone].rows) {
+      const Row& row = *next++;
+      const Index node = model_.tree.bus_vertices[zone][source.bus];
+      const Id sensor_id = source.sensor == kNoIndex ? 0 : model_.plan->zones[zone].sensors[source.sensor].id;
+      const bool is_reading = source.sensor != kNoIndex && (row.is_delivered(0) || row.is_delivered(1)) &&
+                              readings[source.sensor].origin != grid::Origin::kPseudo;
+      const bool is_measured = is_reading && readings[source.sensor].origin == grid::Origin::kMeasured;
+      if (row.kind == RowKind::kInjection) {
+        add_balance(node, source, row, problem.get_terms(row)[0].coefficient, is_reading, is_measured, sensor_id);
+      } else if (row.kind == RowKind::kDrop && source.branch != kNoIndex) {
+        if (source.bus < model_.plan->zones[zone].owned_bus_count || !model_.tree.vertices[node].is_owned)
+          add_branch_anomalies(branch_nodes_[zone][source.branch], node, row);
+      } else if (!is_reading || source.is_faulty) {
+        continue;
+      } else if (row.kind == RowKind::kVoltage) {
+        add_voltage(node, row, is_measured, sensor_id);
+      } else if (row.is_flow() && source.branch != kNoIndex && branch_nodes_[zone][source.branch] != kNoIndex &&
+                 !row.is_weightless()) {
+        add_flow(zone, source, row, sensor_id);
+      }
+    }
+  }
+
+  void add_voltage(Index node, const Row& row, bool is_measured, Id sensor_id) {
+    const double magnitude = row.value[0];
+    const double odds = limit_odds(tolerances_[Tolerance::kSensorFault]);
+    if (is_measured) {
+      supplies_[node].log_ratio +=
+          magnitude < kDeadVoltage ? -compute_logarithm(kZeroFaultShare * odds) : compute_logarithm(odds);
+    }
+    if (std::abs(magnitude - 1) > kLargestModelError + kVoltageLevelSigma) return;
+    const double variance = square(magnitude) * (row.variance[0] + square(kFaultResolution));
+    const double potential = square(magnitude) / 2;
+    blocks_[node].bus.top_left += Matrix2::create_symmetric(1 / variance, 0, 0);
+    blocks_[node].bus_right_side.top[0] += potential / variance;
+    anomalies_.push_back(create_hypothesis(CauseKind::kSensorFault, sensor_id, node, odds));
+    anomalies_.back().add_fault(create_direction(node, kPotential, 1), potential, variance,
+                                square(magnitude) * row.fault_variance[0]);
+  }
+
+  // Returns the power that the child of the row's branch exports, by the reading alone.
+  [[nodiscard]] Complex convert_flow(Index zone, const RowSource& source, const Row& row) const {
+    const Index index = branch_nodes_[zone][source.branch];
+    const TableNode& node = nodes_[index];
+    const bool is_at_parent = model_.tree.bus_vertices[zone][source.bus] == node.parent;
+    const Complex voltage = get_voltage(zone, source.bus);
+    const Complex charging =
+        std::conj(problems_[zone]->get_terms(row)[0].coefficient) * compute_squared_magnitude(voltage);
+    const Complex expected = charging + (is_at_parent ? -node.export_power : node.export_power);
+    Complex power = to_complex(row.variance < kInfinity ? row.value : to_vector(expected));
+    if (row.kind == RowKind::kLocalCurrent) power *= compute_magnitude(voltage);
+    if (row.kind >= RowKind::kGlobalCurrent)
+      power = compute_magnitude(to_complex(row.value) * voltage) * normalize(expected);
+    power -= charging;
+    if (!is_at_parent) return power;
+    const double squared_current = compute_squared_magnitude(power / (node.ratio * voltage));
+    return (node.impedance * std::min(squared_current, square(kHighestLoading * node.capacity))) - power;
+  }
+
+  void add_flow(Index zone, const RowSource& source, const Row& row, Id sensor_id) {
+    const Index node = branch_nodes_[zone][source.branch];
+    const Complex power = convert_flow(zone, source, row);
+    const double squared_power = compute_squared_magnitude(power);
+    const double zero_chi_square = sum_entries(row.value * row.value / row.variance);
+    const bool is_zero = zero_chi_square < square(kVisibleSigmaCount);
+    // The table has no angle frame, so these currents have the direction of the linearization point.
+    const double resolution = row.kind >= RowKind::kGlobalCurrent ? kStartUncertainty : kFaultResolution;
+    Vector2 variances = row.variance + (square(resolution) * squared_power) +
+                        compute_squared_magnitude(kStartUncertainty * nodes_[node].impedance * squared_power);
+    Complex axis = 1;
+    if (row.kind >= RowKind::kGlobalCurrent) {
+      axis = normalize(power);
+      variances = Vector2{variances[0] + (row.is_delivered(1) ? variances[1] : 0), kInfinity};
+      if (is_zero) variances = Vector2{} + (variances[0] + squared_power);
+      if (!is_zero && !row.is_rejected()) variances[0] = std::max(variances[0], row.total_variance[0]);
+    }
+    Hypothesis fault = create_hypothesis(CauseKind::kSensorFault, sensor_id, node, get_fault_odds(row) / 2);
+    Hypothesis gain = fault;
+    const double fault_variance = row.fault_variance[0] + compute_squared_magnitude(nodes_[node].export_power);
+    double zero_ratio = 2 * kZeroFaultShare * compute_exponential(-zero_chi_square / 2);
+    for (int component = 0; component < 2; ++component, axis *= Complex(0, 1)) {
+      if (variances[component] == kInfinity) continue;
+      const double value = (power * std::conj(axis)).real();
+      const Vector2 weights = to_vector(axis) / variances[component];
+      blocks_[node].branch.bottom_right += Matrix2::create_outer_product(weights, to_vector(axis));
+      blocks_[node].branch_right_side.bottom += weights * value;
+      fault.add_fault(create_direction(node, kExport, axis), value, variances[component], fault_variance);
+      zero_ratio *= std::sqrt(fault_variance / variances[component]);
+    }
+    fault.log_weight += compute_logarithm(1 + zero_ratio);
+    anomalies_.push_back(std::move(fault));
+    supplies_[node].has_zero_flow |= is_zero;
+    if (is_zero || sum_entries(variances) == kInfinity) return;
+    supplies_[node].log_ratio += compute_logarithm(get_fault_odds(row));
+    // A wrong ratio or polarity leaves the power factor right.
+    const Vector2 along = to_vector(normalize(power)) / variances;
+    const double variance = 1 / sum_entries(along * to_vector(normalize(power)));
+    gain.add_fault(create_direction(node, kExport, to_complex(along * variance)), std::sqrt(squared_power), variance,
+                   fault_variance);
+    anomalies_.push_back(std::move(gain));
+  }
+
+  void add_balance(Index node, const RowSource& source, const Row& row, Complex admittance, bool is_reading,
+                   bool is_measured, Id sensor_id) {
+    has_balance_[node] = true;
+    const Matrix2 consumption = Matrix2::create_from_columns(2 * to_vector(std::conj(admittance)), Vector2{});
+    blocks_[node].bus.bottom_left += consumption;
+    blocks_[node].bus.top_right += consumption.transpose();
+    if (source.appliance_kind.value_or(ApplianceKind::kShunt) == ApplianceKind::kShunt) {
+      // The power of a shunt or of a line's charging has the tolerance of its admittance.
+      add_injection(node, {}, row.variance + compute_squared_magnitude(kSmallestImpedanceTolerance * admittance));
+      if (!source.appliance_kind || source.specified_power == Complex()) return;
+      const double sign = admittance == Complex() ? 1 : -1;
+      anomalies_.push_back(
+          create_hypothesis(CauseKind::kShuntStatus, source.appliance_id, node, get_fault_odds(row), sign));
+      anomalies_.back().add_error(
+          create_direction(node, kBalanceMultiplier, source.specified_power * nodes_[node].squared_magnitude), 1,
+          square(kShuntPowerSpread / 2));
+    } else if (is_reading && row.prior_odds < 1) {
+      add_meter(node, row, is_measured, sensor_id);
+    } else {
+      add_load_prior(node, source, row, is_reading);
+    }
+  }
+
+  void add_meter(Index node, const Row& row, bool is_measured, Id sensor_id) {
+    const auto is_delivered = row.variance < kInfinity;
+    const Vector2 value = is_delivered ? row.value : row.fallback;
+    const Vector2 variance =
+        is_delivered ? row.variance + (square(kFaultResolution) * sum_entries(value * value)) : row.fault_variance;
+    add_injection(node, to_complex(value), variance);
+    const Vector2 distance = row.fallback - value;
+    Hypothesis fault = create_hypothesis(CauseKind::kSensorFault, sensor_id, node, get_fault_odds(row));
+    for (Index component = 0; component < 2; ++component) {
+      fault.add_error({{get_unknown(node, kBalanceMultiplier, component), 1}}, distance[component],
+                      row.fault_variance[component]);
+    }
+    anomalies_.push_back(std::move(fault));
+    if (!is_measured || !row.is_delivered(0)) return;
+    // The density of its active power with supply, over that without.
+    const double spread = variance[0] + row.fault_variance[0];
+    const double ratio =
+        std::sqrt(variance[0] / spread) *
+        compute_exponential(std::min((square(value[0]) / variance[0]) - (square(distance[0]) / spread), 1e3) / 2);
+    supplies_[node].log_ratio -=
+        compute_logarithm(std::min(std::lerp(ratio, 1.0, kIdleLoadProbability), 1 / kLowestFaultOdds));
+  }
+
+  void add_load_prior(Index node, const RowSource& source, const Row& row, bool is_rejected) {
+    const bool is_pseudo = !is_rejected && row.is_delivered(0) && row.is_delivered(1);
+    const Complex mean = to_complex(is_pseudo ? row.value : row.fallback);
+    if (mean == Complex()) return add_injection(node, {}, row.fault_variance);
+    const Complex base = is_pseudo ? mean : source.specified_power;
+    const double squared_size = compute_squared_magnitude(base);
+    // The estimate's own variance includes the common errors, so only its excess over the whole power is the load's.
+    const Vector2 excess = (is_pseudo ? row.variance : row.fault_variance) - squared_size;
+    add_injection(node, mean, (Vector2{square(0.05), square(0.12)} * squared_size) + (excess > 0 ? excess : Vector2{}));
+    blocks_[node].bus.bottom_right += -Matrix2::create_outer_product(to_vector(base), to_vector(base) * square(0.3));
+    const std::size_t group = source.appliance_kind == ApplianceKind::kGenerator ? 1 : 0;
+    for (const Coefficient& entry : create_direction(node, kBalanceMultiplier, base)) levels_[group].push_back(entry);
+    levels_[2].push_back({get_unknown(node, kBalanceMultiplier, 1), std::sqrt(squared_size)});
+    Hypothesis change = create_hypothesis(CauseKind::kLoadChange, source.appliance_id, node, kLoadChangeOdds);
+    change.add_error(create_direction(node, kBalanceMultiplier, base), 0, square(2));
+    change.add_error({{get_unknown(node, kBalanceMultiplier, 1), 1}}, 0, square(0.5) * squared_size);
+    anomalies_.push_back(std::move(change));
+    // Any power that its bus can carry. A rejected reading tells which.
+    const bool has_value = is_rejected && row.prior_odds < kInfinity;
+    Hypothesis large = create_hypothesis(CauseKind::kLoadChange, source.appliance_id, node,
+                                         has_value ? 1 / row.prior_odds : kLargeLoadOdds);
+    for (Index component = 0; component < 2; ++component) {
+      const bool is_known = has_value && row.is_delivered(static_cast<int>(component));
+      large.add_error({{get_unknown(node, kBalanceMultiplier, component), 1}},
+                      is_known ? row.value[component] - row.fallback[component] : 0,
+                      is_known ? square(kFaultResolution * row.capacity) + row.variance[component]
+                               : square(row.capacity / (1 + component)));
+    }
+    anomalies_.push_back(std::move(large));
+  }
+
+  void add_load_factors(HypothesisTable& table) const {
+    // A zone may have been linearized at another voltage level, and all lines share their temperature.
+    constexpr double kLossLevelSigma = 0.2;
+    table.fixed.push_back(solve_columns(table.model, Hypothesis().add_error(losses_, 0, square(kLossLevelSigma))));
+    for (std::size_t group = 0; group < levels_.size(); ++group) {
+      if (levels_[group].empty()) continue;
+      const double sigma = std::array{0.25, 0.5, 0.08}[group];
+      table.fixed.push_back(solve_columns(table.model, Hypothesis().add_error(levels_[group], 0, square(sigma))));
+      Hypothesis level{.log_weight = compute_logarithm(kLoadLevelOdds)};
+      level.add_error(levels_[group], 0, square(4 * sigma));
+      level.equations[0].column = table.fixed.back()->equations[0].column;
+      table.anomalies.push_back(std::move(level));
+    }
+  }
+
+  void add_branch_anomalies(Index index, Index to_vertex, const Row& row) {
+    const TableNode& node = nodes_[index];
+    const grid::PlanBranch& branch = *node.branch;
+    if (branch.tap_step != 0) {
+      const double rise = (is_child_at_to_end(index, to_vertex) ? -1 : 1) * branch.tap_step * node.squared_magnitude;
+      const auto add_tap = [&](double share, double mean, double sigma) {
+        anomalies_.push_back(
+            create_hypothesis(CauseKind::kTapPosition, branch.id, index, share * get_fault_odds(row), 1));
+        anomalies_.back().add_error(create_direction(index, kDropMultiplier, rise), mean, square(sigma));
+      };
+      for (const double sign : {-1, 1}) add_tap(0.3, sign, 0.1);
+      add_tap(0.4, 0, std::max(row.tap_range / std::abs(branch.tap_step) / 2, 2.0));
+    }
+    const double size = compute_magnitude(node.impedance);
+    const Complex rise = size * std::conj(node.export_power);
+    if (branch.kind != grid::BranchKind::kLine || compute_magnitude(rise) < kSmallestJointDrop) return;
+    Direction direction = create_direction(index, kDropMultiplier, rise);
+    direction.push_back({get_unknown(index, kBalanceMultiplier), -compute_squared_magnitude(rise) / size});
+    // In multiples of the line's impedance.
+    for (const double mean : {5, 20}) {
+      anomalies_.push_back(create_hypothesis(CauseKind::kBadJoint, branch.id, index, kJointOdds / 2, size));
+      anomalies_.back().add_error(direction, mean, square(mean / 2));
+    }
+  }
+
+  // A free injection cancels the flow into a subtree without supply, and each flow inside that reads zero.
+  void add_outages(HypothesisTable& table) {
+    // A cut inside another needs its columns.
+    constexpr std::size_t kInnerEquationLimit = 8;
+    constexpr int kSolvedCutLimit = 8;
+    int solved_count = 0;
+    std::vector<Hypothesis> inner_cuts(table.nodes.size());
+    for (auto index = static_cast<Index>(table.nodes.size()); index-- > 0;) {
+      const TableNode& node = table.nodes[index];
+      if (node.parent == kNoIndex) continue;
+      const SupplyReadings& supply = supplies_[index];
+      supplies_[node.parent].log_ratio += supply.log_ratio;
+      supplies_[node.parent].has_tie |= supply.has_tie;
+      if (supply.has_tie || supply.log_ratio < -1 || !node.is_energized || !node.branch->is_closed()) continue;
+      Hypothesis cut = std::move(inner_cuts[index]);
+      Hypothesis& outer_cut = inner_cuts[node.parent];
+      if (!supply.has_zero_flow && outer_cut.equations.empty()) outer_cut = cut;
+      for (Index component = 0; component < 2; ++component) {
+        cut.add_free_term({{get_unknown(index, kBalanceMultiplier, component), 1}}, kHighestLoading * node.capacity);
+        cut.add_observation({{get_unknown(index, kExport, component), 1}}, 0, square(kPowerFloor * node.capacity));
+      }
+      if (supply.has_zero_flow && outer_cut.equations.empty() && cut.equations.size() <= kInnerEquationLimit &&
+          ++solved_count <= kSolvedCutLimit)
+        outer_cut = *solve_columns(table.model, cut);
+      cut.cause = {CauseKind::kOpenBranch, node.branch->id};
+      cut.node = index;
+      cut.log_weight += compute_logarithm(kOpeningOdds) + supply.log_ratio;
+      table.outages.push_back(std::move(cut));
+    }
+  }
+
+  const FeederModel& model_;
+  std::span<const Problem* const> problems_;
+  const grid::Tolerances& tolerances_;
+  std::vector<std::vector<Index>> branch_nodes_;  // by zone and branch
+  std::map<std::pair<Id, grid::BranchKind>, std::size_t> tie_indices_;
+  std::vector<TableTie> ties_;
+  std::vector<Index> unknown_flow_nodes_;
+  std::vector<Hypothesis> anomalies_;
+  std::array<Direction, 3> levels_;
+  Direction losses_;
+  // By node.
+  std::vector<TableNode> nodes_;
+  std::vector<TreeModel::Node> blocks_;
+  std::vector<SupplyReadings> supplies_;
+  std::vector<bool> has_balance_;
+  std::vector<bool> is_on_path_;
+};
+
+}  // namespace
+
+HypothesisTable build_table(const FeederModel& model, std::span<const Problem* const> problems,
+                            std::span<const grid::Reading> readings, const grid::Tolerances& tolerances) {
+  return TableBuilder(model, problems, tolerances).build_table(readings);
+}
+
+}  // namespace gridse::estimation
