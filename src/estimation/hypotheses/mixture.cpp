@@ -15,6 +15,8 @@ namespace {
 // Of the hypotheses that compete, only so many are solved for their voltages.
 constexpr std::size_t kSolvedLimit = 4;
 constexpr std::ptrdiff_t kObservedBorderLimit = 4;
+// The error bars cover the shift of a hypothesis with this probability, and less of a rarer one's.
+constexpr double kCoveredProbability = 0.01;
 // A shift that exceeds both misleads.
 constexpr double kUncoveredSigmaCount = 5;
 constexpr double kNegligibleShift = 0.004;
@@ -69,8 +71,9 @@ class MixtureBuilder {
     for (const Competition& competition : competitions) weigh_anomalies(competition, reported_probability);
     for (const BusShift& shift : correction.bus_shifts) add_bus_shift(shift);
     for (const Shifts& shifts : shifts_)
-      mixture_.sigmas.push_back(
-          std::min({std::sqrt(shifts.second_moment), shifts.largest / kAlternativeSigmaCount, kSigmaLimit}));
+      mixture_.sigmas.push_back(std::min(
+          std::min(std::sqrt(shifts.second_moment / kCoveredProbability), shifts.largest) / kAlternativeSigmaCount,
+          kSigmaLimit));
     mark_shared_buses();
     for (std::vector<Cause>& causes : mixture_.causes) {
       std::erase_if(causes, [](const Cause& cause) { return cause.probability < kListedProbability; });

@@ -40,6 +40,12 @@ class ModeFinder {
     add_mode(TieState::kLoaded, loaded.create_fit(table_.model));
     std::vector<Index> path = table_.list_path(tie_);
     if (leaf.branch->is_closed()) add_anomaly_modes(loaded, path);
+    // An opening above another closed tie leaves this one's power undetermined, so only the path below that counts.
+    for (const TableTie& other : table_.ties) {
+      if (other.leaf == tie_.leaf || !table_.nodes[other.leaf].branch->is_closed()) continue;
+      const std::vector<Index> other_path = table_.list_path(other);
+      path.erase(std::find_first_of(path.begin() + 1, path.end(), other_path.begin(), other_path.end()), path.end());
+    }
     std::vector<Hypothesis> openings;
     for (const Index node : std::span(path).subspan(1)) openings.push_back(table_.create_opening(node, 1));
     add_modes(TieState::kSupplied, score_changes(table_.model, pool_, loaded, openings), kOpeningModeLimit);

@@ -11,6 +11,8 @@ namespace gridse::estimation {
 namespace {
 
 constexpr std::size_t kOutcomeLimit = 8;
+// Of the difference between the voltages at the ends of an open tie.
+constexpr double kOpenTieVoltageSigma = 0.01;
 
 using TieKey = std::pair<Id, std::uint8_t>;
 using Weights = std::initializer_list<std::pair<std::size_t, double>>;
@@ -35,6 +37,8 @@ class PairPosterior {
   }
 
   [[nodiscard]] double get_log_evidence() const { return log_evidence_; }
+
+  void limit_evidence(double log_limit) { log_evidence_ = std::fmin(log_evidence_, log_limit); }
 
   [[nodiscard]] double compute_mean(Weights weights) const {
     double sum = 0;
@@ -213,6 +217,15 @@ class TieScorer {
     Complex impedance;
     for (const ResolvedSide* entry : sides_)
       impedance += Complex(entry->side->path_impedance[0], entry->side->path_impedance[1]);
+    // Other closed ties have free powers here, and can take this one's without any drop. The Jacobian then overrates a
+    // closure, so its evidence is limited to that with a prior for its power.
+    double evidence_limit = kInfinity;
+    if (from.state == to.state && !sides_[0]->side->is_closed) {
+      PairPosterior bound = pair;
+      for (const std::size_t power : {kPortActivePower, kPortReactivePower})
+        bound.add_observation({{power, 1}}, 0, square(kOpenTieVoltageSigma) / compute_squared_magnitude(impedance));
+      evidence_limit = bound.get_log_evidence();
+    }
     const Weights potentials{
         {kHeadPotential, head_weight}, {kPortRise, 1}, {kTo + kHeadPotential, -head_weight}, {kTo + kPortRise, -1}};
     if (from.state == to.state) {
@@ -226,6 +239,7 @@ class TieScorer {
     const bool is_known = angle_variance_ < kInfinity;
     pair.add_observation(angles, angle + (is_known ? wrap_angle(angle_difference_ - angle) : 0),
                          is_known ? angle_variance_ : square(kWrongPotentialSigma));
+    pair.limit_evidence(evidence_limit);
     return pair;
   }
 
@@ -368,7 +382,7 @@ std::vector<Correction> distribute_corrections(const Level& level, LevelSolution
   std::vector<BusShift> shifts = parent.bus_shifts;
   for (const auto& [key, finding] : findings) {
     const BusShift shift = compute_head_shift(sides.at(key).side->head_id, finding);
-    if (shift.probability > kSuspectProbability && buses.contains(shift.bus_id)) shifts.push_back(shift);
+    if (shift.probability > kSuspectHarmlessProbability && buses.contains(shift.bus_id)) shifts.push_back(shift);
   }
   for (const BusShift& shift : shifts) {
     if (const auto bus = buses.find(shift.bus_id); bus != buses.end())

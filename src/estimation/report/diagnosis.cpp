@@ -56,20 +56,6 @@ bool has_rejected_subtree(const FeederTree& tree, std::span<const ZoneSolution> 
   return false;
 }
 
-bool has_open_loop(const FeederTree& tree, std::span<const ZoneSolution> zones) {
-  OpenLoopEvidence evidence;
-  for (const ZoneSolution& zone : zones) {
-    for (std::size_t index = 0; index < zone.rows.size() && zone.rows[index].is_observation(); ++index) {
-      const RowSource& source = zone.circuit->rows[index];
-      if (source.branch == kNoIndex) continue;
-      const Index vertex = tree.branch_vertices[zone.zone][source.branch];
-      if (vertex == kNoIndex || tree.vertices[vertex].is_in_loop)
-        evidence.add_flow(zone.rows[index], zone.verdicts[index]);
-    }
-  }
-  return evidence.is_significant();
-}
-
 // A tap absorbs an error of any size, but no position explains one beyond its range.
 bool has_impossible_tap(const ZoneSolution& zone) {
   for (const Verdict* next = zone.verdicts.data(); const RowSource& source : zone.circuit->rows) {
@@ -115,8 +101,7 @@ std::optional<Suspicion> find_contradiction(const FeederTree& tree, std::span<co
                                             double fault_probability) {
   std::optional<Suspicion> suspicion;
   if (has_rejection_cluster(zones, fault_probability) || has_rejected_subtree(tree, zones, fault_probability) ||
-      has_open_loop(tree, zones) || std::ranges::any_of(zones, has_impossible_tap) ||
-      std::ranges::any_of(zones, has_unconfirmed_extreme_flow))
+      std::ranges::any_of(zones, has_impossible_tap) || std::ranges::any_of(zones, has_unconfirmed_extreme_flow))
     suspicion = {SuspectReason::kResiduals};
   for (const ZoneSolution& zone : zones) {
     if (!(zone.linearization_distance < kNonlinearStep) || zone.is_oscillating)
