@@ -1,6 +1,5 @@
 """The clocks of all machines are ahead for a moment."""
 
-
 from cluster.harness import wait_until
 
 from .deployment import start_deployment

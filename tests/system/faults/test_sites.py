@@ -56,7 +56,9 @@ def start_sites(gridse_binary, workload_directory, tmp_path):
 
         def start(hosts, *options):
             deployment = stack.enter_context(
-                start_deployment(gridse_binary, workload_directory, tmp_path, hosts=hosts, init_options=options)
+                start_deployment(
+                    gridse_binary, workload_directory, tmp_path, hosts=hosts, init_options=options, period_ms=1000
+                )
             )
             stack.enter_context(deployment.start_replay())
             deployment.wait_for_recovery()
