@@ -32,7 +32,10 @@ The limit is 60 s because a step below it costs at most that long, and an idle c
 - Clocks that slew, or step by less than a minute at a time, are followed.
 - An undated change in the gap can apply to the first snapshot after it although that began up to 1.4 s earlier.
 
-## Replaced test
+## Replaced tests
+
+`CoversDowntimeWithOneRecord` expected the skip of 30 days before any frame. It now expects none then, and still exactly one after the first frame. Its limit of 50 ms for that
+frame is unchanged, and showed that the skip waited 50 ms for the twin, which a long gap does not need.
 
 `test_clock_step.py` expected a snapshot to be decided under the wrong time, and readiness afterwards, which contradicts promise 3. It now requires complete estimates after the correction,
 with coordinator restarts and a version in the gap.

@@ -274,7 +274,9 @@ void Committer::update_gateway_overload() {
 
 std::optional<CommitRecord> Committer::prepare_skip(SnapshotId snapshot_id) {
   const std::int64_t commit_cutoff_ms = context_.cluster.cutoffs.commit.count();
-  if (!twin_timeout_.check_ended(snapshot_id + commit_cutoff_ms)) {
+  // The skip of a long gap delays the frame that has confirmed the time, and a twin must append it first as well.
+  if (Duration(context_.get_time_ms() - snapshot_id - commit_cutoff_ms) <= kUnconfirmedTimeLimit &&
+      !twin_timeout_.check_ended(snapshot_id + commit_cutoff_ms)) {
     return prepare_early_skip(snapshot_id);
   }
   // One record covers all overdue snapshots up to the first that has a reason of its own.

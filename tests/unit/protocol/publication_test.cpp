@@ -74,9 +74,10 @@ TEST_F(PublicationTest, CoversDowntimeWithOneRecord) {
   simulation.run_for(std::chrono::days(30));
   const std::size_t record_count = read_commit_log().size();
   start_cluster();
-  EXPECT_EQ(read_commit_log().size(), record_count + 1);
+  EXPECT_EQ(read_commit_log().size(), record_count) << "only a frame tells an outage from a step of the clocks";
   expect_complete_estimate(wait_for_outcome(snapshot_id), Duration::max());
   expect_complete_estimate(run_snapshot());
+  EXPECT_EQ(read_commit_log().size(), record_count + 2);
 }
 
 TEST_F(PublicationTest, MovesOldRecordsFromEtcdToArchives) {
