@@ -17,7 +17,7 @@ That also fixed a good flow that lost against several faulty meters.
 
 ## A household took 100 kVA
 
-See [load-prior](load-prior.md). Widening now has odds, which fall with the square of the error. A prior also narrows again once its witnesses are rejected.
+See [load-prior](load-prior.md). Widening now has odds, which fall with the size of the error. A prior also narrows again once its witnesses are rejected.
 
 ## The error of `border_benchmark --scale 100`
 

@@ -17,14 +17,20 @@ Prediction predict_error(const Problem& problem, const Posterior& posterior, Ind
   return predict_row(posterior.rows[index], problem.compute_weight(problem.rows[index]));
 }
 
-// Whether a prior that is too high by `error` rather shows a wrong switch state or a sensor that reads zero. So does a
-// pseudo value that would not rise much, which hides no overload.
-bool is_implausible(const Problem& problem, const Posterior& posterior, const Row& row, Vector2 error) {
-  if (row.kind == RowKind::kLoadFactor) return 1 - error[0] < kLowestLoadLevel;
+// Returns the odds that a soft prior is too high by `error`, over those of a faulty sensor.
+double compute_tail_odds(const Problem& problem, const Posterior& posterior, const Row& row, Vector2 error) {
+  const double usual_square = compute_squared_magnitude(row.base_power) + compute_injection_variance(row, 0)[0];
+  const double odds =
+      kDecisiveOdds * square(std::min(square(kArbitraryLoadRatio) * usual_square / sum_entries(error * error), 1.0));
+  // A much lower load rather shows a wrong switch state, or a sensor that reads zero or is reversed.
+  if (row.kind == RowKind::kLoadFactor) return 1 - error[0] < kLowestLoadLevel ? 0 : odds;
   if (const Index factor = row.load_factor; factor != kNoIndex)
     error -= to_vector(Complex(row.base_power) * (problem.values[factor] + to_complex(posterior.steps[factor])));
-  return row.is_delivered(0) &&
-         sum_entries(row.value * error) > -kSmallestLoadSpread * sum_entries(row.value * row.value);
+  const Vector2 mean = row.get_target();
+  const double level = 1 - (sum_entries(mean * error) / sum_entries(mean * mean));
+  // A pseudo value that would not rise much hides no overload.
+  if (row.is_delivered(0)) return level < 1 + kSmallestLoadSpread ? 0 : odds;
+  return level < 0 ? odds / square(kDecisiveOdds) : odds;
 }
 
 }  // namespace
@@ -85,12 +91,9 @@ bool Explanations::widen_priors(std::span<const Index> indices) {
     const double share = std::max({row.total_variance[0] / variance_sum, 1 / static_cast<double>(indices.size()),
                                    sum_entries(posterior_.rows[index].residual * error) / squared_error});
     const double variance = std::min(share * squared_error, square(row.capacity));
-    if (is_implausible(problem_, posterior_, row, share * error) ||
-        !(variance > 2 * std::min(row.total_variance[0], row.total_variance[1])))
-      continue;
-    const double usual_square = compute_squared_magnitude(row.base_power) + compute_injection_variance(row, 0)[0];
-    const double tail = std::min(square(kArbitraryLoadRatio / share) * usual_square / squared_error, 1.0);
-    const double prior_odds = kDecisiveOdds * problem_.settings.tolerances[grid::Tolerance::kSensorFault] * tail;
+    const double tail_odds = compute_tail_odds(problem_, posterior_, row, share * error);
+    if (tail_odds == 0 || !(variance > 2 * std::min(row.total_variance[0], row.total_variance[1]))) continue;
+    const double prior_odds = tail_odds * problem_.settings.tolerances[grid::Tolerance::kSensorFault];
     candidates.push_back({&row, variance, compute_odds(index, prior_odds, Vector2{}, Vector2{} + (variance / share))});
   }
   const std::vector<Odds> faults = list_rival_faults(candidates);

@@ -4,7 +4,7 @@
 // together. Here they compete instead, by their posterior odds.
 //
 // A soft prior has a heavy tail: an injection or a load factor may be far beyond it. The prior odds of that are those
-// of a few faulty sensors, and fall with the squared error beyond kArbitraryLoadRatio times its usual size.
+// of a few faulty sensors, and fall with the fourth power of an error beyond kArbitraryLoadRatio times its usual size.
 
 #include "estimation/level/posterior.h"
 
