@@ -56,6 +56,7 @@ because a load's own spread is that of a household.
 | A lone flow of 2.5 times the forecast was rejected, by a χ² of 8 | The prior of the zone's supply boundary, which only aids the linearization, voted with the forecast | That prior includes the squared disagreement. So does the damping between substations no longer act on a measured flow |
 | With 80 feeders that all rose by 40%, all head flows were rejected | The root restarts each flow with a tenth of its start residual as its sigma. The factors then saw a χ² of 9, and the flows' own tests one of 150 | A flow keeps its weight if its feeder's factor has widened |
 | A substation's flow lost against the pseudo loads of its feeder | Its zone had rejected it for a boundary's prior, so it restarted weak. And the damping of the head's current voted against it | Both had to go: it restarts anew, and a radial feeder with a factor is not damped |
+| A head sensor with a gain of 10 or -1 misled in 3 of 60 scenarios | Its zone let the priors widen, and was linearized there when the substation rejected it | The odds fall with the fourth power of the error, not the second, and to 1/16 for a reversed load: 0 of 60 |
 | Unrelated contradictions at the root | Only the χ² tells which rows compete, so another feeder's flow could defeat a factor | A fault that some prior explains better is no rival |
 | A factor with a variance of 1e-10 lost | Its leverage was within the rounding allowance of 1 | The floor is 1e-6 |
 | An unreported transfer was absorbed | The factor fell to 0.07, and the first ten loads widened back to their forecast | A single pseudo value widens only if it rises by a quarter |
@@ -83,6 +84,21 @@ medium-voltage buses are strongly correlated, so they are few samples. The mean 
 A floor on the learned tolerances was considered, and not built: an undeclared exact model must stay near WLS. Instead, the odds that remove a tolerance rose from 20 to 55.
 The event grid of seed 21860 then keeps one. Odds of 150 and 1,000 did that too, but `case533mt` then kept an `impedance` of 0.03, and at 1,000 `mv-oberrhein` left WLS by 8e-4 pu.
 Eight exact networks of 2,000 buses had the same RMS error at 20 and at 1,000.
+
+## Withheld buses
+
+With one voltage sensor, the tolerances put a heavily loaded network's sigmas above 0.05 pu, so exact readings gave no value. No reading can show that such a model is exact, so the sigma is right.
+But a reader gains nothing from losing the value. The limit of a determined magnitude is now 0.5 pu, whose interval spans 0 to 2 pu. At 0.2 pu, 17 buses of `case118` were still withheld.
+
+## Replaced tests
+
+| Test | Change | Reason |
+|---|---|---|
+| `test_dependent_readings_do_not_determine_a_node` | Expects `inferred` at every zone size | A zone without sensors is inferred. The test of a silent sensor still expects `unobservable` |
+| `test_priors_may_widen_only_if_readings_contradict_them[11]`, `test_variance_of_a_widened_prior_is_bounded_for_the_reactive_power_too` | The planted error must be reported as `load factor`, not `doubted reading` | An error of all loads now widens their factor |
+| `test_checker_reports_pseudo_loads_that_are_wider_than_their_error` | Must report both | Stricter |
+| The checker's rule for widened pseudo injections | Replaced by that for priors, and the check of the factors | The estimator has one rule for both |
+| The checker's sigma limit | 0.5 pu for a determined magnitude | See above. `noise_free.py` now requires that nothing is withheld |
 
 ## Limits, with the states that read alike
 

@@ -299,9 +299,26 @@ class WeightComparison:
         }
         return _summarize_margins("doubted reading", margins, "feeders doubt many readings that nothing contradicts")
 
+    def _sum_nearby_factors(self) -> dict[Hashable, float]:
+        """Returns for each factor the sum of the magnitudes of those of its substation and its neighbors."""
+        feeder_by_node, neighbors = self._model.feeder_by_node, defaultdict[int | None, set[int | None]](set)
+        for closed in self._network.closed_branches:
+            feeder_ids = {feeder_by_node.get(node_id) for node_id in closed.branch.nodes}
+            for feeder_id in feeder_ids:
+                neighbors[feeder_id] |= feeder_ids
+        terms = ((item, self._listed_terms.get(item.id)) for item in self._network.appliances)
+        owners = {term.key: feeder_by_node.get(item.node) for item, term in terms if term}
+        sums = defaultdict[int | None, float](float)
+        for key, feeder_id in owners.items():
+            sums[feeder_id] += abs(self._factors[key])
+        return {
+            key: sum(sums[item] for item in {feeder_id}.union(*(neighbors[other] for other in neighbors[feeder_id])))
+            for key, feeder_id in owners.items()
+        }
+
     def _check_load_factors(self) -> Deviation:
         """Those that are contradicted together share their error, like the priors of single appliances."""
-        factor_sum, margins = sum(map(abs, self._factors.values())), {}
+        factor_sums, margins = self._sum_nearby_factors(), {}
         for appliance in self._network.appliances:
             listed, expected = self._listed_terms.get(appliance.id), self._builder.factor_terms.get(appliance.id)
             is_complete = self._model.feeder_by_node.get(appliance.node) not in self._incomplete_feeder_ids
@@ -309,7 +326,7 @@ class WeightComparison:
                 continue
             stated_variance, squared_error = (
                 max(*expected.variances, MIN_FACTOR_VARIANCE),
-                abs(self._factors[listed.key]) * factor_sum,
+                abs(self._factors[listed.key]) * factor_sums[listed.key],
             )
             is_contradicted = squared_error > stated_variance
             largest_variance = PRIOR_TOLERANCE_FACTOR * squared_error if is_contradicted else stated_variance
