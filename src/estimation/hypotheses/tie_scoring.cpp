@@ -220,10 +220,14 @@ class TieScorer {
     // Other closed ties have free powers here, and can take this one's without any drop. The Jacobian then overrates a
     // closure, so its evidence is limited to that with a prior for its power.
     double evidence_limit = kInfinity;
-    if (from.state == to.state && !sides_[0]->side->is_closed) {
+    const double power_variance = square(kOpenTieVoltageSigma) / compute_squared_magnitude(impedance);
+    const auto is_free = [&](const TieMode& mode) {
+      return mode.port.covariance[kPortActivePower * (kPortActivePower + 3) / 2] > power_variance;
+    };
+    if (from.state == to.state && !sides_[0]->side->is_closed && (is_free(from) || is_free(to))) {
       PairPosterior bound = pair;
       for (const std::size_t power : {kPortActivePower, kPortReactivePower})
-        bound.add_observation({{power, 1}}, 0, square(kOpenTieVoltageSigma) / compute_squared_magnitude(impedance));
+        bound.add_observation({{power, 1}}, 0, power_variance);
       evidence_limit = bound.get_log_evidence();
     }
     const Weights potentials{
