@@ -42,8 +42,8 @@ Sixteen networks of 4,000 buses from seed 500, three snapshots each. The machine
 
 So the factors gain no accuracy in normal operation. They change which rows win a contradiction.
 
-On 1,440 scenarios of one unreported event, without the table of hypotheses, 5.6, 3.3 and 16.7% were misleading under dense, sparse and SCADA metering. Release 0.3.0 has 6.2, 5.0 and 14.6%.
-The first two gains are those of the frozen readings. **SCADA metering is worse**: narrower error bars mislead in more transfers and opened loops, and 3 of 480 scenarios show a false overload, where none did.
+On 1,440 scenarios of one unreported event, without the table of hypotheses, 5.4, 3.3 and 16.2% were misleading under dense, sparse and SCADA metering. Release 0.3.0 has 6.2, 5.0 and 14.6%.
+The first two gains are those of the frozen readings. **SCADA metering is worse**: narrower error bars mislead in more transfers and opened loops. One sparse scenario shows a false overload, where none did.
 
 `unmetered_networks.py`: all buses of the three public networks have a value, with a coverage above 99% and an RMS error of 0.0005 to 0.006 pu. Those error bars are two to ten times too wide,
 because a load's own spread is that of a household.
@@ -64,7 +64,8 @@ because a load's own spread is that of a household.
 | 18% of `simbench-hv1` was withheld | Single priors had a lower threshold than their factor, and widened in its place | One threshold |
 | 53% of `mv-oberrhein` was withheld | Its generators are specified as 0, which gave each the prior of a 12 MVA cable. And a load's Q was as uncertain as its P, behind a transformer with `uk` of 6% | An idle appliance without a sensor has its neighbors' size. Q scales with at most a third of the capacity; with half, 15% stayed withheld |
 
-Wrong guess: that four voltmeters would refute a head sensor with a gain of 2. With the starting tolerances they add a χ² of only 0.4 to 6.4, so that case is a limit.
+Wrong guess: that four voltmeters would refute a head sensor with a gain of 2. With the starting tolerances they add a χ² of only 0.4 to 6.4.
+With exact instruments and lines it is still believed in some snapshots, probably because the loads near the head can take the power. So that case is a limit, and its test remains an expected failure.
 
 ## Coverage on urban meshes
 
@@ -97,6 +98,9 @@ But a reader gains nothing from losing the value. The limit of a determined magn
 | `test_dependent_readings_do_not_determine_a_node` | Expects `inferred` at every zone size | A zone without sensors is inferred. The test of a silent sensor still expects `unobservable` |
 | `test_priors_may_widen_only_if_readings_contradict_them[11]`, `test_variance_of_a_widened_prior_is_bounded_for_the_reactive_power_too` | The planted error must be reported as `load factor`, not `doubted reading` | An error of all loads now widens their factor |
 | `test_checker_reports_pseudo_loads_that_are_wider_than_their_error` | Must report both | Stricter |
+| `test_estimate_does_not_depend_on_the_area_size`, an expected failure | The results differ by less than their sigma | Each level linearizes by itself |
+| `test_small_exact_network_with_sparse_metering_has_the_accuracy_of_least_squares`, an expected failure | Coverage above 95%, and at most twice the error | Its readings cannot show that it is exact |
+| The coverage at severity 3 with seed 1400, an expected failure | The same limit, with the true tolerances declared | Its readings cannot show them |
 | The checker's rule for widened pseudo injections | Replaced by that for priors, and the check of the factors | The estimator has one rule for both |
 | The checker's sigma limit | 0.5 pu for a determined magnitude | See above. `noise_free.py` now requires that nothing is withheld |
 

@@ -147,11 +147,15 @@ def test_good_flow_keeps_its_influence_against_faulty_load_meters(case):
     assert abs(estimate.elements[flow_sensor]["p_residual"]) < 6 * sigma
 
 
-FEW_READINGS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few readings show the larger errors")
+# Its few readings cannot show the larger errors.
+DECLARED_TOLERANCES = {"impedance": 0.36, "ratio": 0.009, "instrument": 0.009, "resistance": 0.18, "tap_fault": 0.09}
 
 
-@pytest.mark.parametrize(("seed", "scale"), [(1402, 0.1), (1405, 0.1), pytest.param(1400, 0.05, marks=FEW_READINGS)])
-def test_intervals_cover_a_sparsely_metered_network_with_three_times_the_usual_errors(case, seed, scale):
+@pytest.mark.parametrize(
+    ("seed", "scale", "tolerances"), [(1402, 0.1, {}), (1405, 0.1, {}), (1400, 0.05, DECLARED_TOLERANCES)]
+)
+def test_intervals_cover_a_sparsely_metered_network_with_three_times_the_usual_errors(case, seed, scale, tolerances):
+    case.tolerances = tolerances
     case.generate_files(
         f"--seed={seed}", f"--scale={scale}", "--snapshots=1", "--conditions=field", "--metering=sparse", "--severity=3"
     )

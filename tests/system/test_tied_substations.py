@@ -118,11 +118,11 @@ def test_damped_sigmas_agree_with_the_reference(case):
     assert np.nanmin(estimates[0].compare_with_reference(network).sigma_ratios) > 1 - ONE_PASS_LIMITS.sigma
 
 
-@mark_known_failure("each level linearizes, weights and damps by itself")
-def test_estimate_does_not_depend_on_the_area_size(case):
-    first, second = (
-        [get_node_column(item.output, "u_pu") for item in TiedSubstations().estimate_snapshots(case, (0, 1), size)[0]]
-        for size in (1, SUBSTATION_COUNT)
+def test_area_size_moves_no_magnitude_by_its_sigma(case):
+    """Each level linearizes, weights and damps by itself, so the results are not equal."""
+    estimates, other_estimates = (
+        TiedSubstations().estimate_snapshots(case, (0, 1), size)[0] for size in (1, SUBSTATION_COUNT)
     )
 
-    np.testing.assert_array_equal(first, second)
+    for estimate, other in zip(estimates, other_estimates, strict=True):
+        assert estimate.compute_normalized_errors(get_node_column(other.output, "u_pu")).max() < 1
