@@ -116,6 +116,18 @@ open line.isolator 1
 new load.s2 bus1=s2 kv=12.47 kw=60 kvar=30
 new capcontrol.bank element=line.main capacitor=bank type=voltage ptratio=60 onsetting=100 offsetting=105
 """
+OTHER_BASE_FREQUENCY = """
+new transformer.plain buses=[plant b1.1.2.3.4] kvs=[12.47 0.48] kvas=[900 900] xhl=5 %imag=4 basefreq=50
+~ wdg=2 rneut=0.1 xneut=0.3
+new transformer.constant_ratio buses=[plant b2] kvs=[12.47 0.48] kvas=[900 900] xhl=5 basefreq=50 xrconst=yes
+new load.b1 bus1=b1.1 phases=1 kv=0.277 kw=20
+new load.b2 bus1=b2 kv=0.48 kw=800
+"""
+ASYMMETRIC_REACTOR = """
+new reactor.asymmetric bus1=fork bus2=r1 z1=[1 2] z2=[2 5] z0=[3 6]
+new load.r1 bus1=r1.1 phases=1 kv=7.2 kw=600
+"""
+UNCONNECTED_NEUTRAL = "new load.unconnected bus1=plant.1.4 phases=1 kv=7.2 kw=300 rneut=10"
 HUNTING_CAPACITOR = """
 new capacitor.hunting bus1=head kv=12.47 kvar=6000
 new capcontrol.hunting element=line.trunk capacitor=hunting type=voltage ptratio=60
@@ -137,6 +149,16 @@ def test_power_flow_equals_that_of_opendss(import_circuit, tmp_path, addition):
     model = import_circuit(FEEDER + addition + BASES)
     assert compute_largest_error(model, solve_circuit(tmp_path / "master.dss")) < MAX_ERROR_PU
     assert "The power flow differs from the source's by at most" in model.stdout
+
+
+@pytest.mark.parametrize(
+    "addition",
+    [OTHER_BASE_FREQUENCY, ASYMMETRIC_REACTOR, UNCONNECTED_NEUTRAL],
+    ids=["other_base_frequency", "asymmetric_reactor", "unconnected_neutral"],
+)
+def test_rare_element_equals_that_of_opendss(import_circuit, tmp_path, addition):
+    model = import_circuit(FEEDER + addition + BASES)
+    assert compute_largest_error(model, solve_circuit(tmp_path / "master.dss")) < MAX_ERROR_PU
 
 
 def test_names_ratings_taps_and_states_are_kept(import_circuit, tmp_path):
@@ -215,6 +237,22 @@ def test_ungrounded_bus_has_the_base_of_its_line_to_line_voltage(import_circuit)
     assert [model.get_element(bus)["u_rated"] for bus in ("d1", "d4", "d5")] == pytest.approx([4800, 4800, 480])
 
 
+@pytest.mark.parametrize(
+    ("before_bases", "after_bases"),
+    [("open transformer.reg_b 1\ndisable regcontrol.reg_b", ""), ("open line.main 1", "close line.main 1")],
+    ids=["open_phase", "switch_closed_later"],
+)
+def test_rated_voltages_do_not_depend_on_the_switch_states(import_circuit, before_bases, after_bases):
+    expected = import_circuit(FEEDER + BASES).network["data"]["node"]
+    assert import_circuit(FEEDER + before_bases + BASES + after_bases).network["data"]["node"] == expected
+
+
+def test_explicit_voltage_base_is_kept(import_circuit):
+    addition = "new transformer.unlisted buses=[plant low] kvs=[12.47 2.4] kvas=[900 900]"
+    model = import_circuit(FEEDER + addition + BASES + "setkvbase bus=low kvll=2.4")
+    assert model.get_element("low")["u_rated"] == pytest.approx(2400)
+
+
 def test_controls_that_do_not_settle_are_reported(import_circuit):
     model = import_circuit(FEEDER + HUNTING_CAPACITOR + BASES)
     assert "The controls did not settle" in model.stdout and "The power flow differs" in model.stdout
@@ -239,6 +277,14 @@ def test_circuit_without_voltage_bases_gets_those_of_its_nameplates(import_circu
         ),
         ("new load.neutral bus1=fork.4.0 phases=1 kv=7.2 kw=1", "Load.neutral: the leg 4-0 needs a phase"),
         ("new line.far phases=1 bus1=fork.1 bus2=x.40", "Line.far"),
+        ("open load.plant 1 2", "Load.plant: only some of its conductors are open"),
+        ("new vsource.harmonic bus1=plant basekv=12.47 frequency=180", "Vsource.harmonic: its frequency is 180 Hz"),
+        ("new transformer.unrated buses=[plant x] kvs=[12.47 0.48] kvas=[0 0]", "Transformer.unrated: its admittance"),
+        (
+            "new pvsystem.plant bus1=plant kv=12.47 kva=300 pmpp=250\n"
+            "new xycurve.curve npts=2 xarray=[0.9 1.1] yarray=[1 -1]\nnew invcontrol.mixed vvc_curve1=curve",
+            "InvControl.mixed: it adds the unconnected node pole.3",
+        ),
     ],
 )
 def test_error_names_the_element_and_keeps_the_output(gridse_binary, tmp_path, addition, message):

@@ -8,11 +8,9 @@ from pathlib import Path
 from gridse.importer.network import Identity, ModelError, Network, round_value
 from gridse.importer.opendss_appliances import convert_appliance, convert_source, find_referenced_pins
 from gridse.importer.opendss_branches import convert_linear_element
-from gridse.importer.opendss_circuit import Bus, Circuit, read_circuit, run_file
+from gridse.importer.opendss_circuit import Bus, Circuit, is_plausible_base, read_circuit, run_file
 from gridse.importer.opendss_context import Context
 from gridse.importer.opendss_transformers import convert_transformer
-
-_MAX_BASE_RATIO = 1.4
 
 
 def import_opendss(path: Path) -> Network:
@@ -54,12 +52,8 @@ def _find_better_base(circuit: Circuit, bus: Bus) -> float | None:
     """OpenDSS chooses a base by the voltage to ground without load, which is arbitrary on an ungrounded island."""
     phases = [voltage for number, voltage in bus.voltages.items() if number <= 3]
     voltage = max((abs(first - second) for first, second in combinations(phases, 2)), default=0) / math.sqrt(3)
-
-    def is_plausible(base: float) -> bool:
-        return base / _MAX_BASE_RATIO < voltage < base * _MAX_BASE_RATIO
-
     nearest = min(circuit.base_voltages, key=lambda base: abs(voltage / base - 1), default=0)
-    return nearest if is_plausible(nearest) and not is_plausible(bus.base_voltage) else None
+    return nearest if is_plausible_base(nearest, voltage) and not is_plausible_base(bus.base_voltage, voltage) else None
 
 
 def _add_notes(circuit: Circuit, get_identity: Callable[[str], Identity], network: Network) -> None:

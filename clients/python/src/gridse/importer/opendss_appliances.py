@@ -57,6 +57,9 @@ def convert_source(context: Context, element: CircuitElement) -> None:
     is_positive = starts in ([1, 2, 3], [2, 3, 1], [3, 1, 2]) and properties["sequence"].startswith("pos")
     if not is_positive and starts not in ([1], [2], [3]):
         raise context.make_error(element, "a source needs one phase, or three in positive sequence, on nodes 1 to 3")
+    if element.is_enabled and not math.isclose(float(properties["frequency"]), context.circuit.frequency_hz):
+        frequencies = f"{properties['frequency']} Hz, and that of the circuit {context.circuit.frequency_hz:g} Hz"
+        raise context.make_error(element, f"its frequency is {frequencies}")
     admittance = element.admittances[0][: len(legs), : len(legs)]
     u_rated = 1e3 * float(properties["basekv"]) / math.sqrt(len(legs))
     positive = complex(admittance[0] @ np.exp(-1j * _PHASE_SHIFT * np.arange(len(legs))))
@@ -109,7 +112,8 @@ def convert_appliance(context: Context, element: CircuitElement) -> None:
     is_wye = properties.get("conn") != "delta" and element.phase_count > 1
     u_rated = 1e3 * float(properties.get("kv", 0)) / (math.sqrt(3) if is_wye else 1) or bus.base_voltage
     own_type = (_LOAD_TYPES if element.kind == "load" else _GENERATOR_TYPES).get(properties.get("model", ""))
-    load_type = own_type or _CONSTANT_POWER
+    is_floating = _has_floating_star(context, element.buses[0], legs)
+    load_type = _CONSTANT_IMPEDANCE if is_floating else own_type or _CONSTANT_POWER
     nameplate = complex(float(properties.get("kw", properties.get("pmpp", 0))), float(properties.get("kvar", 0)))
     powers = np.full(len(legs), 1e3 * nameplate / len(legs))
 
@@ -117,8 +121,10 @@ def convert_appliance(context: Context, element: CircuitElement) -> None:
     ratios = abs(voltages) / u_rated
     is_live = ratios > _MIN_ENERGIZED_VOLTAGE
     status = int(all(list_statuses(element)))
+    if status and any(element.open_indices):  # OpenDSS keeps injecting a current into such a conductor.
+        raise context.make_error(element, "only some of its conductors are open; open those of a line instead")
     if status and is_live.any():
-        if ratios.min() < _MIN_CONSTANT_POWER_VOLTAGE or _has_floating_star(context, element.buses[0], legs):
+        if ratios.min() < _MIN_CONSTANT_POWER_VOLTAGE:
             load_type = _CONSTANT_IMPEDANCE
         weights = ratios ** _EXPONENTS[load_type]
         solved_powers = _compute_leg_powers(element, legs, voltages, weights * is_live)

@@ -120,6 +120,8 @@ def _describe_line(
         return None
     own = matrix[np.ix_(wires, wires)]
     series = -matrix[np.ix_(wires, [wire + len(first) for wire in wires])]
+    if not _is_close(series.T, series):  # An asym_line has only the lower triangle.
+        return None
     try:
         impedance = np.linalg.inv(series)
     except np.linalg.LinAlgError:

@@ -18,6 +18,7 @@ ComplexArray = NDArray[np.complex128]
 
 _CIRCUIT_DEFINITION = re.compile(rb"^[ \t]*new\s+(object=)?\"?circuit\..*\n", re.IGNORECASE | re.MULTILINE)
 _CONTROL_LIMIT_ERROR = 485
+_MAX_BASE_RATIO = 1.4
 _MIN_ENERGIZED_VOLTAGE_PU = 0.05
 _BRANCH_KINDS = {"line", "transformer", "autotrans", "reactor", "capacitor", "fault", "gictransformer"}
 _PASSIVE_KINDS = {
@@ -26,8 +27,8 @@ _PASSIVE_KINDS = {
 }
 _APPLIANCE_PROPERTIES = ("conn", "kv", "kw", "kvar", "model", "vminpu", "vmaxpu")
 _PROPERTIES = {
-    "vsource": ("basekv", "pu", "angle", "sequence"),
-    "transformer": ("xscarray", "%imag", "%noloadloss", "ppm_antifloat", "leadlag"),
+    "vsource": ("basekv", "pu", "angle", "sequence", "frequency"),
+    "transformer": ("xscarray", "%imag", "%noloadloss", "ppm_antifloat", "leadlag", "basefreq", "xrconst"),
     "pvsystem": ("conn", "kv", "pmpp", "model", "vminpu", "vmaxpu"),
     "indmach012": ("conn", "kv", "kw"),
     **dict.fromkeys(("load", "generator", "storage"), _APPLIANCE_PROPERTIES),
@@ -101,6 +102,10 @@ class Circuit:
     control_names: list[str]  # of controls, protection and meters
     outside_names: list[str]  # of the disabled elements with a bus that no enabled one has
     have_controls_settled: bool
+
+
+def is_plausible_base(base_voltage: float, voltage: float) -> bool:
+    return base_voltage / _MAX_BASE_RATIO < voltage < base_voltage * _MAX_BASE_RATIO
 
 
 def run_commands(commands: Iterable[str | bytes]) -> None:
@@ -177,18 +182,25 @@ def _read_active_circuit() -> Circuit:
     for element in elements:
         _close_element(element)
     dss.Text.Command("calcvoltagebases")
-    for name, closed_bus in _read_buses(has_solution=False).items():
-        bus = buses[name]
-        if not any(
-            abs(voltage) > _MIN_ENERGIZED_VOLTAGE_PU * bus.base_voltage > 0 for voltage in bus.voltages.values()
-        ):
-            bus.base_voltage = closed_bus.base_voltage or bus.base_voltage
+    for name, closed_bus in _read_buses(has_solution=True).items():
+        buses[name].base_voltage = _select_base(buses[name], closed_bus)
     for step in range(max(len(element.step_states) for element in elements)):
         _read_matrices([element for element in elements if step < len(element.step_states)], step)
     bases = [1e3 * kv / math.sqrt(3) for kv in dss.Settings.VoltageBases() if kv > 0]
     return Circuit(
         dss.Solution.Frequency(), bases, buses, elements, control_names, outside_names, have_controls_settled
     )
+
+
+def _select_base(bus: Bus, closed_bus: Bus) -> float:
+    """A script may compute its bases while a switch or a phase is open. `closed_bus` has the voltages without load."""
+    own_voltage, closed_voltage = (max(map(abs, item.voltages.values()), default=0) for item in (bus, closed_bus))
+    if is_plausible_base(bus.base_voltage, closed_voltage):
+        return bus.base_voltage
+    is_energized = own_voltage > _MIN_ENERGIZED_VOLTAGE_PU * bus.base_voltage > 0
+    if is_energized and not is_plausible_base(closed_bus.base_voltage, closed_voltage):
+        return bus.base_voltage
+    return closed_bus.base_voltage or bus.base_voltage
 
 
 def _set_nameplate_bases() -> None:
@@ -218,10 +230,35 @@ def _solve_circuit() -> bool:
     dss.Text.Command("set controlmode=off maxiterations=100 tolerance=1e-11")
     dss.Solution.Solve()
     magnitudes = np.array(dss.Circuit.AllBusMagPu())
-    if not (has_converged and np.isfinite(magnitudes).all()):
+    is_solved = has_converged and np.isfinite(magnitudes).all()
+    # An inverter control can make the matrix singular. The engine may then report arbitrary voltages as converged.
+    if not is_solved or any(name.startswith(("InvControl.", "ExpControl.")) for name in dss.Circuit.AllElementNames()):
+        _check_system_matrix()
+    if not is_solved:
         worst_node = dss.Circuit.AllNodeNames()[np.argmax(np.where(magnitudes == 0, 0, abs(magnitudes - 1)))]
         raise ModelError(f"the power flow of OpenDSS does not converge; the voltage deviates most at node {worst_node}")
     return have_controls_settled
+
+
+def _check_system_matrix() -> None:
+    """Raises ModelError if an element makes the engine's matrix singular or not finite."""
+    equipment_nodes, control_names = {0}, dict[int, str]()
+    for index, name in enumerate(dss.Circuit.AllElementNames()):
+        _activate_element(index)
+        if not dss.CktElement.Enabled():
+            continue
+        if name.partition(".")[0].lower() in _PASSIVE_KINDS:
+            control_names |= dict.fromkeys(dss.CktElement.NodeRef(), name)
+        elif np.isfinite(dss.CktElement.YPrim()).all():
+            equipment_nodes.update(dss.CktElement.NodeRef())
+        else:
+            raise ModelError(f"{name}: its admittance is not finite")
+    for node in sorted(control_names.keys() - equipment_nodes):
+        node_name = dss.Circuit.YNodeOrder()[node - 1].lower()
+        raise ModelError(
+            f"{control_names[node]}: it adds the unconnected node {node_name}, so OpenDSS has no solution;"
+            " define one control for each number of phases"
+        )
 
 
 def _read_complex(values: Iterable[float]) -> ComplexArray:

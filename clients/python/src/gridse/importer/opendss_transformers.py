@@ -32,12 +32,16 @@ def convert_transformer(context: Context, element: CircuitElement) -> None:
     ]
     no_load_loss = float(properties["%noloadloss"]) / 100
     attributes: dict[str, Any] = {f"u{index + 1}": voltages[index] * tap for index, tap in enumerate(fixed_taps)}
-    attributes |= {"i0": math.hypot(no_load_loss, float(properties["%imag"]) / 100), "p0": no_load_loss * ratings[0]}
+    # The nameplate holds at the transformer's own base frequency.
+    frequency_ratio = context.circuit.frequency_hz / float(properties["basefreq"])
+    magnetizing_current = float(properties["%imag"]) / 100 / frequency_ratio
+    attributes |= {"i0": math.hypot(no_load_loss, magnetizing_current), "p0": no_load_loss * ratings[0]}
 
     def describe_pair(first: int, second: int, rating: float, suffix: str) -> dict[str, float]:
         """OpenDSS gives every impedance relative to the rating of the first winding."""
-        reactance = float(properties["xscarray"].strip("[]").split()[first + second - 1])
+        reactance = frequency_ratio * float(properties["xscarray"].strip("[]").split()[first + second - 1])
         resistance = windings[first].resistance_percent + windings[second].resistance_percent
+        resistance *= frequency_ratio if properties["xrconst"] == "yes" else 1
         scale = rating / ratings[0] / 100
         magnitude = math.copysign(math.hypot(resistance, reactance), reactance)
         return {f"uk{suffix}": scale * magnitude, f"pk{suffix}": scale * resistance * rating}
@@ -69,7 +73,7 @@ def convert_transformer(context: Context, element: CircuitElement) -> None:
     wiring = make_branch_wiring(element, coils) | ({"stray": stray} if stray != _DEFAULT_STRAY else {})
     context.network.add_element(component, context.get_identity(element.name), attributes, wiring)
     for index in range(len(windings)):
-        _add_neutral_shunt(context, element, index)
+        _add_neutral_shunt(context, element, index, frequency_ratio)
 
 
 def _list_coils(element: CircuitElement, index: int) -> list[Leg]:
@@ -102,12 +106,13 @@ def _describe_taps(element: CircuitElement, voltages: list[float]) -> tuple[dict
     return dict.fromkeys(("tap_side", "tap_pos", "tap_nom", "tap_min", "tap_max", "tap_size"), 0), taps
 
 
-def _add_neutral_shunt(context: Context, element: CircuitElement, index: int) -> None:
+def _add_neutral_shunt(context: Context, element: CircuitElement, index: int, frequency_ratio: float) -> None:
     winding, bus = element.windings[index], element.buses[index]
     neutral = element.conductors[index][element.phase_count]
     if winding.is_delta or neutral == 0 or winding.neutral_impedance.real < 0:
         return
-    admittance = 1 / winding.neutral_impedance if winding.neutral_impedance else _SOLID_GROUNDING_ADMITTANCE
+    impedance = complex(winding.neutral_impedance.real, frequency_ratio * winding.neutral_impedance.imag)
+    admittance = 1 / impedance if impedance else _SOLID_GROUNDING_ADMITTANCE
     attributes = {"node": context.get_node(bus), "status": int(element.is_enabled)} | describe_shunt_admittance(
         complex(admittance)
     )
