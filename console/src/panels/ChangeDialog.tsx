@@ -62,7 +62,10 @@ export function ChangeButton({ model, element, action, attributes, effect }: Cha
   );
 }
 
-async function submitChange(requestId: string, body: { update: Update } | { release: number[] }): Promise<Resource<TopologyChange>> {
+async function submitChange(
+  requestId: string,
+  body: { update: Update } | { release: number[] },
+): Promise<Resource<TopologyChange>> {
   try {
     const change = await postJson<TopologyChange>("topology/changes", { request_id: requestId, ...body });
     // The change is durable even if this read fails; the next poll repeats the read.
