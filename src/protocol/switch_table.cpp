@@ -62,12 +62,16 @@ bool is_report_accepted(const SwitchReport& report, const ReportTime& time, cons
     return is_unchanged;
   }
   if (is_unchanged) {
+    // After a step of a gateway's clock, the arrival can precede sent_after_ms. A logged report must refuse itself.
+    const std::int64_t sent_after_ms = std::min(time.sent_after_ms(), time.arrival_time_ms());
     return report.is_transition() &&
            (time.has_device_time_ms() ? time.device_time_ms() > state.report_time_ms()
-                                      : time.sent_after_ms() - kClockToleranceMs > state.arrival_time_ms());
+                                      : sent_after_ms - kClockToleranceMs > state.arrival_time_ms());
   }
   if (state.arrival_time_ms() == 0 || state.arrival_time_ms() > max_time_ms) {
-    return true;
+    // A release accepts the retained state that the operator could see, but none that a broker restores later.
+    return !time.is_fetched() || time.has_device_time_ms() || state.entry_time_ms() == 0 ||
+           time.arrival_time_ms() <= state.entry_time_ms();
   }
   // A recloser can operate twice within one tick of its clock.
   if (time.has_device_time_ms() && time.device_time_ms() != state.report_time_ms()) {

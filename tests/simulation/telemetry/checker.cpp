@@ -15,6 +15,8 @@ constexpr std::int64_t kUnseenDelayMs = 200;
 // Until a gateway has noticed a stall or a disconnection, and until it has noticed that it cannot read the log.
 constexpr std::int64_t kStallNoticeMs = 700;
 constexpr std::int64_t kLogNoticeMs = 12'000;
+// Far above the number of a run's operations.
+constexpr std::size_t kReportCountLimit = 300;
 // Up to this error, the order of two gateways' reports must be exact.
 constexpr std::int64_t kSmallClockErrorMs = protocol::kClockToleranceMs / 2;
 
@@ -91,6 +93,8 @@ void Checker::check_report(const Switch& device, int value, const protocol::Topo
                                (!scenario_.is_lossy || !logged.has_operator_action);
   ++logged.report_count;
   log_.increment_counter("a report was logged");
+  check_property(logged.report_count <= kReportCountLimit, kSwitchOrder, "element {} is logged in a loop",
+                 device.key.first);
   if (const std::optional<std::int64_t> entry_time_ms = std::exchange(logged.entry_time_ms, std::nullopt)) {
     log_.increment_counter("a report agreed with an override");
     check_property(is_unchanged, kOverride, "version {} replaces the entry for element {}", record.version(),
@@ -250,7 +254,8 @@ void Checker::check_final_states(const std::vector<const Gateway*>& gateways, bo
     };
     check_condition(is_overridden(device) == (cause == "overridden"), kOverride, "the log says otherwise");
     check_condition(is_logged || cause != "known", kKnownState, "the log has another state");
-    check_condition(cause != "not_yet_logged", kRecovery, "the faults have ended");
+    // The time of an early report can come at any moment.
+    check_condition(cause != "not_yet_logged" || device.has_had_wrong_clock, kRecovery, "the faults have ended");
     log_.increment_counter("a state ended unknown", cause != "known" && cause != "overridden");
     if (allows_unknown) continue;
     check_condition(cause == (is_logged ? "known" : "overridden"), kRecovery,
@@ -262,6 +267,10 @@ void Checker::check_final_values(const std::vector<const Gateway*>& gateways) co
   for (const Gateway* gateway : gateways) {
     const std::map<Id, double>& values = last_frames_.at(gateway->get_name());
     for (const Meter& meter : context_.devices.meters) {
+      // A restarted gateway may fetch a state that a lossy broker has restored, which counts as a switching.
+      if (meter.is_voltage && scenario_.is_lossy &&
+          gateway->get_receipts().start_time_ms > meter.samples.back().send_time_ms)
+        continue;
       const auto samples = meter.samples | std::views::reverse;
       const auto last_value =
           samples.end() - std::ranges::find(samples, Meter::Content::kValue, &Meter::Sample::content);

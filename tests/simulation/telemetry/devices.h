@@ -16,7 +16,7 @@ inline constexpr Index kTimedSource = 0;
 inline constexpr Index kUntimedSource = 1;
 inline constexpr Index kPhasorSource = 2;
 inline constexpr Index kSourceCount = 3;
-inline constexpr Duration kHoldDuration{10'000};
+inline constexpr Duration kHoldDuration{12'000};
 inline constexpr Duration kStateTimeout{4000};
 
 struct Scenario {

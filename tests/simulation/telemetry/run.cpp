@@ -14,7 +14,7 @@ constexpr Duration kMaxFaultLength{12'000};
 // Covers a restart, a reconnection, a request's timeout and a period.
 constexpr Duration kSettlingDuration{4000};
 // A rolling restart and four periods fit into kHoldDuration.
-constexpr Duration kRestartDuration{900};
+constexpr Duration kRestartDuration{1500};
 constexpr Duration kStatusInterval{250};
 constexpr std::size_t kGatewayCount = 2;
 

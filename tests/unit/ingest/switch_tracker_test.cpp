@@ -146,6 +146,23 @@ TEST_F(SwitchTrackerTest, RetainedStateWithoutATimeReplacesOnlyThatOfTheModelsFi
   EXPECT_THAT(list_logged_values(), ElementsAre(0, 1));
 }
 
+TEST_F(SwitchTrackerTest, ReleaseAcceptsOnlyTheRetainedStateThatWasFetchedBeforeIt) {
+  enter_state(true);
+  fetch_state(0, std::nullopt);
+  release_switch();
+  EXPECT_THAT(list_logged_values(), ElementsAre(1, 0));
+  release_switch();
+  fetch_state(1, std::nullopt);
+  EXPECT_EQ(find_doubt(), kUnordered);
+}
+
+TEST_F(SwitchTrackerTest, ReportAfterAStepOfTheGatewaysClockIsLoggedOnce) {
+  report_state(1, std::nullopt);
+  time_ms_ -= 200;
+  report_state(0, std::nullopt);
+  EXPECT_THAT(list_logged_values(), ElementsAre(0));
+}
+
 TEST_F(SwitchTrackerTest, RetainedStateDoesNotRevertAnEventOfTheSameSecond) {
   publish_payload(time_ms_, "0", -2000);
   run_cluster(Milliseconds(300));
