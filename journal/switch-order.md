@@ -62,3 +62,59 @@ Equal device times use the same comparison, because a recloser operates twice wi
 - A retained state that the broker drops between two probes was found by the audit within a second. It now stays unnoticed until the next report, gap or timeout.
 - After a clock is set back, 0.3.0 followed the device after three periods. It now takes an operator, or `time = "arrival"`.
 - A retained state without a time that changed during a gap of all gateways was applied and flagged. It is now only flagged.
+- After a gap of all gateways, an old retained invalid sample ends the hold of a newer unretained value, even if it was received before.
+
+## What the simulation found
+
+`simulate --telemetry` takes about 120 ms of CPU time per seed. Each of these has a unit test.
+
+| Seeds | Fault | Fix |
+|---|---|---|
+| 6 of 3,000 | A stall at the start of a connection was taken for the link's latency, so a value that had waited 0.5 s was labelled measured. `LinkMonitor` was unchanged since 0.3.0 | The latency counts only after a second round trip |
+| 3 of 3,000 | A report that only agreed with an entry was `too_late_for` the snapshots before an announced change | It is not a switching |
+| 1 of 3,000 | A merge copied a paused gateway's whole register, whose older record then applied to the open snapshot | Only later records are appended |
+| 2 of 4,300 | A gateway that had lost a value unnoticed knew its older one "for longer", and won the merge | If both are known past the other's arrival, the later arrival wins |
+| 1 of 4,300 | **A report was logged in a loop, 7,700 times.** The gateway's clock had stepped back, so `sent_after_ms` exceeded the arrival, and the logged report did not refuse itself | The bound is the minimum of both |
+| 1 of 4,300 | After a release, a restored retained state was applied at any later restart | Only one that was fetched before the release is |
+
+The argument above that there is no loop covered changed values only. The checker had no property for a loop either: the seed failed because the restarted gateway could not read the log in time.
+It now has one. The first 29 violations in 200 seeds were the checker's own error: its network was a chain, so some switchings were in another island.
+
+`planted-telemetry-bugs.patch` has 21 bugs, selected by `PLANTED_BUG`. It applies to the commit that added it. The first checker missed five, so it gained a rolling restart, and the order property for lossy seeds.
+That version had about 0.2% of violations without a planted bug, so a single one proves little.
+
+| Planted bug | Violating seeds |
+|---|---|
+| `hold-one-period-longer`, `override-yields`, `release-ignored` | 83, 74, 65 of 100 |
+| `checkpoint-forgets-override`, `no-order`, `old-last-will-ignored` | 39, 32, 29 of 100 |
+| `delay-ignored`, `arrival-unconfirmed` | 16, 10 of 100 |
+| `append-has-one-switch-twice`, `no-expiry`, `start-at-newest-checkpoint` | 4, 4, 3 of 100 |
+| `agreement-before-entry`, `early-report-blocks`, `known-in-stall` | 2 of 100 each |
+| `heartbeat-after-gap`, `known-after-gap` | 1 of 100 each |
+| `no-merge`, `merge-by-arrival`, `undated-applied`, `checkpoint-forgets-order` | 0 of 100, then 200, 52, 35, 7 of 200 |
+| `no-resend` | **Not caught** in 200. Either gateway's first batch to either coordinator suffices, and any logged change of the element resends it |
+
+## Replaced tests
+
+| Test | Reason | Replacement |
+|---|---|---|
+| `switch_reconciler_test`, `early_report_test`, `retained_audit_test`; the settling, `PhasorBreakerTest` and `FetchedStateTest` cases of the collector's tests | They test the deleted mechanisms | `switch_tracker_test`, `switch_report_test`, the simulation |
+| `FetchedStateTest.DoesNotRefute*`, `test_retained_early_report_does_not_override_an_unretained_one_after_a_restart` | The device retains only some states | None: a condition |
+| The other tests of `test_telemetry_order.py`, and `test_restarted_gateway_reports_a_state_that_is_older_than_the_topology` | They expect an entry to yield, or an older or undated report to be applied | Four tests that expect an override or an unknown state, two of them former expected failures |
+| `test_state_that_is_dropped_between_two_probes_is_fetched_again`, `test_dropped_state_is_fetched_after_a_stall_of_a_fast_link`, `LostReclosingWithoutATimeIsAGap` | The audit is gone | `test_state_whose_successor_is_dropped_between_two_probes_expires`. **It is weaker:** it needs `state_timeout_s` |
+| `ConditionalChangeBecomesItsRequiredVersionOrIsRefused` | `required_version` is gone | None |
+| `KnownHoldLimitTest`, four expected failures | Two pass now. The others are conditions | `ValueDirectlyAfterALastWillWithoutATimeIsHeld`, `FetchedValueFromBeforeAnUnloggedReclosingIsNotHeld` |
+| Tests of copied switchings, `UndatedState*EndsHoldsUpToTheRecordedTime` | The log has those times now | `ReportThatConfirmsAnEntryEndsHoldsUpToItsOwnTime`, and two that restart the collector |
+| `RetainedStateDoesNotMergeItsChangeWithLaterOnes` | Its retained report was later than the value, which now ends a fetched hold | The report has the time of the logged closing |
+| `InvalidSampleThatWasReceivedBeforeDoesNotEndAHold`, three expected failures of `HoldScenarioTest`, the empty heartbeat | An old invalid sample equals a last will of the outage | They expect the value to be absent, or are removed. `EveryRunningGatewayHoldsExactlyTheLastValues` **allows that one absence** |
+| `ValueWithTheTimeOfItsLastChangeReturnsAfterAWithdrawal` | One step expected a value directly after a last will to be dropped | That step is removed |
+| `RestartedGatewayKnowsThatAKeyIsNoQuality` | That guess is gone | None |
+| `test_retained_value_that_a_bridge_repeats_is_not_used`, an expected failure | Undecidable without a declaration | It declares `time = "device"`, and passes |
+| Ten real-time tests of stalls, last wills and backlogs | The simulation and unit tests cover them. Eight were run on this code first, and passed | |
+
+On real processes, a log of 0.3.0 with a report and an entry, with and without a checkpoint, kept its records and its meaning after the upgrade.
+
+## What remains
+
+- A switch whose state has never differed from the model's file has no logged time, so a restarted gateway applies a restored retained state without a time. A gateway that was running flags it.
+- Only the status knows of unknown states. An estimate does not say that it rests on one.
