@@ -216,10 +216,9 @@ void for_each_source(toml::table& root, const std::function<void(std::string_vie
 }
 
 // Credentials apply only to the address that they were written for, and only together. So an activation can neither
-// redirect a password nor send it without TLS.
+// redirect a password nor turn TLS off, even if its file has no credentials.
 void restore_credentials(std::string_view name, toml::table& source, const fs::path& local_path) {
   const std::vector<std::string> keys = take_list<std::string>(source, kLocalKeysKey, "a string");
-  if (keys.empty()) return;
   const toml::table local_root = load_toml_file(local_path);
   const auto local_source = local_root["sources"][name];
   const bool has_same_address = local_source["address"].value<std::string>() == source["address"].value<std::string>();
@@ -230,6 +229,7 @@ void restore_credentials(std::string_view name, toml::table& source, const fs::p
         "gateway first",
         name, key, local_path.string());
   }
+  if (!has_same_address) return;
   for (const std::string_view key : kCredentialKeys) {
     if (const toml::node* value = local_source[key].node()) source.insert_or_assign(key, *value);
   }

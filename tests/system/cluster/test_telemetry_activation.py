@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from .broker import write_broker_config
 from .harness import wait_until
 from .telemetry_site import GATEWAY_INDICES, get_time_ms
 
@@ -95,6 +96,15 @@ def test_refused_activation_leaves_the_last_files_running(site, activate_files):
     assert_load_ratio(site, 1)
 
 
+def test_files_without_credentials_keep_those_of_the_gateways(site, activate_files):
+    write_broker_config(site.directory, site.broker.port)
+    activate_files()
+    log_file = site.directory / "mosquitto.log"
+    site.broker.stop_process()
+    site.broker.start_process(f"log_dest file {log_file}")
+    wait_until(lambda: log_file.read_text().count("u'desk'") >= len(GATEWAY_INDICES), "both send their username")
+
+
 def test_gateway_without_the_credentials_runs_until_it_has_them(site, activate_files):
     double_load_ratio(site)
     activate_files()
@@ -174,3 +184,15 @@ def test_renumbered_sensor_is_not_followed_by_its_old_id(site, activate_files, i
     site.broker.publish_json("a", {"head": 500, "load": 100, "time_ms": get_time_ms()})
     site.wait_for_power(site.head_meter, 500)
     assert not set(site.meters) & set(site.read_next_readings())
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="a gateway reads only its credentials after an activation")
+def test_status_reports_an_ignored_edit_of_a_gateways_own_point_map(site, activate_files):
+    activate_files()
+    local_file = next(site.cluster.directory.rglob("points.csv"))
+    edit_file(local_file, f"load,{site.meters[0]},kW,900", f"load,{site.meters[0]},kW,900,,2")
+    for index in GATEWAY_INDICES:
+        site.restart_gateway(index)
+    assert_load_ratio(site, 1)
+    if "gridse points activate" not in site.cluster.send_request("GET", "/v1/status").text:
+        raise LookupError("the status does not say that the edit needs `gridse points activate`")

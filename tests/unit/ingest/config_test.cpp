@@ -40,6 +40,12 @@ TEST_F(CredentialsTest, PasswordComesFromTheLocalFileAndKeepsItsTls) {
   EXPECT_EQ(options.tls.value().authority, directory_.get_path() / "ca.pem");
 }
 
+TEST_F(CredentialsTest, FileWithoutCredentialsKeepsTheLocalOnes) {
+  const mqtt::ClientOptions options = activate_source("broker:1", "");
+  EXPECT_EQ(options.password, "local");
+  EXPECT_TRUE(options.tls.has_value());
+}
+
 TEST_F(CredentialsTest, OtherAddressGetsNone) {
   EXPECT_THROW(activate_source("other:1", "username = 'u'\npassword = 'secret'"), InputError);
   EXPECT_EQ(activate_source("other:1", "").password, std::nullopt);
