@@ -99,12 +99,14 @@ BROKER_SOURCE = "[sources.other]\nprotocol = 'mqtt'\naddress = '127.0.0.1:{port}
 
 def test_gateway_with_invalid_files_does_not_start_and_the_other_runs(telemetry_site, base_port):
     site = telemetry_site
+    current_sensor = site.add_current_sensor(site.lines[0])
     start_with_retained_powers(site)
     cases = [
         ("", f"{BROKER_SOURCE}\nclient_id = 'one'", "client_id"),
         ("", f"{BROKER_SOURCE}\nauthority = 'absent.pem'", "TLS files"),
         ("", f"{BROKER_SOURCE}\ntolerance = 5", "unknown key"),
         (f"unit/1#P,{site.meters[1]},kW", UNSOLICITED_SOURCE, "add `configuration = 2`"),
+        (f"unit/1#I,{current_sensor},A", f"{UNSOLICITED_SOURCE}\nconfiguration = 2", "local angle_measurement_type"),
         (f"meters/b#export,{site.meters[0]}000,kW,900", "", "row 5: sensor: the network has no element"),
     ]
     paths = [next(site.cluster.directory.rglob(name)) for name in ("points.csv", "telemetry.toml")]

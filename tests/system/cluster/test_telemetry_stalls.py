@@ -91,6 +91,20 @@ def test_fetch_over_a_slow_link_is_no_new_gap(telemetry_site, broker):
     wait_until(has_settled, "every state is known, and no gap follows")
 
 
+def test_gateway_that_missed_a_withdrawal_stops_holding_the_value(telemetry_site, broker):
+    site = telemetry_site
+    site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900"])
+    link = site.insert_link(1)
+    broker.publish_json("load", {"p": 100})
+    site.wait_for_state("meters/load#p", is_known=True)
+    link.is_up = False
+    wait_until(lambda: not site.read_source(1)["connected"], "the link is down")
+    broker.publish_json("load", {"p": None})
+    link.is_up = True
+    site.wait_until_connected()
+    site.wait_for_power(site.meters[0], None, count=5)
+
+
 def test_broker_that_only_one_gateway_reaches_is_a_problem(telemetry_site):
     site = telemetry_site
     site.start_gateways([])
