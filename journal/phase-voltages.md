@@ -12,6 +12,9 @@ isolated network raises the other two phases instead, at every sensor alike, so 
 | Three unequal magnitudes | The circumradius of the equilateral triangle whose corners have those distances from the neutral | Exact for any displacement below the phase voltage. Their mean is 0.04 pu off at 45% |
 | The same with a low phase | That, or the mean of the other two, whichever is nearer to 1 pu | The same magnitudes fit both causes, at voltages over 20% apart |
 
+I first kept the sensor's variance for the circumradius. A review found errors of 2.85 sigma (RMS) with the faulted phase at 0.2 pu, where the formula
+is ill-conditioned. Its variance is now propagated numerically.
+
 The last row is a guess between two states, and so is a displacement beyond the phase voltage. Both count as unbalance, so the zone is suspect.
 
 ## Unbalance

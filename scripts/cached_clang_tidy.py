@@ -31,7 +31,7 @@ def compute_cache_key(source: Path, command: str, tool_version: str) -> str:
         return ""
     _, *includes = shlex.split(process.stdout.replace("\\\n", " "))
     configurations = [path for parent in source.parents if (path := parent / ".clang-tidy").exists()]
-    digests = [compute_file_digest(Path(path)) for path in (*includes, *configurations)]
+    digests = [compute_file_digest(path) for path in (*map(Path, includes), *configurations)]
     description = json.dumps([tool_version, str(source), arguments, digests]).replace(str(Path.cwd()), "")
     return hashlib.sha256(description.encode()).hexdigest()
 

@@ -54,6 +54,24 @@ double compute_circumradius(const PhaseVoltages& voltages) {
   return std::sqrt((square_sum + std::sqrt(std::fmax((3 * square(square_sum)) - (6 * fourth_power_sum), 0))) / 6);
 }
 
+// It is far above `variance` where the neutral is near the circumcircle, as in an earth fault.
+double compute_circumradius_variance(const PhaseVoltages& voltages, double variance) {
+  const double circumradius = compute_circumradius(voltages);
+  double sum = 0;
+  for (std::size_t phase = 0; phase < voltages.size(); ++phase) {
+    double largest_change = 0;
+    // The slope is unbounded where the radicand is 0, and flat where noise has made it negative.
+    for (const double sigma_count : {-4, -2, -1, 1, 2, 4}) {
+      PhaseVoltages changed = voltages;
+      changed[phase].magnitude += sigma_count * std::sqrt(variance);
+      largest_change =
+          std::fmax(largest_change, std::abs((compute_circumradius(changed) - circumradius) / sigma_count));
+    }
+    sum += square(largest_change);
+  }
+  return sum;
+}
+
 double compute_largest_deviation(const PhaseVoltages& voltages, double magnitude) {
   double deviation = 0;
   for (const PhaseVoltage& voltage : voltages)
@@ -85,7 +103,10 @@ Reading combine_phase_voltages(const PhaseVoltages& voltages, double variance) {
   if (reading.qualifier == Qualifier::kUnbalanced && !has_angles && voltages.size() == 3) {
     // With a low phase, a fuse and an earth fault give the same magnitudes at voltages that are over 20% apart.
     const double circumradius = compute_circumradius(voltages);
-    if (live_phases.size() == 3 || std::abs(circumradius - 1) < std::abs(magnitude - 1)) magnitude = circumradius;
+    if (live_phases.size() == 3 || std::abs(circumradius - 1) < std::abs(magnitude - 1)) {
+      magnitude = circumradius;
+      variance = std::fmax(variance, compute_circumradius_variance(voltages, variance));
+    }
   }
   if (may_be_single_phase) {
     variance += kUnbalanceVariance;

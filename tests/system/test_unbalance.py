@@ -1,5 +1,7 @@
 """The balanced estimate of an unbalanced feeder, whose phase voltages come from power-grid-model's power flow."""
 
+from itertools import pairwise
+
 import numpy as np
 import pytest
 from power_grid_model import PowerGridModel
@@ -17,7 +19,7 @@ def simulate_feeder(case, phase_shares, has_single_phase_meters):
     rng, builder = np.random.default_rng(1), NetworkBuilder()
     nodes = [builder.add_node(400) for _ in range(13)]
     builder.add_source(nodes[0])
-    for from_node, to_node in zip(nodes, nodes[1:], strict=False):
+    for from_node, to_node in pairwise(nodes):
         builder.add_line(from_node, to_node, 0.03, r0=0.018, x0=0.01, c0=0, tan0=0, i_n=400)
         powers = 9e3 * np.array(phase_shares)
         builder.add_element(

@@ -85,6 +85,8 @@ def test_verdict_is_stored_and_outlasts_an_activation_and_a_restart(case, feeder
     old_pids = cluster.get_pids()
     for name in ("gateway-0", "gateway-1"):
         cluster.signal_node(name, signal.SIGKILL)
-    wait_until(lambda: all(cluster.get_pids()[name] != old_pids[name] for name in ("gateway-0", "gateway-1")), "restart")
+    wait_until(
+        lambda: all(cluster.get_pids()[name] != old_pids[name] for name in ("gateway-0", "gateway-1")), "restart"
+    )
     cluster.wait_until_ready()
     assert publish_snapshot()[1] == feeder.frozen_ids

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <numbers>
+#include <random>
 
 namespace gridse::grid {
 namespace {
@@ -102,6 +103,23 @@ TEST(SensorReading, EarthFaultLeavesThePositiveSequenceAndCountsAsUnbalance) {
         EXPECT_EQ(reading.qualifier, Qualifier::kUnbalanced);
       }
     }
+  }
+}
+
+TEST(SensorReading, VarianceCoversTheNoiseOfMagnitudesInAnEarthFault) {
+  constexpr int kSampleCount = 2000;
+  std::mt19937_64 random(1);
+  for (const double displacement : {0.3, 0.6, 0.8, 0.95, 1.0}) {
+    double chi_square = 0;
+    for (int sample = 0; sample < kSampleCount; ++sample) {
+      std::array phasors = make_balanced_phasors(1);
+      const Complex zero_sequence = -phasors[0] * std::polar(displacement, 0.2);
+      for (Complex& phasor : phasors)
+        phasor = std::abs(phasor + zero_sequence) + std::normal_distribution(0.0, 1e-3)(random);
+      const Reading reading = convert_phasors(phasors, /*has_angles=*/false);
+      chi_square += std::pow(reading.value[0] - 1, 2) / reading.variance[0];
+    }
+    EXPECT_LT(chi_square / kSampleCount, 1.3) << displacement;
   }
 }
 
