@@ -40,12 +40,13 @@ Sixteen networks of 4,000 buses from seed 500, three snapshots each. The machine
 | `harsh` | 1.37e-3 | 1.37e-3 | 1.89e-3 | 1.77e-3 | 95.0% | 95.3% |
 | `field`, sparse, severity 3 | 8.87e-3 | 8.78e-3 | 7.98e-3 | 8.05e-3 | 83.2% | 84.2% |
 
+With the table of hypotheses, the RMS errors are the same, the coverage is 96.6, 96.2 and 95.7% in the first three rows, and 0.3, 1.5 and 0.6% of the buses are suspect.
 So the factors gain no accuracy in normal operation. They change which rows win a contradiction.
 
 On 1,440 scenarios of one unreported event, without the table of hypotheses, 5.4, 3.3 and 16.2% were misleading under dense, sparse and SCADA metering. Release 0.3.0 has 6.2, 5.0 and 14.6%.
 The first two gains are those of the frozen readings. **SCADA metering is worse**: narrower error bars mislead in more transfers and opened loops. One sparse scenario shows a false overload, where none did.
 
-`unmetered_networks.py`: all buses of the three public networks have a value, with a coverage above 99% and an RMS error of 0.0005 to 0.006 pu. Those error bars are two to ten times too wide,
+`unmetered_networks.py`: over 99.8% of the buses of the three public networks have a value, with a coverage above 99% and an RMS error of 0.0005 to 0.006 pu. Those error bars are two to ten times too wide,
 because a load's own spread is that of a household.
 
 ## What failed on the way
@@ -116,4 +117,5 @@ But a reader gains nothing from losing the value. The limit of a determined magn
 
 - The flow between substations is still damped, and has no listed prior.
 - Held values share `common_load` with pseudo values, and outnumber the factors in its evidence. Under `harsh` it is learned as 0 to 0.02 where the forecasts share 0.12, so the heavy tail does the work.
-- The cost of the trunk in place of the smoother is not measured.
+- The trunk is slower than the smoother. On one network of 4,000 buses, all passes of three snapshots take 1% more instructions than in 0.3.0 under `field`, and **twice as many under `harsh`**,
+  where every feeder has a factor. Extra columns in the smoother would recover most of that.

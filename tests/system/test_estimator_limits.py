@@ -163,3 +163,13 @@ def test_measured_undervoltage_behind_a_wrong_tap_is_significant(case):
     assert magnitude < 0.942
     if magnitude + 4 * sigma > 0.95:
         raise LookupError(f"u_pu {magnitude} with sigma {sigma} raises no alarm at the default settings")
+
+
+@mark_known_failure("with one phasor reversed and one too high, the sweeps diverge")
+def test_two_faulty_phasors_of_one_substation_leave_most_zones_trusted(case):
+    case.generate_files("--seed=501", "--scale=0.1", "--snapshots=1", "--conditions=field", "--metering=sparse")
+    case.tolerances = STARTING_TOLERANCES._asdict()
+
+    (estimate,) = case.estimate_files()
+
+    assert len(estimate.suspect_zones) < len(estimate.report["zones"]) / 2
