@@ -9,6 +9,7 @@ so nothing here measures time. The executable was that of 987df988.
 |---|---|---|
 | Activating a file without credentials turned TLS and the password off | The manual says that credentials are never activated, so a user omits them. The gateways restored theirs only if the activated file had listed one, and otherwise connected anonymously in clear text | Fixed: they apply whenever the name and the address match. To remove them, edit the gateway's own file. A gateway whose own file is unreadable now refuses the activated ones, since it cannot know whether TLS is required |
 | The error bar of three magnitudes in a resistive earth fault | See below | Passed on with its test; see [phase-voltages.md](phase-voltages.md) |
+| A frozen verdict depends on the gateway | A meter that changed in every fifth snapshot froze, and one gateway restarted before the verdict. With alternating senders, the last 24 estimates alternated between leaving the value out and using it | Open, with an expected failure. The gateway sees a constant, and reads the stored verdicts only at its start |
 | After an activation, an edit of a gateway's own point map is ignored, and only its log says so | Known | Open, with an expected failure |
 
 **The earth fault.** The neutral of an isolated network moves along a circle that touches the phasors' circumcircle at the faulted phase. Near it, the

@@ -53,26 +53,26 @@ def test_batch_leaves_frozen_values_out(case, feeder):
     assert case.estimate_files("--keep-bad-data")[-1].report["frozen_sensors"] == []
 
 
+def publish_snapshot(cluster, make_snapshot, gateway_indices=(0, 1)):
+    """Returns the ID of the next published snapshot and its frozen sensors."""
+    while True:
+        snapshot_id = (int(time.time() * 1000) // PERIOD_MS + 2) * PERIOD_MS
+        frame = {"version": "1.0", "type": "update", "is_batch": False, "attributes": {}, "data": make_snapshot()}
+        for index in gateway_indices:
+            cluster.send_request("POST", f"/v1/snapshots/{snapshot_id}/streams/default", index, json=frame)
+        path = f"/v1/estimates/{snapshot_id}/frozen"
+        wait_until(lambda path=path: cluster.send_request("GET", path).ok, "the snapshot is decided")
+        if (outcome := cluster.exchange_json("GET", path))["status"] == "published":
+            return snapshot_id, outcome["frozen"]["id"]
+
+
 def test_verdict_is_stored_and_outlasts_an_activation_and_a_restart(case, feeder, start_cluster, run_gridse):
     case.write_files(feeder.dataset)
     cluster = start_cluster("--period-ms", PERIOD_MS, network=case.directory / "input.json")
 
-    def publish_snapshot():
-        """Returns the ID of the next published snapshot and its frozen sensors."""
-        while True:
-            snapshot_id = (int(time.time() * 1000) // PERIOD_MS + 2) * PERIOD_MS
-            frame = {"version": "1.0", "type": "update", "is_batch": False, "attributes": {}}
-            frame["data"] = feeder.add_snapshot()
-            for index in range(2):
-                cluster.send_request("POST", f"/v1/snapshots/{snapshot_id}/streams/default", index, json=frame)
-            path = f"/v1/estimates/{snapshot_id}/frozen"
-            wait_until(lambda path=path: cluster.send_request("GET", path).ok, "the snapshot is decided")
-            if (outcome := cluster.exchange_json("GET", path))["status"] == "published":
-                return snapshot_id, outcome["frozen"]["id"]
-
     while len(feeder.snapshots) < LIVE_SNAPSHOT_COUNT + 2:
-        publish_snapshot()
-    snapshot_id, frozen_ids = publish_snapshot()
+        publish_snapshot(cluster, feeder.add_snapshot)
+    snapshot_id, frozen_ids = publish_snapshot(cluster, feeder.add_snapshot)
     assert frozen_ids == feeder.frozen_ids
     assert set(frozen_ids).isdisjoint(cluster.exchange_json("GET", "/v1/estimates/latest/inputs")["readings"]["id"])
     assert "confirmed" in run_gridse("audit", "--cluster", cluster.cluster_file, snapshot_id).stdout
@@ -80,7 +80,7 @@ def test_verdict_is_stored_and_outlasts_an_activation_and_a_restart(case, feeder
     feeder.add_line(feeder.nodes[-1], feeder.add_node())
     case.write_files(feeder.dataset)
     run_gridse("model", "activate", "--cluster", cluster.cluster_file, case.directory / "input.json")
-    assert publish_snapshot()[1] == feeder.frozen_ids
+    assert publish_snapshot(cluster, feeder.add_snapshot)[1] == feeder.frozen_ids
 
     old_pids = cluster.get_pids()
     for name in ("gateway-0", "gateway-1"):
@@ -89,4 +89,25 @@ def test_verdict_is_stored_and_outlasts_an_activation_and_a_restart(case, feeder
         lambda: all(cluster.get_pids()[name] != old_pids[name] for name in ("gateway-0", "gateway-1")), "restart"
     )
     cluster.wait_until_ready()
-    assert publish_snapshot()[1] == feeder.frozen_ids
+    assert publish_snapshot(cluster, feeder.add_snapshot)[1] == feeder.frozen_ids
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="a gateway reads the stored verdicts only at its start")
+def test_gateway_that_restarts_before_a_verdict_adopts_it(case, feeder, start_cluster):
+    case.write_files(feeder.dataset)
+    cluster = start_cluster("--period-ms", PERIOD_MS, network=case.directory / "input.json")
+    sensor_id = feeder.voltage_sensors[1]
+
+    def publish_voltage(voltage, gateway_indices=(0, 1)):
+        """Returns whether the sensor is frozen."""
+        snapshot = feeder.flows[0].simulate_readings(feeder.rng)
+        find_element(snapshot, sensor_id)["u_measured"] = voltage
+        return sensor_id in publish_snapshot(cluster, lambda: snapshot, gateway_indices)[1]
+
+    for voltage in (19_900, 19_910, 19_920, 19_930):
+        assert not publish_voltage(voltage)
+    cluster.kill_node("gateway-1")
+    cluster.wait_until_ready()
+    wait_until(lambda: publish_voltage(19_930), "the sensor is frozen")
+    if not any(publish_voltage(19_930, gateway_indices=[1]) for _ in range(3)):
+        raise LookupError("the frames of gateway-1 have no verdict")
