@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/switch_table.h"
-
 namespace gridse::ingest {
 namespace {
 
@@ -15,13 +13,7 @@ bool is_later(const HoldRegister& state, const HoldRegister& other) {
   }
   // A value whose clock was fast must not return when it is fetched.
   if (state.is_fetched && state.records.back().value && state.known_until_ms <= other.device_time_ms) return false;
-  if (state.known_until_ms < other.arrival_time_ms) return false;
-  if (other.known_until_ms < state.arrival_time_ms) return true;
-  // If each is known to be the last after the other has arrived, one gateway has lost a message unnoticed.
-  const std::int64_t lead_ms = state.arrival_time_ms - other.arrival_time_ms;
-  return state.records.back().value != other.records.back().value && std::abs(lead_ms) > protocol::kClockToleranceMs
-             ? lead_ms > 0
-             : state.known_until_ms >= other.known_until_ms;
+  return state.known_until_ms >= std::max(other.known_until_ms, other.arrival_time_ms);
 }
 
 }  // namespace

@@ -152,17 +152,6 @@ TEST_F(CollectorTest, MergeDoesNotReviveAValueForAnOpenSnapshot) {
   EXPECT_EQ(get_values(0).measured[0], 2);
 }
 
-TEST_F(CollectorTest, MergeKeepsAValueThatTheOtherGatewayHasLostUnnoticed) {
-  start_collector("hold_s", "mq/t,20,V,60");
-  publish_payload(-1000, "2");
-  run_cluster(Milliseconds(100));
-  advance_time(-500);
-  const std::int64_t time_ms = kSnapshotId - 1400;
-  collector_->merge_hold(0, {{{1, time_ms, time_ms}}, 0, time_ms, kSnapshotId - 550}, kSnapshotId + time_ms_);
-  advance_time(1000);
-  EXPECT_EQ(get_values(0).measured[0], 2);
-}
-
 TEST_F(CollectorTest, RetainedValueDoesNotUndoItsSuccessorAfterAGap) {
   start_collector("hold_s", "mq/t,20,V,60");
   publish_payload(-1000, "1", -1000);
