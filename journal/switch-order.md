@@ -66,14 +66,14 @@ Equal device times use the same comparison, because a recloser operates twice wi
 
 ## What the simulation found
 
-`simulate --telemetry` takes about 120 ms of CPU time per seed. Each of these has a unit test.
+`simulate --telemetry` takes about 120 ms of CPU time per seed. Each fix has a unit test.
 
 | Seeds | Fault | Fix |
 |---|---|---|
 | 6 of 3,000 | A stall at the start of a connection was taken for the link's latency, so a value that had waited 0.5 s was labelled measured. `LinkMonitor` was unchanged since 0.3.0 | The latency counts only after a second round trip |
 | 3 of 3,000 | A report that only agreed with an entry was `too_late_for` the snapshots before an announced change | It is not a switching |
 | 1 of 3,000 | A merge copied a paused gateway's whole register, whose older record then applied to the open snapshot | Only later records are appended |
-| 2 of 4,300 | A gateway that had lost a value unnoticed knew its older one "for longer", and won the merge | If both are known past the other's arrival, the later arrival wins |
+| 2 of 4,300 | A gateway that had lost a value unnoticed knew its older one "for longer", and won the merge | **Open** (seed 3621). "If both are known past the other's arrival, the later arrival wins" ended valid holds in the replicator's tests, did not fix that seed, and was reverted |
 | 1 of 4,300 | **A report was logged in a loop, 7,700 times.** The gateway's clock had stepped back, so `sent_after_ms` exceeded the arrival, and the logged report did not refuse itself | The bound is the minimum of both |
 | 1 of 4,300 | After a release, a restored retained state was applied at any later restart | Only one that was fetched before the release is |
 
@@ -118,3 +118,5 @@ On real processes, a log of 0.3.0 with a report and an entry, with and without a
 
 - A switch whose state has never differed from the model's file has no logged time, so a restarted gateway applies a restored retained state without a time. A gateway that was running flags it.
 - Only the status knows of unknown states. An estimate does not say that it rests on one.
+- Seed 3621 violates `held value`: a gateway holds an older value without a time, although its successor has arrived.
+- Seed 3268 violates `recovery`. A device's clock was 10.5 s fast, its report was logged 0.98 s before its time, and the next report has an older time. Unknown is the designed output, so the checker lacks this case.
