@@ -22,7 +22,7 @@ A change without one starts at the first undecided snapshot. That is right in bo
 Gateways refuse a frame that is more than 60 s behind, and are not ready meanwhile. The first version had that text only in the frame's result, which HTTP drops, so the status stayed healthy as for an idle cluster; the test on real processes showed it.
 
 The simulator then found one more leak (seed 1669 at the time): a coordinator that restarts during the step answered heartbeats before it had read the log,
-with an expired ID from the wrong clock, and the workers kept it.
+with an expired ID from the wrong clock, and the workers kept it. Seed 12763 found another: a gateway measured a delivery of an hour, and the coordinators shed feeders for two snapshots after the correction.
 
 The limit is 60 s because a step below it costs at most that long, and an idle cluster still reports a short outage at once.
 

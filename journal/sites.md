@@ -59,3 +59,43 @@ This still needs an operator, or `disks_never_restored`. With members A1, A2, B1
 2. A is only cut off from B2 and W. A1, A2 and B1 committed further records, and then B1's disk was restored from a copy taken before.
 
 Resuming is right in the first and loses acknowledged records in the second, and one old disk is within the fault model. So it is a stated limit.
+
+## Runs on real processes
+
+Network namespaces with 40 ms between sites, 1,200 buses, on five cores of a host with a load of 100 to 290. The median wait without a fault was 490 to 570 ms. No acknowledged estimate was lost in any run.
+
+| Scenario | Layout | Snapshots lost |
+|---|---|---|
+| Each centre cut off for 16 s | Three servers per centre | 0 of 22 |
+| The same at 4,000 buses, with a median wait of 893 ms | Two per centre | 1 of 23, late at 1,667 ms |
+| Each centre destroyed and refilled | Three per centre, seven stores | 0 of 37 |
+| The same at a low priority, with a median wait of 771 ms | Two per centre | 1 of 43, late at 1,579 ms |
+| etcd's leader fails 20 times | Two per centre | 0; the longest wait was 1,289 ms |
+| Each machine runs a tenth of the time, or loses 5% of its packets, for 10 s | Two per centre | 0 of 60 |
+| Each pair of five servers fails, without sites | `tolerated_failures = 2` | 0 of 126 |
+| The same at a low priority, with a median wait of 1,071 ms; stopped after six pairs | The same | 25 of 86 |
+
+Three further runs, one at 10,000 buses, lost snapshots without any fault and are invalid. 40,000 buses were not tried.
+
+## The simulator
+
+Three seeds in ten have sites, and two in ten tolerate two failures. Their roles go to random machines until the production check accepts the layout, so a seed also tests that check. The properties count machines and sites
+without the production code. Of 11,000 seeds at `70248a3e`, six had a violation, none of durability or provenance:
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 9743, 10225, 13016, and 599 outside that range | A storm holds a snapshot until its freeze, and planning, passes and commit then cross the sites: 763 to 879 ms | **The limit was changed.** 750 ms was set for a LAN, and had been applied to the new seeds with sites unchanged. They now get seven round trips more. Seeds without sites keep 750 ms |
+| 12763 | Shedding after a step of the clocks | [Fixed](clock-steps.md) |
+| 8317, 10215 | A repeated activation's reply needs the log since version 1, read at one archive per etcd request. The simulator's archives hold 2 records, not 256, and its client waits 1.5 s | Open. Reading the archives of one range together would fix it |
+
+Planted bugs, each in seeds 0 to 199:
+
+| Bug | Seeds that fail | First property |
+|---|---|---|
+| A substitute may be in any site | 6 | durability |
+| Two of five copies are a quorum | Seed 5; that run did not finish | durability |
+| Twins ignore sites | 11 | recovery |
+| Two twins with two tolerated failures | 33 | recovery |
+| The first three stores give the time | 1 | clock safety |
+| The clocks are always believed | 17 | topology log |
+| The layout check ignores a site's loss that only stops publication | 20 | durability |

@@ -146,7 +146,11 @@ class GatewayIngest final : public Ingest {
   void record_delivery(SnapshotId snapshot_id) override {
     if (snapshot_id > delivered_snapshot_id_) {
       delivered_snapshot_id_ = snapshot_id;
-      delivery_wait_ = get_snapshot_age(snapshot_id);
+      // A longer wait comes from a step of the clocks, and would make the coordinators shed feeders after it.
+      if (const Duration wait = get_snapshot_age(snapshot_id);
+          wait <= cluster_.cutoffs.commit + kUnconfirmedTimeLimit) {
+        delivery_wait_ = wait;
+      }
       undelivered_ids_.erase(undelivered_ids_.begin(), undelivered_ids_.upper_bound(snapshot_id));
       // The coordinators may be waiting for this delivery.
       if (view_.get_load_shedding().is_overloaded()) {

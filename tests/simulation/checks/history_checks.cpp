@@ -8,7 +8,9 @@ namespace gridse::simulation {
 namespace {
 
 // The longest wait while all frames are punctual.
-constexpr Duration kMaximumWait{750};
+constexpr Duration kMaximumLocalWait{750};
+// A snapshot's stages take this many round trips between sites in addition.
+constexpr int kRoundTripCount = 7;
 // Otherwise a subscriber must hold the estimate this long after the commit cutoff: 1.5 s at the default period.
 constexpr Duration kDeliveryTime{100};
 
@@ -61,17 +63,19 @@ bool may_wait_for_stream(const Scenario& scenario, const History& history, Snaps
          (snapshot_id < scenario.dead_stream_return_ms && std::ranges::distance(estimates) < kSilentEstimateCount);
 }
 
-// Late frames delay the start of kMaximumWait. Only a frame that is absent, refused or not punctual lifts that limit.
+// Late frames delay the start of the maximum wait. Only a frame that is absent, refused or not punctual lifts that
+// limit.
 Duration get_maximum_wait(const Context& context, const History& history, SnapshotId snapshot_id, bool may_wait) {
   const SentSnapshot& sent = history.sent_snapshots.at(snapshot_id);
   const Duration deadline = context.scenario.cluster.cutoffs.commit + kDeliveryTime;
+  const Duration maximum_wait = kMaximumLocalWait + (kRoundTripCount * context.scenario.cluster.round_trip);
   if (!may_wait) {
-    return sent.has_invalid_frame ? std::max(deadline, kMaximumWait) : kMaximumWait;
+    return sent.has_invalid_frame ? std::max(deadline, maximum_wait) : maximum_wait;
   }
   const bool is_complete =
       std::ranges::all_of(context.models[history.get_model_index(snapshot_id)].catalog.get_stream_names(),
                           [&](const std::string& stream) { return sent.punctual_streams.contains(stream); });
-  return is_complete && !sent.has_invalid_frame ? std::min(deadline, sent.punctual_delay + kMaximumWait) : deadline;
+  return is_complete && !sent.has_invalid_frame ? std::min(deadline, sent.punctual_delay + maximum_wait) : deadline;
 }
 
 void check_hit(std::string_view property, const Context& context, const History& history, SnapshotId snapshot_id,
