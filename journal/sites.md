@@ -77,6 +77,8 @@ Network namespaces with 40 ms between sites, 1,200 buses, on five cores of a hos
 
 Three further runs, one at 10,000 buses, lost snapshots without any fault and are invalid. 40,000 buses were not tried.
 
+A cluster of 0.3.0 was also upgraded, and given sites and two tolerated failures, in one rolling restart. Its first centre was then destroyed, and the sampled estimates of every step were readable.
+
 ## The simulator
 
 Three seeds in ten have sites, and two in ten tolerate two failures. Their roles go to random machines until the production check accepts the layout, so a seed also tests that check. The properties count machines and sites
