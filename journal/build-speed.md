@@ -24,8 +24,9 @@ several sources together shares them.
 ## Details that failed first
 
 - CMake 3.25 writes absolute paths into its unity files, so no two checkouts would share a result. `gridse_combine_sources` writes its own.
-- clang-tidy cannot read the precompiled headers of g++, and needs one entry per source. The preset `lint` turns both off, which also
-  finds an `#include` that a neighbor or the precompiled header would hide.
+- clang-tidy cannot read the precompiled headers of g++, so the preset `lint` turns them off. At first it also checked each source by itself. That
+  took 35 to 80 s for a file of `api`, nearly all in its headers, so it now checks the unity files. The price: the checks for unused
+  `using` declarations and aliases see only a main file, and a neighbor can hide a missing `#include`. `-DGRIDSE_UNITY_BUILD=OFF` finds both.
 - About 20 names in anonymous namespaces collided. The numerical modules are cheap, have their own code generation options, and stay as they were.
 
 ## Cost

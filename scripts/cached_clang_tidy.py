@@ -1,4 +1,4 @@
-"""Runs clang-tidy on each given file, unless it has passed with the same options and the same contents of all includes.
+"""Runs clang-tidy on the translation units of the given files, unless one has passed with the same options and includes.
 
 Usage, in the repository root: cached_clang_tidy.py BUILD_DIRECTORY JOB_COUNT FILE...
 """
@@ -6,6 +6,7 @@ Usage, in the repository root: cached_clang_tidy.py BUILD_DIRECTORY JOB_COUNT FI
 import hashlib
 import json
 import os
+import re
 import shlex
 import subprocess
 import sys
@@ -37,7 +38,7 @@ def compute_cache_key(source: Path, command: str, tool_version: str) -> str:
 
 
 def check_file(build_directory: str, commands: dict[Path, str], tool_version: str, source: Path) -> bool:
-    key = compute_cache_key(source, commands[source.resolve()], tool_version)
+    key = compute_cache_key(source, commands[source], tool_version)
     if key and (CACHE_DIRECTORY / key).exists():
         return True
     command = [CLANG_TIDY, "-p", build_directory, "--quiet", str(source)]
@@ -49,13 +50,24 @@ def check_file(build_directory: str, commands: dict[Path, str], tool_version: st
     return process.returncode == 0
 
 
+def list_sources(unit: Path) -> set[Path]:
+    """Returns `unit` and the source files that it includes, if it is a unity file."""
+    names = re.findall(r'^#include "(.+\.cpp)"$', unit.read_text(), re.MULTILINE) if "unity" in unit.parts else []
+    return {unit, *(Path(root, name).resolve() for name in names for root in ("src", "tests"))}
+
+
 def main(build_directory: str, job_count: str, *sources: str) -> int:
     CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
     database = json.loads(Path(build_directory, "compile_commands.json").read_text())
     commands = {Path(entry["file"]).resolve(): entry["command"] for entry in database}
     tool_version = subprocess.check_output([CLANG_TIDY, "--version"], text=True)
+    paths = {Path(source).resolve() for source in sources}
+    units = {unit: matches for unit in commands if (matches := paths & list_sources(unit))}
+    if missing_paths := paths.difference(*units.values()):
+        sys.exit(f"the compilation database has no entry for {min(missing_paths)}")
+    largest_first = sorted(units, key=lambda unit: -len(list_sources(unit)))
     with ThreadPoolExecutor(int(job_count)) as executor:
-        results = list(executor.map(partial(check_file, build_directory, commands, tool_version), map(Path, sources)))
+        results = list(executor.map(partial(check_file, build_directory, commands, tool_version), largest_first))
     return 0 if all(results) else 1
 
 

@@ -23,8 +23,8 @@ check_files() {
   xargs --delimiter='\n' "${@:2}" <<<"$matching_files" 2>&1 | sed '/^[0-9]* warnings\? generated\.$/d' || exit_status=1
 }
 
-# clang-tidy needs the headers that protoc generates, and a compilation database with each source file. It cannot read
-# the precompiled headers of g++, and without them it also reports a missing #include.
+# clang-tidy needs the headers that protoc generates, and a compilation database without the precompiled headers of
+# g++, which it cannot read.
 generate_compiler_inputs() {
   local headers
   cmake --preset lint --log-level=WARNING >/dev/null
