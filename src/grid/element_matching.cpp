@@ -39,11 +39,22 @@ struct Identity {
 
 // The unmatched elements that share a key, each side ascending by ID.
 struct Group {
-  boost::container::small_vector<Identity*, 1> current;
-  boost::container::small_vector<Identity*, 1> next;
+  using Members = boost::container::small_vector<Identity*, 1>;
+
+  Members current;
+  Members next;
 
   [[nodiscard]] bool is_one_to_one() const { return current.size() == 1 && next.size() == 1; }
 };
+
+// Whether each model has a value of `member` that the other lacks.
+template <typename Value>
+bool has_lost_and_gained(Group group, Value Identity::* member) {
+  std::ranges::sort(group.current, {}, member);
+  std::ranges::sort(group.next, {}, member);
+  return !std::ranges::includes(group.current, group.next, {}, member, member) &&
+         !std::ranges::includes(group.next, group.current, {}, member, member);
+}
 
 // The terminals of an element belong to an earlier layer.
 enum class Layer : std::uint8_t { kNodes, kEquipment, kSensors };
@@ -102,18 +113,26 @@ class Matcher {
     next_ = list_identities(next, layer);
     std::ranges::for_each(next_, std::bind_front(&Matcher::translate_terminals, this));
     match_by_external_id();
+    if (layer != Layer::kNodes) {
+      doubt_shifted_names();
+    }
     match_by_name_and_terminals();
     if (layer != Layer::kNodes) {
       match_by_terminals();
     }
     match_by_id();
     match_by_name();
-    pair_unlabelled_remainder();
+    pair_unlabelled_remainder(&Group::current);
+    pair_unlabelled_remainder(&Group::next);
     for (const Identity& element : next_) {
       Match& match = matches_[element.id];
-      if (match.predecessor && !match.is_named && element.name.empty() && !element.has_named_terminals &&
-          renumbered_components_.contains(element.component)) {
+      if (match.is_named || !element.name.empty() || element.has_named_terminals) continue;
+      if (match.predecessor && renumbered_components_.contains(element.component)) {
         result_.ambiguous_pairs.push_back({std::exchange(match.predecessor, std::nullopt).value().id, element.id});
+      }
+      // Its pairs may all be wrong, so only equal states of all such elements are safe.
+      if (const auto moved = moved_ids_.find(element.component); moved != moved_ids_.end()) {
+        result_.ambiguous_pairs.push_back({moved->second, element.id});
       }
     }
   }
@@ -178,8 +197,21 @@ class Matcher {
                  [this](const Group& group) {
                    if (!group.next.front()->external_id.empty() && group.is_one_to_one()) {
                      record_pair(*group.current.front(), *group.next.front(), /*is_certain=*/true, /*is_named=*/true);
+                     has_stable_external_ids_ = true;
                    }
                  });
+  }
+
+  // Names that a converter numbers by position shift with the IDs, so one can pass to a parallel element.
+  void doubt_shifted_names() {
+    const auto doubt_group = [](const Group& group) {
+      if (has_lost_and_gained(group, &Identity::name) && has_lost_and_gained(group, &Identity::id)) {
+        for (const auto& members : {group.current, group.next}) {
+          for (Identity* member : members) member->is_ambiguous = true;
+        }
+      }
+    };
+    visit_groups([](const Identity& element) { return element.get_location(); }, doubt_group);
   }
 
   void match_by_name_and_terminals() {
@@ -187,7 +219,8 @@ class Matcher {
       const Identity& first = *group.next.front();
       const bool is_node = first.component == Component::kNode;
       if (is_node && first.name.empty()) return;
-      if (group.is_one_to_one() && (!first.name.empty() || first.has_named_terminals)) {
+      const bool is_replaced = has_stable_external_ids_ && are_declared_distinct(*group.current.front(), first);
+      if (group.is_one_to_one() && (!first.name.empty() || (first.has_named_terminals && !is_replaced))) {
         record_pair(*group.current.front(), *group.next.front(), /*is_certain=*/true, /*is_named=*/true);
       } else if (!is_node) {
         match_parallel_elements(group);
@@ -208,10 +241,7 @@ class Matcher {
 
   // Their IDs tell them apart, unless the group has both lost and gained IDs, as a renumbered one has.
   void match_parallel_elements(const Group& group) {
-    const auto includes_ids = [](const auto& all, const auto& some) {
-      return std::ranges::includes(all, some, {}, &Identity::id, &Identity::id);
-    };
-    if (!includes_ids(group.current, group.next) && !includes_ids(group.next, group.current)) {
+    if (has_lost_and_gained(group, &Identity::id)) {
       record_ambiguous_group(group);
       return;
     }
@@ -251,13 +281,13 @@ class Matcher {
     visit_groups([](const Identity& element) { return element.name; }, match_group);
   }
 
-  // After a renumbering, an element that seems to be removed may be any unlabelled one.
-  void pair_unlabelled_remainder() {
-    const auto pair_group = [this](Group group) {
+  // After a renumbering, an element that seems to exist only in the model of `side` may be any unlabelled one.
+  void pair_unlabelled_remainder(Group::Members Group::* side) {
+    const auto pair_group = [this, side](Group group) {
       const auto erase_members = [](auto& members, auto predicate) {
         members.erase(std::remove_if(members.begin(), members.end(), predicate), members.end());
       };
-      erase_members(group.current, [](const Identity* element) { return element->is_ambiguous; });
+      erase_members(group.*side, [](const Identity* element) { return element->is_ambiguous; });
       erase_members(group.next, [](const Identity* element) { return element->has_named_terminals; });
       if (!group.current.empty() && !group.next.empty() && group.next.front()->name.empty() &&
           renumbered_components_.contains(group.next.front()->component)) {
@@ -284,6 +314,7 @@ class Matcher {
       if (current.id == next.id || std::ranges::binary_search(current_, next.id, {}, &Identity::id) ||
           std::ranges::binary_search(next_, current.id, {}, &Identity::id)) {
         renumbered_components_.insert(next.component);
+        if (current.id != next.id && !next.has_named_terminals) moved_ids_.try_emplace(next.component, current.id);
       }
       current.is_ambiguous = next.is_ambiguous = true;
       result_.ambiguous_pairs.push_back({current.id, next.id});
@@ -316,6 +347,10 @@ class Matcher {
   std::vector<Identity> next_;
   // Those of which an ID may have gone to another element. Then any match that rests on IDs alone may be a coincidence.
   std::set<Component> renumbered_components_;
+  // By component, an element of the current model that has no labelled terminals and may have got another ID.
+  std::map<Component, Id> moved_ids_;
+  // False if the models share no external ID, as when each export generates new ones.
+  bool has_stable_external_ids_ = false;
   // By ID in the new model.
   boost::unordered_flat_map<Id, Match> matches_;
   ElementMatching result_;

@@ -21,6 +21,7 @@ struct SourceLine {
   int to_bus = 0;
   bool is_open = false;  // at `from_bus`
   bool is_reversed = false;
+  bool is_normally_open = false;
 };
 
 enum class Labels : std::uint8_t { kExternalIds, kNames, kBusNames, kPositionalNames, kNone };
@@ -38,7 +39,7 @@ struct Source {
     }
     for (const SourceLine& source : lines) {
       Line line{static_cast<Id>(buses.size() + network.lines.size()), node_ids.at(source.from_bus),
-                node_ids.at(source.to_bus), !(has_states && source.is_open)};
+                node_ids.at(source.to_bus), !(has_states ? source.is_open : source.is_normally_open)};
       if (source.is_reversed) {
         std::swap(line.from_node, line.to_node);
         std::swap(line.from_status, line.to_status);
@@ -98,6 +99,40 @@ TEST(ElementMatchingTest, OpenPointsStayOnTheirLinesOrTheActivationIsRefused) {
       }
     }
   }
+}
+
+TEST(ElementMatchingTest, SwitchedTiesAndParallelLinesKeepTheirStatesOrTheActivationIsRefused) {
+  for (const Labels labels :
+       {Labels::kExternalIds, Labels::kNames, Labels::kBusNames, Labels::kPositionalNames, Labels::kNone}) {
+    std::vector<unsigned> failed_seeds;
+    for (unsigned seed = 0; seed < 4000; ++seed) {
+      std::mt19937 random(seed);
+      Source source;
+      while (source.lines.size() < 12) source.add_spur(random);
+      auto line = source.lines.begin() + static_cast<int>(random() % source.lines.size());
+      if (seed % 2 == 0) {
+        line = source.lines.insert(line + 1, {source.next_asset++, line->from_bus, line->to_bus});
+      }
+      line->is_open = random() % 2 == 0;
+      line->is_normally_open = !line->is_open;
+      if (seed % 3 == 0) source.lines[random() % source.lines.size()].is_open = true;
+      const Network current = source.convert(labels, /*has_states=*/true);
+      source.add_spur(random);
+      const std::optional<Network> activated = activate_network(current, source.convert(labels, /*has_states=*/false));
+      if ((activated || labels == Labels::kExternalIds) && activated != source.convert(labels, /*has_states=*/true)) {
+        failed_seeds.push_back(seed);
+      }
+    }
+    EXPECT_THAT(failed_seeds, testing::IsEmpty()) << failed_seeds.size() << " with labels " << static_cast<int>(labels);
+  }
+}
+
+TEST(ElementMatchingTest, OpenPointDoesNotMoveToALineWithAnotherExternalId) {
+  Source source{{0, 1}, {{2, 0, 1, true}}};
+  const Network current = source.convert(Labels::kExternalIds, /*has_states=*/true);
+  source.lines = {{3, 0, 1}};
+  const Network next = source.convert(Labels::kExternalIds, /*has_states=*/false);
+  EXPECT_TRUE(activate_network(current, next) == next);
 }
 
 TEST(ElementMatchingTest, AppendedBusIsAcceptedWithNamesOfLinesOrOfBuses) {
