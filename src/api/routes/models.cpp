@@ -45,13 +45,16 @@ Future<Json> load_difference(Services& services, const ModelFile& file, const To
 }
 
 // Throws InputError if a state of `base` could move to another element. Lost states move nowhere.
-Future<grid::Renumbering> load_renumbering(Services& services, const ModelFile& file, const TopologyRecord& base) {
+Future<grid::Renumbering> load_renumbering(Services& services, const ModelFile& file, const TopologyRecord& base,
+                                           const grid::TopologyChange& restored) {
   protocol::Reader& reader = services.reader;
-  const auto match_networks = [&reader, file](const protocol::NetworkSources& sources) {
-    return reader.bulk_tasks.run_task([file, sources] {
+  const auto match_networks = [&reader, file, restored](const protocol::NetworkSources& sources) {
+    return reader.bulk_tasks.run_task([file, restored, sources] {
       const grid::Network current = sources.build_network();
-      const grid::Network next = grid::parse_network(*file.json);
+      grid::Network next = grid::parse_network(*file.json);
       grid::ElementMatching matching = grid::match_elements(current, next);
+      // An ambiguous element has no predecessor, so a rollback gives it its restored state instead of the file's.
+      grid::apply_topology_change(restored, grid::ElementIndex(next), next);
       grid::check_ambiguous_states(current, next, matching.ambiguous_pairs);
       return std::move(matching.renumbering);
     });
@@ -78,8 +81,9 @@ Future<std::vector<protocol::Blob>> compile_model_blobs(Services& services, cons
 Future<Json> validate_and_compare(Services& services, const ModelFile& file, const TopologyRecord& base) {
   return compile_model_blobs(services, file, base)
       .then([&services, file, base](const std::vector<protocol::Blob>& /*blobs*/) {
-        return load_renumbering(services, file, base);
+        return load_returning_states(services, file, base);
       })
+      .then(std::bind_front(load_renumbering, std::ref(services), file, base))
       .then([&services, file, base](const grid::Renumbering&) { return load_difference(services, file, base); });
 }
 
@@ -118,23 +122,26 @@ Future<TopologyRecord> check_states_known(Services& services, bool accepts_lost_
 
 Future<protocol::TopologyChangeRequest> prepare_activation(Services& services, protocol::TopologyChangeRequest change,
                                                            const ModelFile& file, const TopologyRecord& base) {
+  const auto add_renumbering = [&services, file, base](const grid::TopologyChange& restored,
+                                                       protocol::TopologyChangeRequest stored) {
+    // The active file may be activated again to replace its lost blobs.
+    if (stored.network_digest == base.network_digest()) {
+      return Future(std::move(stored));
+    }
+    return load_renumbering(services, file, base, restored)
+        .then([stored](const grid::Renumbering& renumbering) mutable {
+          stored.renumbering = renumbering;
+          return std::move(stored);
+        });
+  };
   return load_returning_states(services, file, base)
-      .then([&services, change = std::move(change), file, base](const grid::TopologyChange& restored) mutable {
+      .then([=, &services, change = std::move(change)](const grid::TopologyChange& restored) mutable {
         if (!restored.empty()) {
           change.restored_update_json = grid::format_topology_change(restored);
         }
         change.restored_version = base.version();
-        return store_valid_model(services, std::move(change), file, base);
-      })
-      .then([&services, file, base](protocol::TopologyChangeRequest stored) {
-        // The active file may be activated again to replace its lost blobs.
-        if (stored.network_digest == base.network_digest()) {
-          return Future(std::move(stored));
-        }
-        return load_renumbering(services, file, base).then([stored](const grid::Renumbering& renumbering) mutable {
-          stored.renumbering = renumbering;
-          return std::move(stored);
-        });
+        return store_valid_model(services, std::move(change), file, base)
+            .then(std::bind_front(add_renumbering, restored));
       });
 }
 

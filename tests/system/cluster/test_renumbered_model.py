@@ -42,3 +42,27 @@ def test_open_point_follows_a_named_line_and_is_refused_without_names(start_clus
     assert list_open_line_ids() == [new_ids[9]]
     run_gridse("model", "rollback", *access)
     assert list_open_line_ids() == [old_ids[9]]
+
+
+def test_rollback_gives_an_ambiguous_line_no_outdated_state(start_cluster, run_gridse, tmp_path):
+    old_id = write_network(tmp_path / "old.json", LINE_COUNT + 1, has_names=False)[9]
+    new_id = 100
+    document = json.loads((tmp_path / "old.json").read_text())
+    document["data"]["line"][9].update(id=new_id, from_status=0)
+    (tmp_path / "new.json").write_text(json.dumps(document))
+    cluster = start_cluster("--workers", 2, network=tmp_path / "old.json")
+    access = ("--cluster", cluster.cluster_file)
+
+    def set_status(line_id, status):
+        change = {"request_id": f"{line_id}-{status}", "update": {"line": [{"id": line_id, "from_status": status}]}}
+        cluster.exchange_json("POST", "/v1/topology/changes", json=change)
+
+    set_status(old_id, 0)
+    run_gridse("model", "activate", *access, tmp_path / "new.json")
+    set_status(new_id, 1)
+    refusal = run_gridse("model", "rollback", *access, check=False)
+    assert f"the active line {new_id} and the new line {old_id}" in refusal.stderr
+    set_status(new_id, 0)
+    run_gridse("model", "rollback", *access)
+    states = cluster.exchange_json("GET", "/v1/topology/latest/states")["update"]
+    assert states == {"line": [{"id": old_id, "from_status": 0, "to_status": 1}]}
