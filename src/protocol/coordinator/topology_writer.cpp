@@ -405,8 +405,12 @@ std::vector<TopologyRequest> TopologyWriter::make_report_requests(const Topology
   std::vector<TopologyRequest> requests =
       reports_.make_requests(driver.get_switch_table(), head.model_version(), get_max_report_time_ms());
   try {
-    for (const TopologyRequest& request : requests) {
+    for (TopologyRequest& request : requests) {
       driver.validate_update(request.update_json());
+      // The time of a report can come from the cluster's own clocks, so it must not confirm them.
+      if (!context_.is_time_confirmed() && request.effective_time_ms() > context_.get_time_ms()) {
+        request.clear_effective_time_ms();
+      }
     }
   } catch (const InputError& error) {
     spdlog::error("discarding the queued switch reports: {}", error.what());

@@ -15,14 +15,14 @@ class SwitchReportTest : public ServiceTest {
   static constexpr Id kTieId = ThreeFeederNetwork::kTieId;
 
   // Returns whether the report is logged.
-  bool send_report(int value, std::int64_t clock_error_ms = 0) {
+  bool send_report(int value, std::int64_t clock_error_ms = 0, Duration cluster_clock_error = {}) {
     simulation.run_for(Duration(200));
     const Json head = get_json("/v1/topology/latest");
     protocol::Envelope message;
     message.mutable_switch_reports()->set_model_version(head["model_version"]);
     protocol::SwitchReportBatch::Group& group = *message.mutable_switch_reports()->add_groups();
     group.set_source("meters");
-    const std::int64_t time_ms = simulation.get_time_ms();
+    const std::int64_t time_ms = simulation.get_time_ms() + cluster_clock_error.count();
     group.mutable_time()->set_device_time_ms(time_ms + clock_error_ms);
     group.mutable_time()->set_earliest_time_ms(time_ms + clock_error_ms);
     group.mutable_time()->set_arrival_time_ms(time_ms);
@@ -82,6 +82,22 @@ TEST_F(SwitchReportTest, StartReadsOnlyTheChangesThatCanEndAHold) {
   EXPECT_EQ(count_changes_at_start(std::chrono::minutes(1)), kChangeCount);
   simulation.run_for(std::chrono::seconds(70));
   EXPECT_LE(count_changes_at_start(std::chrono::minutes(1)), kChangeCount / 2);
+}
+
+TEST_F(SwitchReportTest, ReportWithTheTimeOfWrongClocksDoesNotConfirmIt) {
+  const auto set_all_clocks = [this](Duration offset) {
+    for (const auto& node : cluster.nodes) simulation.get_node(node.name).set_clock_offset(offset);
+    simulation.run_for(cluster.period);
+  };
+  const Duration step = std::chrono::hours(1);
+  publish_snapshot();
+  set_all_clocks(step);
+  ASSERT_TRUE(send_report(1, /*clock_error_ms=*/0, step));
+  const Json record = get_json("/v1/topology/latest");
+  set_all_clocks(Duration(0));
+  ASSERT_LE(record["effective_snapshot_id"], simulation.get_time_ms());
+  const Json estimate = get_json(fmt::format("/v1/estimates/{}", publish_snapshot()));
+  EXPECT_GE(estimate["topology_version"], record["topology_version"]);
 }
 
 TEST_F(SwitchReportTest, OrderOfReportsSurvivesACheckpointAndAnActivation) {
