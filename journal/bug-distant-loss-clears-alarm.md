@@ -14,3 +14,5 @@ That replaces a first fix, which took the feeders around both ends of the branch
 **Tests.** `LossBeyondTheNextSubstationDoesNotClear` and `OnlyAFlowSensorShowsARecoveryAfterADistantLoss`. With the gateways: `LossInADistantSubstationDoesNotClear` and `LossInAnAdjacentAreaDoesNotClear`. All fail without the fix.
 
 **What remains.** A loss beyond those three areas is not seen: `LossInADistantAreaDoesNotClear` is the expected failure. More areas would make a gateway's memory grow with the network.
+
+**Fixed in 0.4.0** by [kept causes](kept-causes.md).

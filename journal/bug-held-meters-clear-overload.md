@@ -14,3 +14,5 @@ Of the latter's 600 seeds, 131 cleared the alarm before, and none does now.
 **Open.** In 4,800 seeds, one of the 1,273 estimates that hide the violation still clears. Its violation stores a shift of 0.86, and the later estimate has 0.62, so nothing has grown.
 By reasoning, the estimator had widened the pseudo flows during the violation, which no result records. The shift also follows from the residuals of the other rows, but those of fresh injections are not known.
 `ShiftThatTheViolationHadTooDoesNotHideIt` is the expected failure.
+
+**Fixed in 0.4.0** by [kept causes](kept-causes.md).

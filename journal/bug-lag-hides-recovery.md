@@ -13,3 +13,5 @@
 **Open.** An alarm that lost readings hold seems recovered in every snapshot. After a large loss of telemetry, each snapshot would thus need all exposures, and new violations would wait for up to 64 periods.
 So such an alarm is checked again only in the newest snapshot (`EvaluationKeepsUpWhileLostReadingsHoldAlarms`). If its readings return, show a recovery and are lost again before that, it stays active.
 `ShortReturnOfLostReadingsShowsARecoveryUnderLag` is the expected failure.
+
+**Fixed in 0.4.0** by [kept causes](kept-causes.md).

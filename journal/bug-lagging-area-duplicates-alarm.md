@@ -1,4 +1,4 @@
-# Open: a lagging area can duplicate or delay an alarm after an activation
+# A lagging area can duplicate or delay an alarm after an activation
 
 **Found by** a tester, core14-4, with 13 to 14 areas.
 
@@ -10,3 +10,5 @@ A new violation was also raised up to 5 periods late, because it deferred to an 
 **No fix was attempted.** One to try: index the cleared alarms too, each with its range of snapshots.
 
 **Test, expected to fail.** `AreRaisedOnceIfTheirEarlierAreaLagsUntilTheyHaveCleared`, in the simulator. `AreRaisedOnceAcrossARenumbering` is the same without the lag, and passes. The late alarm has no test.
+
+**Fixed in 0.4.0** that way: a cleared alarm of another area counts for its feeder in the snapshots before it cleared. The late alarm remains a limit, during which the other area's alarm is still listed as active.

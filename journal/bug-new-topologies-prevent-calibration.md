@@ -1,4 +1,4 @@
-# Open: a feeder that passes through more than eight short-lived topologies is not calibrated
+# A feeder that passes through more than eight short-lived topologies is not calibrated
 
 **Found** as the remainder of the fix for recurring topologies, with an expected-failure test.
 
@@ -13,3 +13,6 @@ and that [two separate spikes listed a good sensor](bug-two-spikes-list-good-sen
 **What remains.** Such a feeder keeps the calibration that it has, and learns neither a fault nor a repair.
 
 **Test, expected to fail.** `test_faulty_meter_is_found_while_no_topology_recurs`. A fix must also pass `test_spike_is_no_finding_while_no_topology_recurs` and the tests of those two bugs.
+
+**Fixed in 0.4.0.** After two windows without an average, each sample is fitted alone, and a faulty sensor, tap or shunt counts once six in a row agree (`calibration/streaks.h`). Two spikes make no streak, and a frozen meter's entry is left alone.
+Suspect feeders take the same route. Impedances and biases are still not learned there.

@@ -1,4 +1,4 @@
-# Open: an activation that scales only some specified powers holds or clears an alarm
+# An activation that scales only some specified powers holds or clears an alarm
 
 **Found by** a tester, core10-4. It is the remainder of [that fix](bug-activation-holds-alarm.md). Release 0.2.0 clears the alarm after the recovery.
 
@@ -19,3 +19,5 @@ Scaling the stored exposure by the quotient of the two would shrink the growth o
 **Not tried.** The common factor where it applies, and the conversion of 0e6aed3f elsewhere.
 
 **Tests, expected to fail.** `test_alarm_clears_after_an_activation_has_corrected_specified_powers[2]`, `UnequallyScaledPowersHideNoRecovery` and `UnequallyScaledPowersHideNoLoss`.
+
+**Fixed in 0.4.0** by [kept causes](kept-causes.md).

@@ -1,4 +1,4 @@
-# Open: an alarm from an unreported shunt can clear beside unmetered loads
+# An alarm from an unreported shunt can clear beside unmetered loads
 
 **Found by** a developer, in a variant of `AlarmOutlastsTheSensorsThatShowTheError`.
 
@@ -8,3 +8,5 @@ In 7 of 300 seeds the alarm cleared while the violation lasted.
 **Cause.** Not isolated, and no fix was attempted.
 
 **Test, expected to fail.** `AlarmOutlastsTheSensorsThatShowAShunt`.
+
+**Fixed in 0.4.0** by [kept causes](kept-causes.md).

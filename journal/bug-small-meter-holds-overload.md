@@ -1,4 +1,4 @@
-# Open: the loss of a small meter holds an overload alarm
+# The loss of a small meter holds an overload alarm
 
 **Found by** a tester, core10-9. Release 0.2.0 has it too.
 
@@ -12,3 +12,5 @@ That list omitted circulating currents, whose alarms then [cleared during the ov
 **Not tried.** Excluding the branches of loops as well.
 
 **Tests.** `LossOfASmallMeterDoesNotHideARecovery` is expected to fail. `LossOfTheFlowSensorOfAnUnexplainedLoadDoesNotClear` covers the converse, and passes.
+
+**Fixed in 0.4.0** by [kept causes](kept-causes.md).

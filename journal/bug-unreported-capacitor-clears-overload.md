@@ -1,4 +1,4 @@
-# Open: an overload alarm from an unreported capacitor can clear when its sensor stops
+# An overload alarm from an unreported capacitor can clear when its sensor stops
 
 **Found by** a tester, core15-7.
 
@@ -10,3 +10,5 @@ In the unit test, 22 of 300 alarms clear within ten snapshots. With 0.3 times th
 It may be that of [the voltage alarm that clears](bug-shunt-beside-unmetered-loads-clears-alarm.md).
 
 **Test, expected to fail.** `LossOfTheSensorThatShowsACapacitorDoesNotClear`, with fixed seeds.
+
+**Fixed in 0.4.0** by [kept causes](kept-causes.md).

@@ -218,10 +218,14 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     std::vector<Id> recovered_ids;
     int leaving_count = 0;
     bool has_sigma_grown = false;
+    // A sigma also grows with the load. Only an examination tells that from a loss.
+    const bool ignores_growth = alarm.has_id() && list_groups(alarm).empty() && is_examination_due(alarm);
     for (int index = 0; index < alarm.element_ids_size(); ++index) {
       const Observation* const observation = find_observation(alarm, alarm.element_ids(index));
       const double sigma = get_violation_sigma(alarm, index);
-      const bool is_recovered = observation != nullptr && has_recovered(alarm, *observation, sigma, settings_);
+      const bool is_recovered =
+          observation != nullptr &&
+          has_recovered(alarm, *observation, ignores_growth ? estimation::kInfinity : sigma, settings_);
       leaving_count += is_recovered || observations_.absent.contains(alarm.kind(), alarm.element_ids(index)) ? 1 : 0;
       if (is_recovered && observation->is_energized) {
         recovered_ids.push_back(observation->element_id);
@@ -295,7 +299,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
       }
     }
     alarm.clear_is_recovery_hidden();
-    if (!list_groups(alarm).empty()) {
+    if (alarm.has_examined_bound() || !alarm.is_unconfirmed()) {
       alarm.set_examined_bound(static_cast<float>(compute_bound(alarm).first));
     }
     for (const std::int64_t snapshot_id : snapshot_ids) {
@@ -331,6 +335,15 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     const bool is_refuted = effect ? !effect->has_shift && effect->causes.empty() : !alarm.data_missing();
     const bool has_group =
         std::ranges::count(list_groups(alarm), snapshot_id, &protocol::KeptCauses::Group::snapshot_id) > 0;
+    if (effect && !effect->has_cost_precision && snapshot_id == alarm.reference_snapshot_id() &&
+        list_groups(alarm).empty()) {
+      for (int index = 0; index < alarm.element_sigmas_size(); ++index) {
+        if (const Observation* const observation = find_observation(alarm, alarm.element_ids(index))) {
+          alarm.set_element_sigmas(index,
+                                   std::max(alarm.element_sigmas(index), static_cast<float>(observation->sigma)));
+        }
+      }
+    }
     // Readings that have returned can leave fewer causes than are kept, which then show the recovery.
     const bool is_outdated = has_group && (is_refuted || (effect && effect->hidden_element_ids.empty()));
     if (is_outdated || (is_hidden && alarm.has_id() && !effect->causes.empty())) {

@@ -4,6 +4,7 @@
 
 #include "calibration/calibration.h"
 #include "estimation/error_model/constants.h"
+#include "estimation/rows/circuit.h"
 
 namespace gridse::alarms {
 namespace {
@@ -98,6 +99,37 @@ Case remove_refuted_readings(const PublishedFeeders& feeders) {
   return remove_readings(calibration::collect_inputs(feeders), sensor_ids);
 }
 
+// Without an angle, an ammeter leaves the estimate of its current a wide sigma, although it measures the magnitude.
+void add_ammeter_overloads(const calibration::FeederCase& feeder, const Settings& settings,
+                           std::vector<Observation>& violations) {
+  for (auto next = feeder.readings->begin(); const grid::ZonePlan& zone : feeder.plan->zones) {
+    for (const grid::PlanSensor& sensor : zone.sensors) {
+      const grid::Reading& reading = *next++;
+      if (sensor.kind < grid::SensorKind::kLocalCurrent || !reading.is_measured() || !std::isnan(reading.value[1]) ||
+          sensor.correction.is_faulty || !zone.branches[sensor.object].rating) {
+        continue;
+      }
+      const double capacity = estimation::compute_capacity(zone.branches[sensor.object]);
+      violations.push_back({OVERLOAD, zone.branches[sensor.object].id, reading.value[0] / capacity,
+                            std::sqrt(reading.variance[0]) / capacity, settings.loading_limit(), true, false,
+                            zone.feeder_id, zone.nodes.front().id, true, sensor.id});
+    }
+  }
+}
+
+// Gives `observation` the reading of a voltmeter at its bus, if the zone has one.
+void use_own_voltmeter(const grid::ZonePlan& zone, std::span<const grid::Reading> readings, Observation& observation) {
+  for (auto next = readings.begin(); const grid::PlanSensor& sensor : zone.sensors) {
+    if (const grid::Reading& reading = *next++; sensor.kind == grid::SensorKind::kVoltage && reading.is_measured() &&
+                                                !sensor.correction.is_faulty &&
+                                                zone.nodes[sensor.object].id == observation.element_id) {
+      observation.value = reading.value[0];
+      observation.sigma = std::sqrt(reading.variance[0]);
+      observation.lone_sensor_id = sensor.id;
+    }
+  }
+}
+
 // A group test: if a violation outlasts the removal of some sensors, it rests on none of them alone.
 class LoneSensorSearch {
  public:
@@ -152,7 +184,7 @@ LossEffect compute_loss_effect(const PublishedFeeders& earlier, const PublishedF
   }
   const Case complete = calibration::collect_inputs(earlier);
   if (calibration::reduce_case(earlier, later, {}) == complete) {
-    return {};
+    return {.has_cost_precision = false};
   }
   const ElementReader reader(complete, recovery.kind, {element_ids.begin(), element_ids.end()}, settings);
   CaseSolver solver(get_tolerances(earlier));
@@ -161,6 +193,10 @@ LossEffect compute_loss_effect(const PublishedFeeders& earlier, const PublishedF
   const CaseResults reduced_results = solver.solve_case(reduced);
   const Values reduced_values = reader.read_values(reduced_results);
   Values shifted = reader.read_values(complete_results);
+  const bool has_cost_precision = std::ranges::any_of(shifted, [&](const Values::value_type& entry) {
+    return !reduced_values.contains(entry.first) ||
+           reduced_values.at(entry.first).sigma > entry.second.sigma + (get_deadband(settings, recovery.kind) / 10);
+  });
   std::erase_if(shifted, [&](const auto& entry) {
     const auto value = reduced_values.find(entry.first);
     return value != reduced_values.end() &&
@@ -170,9 +206,9 @@ LossEffect compute_loss_effect(const PublishedFeeders& earlier, const PublishedF
   // Whether the remaining sensors show a wrong state depends on their noise, so one snapshot says little about it.
   const std::vector<grid::KeptCause> states = calibration::list_rejected_states(complete, complete_results);
   if (shifted.empty() && states.empty()) {
-    return {};
+    return {.has_cost_precision = has_cost_precision};
   }
-  LossEffect effect{!shifted.empty(), states};
+  LossEffect effect{.has_shift = !shifted.empty(), .causes = states};
   const auto is_covered = [&](const Values::value_type& entry) {
     return !shifted.contains(entry.first) ||
            shifted.at(entry.first).get_excess() <= entry.second.compute_significant_excess(-kCauseSigmaCount);
@@ -206,15 +242,28 @@ std::vector<Observation> find_trusted_violations(const PublishedFeeders& feeders
                                                  const Settings& settings) {
   std::vector<Observation> violations;
   CaseSolver solver(get_tolerances(feeders, true));
-  for (const auto& [id, result] : solver.solve_case(remove_refuted_readings(feeders), {feeder_id})) {
+  const Case inputs = remove_refuted_readings(feeders);
+  for (const auto& [id, result] : solver.solve_case(inputs, {feeder_id})) {
+    auto next = inputs.at(id).readings->begin();
     for (auto zone = result.zones.begin(); const grid::ZonePlan& plan : feeders.at(id).inputs.plan->zones) {
-      observe_zone(plan, *zone++, settings, [&](const Observation& observation) {
+      const std::span<const grid::Reading> readings(std::exchange(next, next + std::ssize(plan.sensors)),
+                                                    plan.sensors.size());
+      observe_zone(plan, *zone++, settings, [&](Observation observation) {
+        // A tap in doubt widens the sigma of a bus that its own voltmeter shows beyond the limit.
+        if (observation.compute_significant_excess(0) > get_deadband(settings, observation.kind) &&
+            observation.compute_significant_excess(settings.significance_sigmas()) <= 0) {
+          use_own_voltmeter(plan, readings, observation);
+        }
         // Readings that contradict each other make the zone suspect.
         if (!observation.is_suspect && observation.compute_significant_excess(settings.significance_sigmas()) > 0) {
           violations.emplace_back(observation).is_trusted = true;
         }
       });
     }
+  }
+  // The sensors of a head branch belong to the feeder below it.
+  for (const auto& [id, feeder] : inputs) {
+    add_ammeter_overloads(feeder, settings, violations);
   }
   return violations;
 }
@@ -231,12 +280,17 @@ Confirmation confirm_violation(const PublishedFeeders& feeders, const Alarm& ala
       continue;
     }
     std::vector<Id> sensor_ids;
+    std::vector<Id> voltmeter_ids;
     calibration::change_readings(inputs, [&](const grid::PlanSensor& sensor, const grid::Reading& reading) {
       if (reading.origin != grid::Origin::kPseudo && reading.is_usable(0)) {
-        sensor_ids.push_back(sensor.id);
+        (sensor.kind == grid::SensorKind::kVoltage ? voltmeter_ids : sensor_ids).push_back(sensor.id);
       }
       return false;
     });
+    // Without the only voltmeter no loading has a value, but its fault could not explain an overload.
+    if (alarm.kind() != OVERLOAD || voltmeter_ids.size() > 1) {
+      sensor_ids.insert(sensor_ids.end(), voltmeter_ids.begin(), voltmeter_ids.end());
+    }
     const auto sensor_id = LoneSensorSearch(solver, inputs, reader, list_feeder_ids(values)).find_sensor(sensor_ids);
     if (sensor_id || alarm.kind() != OVERLOAD) {
       return {!sensor_id, sensor_id};

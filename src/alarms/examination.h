@@ -24,6 +24,8 @@ struct Recovery {
 struct LossEffect {
   // The loss has moved an element away from its limit by more than the deadband, and by more than it is inside.
   bool has_shift = false;
+  // It has increased the sigma of an element by a tenth of the deadband.
+  bool has_cost_precision = true;
   // The violation's wrong taps and shunts, and what makes the sigmas cover that shift. Nothing does if a zone has
   // become stale.
   std::vector<grid::KeptCause> causes;
@@ -38,7 +40,8 @@ LossEffect compute_loss_effect(const PublishedFeeders& earlier, const PublishedF
 // Whether only its prior contradicts the reading.
 bool is_unrefuted(const estimation::RejectedValue& value);
 
-// Returns the violations in one feeder if every sensor is right that no other reading refutes.
+// Returns the violations in one feeder if every sensor is right that no other reading refutes, and the loadings that
+// the ammeters of all `feeders` read.
 std::vector<Observation> find_trusted_violations(const PublishedFeeders& feeders, Id feeder_id,
                                                  const Settings& settings);
 

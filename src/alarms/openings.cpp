@@ -33,7 +33,7 @@ double compute_distance_from_zero(const grid::PlanSensor& sensor, const grid::Re
 // What the measured readings at and beyond one vertex of the feeder's tree show.
 struct Section {
   bool has_supply = false;
-  int appliance_count = 0;
+  int appliance_count = 0;  // without those that were idle already
   int zero_count = 0;
   // Of the zeros that were running in the earlier snapshot.
   int stopped_count = 0;
@@ -50,7 +50,7 @@ struct Section {
   }
   // One appliance can stop by itself.
   [[nodiscard]] bool has_stopped() const {
-    return !has_supply && (stopped_count > 1 || (has_stopped_flow && appliance_count > 1));
+    return !has_supply && appliance_count > 1 && (stopped_count > 1 || has_stopped_flow);
   }
 };
 
@@ -77,6 +77,18 @@ Index find_sensor_vertex(const estimation::FeederTree& tree, std::size_t zone, c
   return calibration::is_flow(sensor) ? tree.branch_vertices[zone][sensor.object] : tree.bus_vertices[zone][*bus];
 }
 
+// `was_running` tells a zero that has stopped from one that is idle.
+Section describe_reading(const grid::PlanSensor& sensor, const grid::Reading& reading, bool was_running) {
+  if (compute_distance_from_zero(sensor, reading) > kSupplySigmaCount) {
+    return {.has_supply = true};
+  }
+  return {.appliance_count = sensor.kind == grid::SensorKind::kAppliancePower && !was_running ? -1 : 0,
+          .zero_count = 1,
+          .stopped_count = was_running ? 1 : 0,
+          .has_stopped_flow = was_running && calibration::is_flow(sensor),
+          .sensor_id = sensor.id};
+}
+
 std::vector<Section> sum_sections(const estimation::FeederTree& tree, const calibration::PublishedFeeder& feeder,
                                   const std::unordered_set<Id>& running_ids) {
   std::vector<Section> sections(tree.vertices.size());
@@ -99,13 +111,8 @@ std::vector<Section> sum_sections(const estimation::FeederTree& tree, const cali
       const bool is_refuted = std::ranges::any_of(feeder.zones[zone].rejected_values, [&](const auto& value) {
         return value.sensor == index && !is_unrefuted(value);
       });
-      const bool has_stopped = running_ids.contains(sensor.id) && (!is_refuted || feeder.zones[zone].is_contradicted());
-      sections[vertex].add_section(compute_distance_from_zero(sensor, *reading) > kSupplySigmaCount
-                                       ? Section{.has_supply = true}
-                                       : Section{.zero_count = 1,
-                                                 .stopped_count = has_stopped ? 1 : 0,
-                                                 .has_stopped_flow = has_stopped && calibration::is_flow(sensor),
-                                                 .sensor_id = sensor.id});
+      const bool was_running = running_ids.contains(sensor.id) && (!is_refuted || feeder.zones[zone].is_contradicted());
+      sections[vertex].add_section(describe_reading(sensor, *reading, was_running));
     }
   }
   for (std::size_t index = sections.size(); index-- > 0;) {

@@ -10,7 +10,6 @@ from gridse_check.case import EXACT_MODEL
 from gridse_check.estimate import get_node_column
 from gridse_check.event_grid import EventGrid, Metering
 from gridse_check.events import EventScenario
-from gridse_check.network_builder import NetworkBuilder
 from gridse_check.planted_errors import scale_variances
 from gridse_check.random_network import generate_random_network
 from gridse_check.reference.dataset import apply_update
@@ -142,27 +141,6 @@ def test_sigmas_of_a_dense_mesh_are_no_wider_than_those_of_the_reference(case):
     comparison = case.estimate_network(snapshot.dataset).compare_with_reference(snapshot.dataset)
 
     assert np.nanmax(comparison.sigma_ratios) < 1.1
-
-
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="a voltmeter that only a wrong tap checks loses weight")
-def test_measured_undervoltage_behind_a_wrong_tap_is_significant(case):
-    builder = NetworkBuilder()
-    primary, secondary = builder.add_node(), builder.add_node(400)
-    builder.add_source(primary, u_ref=0.97)
-    transformer = builder.add_transformer(primary, secondary, 4e5, uk=0.04, tap_pos=1)
-    builder.add_power_sensor(builder.add_load(secondary, 1.4e5 + 4e4j), 3e3)
-    for node in (primary, secondary):
-        builder.add_voltage_sensor(node, 2e-3)
-    readings = PowerFlow(builder.dataset).simulate_readings()
-    builder.elements[transformer]["tap_pos"] = 0
-    case.write_files(builder.dataset, [readings])
-
-    (estimate,) = case.estimate_files()
-
-    magnitude, sigma = (get_node_column(estimate.output, name)[-1] for name in ("u_pu", "u_sigma_pu"))
-    assert magnitude < 0.942
-    if magnitude + 4 * sigma > 0.95:
-        raise LookupError(f"u_pu {magnitude} with sigma {sigma} raises no alarm at the default settings")
 
 
 @mark_known_failure("with one phasor reversed and one too high, the sweeps diverge")

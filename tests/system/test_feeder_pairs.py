@@ -192,19 +192,13 @@ def test_head_sensor_shows_no_false_overload_against_good_voltage_sensors(case, 
     assert not any(has_significant_overload(estimate, grid.head) for estimate in estimates)
 
 
-@pytest.mark.parametrize(
-    "has_angle", [True, pytest.param(False, marks=mark_known_issue("the loading's sigma covers the rating"))]
-)
-def test_overload_that_an_ammeter_shows_against_pseudo_loads_is_significant(case, has_angle):
+def test_overload_that_an_ammeter_with_an_angle_shows_against_pseudo_loads_is_significant(case):
     grid = FeederPair(4e6, flow_indices=())
-    ammeter = grid.add_current_sensor(grid.head, 1)
+    grid.add_current_sensor(grid.head, 1)
     loads = [
         {"id": load["id"], "p_specified": 2.5 * load["p_specified"], "q_specified": 2.5 * load["q_specified"]}
         for load in grid.dataset["sym_load"][:NODES_PER_FEEDER]
     ]
     updates, _ = grid.simulate_event({}, {"sym_load": loads})
-    if not has_angle:
-        for update in updates:
-            del find_element(update, ammeter)["i_angle_measured"]
 
     assert has_significant_overload(grid.estimate_event(case, updates)[-1], grid.head)

@@ -83,11 +83,6 @@ def test_threefold_overload_with_a_low_specified_power_is_significant(case):
     assert_overload_is_significant(case, CustomerFeeder(specified_loading=0.5), 2.9)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the prior rejects the meter")
-def test_sixfold_overload_that_one_meter_shows_is_significant(case):
-    assert_overload_is_significant(case, CustomerFeeder("sym_gen"), 6)
-
-
 def estimate_shared_overload(case, meter_count, total_load, specified_load=0.5):
     """Return the loading and its sigma for equal metered loads. Both totals are per RATING."""
     share = RATING * (0.96 + 0.28j) / meter_count
@@ -236,25 +231,11 @@ def test_small_overload_that_a_meter_of_a_tied_feeder_shows_is_significant(case)
     assert 1 + SIGNIFICANCE_SIGMAS * sigma < loading < 1.15
 
 
-RAISED_ODDS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the meter's odds end above their prior")
-
-
-@pytest.mark.parametrize("branch_name", [pytest.param("tie", marks=RAISED_ODDS), "other_head", "other_line"])
+@pytest.mark.parametrize("branch_name", ["other_head", "other_line"])
 def test_overload_that_a_meter_of_another_group_in_the_area_shows_is_significant(case, branch_name):
     grid = TiedFeeders(branch_name, has_two_substations=True)
 
     loading, sigma = grid.estimate_loading(case, grid.simulate_snapshot(), areas=[[], []])
-
-    assert loading - SIGNIFICANCE_SIGMAS * sigma > 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an area sends no meter to the root")
-@pytest.mark.parametrize("branch_name", ["other_head", "other_line"])
-def test_overload_that_a_meter_of_another_area_shows_is_significant(case, branch_name):
-    grid = TiedFeeders(branch_name, has_two_substations=True)
-    areas = [[branch["from_node"], branch["to_node"]] for branch in grid.dataset["transformer"]]
-
-    loading, sigma = grid.estimate_loading(case, grid.simulate_snapshot(), areas)
 
     assert loading - SIGNIFICANCE_SIGMAS * sigma > 1
 

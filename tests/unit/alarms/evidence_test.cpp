@@ -134,6 +134,14 @@ TEST_F(EvidenceTest, LoadsThatStopInTurnRaiseNoOpening) {
   }
 }
 
+TEST_F(EvidenceTest, OneLoadThatStopsBelowTwoSensorsRaisesNoOpening) {
+  add_flow_sensor(own.line_ids[32], 0.001);
+  stop_loads(33);
+  evaluate_snapshot();
+  stop_loads(32);
+  EXPECT_FALSE(evaluate_snapshot(UNREPORTED_OPENING));
+}
+
 TEST_F(EvidenceTest, LoneFlowThatStopsRaisesAnUnconfirmedOpening) {
   const Id sensor_id = add_flow_sensor(own.line_ids[20], 0.01);
   set_origins({own.meter_ids.begin() + 18, own.meter_ids.end()}, std::nullopt);

@@ -600,7 +600,7 @@ TEST_F(LostReadingTest, PriorsConfirmNoOverloadAlarm) {
   set_origins({own.meter_ids.begin() + 12, own.meter_ids.end()}, std::nullopt);
   set_levels(own.load_ids, 1.5);
   set_levels({own.load_ids.begin() + 12, own.load_ids.end()}, 0.1);
-  evaluate_snapshot();
+  ASSERT_TRUE(evaluate_snapshot());
   EXPECT_LT(true_excesses[OVERLOAD], 0);
   EXPECT_TRUE(std::ranges::all_of(state.open_alarms(), &Alarm::is_unconfirmed));
 }

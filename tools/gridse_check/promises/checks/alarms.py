@@ -19,12 +19,13 @@ class AlarmClaims(NamedTuple):
     """What the lists said about one snapshot.
 
     Attributes:
-        values: The ID and the value of each bus that an undervoltage alarm observed in it.
+        values: The ID and the value of each bus that an undervoltage alarm observed in it, and its limit if
+            it is unconfirmed, else 0.
         recovered_ids: The buses whose undervoltage alarm it cleared.
         element_counts: For each list that was evaluated up to it, `low_pu` and the count of buses in such alarms.
     """
 
-    values: set[tuple[int, float]]
+    values: set[tuple[int, float, float]]
     recovered_ids: set[int]
     element_counts: set[tuple[float, int]]
 
@@ -91,8 +92,8 @@ def collect_alarm_claims(record: Record, history: History, findings: Findings) -
     for body in record.read_responses(Kind.ALARMS):
         alarms = [alarm for alarm in body["alarms"] if alarm["kind"] == "undervoltage"]
         for alarm in alarms:
-            if not alarm["unconfirmed"]:  # Otherwise it may have the value that a doubted sensor gives.
-                claims[alarm["observed_snapshot_id"]].values.add((alarm["element_id"], alarm["value"]))
+            doubted_limit = alarm["limit"] if alarm["unconfirmed"] else 0
+            claims[alarm["observed_snapshot_id"]].values.add((alarm["element_id"], alarm["value"], doubted_limit))
             if alarm["state"] == "cleared" and alarm["raised_snapshot_id"] > settings_time_ms:
                 claims[alarm["cleared_snapshot_id"]].recovered_ids.add(alarm["element_id"])
         snapshot_id = body["complete_snapshot_id"] or 0
@@ -111,9 +112,11 @@ def check_alarm_claims(
 ) -> None:
     """The workload's settings have no delay and a `significance_sigmas` of 0."""
     prefix = f"snapshot {snapshot_id}"
-    for bus_id, value in claims.values:
+    for bus_id, value, limit in claims.values:
+        # Only a violation that the estimate lacks may have the value of a doubted sensor.
+        is_doubted = value < limit <= (values[bus_id].u_pu or math.inf)
         message = f"{prefix}: an alarm has {value} for bus {bus_id}, and the estimate {values[bus_id]}"
-        findings.add_result(Check.ALARMS, value == values[bus_id].u_pu, message)
+        findings.add_result(Check.ALARMS, is_doubted or value == values[bus_id].u_pu, message)
     for bus_id in claims.recovered_ids:
         has_evidence = values[bus_id].u_pu is not None and (not values[bus_id].u_pu or bus_id not in suspect_ids)
         message = f"{prefix} cleared the alarm of bus {bus_id}, which is suspect or has no value: {values[bus_id]}"
