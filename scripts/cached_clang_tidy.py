@@ -1,4 +1,4 @@
-"""Runs clang-tidy on the translation units of the given files, unless one has passed with the same options and includes.
+"""Runs clang-tidy on the translation units of the given files, except those that have passed with equal inputs.
 
 Usage, in the repository root: cached_clang_tidy.py BUILD_DIRECTORY JOB_COUNT FILE...
 """
