@@ -27,6 +27,7 @@ The fifth fix takes a remedy away: a file with the current states no longer pass
 | In both, the segments of four or five stores then deleted | A problem within 2 s of readiness. Of 12 sampled estimates, the 8 that gave 503 were in a reported range, and the other 4 in none |
 | All machines started with clocks half a year ahead, no frames, a retention of 30 days, and three topology changes | The changes started at the first undecided snapshot. Nothing expired, and publication resumed with them. The status is healthy during such a step until a frame arrives, as for an idle cluster |
 | Directories of 0.3.0 with their data inside, and in five layouts on another disk | They start without an adoption. A copy with shared data is refused; after the printed `gridse adopt` it starts, and the original is refused |
+| An override across a renumbering and a rollback, in virtual time | It stayed with its line. No test covered that; `SwitchReportTest` now does |
 
 Not tried: delays between sites, a `reconfigure` that is killed while it writes, and an override across a renumbering on real processes.
 

@@ -126,6 +126,22 @@ TEST_F(SwitchReportTest, OverrideSurvivesACheckpointAndAnActivationUntilItIsRele
   EXPECT_TRUE(send_report(1));
 }
 
+TEST_F(SwitchReportTest, OverrideFollowsItsLineThroughARenumberingAndARollback) {
+  grid::Network model = network.get_network();
+  for (const grid::Line& line : model.lines) model.external_ids[line.id] = fmt::format("mRID {}", line.id);
+  const Json labelled = post_body("/v1/models?request_id=labelled", grid::format_network(model)).parse_body();
+  ASSERT_EQ(post_change(R"("update":{"line":[{"id":3,"from_status":0}]})").status, 200);
+  grid::Line& tie = *std::ranges::find(model.lines, kTieId, &grid::Line::id);
+  grid::Line& other = *std::ranges::find(model.lines, ThreeFeederNetwork::get_line_id(0, 100), &grid::Line::id);
+  std::swap(model.external_ids[tie.id], model.external_ids[other.id]);
+  std::swap(tie.id, other.id);
+  ASSERT_EQ(post_body("/v1/models?request_id=renumbered", grid::format_network(model)).status, 200);
+  EXPECT_TRUE(send_report(0)) << "the line that has got the ID has no override";
+  const std::string rollback = fmt::format("/v1/models/{}/activation", labelled.at("topology_version").dump());
+  ASSERT_EQ(post_body(rollback + "?request_id=rollback", "").status, 200);
+  EXPECT_FALSE(send_report(1));
+}
+
 TEST_F(SwitchReportTest, ReleaseIsIdempotentAndValidated) {
   const Json record = post_change(R"("release":[3, 2, 3])").parse_body();
   request_count_ = 0;
