@@ -1,0 +1,171 @@
+"""Alarms across a restart of the cluster and a model activation, and stopped flows that are no opening."""
+
+import copy
+from functools import partial
+
+import numpy as np
+import pytest
+
+from gridse_check.network_builder import NetworkBuilder
+from gridse_check.reference.dataset import remove_elements, write_dataset
+from gridse_check.simulation import PowerFlow
+
+from .alarm_islands import VIOLATIONS, Islands
+from .harness import wait_until
+from .test_alarm_events import RECOVERY_SNAPSHOT_LIMIT, IslandCluster, choose_losses, select_active
+from .test_alarm_lost_readings import PERIOD_MS, publish_readings
+
+ZONE_STATUSES = "fresh", "unobservable", "deenergized"
+
+
+def mark_open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=LookupError, reason=reason)
+
+
+@pytest.mark.parametrize(("seed", "is_loss_first"), [(11, True), (12, False)])
+def test_alarms_outlast_their_sensors_across_a_restart_and_an_activation(
+    start_cluster, run_gridse, tmp_path, seed, is_loss_first
+):
+    islands = Islands(seed, VIOLATIONS, 1)
+    site = IslandCluster(partial(start_cluster, "--area-size", 200), tmp_path / "network.json", islands)
+    raised = select_active(site.publish_snapshots(3, has_events=True))
+    assert len(raised) > 10
+    losses = choose_losses(islands)
+
+    def assert_alarms_are_active(step):
+        alarms = site.publish_snapshots(4, has_events=True, **losses)
+        cleared = [alarms[alarm["id"]] for alarm in raised if alarms[alarm["id"]]["state"] != "active"]
+        assert site.describe_alarms(cleared) == [], step
+        return alarms
+
+    if is_loss_first:
+        assert_alarms_are_active("loss")
+    site.cluster.kill_all_processes()
+    site.cluster.start_process()
+    site.cluster.wait_until_ready()
+    if is_loss_first:
+        assert_alarms_are_active("restart")
+    model = copy.deepcopy(islands.dataset)
+    for load in model["sym_load"][::2]:
+        load.update(p_specified=0.8 * load["p_specified"], q_specified=0.8 * load["q_specified"])
+    write_dataset(tmp_path / "changed.json", model)
+    run_gridse("model", "activate", "--cluster", site.cluster.cluster_file, tmp_path / "changed.json")
+    alarms = assert_alarms_are_active("activation")
+    estimate = site.cluster.exchange_json("GET", "/v1/estimates/latest")
+    assert site.cluster.exchange_json("GET", f"/v1/topology/{estimate['topology_version']}")["has_kept_causes"]
+    assert "confirmed" in run_gridse("audit", "--cluster", site.cluster.cluster_file, estimate["snapshot_id"]).stdout
+
+    for _ in range(RECOVERY_SNAPSHOT_LIMIT):
+        if select_active(alarms):
+            alarms = site.publish_snapshots(1, has_events=False)
+    assert site.describe_alarms(select_active(alarms)) == []
+
+
+@mark_open_bug("the causes are sought in the snapshot of the violation")
+def test_alarm_outlasts_a_loss_that_is_longer_than_the_retention(start_cluster, tmp_path):
+    builder = NetworkBuilder()
+    node = builder.add_node()
+    builder.add_source(node, u_ref=1)
+    voltmeter = builder.add_voltage_sensor(node)
+    builder.add_line(node, node := builder.add_node(), i_n=100)
+    meter = builder.add_power_sensor(load := builder.add_load(node, 1e6 + 3e5j), 2e4)
+    write_dataset(tmp_path / "network.json", builder.dataset)
+    options = "--workers", 2, "--period-ms", PERIOD_MS, "--retention", "2s"
+    cluster = start_cluster(*options, network=tmp_path / "network.json")
+    cluster.exchange_json("PUT", "/v1/alarms/settings", json={"delay_ms": 0})
+    usual_readings = PowerFlow(builder.dataset).simulate_readings()
+    builder.elements[load].update(p_specified=4.5e6, q_specified=1.35e6)
+    (alarm,) = publish_readings(cluster, PowerFlow(builder.dataset).simulate_readings())
+
+    def has_violation_expired():
+        publish_readings(cluster, remove_elements(usual_readings, {meter, voltmeter}), ZONE_STATUSES)
+        return cluster.send_request("GET", f"/v1/estimates/{alarm['observed_snapshot_id']}").status_code == 410
+
+    wait_until(has_violation_expired, "the snapshot of the violation has expired")
+    for _ in range(4):
+        (alarm,) = publish_readings(cluster, usual_readings, pseudo=[meter])
+
+    if alarm["state"] != "active":
+        raise LookupError(f"a pseudo value has cleared {alarm}")
+
+
+class Spur(NetworkBuilder):
+    """Two lines with flow sensors, and beyond them a third line to `load_count` metered loads."""
+
+    def __init__(self, load_count):
+        super().__init__()
+        nodes = [self.add_node() for _ in range(5)]
+        self.add_source(nodes[0], u_ref=1)
+        self.add_voltage_sensor(nodes[0])
+        self.lines = [
+            self.add_line(first, second, 0.3, c1=3e-9) for first, second in zip(nodes, nodes[1:], strict=False)
+        ]
+        self.add_power_sensor(self.add_load(nodes[1], 5e5 + 1e5j), 5e3)
+        for line in self.lines[1:3]:
+            self.add_power_sensor(line, 5e3)
+        self.loads = [self.add_load(nodes[-1], 4e5 + 1e5j) for _ in range(load_count)]
+        for load in self.loads:
+            self.add_power_sensor(load, 5e3)
+        self.rng = np.random.default_rng(1)
+
+    def publish_snapshots(self, cluster, count):
+        for _ in range(count):
+            alarms = publish_readings(cluster, PowerFlow(self.dataset).simulate_readings(self.rng), ZONE_STATUSES)
+        return alarms
+
+
+@pytest.fixture
+def start_spur(start_cluster, tmp_path):
+    def start_with_loads(load_count):
+        spur = Spur(load_count)
+        write_dataset(tmp_path / "network.json", spur.dataset)
+        cluster = start_cluster("--workers", 2, "--period-ms", PERIOD_MS, network=tmp_path / "network.json")
+        cluster.exchange_json("PUT", "/v1/alarms/settings", json={"delay_ms": 0})
+        assert spur.publish_snapshots(cluster, 2) == []
+        return spur, cluster
+
+    return start_with_loads
+
+
+def test_one_appliance_that_stops_under_several_sensors_is_no_opening(start_spur):
+    spur, cluster = start_spur(1)
+    spur.elements[spur.loads[0]].update(p_specified=0, q_specified=0)
+    assert spur.publish_snapshots(cluster, 3) == []
+
+
+@pytest.mark.parametrize("component", ["line", "sym_load"])
+def test_reported_opening_raises_no_alarm(start_spur, component):
+    spur, cluster = start_spur(3)
+    changes = {
+        "line": [{"id": spur.lines[-1], "from_status": 0}],
+        "sym_load": [{"id": key, "status": 0} for key in spur.loads],
+    }[component]
+    for change in changes:
+        spur.elements[change["id"]].update(change)
+    cluster.exchange_json(
+        "POST", "/v1/topology/changes", json={"request_id": "opening", "update": {component: changes}}
+    )
+    assert spur.publish_snapshots(cluster, 3) == []
+
+
+@pytest.mark.parametrize(
+    "interruption",
+    ["none", "restart", pytest.param("no_readings", marks=mark_open_bug("only the previous estimate is compared"))],
+)
+def test_unreported_opening_raises_an_alarm(start_spur, interruption):
+    spur, cluster = start_spur(3)
+    spur.elements[spur.lines[1]]["from_status"] = 0
+    if interruption == "restart":
+        cluster.kill_all_processes()
+        cluster.start_process()
+        cluster.wait_until_ready()
+    if interruption == "no_readings":
+        publish_readings(
+            cluster,
+            {"sym_voltage_sensor": PowerFlow(spur.dataset).simulate_readings(spur.rng)["sym_voltage_sensor"]},
+            ZONE_STATUSES,
+        )
+    alarms = spur.publish_snapshots(cluster, 3)
+    if not alarms:
+        raise LookupError("no alarm is raised")
+    assert [(alarm["kind"], alarm["state"]) for alarm in alarms] == [("unreported_opening", "active")]
