@@ -71,4 +71,51 @@ Development samples of 20 seeds per cell, so single cells move by 5 points per c
 | `test_undervoltage_of_a_lone_meter_behind_an_unreported_tap_is_significant` | `..._lists_both_causes`: the value follows the sensor, the other state is 4 to 6 σ away, and both causes are listed | It contradicted the expected failure just above it, whose readings are of the same kind |
 | `test_unmetered_generator_that_balances_a_section_is_no_outage` | `..._is_no_certain_outage`: the probability is below 0.95 | Another test demands a flag for the same readings |
 | `test_small_section_is_suspect_only_if_its_energization_is_wrong` | Also requires the right branch to be named in two cases | It required no name |
-| The checker's limit on a widened sigma | Needs no rejected reading, and allows a shift of 0.02 pu in a feeder with a tie | A hypothesis can be probable without a rejection. This is looser than before |
+| The checker's limit on a widened sigma | Needs no rejected reading, and allows a shift of 0.02 pu in a feeder with a tie that has a rejection or fewer than four voltage readings | A hypothesis can be probable without a rejection. This is looser than before |
+
+## Meshes
+
+The scorer has at most one closed tie, and hid a serious error. On the preset with dense or urban meshing, closures had probabilities up to 0.7 in flawless snapshots. Through the shift of the busbars that made
+24 to 34% of the buses suspect, which stopped the calibration; its test found it. A feeder's other closed ties have flat priors on the way up. They take the power of the tested tie without any drop,
+so the loop's Jacobian, which assumes the radial path, overrated the closure.
+
+| Change | Suspect buses: dense (1,600 buses, 12 snapshots), urban (8,000, 3) |
+|---|---|
+| None | 544 or more in 9 snapshots; about 1,890 in each |
+| A closure's evidence is at most that with a prior on its power, and busbars shift only from a probability of 0.8 | 620 in one snapshot; 0 |
+| No transfer opens a branch above another closed tie | 0; 0 |
+
+Applied to every closure, the limit cut the named ones under sparse metering from 60 to 40% of 20. So it applies only where a side's power is free.
+
+Covering shifts at 4.5 σ from a probability of 0.01, in place of 0.05, halved the misleading SCADA transfers (4 → 2 of 20) and dense joints (2 → 1).
+
+## Result
+
+3,600 fresh seeds from 500,000, with the new load prior and frozen values left out, in % for dense / sparse / SCADA:
+
+| | Measured | Target |
+|---|---|---|
+| Misleading | 0.7 / 2.8 / 11.3 | 1 / 3 / 13 |
+| Misleading transfers | 0 / 1 / **9** | 3 / 3 / 8 |
+| False flags | 2.0 / 1.9 / 2.3 | 2.5 |
+| Named by a suspect zone or a rejection | 88.1 / **58.7** / 29.2 | 88 / 65 / 28 |
+| Named, with `causes` above 0.5 too | 91.8 / 69.4 / 33.8 | |
+
+`events.py` from seed 1 has 0 of 1,500 misleading scenarios, against 2. `switch_states.py --late` under field conditions marks 81 of 84, against 105 of 115; wider error bars leave fewer zones inaccurate.
+
+## Cost
+
+At 40,000 buses under field conditions, on one thread, `solve_ms` is about four times that of 0.3.0: 850 to 2,600 against 230 to 730 ms in three alternating runs. The host was overloaded, and that includes the new
+load prior. The whole command took 7.2 s of user time against 3.4 s. The estimate had been 10 to 30%. Before candidates were screened, 35% of all samples were in their scores.
+
+The table is built twice, since keeping it cost 70 MB and 9% of the samples in page faults. It has about three hypotheses for every bus, nearly all in quiet low-voltage grids.
+
+## What remains
+
+- Fold each quiet lateral into its parent's block, so that it has no hypotheses and no columns. Solve four columns at once.
+- A load level that both feeders share, as a sixth variable of a mode. SCADA transfers need it.
+- The table has its own constants for the loads' prior. It should read the estimator's factors.
+- Its findings change no weight. A certain shunt, joint or flow fault that the estimator has not rejected is only listed.
+- `energization`, `alternatives`, `rejected_states`, `metered_currents`, `metered_overloads` and the clusters of rejections still run beside it, so `src/estimation` has grown.
+  Without the clusters, 5 of 20 opened loops misled under sparse metering in an early run. Between two substations, the estimate bends the heads' angles to fit the reported loop.
+- `causes` is stored, but has no HTTP table.

@@ -1,7 +1,7 @@
 """Bounds the shift of a voltage that would follow from another explanation of the readings (docs/hypotheses.md)."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Set
 
 from gridse_check.reference.arrays import ComplexArray
@@ -13,6 +13,8 @@ from gridse_check.reference.rows import Quantity
 
 # A usual difference between the voltages of two feeders.
 TIE_SHIFT_PU = 0.02
+# With so many voltage readings and no rejection, their errors bound the shift of a transfer too.
+REFUTING_VOLTAGE_COUNT = 4
 
 
 def _compute_longest_path(network: Network, tree: FeederTree) -> float:
@@ -36,12 +38,14 @@ def compute_shift_limits(
 ) -> dict[int, float]:
     """Returns, by bus, its feeder's largest voltage error plus the drop that its largest rejected flow could cause.
 
-    The readings at the far ends of the feeder's head and ties count too. A feeder with a tie may be supplied through it.
+    The readings at the far ends of the feeder's head and ties count too. An open or closed tie may supply the feeder.
     """
     voltage_errors, flow_errors = defaultdict[int, float](float), defaultdict[int, float](float)
+    voltage_counts, rejecting = Counter[int](), {row.bus for row in problem.rows if row.sensor_id in rejected_ids}
     for row, residual in zip(problem.rows, problem.compute_residuals(state).tolist(), strict=True):
         if row.sensor_id is not None and row.quantity == Quantity.MAGNITUDE:
             voltage_errors[row.bus] = max(voltage_errors[row.bus], abs(residual))
+            voltage_counts[row.bus] += 1
         if row.sensor_id in rejected_ids and row.quantity not in (Quantity.MAGNITUDE, Quantity.ANGLE):
             # The row is one of two components.
             flow_errors[row.bus] = max(flow_errors[row.bus], math.sqrt(2) * abs(residual))
@@ -51,7 +55,8 @@ def compute_shift_limits(
         buses = tree.buses.union(*(network.closed_branches[index].buses for index in tree.heads | tree.ties))
         drop = _find_largest_error(flow_errors, buses) * _compute_longest_path(network, tree)
         limit = _find_largest_error(voltage_errors, buses) + drop
-        if tree.ties or not buses.isdisjoint(open_ends):
+        is_refuted = sum(voltage_counts[bus] for bus in buses) >= REFUTING_VOLTAGE_COUNT and buses.isdisjoint(rejecting)
+        if (tree.ties or not buses.isdisjoint(open_ends)) and not is_refuted:
             limit = max(limit, TIE_SHIFT_PU)
         limits |= dict.fromkeys(tree.buses, limit)
     return limits
