@@ -101,7 +101,7 @@ Covering shifts at 4.5 σ from a probability of 0.01, in place of 0.05, halved t
 | Named by a suspect zone or a rejection | 88.1 / **58.7** / 29.2 | 88 / 65 / 28 |
 | Named, with `causes` above 0.5 too | 91.8 / 69.4 / 33.8 | |
 
-`events.py` from seed 1 has 0 of 1,500 misleading scenarios, against 2. `switch_states.py --late` under field conditions marks 81 of 84, against 105 of 115; wider error bars leave fewer zones inaccurate.
+`events.py` from seed 1 has 0 of 1,500 misleading scenarios, against 2. `switch_states.py --late` under field conditions marks 81 of 84, against 105 of 115, and under clean ones 83 of 85, against 114 of 116. Without `--late` both mark 38 of 38, against 53 of 54 and 53 of 53. Wider error bars leave fewer zones inaccurate.
 
 ## Cost
 
