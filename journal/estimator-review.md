@@ -11,7 +11,7 @@ The review covers the diff against 4c5426b6 of the estimator's, the alarms' and 
 | The checker's limit on a widened sigma needs no evidence, and allows a sigma of 0.0089 pu in any feeder with a tie | Still looser. The allowance has since been limited to feeders with a rejection or with fewer than four voltage readings, but no evidence is required |
 | The limit on a load factor's variance sums the factors of the whole network, where 0.3.0 summed one feeder's errors | Was looser. It now sums a substation and its neighbors |
 | The sigma above which a determined bus is withheld rose from 0.05 to 0.5 pu | A changed promise, with its reason in [load-prior.md](load-prior.md). The published sigma stays honest |
-| The coverage at severity 3 with seed 1400 was an expected failure, and now declares the true tolerances | Still looser. With the defaults its error bars remain too narrow, and no test shows that. If two states read alike, the sigma must cover both |
+| The coverage at severity 3 with seed 1400 was an expected failure, and now declares the true tolerances | Still looser. With the defaults its intervals cover about 85%, which docs/estimator.md lists as a limit, and no test shows that. If two states read alike, the sigma must cover both |
 | A small exact network may have twice the error of WLS, not 1.1 times. Area sizes may differ by 1 σ, not by 0 | Both were expected failures, and are approximations within their error bars. The first now checks the coverage |
 | The promise checker skipped the value of every unconfirmed alarm | Was looser. Now another value is allowed only if the estimate lacks the violation |
 | `PriorsConfirmNoOverloadAlarm` passed without any alarm | Was looser. It now requires one |

@@ -2,6 +2,7 @@
 
 import copy
 from functools import partial
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -97,9 +98,7 @@ class Spur(NetworkBuilder):
         nodes = [self.add_node() for _ in range(5)]
         self.add_source(nodes[0], u_ref=1)
         self.add_voltage_sensor(nodes[0])
-        self.lines = [
-            self.add_line(first, second, 0.3, c1=3e-9) for first, second in zip(nodes, nodes[1:], strict=False)
-        ]
+        self.lines = [self.add_line(first, second, 0.3, c1=3e-9) for first, second in pairwise(nodes)]
         self.add_power_sensor(self.add_load(nodes[1], 5e5 + 1e5j), 5e3)
         for line in self.lines[1:3]:
             self.add_power_sensor(line, 5e3)
