@@ -29,10 +29,13 @@ The limit is 60 s because a step below it costs at most that long, and an idle c
 ## What remains
 
 - Frames with the same wrong time confirm it. Gateways stamp undated and pseudo telemetry with the cluster time, so such a source is no protection, and defeats the others.
+- After an outage of over a minute, a shortened retention applies only with the next frame, because commit records carry it.
 - Clocks that slew, or step by less than a minute at a time, are followed.
 - An undated change in the gap can apply to the first snapshot after it although that began up to 1.4 s earlier.
 
 ## Replaced tests
+
+Two retention tests of `test_release_fixture.py` waited for a skip on an old fixture without any source. They now send one late, empty frame first; their assertions are unchanged.
 
 `CoversDowntimeWithOneRecord` expected the skip of 30 days before any frame. It now expects none then, and still exactly one after the first frame. Its limit of 50 ms for that
 frame is unchanged, and showed that the skip waited 50 ms for the twin, which a long gap does not need.

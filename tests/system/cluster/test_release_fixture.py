@@ -81,6 +81,20 @@ def restart_with_retention(cluster, retention_s):
     config.write_text(f'retention = "{retention_s}s"\n' + config.read_text())
     cluster.start_process()
     cluster.wait_until_ready()
+    confirm_cluster_time(cluster)
+
+
+def confirm_cluster_time(cluster):
+    """A long outage is skipped only after a recent frame. This one is past its cutoff, so nothing is published."""
+    stream = next(iter(json.loads((cluster.directory / "input.json").read_text())["gridse"]["streams"]))
+    frame = {"version": "1.0", "type": "update", "is_batch": False, "attributes": {}, "data": {}}
+    start_time_ms = int(time.time()) * 1000
+
+    def send_frame_until_skipped():
+        cluster.exchange_json("POST", f"/v1/snapshots/{start_time_ms - 20_000}/streams/{stream}", json=frame)
+        return cluster.exchange_json("GET", "/v1/snapshots")["last_snapshot_id"] > start_time_ms - 20_000
+
+    wait_until(send_frame_until_skipped, "the outage is skipped")
 
 
 def test_outage_before_the_upgrade_does_not_count_toward_the_retention(gridse_binary, tmp_path):
