@@ -125,7 +125,7 @@ new load.b2 bus1=b2 kv=0.48 kw=800
 """
 ASYMMETRIC_REACTOR = """
 new reactor.asymmetric bus1=fork bus2=r1 z1=[1 2] z2=[2 5] z0=[3 6]
-new load.r1 bus1=r1.1 phases=1 kv=7.2 kw=600
+new load.r1 bus1=r1.3 phases=1 kv=7.2 kw=600
 """
 UNCONNECTED_NEUTRAL = "new load.unconnected bus1=plant.1.4 phases=1 kv=7.2 kw=300 rneut=10"
 HUNTING_CAPACITOR = """
