@@ -118,5 +118,6 @@ On real processes, a log of 0.3.0 with a report and an entry, with and without a
 
 - A switch whose state has never differed from the model's file has no logged time, so a restarted gateway applies a restored retained state without a time. A gateway that was running flags it.
 - Only the status knows of unknown states. An estimate does not say that it rests on one.
-- Seed 3621 violates `held value`: a gateway holds an older value without a time, although its successor has arrived.
+- **8 of seeds 0 to 9,999 have a violation** at be16c547, which still had the reverted merge rule; the run was not repeated without it.
+  Seeds 3621, 4302, 4377, 5529, 6713, 8547 and 9295 violate `held value`: an older value is held although its successor has arrived. Their cause is not established.
 - Seed 3268 violates `recovery`. A device's clock was 10.5 s fast, its report was logged 0.98 s before its time, and the next report has an older time. Unknown is the designed output, so the checker lacks this case.
