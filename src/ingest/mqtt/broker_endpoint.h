@@ -3,6 +3,10 @@
 // The addresses of a broker, and its TLS context. libmosquitto would try only a host name's first address, so it is
 // given IP addresses, and the context verifies and announces the name.
 
+#include <optional>
+#include <string>
+#include <vector>
+
 #include "net/address.h"
 #include "net/tls_loader.h"
 
