@@ -318,6 +318,13 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     }
   }
 
+  // Without the snapshot of the violation, only the return of its sigma shows that the readings are back.
+  [[nodiscard]] bool is_loss_lasting(const Alarm& alarm, Id element_id) const {
+    const auto index = std::ranges::lower_bound(alarm.element_ids(), element_id) - alarm.element_ids().begin();
+    return alarm.data_missing() && find_observation(alarm, element_id)->sigma >
+                                       kSigmaGrowthLimit * get_violation_sigma(alarm, static_cast<int>(index));
+  }
+
   // `effect` is that of the readings lost since `snapshot_id`, or empty if that snapshot is gone.
   void use_loss_effect(Alarm& alarm, std::int64_t snapshot_id, const std::optional<LossEffect>& effect) {
     bool is_hidden = false;
@@ -325,7 +332,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
       if (const auto element = unverified_elements_.find({alarm.kind(), element_id});
           element == unverified_elements_.end()) {
         continue;
-      } else if (effect && effect->hidden_element_ids.contains(element_id)) {
+      } else if (effect ? effect->hidden_element_ids.contains(element_id) : is_loss_lasting(alarm, element_id)) {
         is_hidden = true;
       } else if (--element->second == 0) {
         unverified_elements_.erase(element);
@@ -335,8 +342,9 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     const bool is_refuted = effect ? !effect->has_shift && effect->causes.empty() : !alarm.data_missing();
     const bool has_group =
         std::ranges::count(list_groups(alarm), snapshot_id, &protocol::KeptCauses::Group::snapshot_id) > 0;
+    // A reference that has replaced an expired one may lack the readings already.
     if (effect && !effect->has_cost_precision && snapshot_id == alarm.reference_snapshot_id() &&
-        list_groups(alarm).empty()) {
+        (snapshot_id <= alarm.violation_snapshot_id() || !alarm.data_missing()) && list_groups(alarm).empty()) {
       for (int index = 0; index < alarm.element_sigmas_size(); ++index) {
         if (const Observation* const observation = find_observation(alarm, alarm.element_ids(index))) {
           alarm.set_element_sigmas(index,
@@ -346,7 +354,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     }
     // Readings that have returned can leave fewer causes than are kept, which then show the recovery.
     const bool is_outdated = has_group && (is_refuted || (effect && effect->hidden_element_ids.empty()));
-    if (is_outdated || (is_hidden && alarm.has_id() && !effect->causes.empty())) {
+    if (is_outdated || (is_hidden && alarm.has_id() && effect && !effect->causes.empty())) {
       (*context_.cause_changes)[{alarm.id(), snapshot_id}] = effect ? effect->causes : std::vector<grid::KeptCause>();
     }
     const bool is_aged = observations_.snapshot_id - snapshot_id > kReferenceAgeMs;

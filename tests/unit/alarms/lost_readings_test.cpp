@@ -105,6 +105,25 @@ TEST_F(LostReadingTest, ValueOfAPriorCountsAsMissing) {
   EXPECT_GT(state.open_alarms(0).value(), 1.2);
 }
 
+TEST_F(LostReadingTest, FurtherLossAfterTheViolationHasExpiredDoesNotClear) {
+  alarms.retained_snapshot_count = 2;
+  ASSERT_TRUE(evaluate_snapshot());
+  stale_feeder_ids = {own.line_ids[0]};
+  for (int index = 0; index < 3; ++index) {
+    ASSERT_TRUE(evaluate_snapshot());
+  }
+  stale_feeder_ids.clear();
+  lose_feeder_readings();
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_TRUE(evaluate_snapshot());
+  }
+  EXPECT_FALSE(has_active_alarm(state_without_causes, OVERLOAD));
+  set_origins(own.meter_ids, kMeasured);
+  set_origins({own.head_sensor_id, own.end_voltmeter_id}, kMeasured);
+  set_levels(own.load_ids, 0.5);
+  EXPECT_FALSE(evaluate_snapshot());
+}
+
 TEST_F(LostReadingTest, GradualLossOfReadingsDoesNotClear) {
   set_origins({own.head_sensor_id}, std::nullopt);
   ASSERT_TRUE(evaluate_snapshot());
