@@ -53,9 +53,12 @@ void Collector::handle_sample(Index source, const PointSample& sample, const Del
   if (!sample.is_heartbeat) {
     if (is_undated && point.is_measurement()) status.increment_counter("retained_values_without_time");
     std::optional<std::uint32_t>& live_count = live_interruption_counts_[sample.point];
-    // Without an interruption, a newer message would have arrived live.
-    if (delivery.is_fetched && live_count == status.get_interruption_count()) return;
-    if (!delivery.is_fetched) live_count = status.get_interruption_count();
+    if (!delivery.is_fetched) {
+      live_count = status.get_interruption_count();
+    } else if (live_count == status.get_interruption_count()) {
+      // Without an interruption, a newer message would have arrived live.
+      return;
+    }
   }
   const std::int64_t arrival_time_ms = delivery.arrival.latest_ms;
   // A switching operation may be announced as early as the topology log accepts it.
