@@ -184,6 +184,29 @@ std::vector<std::string> list_publication_problems(const ClusterStatus& status, 
   return problems;
 }
 
+std::vector<std::string> list_store_problems(const Services& services, const ClusterStatus& status) {
+  std::vector<std::string> problems;
+  for (const auto& [name, store] : status.stores) {
+    if (!store.write_error().empty()) {
+      problems.push_back(fmt::format("{} cannot write: {}", name, store.write_error()));
+    }
+    // A store that does not answer is a problem by itself.
+    if (const std::vector<std::string> sources = list_reachable_sources(store, status); !sources.empty()) {
+      problems.push_back(fmt::format("{} may lack blobs of {}", name, fmt::join(sources, ", ")));
+    } else if (store.store_version() != services.reader.environment.get_membership().get_store_version()) {
+      problems.push_back(name + " has yet to apply a change of the stores");
+    }
+    if (store.unchecked_segment_count() > 0) {
+      problems.push_back(fmt::format("{} has yet to check {} segments", name, store.unchecked_segment_count()));
+    }
+    if (store.missing_blob_count() > 0) {
+      problems.push_back(fmt::format("{} has deleted at least {} corrupt blobs of which it has found no intact copy",
+                                     name, store.missing_blob_count()));
+    }
+  }
+  return problems;
+}
+
 std::vector<std::string> list_problems(const Services& services, const ClusterStatus& status) {
   std::vector<std::string> problems;
   if (!status.heads) {
@@ -217,24 +240,7 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
                     "with the same values in cluster.toml",
                     fmt::join(differing_nodes, ", ")));
   }
-  for (const auto& [name, store] : status.stores) {
-    if (!store.write_error().empty()) {
-      problems.push_back(fmt::format("{} cannot write: {}", name, store.write_error()));
-    }
-    // A store that does not answer is a problem by itself.
-    if (const std::vector<std::string> sources = list_reachable_sources(store, status); !sources.empty()) {
-      problems.push_back(fmt::format("{} may lack blobs of {}", name, fmt::join(sources, ", ")));
-    } else if (store.store_version() != services.reader.environment.get_membership().get_store_version()) {
-      problems.push_back(name + " has yet to apply a change of the stores");
-    }
-    if (store.unchecked_segment_count() > 0) {
-      problems.push_back(fmt::format("{} has yet to check {} segments", name, store.unchecked_segment_count()));
-    }
-    if (store.missing_blob_count() > 0) {
-      problems.push_back(fmt::format("{} has deleted at least {} corrupt blobs of which it has found no intact copy",
-                                     name, store.missing_blob_count()));
-    }
-  }
+  std::ranges::move(list_store_problems(services, status), std::back_inserter(problems));
   std::ranges::move(list_cut_links(status), std::back_inserter(problems));
   std::ranges::move(protocol::list_layout_problems(services.cluster), std::back_inserter(problems));
   const std::size_t expected_count = std::min(services.cluster.get_quorums().twin_count,

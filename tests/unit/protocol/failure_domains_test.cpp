@@ -104,7 +104,7 @@ TEST(FailureDomainsTest, SubstituteStaysInItsSiteAndEachSiteIsLoadedEvenly) {
     EXPECT_THAT(select_stores(pool, key, {"store-4", "store-6"}), testing::IsSupersetOf({"store-5", "store-6"}));
   }
   for (const NodeDescription& store : pool.nodes) {
-    EXPECT_NEAR(counts[store.name], 4000 / std::ranges::count(pool.nodes, store.site, &NodeDescription::site), 100);
+    EXPECT_NEAR(counts[store.name], 4000.0 / std::ranges::count(pool.nodes, store.site, &NodeDescription::site), 100);
   }
 }
 
