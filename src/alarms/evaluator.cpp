@@ -83,7 +83,8 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
   // Passes examine(scope) to `use_result`, or std::nullopt if the scope is empty. Returns false, and does not call it,
   // if a read has failed.
   template <typename Examination, typename Callback>
-  Future<bool> run_examination(const Future<Scope>& loaded_scope, Examination examine, Callback use_result) {
+  Future<bool> run_examination(const Future<Scope>& loaded_scope, const Examination& examine,
+                               const Callback& use_result) {
     const auto result = std::make_shared<std::optional<std::invoke_result_t<Examination, const Scope&>>>();
     const Future<bool> completion;
     loaded_scope
@@ -329,10 +330,11 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
   void use_loss_effect(Alarm& alarm, std::int64_t snapshot_id, const std::optional<LossEffect>& effect) {
     bool is_hidden = false;
     for (const Id element_id : alarm.element_ids()) {
-      if (const auto element = unverified_elements_.find({alarm.kind(), element_id});
-          element == unverified_elements_.end()) {
+      const auto element = unverified_elements_.find({alarm.kind(), element_id});
+      if (element == unverified_elements_.end()) {
         continue;
-      } else if (effect ? effect->hidden_element_ids.contains(element_id) : is_loss_lasting(alarm, element_id)) {
+      }
+      if (effect ? effect->hidden_element_ids.contains(element_id) : is_loss_lasting(alarm, element_id)) {
         is_hidden = true;
       } else if (--element->second == 0) {
         unverified_elements_.erase(element);

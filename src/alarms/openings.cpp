@@ -125,6 +125,26 @@ std::vector<Section> sum_sections(const estimation::FeederTree& tree, const cali
   return sections;
 }
 
+// Returns one vertex of each stopped section.
+std::set<Index> find_openings(const estimation::FeederTree& tree, const std::vector<Section>& sections) {
+  // By vertex: the first one of the stopped section that it is in.
+  std::vector<Index> first_vertices(sections.size(), kNoIndex);
+  // By that first vertex: the last branch that all stopped sensors of the section are at or beyond.
+  std::map<Index, Index> openings;
+  for (Index index = 0; index < sections.size(); ++index) {
+    const estimation::FeederTree::Vertex& vertex = tree.vertices[index];
+    Index& first = first_vertices[index] = vertex.parent == kNoIndex ? kNoIndex : first_vertices[vertex.parent];
+    if (vertex.parent != kNoIndex && !vertex.is_in_loop && (first != kNoIndex || sections[index].has_stopped())) {
+      first = std::min(first, index);
+      if (sections[index].stopped_count == sections[first].stopped_count) {
+        openings[first] = index;
+      }
+    }
+  }
+  const auto vertices = std::views::values(openings);
+  return {vertices.begin(), vertices.end()};
+}
+
 }  // namespace
 
 bool has_flow_dropped(const grid::ZonePlan& plan, const estimation::ZoneResult& earlier,
@@ -173,24 +193,11 @@ std::vector<Observation> observe_openings(const calibration::PublishedFeeders& e
   }
   const estimation::FeederTree tree(plan);
   const std::vector<Section> sections = sum_sections(tree, feeder, list_running_sensors(earlier));
-  // By vertex: the first one of the stopped section that it is in.
-  std::vector<Index> first_vertices(sections.size(), kNoIndex);
-  // By that first vertex: the last branch that all stopped sensors of the section are at or beyond.
-  std::map<Index, Index> openings;
-  for (Index index = 0; index < sections.size(); ++index) {
-    const estimation::FeederTree::Vertex& vertex = tree.vertices[index];
-    Index& first = first_vertices[index] = vertex.parent == kNoIndex ? kNoIndex : first_vertices[vertex.parent];
-    if (vertex.parent != kNoIndex && !vertex.is_in_loop && (first != kNoIndex || sections[index].has_stopped())) {
-      first = std::min(first, index);
-      if (sections[index].stopped_count == sections[first].stopped_count) {
-        openings[first] = index;
-      }
-    }
-  }
+  const std::set<Index> openings = find_openings(tree, sections);
   for (Index index = 0; index < sections.size(); ++index) {
     const grid::PlanBranch* const branch = tree.vertices[index].branch;
     const Section& section = sections[index];
-    const bool is_new = first_vertices[index] != kNoIndex && openings.at(first_vertices[index]) == index;
+    const bool is_new = openings.contains(index);
     if (branch != nullptr && tree.vertices[index].is_owned && (section.has_supply || section.zero_count > 0) &&
         (is_new || tracked_ids.contains(branch->id))) {
       add_observation(branch->id, section.has_supply).lone_sensor_id =

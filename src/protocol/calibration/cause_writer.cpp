@@ -28,7 +28,7 @@ Future<CalibrationChange> store_causes(Reader& reader, const KeptCauses& causes)
 
 }  // namespace
 
-Future<bool> replace_kept_causes(Reader& reader, Ingest& ingest, std::function<void(KeptCauses&)> update) {
+Future<bool> replace_kept_causes(Reader& reader, Ingest& ingest, const std::function<void(KeptCauses&)>& update) {
   return reader.log.read_topology(std::nullopt).then([=, &reader, &ingest](const TopologyRecord& head) {
     const auto append_version = [&reader, &ingest, version = head.tolerances().version()](CalibrationChange change) {
       change.set_source_version(version);

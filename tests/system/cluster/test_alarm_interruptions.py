@@ -62,7 +62,6 @@ def test_alarms_outlast_their_sensors_across_a_restart_and_an_activation(
     assert site.describe_alarms(select_active(alarms)) == []
 
 
-@mark_open_bug("the causes are sought in the snapshot of the violation")
 def test_alarm_outlasts_a_loss_that_is_longer_than_the_retention(start_cluster, tmp_path):
     builder = NetworkBuilder()
     node = builder.add_node()
