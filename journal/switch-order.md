@@ -101,6 +101,7 @@ That version had about 0.2% of violations without a planted bug, so a single one
 | `switch_reconciler_test`, `early_report_test`, `retained_audit_test`; the settling, `PhasorBreakerTest` and `FetchedStateTest` cases of the collector's tests | They test the deleted mechanisms | `switch_tracker_test`, `switch_report_test`, the simulation |
 | `FetchedStateTest.DoesNotRefute*`, `test_retained_early_report_does_not_override_an_unretained_one_after_a_restart` | The device retains only some states | None: a condition |
 | The other tests of `test_telemetry_order.py`, and `test_restarted_gateway_reports_a_state_that_is_older_than_the_topology` | They expect an entry to yield, or an older or undated report to be applied | Four tests that expect an override or an unknown state, two of them former expected failures |
+| `test_simulated_grid_follows_an_operators_switching[True]` | It allowed 1 or 3 changes, because a report under way could revert the entry | Exactly 2, both with the entered position: the entry, and the report that ends the override |
 | `test_state_that_is_dropped_between_two_probes_is_fetched_again`, `test_dropped_state_is_fetched_after_a_stall_of_a_fast_link`, `LostReclosingWithoutATimeIsAGap` | The audit is gone | `test_state_whose_successor_is_dropped_between_two_probes_expires`. **It is weaker:** it needs `state_timeout_s` |
 | `ConditionalChangeBecomesItsRequiredVersionOrIsRefused` | `required_version` is gone | None |
 | `KnownHoldLimitTest`, four expected failures | Two pass now. The others are conditions | `ValueDirectlyAfterALastWillWithoutATimeIsHeld`, `FetchedValueFromBeforeAnUnloggedReclosingIsNotHeld` |

@@ -97,6 +97,8 @@ new formats added about as much as the deleted inference had taken.
 | Test | Replacement and reason |
 |---|---|
 | `test_invalid_sources_stop_no_other_source`, `test_row_that_does_not_fit_its_source_stops_no_other_row`, `test_mistyped_term_on_another_topic_leaves_no_partial_sum`, `test_row_of_an_element_that_no_model_had_is_a_problem` | `test_gateway_with_invalid_files_does_not_start_and_the_other_runs`: partial acceptance is gone. It includes the same-sign term that was an expected failure |
+| The last step of `test_lost_source_shows_in_status_and_metrics` | A gateway with an empty point map no longer starts. Its log must name the file, and the status must report the gateway |
+| `test_invalid_requests_cost_no_snapshot`, for the new `POST /v1/telemetry` | Its cluster has no telemetry, so it expects 404, as for `GET`. `test_malformed_request_body_is_refused` expects 400 for the same bodies on a cluster with telemetry |
 | `test_upgrade_does_not_excuse_a_row_of_an_unknown_element` | Expects the same error in the log of a gateway that does not start |
 | `test_status_asks_for_a_restart_after_a_sensor_has_changed_its_stream` | Expects the value without a restart |
 | `PointMapTest`: skipped rows, neighbors and removed sensors; two of `PeerReportTest`; `FrameWithoutASkippedSensorTakesHalfTheWait` | `OneInvalidRowRefusesTheMap` and `MistypedSensorLeavesNoPartialSum`, on the same rows. The other two `PeerReportTest`s are now `StoppedPointTest` |

@@ -96,6 +96,13 @@ def test_refused_activation_leaves_the_last_files_running(site, activate_files):
     assert_load_ratio(site, 1)
 
 
+def test_malformed_request_body_is_refused(site):
+    for body, detail in [('{"a":' * 200, "deep"), ('{"data": {"line": [', "invalid")]:
+        response = site.cluster.send_request("POST", "/v1/telemetry?request_id=a", data=body)
+        assert (response.status_code, detail in response.text) == (400, True), response.text
+    assert site.cluster.send_request("GET", "/v1/topology/changes").json()["changes"] == []
+
+
 def test_files_without_credentials_keep_those_of_the_gateways(site, activate_files):
     write_broker_config(site.directory, site.broker.port)
     activate_files()

@@ -62,8 +62,14 @@ def test_lost_source_shows_in_status_and_metrics(start_cluster, run_gridse, brok
 
     next(cluster.directory.rglob("points.csv")).write_text("")
     cluster.kill_node("gateway-1")
-    problem = "gateway-1 has an invalid telemetry configuration"
-    wait_until(lambda: problem in cluster.send_request("GET", "/v1/status").text, "the invalid file is reported")
+    log_file = cluster.directory / "logs/gateway-1.log"
+    wait_until(lambda: "points.csv" in log_file.read_text(), "the gateway logs the invalid file")
+
+    def is_gateway_reported():
+        status = cluster.send_request("GET", "/v1/status").json()
+        return not status["nodes_healthy"] and any("gateway-1" in problem for problem in status["problems"])
+
+    wait_until(is_gateway_reported, "the status reports the gateway that does not start")
 
 
 @pytest.fixture

@@ -134,13 +134,14 @@ def test_simulated_grid_follows_an_operators_switching(start_cluster, config_fil
     with cluster.start_replay(*options) as replayer:
         replayer.stdout.readline()
         assert cluster.send_request("POST", "/v1/topology/changes", json=change).ok
-        # A report of the old position that is already under way reverts the change until the next report.
         *_, line = (replayer.stdout.readline() for _ in range(3 if uses_telemetry else 2))
         lines = line + replayer.stdout.readline()
     (version, error), (next_version, next_error) = re.findall(r"topology (\d+) .* error (\S+) pu", lines)
-    change_count = cluster.count_requested_changes(int(version))
-    assert change_count in ((1, 3) if uses_telemetry else (1,))
-    assert cluster.count_requested_changes(int(next_version)) == change_count
+    # No report of the old position reverts the entry. The first report of the new one is logged, and ends the override.
+    change_count = 2 if uses_telemetry else 1
+    assert [cluster.count_requested_changes(int(item)) for item in (version, next_version)] == [change_count] * 2
+    changes = cluster.send_request("GET", "/v1/topology/changes").json()["changes"]
+    assert [item["update"] for item in changes if item["author"] != "gridse"] == [change["update"]] * change_count
     (network,) = parse_scenarios(cluster.send_request("GET", f"/v1/topology/{version}/network").json())
     assert find_element(network, tap_id)["tap_pos"] == transformer["tap_max"] != transformer["tap_pos"]
     assert max(float(error), float(next_error)) < 1e-3
