@@ -119,6 +119,12 @@ On real processes, a log of 0.3.0 with a report and an entry, with and without a
 
 - A switch whose state has never differed from the model's file has no logged time, so a restarted gateway applies a restored retained state without a time. A gateway that was running flags it.
 - Only the status knows of unknown states. An estimate does not say that it rests on one.
-- **8 of seeds 0 to 9,999 have a violation** at be16c547, which still had the reverted merge rule; the run was not repeated without it.
-  Seeds 3621, 4302, 4377, 5529, 6713, 8547 and 9295 violate `held value`: an older value is held although its successor has arrived. Their cause is not established.
-- Seed 3268 violates `recovery`. A device's clock was 10.5 s fast, its report was logged 0.98 s before its time, and the next report has an older time. Unknown is the designed output, so the checker lacks this case.
+- **8 of seeds 0 to 9,999 have a violation** at be16c547, which still had the reverted merge rule. All eight still fail without it; the other seeds were not repeated.
+  Both product bugs below are reproduced on real processes by `test_superseded_holds.py`. Its controls, without the disconnection or the future time, passed.
+  The seeds were assigned from their `--trace` and the code; the trace shows no merges, and no fix has been tried.
+
+| Seeds | Cause | Proposed fix |
+|---|---|---|
+| 3621, 4302, 4377, 5529, 6713, 9295 (`held value`) | One gateway loses the successor unnoticed, so its older value's `known_until_ms` keeps growing. The other has the successor, and merges after a pause, restart or disconnection. `is_later` has no two device times to compare, and prefers the larger `known_until_ms` | None yet. A later arrival alone is no proof, because a message may have waited. Compare the earliest possible send time with the other's arrival |
+| 8547 (`held value`, no loss) | The device's clock is 479 ms fast. `Collector::handle_sample` drops an early sample of a row without `on_change` even if it is invalid, although such a value must end a hold whatever its time | Record an early sample also if `!sample.value` |
+| 3268 (`recovery`) | A device's clock was 10.5 s fast, its report was logged 0.98 s before its time, and the next report has an older time. Unknown is the designed output | The checker lacks this case |
