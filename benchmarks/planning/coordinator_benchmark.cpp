@@ -47,7 +47,7 @@ void print_distribution(std::string_view name, std::vector<double> values) {
 
 void run_benchmark(const std::string& network_path, const nlohmann::json& updates) {
   const std::vector<NodeDescription> stores{{"a", {}, "a"}, {"b", {}, "b"}, {"c", {}, "c"}};
-  std::vector<Blob> blobs = make_model_blobs(compile_model(read_file(network_path)), stores);
+  std::vector<Blob> blobs = make_model_blobs(compile_model(read_file(network_path)), {stores});
   double start_ms = get_cpu_time_ms();
   TopologyPlanner planner(blobs);
   fmt::print("loading: {:.0f} ms, {:.1f} MB\n", get_cpu_time_ms() - start_ms, count_bytes(blobs) / 1e6);

@@ -243,15 +243,15 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
   }
   const bool is_unbalanced = std::ranges::any_of(solutions, shows_unbalance);
   FeederResult result{.id = get_plan().id, .unproven_sensor_ids = alternatives.unproven_sensor_ids};
+  auto* const row_weights = reports_weights_ ? &result.row_weights : nullptr;
   result.zones.reserve(get_plan().zones.size());
   for (const grid::ZonePlan& zone : get_plan().zones) result.zones.push_back({zone.id, ZoneStatus::kStale});
   for (const Index zone : pass.diverged_zone_indices)
     result.zones[zone] = build_diverged_result(get_plan().zones[zone]);
   for (std::size_t child = 0; ZoneSolution & solution : solutions) {
     const Problem& problem = pass.zones[child].get_problem();
-    const bool is_covered =
-        cover_alternatives(model_->tree, alternatives, solution, reports_weights_ ? &result.row_weights : nullptr);
-    widen_sigmas(model_->tree, mixture, solution, reports_weights_ ? &result.row_weights : nullptr);
+    const bool is_covered = cover_alternatives(model_->tree, alternatives, solution, row_weights);
+    widen_sigmas(model_->tree, mixture, solution, row_weights);
     ZoneResult& zone = result.zones[solution.zone] = build_zone_result(solution, problem.settings);
     zone.suspicion = suspicions[child++];
     if (!zone.suspicion && alternatives.has_contradicted_supply) zone.suspicion = {SuspectReason::kBorderDisagreement};

@@ -313,6 +313,17 @@ bool has_fixed_weight(const Row& row) {
   return row.prior_odds == 0 ? !row.has_soft_prior : row.prior_odds == kInfinity || row.is_weightless();
 }
 
+// Returns whether a tap has shown a large error for the first time.
+bool release_new_tap_errors(Problem& problem, std::span<const DoubtedTap> doubted_taps) {
+  bool has_new_error = false;
+  for (const DoubtedTap& tap : doubted_taps) {
+    if (tap.row->large_error_count != 1) continue;
+    release_from_current(problem, tap);
+    has_new_error = true;
+  }
+  return has_new_error;
+}
+
 }  // namespace
 
 Prediction add_row_error(const Problem& problem, const Row& row, const Prediction& prediction) {
@@ -384,13 +395,7 @@ bool reweight_rows(Problem& problem, const Posterior& posterior) {
     }
   });
   // These predictions rest on a tap that has just been contradicted, and would reject all readings beyond it at once.
-  bool has_new_error = false;
-  for (const DoubtedTap& tap : doubted_taps) {
-    if (tap.row->large_error_count != 1) continue;
-    release_from_current(problem, tap);
-    has_new_error = true;
-  }
-  if (has_new_error || doubt_shunts(problem, readings[2], posterior)) return true;
+  if (release_new_tap_errors(problem, doubted_taps) || doubt_shunts(problem, readings[2], posterior)) return true;
 
   const auto predict = [&](Index index) {
     return predict_row(posterior.rows[index], problem.compute_weight(problem.rows[index]));

@@ -194,7 +194,7 @@ class MixtureBuilder {
         changes_.push_back({score.log_evidence - origin, std::nullopt, branch.id, score});
         Explanation closed = *score.rest;
         closed.fixed.push_back(closure);
-        add_changes(closed, std::move(openings), origin, branch.id);
+        add_changes(closed, openings, origin, branch.id);
       }
     }
   }
@@ -227,6 +227,13 @@ class MixtureBuilder {
       add_cause(node.zone, {node.branch->is_closed() ? CauseKind::kOpenBranch : CauseKind::kClosedBranch, entry->first},
                 entry->second);
     }
+    mark_suspect_zones(branch_probabilities, std::move(outage_probabilities), switch_probability);
+    return compute_exponential(-log_total);
+  }
+
+  // `outage_probabilities` is by node, without the outages of its ancestors.
+  void mark_suspect_zones(const std::map<Id, double>& branch_probabilities, std::vector<double> outage_probabilities,
+                          double switch_probability) {
     const bool misleads =
         std::ranges::max(shifts_, {}, &Shifts::misleading_probability).misleading_probability > kSuspectProbability;
     const bool is_suspect = switch_probability > (misleads ? kSuspectProbability : kSuspectHarmlessProbability);
@@ -240,7 +247,6 @@ class MixtureBuilder {
       if ((outage_probabilities[vertex] > kSuspectProbability || is_suspect) && node.zone != kNoIndex)
         mixture_.suspicions[node.zone] = suspicion;
     }
-    return compute_exponential(-log_total);
   }
 
   void weigh_anomalies(const Competition& competition, double reported_probability) {

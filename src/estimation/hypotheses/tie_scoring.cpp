@@ -141,56 +141,65 @@ class TieScorer {
 
   // The outcomes of both are in the same order, the most probable first.
   [[nodiscard]] std::array<TieFinding, 2> score_modes() const {
-    const bool is_closed = sides_[0]->side->is_closed;
+    ModePairs pairs;
+    for (const TieMode& from : sides_[0]->side->modes) {
+      for (const TieMode& to : sides_[1]->side->modes) add_mode_pair(from, to, pairs);
+    }
+    if (!pairs.reported) return {};
+    return {build_finding(pairs, *pairs.reported, 0), build_finding(pairs, *pairs.reported, 1)};
+  }
+
+ private:
+  struct ModePairs {
+    // The best pair with the reported state, and the evidence of all such pairs.
     std::optional<PairPosterior> reported;
     std::array<const TieMode*, 2> reported_modes{};
     double reported_evidence = -kInfinity;
     std::map<std::optional<Id>, std::pair<double, PairPosterior>> changes;  // by the open branch
-    for (const TieMode& from : sides_[0]->side->modes) {
-      for (const TieMode& to : sides_[1]->side->modes) {
-        const bool is_idle = from.state == TieState::kIdle;
-        if (from.state == to.state ? from.state == TieState::kSupplied : is_idle || to.state == TieState::kIdle)
-          continue;
-        const PairPosterior pair = join_modes(from, to);
-        if (!std::isfinite(pair.get_log_evidence())) continue;
-        if (from.state == to.state && is_idle != is_closed) {
-          reported_evidence = add_logarithms(reported_evidence, pair.get_log_evidence());
-          if (reported && reported->get_log_evidence() >= pair.get_log_evidence()) continue;
-          reported = pair;
-          reported_modes = {&from, &to};
-          continue;
-        }
-        std::optional<Id> open_id = is_idle ? std::optional(sides_[0]->side->branch_id) : std::nullopt;
-        if (from.state != to.state) open_id = (from.state == TieState::kSupplied ? from : to).open_branch_id;
-        auto& [log_evidence, best] = changes.try_emplace(open_id, -kInfinity, pair).first->second;
-        log_evidence = add_logarithms(log_evidence, pair.get_log_evidence());
-        if (pair.get_log_evidence() > best.get_log_evidence()) best = pair;
-      }
+  };
+
+  void add_mode_pair(const TieMode& from, const TieMode& to, ModePairs& pairs) const {
+    const bool is_idle = from.state == TieState::kIdle;
+    if (from.state == to.state ? from.state == TieState::kSupplied : is_idle || to.state == TieState::kIdle) return;
+    const PairPosterior pair = join_modes(from, to);
+    if (!std::isfinite(pair.get_log_evidence())) return;
+    if (from.state == to.state && is_idle != sides_[0]->side->is_closed) {
+      pairs.reported_evidence = add_logarithms(pairs.reported_evidence, pair.get_log_evidence());
+      if (pairs.reported && pairs.reported->get_log_evidence() >= pair.get_log_evidence()) return;
+      pairs.reported = pair;
+      pairs.reported_modes = {&from, &to};
+      return;
     }
-    std::array<TieFinding, 2> findings;
-    for (std::uint8_t end = 0; end < 2 && reported; ++end) {
-      TieFinding& finding = findings[end] = {sides_[end]->side->branch_id, end};
-      const std::size_t head = (end * kPortVariableCount) + kHeadPotential;
-      for (const auto& [open_id, change] : changes) {
-        const double odds = is_closed ? kOpeningOdds : kClosureOdds * (open_id ? kTransferOdds : 1);
-        const double log_odds = change.first + compute_logarithm(odds) - reported_evidence;
-        if (log_odds < compute_logarithm(kNegligibleProbability)) continue;
-        const Weights port{{head + kPortRise, 1}};
-        finding.outcomes.push_back(
-            {static_cast<float>(log_odds), open_id.has_value(), open_id.value_or(0),
-             static_cast<float>(change.second.compute_mean(port) - reported->compute_mean(port)),
-             static_cast<float>(sides_[end]->has_head ? change.second.compute_mean({{head, 1}}) - sides_[end]->potential
-                                                      : 0)});
-      }
-      std::ranges::stable_sort(finding.outcomes, std::greater(), &TieOutcome::log_odds);
-      finding.outcomes.resize(std::min(finding.outcomes.size(), kOutcomeLimit));
-      if (is_closed)
-        finding.other_side = describe_other_side(observe_heads(*reported_modes[0], *reported_modes[1]), end);
-    }
-    return findings;
+    std::optional<Id> open_id = is_idle ? std::optional(sides_[0]->side->branch_id) : std::nullopt;
+    if (from.state != to.state) open_id = (from.state == TieState::kSupplied ? from : to).open_branch_id;
+    auto& [log_evidence, best] = pairs.changes.try_emplace(open_id, -kInfinity, pair).first->second;
+    log_evidence = add_logarithms(log_evidence, pair.get_log_evidence());
+    if (pair.get_log_evidence() > best.get_log_evidence()) best = pair;
   }
 
- private:
+  [[nodiscard]] TieFinding build_finding(const ModePairs& pairs, const PairPosterior& reported,
+                                         std::uint8_t end) const {
+    const bool is_closed = sides_[0]->side->is_closed;
+    TieFinding finding{sides_[end]->side->branch_id, end};
+    const std::size_t head = (end * kPortVariableCount) + kHeadPotential;
+    for (const auto& [open_id, change] : pairs.changes) {
+      const double odds = is_closed ? kOpeningOdds : kClosureOdds * (open_id ? kTransferOdds : 1);
+      const double log_odds = change.first + compute_logarithm(odds) - pairs.reported_evidence;
+      if (log_odds < compute_logarithm(kNegligibleProbability)) continue;
+      const Weights port{{head + kPortRise, 1}};
+      finding.outcomes.push_back(
+          {static_cast<float>(log_odds), open_id.has_value(), open_id.value_or(0),
+           static_cast<float>(change.second.compute_mean(port) - reported.compute_mean(port)),
+           static_cast<float>(sides_[end]->has_head ? change.second.compute_mean({{head, 1}}) - sides_[end]->potential
+                                                    : 0)});
+    }
+    std::ranges::stable_sort(finding.outcomes, std::greater(), &TieOutcome::log_odds);
+    finding.outcomes.resize(std::min(finding.outcomes.size(), kOutcomeLimit));
+    if (is_closed)
+      finding.other_side = describe_other_side(observe_heads(*pairs.reported_modes[0], *pairs.reported_modes[1]), end);
+    return finding;
+  }
+
   [[nodiscard]] PairPosterior observe_heads(const TieMode& from, const TieMode& to) const {
     PairPosterior pair(from, to);
     for (std::size_t end = 0; end < 2; ++end) {
@@ -325,6 +334,22 @@ void widen_shared_sigmas(const Problem& problem, Index head, double shift, const
   }
 }
 
+// Returns the parent's findings for `sides`, and those of the ties whose two sides meet at this level.
+std::map<TieKey, TieFinding> collect_findings(const std::map<TieKey, ResolvedSide>& sides, const Correction& parent) {
+  std::map<TieKey, TieFinding> findings;
+  for (const TieFinding& finding : parent.tie_findings) {
+    if (sides.contains({finding.branch_id, finding.end})) findings[{finding.branch_id, finding.end}] = finding;
+  }
+  for (const auto& [key, from] : sides) {
+    const auto to = sides.find({key.first, 1});
+    if (key.second != 0 || to == sides.end()) continue;
+    for (std::uint8_t end = 0; TieFinding & finding : TieScorer(from, to->second).score_modes())
+      findings[{key.first, end++}] = std::move(finding);
+  }
+  discount_findings(sides, findings);
+  return findings;
+}
+
 }  // namespace
 
 std::vector<TieSide> forward_tie_sides(const Level& level) {
@@ -371,17 +396,7 @@ std::vector<Correction> distribute_corrections(const Level& level, LevelSolution
     const auto anchor = buses.find(entry.side->anchor_id);
     if (entry.side->has_head && anchor != buses.end()) resolve_head(solution.variables[anchor->second], entry);
   }
-  std::map<TieKey, TieFinding> findings;
-  for (const TieFinding& finding : parent.tie_findings) {
-    if (sides.contains({finding.branch_id, finding.end})) findings[{finding.branch_id, finding.end}] = finding;
-  }
-  for (const auto& [key, from] : sides) {
-    const auto to = sides.find({key.first, 1});
-    if (key.second != 0 || to == sides.end()) continue;
-    for (std::uint8_t end = 0; TieFinding & finding : TieScorer(from, to->second).score_modes())
-      findings[{key.first, end++}] = std::move(finding);
-  }
-  discount_findings(sides, findings);
+  std::map<TieKey, TieFinding> findings = collect_findings(sides, parent);
 
   std::vector<BusShift> shifts = parent.bus_shifts;
   for (const auto& [key, finding] : findings) {

@@ -207,6 +207,24 @@ void restart_flows(const Child& child, Problem& problem) {
   }
 }
 
+// Defers no other row. Returns by variable whether it is the current of such a row.
+std::vector<bool> defer_boundary_rows(Problem& problem) {
+  std::vector<bool> is_boundary_current(problem.variables.size());
+  for (Row& row : problem.rows) {
+    row.is_deferred = row.kind == RowKind::kBoundary;
+    if (row.is_deferred) is_boundary_current[problem.get_terms(row).back().variable] = true;
+  }
+  return is_boundary_current;
+}
+
+void defer_phasors_without_frame(Problem& problem) {
+  mark_frames(problem);
+  for (Row& row : problem.rows) {
+    if (row.kind == RowKind::kGlobalCurrent || row.is_phasor())
+      row.is_deferred |= row.is_delivered(0) && !problem.fragments[problem.get_fragment(row)].has_frame;
+  }
+}
+
 }  // namespace
 
 void prepare_sweeps(Problem& problem) {
@@ -309,11 +327,7 @@ void mark_frames(Problem& problem) {
 }
 
 void defer_rows(Problem& problem, PartitionCache& cache, std::size_t flow_limit) {
-  std::vector<bool> is_boundary_current(problem.variables.size());
-  for (Row& row : problem.rows) {
-    row.is_deferred = row.kind == RowKind::kBoundary;
-    if (row.is_deferred) is_boundary_current[problem.get_terms(row).back().variable] = true;
-  }
+  const std::vector<bool> is_boundary_current = defer_boundary_rows(problem);
   const std::vector<Boundaries> boundaries = count_boundaries(problem);
   const bool defers_rejections = problem.children.empty() && problem.has_load_factor();
   std::vector<Row*> candidates;
@@ -342,11 +356,7 @@ void defer_rows(Problem& problem, PartitionCache& cache, std::size_t flow_limit)
   limit_deferred_pseudo_voltages(problem, candidates);
   limit_deferred_flows(std::move(candidates), flow_limit);
   if (!problem.children.empty()) defer_voltages_at_taps(problem);
-  mark_frames(problem);
-  for (Row& row : problem.rows) {
-    if (row.kind == RowKind::kGlobalCurrent || row.is_phasor())
-      row.is_deferred |= row.is_delivered(0) && !problem.fragments[problem.get_fragment(row)].has_frame;
-  }
+  defer_phasors_without_frame(problem);
 }
 
 }  // namespace gridse::estimation

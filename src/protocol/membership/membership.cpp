@@ -131,12 +131,12 @@ std::vector<std::string> Membership::list_holders(const BlobReference& reference
 
 bool Membership::has_write_quorum(const std::vector<std::string>& copies,
                                   const std::set<std::string>& acknowledged_stores) const {
-  static const NodeDescription kUnknownStore;
+  static const NodeDescription unknown_store;
   NodeList copy_nodes;
   NodeList acknowledged_nodes;
   for (const std::string& name : copies) {
     const auto store = active_stores_.find(name);
-    copy_nodes.push_back(store == active_stores_.end() ? &kUnknownStore : &store->second);
+    copy_nodes.push_back(store == active_stores_.end() ? &unknown_store : &store->second);
     if (acknowledged_stores.contains(name)) {
       acknowledged_nodes.push_back(copy_nodes.back());
     }

@@ -8,9 +8,8 @@
 
 namespace gridse::replay {
 
-Devices::Publisher::Publisher(ingest::mqtt::ClientOptions options)
-    : connection(std::move(options),
-                 {[this] { is_connected = true; }, [this](const std::string&) { is_connected = false; }}) {}
+Devices::Publisher::Publisher(const ingest::mqtt::ClientOptions& options)
+    : connection(options, {[this] { is_connected = true; }, [this](const std::string&) { is_connected = false; }}) {}
 
 Devices::Devices(net::EventLoop& loop, const std::filesystem::path& config_path, const grid::Network& network,
                  ingest::Milliseconds period)

@@ -27,7 +27,7 @@ class Devices {
 
  private:
   struct Publisher {
-    explicit Publisher(ingest::mqtt::ClientOptions options);
+    explicit Publisher(const ingest::mqtt::ClientOptions& options);
 
     std::atomic<bool> is_connected = false;
     ingest::mqtt::Connection connection;
