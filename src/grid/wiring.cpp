@@ -5,8 +5,8 @@ namespace gridse::grid {
 WiringTable::WiringTable(Entries entries) : entries_(std::make_shared<const Entries>(std::move(entries))) {}
 
 const WiringTable::Entries& WiringTable::get_entries() const {
-  static const Entries kNoEntries;
-  return entries_ ? *entries_ : kNoEntries;
+  static const Entries no_entries;
+  return entries_ ? *entries_ : no_entries;
 }
 
 const Wiring* WiringTable::find_wiring(Id id) const {
@@ -17,11 +17,11 @@ const Wiring* WiringTable::find_wiring(Id id) const {
 bool WiringTable::operator==(const WiringTable& other) const { return get_entries() == other.get_entries(); }
 
 const Wiring& get_wiring(const Network& network, Id id, std::size_t terminal_count) {
-  static const std::vector<Leg> kPhases{{1}, {2}, {3}};
-  static const std::array kDefaults{Wiring{}, Wiring{{kPhases}}, Wiring{{kPhases, kPhases}},
-                                    Wiring{{kPhases, kPhases, kPhases}}};
+  static const std::vector<Leg> phases{{1}, {2}, {3}};
+  static const std::array defaults{Wiring{}, Wiring{{phases}}, Wiring{{phases, phases}},
+                                   Wiring{{phases, phases, phases}}};
   const Wiring* wiring = network.wirings.find_wiring(id);
-  return wiring != nullptr ? *wiring : kDefaults.at(terminal_count);
+  return wiring != nullptr ? *wiring : defaults.at(terminal_count);
 }
 
 }  // namespace gridse::grid

@@ -79,8 +79,8 @@ class CircuitBuilder {
 
   // A balanced element has one leg at each terminal.
   [[nodiscard]] const grid::Wiring& get_wiring(Id id, std::size_t terminal_count) const {
-    static const grid::Wiring kBalanced{{{{1}}, {{1}}}};
-    return network_.is_three_phase ? grid::get_wiring(network_, id, terminal_count) : kBalanced;
+    static const grid::Wiring balanced_wiring{{{{1}}, {{1}}}};
+    return network_.is_three_phase ? grid::get_wiring(network_, id, terminal_count) : balanced_wiring;
   }
 
   Index add_conductor() {
@@ -131,6 +131,7 @@ class CircuitBuilder {
     const grid::ConductorModel model = grid::compute_conductor_model(network_, index_, location_);
     const grid::Wiring& wiring = get_wiring(branch.id, list_statuses(branch).size());
     std::vector<Index> conductors;
+    conductors.reserve(model.pins.size());
     for (const grid::Pin pin : model.pins) conductors.push_back(add_pin(branch, wiring, pin));
     add_matrix(model.compute_admittance());
     // The rows of a branch without drop equations are those of its admittance matrix.

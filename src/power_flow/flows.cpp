@@ -15,6 +15,7 @@ void add_tie_currents(const Circuit& circuit, std::vector<Complex>& currents) {
     injections[get_vertex(port, 1)] += currents[port];
   }
   std::vector<std::array<Index, 2>> edges;
+  edges.reserve(circuit.ties.size());
   for (const auto [from, to] : circuit.ties) edges.push_back({get_vertex(from, 0), get_vertex(to, 0)});
   SparseLu laplacian(ground + 1, edges);
   for (const auto [from, to] : edges) {

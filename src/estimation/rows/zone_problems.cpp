@@ -364,6 +364,14 @@ class ProblemBuilder {
     return source.sign * std::min<double>(*usual_power_, source.capacity);
   }
 
+  static void set_base_power(const RowSource& source, Complex base_power, double spread, Row& row) {
+    row.base_power = std::complex<float>(base_power);
+    // An idle one is mostly a generator, whose power factor is near 1.
+    const double limit = kLargestReactiveShare * (source.has_specified_power ? row.capacity : base_power.real());
+    row.fault_variance[1] =
+        square(spread) * std::clamp(square(limit), square(base_power.imag()), compute_squared_magnitude(base_power));
+  }
+
   void fill_appliance(const RowSource& source, const Reading& reading, Index vertex, Row& row) {
     const double squared_capacity = square(row.capacity * (settings_.is_plain ? kPlainPriorFactor : 1));
     const double squared_range = is_delivered(reading) ? set_power_reading(source, reading, row) : kInfinity;
@@ -392,13 +400,7 @@ class ProblemBuilder {
     const std::size_t offset = is_generator(source) ? 1 : 0;
     if (!is_delivered(reading)) {
       row.has_soft_prior = has_rating;
-      if (has_rating) {
-        row.base_power = std::complex<float>(base_power);
-        // An idle one is mostly a generator, whose power factor is near 1.
-        const double limit = kLargestReactiveShare * (source.has_specified_power ? row.capacity : base_power.real());
-        row.fault_variance[1] =
-            square(profile.spread) * std::clamp(square(limit), square(base_power.imag()), squared_base);
-      }
+      if (has_rating) set_base_power(source, base_power, profile.spread, row);
       share_error(row, vertex, kMissingLoads + offset, std::sqrt(squared_size));
     } else if (reading.origin == Origin::kHeld) {
       add_tolerance(0, Tolerance::kHeldPower, squared_size, row);
