@@ -23,12 +23,13 @@ The review covers the diff against 4c5426b6 of the estimator's, the alarms' and 
 
 ## On real processes
 
-The builds are those between 541f0d5f and a9a8b66f.
+The builds are those between 541f0d5f and 3f8a88a3.
 
 | Check | Result |
 |---|---|
 | Replay under field conditions with switching: 6,000 buses, urban, sparse, two areas, 18 estimates | 18 audits confirm. All 44,173 values that zones reported equal the published ones. Coverage 96.4%, 1.0% suspect, no opening alarm |
 | The same with 2,000 buses, dense, one area, 24 estimates, before the table of hypotheses | 24 audits confirm, 16,622 values are equal, no opening alarm |
+| The same with the table, on another seed | 24 audits confirm, 16,616 values are equal, no opening alarm, coverage 95.6% |
 | `gridse estimate --weights` with 1, 3 and 7 threads: 4,000 buses, urban, dense and sparse, with unreported switching | Equal but for the timings |
 | Unreported transfers at four lines between two substations, with meters or pseudo values, in one area and in two | All 16 are suspect, none is misleading, and the audits confirm. The 16 normal snapshots are not suspect |
 | 24 substations without an event, under five random losses of sensors | No alarm |
@@ -38,8 +39,8 @@ Three bugs, all in `test_alarm_interruptions.py`:
 
 1. **A false, confirmed opening alarm** when one load stopped below two sensors, or after the reported disconnection of all loads below two flow sensors. Two stopped readings counted as two appliances. Fixed in a9a8b66f.
 2. **A wrong clear after the retention.** Causes are sought in the snapshot of the violation, and an element is released if that is gone. With a retention of 3 s, 2 of 19 alarms cleared under a constant loss of 70 s,
-   and 3 of 41 when some sensors returned after 65 s of silence. The first attempt found nothing, because only the time with estimates counts toward the retention. Open.
-   A possible fix keeps an element of an alarm with `data_missing` while its sigma is still grown, if there is no snapshot to examine.
+   and 3 of 41 when some sensors returned after 65 s of silence. The first attempt found nothing, because only the time with estimates counts toward the retention.
+   Since 645782a6 an element stays while its sigma is still grown. The same seeds then gave 0 of 19 and 2 of 41, both overloads of a customer's transformer. That remains open, and its cause is unknown; a meter with a ten times larger sigma did not reproduce it.
 3. **A missed opening** if the section's sensors deliver nothing in the snapshot between the last running value and the first zero. Only the previous estimate is compared. A restart of all processes at that moment is harmless. Open.
 
 ## The importer

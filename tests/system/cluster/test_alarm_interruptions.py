@@ -89,6 +89,26 @@ def test_alarm_outlasts_a_loss_that_is_longer_than_the_retention(start_cluster, 
         raise LookupError(f"a pseudo value has cleared {alarm}")
 
 
+@mark_open_bug("the snapshot of the violation has expired")
+def test_overload_outlasts_a_partial_return_of_readings_after_the_retention(start_cluster, tmp_path):
+    islands = Islands(37, VIOLATIONS, 1)
+    site = IslandCluster(partial(start_cluster, "--retention", "3s"), tmp_path / "network.json", islands)
+    raised = select_active(site.publish_snapshots(3, has_events=True))
+    losses = choose_losses(islands)
+    other_ids = set().union(*(island.element_ids for island in islands.islands[1:]))
+
+    def has_violation_expired():
+        readings = remove_elements(islands.simulate_snapshot(has_events=True)[0], other_ids)
+        publish_readings(site.cluster, readings, ZONE_STATUSES)
+        return site.cluster.send_request("GET", f"/v1/estimates/{raised[0]['observed_snapshot_id']}").status_code == 410
+
+    wait_until(has_violation_expired, "the snapshot of the violation has expired")
+    alarms = site.publish_snapshots(4, has_events=True, **losses)
+
+    if cleared := [alarms[alarm["id"]] for alarm in raised if alarms[alarm["id"]]["state"] != "active"]:
+        raise LookupError(site.describe_alarms(cleared))
+
+
 class Spur(NetworkBuilder):
     """Two lines with flow sensors, and beyond them a third line to `load_count` metered loads."""
 
