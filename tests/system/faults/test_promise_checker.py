@@ -12,15 +12,18 @@ import numpy as np
 import pytest
 
 from cluster.harness import SMALL_PRESET, wait_until
-from gridse_check.promises.checks.findings import Check
+from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.inputs import read_sent_frames
 from gridse_check.promises.checks.runner import check_record
+from gridse_check.promises.checks.subnetwork import compare_subnetwork
 from gridse_check.promises.checks.summary import BusChecksum, merge_summaries, read_summary
 from gridse_check.promises.checks.topology import TopologyLog
-from gridse_check.promises.checks.values import build_dataset
+from gridse_check.promises.checks.values import add_deviations, build_dataset
+from gridse_check.promises.checks.zones import BusValue, get_bus_values, get_feeder_ids
 from gridse_check.promises.grid import read_grid
 from gridse_check.promises.record import FINAL_READER, Kind, open_record
 from gridse_check.reference.dataset import SENSORS, iterate_elements
+from gridse_check.reference.error_model import ErrorModel, Tolerances
 
 from .deployment import CHECKER_PROCESS_COUNT, PERIOD_MS, start_deployment
 
@@ -285,6 +288,23 @@ def test_border_value_that_differs_outside_the_scope(editor):
     changes = {bus_id: {"u_pu": math.nextafter(row["u_pu"], 2)} for bus_id, row in rows.items()}
     editor.set_bus_values(changes, [Kind.NEIGHBORS])
     assert editor.find_violated_checks() == {Check.BORDERS}
+
+
+@edit_records("observed")
+@pytest.mark.parametrize("angle_offset", [0, math.pi])
+def test_stale_scope_beside_fresh_neighbors_has_no_deviation(editor, angle_offset):
+    """For at least one `angle_offset`, the angles of the neighbors are far from the flat start of the local solve."""
+    grid, stale_node_ids = read_grid(editor.record), set(editor.estimate["buses"]["id"])
+    neighbors = get_bus_values(editor.read_view(Kind.NEIGHBORS))
+    values = {bus_id: value._replace(u_angle=value.u_angle + angle_offset) for bus_id, value in neighbors.items()}
+    values |= dict.fromkeys(stale_node_ids, BusValue("stale", None, None, None))
+    dataset = editor.build_dataset(editor.estimate["topology_version"]) | {component: [] for component in SENSORS}
+    feeder_ids = get_feeder_ids(editor.estimate)
+    model = ErrorModel(Tolerances(), feeder_by_node=feeder_ids, stale_node_ids=stale_node_ids, weights={})
+    findings = Findings()
+    add_deviations(editor.snapshot_id, compare_subnetwork(grid, dataset, model, values, set(), findings), findings)
+    assert findings.coverage["estimates compared only with the local solve: a bus to be fixed has no value"] == 1
+    assert findings.violations == []
 
 
 def test_values_from_another_topology_version(editor, case):

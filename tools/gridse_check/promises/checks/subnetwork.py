@@ -95,14 +95,18 @@ def compare_subnetwork(
     local_limits = ONE_PASS_LIMITS._replace(voltage_sigmas=LOCAL_VOLTAGE_TOLERANCE_SIGMAS)
     voltage_deviations = list(local.compare_voltages(local_limits))
 
-    # Fixing a withheld bus at another value moves the solution, but the standard deviations remain lower bounds.
-    local_voltages = dict(zip(local.published.ids, local.reference.voltages, strict=True))
     published = {node: cmath.rect(*voltage) for node in subnetwork.fixed if (voltage := values[node].polar_voltage)}
-    fixed_voltages = {node_id: local_voltages[node_id] for node_id in subnetwork.fixed} | published
-    conditional = create_comparison(grid, dataset, replace(model, fixed_voltages=fixed_voltages), values)
+    conditional = create_comparison(grid, dataset, replace(model, fixed_voltages=published), values)
+    has_withheld_bus = len(published) < len(subnetwork.fixed)
+    if has_withheld_bus:
+        # The standard deviations are lower bounds only if the withheld buses are fixed too. Their voltages must come
+        # from a solve with `published`: the local solve may have another angle reference, or no row for a bus.
+        voltages = dict(zip(conditional.published.ids, conditional.reference.voltages, strict=True))
+        fixed_voltages = {node_id: voltages[node_id] for node_id in subnetwork.fixed} | published
+        conditional = create_comparison(grid, dataset, replace(model, fixed_voltages=fixed_voltages), values)
     incomplete_feeder_ids = {key for node_id, key in model.feeder_by_node.items() if node_id not in subnetwork.internal}
     free_ids = subnetwork.internal - subnetwork.fixed
-    if len(published) < len(fixed_voltages):
+    if has_withheld_bus:
         findings.coverage["estimates compared only with the local solve: a bus to be fixed has no value"] += 1
     else:
         compared_ids = [node_id for node_id in free_ids if model.feeder_by_node[node_id] not in incomplete_feeder_ids]
