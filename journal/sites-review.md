@@ -42,6 +42,7 @@ Not tried: delays between sites, a `reconfigure` that is killed while it writes,
 | Download of a large network | It demands the network, and a 503 without the memory |
 | Simulator | No limit changed. The durability check, the final destruction of disks and the subscribers are stricter. 44% of the seeds now draw a new layout, so the old layouts get fewer of the same number. A refused drain is only counted, so a wrong refusal would pass; `FailureDomainsTest` covers that |
 | `ConditionalChangeBecomesItsRequiredVersionOrIsRefused` | Deleted with the internal field that it tested |
+| `MixedOperationsTest` | Its lines now have external IDs; its assertions, seeds and steps are unchanged. Step 30 of seed 3 moves ID 71 from one unlabelled head line to the other while a section is transferred, and was refused. That is right by `docs/models.md`: once an ID has moved, only external IDs carry differing states. Accepting it because the other lines kept their IDs and terminals would rely on the coincidence that the fifth fix excludes |
 
 The four [conditions](storage-conditions.md) hold as argued. Two of them, the two copies and the resume on an old copy, could be lifted only by stopping publication while one machine is down, which the promise of progress forbids.
 One sentence of `docs/promises.md` promised too much: it allowed an old copy in addition to the tolerated number of lost disks. Another said "otherwise" where it could mean the default setting. Both are corrected.

@@ -14,8 +14,17 @@ class MixedOperationsTest : public testing::TestWithParam<int>, public Substatio
   MixedOperationsTest() {
     random.seed(GetParam());
     cluster.periods_per_calibration_sample = 1;
-    start_substations(make_network({2, 3, 4}), has_several_areas ? kSubstationBusCount : 1000);
+    start_substations(make_labelled_network({2, 3, 4}), has_several_areas ? kSubstationBusCount : 1000);
     put_settings({{"delay_ms", draw_integer(3) * cluster.period.count()}});
+  }
+
+  // `activate_random_model` can move an ID to another line. Switch states survive that only on labelled lines.
+  static grid::Network make_labelled_network(const std::set<int>& substations) {
+    grid::Network model = make_network(substations);
+    for (const grid::Line& line : model.lines) {
+      model.external_ids[line.id] = fmt::format("line-{}", line.id);
+    }
+    return model;
   }
 
   int draw_integer(int end) { return static_cast<int>(random() % end); }
@@ -42,7 +51,7 @@ class MixedOperationsTest : public testing::TestWithParam<int>, public Substatio
 
   // Substation 0 renumbers the areas, and another ID of a head line its feeder.
   void activate_random_model() {
-    grid::Network model = make_network(draw_integer(2) == 0 ? std::set{2, 3, 4} : std::set{0, 2, 3, 4});
+    grid::Network model = make_labelled_network(draw_integer(2) == 0 ? std::set{2, 3, 4} : std::set{0, 2, 3, 4});
     std::ranges::find(model.lines, get_line_id(4, draw_integer(2), 0), &grid::Line::id)->id = 70 + draw_integer(3);
     model_versions_.push_back(activate_model(model));
   }
