@@ -2,6 +2,7 @@
 
 #include "estimation/reduction_tree.h"
 #include "grid/topology_change.h"
+#include "protocol/calibration/kept_causes.h"
 #include "protocol/calibration/proposals.h"
 #include "protocol/calibration/selection.h"
 #include "protocol/record_codec.h"
@@ -70,6 +71,9 @@ void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
   }
   if (record.has_checkpoint()) {
     blobs_.add_blob(record.checkpoint());
+  }
+  if (record.tolerances().has_causes()) {
+    blobs_.add_blob(record.tolerances().causes());
   }
   const auto index = decode_record<protocol::LayoutIndex>(blobs_.add_blob(record.base_layout()));
   const auto directory = decode_record<protocol::Directory>(blobs_.add_blob(index.directory()));
@@ -301,9 +305,10 @@ protocol::CalibrationIndex EstimateChecker::read_calibration(const protocol::Top
 const estimation::GroupEstimator& EstimateChecker::get_estimator(const grid::PlannedFeeder& feeder,
                                                                  TopologyVersion version) {
   const protocol::TopologyRecord& record = history_.versions.at(version);
-  auto& estimator = estimators_[{feeder.plan, record.tolerances().calibration().digest()}];
+  const protocol::ToleranceRecord& tolerances = record.tolerances();
+  auto& estimator = estimators_[{feeder.plan, tolerances.calibration().digest(), tolerances.causes().digest()}];
   if (!estimator) {
-    // The reference uses the whole calibration, so it does not depend on the selection of the workers.
+    // The reference uses the whole calibration and all causes, so it does not depend on the selection of the workers.
     protocol::SelectedProposals all;
     const protocol::CalibrationIndex index = read_calibration(record);
     for (const protocol::CalibrationIndex::Entry& entry : index.entries()) {
@@ -315,6 +320,11 @@ const estimation::GroupEstimator& EstimateChecker::get_estimator(const grid::Pla
     });
     context_.log.increment_counter("calibration: used by a feeder", source_count > 0);
     context_.log.increment_counter("calibration: taken from a neighbor", source_count > 1);
+    if (tolerances.has_causes()) {
+      all.push_back(
+          protocol::make_cause_proposals(decode_record<protocol::KeptCauses>(blobs_.add_blob(tolerances.causes()))));
+      context_.log.increment_counter("published: with kept causes");
+    }
     estimator = protocol::compile_calibrated_plan(*feeder.plan, all);
   }
   return *estimator;

@@ -54,8 +54,8 @@ class EstimateChecker {
   grid::Planner planner_{network_, planner_options_};
   std::map<TopologyVersion, grid::Network> networks_;
   std::map<TopologyVersion, grid::NetworkPlan> plans_;
-  // By plan and calibration.
-  std::map<std::pair<std::shared_ptr<const grid::FeederPlan>, Digest>,
+  // By plan, and the digests of the calibration and the kept causes.
+  std::map<std::tuple<std::shared_ptr<const grid::FeederPlan>, Digest, Digest>,
            std::shared_ptr<const estimation::GroupEstimator>>
       estimators_;
   std::map<TopologyVersion, SnapshotId> first_expiry_ids_;
