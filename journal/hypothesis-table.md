@@ -71,6 +71,7 @@ Development samples of 20 seeds per cell, so single cells move by 5 points per c
 | `test_undervoltage_of_a_lone_meter_behind_an_unreported_tap_is_significant` | `..._lists_both_causes`: the value follows the sensor, the other state is 4 to 6 σ away, and both causes are listed | It contradicted the expected failure just above it, whose readings are of the same kind |
 | `test_unmetered_generator_that_balances_a_section_is_no_outage` | `..._is_no_certain_outage`: the probability is below 0.95 | Another test demands a flag for the same readings |
 | `test_small_section_is_suspect_only_if_its_energization_is_wrong` | Also requires the right branch to be named in two cases | It required no name |
+| `random_networks.py`, exact model | An estimate that lists a cause is compared with its listed weights, and a listed closure allows the shift of 0.02 pu. All others keep the 10% about the reference's sigma | The reference is given the switch states. In seeds 17 and 59 the table gives a tie's closure a probability of 0.38 and 0.51, and the error bars cover it |
 | The checker's limit on a widened sigma | Needs no rejected reading, and allows a shift of 0.02 pu in a feeder with a tie that has a rejection or fewer than four voltage readings | A hypothesis can be probable without a rejection. This is looser than before |
 
 ## Meshes

@@ -69,6 +69,9 @@ def check_network(options: Options, seed: int) -> Counter[str]:
         for mode, zone_size in ((item, size) for item in modes for size in item.zone_sizes):
             case.tolerances = mode.tolerances._asdict()
             estimate = case.estimate_network(network, f"--zone-size={zone_size}", *mode.arguments)
+            if estimate.report["causes"] and "weights" not in estimate.report:
+                # The error bars cover the listed causes, which the reference learns only from the weights.
+                estimate = case.estimate_network(network, f"--zone-size={zone_size}", *mode.arguments, "--weights")
             violations = estimate.find_disagreements(network, mode.limits)
             if (max_error := estimate.compute_normalized_errors(true_magnitudes).max(initial=0)) > OUTLIER_THRESHOLD:
                 violations["outlier"] = f"a magnitude is {max_error:.3g} sigma from the truth"

@@ -140,6 +140,9 @@ class Estimate:
         comparison = self.compare_with_reference(dataset)
         disagreements = comparison.find_disagreements(limits)
         if "weights" in self.report:
-            weights = WeightComparison(comparison.reference, set(comparison.published.ids), self.suspect_node_ids)
+            tie_ids = {cause["id"] for cause in self.report["causes"] if cause["kind"] == "closed_branch"}
+            weights = WeightComparison(
+                comparison.reference, set(comparison.published.ids), self.suspect_node_ids, doubted_tie_ids=tie_ids
+            )
             disagreements |= describe_violations(weights.list_deviations())
         return disagreements

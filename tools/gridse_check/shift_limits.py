@@ -34,14 +34,15 @@ def _find_largest_error(errors: dict[int, float], buses: Iterable[int]) -> float
 
 
 def compute_shift_limits(
-    problem: Problem, model: ErrorModel, state: ComplexArray, rejected_ids: Set[int]
+    problem: Problem, model: ErrorModel, state: ComplexArray, rejected_ids: Set[int], doubted_tie_ids: Set[int]
 ) -> dict[int, float]:
     """Returns, by bus, its feeder's largest voltage error plus the drop that its largest rejected flow could cause.
 
     The readings at the far ends of the feeder's head and ties count too. An open or closed tie may supply the feeder.
+    Voltage readings refute that, unless the estimate lists the closure of that tie, in `doubted_tie_ids`, as a cause.
     """
     voltage_errors, flow_errors = defaultdict[int, float](float), defaultdict[int, float](float)
-    voltage_counts, rejecting = Counter[int](), {row.bus for row in problem.rows if row.sensor_id in rejected_ids}
+    voltage_counts, doubted_buses = Counter[int](), {row.bus for row in problem.rows if row.sensor_id in rejected_ids}
     for row, residual in zip(problem.rows, problem.compute_residuals(state).tolist(), strict=True):
         if row.sensor_id is not None and row.quantity == Quantity.MAGNITUDE:
             voltage_errors[row.bus] = max(voltage_errors[row.bus], abs(residual))
@@ -51,11 +52,15 @@ def compute_shift_limits(
             flow_errors[row.bus] = max(flow_errors[row.bus], math.sqrt(2) * abs(residual))
     network, limits = problem.network, dict[int, float]()
     open_ends = {network.bus_by_node[node] for branch in network.open_branches for node in branch.nodes}
+    doubted_ties = (branch for branch in network.open_branches if branch.id in doubted_tie_ids)
+    doubted_buses |= {network.bus_by_node[node] for branch in doubted_ties for node in branch.nodes}
     for tree in build_feeder_trees(network, model):
         buses = tree.buses.union(*(network.closed_branches[index].buses for index in tree.heads | tree.ties))
         drop = _find_largest_error(flow_errors, buses) * _compute_longest_path(network, tree)
         limit = _find_largest_error(voltage_errors, buses) + drop
-        is_refuted = sum(voltage_counts[bus] for bus in buses) >= REFUTING_VOLTAGE_COUNT and buses.isdisjoint(rejecting)
+        is_refuted = sum(voltage_counts[bus] for bus in buses) >= REFUTING_VOLTAGE_COUNT and buses.isdisjoint(
+            doubted_buses
+        )
         if (tree.ties or not buses.isdisjoint(open_ends)) and not is_refuted:
             limit = max(limit, TIE_SHIFT_PU)
         limits |= dict.fromkeys(tree.buses, limit)

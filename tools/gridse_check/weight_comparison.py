@@ -122,7 +122,9 @@ class WeightComparison:
         node_ids: Set[int],
         suspect_node_ids: Set[int],
         incomplete_feeder_ids: Set[int] = frozenset(),
+        doubted_tie_ids: Set[int] = frozenset(),
     ) -> None:
+        self._doubted_tie_ids = doubted_tie_ids
         self._incomplete_feeder_ids = incomplete_feeder_ids
         assert reference.model.weights is not None
         self._dataset, self._weights, self._state = reference.dataset, reference.model.weights, reference.solution.state
@@ -361,7 +363,7 @@ class WeightComparison:
             if self._model.feeder_by_node.get(node) not in self._incomplete_feeder_ids
         }
         rejected_ids = {key for (key, _), weight in self._weights.items() if weight.fault_probability > 0.5}
-        limits = compute_shift_limits(self._documented, self._model, self._state, rejected_ids)
+        limits = compute_shift_limits(self._documented, self._model, self._state, rejected_ids, self._doubted_tie_ids)
         margins = {
             node: SHIFT_SIGMA_COUNT * sigma / (SHIFT_TOLERANCE_FACTOR * limit)
             if (limit := limits[bus_by_node[node]])

@@ -204,6 +204,8 @@ class MixtureBuilder {
     std::ranges::stable_sort(changes_, std::greater(), &Change::log_odds);
     double log_total = 0;
     for (const Change& change : changes_) log_total = add_logarithms(log_total, change.log_odds);
+    // Any unmetered loop may have opened. That alone must not widen the error bars of every flawless snapshot.
+    if (1 - compute_exponential(-log_total) < kListedProbability) return compute_exponential(-log_total);
     std::map<Id, double> branch_probabilities;
     std::vector<double> outage_probabilities(table_.nodes.size());
     double switch_probability = 0;
