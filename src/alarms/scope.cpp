@@ -133,10 +133,11 @@ class ScopeSearch : public std::enable_shared_from_this<ScopeSearch> {
   }
 
  private:
+  // The read keeps the search alive, because the failure of a concurrent read ends it earlier.
   Future<bool> add_feeders(std::int64_t snapshot_id, const std::set<Id>& node_ids, PublishedFeeders& feeders) {
     return (node_ids.empty() ? Future(PublishedFeeders())
                              : load_feeders_(snapshot_id, node_ids, node_ids == node_ids_ ? 2 : 0))
-        .then([&feeders](const PublishedFeeders& loaded) {
+        .then([&feeders, self = shared_from_this()](const PublishedFeeders& loaded) {
           feeders.insert(loaded.begin(), loaded.end());
           return true;
         });
