@@ -6,4 +6,4 @@ log had the address of the fault, in the insertion into a map of `PublishedFeede
 `ScopeSearch` reads an earlier and a later snapshot at once, and each read writes into the search. Only the last continuation owned the search.
 `join_futures` ends at the first error, so after one failed read the other wrote into freed memory. Each read now owns the search too.
 
-I found the cause by reading. The test shows the crash only when a read fails, and there is no deterministic test yet.
+I found the cause by reading. That test shows the crash only when a read fails, so `scope_test.cpp` makes one fail.

@@ -54,3 +54,5 @@ at most one resend interval.
 - A sensor that freezes, and a constant load behind a noise-free meter, give the same inputs. Leaving the value out is true of both.
 - A coarse or slowly polled sensor is believed until three of its intervals have passed.
 - A sensor that stops before a gateway has seen three changes, with no verdict in the newest estimate, looks constant.
+  If the other gateway judges it later, that is a bug and no limit (journal/telemetry-review.md). Reading the verdicts again at intervals would not fix it,
+  because the newest estimate may come from either gateway's frame. The gateways have to tell each other.

@@ -28,7 +28,7 @@ rejected and whole feeders suspect for `residuals` or `switch_state`.
 | A further sigma of 0.03 pu for one phase, and for two their own difference | The 8500-node feeder kept 38 of 39 rejections. Its meters have two magnitudes: the legs of a center-tapped transformer, which agree, and are on one phase |
 | **0.03 pu for one or two magnitudes** | Chosen. An operator who knows that the phases are equal declares a symmetric sensor |
 | Flag a zone if one meter is 0.01 pu and 4 sigma from the estimate | EPRI Ckt5 had 3 of 57 zones flagged, although many meters were 2 to 3 sigma off |
-| **Flag it by the χ² of its single-phase meters together** | Chosen |
+| **Flag it by the χ² of its single-phase meters together** | Chosen: 12 of 57 |
 
 Balanced reductions of public feeders, with correct voltmeters of 0.2% at a fifth of the loads, and OpenDSS's solution as the truth:
 
