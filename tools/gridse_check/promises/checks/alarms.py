@@ -92,7 +92,7 @@ def collect_alarm_claims(record: Record, history: History, findings: Findings) -
     for body in record.read_responses(Kind.ALARMS):
         alarms = [alarm for alarm in body["alarms"] if alarm["kind"] == "undervoltage"]
         for alarm in alarms:
-            doubted_limit = alarm["limit"] if alarm["unconfirmed"] else 0
+            doubted_limit = alarm["limit"] if alarm.get("unconfirmed") else 0
             claims[alarm["observed_snapshot_id"]].values.add((alarm["element_id"], alarm["value"], doubted_limit))
             if alarm["state"] == "cleared" and alarm["raised_snapshot_id"] > settings_time_ms:
                 claims[alarm["cleared_snapshot_id"]].recovered_ids.add(alarm["element_id"])
