@@ -90,6 +90,9 @@ Applied to every closure, the limit cut the named ones under sparse metering fro
 
 Covering shifts at 4.5 σ from a probability of 0.01, in place of 0.05, halved the misleading SCADA transfers (4 → 2 of 20) and dense joints (2 → 1).
 
+`random_networks.py` then found a sigma nine times the reference's in a flawless snapshot (seed 98): openings of an unmetered loop, each at a probability of 6e-4, with a shift of 0.04 pu.
+Other topologies now widen nothing until their probabilities add up to 0.05, from which a cause is listed. The table below is from before that change.
+
 ## Result
 
 3,600 fresh seeds from 500,000, with the new load prior and frozen values left out, in % for dense / sparse / SCADA:
@@ -108,6 +111,8 @@ Covering shifts at 4.5 σ from a probability of 0.01, in place of 0.05, halved t
 
 At 40,000 buses under field conditions, on one thread, `solve_ms` is about four times that of 0.3.0: 850 to 2,600 against 230 to 730 ms in three alternating runs. The host was overloaded, and that includes the new
 load prior. The whole command took 7.2 s of user time against 3.4 s. The estimate had been 10 to 30%. Before candidates were screened, 35% of all samples were in their scores.
+
+On an idle machine, alternately, the median `solve_ms` of nine field snapshots was 129, 120 and 140 ms for 4c5426b6, and 345, 361 and 377 ms for 0aae1c58: 2.8 times as long.
 
 The table is built twice, since keeping it cost 70 MB and 9% of the samples in page faults. It has about three hypotheses for every bus, nearly all in quiet low-voltage grids.
 
