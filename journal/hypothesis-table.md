@@ -91,7 +91,8 @@ Applied to every closure, the limit cut the named ones under sparse metering fro
 Covering shifts at 4.5 σ from a probability of 0.01, in place of 0.05, halved the misleading SCADA transfers (4 → 2 of 20) and dense joints (2 → 1).
 
 `random_networks.py` then found a sigma nine times the reference's in a flawless snapshot (seed 98): openings of an unmetered loop, each at a probability of 6e-4, with a shift of 0.04 pu.
-Other topologies now widen nothing until their probabilities add up to 0.05, from which a cause is listed. The table below is from before that change.
+Other topologies now widen nothing until their probabilities add up to 0.05, from which a cause is listed. With that, 3,600 fresh seeds from 700,000 gave 0.5 / 3.0 / 11.9% misleading, 2 / 1 / 12% of the transfers,
+2.1 / 2.0 / 1.8% false flags and 89.2 / 59.0 / 30.0% named. The table below has other seeds and is from before that change, so they do not isolate its cost.
 
 ## Result
 

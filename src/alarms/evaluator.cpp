@@ -326,6 +326,14 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
                                        kSigmaGrowthLimit * get_violation_sigma(alarm, static_cast<int>(index));
   }
 
+  void raise_element_sigmas(Alarm& alarm) {
+    for (int index = 0; index < alarm.element_sigmas_size(); ++index) {
+      if (const Observation* const observation = find_observation(alarm, alarm.element_ids(index))) {
+        alarm.set_element_sigmas(index, std::max(alarm.element_sigmas(index), static_cast<float>(observation->sigma)));
+      }
+    }
+  }
+
   // `effect` is that of the readings lost since `snapshot_id`, or empty if that snapshot is gone.
   void use_loss_effect(Alarm& alarm, std::int64_t snapshot_id, const std::optional<LossEffect>& effect) {
     bool is_hidden = false;
@@ -347,12 +355,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     // A reference that has replaced an expired one may lack the readings already.
     if (effect && !effect->has_cost_precision && snapshot_id == alarm.reference_snapshot_id() &&
         (snapshot_id <= alarm.violation_snapshot_id() || !alarm.data_missing()) && list_groups(alarm).empty()) {
-      for (int index = 0; index < alarm.element_sigmas_size(); ++index) {
-        if (const Observation* const observation = find_observation(alarm, alarm.element_ids(index))) {
-          alarm.set_element_sigmas(index,
-                                   std::max(alarm.element_sigmas(index), static_cast<float>(observation->sigma)));
-        }
-      }
+      raise_element_sigmas(alarm);
     }
     // Readings that have returned can leave fewer causes than are kept, which then show the recovery.
     const bool is_outdated = has_group && (is_refuted || (effect && effect->hidden_element_ids.empty()));

@@ -222,6 +222,12 @@ class MixtureBuilder {
         add_shifts(change.score->create_fit(table_.model), nullptr, probability, change.outage_node);
       }
     }
+    add_branch_causes(branch_probabilities);
+    mark_suspect_zones(branch_probabilities, std::move(outage_probabilities), switch_probability);
+    return compute_exponential(-log_total);
+  }
+
+  void add_branch_causes(const std::map<Id, double>& branch_probabilities) {
     for (const TableNode& node : table_.nodes) {
       const auto entry =
           node.branch == nullptr ? branch_probabilities.end() : branch_probabilities.find(node.branch->id);
@@ -229,8 +235,6 @@ class MixtureBuilder {
       add_cause(node.zone, {node.branch->is_closed() ? CauseKind::kOpenBranch : CauseKind::kClosedBranch, entry->first},
                 entry->second);
     }
-    mark_suspect_zones(branch_probabilities, std::move(outage_probabilities), switch_probability);
-    return compute_exponential(-log_total);
   }
 
   // `outage_probabilities` is by node, without the outages of its ancestors.
