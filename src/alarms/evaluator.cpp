@@ -35,6 +35,37 @@ void record_confirmation(Alarm& alarm, double bound, const std::optional<Confirm
   }
 }
 
+bool has_measured_voltage(const PublishedFeeders& feeders) {
+  for (const auto& [feeder_id, feeder] : feeders) {
+    for (auto next = feeder.inputs.readings->begin(); const grid::ZonePlan& zone : feeder.inputs.plan->zones) {
+      for (const grid::PlanSensor& sensor : zone.sensors) {
+        if ((next++)->is_measured() && sensor.kind == grid::SensorKind::kVoltage) {
+          return true;
+        }
+      }
+    }
+  }
+  return false;
+}
+
+// Whether `group`, the feeders of one substation, decides each kind of alarm for `feeder_id`: no trusted value is
+// beyond its limit, or one is significantly. Otherwise the readings of other substations could make a violation
+// significant.
+bool is_group_sufficient(const PublishedFeeders& group, Id feeder_id, const Settings& settings) {
+  if (group.size() <= 1 || !has_measured_voltage(group)) {
+    return false;
+  }
+  Settings without_margin = settings;
+  without_margin.set_significance_sigmas(0);
+  std::map<Kind, bool> significance_by_kind;
+  for (const Observation& value : find_trusted_violations(group, feeder_id, without_margin)) {
+    if (value.get_excess() > 0) {
+      significance_by_kind[value.kind] |= value.compute_significant_excess(settings.significance_sigmas()) > 0;
+    }
+  }
+  return std::ranges::all_of(std::views::values(significance_by_kind), std::identity());
+}
+
 class Evaluator : public std::enable_shared_from_this<Evaluator> {
  public:
   Evaluator(EvaluationContext context, Observations observations, AlarmState state)
@@ -153,6 +184,18 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     });
   }
 
+  // Returns only the feeder's own group if that is sufficient. A feeder can be doubted in every snapshot, and its full
+  // scope needs the layouts, plans and shards of other areas.
+  Future<Scope> load_doubted_scope(Id feeder_id) {
+    const std::set<Id> node_ids{observations_.doubted_feeders.at(feeder_id)};
+    return context_.load_feeders(observations_.snapshot_id, node_ids, 0).then([=, this](const PublishedFeeders& group) {
+      return context_.run_task(std::bind_front(is_group_sufficient, group, feeder_id, settings_))
+          .then([=, this](bool is_sufficient) {
+            return is_sufficient ? Future(Scope{group, group}) : load_scope_since(observations_.snapshot_id, node_ids);
+          });
+    });
+  }
+
   // Replaces the published values by those of the trusted sensors, where only these are violations.
   Future<std::vector<bool>> examine_doubted_feeders() {
     std::vector<Id> continued_ids;
@@ -171,7 +214,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     std::vector<Future<bool>> examinations;
     for (const Id feeder_id : select_items(continued_ids, other_ids)) {
       examinations.push_back(run_examination(
-          load_scope_since(observations_.snapshot_id, {observations_.doubted_feeders.at(feeder_id)}),
+          load_doubted_scope(feeder_id),
           [feeder_id, settings = settings_](const Scope& scope) {
             return find_trusted_violations(scope.earlier, feeder_id, settings);
           },
