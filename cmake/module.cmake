@@ -42,7 +42,7 @@ function(gridse_add_module name)
     target_link_libraries(${name}_test PRIVATE gridse_${name} GTest::gmock GTest::gtest_main)
     gridse_use_precompiled_headers(${name}_test test_headers)
     # An executable runs its tests one at a time, so CTest runs several shards of it concurrently.
-    set(shard_indices 0 1 2 3)
+    set(shard_indices 0 1 2 3 4 5 6 7)
     list(LENGTH shard_indices shard_count)
     foreach(index IN LISTS shard_indices)
       add_test(NAME ${name}_test/${index} COMMAND ${name}_test)

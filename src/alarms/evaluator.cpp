@@ -184,15 +184,14 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     });
   }
 
-  // Returns only the feeder's own group if that is sufficient. A feeder can be doubted in every snapshot, and its full
-  // scope needs the layouts, plans and shards of other areas.
-  Future<Scope> load_doubted_scope(Id feeder_id) {
-    const std::set<Id> node_ids{observations_.doubted_feeders.at(feeder_id)};
+  // Returns only the groups that own the nodes if `is_sufficient` accepts them. The full scope needs the layouts, plans
+  // and shards of other areas.
+  Future<Scope> load_sufficient_scope(const std::set<Id>& node_ids,
+                                      const std::function<bool(const PublishedFeeders&)>& is_sufficient) {
     return context_.load_feeders(observations_.snapshot_id, node_ids, 0).then([=, this](const PublishedFeeders& group) {
-      return context_.run_task(std::bind_front(is_group_sufficient, group, feeder_id, settings_))
-          .then([=, this](bool is_sufficient) {
-            return is_sufficient ? Future(Scope{group, group}) : load_scope_since(observations_.snapshot_id, node_ids);
-          });
+      return context_.run_task(std::bind_front(is_sufficient, group)).then([=, this](bool is_accepted) {
+        return is_accepted ? Future(Scope{group, group}) : load_scope_since(observations_.snapshot_id, node_ids);
+      });
     });
   }
 
@@ -214,7 +213,10 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     std::vector<Future<bool>> examinations;
     for (const Id feeder_id : select_items(continued_ids, other_ids)) {
       examinations.push_back(run_examination(
-          load_doubted_scope(feeder_id),
+          load_sufficient_scope({observations_.doubted_feeders.at(feeder_id)},
+                                [feeder_id, settings = settings_](const PublishedFeeders& group) {
+                                  return is_group_sufficient(group, feeder_id, settings);
+                                }),
           [feeder_id, settings = settings_](const Scope& scope) {
             return find_trusted_violations(scope.earlier, feeder_id, settings);
           },
@@ -427,11 +429,14 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     }
     std::vector<Future<bool>> examinations;
     for (Alarm* const alarm : select_items(context_.has_successor ? Alarms() : unexamined, examined)) {
+      const auto is_sufficient = [copy = *alarm, settings = settings_](const PublishedFeeders& group) {
+        return is_measured_twice(group, copy, settings);
+      };
       const auto examine = [copy = *alarm, settings = settings_](const Scope& scope) {
         return confirm_violation(scope.earlier, copy, settings);
       };
       examinations.push_back(
-          run_examination(load_scope_since(observations_.snapshot_id, list_node_ids(*alarm)), examine,
+          run_examination(load_sufficient_scope(list_node_ids(*alarm), is_sufficient), examine,
                           std::bind_front(record_confirmation, std::ref(*alarm), compute_bound(*alarm).first)));
     }
     return join_futures(examinations);

@@ -130,6 +130,39 @@ void use_own_voltmeter(const grid::ZonePlan& zone, std::span<const grid::Reading
   }
 }
 
+// Counts the buses of `alarm` that violate their limit both in the estimate and by their own voltmeter.
+int count_violating_voltmeters(const calibration::PublishedFeeder& feeder, const Alarm& alarm,
+                               const Settings& settings) {
+  int count = 0;
+  auto next = feeder.inputs.readings->begin();
+  for (auto zone = feeder.zones.begin(); const grid::ZonePlan& plan : feeder.inputs.plan->zones) {
+    const std::span<const grid::Reading> readings(std::exchange(next, next + std::ssize(plan.sensors)),
+                                                  plan.sensors.size());
+    const estimation::ZoneResult& result = *zone++;
+    if (result.status != estimation::ZoneStatus::kFresh) continue;
+    observe_zone(plan, result, settings, [&](Observation observation) {
+      if (observation.kind != alarm.kind() || observation.compute_significant_excess(2) <= 0 ||
+          !std::ranges::binary_search(alarm.element_ids(), observation.element_id))
+        return;
+      observation.lone_sensor_id = {};
+      use_own_voltmeter(plan, readings, observation);
+      if (observation.lone_sensor_id && observation.compute_significant_excess(estimation::kVisibleSigmaCount) > 0)
+        ++count;
+    });
+  }
+  return count;
+}
+
+// Returns the IDs at even positions, and then the others. So each half leaves sensors in every feeder, and a redundant
+// violation outlasts both.
+std::vector<Id> interleave_sensors(std::span<const Id> sensor_ids) {
+  std::vector<Id> ordered_ids;
+  for (const std::size_t first : {0, 1}) {
+    for (std::size_t index = first; index < sensor_ids.size(); index += 2) ordered_ids.push_back(sensor_ids[index]);
+  }
+  return ordered_ids;
+}
+
 // A group test: if a violation outlasts the removal of some sensors, it rests on none of them alone.
 class LoneSensorSearch {
  public:
@@ -268,7 +301,16 @@ std::vector<Observation> find_trusted_violations(const PublishedFeeders& feeders
   return violations;
 }
 
+bool is_measured_twice(const PublishedFeeders& feeders, const Alarm& alarm, const Settings& settings) {
+  const auto own = feeders.find(alarm.feeder_id());
+  return alarm.kind() != OVERLOAD && own != feeders.end() &&
+         count_violating_voltmeters(own->second, alarm, settings) >= 2;
+}
+
 Confirmation confirm_violation(const PublishedFeeders& feeders, const Alarm& alarm, const Settings& settings) {
+  if (is_measured_twice(feeders, alarm, settings)) {
+    return {true};
+  }
   for (const bool trusts_sensors : {false, true}) {
     const Case inputs = trusts_sensors ? remove_refuted_readings(feeders) : calibration::collect_inputs(feeders);
     const ElementReader reader(inputs, alarm.kind(), {alarm.element_ids().begin(), alarm.element_ids().end()},
@@ -291,7 +333,8 @@ Confirmation confirm_violation(const PublishedFeeders& feeders, const Alarm& ala
     if (alarm.kind() != OVERLOAD || voltmeter_ids.size() > 1) {
       sensor_ids.insert(sensor_ids.end(), voltmeter_ids.begin(), voltmeter_ids.end());
     }
-    const auto sensor_id = LoneSensorSearch(solver, inputs, reader, list_feeder_ids(values)).find_sensor(sensor_ids);
+    const auto sensor_id =
+        LoneSensorSearch(solver, inputs, reader, list_feeder_ids(values)).find_sensor(interleave_sensors(sensor_ids));
     if (sensor_id || alarm.kind() != OVERLOAD) {
       return {!sensor_id, sensor_id};
     }

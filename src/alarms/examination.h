@@ -54,4 +54,8 @@ struct Confirmation {
 
 Confirmation confirm_violation(const PublishedFeeders& feeders, const Alarm& alarm, const Settings& settings);
 
+// Whether two voltmeters of the alarm's feeder each show its violation. That confirms it without a solve, and without
+// any other feeder.
+bool is_measured_twice(const calibration::PublishedFeeders& feeders, const Alarm& alarm, const Settings& settings);
+
 }  // namespace gridse::alarms

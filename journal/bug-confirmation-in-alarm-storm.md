@@ -1,0 +1,12 @@
+# Confirming an alarm in every feeder took over 15 minutes
+
+`AreasTest.EachAreaRaisesItsOwnAlarms` gives every feeder of 40,000 buses an overvoltage, and reached its timeout of 900 s. Each confirmation loaded up to
+20,000 buses, and searched for a lone sensor by removing halves of a list in feeder order. One half always had all sensors of the alarm's feeder, so
+the search went deep although the violation was measured many times.
+
+| Change | The test's time |
+|---|---|
+| Interleaved halves, and no solve if two voltmeters of the feeder each show the violation | Over 75 s, now in loading the scopes |
+| That check before the scope is loaded | 13 s |
+
+The interleaving was not timed by itself. Overloads and sparsely metered feeders still take the full search, whose cost in a storm is unmeasured.
