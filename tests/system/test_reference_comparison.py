@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from gridse_check.case import EXACT_MODEL
 from gridse_check.comparison import (
     CONVERGED_LIMITS,
     ONE_PASS_LIMITS,
@@ -175,6 +176,27 @@ def test_unjustified_weights_are_reported(case, field_network, component, factor
     estimate = scale_variances(estimate, {element["id"] for element in field_network[component]}, factor)
 
     assert expected in estimate.find_disagreements(field_network)
+
+
+def test_doubted_parallel_taps_may_have_one_step_of_further_variance(case):
+    """The flows show that one of two taps is wrong, and the voltages do not show which."""
+    builder = NetworkBuilder()
+    nodes = builder.add_node(110e3), builder.add_node(20e3)
+    builder.add_source(nodes[0])
+    builder.add_load(nodes[1], 3e6 + 1e6j)
+    transformer_ids = [builder.add_transformer(*nodes, 40e6, uk=0.13, tap_size=1650) for _ in range(2)]
+    for transformer_id in transformer_ids:
+        builder.add_power_sensor(transformer_id, 7e4, branch_end=1)
+    for node in nodes:
+        builder.add_voltage_sensor(node, 5e-3, has_angle=True)
+    network = apply_update(builder.dataset, PowerFlow(builder.dataset).simulate_readings(np.random.default_rng(1)))
+    find_element(network, transformer_ids[0])["tap_pos"] = 1
+    case.tolerances = EXACT_MODEL | {"tap_fault": 0.01}
+
+    estimate = case.estimate_network(network, "--weights")
+
+    assert "listed branch" not in estimate.find_disagreements(network)
+    assert "listed branch" in scale_variances(estimate, set(transformer_ids), 10).find_disagreements(network)
 
 
 def test_gross_error_that_keeps_its_weight_is_reported(case):

@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gridse_check.comparison import Deviation
+from gridse_check.reference.arrays import FloatArray
 from gridse_check.reference.branches import BRANCH_TERMINALS
 from gridse_check.reference.dataset import CURRENT_SENSORS, POWER_SENSORS, SENSORS, iterate_elements
 from gridse_check.reference.equipment_errors import SHUNT_FAULT_SIGMA
@@ -372,10 +373,24 @@ class WeightComparison:
         }
         return _summarize_margins("widened bus", margins, "buses have a wider sigma than any reading's error explains")
 
+    def _find_contradicted_tap_buses(self, variances: FloatArray) -> set[int]:
+        """Returns the ends of each tap whose residual contradicts its row's `variances` and its prior fault odds."""
+        residuals, contradicted_buses = self._documented.compute_residuals(self._state), set[int]()
+        for index, row in enumerate(self._documented.rows):
+            if row.origin == Origin.BRANCH and row.is_imaginary:
+                branch, buses, *_ = self._network.closed_branches[row.terms[0][0] - self._network.bus_count]
+                variance = variances[index - 1] + variances[index]
+                variance += self._model.tolerances.tap_fault * branch.tap_step**2
+                squared_residual = residuals[index - 1] ** 2 + residuals[index] ** 2
+                if branch.tap_step and squared_residual > CONTRADICTING_CHI_SQUARE * variance:
+                    contradicted_buses.update(buses)
+        return contradicted_buses
+
     def _compare_branches(self) -> Deviation:
         problem, ratios = self._documented, {}
         root = problem.compute_covariance_root(self._state, 0 * problem.equipment_errors.fault_odds)
         variances = (root @ root.T).diagonal()
+        contradicted_buses = self._find_contradicted_tap_buses(variances)
         for index, row in enumerate(problem.rows):
             if row.origin == Origin.BRANCH and row.is_imaginary and self._is_checked[row.bus]:
                 branch, buses, *_ = self._network.closed_branches[row.terms[0][0] - self._network.bus_count]
@@ -386,11 +401,16 @@ class WeightComparison:
                 variance = (variances[index - 1] + variances[index]) * squared_voltage
                 # Only a tap whose step the other rows could not show has this further variance.
                 probability = min(listed.fault_probability, self._model.tolerances.tap_fault)
-                tap_variance = probability * (branch.tap_step * squared_voltage) ** 2
+                squared_step = (branch.tap_step * squared_voltage) ** 2
+                tap_variance = probability * squared_step
                 # A tap that keeps its prior probability is such a tap.
                 odds = self._model.tolerances.tap_fault
                 is_unmeasured = math.isclose(listed.fault_probability, odds / (1 + odds), rel_tol=UNTESTED_TOLERANCE)
                 extras = [tap_variance] if is_unmeasured else [0, tap_variance]
+                # A contradicted tap, and one in parallel, can stay in doubt whatever their last fault probability.
+                # That widens only the real component of the row.
+                if contradicted_buses.issuperset(buses) and listed.total_variance > variance + tap_variance:
+                    extras.append(min(listed.total_variance - variance, listed.reading.real.variance, squared_step))
                 candidates = [math.sqrt(listed.total_variance / (variance + extra)) for extra in extras]
                 ratios[branch.id] = min(candidates, key=lambda ratio: abs(ratio - 1))
         wrong_ids = [key for key, ratio in ratios.items() if math.isinf(ratio)]
