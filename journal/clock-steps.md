@@ -37,6 +37,8 @@ The limit is 60 s because a step below it costs at most that long, and an idle c
 
 Two retention tests of `test_release_fixture.py` waited for a skip on an old fixture without any source. They now send one late, empty frame first; their assertions are unchanged.
 
+`OutageYieldsOneSkipPerSnapshot` expected its 600 skips before any frame. It now expects one for each snapshot up to the next estimate.
+
 `CoversDowntimeWithOneRecord` expected the skip of 30 days before any frame. It now expects none then, and still exactly one after the first frame. Its limit of 50 ms for that
 frame is unchanged, and showed that the skip waited 50 ms for the twin, which a long gap does not need.
 

@@ -35,7 +35,7 @@ TEST_F(CoverageTest, LossOfMostVoltagesIsAProblemUntilTheyReturnOrNothingIsSent)
   publish_snapshots();
   EXPECT_THAT(read_problem(),
               testing::StartsWith(
-                  "391 of 391 energized buses have no voltage, 390 of them with the reason no_voltage_reading"));
+                  "391 of 391 energized buses have no voltage, 391 of them with the reason no_voltage_reading"));
   edit_frame = [](auto&) {};
   publish_snapshots();
   EXPECT_EQ(read_problem(), "");

@@ -62,8 +62,13 @@ TEST_F(EventsTest, OutageYieldsOneSkipPerSnapshot) {
   simulation.run_for((kSkipCount - 1) * cluster.period);
   start_node(coordinators.front());
   simulation.run_for(2 * cluster.period);
+  // Only a frame tells a long outage from a step of the clocks.
+  const SnapshotId skip_count = ((publish_snapshot() - first_id) / cluster.period.count()) - 1;
+  ASSERT_GE(skip_count, kSkipCount);
+  std::vector<std::string> expected_statuses(skip_count, "skipped");
+  expected_statuses.emplace_back("published");
   const Exchange& stream = send_request({.target = fmt::format("/v1/events?after={}", first_id)});
-  EXPECT_EQ(list_statuses(stream, first_id), std::vector<std::string>(kSkipCount, "skipped"));
+  EXPECT_EQ(list_statuses(stream, first_id), expected_statuses);
 }
 
 TEST_F(EventsTest, DisconnectedGatewayEndsStream) {
