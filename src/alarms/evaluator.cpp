@@ -379,8 +379,8 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     }
   }
 
-  // `effect` is that of the readings lost since `snapshot_id`, or empty if that snapshot is gone.
-  void use_loss_effect(Alarm& alarm, std::int64_t snapshot_id, const std::optional<LossEffect>& effect) {
+  // Returns whether lost readings can explain the recovery of one of the elements.
+  bool verify_recoveries(const Alarm& alarm, const std::optional<LossEffect>& effect) {
     bool is_hidden = false;
     for (const Id element_id : alarm.element_ids()) {
       const auto element = unverified_elements_.find({alarm.kind(), element_id});
@@ -393,6 +393,12 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
         unverified_elements_.erase(element);
       }
     }
+    return is_hidden;
+  }
+
+  // `effect` is that of the readings lost since `snapshot_id`, or empty if that snapshot is gone.
+  void use_loss_effect(Alarm& alarm, std::int64_t snapshot_id, const std::optional<LossEffect>& effect) {
+    const bool is_hidden = verify_recoveries(alarm, effect);
     alarm.set_is_recovery_hidden(alarm.is_recovery_hidden() || is_hidden);
     const bool is_refuted = effect ? !effect->has_shift && effect->causes.empty() : !alarm.data_missing();
     const bool has_group =
