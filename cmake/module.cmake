@@ -32,6 +32,14 @@ function(gridse_add_module name)
                                               ${argument_UNPARSED_ARGUMENTS})
   gridse_use_precompiled_headers(gridse_${name} source_headers)
 
+  gridse_add_tests(${name} ${ARGN} gridse_${name})
+endfunction()
+
+# gridse_add_tests(NAME [UNITY] [LIBRARY...])
+#
+# Defines the test executable NAME_test from the files under tests/unit/NAME, if there are any.
+function(gridse_add_tests name)
+  cmake_parse_arguments(PARSE_ARGV 1 argument UNITY "" "")
   file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cpp)
   if(BUILD_TESTING AND test_sources)
     if(argument_UNITY)
@@ -39,7 +47,7 @@ function(gridse_add_module name)
     endif()
     add_executable(${name}_test ${test_sources})
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-    target_link_libraries(${name}_test PRIVATE gridse_${name} GTest::gmock GTest::gtest_main)
+    target_link_libraries(${name}_test PRIVATE ${argument_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
     gridse_use_precompiled_headers(${name}_test test_headers)
     # An executable runs its tests one at a time, so CTest runs several shards of it concurrently.
     set(shard_indices 0 1 2 3 4 5 6 7)

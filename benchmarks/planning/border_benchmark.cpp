@@ -6,13 +6,13 @@
 #include <ctime>
 #include <ranges>
 
+#include "cluster/areas.h"
 #include "estimation/factor_codec.h"
 #include "estimation/group_estimator.h"
 #include "estimation/reduction_tree.h"
 #include "estimation/substation_solver.h"
 #include "grid/planning/planner.h"
-#include "protocol/areas.h"
-#include "protocol/coordinator/network_division.h"
+#include "records/model/network_division.h"
 #include "synthetic/generator/snapshot_generator.h"
 
 namespace gridse::estimation {

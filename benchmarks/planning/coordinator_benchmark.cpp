@@ -7,10 +7,10 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "cluster/record_codec.h"
 #include "common/file_io.h"
-#include "protocol/compiled_model.h"
-#include "protocol/coordinator/topology_planner.h"
-#include "protocol/record_codec.h"
+#include "records/model/compiled_model.h"
+#include "records/model/topology_planner.h"
 
 namespace gridse::protocol {
 namespace {

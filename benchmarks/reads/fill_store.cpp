@@ -4,7 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "protocol/store/blob_client.h"
+#include "blob_store/blob_client.h"
 #include "storage/blob_disk.h"
 
 namespace gridse {

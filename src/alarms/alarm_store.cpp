@@ -1,8 +1,8 @@
 #include "alarms/alarm_store.h"
 
-#include "protocol/log_keys.h"
-#include "protocol/reader/transaction.h"
-#include "protocol/record_codec.h"
+#include "cluster/log_keys.h"
+#include "cluster/record_codec.h"
+#include "cluster/transaction.h"
 
 namespace gridse::alarms {
 namespace {

@@ -6,8 +6,8 @@
 #include <map>
 
 #include "alarms/alarms.pb.h"
-#include "protocol/environment.h"
-#include "protocol/reader/future.h"
+#include "cluster/environment.h"
+#include "cluster/future.h"
 
 namespace gridse::alarms {
 

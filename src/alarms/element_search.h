@@ -5,7 +5,7 @@
 #include <unordered_set>
 
 #include "alarms/alarms.pb.h"
-#include "protocol/reader/reader.h"
+#include "reader/reader.h"
 
 namespace gridse::alarms {
 

@@ -6,7 +6,7 @@
 #include "alarms/examination.h"
 #include "alarms/openings.h"
 #include "alarms/settings.h"
-#include "protocol/calibration/kept_causes.h"
+#include "records/calibration/kept_causes.h"
 
 namespace gridse::alarms {
 namespace {

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "alarms/evaluator.h"
-#include "protocol/calibration/cause_writer.h"
-#include "protocol/calibration/feeder_loader.h"
-#include "protocol/record_codec.h"
+#include "cluster/record_codec.h"
+#include "gateway/cause_writer.h"
+#include "reader/feeder_loader.h"
 
 namespace gridse::alarms {
 namespace {

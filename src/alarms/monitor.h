@@ -7,8 +7,8 @@
 #include "alarms/alarm_store.h"
 #include "alarms/cause_changes.h"
 #include "alarms/foreign_alarms.h"
-#include "protocol/gateway/ingest.h"
-#include "protocol/reader/reader.h"
+#include "gateway/ingest.h"
+#include "reader/reader.h"
 
 namespace gridse::alarms {
 

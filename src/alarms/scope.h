@@ -5,7 +5,7 @@
 #include <set>
 
 #include "calibration/lost_readings.h"
-#include "protocol/reader/future.h"
+#include "cluster/future.h"
 
 namespace gridse::alarms {
 

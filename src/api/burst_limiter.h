@@ -6,8 +6,8 @@
 #include <deque>
 #include <variant>
 
-#include "protocol/reader/future.h"
-#include "protocol/scheduling.h"
+#include "cluster/future.h"
+#include "cluster/scheduling.h"
 
 namespace gridse::api {
 

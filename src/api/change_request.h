@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/gateway/ingest.h"
+#include "gateway/ingest.h"
 
 namespace gridse::api {
 

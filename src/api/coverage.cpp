@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "api/report/selected_zone.h"
-#include "protocol/record_codec.h"
+#include "cluster/record_codec.h"
 #include "results/status_names.h"
 
 namespace gridse::api {

@@ -3,7 +3,7 @@
 // How much of the network the estimates give a voltage. Every node and every source can be healthy while they give
 // almost none. Each gateway counts the buses of its own areas, and the status adds them up.
 
-#include "protocol/reader/reader.h"
+#include "reader/reader.h"
 
 namespace gridse::api {
 

@@ -1,6 +1,6 @@
 #include "api/estimate_encoder.h"
 
-#include "protocol/reader/lost_versions_error.h"
+#include "reader/lost_versions_error.h"
 
 namespace gridse::api {
 namespace {

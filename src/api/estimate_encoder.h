@@ -7,7 +7,7 @@
 #include "api/http/report_format.h"
 #include "api/http/router.h"
 #include "api/report/voltage_tables.h"
-#include "protocol/reader/reader.h"
+#include "reader/reader.h"
 
 namespace gridse::api {
 

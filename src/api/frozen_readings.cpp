@@ -1,7 +1,7 @@
 #include "api/frozen_readings.h"
 
 #include "api/report/selected_zone.h"
-#include "protocol/timeouts.h"
+#include "cluster/timeouts.h"
 
 namespace gridse::api {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "protocol/gateway/ingest.h"
-#include "protocol/reader/reader.h"
+#include "gateway/ingest.h"
+#include "reader/reader.h"
 
 namespace gridse::api {
 

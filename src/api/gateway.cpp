@@ -5,7 +5,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "api/token_status.h"
-#include "protocol/node_report.pb.h"
+#include "cluster/schema/node_report.pb.h"
 
 namespace gridse::api {
 namespace {

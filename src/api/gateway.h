@@ -20,7 +20,7 @@ struct GatewayOptions {
   std::int64_t revocation_count = 0;
   std::string fingerprint_key;
   TokenReloader reload_tokens;  // called every second, on a disk thread
-  std::optional<ingest::TelemetryOptions> telemetry;
+  std::optional<telemetry::TelemetryOptions> telemetry;
 };
 
 // Returns the gateway role, which listens for HTTP requests at once. `loop` is the main thread of `environment`.

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "api/report/report.h"
 #include "grid/topology_change.h"
+#include "wire/report.h"
 
 namespace gridse::api {
 

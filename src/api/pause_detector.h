@@ -3,7 +3,7 @@
 // A request has no time of its own, and may have waited in its socket while the process was paused. This remembers the
 // last pause for as long as such requests may still be read.
 
-#include "protocol/scheduling.h"
+#include "cluster/scheduling.h"
 
 namespace gridse::api {
 

@@ -3,9 +3,9 @@
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
-#include "protocol/placement.h"
-#include "protocol/role_names.h"
-#include "protocol/store/store_selection.h"
+#include "blob_store/store_selection.h"
+#include "cluster/placement/placement.h"
+#include "cluster/role_names.h"
 
 namespace gridse::api {
 namespace {

@@ -2,9 +2,9 @@
 
 // What is at risk in the cluster's present state, for the status and the metrics.
 
-#include "api/report/report.h"
-#include "protocol/failure_domains.h"
-#include "protocol/reader/status_probe.h"
+#include "cluster/placement/failure_domains.h"
+#include "reader/status_probe.h"
+#include "wire/report.h"
 
 namespace gridse::api {
 

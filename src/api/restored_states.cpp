@@ -1,8 +1,8 @@
 #include "api/restored_states.h"
 
+#include "cluster/record_codec.h"
 #include "grid/model_transition.h"
 #include "grid/network_json.h"
-#include "protocol/record_codec.h"
 
 namespace gridse::api {
 namespace {

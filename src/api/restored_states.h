@@ -2,7 +2,7 @@
 
 // The states of the elements that a rollback brings back. They follow from the topology log alone.
 
-#include "protocol/reader/reader.h"
+#include "reader/reader.h"
 
 namespace gridse::api {
 

@@ -1,6 +1,6 @@
 #include "api/route_limits.h"
 
-#include "protocol/compiled_model.h"
+#include "records/model/compiled_model.h"
 
 namespace gridse::api {
 namespace {

@@ -4,7 +4,7 @@
 // Estimates and events are bounded by EstimateEncoder instead, because their requests also wait for snapshots.
 
 #include "api/http/router.h"
-#include "protocol/reader/reader.h"
+#include "reader/reader.h"
 
 namespace gridse::api {
 

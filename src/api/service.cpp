@@ -4,9 +4,9 @@
 #include "api/frozen_readings.h"
 #include "api/route_limits.h"
 #include "api/routes/routes.h"
-#include "protocol/membership/membership.h"
-#include "protocol/messages.pb.h"
-#include "protocol/record_codec.h"
+#include "cluster/membership/membership.h"
+#include "cluster/record_codec.h"
+#include "cluster/schema/messages.pb.h"
 
 namespace gridse::api {
 namespace {
@@ -84,7 +84,7 @@ class RoutedService final : public Service {
     router_.handle_request(std::move(request), responder);
   }
 
-  void start_telemetry(net::EventLoop& loop, const ingest::TelemetryOptions& options) override {
+  void start_telemetry(net::EventLoop& loop, const telemetry::TelemetryOptions& options) override {
     services_.telemetry.emplace(loop, options, services_.cluster, *services_.ingest, services_.reader);
   }
 

@@ -3,10 +3,10 @@
 // The gateway role with its HTTP API, but without a socket: a server or a simulator passes it the requests.
 
 #include "api/http/access.h"
+#include "cluster/cluster.h"
 #include "common/available_memory.h"
-#include "ingest/telemetry.h"
 #include "net/http_server.h"
-#include "protocol/cluster.h"
+#include "telemetry/telemetry.h"
 
 namespace gridse::api {
 
@@ -18,7 +18,7 @@ class Service : public protocol::Role {
   virtual net::HttpAdmissionOrRefusal check_headers(const net::HttpRequest& request) = 0;
   virtual void handle_request(net::HttpRequest request, const std::shared_ptr<net::HttpResponder>& responder) = 0;
   // Connects the gateway to phasor units and brokers. `loop` is the main thread.
-  virtual void start_telemetry(net::EventLoop& loop, const ingest::TelemetryOptions& options) = 0;
+  virtual void start_telemetry(net::EventLoop& loop, const telemetry::TelemetryOptions& options) = 0;
 };
 
 std::unique_ptr<Service> make_service(protocol::Environment& environment, const protocol::ClusterDescription& cluster,

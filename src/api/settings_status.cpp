@@ -5,7 +5,7 @@
 #include <map>
 #include <ranges>
 
-#include "protocol/retention.h"
+#include "cluster/retention.h"
 
 namespace gridse::api {
 namespace {

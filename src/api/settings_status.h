@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "api/status_text.h"
-#include "protocol/reader/status_probe.h"
+#include "reader/status_probe.h"
 
 namespace gridse::api {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "api/report/report.h"
+#include "wire/report.h"
 
 namespace gridse::api {
 

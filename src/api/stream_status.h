@@ -3,7 +3,7 @@
 // The late and missing streams in GET /v1/status and `gridse status`.
 
 #include "api/status_text.h"
-#include "protocol/reader/status_probe.h"
+#include "reader/status_probe.h"
 
 namespace gridse::api {
 

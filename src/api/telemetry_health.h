@@ -2,7 +2,7 @@
 
 // The state of the telemetry sources, combined from the reports of all gateways.
 
-#include "protocol/reader/status_probe.h"
+#include "reader/status_probe.h"
 
 namespace gridse::api {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "api/http/access.h"
-#include "protocol/reader/status_probe.h"
+#include "reader/status_probe.h"
 
 namespace gridse::api {
 

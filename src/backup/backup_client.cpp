@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "protocol/reader/read_error.h"
+#include "cluster/read_error.h"
 
 namespace gridse::backup {
 namespace {

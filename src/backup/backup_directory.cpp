@@ -6,7 +6,7 @@
 
 #include "backup/missing_blobs.pb.h"
 #include "common/file_io.h"
-#include "protocol/compiled_model.h"
+#include "records/model/compiled_model.h"
 #include "storage/blob/segment_reader.h"
 #include "storage/blob_disk.h"
 #include "storage/directory.h"

@@ -4,7 +4,7 @@
 #include <map>
 #include <unordered_set>
 
-#include "protocol/log_keys.h"
+#include "cluster/log_keys.h"
 
 namespace gridse::backup {
 namespace {

@@ -1,14 +1,14 @@
 #pragma once
 
 // Visits the unexpired blobs that a checkpoint reaches. It finds references by reflection, through the `content_type`
-// option of protocol/records.proto.
+// option of cluster/schema/records.proto.
 
 #include <functional>
 #include <optional>
 #include <stdexcept>
 #include <vector>
 
-#include "protocol/checkpoint.h"
+#include "records/checkpoint.h"
 
 namespace gridse::backup {
 

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "cli/subcommand.h"
+#include "cluster/timeouts.h"
 #include "common/input_error.h"
-#include "protocol/timeouts.h"
 #include "storage/consensus/member_disk.h"
 
 namespace gridse::cli {

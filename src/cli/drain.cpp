@@ -4,8 +4,8 @@
 
 #include "cli/subcommand.h"
 #include "client/cluster_client.h"
+#include "cluster/cluster.h"
 #include "common/input_error.h"
-#include "protocol/cluster.h"
 
 namespace gridse::cli {
 namespace {

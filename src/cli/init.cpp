@@ -5,12 +5,12 @@
 #include <sstream>
 
 #include "cli/subcommand.h"
+#include "cluster/round_trip.h"
 #include "common/file_io.h"
 #include "node/config_file.h"
 #include "node/deployment.h"
 #include "node/layout_summary.h"
 #include "node/site.h"
-#include "protocol/round_trip.h"
 
 namespace gridse::cli {
 namespace {

@@ -1,5 +1,5 @@
 #include "cli/subcommand.h"
-#include "ingest/c37118/json_lines.h"
+#include "telemetry/c37118/json_lines.h"
 
 namespace gridse::cli {
 namespace {
@@ -8,7 +8,7 @@ void configure_pmu(CLI::App& command) {
   CLI::App& decode = *command.require_subcommand(1)->add_subcommand("decode", "Print one JSON line per data frame");
   const auto path = std::make_shared<std::string>();
   decode.add_option("file", *path, "Raw C37.118 bytes, or - for standard input")->required();
-  decode.callback([path] { ingest::c37118::print_data_frames(*path); });
+  decode.callback([path] { telemetry::c37118::print_data_frames(*path); });
 }
 
 const SubcommandRegistration kPmuCommand("pmu", "Inspect IEEE C37.118 streams", configure_pmu);

@@ -1,7 +1,7 @@
 #include "cli/subcommand.h"
 #include "client/telemetry_commands.h"
-#include "ingest/dry_run/commands.h"
 #include "node/logging.h"
+#include "telemetry/dry_run/commands.h"
 
 namespace gridse::cli {
 namespace {
@@ -9,11 +9,11 @@ namespace {
 void configure_list(CLI::App& command) {
   const CLI::Option* network = command.add_option("network", "The network, as PGM JSON")->required();
   const CLI::Option* points = command.add_option("points", "The point map, as CSV")->required();
-  command.callback([=] { ingest::print_point_map(network->as<std::string>(), points->as<std::string>()); });
+  command.callback([=] { telemetry::print_point_map(network->as<std::string>(), points->as<std::string>()); });
 }
 
 void configure_check(CLI::App& command) {
-  const auto options = std::make_shared<ingest::DryRunOptions>();
+  const auto options = std::make_shared<telemetry::DryRunOptions>();
   command.add_option("network", options->network_path, "The network, as PGM JSON")->required();
   command.add_option("--telemetry", options->config_path, "The sources and the point map, as TOML")->required();
   command.add_option("--snapshots", options->snapshot_count, "How long to listen; 0 checks only the files")
@@ -26,7 +26,7 @@ void configure_check(CLI::App& command) {
       "Exits with 1 if a source is not connected, a point is silent, a sensor is suspect or the files need an edit.");
   command.callback([options] {
     node::configure_logging();
-    if (!ingest::run_dry_run(*options)) throw CLI::RuntimeError(1);
+    if (!telemetry::run_dry_run(*options)) throw CLI::RuntimeError(1);
   });
 }
 

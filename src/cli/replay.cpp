@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include "api/frame_batch.h"
 #include "cli/generator_arguments.h"
 #include "cli/subcommand.h"
 #include "common/input_error.h"
@@ -9,6 +8,7 @@
 #include "replay/record_file.h"
 #include "replay/replayer.h"
 #include "replay/report.h"
+#include "wire/frame_batch.h"
 
 namespace gridse::cli {
 namespace {

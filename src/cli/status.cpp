@@ -3,9 +3,9 @@
 #include "api/status_text.h"
 #include "cli/subcommand.h"
 #include "client/cluster_client.h"
+#include "cluster/read_error.h"
 #include "node/site.h"
 #include "node/site_comparison.h"
-#include "protocol/reader/read_error.h"
 
 namespace gridse::cli {
 namespace {

@@ -1,1 +1,1 @@
-gridse_add_module(client UNITY gridse_api gridse_grid gridse_net)
+gridse_add_module(client UNITY gridse_telemetry gridse_wire)

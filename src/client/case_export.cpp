@@ -3,7 +3,6 @@
 #include <set>
 #include <unordered_map>
 
-#include "api/report/binary_report.h"
 #include "common/file_io.h"
 #include "grid/model_transition.h"
 #include "grid/network_json.h"
@@ -11,6 +10,7 @@
 #include "grid/scenario.h"
 #include "grid/sensor_catalog.h"
 #include "results/residuals.h"
+#include "wire/binary_report.h"
 
 namespace gridse::client {
 namespace {

@@ -4,8 +4,8 @@
 #include <ranges>
 #include <set>
 
-#include "api/report/binary_report.h"
-#include "protocol/reader/read_error.h"
+#include "cluster/read_error.h"
+#include "wire/binary_report.h"
 
 namespace gridse::client {
 namespace {

@@ -5,10 +5,11 @@
 #include <filesystem>
 #include <vector>
 
-#include "api/http/response.h"
 #include "client/cluster_file.h"
 #include "grid/types.h"
 #include "net/http_client.h"
+#include "wire/http_error.h"
+#include "wire/report.h"
 
 namespace gridse::client {
 

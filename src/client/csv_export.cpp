@@ -1,7 +1,7 @@
 #include "client/csv_export.h"
 
-#include "api/http/request.h"
 #include "client/progress.h"
+#include "wire/parameters.h"
 
 namespace gridse::client {
 namespace {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/read_error.h"
 #include "common/file_io.h"
 #include "net/random_bytes.h"
-#include "protocol/reader/read_error.h"
 
 namespace gridse::client {
 

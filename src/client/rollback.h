@@ -5,7 +5,8 @@
 #include <map>
 #include <string>
 
-#include "api/http/response.h"
+#include "wire/http_error.h"
+#include "wire/report.h"
 
 namespace gridse::client {
 

@@ -5,8 +5,8 @@
 #include <ctime>
 #include <regex>
 
-#include "api/http/request.h"
 #include "common/input_error.h"
+#include "wire/parameters.h"
 
 namespace gridse::client {
 

@@ -4,7 +4,7 @@
 
 #include "client/rollback.h"
 #include "common/file_io.h"
-#include "ingest/config.h"
+#include "telemetry/config.h"
 
 namespace gridse::client {
 namespace {
@@ -19,8 +19,8 @@ constexpr auto kPollInterval = 250ms;
 
 // The credentials do not leave this machine. Bytes that are not UTF-8, as in a note of the point map, are replaced.
 std::string encode_files(const std::filesystem::path& config_path) {
-  const Json files = {{"config", ingest::remove_credentials(config_path, read_file(config_path))},
-                      {"points", read_file(ingest::load_point_map_path(config_path))}};
+  const Json files = {{"config", telemetry::remove_credentials(config_path, read_file(config_path))},
+                      {"points", read_file(telemetry::load_point_map_path(config_path))}};
   return files.dump(-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
 }
 
@@ -83,8 +83,8 @@ void export_telemetry(const std::filesystem::path& cluster_file, std::optional<s
                          .fetch_json(fmt::format("/v1/topology/{}/telemetry",
                                                  topology_version ? std::to_string(*topology_version) : "latest"));
   std::filesystem::create_directories(output_directory);
-  write_file_atomically(output_directory / ingest::kTelemetryFileName, files.at("config").get<std::string>());
-  write_file_atomically(output_directory / ingest::kPointMapFileName, files.at("points").get<std::string>());
+  write_file_atomically(output_directory / telemetry::kTelemetryFileName, files.at("config").get<std::string>());
+  write_file_atomically(output_directory / telemetry::kPointMapFileName, files.at("points").get<std::string>());
   fmt::print("Wrote the files of topology version {} to {}.\n", files.at("telemetry_version").dump(),
              output_directory.string());
 }

@@ -5,8 +5,8 @@
 #include <set>
 #include <thread>
 
+#include "cluster/read_error.h"
 #include "common/standard_output.h"
-#include "protocol/reader/read_error.h"
 
 namespace gridse::client {
 namespace {

@@ -4,8 +4,8 @@
 #include <charconv>
 #include <map>
 
+#include "cluster/round_trip.h"
 #include "common/input_error.h"
-#include "protocol/round_trip.h"
 
 namespace gridse::node {
 namespace {

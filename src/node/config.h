@@ -10,11 +10,11 @@
 #include <vector>
 
 #include "api/http/access.h"
+#include "cluster/cluster.h"
+#include "cluster/role_names.h"
 #include "grid/planning/planner.h"
 #include "net/address.h"
 #include "net/tls.h"
-#include "protocol/cluster.h"
-#include "protocol/role_names.h"
 
 namespace gridse::node {
 

@@ -7,9 +7,9 @@
 #include <set>
 #include <sstream>
 
+#include "cluster/round_trip.h"
 #include "common/error_context.h"
 #include "common/toml_table.h"
-#include "protocol/round_trip.h"
 
 namespace gridse::node {
 namespace {

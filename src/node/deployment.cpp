@@ -9,16 +9,16 @@
 #include "common/file_io.h"
 #include "common/input_error.h"
 #include "grid/json/dataset_reader.h"
-#include "ingest/config.h"
-#include "ingest/telemetry.h"
 #include "node/config_watcher.h"
 #include "node/logging.h"
 #include "node/model_directory.h"
 #include "node/resources.h"
 #include "node/site.h"
 #include "node/supervisor.h"
-#include "protocol/compiled_model.h"
+#include "records/model/compiled_model.h"
 #include "storage/directory.h"
+#include "telemetry/config.h"
+#include "telemetry/telemetry.h"
 
 namespace gridse::node {
 
@@ -53,8 +53,8 @@ Deployment create_deployment(const DeploymentOptions& options) {
   }
   config.network_path = kModelDirectoryName;
   if (options.telemetry_path) {
-    ingest::check_telemetry(*options.telemetry_path, network_json, config.describe_cluster());
-    config.telemetry_path = fs::path(kTelemetryDirectoryName) / ingest::kTelemetryFileName;
+    telemetry::check_telemetry(*options.telemetry_path, network_json, config.describe_cluster());
+    config.telemetry_path = fs::path(kTelemetryDirectoryName) / telemetry::kTelemetryFileName;
   }
   if (fs::exists(options.output_directory) && !fs::is_empty(options.output_directory)) {
     throw InputError("--output directory {} is not empty", options.output_directory.string());
@@ -65,8 +65,8 @@ Deployment create_deployment(const DeploymentOptions& options) {
   save_site_config(site, config);
   for (const NodeConfig& node : config.nodes) {
     if (node.role == NodeRole::kGateway && options.telemetry_path) {
-      ingest::copy_telemetry_files(*options.telemetry_path,
-                                   get_machine_directory(site, node.host) / kTelemetryDirectoryName);
+      telemetry::copy_telemetry_files(*options.telemetry_path,
+                                      get_machine_directory(site, node.host) / kTelemetryDirectoryName);
     }
   }
   if (!options.should_await_restore) {

@@ -8,13 +8,13 @@
 #include <map>
 #include <set>
 
+#include "cluster/placement/failure_domains.h"
+#include "cluster/placement/separation.h"
 #include "common/error_context.h"
 #include "common/input_error.h"
 #include "common/parse_number.h"
 #include "net/random_bytes.h"
 #include "node/config_file.h"
-#include "protocol/failure_domains.h"
-#include "protocol/separation.h"
 #include "storage/consensus_role.h"
 
 namespace gridse::node {

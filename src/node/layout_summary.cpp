@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "protocol/placement.h"
+#include "cluster/placement/placement.h"
 
 namespace gridse::node {
 namespace {

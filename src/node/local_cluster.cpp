@@ -7,10 +7,9 @@
 #include <algorithm>
 #include <csignal>
 
+#include "cluster/retention.h"
 #include "common/error_context.h"
 #include "common/file_io.h"
-#include "ingest/config.h"
-#include "ingest/telemetry.h"
 #include "net/http_client.h"
 #include "node/config_watcher.h"
 #include "node/layout.h"
@@ -20,7 +19,8 @@
 #include "node/resources.h"
 #include "node/site_comparison.h"
 #include "node/supervisor.h"
-#include "protocol/retention.h"
+#include "telemetry/config.h"
+#include "telemetry/telemetry.h"
 
 namespace gridse::node {
 namespace {
@@ -136,12 +136,12 @@ void check_local_ports(const std::vector<NodeConfig>& nodes) {
 
 // The gateways read a copy, so that a node that restarts while the user edits the files is unaffected.
 void install_telemetry(const LocalClusterOptions& options, std::string_view network_json, ClusterConfig& config) {
-  ingest::check_telemetry(*options.telemetry_path, network_json, config.describe_cluster());
+  telemetry::check_telemetry(*options.telemetry_path, network_json, config.describe_cluster());
   // Links stay unresolved, so that the path follows the data_directory.
   const fs::path output_directory = config.data_directory / kTelemetryDirectoryName;
   config.telemetry_path =
       output_directory /
-      ingest::copy_telemetry_files(*options.telemetry_path, options.directory / output_directory).filename();
+      telemetry::copy_telemetry_files(*options.telemetry_path, options.directory / output_directory).filename();
 }
 
 void create_cluster(const LocalClusterOptions& options, const std::string& network_json) {

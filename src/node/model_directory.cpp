@@ -2,14 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/record_codec.h"
 #include "common/compression.h"
 #include "common/digest.h"
 #include "common/error_context.h"
 #include "common/file_io.h"
 #include "common/parallel_for.h"
 #include "node/site.h"
-#include "protocol/compiled_model.pb.h"
-#include "protocol/record_codec.h"
+#include "records/model/compiled_model.pb.h"
 
 namespace gridse::node {
 namespace {

@@ -5,9 +5,9 @@
 // A machine's model directory has the file `index`, which is a SHA-256 digest followed by a protocol::ModelIndex. For
 // each blob of the machine's stores it also has a zstd file, whose name is the blob's index in that list.
 
+#include "blob_store/blob_disk.h"
 #include "node/config.h"
-#include "protocol/compiled_model.h"
-#include "protocol/store/blob_disk.h"
+#include "records/model/compiled_model.h"
 
 namespace gridse::node {
 

@@ -5,7 +5,15 @@
 #include <thread>
 
 #include "api/gateway.h"
+#include "blob_store/store_role.h"
+#include "cluster/idle_phase.h"
+#include "cluster/membership/membership_follower.h"
+#include "cluster/placement/failure_domains.h"
+#include "cluster/schema/messages.pb.h"
+#include "cluster/timeouts.h"
 #include "common/file_io.h"
+#include "coordinator/coordinator.h"
+#include "coordinator/maintenance/report_relay.h"
 #include "net/file_descriptors.h"
 #include "net/tls_loader.h"
 #include "node/config_watcher.h"
@@ -17,18 +25,10 @@
 #include "node/resources.h"
 #include "node/saved_membership.h"
 #include "node/site_comparison.h"
-#include "protocol/coordinator/coordinator.h"
-#include "protocol/coordinator/report_relay.h"
-#include "protocol/failure_domains.h"
-#include "protocol/idle_phase.h"
-#include "protocol/membership/membership_follower.h"
-#include "protocol/messages.pb.h"
-#include "protocol/store/store_role.h"
-#include "protocol/timeouts.h"
-#include "protocol/worker/worker.h"
 #include "storage/blob_disk.h"
 #include "storage/consensus_role.h"
 #include "storage/position_recorder.h"
+#include "worker/worker.h"
 
 namespace gridse::node {
 namespace {

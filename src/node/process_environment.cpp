@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <future>
 
+#include "cluster/round_trip.h"
+#include "cluster/schema/messages.pb.h"
 #include "node/cpu_affinity.h"
-#include "protocol/messages.pb.h"
-#include "protocol/round_trip.h"
 
 namespace gridse::node {
 namespace {
@@ -16,7 +16,7 @@ namespace {
 using protocol::Callback;
 using protocol::Duration;
 
-// Increment it for any change of protocol/messages.proto that an older node would misread.
+// Increment it for any change of cluster/schema/messages.proto that an older node would misread.
 constexpr std::uint32_t kProtocolVersion = 3;
 constexpr std::ptrdiff_t kMinComputeThreadCount = 4;
 // Leaves threads for the downward pass while the upward passes are at their limit.

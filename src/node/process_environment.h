@@ -8,12 +8,12 @@
 #include <random>
 #include <string>
 
+#include "cluster/environment.h"
+#include "cluster/membership/membership.h"
 #include "net/transport.h"
 #include "node/config.h"
 #include "node/etcd_credentials.h"
 #include "node/thread_pool.h"
-#include "protocol/environment.h"
-#include "protocol/membership/membership.h"
 #include "storage/etcd_client.h"
 
 namespace gridse::node {

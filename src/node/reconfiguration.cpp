@@ -4,12 +4,12 @@
 
 #include <ranges>
 
+#include "cluster/placement/failure_domains.h"
+#include "cluster/placement/separation.h"
 #include "common/file_io.h"
 #include "common/input_error.h"
 #include "node/config_file.h"
 #include "node/site.h"
-#include "protocol/failure_domains.h"
-#include "protocol/separation.h"
 
 namespace gridse::node {
 namespace {

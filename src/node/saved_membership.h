@@ -4,8 +4,8 @@
 
 #include <filesystem>
 
-#include "protocol/environment.h"
-#include "protocol/membership/membership.h"
+#include "cluster/environment.h"
+#include "cluster/membership/membership.h"
 
 namespace gridse::node {
 

@@ -8,10 +8,10 @@
 
 #include "common/file_io.h"
 #include "common/input_error.h"
-#include "ingest/config.h"
 #include "node/config_file.h"
 #include "node/rotation.h"
 #include "node/site.h"
+#include "telemetry/config.h"
 
 namespace gridse::node {
 namespace {
@@ -59,7 +59,7 @@ bool is_behind_by_rotations_only(const std::filesystem::path& site, const Cluste
 
 Digest compute_telemetry_digest(const ClusterConfig& config, const std::filesystem::path& path) try {
   return compute_digest(config.secret + compute_digest(read_file(path)) +
-                        compute_digest(read_file(ingest::load_telemetry_config(path).point_map_path)));
+                        compute_digest(read_file(telemetry::load_telemetry_config(path).point_map_path)));
 } catch (const InputError&) {
   return {};
 }

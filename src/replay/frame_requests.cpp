@@ -3,7 +3,7 @@
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 
-#include "api/frame_batch.h"
+#include "wire/frame_batch.h"
 
 namespace gridse::replay {
 

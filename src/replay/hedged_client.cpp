@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "protocol/idle_phase.h"
+#include "cluster/idle_phase.h"
 
 namespace gridse::replay {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <cmath>
 
-#include "api/report/binary_report.h"
 #include "replay/json_members.h"
+#include "wire/binary_report.h"
 
 namespace gridse::replay {
 namespace {

@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "cluster/cluster.h"
 #include "common/input_error.h"
-#include "protocol/cluster.h"
 #include "replay/frame_requests.h"
 #include "replay/routed_client.h"
 #include "replay/telemetry/devices.h"

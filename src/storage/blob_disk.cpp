@@ -11,7 +11,7 @@
 #include <set>
 #include <stdexcept>
 
-#include "protocol/store/blob_client.h"
+#include "blob_store/blob_client.h"
 #include "storage/blob/integrity_ledger.h"
 #include "storage/blob/segment_pool.h"
 #include "storage/blob/summary_cache.h"

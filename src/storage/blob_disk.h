@@ -9,7 +9,7 @@
 #include <memory>
 #include <stdexcept>
 
-#include "protocol/store/blob_disk.h"
+#include "blob_store/blob_disk.h"
 
 namespace gridse::storage {
 

@@ -7,15 +7,15 @@
 #include <array>
 #include <utility>
 
+#include "cluster/idle_phase.h"
+#include "cluster/membership/membership.h"
+#include "cluster/scheduling.h"
+#include "cluster/schema/messages.pb.h"
+#include "cluster/timeouts.h"
 #include "common/file_io.h"
 #include "common/input_error.h"
 #include "common/shell_word.h"
 #include "net/tls_loader.h"
-#include "protocol/idle_phase.h"
-#include "protocol/membership/membership.h"
-#include "protocol/messages.pb.h"
-#include "protocol/scheduling.h"
-#include "protocol/timeouts.h"
 #include "storage/consensus/member_run.h"
 #include "storage/etcd/peer_urls.h"
 #include "storage/etcd/wal_writer.h"

@@ -9,10 +9,10 @@
 #include <string>
 #include <vector>
 
+#include "cluster/environment.h"
 #include "net/address.h"
 #include "net/event_loop.h"
 #include "net/tls.h"
-#include "protocol/environment.h"
 
 namespace gridse::storage {
 

@@ -9,7 +9,7 @@
 #include <set>
 #include <utility>
 
-#include "storage/etcd/gateway.h"
+#include "storage/etcd/http_client.h"
 #include "storage/etcd/transaction_codec.h"
 
 namespace gridse::storage {
@@ -70,7 +70,7 @@ class EtcdClient::Implementation {
   struct Member {
     Member(net::EventLoop& loop, const std::string& url, const net::TlsFiles& tls) : gateway(loop, url, tls) {}
 
-    EtcdGateway gateway;
+    EtcdHttpClient gateway;
     bool is_probe_pending = false;
   };
 

@@ -13,9 +13,9 @@
 #include <string>
 #include <vector>
 
+#include "cluster/environment.h"
 #include "net/event_loop.h"
 #include "net/tls.h"
-#include "protocol/environment.h"
 
 namespace gridse::storage {
 

@@ -2,9 +2,9 @@
 
 #include <utility>
 
+#include "cluster/schema/messages.pb.h"
 #include "common/file_io.h"
 #include "common/input_error.h"
-#include "protocol/messages.pb.h"
 #include "storage/directory.h"
 
 namespace gridse::storage {

@@ -4,8 +4,8 @@
 
 #include <filesystem>
 
-#include "protocol/environment.h"
-#include "protocol/store/consensus.pb.h"
+#include "cluster/environment.h"
+#include "cluster/schema/consensus.pb.h"
 #include "storage/record_file.h"
 
 namespace gridse::storage {

@@ -6,7 +6,8 @@ if(BUILD_TESTING)
   gridse_use_precompiled_headers(simulate source_headers)
   target_include_directories(simulate PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   # A seed spends much of its time in small allocations (journal/simulator.md).
-  target_link_libraries(simulate PRIVATE gridse_api gridse_storage gridse_synthetic CLI11::CLI11 jemalloc)
+  target_link_libraries(simulate PRIVATE gridse_api gridse_coordinator gridse_storage gridse_synthetic gridse_worker
+                                         CLI11::CLI11 jemalloc)
   add_test(NAME simulation COMMAND simulate --seeds 1000 --threads 4)
   add_test(NAME simulation_replay COMMAND simulate --seeds 20 --check-replay)
   add_test(NAME simulation_consensus COMMAND simulate --consensus --seeds 300 --threads 4 --check-replay)

@@ -1,7 +1,7 @@
 #include "simulation/context.h"
 
+#include "cluster/record_codec.h"
 #include "grid/network_json.h"
-#include "protocol/record_codec.h"
 
 namespace gridse::simulation {
 namespace {

@@ -9,11 +9,11 @@
 #include <string>
 #include <vector>
 
+#include "cluster/schema/records.pb.h"
 #include "common/digest.h"
 #include "estimation/result.h"
 #include "grid/frame.h"
 #include "grid/planning/network_plan.h"
-#include "protocol/records.pb.h"
 #include "simulation/scenario.h"
 
 namespace gridse::simulation {

@@ -2,7 +2,7 @@
 
 #include <initializer_list>
 
-#include "protocol/environment.h"
+#include "cluster/environment.h"
 #include "synthetic/numerics/random.h"
 
 namespace gridse::simulation {

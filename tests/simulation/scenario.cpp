@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "protocol/failure_domains.h"
-#include "protocol/role_names.h"
-#include "protocol/round_trip.h"
+#include "cluster/placement/failure_domains.h"
+#include "cluster/role_names.h"
+#include "cluster/round_trip.h"
 #include "support/simulation.h"
 
 namespace gridse::simulation {

@@ -7,7 +7,7 @@
 #include <set>
 #include <string>
 
-#include "protocol/cluster.h"
+#include "cluster/cluster.h"
 #include "simulation/random.h"
 
 namespace gridse::simulation {

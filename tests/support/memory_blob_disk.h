@@ -9,9 +9,9 @@
 #include <stdexcept>
 #include <utility>
 
+#include "blob_store/blob_client.h"
+#include "blob_store/blob_disk.h"
 #include "common/digest.h"
-#include "protocol/store/blob_client.h"
-#include "protocol/store/blob_disk.h"
 
 namespace gridse::protocol {
 

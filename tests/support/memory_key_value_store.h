@@ -9,7 +9,7 @@
 #include <stdexcept>
 #include <string>
 
-#include "protocol/key_value.h"
+#include "cluster/key_value.h"
 
 namespace gridse::protocol {
 

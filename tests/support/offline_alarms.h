@@ -4,7 +4,7 @@
 
 #include "alarms/evaluator.h"
 #include "offline/snapshot_estimator.h"
-#include "protocol/calibration/kept_causes.h"
+#include "records/calibration/kept_causes.h"
 
 namespace gridse::alarms {
 

@@ -4,14 +4,14 @@
 
 #include <fmt/format.h>
 
-#include "protocol/coordinator/coordinator.h"
-#include "protocol/failure_domains.h"
-#include "protocol/gateway/ingest.h"
-#include "protocol/membership/membership_follower.h"
-#include "protocol/store/store_role.h"
-#include "protocol/worker/worker.h"
+#include "blob_store/store_role.h"
+#include "cluster/membership/membership_follower.h"
+#include "cluster/placement/failure_domains.h"
+#include "coordinator/coordinator.h"
+#include "gateway/ingest.h"
 #include "support/memory_blob_disk.h"
 #include "support/simulation.h"
+#include "worker/worker.h"
 
 namespace gridse::protocol {
 

@@ -17,9 +17,9 @@
 #include <utility>
 #include <vector>
 
-#include "protocol/environment.h"
-#include "protocol/membership/membership.h"
-#include "protocol/messages.pb.h"
+#include "cluster/environment.h"
+#include "cluster/membership/membership.h"
+#include "cluster/schema/messages.pb.h"
 #include "support/memory_key_value_store.h"
 
 namespace gridse::protocol {

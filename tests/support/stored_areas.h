@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "protocol/record_codec.h"
+#include "cluster/record_codec.h"
 
 namespace gridse::protocol {
 

@@ -1,4 +1,4 @@
-"""Runs the disabled tests of tests/unit/protocol and simulator seeds, each of which shows an open bug."""
+"""Runs the disabled tests of tests/unit/roles and simulator seeds, each of which shows an open bug."""
 
 import subprocess
 
@@ -23,7 +23,7 @@ REASONS = {
     ],
 )
 def test_known_issue(gridse_binary, name):
-    executable = gridse_binary.with_name("protocol_test")
+    executable = gridse_binary.with_name("roles_test")
     if not executable.exists():
         pytest.skip(f"{executable} does not exist")
     command = [executable, "--gtest_also_run_disabled_tests", f"--gtest_filter=*.DISABLED_{name}"]

@@ -4,7 +4,7 @@
 #include <charconv>
 
 #include "api/http/request.h"
-#include "api/report/binary_report.h"
+#include "wire/binary_report.h"
 
 namespace gridse::api {
 namespace {

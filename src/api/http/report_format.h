@@ -1,7 +1,7 @@
 #pragma once
 
 #include "api/http/response.h"
-#include "api/report/text_report.h"
+#include "wire/text_report.h"
 
 namespace gridse::api {
 

@@ -1,29 +1,10 @@
 #include "api/http/request.h"
 
-#include <boost/algorithm/string.hpp>
 #include <boost/url/parse.hpp>
 
 #include "common/input_error.h"
-#include "common/parse_number.h"
 
 namespace gridse::api {
-
-std::int64_t parse_integer(std::string_view name, std::string_view text, IntegerRange range) {
-  const auto value = parse_number<std::int64_t>(text);
-  if (!value || *value < range.minimum || *value > range.maximum) {
-    throw InputError("{}: expected an integer from {} to {}, got \"{}\"", name, range.minimum, range.maximum, text);
-  }
-  return *value;
-}
-
-std::vector<std::string> split_text(std::string_view text, char separator) {
-  std::vector<std::string> parts;
-  boost::split(parts, text, [separator](char character) { return character == separator; });
-  for (std::string& part : parts) {
-    boost::trim(part);
-  }
-  return parts;
-}
 
 Request::Request(net::HttpRequest http_request) : message(std::move(http_request)) {
   const bool is_origin_form = message.target.starts_with('/');

@@ -8,20 +8,12 @@
 
 #include "grid/types.h"
 #include "net/http_message.h"
+#include "wire/parameters.h"
 
 namespace gridse::api {
 
-// Both ends are inclusive. The default covers the integers that every JSON parser represents exactly.
-struct IntegerRange {
-  std::int64_t minimum = 0;
-  std::int64_t maximum = (std::int64_t{1} << 53) - 1;
-};
 inline constexpr IntegerRange kIdRange{std::numeric_limits<Id>::min(), std::numeric_limits<Id>::max()};
 inline constexpr std::size_t kIdListLimit = 1000;
-
-std::int64_t parse_integer(std::string_view name, std::string_view text, IntegerRange range = {});
-// Splits at every `separator`, and trims spaces from the parts.
-std::vector<std::string> split_text(std::string_view text, char separator);
 
 struct Request {
   explicit Request(net::HttpRequest http_request);

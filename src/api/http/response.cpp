@@ -4,7 +4,7 @@
 
 #include <boost/beast/http/status.hpp>
 
-#include "protocol/reader/read_error.h"
+#include "cluster/read_error.h"
 
 namespace gridse::api {
 namespace {

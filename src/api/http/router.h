@@ -6,8 +6,8 @@
 
 #include "api/http/access.h"
 #include "api/http/request.h"
+#include "cluster/future.h"
 #include "net/http_server.h"
-#include "protocol/reader/future.h"
 
 namespace gridse::api {
 

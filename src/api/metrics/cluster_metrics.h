@@ -2,7 +2,7 @@
 
 #include <prometheus/metric_family.h>
 
-#include "protocol/reader/status_probe.h"
+#include "reader/status_probe.h"
 
 namespace gridse::api {
 

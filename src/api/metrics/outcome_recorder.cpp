@@ -4,7 +4,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 
-#include "protocol/record_codec.h"
+#include "cluster/record_codec.h"
 
 namespace gridse::api {
 namespace {

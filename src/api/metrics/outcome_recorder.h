@@ -9,7 +9,7 @@
 
 #include <map>
 
-#include "protocol/gateway/ingest.h"
+#include "gateway/ingest.h"
 
 namespace gridse::api {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "api/report/report.h"
 #include "api/report/selected_zone.h"
+#include "wire/report.h"
 
 namespace gridse::api {
 

@@ -1,6 +1,6 @@
 #include "api/report/selected_zone.h"
 
-#include "protocol/slices.h"
+#include "cluster/readings/slices.h"
 
 namespace gridse::api {
 namespace {

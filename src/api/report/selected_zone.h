@@ -1,7 +1,7 @@
 #pragma once
 
 #include "grid/reading.h"
-#include "protocol/reader/estimate.h"
+#include "reader/estimate.h"
 
 namespace gridse::api {
 

@@ -3,8 +3,8 @@
 // Tables about readings and reported states, ascending by ID. A stale zone contributes no rows, so each set also has
 // the table `zones`.
 
-#include "api/report/report.h"
 #include "api/report/selected_zone.h"
+#include "wire/report.h"
 
 namespace gridse::api {
 

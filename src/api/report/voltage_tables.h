@@ -1,9 +1,9 @@
 #pragma once
 
-#include "api/report/report.h"
 #include "api/report/selected_zone.h"
 #include "results/bus_values.h"
 #include "results/status_names.h"
+#include "wire/report.h"
 
 namespace gridse::api {
 

@@ -1,7 +1,7 @@
 #include "api/routes/activation.h"
 
-#include "protocol/store/store_selection.h"
-#include "protocol/timeouts.h"
+#include "blob_store/store_selection.h"
+#include "cluster/timeouts.h"
 
 namespace gridse::api {
 

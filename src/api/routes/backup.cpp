@@ -1,6 +1,6 @@
 #include "api/routes/routes.h"
-#include "protocol/checkpoint.h"
-#include "protocol/timeouts.h"
+#include "cluster/timeouts.h"
+#include "records/checkpoint.h"
 
 namespace gridse::api {
 namespace {

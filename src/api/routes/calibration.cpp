@@ -2,10 +2,10 @@
 #include "api/routes/routes.h"
 #include "calibration/corrected_network.h"
 #include "calibration/text_formats.h"
+#include "cluster/tolerance_record.h"
 #include "grid/network_json.h"
-#include "protocol/calibration/kept_causes.h"
-#include "protocol/reader/version_loader.h"
-#include "protocol/tolerance_record.h"
+#include "reader/version_loader.h"
+#include "records/calibration/kept_causes.h"
 
 namespace gridse::api {
 namespace {

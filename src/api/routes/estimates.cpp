@@ -1,7 +1,7 @@
 #include "api/report/flow_tables.h"
 #include "api/report/sensor_tables.h"
 #include "api/routes/routes.h"
-#include "protocol/audit.h"
+#include "records/audit.h"
 
 namespace gridse::api {
 namespace {

@@ -1,6 +1,6 @@
 #include "api/change_request.h"
-#include "api/frame_batch.h"
 #include "api/routes/routes.h"
+#include "wire/frame_batch.h"
 
 namespace gridse::api {
 namespace {

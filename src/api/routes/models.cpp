@@ -1,12 +1,12 @@
 #include "api/model_difference.h"
 #include "api/restored_states.h"
 #include "api/routes/activation.h"
+#include "cluster/placement/placement.h"
 #include "grid/json/dataset_reader.h"
 #include "grid/model_transition.h"
 #include "grid/network_json.h"
-#include "protocol/compiled_model.h"
-#include "protocol/placement.h"
-#include "protocol/reader/lost_versions_error.h"
+#include "reader/lost_versions_error.h"
+#include "records/model/compiled_model.h"
 
 namespace gridse::api {
 namespace {

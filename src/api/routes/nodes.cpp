@@ -1,6 +1,6 @@
 #include "api/routes/routes.h"
+#include "cluster/membership/membership_change.h"
 #include "grid/json/document.h"
-#include "protocol/membership/membership_change.h"
 
 namespace gridse::api {
 namespace {

@@ -5,8 +5,8 @@
 #include "alarms/monitor.h"
 #include "api/estimate_encoder.h"
 #include "api/metrics/outcome_recorder.h"
-#include "ingest/telemetry.h"
-#include "protocol/gateway/ingest.h"
+#include "gateway/ingest.h"
+#include "telemetry/telemetry.h"
 
 namespace gridse::api {
 
@@ -33,7 +33,7 @@ struct Services {
   alarms::AlarmStore alarm_store{reader.environment};
   alarms::Monitor alarm_monitor{reader, *ingest, alarm_store, cluster.period};
   AccessControl access;
-  std::optional<ingest::Telemetry> telemetry;
+  std::optional<telemetry::Telemetry> telemetry;
 };
 
 // Encodes an estimate for a reader, which ends the delivery stage of the snapshot's wait.

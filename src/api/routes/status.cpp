@@ -7,13 +7,13 @@
 #include "api/stream_status.h"
 #include "api/telemetry_health.h"
 #include "api/token_status.h"
-#include "ingest/status_report.h"
-#include "protocol/failure_domains.h"
-#include "protocol/membership/membership.h"
-#include "protocol/placement.h"
-#include "protocol/reader/transaction.h"
-#include "protocol/role_names.h"
-#include "protocol/timeouts.h"
+#include "cluster/membership/membership.h"
+#include "cluster/placement/failure_domains.h"
+#include "cluster/placement/placement.h"
+#include "cluster/role_names.h"
+#include "cluster/timeouts.h"
+#include "cluster/transaction.h"
+#include "telemetry/status_report.h"
 
 namespace gridse::api {
 namespace {
@@ -299,7 +299,7 @@ Json describe_switches(const auto& switches) {
   Json::array_t list;
   for (const protocol::TelemetryReport::Switch& entry : switches) {
     JsonWriter writer;
-    ingest::write_switch(entry, writer);
+    telemetry::write_switch(entry, writer);
     list.push_back(Json::parse(writer.get_text()));
   }
   return list;

@@ -1,12 +1,12 @@
-#include "ingest/telemetry.h"
+#include "telemetry/telemetry.h"
 
 #include "api/routes/activation.h"
+#include "cluster/placement/placement.h"
+#include "cluster/record_codec.h"
 #include "common/compression.h"
 #include "grid/json/document.h"
 #include "grid/network_json.h"
-#include "ingest/binding.h"
-#include "protocol/placement.h"
-#include "protocol/record_codec.h"
+#include "telemetry/binding.h"
 
 namespace gridse::api {
 namespace {
@@ -20,7 +20,7 @@ struct ValidFiles {
   Json summary;
 };
 
-ingest::Telemetry& get_telemetry(Services& services) {
+telemetry::Telemetry& get_telemetry(Services& services) {
   if (!services.telemetry) {
     throw HttpError(404, "the cluster has no telemetry configuration");
   }
@@ -46,10 +46,10 @@ ValidFiles validate_files(const std::filesystem::path& local_path, const protoco
     return *text;
   };
   protocol::TelemetryFiles files;
-  files.set_config(ingest::remove_credentials(ingest::kTelemetryFileName, get_text("config")));
+  files.set_config(telemetry::remove_credentials(telemetry::kTelemetryFileName, get_text("config")));
   files.set_compressed_point_map(compress_content(get_text("points")));
-  const ingest::TelemetryModel model =
-      build_valid_model(ingest::decode_activated_files(files, local_path), grid::parse_network(*network_json), cluster);
+  const telemetry::TelemetryModel model = build_valid_model(telemetry::decode_activated_files(files, local_path),
+                                                            grid::parse_network(*network_json), cluster);
   return {protocol::encode_record(files),
           {{"source_count", model.config.sources.size()},
            {"point_count", model.map.points.size()},
@@ -101,7 +101,7 @@ Future<net::HttpResponse> get_files(Services& services, const Request& request) 
           throw HttpError(404,
                           fmt::format("no telemetry files were activated up to topology version {}", record.version()));
         }
-        return ingest::load_activated_files(reader, record)
+        return telemetry::load_activated_files(reader, record)
             .then([&reader, version = record.telemetry_version()](const protocol::TelemetryFiles& files) {
               return reader.bulk_tasks.run_task([version, files] {
                 return make_json_response({{"telemetry_version", version},

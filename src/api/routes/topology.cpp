@@ -2,12 +2,12 @@
 #include <ranges>
 
 #include "api/routes/routes.h"
+#include "cluster/areas.h"
+#include "cluster/tolerance_record.h"
 #include "grid/json/tolerances.h"
 #include "grid/network_json.h"
-#include "protocol/areas.h"
-#include "protocol/reader/lost_versions_error.h"
-#include "protocol/reader/version_loader.h"
-#include "protocol/tolerance_record.h"
+#include "reader/lost_versions_error.h"
+#include "reader/version_loader.h"
 
 namespace gridse::api {
 namespace {

@@ -19,7 +19,7 @@ struct PlannerOptions {
   // The approximate mean number of buses that an automatic zone owns; at least 1. An island of at most this many buses
   // is one zone. Unused for zones that the network file defines.
   Index target_zone_size = 60;
-  // The approximate number of buses in an area of a cluster (protocol/areas.h); at least 1. It does not affect a plan.
+  // The approximate number of buses in an area of a cluster (cluster/areas.h); at least 1. It does not affect a plan.
   Index target_area_size = 40'000;
 };
 

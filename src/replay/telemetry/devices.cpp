@@ -4,22 +4,23 @@
 
 #include <algorithm>
 
-#include "ingest/mqtt/payload.h"
+#include "telemetry/mqtt/payload.h"
 
 namespace gridse::replay {
 
-Devices::Publisher::Publisher(const ingest::mqtt::ClientOptions& options)
+Devices::Publisher::Publisher(const telemetry::mqtt::ClientOptions& options)
     : connection(options, {[this] { is_connected = true; }, [this](const std::string&) { is_connected = false; }}) {}
 
 Devices::Devices(net::EventLoop& loop, const std::filesystem::path& config_path, const grid::Network& network,
-                 ingest::Milliseconds period)
-    : model_(ingest::load_telemetry_model(config_path, network)), encoder_(model_) {
+                 telemetry::Milliseconds period)
+    : model_(telemetry::load_telemetry_model(config_path, network)), encoder_(model_) {
   for (auto& [source, topic, body] : encoder_.encode_measurements({})) {
-    servers_.try_emplace(source, loop, std::get<ingest::c37118::ClientOptions>(model_.config.sources[source].options),
+    servers_.try_emplace(source, loop,
+                         std::get<telemetry::c37118::ClientOptions>(model_.config.sources[source].options),
                          encoder_.make_configuration(source), std::move(body), period);
   }
   for (Index source = 0; source < model_.config.sources.size(); ++source) {
-    if (auto* options = std::get_if<ingest::mqtt::ClientOptions>(&model_.config.sources[source].options)) {
+    if (auto* options = std::get_if<telemetry::mqtt::ClientOptions>(&model_.config.sources[source].options)) {
       options->client_id.clear();  // The broker would disconnect the gateway that has this ID.
       publishers_.try_emplace(source, *options);
     }
@@ -27,7 +28,7 @@ Devices::Devices(net::EventLoop& loop, const std::filesystem::path& config_path,
 }
 
 bool Devices::is_mapped(Id sensor_id) const {
-  return std::ranges::binary_search(model_.map.points, sensor_id, {}, &ingest::Point::element_id);
+  return std::ranges::binary_search(model_.map.points, sensor_id, {}, &telemetry::Point::element_id);
 }
 
 std::optional<std::string> Devices::find_unready_reason() const {
@@ -58,7 +59,7 @@ void Devices::send_switch_states(std::int64_t snapshot_id, const grid::TopologyC
 }
 
 void Devices::publish_message(std::int64_t time_ms, const DeviceMessage& message, bool is_retained) {
-  const std::string payload = fmt::format(R"({{"{}":{},{}}})", ingest::mqtt::kTimeKey, time_ms, message.body);
+  const std::string payload = fmt::format(R"({{"{}":{},{}}})", telemetry::mqtt::kTimeKey, time_ms, message.body);
   publishers_.at(message.source).connection.publish_message(message.topic, payload, is_retained);
 }
 

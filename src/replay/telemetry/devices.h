@@ -4,9 +4,9 @@
 
 #include <atomic>
 
-#include "ingest/mqtt/connection.h"
 #include "replay/telemetry/message_encoder.h"
 #include "replay/telemetry/pmu_server.h"
+#include "telemetry/mqtt/connection.h"
 
 namespace gridse::replay {
 
@@ -14,7 +14,7 @@ class Devices {
  public:
   // Throws InputError.
   Devices(net::EventLoop& loop, const std::filesystem::path& config_path, const grid::Network& network,
-          ingest::Milliseconds period);
+          telemetry::Milliseconds period);
 
   [[nodiscard]] const MessageEncoder& get_encoder() const { return encoder_; }
   [[nodiscard]] bool is_mapped(Id sensor_id) const;
@@ -27,15 +27,15 @@ class Devices {
 
  private:
   struct Publisher {
-    explicit Publisher(const ingest::mqtt::ClientOptions& options);
+    explicit Publisher(const telemetry::mqtt::ClientOptions& options);
 
     std::atomic<bool> is_connected = false;
-    ingest::mqtt::Connection connection;
+    telemetry::mqtt::Connection connection;
   };
 
   void publish_message(std::int64_t time_ms, const DeviceMessage& message, bool is_retained);
 
-  ingest::TelemetryModel model_;
+  telemetry::TelemetryModel model_;
   MessageEncoder encoder_;
   // Both by source index.
   std::map<Index, PmuServer> servers_;

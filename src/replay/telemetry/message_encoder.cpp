@@ -8,15 +8,15 @@
 namespace gridse::replay {
 namespace {
 
-namespace c37118 = ingest::c37118;
-using ingest::Point;
-using ingest::PointKind;
+namespace c37118 = telemetry::c37118;
+using telemetry::Point;
+using telemetry::PointKind;
 
 bool is_phasor(const Point& point) { return point.kind == PointKind::kVoltage || point.kind == PointKind::kCurrent; }
 
 }  // namespace
 
-MessageEncoder::MessageEncoder(const ingest::TelemetryModel& model)
+MessageEncoder::MessageEncoder(const telemetry::TelemetryModel& model)
     : model_(model), groups_(model.config.sources.size()) {
   for (Index index = 0; index < model.map.points.size(); ++index) {
     const Point& point = model.map.points[index];
@@ -65,9 +65,9 @@ std::vector<DeviceMessage> MessageEncoder::encode_measurements(std::span<const g
     const auto& measured = entry->second->phases.at(point.phase).measured;
     if (const std::optional<double> value = measured[point.get_part()]) {
       // A gateway adds up the rows of one value, so only the first carries it.
-      const bool is_first_term = index == 0 || !ingest::has_same_target(model_.map.points[index - 1], point);
+      const bool is_first_term = index == 0 || !telemetry::has_same_target(model_.map.points[index - 1], point);
       samples[index] =
-          ingest::make_sample(point, {is_first_term ? *value : 0, is_phasor(point) ? measured[1] : std::nullopt});
+          telemetry::make_sample(point, {is_first_term ? *value : 0, is_phasor(point) ? measured[1] : std::nullopt});
     }
   }
   std::vector<DeviceMessage> messages;
@@ -87,12 +87,12 @@ std::vector<DeviceMessage> MessageEncoder::encode_switch_states(const grid::Topo
     if (point.is_measurement()) continue;
     const auto change = std::ranges::find(deviation, point.element_id, &grid::ElementChange::id);
     int value = std::numeric_limits<int>::max();  // An element is closed if all of its sides are.
-    for (const ingest::SwitchAttribute& attribute : point.attributes) {
+    for (const telemetry::SwitchAttribute& attribute : point.attributes) {
       const auto changed_value =
           change == deviation.end() ? std::nullopt : grid::get_attribute(*change, attribute.index);
       value = std::min(value, changed_value.value_or(attribute.initial_value));
     }
-    samples[index] = ingest::make_sample(point, {static_cast<double>(value)});
+    samples[index] = telemetry::make_sample(point, {static_cast<double>(value)});
   }
   std::vector<DeviceMessage> messages;
   for (Index source = 0; source < groups_.size(); ++source) append_payloads(source, samples, messages);
@@ -108,7 +108,7 @@ std::string MessageEncoder::encode_data_body(Index source, const Samples& sample
   for (const auto& [group, points] : groups_[source]) {
     c37118::PmuData block{.frequency_hz = model_.network.network.frequency_hz, .frequency_change_hz_per_s = 0};
     for (const Index index : points) {
-      const ingest::Sample sample = samples[index].value_or(ingest::Sample());
+      const telemetry::Sample sample = samples[index].value_or(telemetry::Sample());
       if (!is_phasor(model_.map.points[index])) {
         block.analogs.push_back(sample.value);
       } else if (sample.value) {
@@ -129,7 +129,7 @@ void MessageEncoder::append_payloads(Index source, const Samples& samples, std::
     for (const Index index : points) {
       if (!samples[index]) continue;
       writer.write_escaped_key(samples[index]->key);
-      const ingest::Sample& sample = *samples[index];
+      const telemetry::Sample& sample = *samples[index];
       sample.text.empty() ? writer.write_value(sample.value) : writer.write_value(sample.text);
     }
     if (!writer.get_text().empty()) messages.push_back({source, topic, writer.take_text()});

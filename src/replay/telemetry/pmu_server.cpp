@@ -1,11 +1,11 @@
 #include "replay/telemetry/pmu_server.h"
 
-#include "ingest/c37118/bytes.h"
+#include "telemetry/c37118/bytes.h"
 
 namespace gridse::replay {
 namespace {
 
-namespace c37118 = ingest::c37118;
+namespace c37118 = telemetry::c37118;
 using c37118::Command;
 using c37118::FrameType;
 
@@ -18,7 +18,7 @@ constexpr std::size_t kQueueByteLimit = 1'000'000;
 }  // namespace
 
 PmuServer::PmuServer(net::EventLoop& loop, c37118::ClientOptions options, c37118::Configuration configuration,
-                     std::string initial_body, ingest::Milliseconds period)
+                     std::string initial_body, telemetry::Milliseconds period)
     : loop_(loop), options_(std::move(options)), period_(period), data_body_(std::move(initial_body)), timer_(loop) {
   configuration.time_base = kTimeBase;
   configuration.data_rate = kMillisecondsPerSecond / kFrameIntervalMs;
@@ -70,7 +70,7 @@ std::string PmuServer::execute_commands(c37118::FrameSplitter& splitter, bool& i
     const auto command = c37118::ByteReader(frame->body).read_number<Command>();
     if (command == Command::kStart || command == Command::kStop) is_started = command == Command::kStart;
     if (command == Command::kSendConfiguration2) {
-      replies += encode_frame(FrameType::kConfiguration2, ingest::get_wall_time_ms(), configuration_body_);
+      replies += encode_frame(FrameType::kConfiguration2, telemetry::get_wall_time_ms(), configuration_body_);
     }
   }
   return replies;
@@ -86,9 +86,9 @@ void PmuServer::handle_datagram(std::string_view datagram, const net::Address& s
 }
 
 void PmuServer::schedule_frame() {
-  const std::int64_t now_ms = ingest::get_wall_time_ms();
+  const std::int64_t now_ms = telemetry::get_wall_time_ms();
   const std::int64_t time_ms = (now_ms / kFrameIntervalMs + 1) * kFrameIntervalMs;
-  timer_.start(ingest::Milliseconds(time_ms - now_ms), [this, time_ms] {
+  timer_.start(telemetry::Milliseconds(time_ms - now_ms), [this, time_ms] {
     if (!options_.address && time_ms % kMillisecondsPerSecond == 0) {
       send_to_listeners(encode_frame(FrameType::kConfiguration2, time_ms, configuration_body_));
     }

@@ -6,18 +6,18 @@
 #include <list>
 #include <set>
 
-#include "ingest/c37118/data.h"
-#include "ingest/c37118/options.h"
 #include "net/callback_connection.h"
 #include "net/udp_socket.h"
+#include "telemetry/c37118/data.h"
+#include "telemetry/c37118/options.h"
 
 namespace gridse::replay {
 
 class PmuServer {
  public:
   // `initial_body` is repeated until the first snapshot. Throws InputError if the address is unavailable.
-  PmuServer(net::EventLoop& loop, ingest::c37118::ClientOptions options, ingest::c37118::Configuration configuration,
-            std::string initial_body, ingest::Milliseconds period);
+  PmuServer(net::EventLoop& loop, telemetry::c37118::ClientOptions options,
+            telemetry::c37118::Configuration configuration, std::string initial_body, telemetry::Milliseconds period);
   ~PmuServer();
 
   void send_snapshot(std::int64_t snapshot_id, std::string body);
@@ -27,22 +27,23 @@ class PmuServer {
  private:
   struct TcpClient {
     std::shared_ptr<net::CallbackConnection> connection;
-    ingest::c37118::FrameSplitter splitter;
+    telemetry::c37118::FrameSplitter splitter;
     bool is_started = false;
   };
 
   std::shared_ptr<net::Connection> accept_client();
   // Returns the replies to the complete commands in `splitter`.
-  std::string execute_commands(ingest::c37118::FrameSplitter& splitter, bool& is_started) const;
+  std::string execute_commands(telemetry::c37118::FrameSplitter& splitter, bool& is_started) const;
   void handle_datagram(std::string_view datagram, const net::Address& sender);
   void schedule_frame();
   void send_data(std::int64_t time_ms);
   void send_to_listeners(std::string_view frame);
-  [[nodiscard]] std::string encode_frame(ingest::c37118::FrameType type, std::int64_t time_ms, std::string body) const;
+  [[nodiscard]] std::string encode_frame(telemetry::c37118::FrameType type, std::int64_t time_ms,
+                                         std::string body) const;
 
   net::EventLoop& loop_;
-  ingest::c37118::ClientOptions options_;
-  ingest::Milliseconds period_;
+  telemetry::c37118::ClientOptions options_;
+  telemetry::Milliseconds period_;
   std::string configuration_body_;
   std::string data_body_;
   net::Timer timer_;

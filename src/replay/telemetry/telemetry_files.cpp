@@ -5,7 +5,7 @@
 
 #include "common/file_io.h"
 #include "common/input_error.h"
-#include "ingest/config.h"
+#include "telemetry/config.h"
 
 namespace gridse::replay {
 namespace {
@@ -71,7 +71,7 @@ void write_telemetry_files(const synthetic::SyntheticGrid& grid, int base_port,
   std::string toml = fmt::format(
       "format_version = 1\npoints = \"{}\"\n\n[sources.broker]\nprotocol = \"mqtt\"\n"
       "address = \"127.0.0.1:{}\"\ntime = \"device\"\ntopics = [\"cuvara/#\"]\n",
-      ingest::kPointMapFileName, base_port);
+      telemetry::kPointMapFileName, base_port);
   int stream_id = 0;
   for (const auto& [stream, ids] : grid.network.streams) {
     if (stream.ends_with("-pmu")) {
@@ -87,8 +87,8 @@ void write_telemetry_files(const synthetic::SyntheticGrid& grid, int base_port,
     throw InputError("--telemetry-port: {} leaves no room for {} concentrators", base_port, stream_id);
   }
   append_switch_rows(csv, grid.switching_operations);
-  write_file_atomically(output_directory / ingest::kPointMapFileName, csv);
-  write_file_atomically(output_directory / ingest::kTelemetryFileName, toml);
+  write_file_atomically(output_directory / telemetry::kPointMapFileName, csv);
+  write_file_atomically(output_directory / telemetry::kTelemetryFileName, toml);
 }
 
 }  // namespace gridse::replay

@@ -13,7 +13,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/store/store.pb.h"
+#include "cluster/schema/store.pb.h"
 
 namespace gridse::storage {
 

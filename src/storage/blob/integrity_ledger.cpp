@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/stable_hash.h"
+#include "cluster/stable_hash.h"
 #include "storage/blob/message_file.h"
 #include "storage/blob/segment_pool.h"
 

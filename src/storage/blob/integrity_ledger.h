@@ -13,7 +13,7 @@
 #include <mutex>
 #include <set>
 
-#include "protocol/store/blob_disk.h"
+#include "blob_store/blob_disk.h"
 #include "storage/blob/integrity_ledger.pb.h"
 
 namespace gridse::storage {

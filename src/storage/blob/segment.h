@@ -18,7 +18,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/store/blob_disk.h"
+#include "blob_store/blob_disk.h"
 #include "storage/blob/blob_log.h"
 
 namespace gridse::storage {

@@ -7,7 +7,7 @@
 #include <optional>
 #include <string>
 
-#include "protocol/store/segment_summary.h"
+#include "blob_store/segment_summary.h"
 
 namespace gridse::storage {
 

@@ -11,7 +11,7 @@
 #include <optional>
 #include <string>
 
-#include "protocol/store/segment_summary.h"
+#include "blob_store/segment_summary.h"
 #include "storage/blob/summary_cache.pb.h"
 
 namespace gridse::storage {

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "storage/consensus_role.h"
-#include "storage/etcd/gateway.h"
+#include "storage/etcd/http_client.h"
 
 namespace gridse::storage {
 
@@ -34,7 +34,7 @@ class DatabaseComparison {
 
   // This member first.
   std::deque<std::string> names_;
-  std::deque<EtcdGateway> members_;
+  std::deque<EtcdHttpClient> members_;
   // Of the members that have been read. Empty if a read failed.
   std::vector<std::optional<std::string>> digests_;
   // This member's at its first page.

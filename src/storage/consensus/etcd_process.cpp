@@ -6,8 +6,8 @@
 #include <array>
 #include <utility>
 
+#include "cluster/round_trip.h"
 #include "common/file_io.h"
-#include "protocol/round_trip.h"
 #include "storage/consensus/member_disk.h"
 #include "storage/directory.h"
 

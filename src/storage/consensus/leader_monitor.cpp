@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "protocol/round_trip.h"
+#include "cluster/round_trip.h"
 #include "storage/etcd/transaction_codec.h"
 
 namespace gridse::storage {

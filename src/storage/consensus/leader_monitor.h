@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "storage/consensus_role.h"
-#include "storage/etcd/gateway.h"
+#include "storage/etcd/http_client.h"
 
 namespace gridse::storage {
 
@@ -40,7 +40,7 @@ class LeaderMonitor {
 
   const ConsensusOptions& options_;
   HandoverPolicy policy_{options_};
-  EtcdGateway gateway_;
+  EtcdHttpClient gateway_;
   protocol::Duration next_probe_time_{};
   bool is_probe_pending_ = false;
 };

@@ -10,7 +10,7 @@
 #include <filesystem>
 #include <string>
 
-#include "protocol/store/consensus.pb.h"
+#include "cluster/schema/consensus.pb.h"
 #include "storage/consensus_role.h"
 
 namespace gridse::storage {

@@ -9,7 +9,7 @@
 
 #include "storage/consensus/member_supervisor.h"
 #include "storage/consensus_role.h"
-#include "storage/etcd/gateway.h"
+#include "storage/etcd/http_client.h"
 
 namespace gridse::storage {
 
@@ -29,7 +29,7 @@ class JoinBarrier {
   const ConsensusOptions& options_;
   std::string successor_name_;
   ResultCallback on_result_;
-  EtcdGateway leader_;
+  EtcdHttpClient leader_;
   BarrierResult result_;
 };
 
@@ -47,7 +47,7 @@ class MemberIdQuery {
 
   const ConsensusOptions& options_;
   ResultCallback on_result_;
-  EtcdGateway peer_port_;
+  EtcdHttpClient peer_port_;
   net::Timer retry_timer_;
   std::optional<Json> previous_members_;
 };

@@ -5,7 +5,7 @@
 
 #include <utility>
 
-#include "protocol/idle_phase.h"
+#include "cluster/idle_phase.h"
 #include "storage/etcd/transaction_codec.h"
 
 namespace gridse::storage {

@@ -50,7 +50,7 @@ class MemberRun {
   bool is_verified_ = false;
   int unconfirmed_poll_count_ = 0;
   bool is_confirmation_pending_ = false;
-  EtcdGateway gateway_;
+  EtcdHttpClient gateway_;
   LeaderMonitor leader_monitor_{loop_, options_};
   net::Timer poll_timer_;
   net::Timer scrub_timer_;

@@ -18,7 +18,7 @@
 #include <optional>
 #include <string>
 
-#include "protocol/store/consensus.pb.h"
+#include "cluster/schema/consensus.pb.h"
 
 namespace gridse::storage {
 

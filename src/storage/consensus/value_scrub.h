@@ -8,7 +8,7 @@
 #include <string>
 
 #include "storage/consensus_role.h"
-#include "storage/etcd/gateway.h"
+#include "storage/etcd/http_client.h"
 
 namespace gridse::storage {
 
@@ -25,7 +25,7 @@ class ValueScrub {
   void read_page(const std::string& first_key, int corrupt_value_count);
   void finish_member(std::optional<int> corrupt_value_count);
 
-  std::deque<EtcdGateway> members_;  // This member first.
+  std::deque<EtcdHttpClient> members_;  // This member first.
   std::size_t member_index_ = 0;
   int own_corrupt_value_count_ = 0;
   int read_member_count_ = 0;

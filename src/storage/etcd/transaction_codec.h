@@ -7,8 +7,8 @@
 
 #include <optional>
 
-#include "protocol/key_value.h"
-#include "storage/etcd/gateway.h"
+#include "cluster/key_value.h"
+#include "storage/etcd/http_client.h"
 
 namespace gridse::storage {
 

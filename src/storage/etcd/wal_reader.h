@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "protocol/store/consensus.pb.h"
+#include "cluster/schema/consensus.pb.h"
 
 namespace gridse::storage {
 

@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <functional>
 
-#include "protocol/store/consensus.pb.h"
+#include "cluster/schema/consensus.pb.h"
 #include "storage/etcd/wal.pb.h"
 
 namespace gridse::storage {

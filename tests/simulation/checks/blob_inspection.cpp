@@ -1,7 +1,7 @@
 #include "simulation/checks/blob_inspection.h"
 
+#include "blob_store/handoff.h"
 #include "common/digest.h"
-#include "protocol/store/handoff.h"
 
 namespace gridse::simulation {
 namespace {

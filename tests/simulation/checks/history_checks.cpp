@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "protocol/tolerance_record.h"
+#include "cluster/tolerance_record.h"
 
 namespace gridse::simulation {
 namespace {

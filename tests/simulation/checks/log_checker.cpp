@@ -1,8 +1,8 @@
 #include "simulation/checks/log_checker.h"
 
-#include "protocol/cluster_clock.h"
-#include "protocol/record_codec.h"
-#include "protocol/tolerance_record.h"
+#include "cluster/cluster_clock.h"
+#include "cluster/record_codec.h"
+#include "cluster/tolerance_record.h"
 
 namespace gridse::simulation {
 namespace {

@@ -2,7 +2,7 @@
 
 // Checks each record at the instant at which etcd applies it, and adds it to the history.
 
-#include "protocol/log_keys.h"
+#include "cluster/log_keys.h"
 #include "simulation/checks/estimate_checker.h"
 
 namespace gridse::simulation {

@@ -1,7 +1,7 @@
 #include "simulation/checks/twin_checks.h"
 
-#include "protocol/log_keys.h"
-#include "protocol/record_codec.h"
+#include "cluster/log_keys.h"
+#include "cluster/record_codec.h"
 
 namespace gridse::simulation {
 

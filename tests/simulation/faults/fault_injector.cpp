@@ -1,6 +1,6 @@
 #include "simulation/faults/fault_injector.h"
 
-#include "protocol/log_keys.h"
+#include "cluster/log_keys.h"
 #include "simulation/faults/disk_faults.h"
 
 namespace gridse::simulation {

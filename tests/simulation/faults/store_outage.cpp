@@ -1,6 +1,6 @@
 #include "simulation/faults/store_outage.h"
 
-#include "protocol/store/handoff.h"
+#include "blob_store/handoff.h"
 #include "simulation/checks/blob_inspection.h"
 #include "simulation/faults/disk_faults.h"
 

@@ -1,8 +1,8 @@
 #include "simulation/telemetry/checker.h"
 
 #include "api/telemetry_health.h"
-#include "protocol/log_keys.h"
-#include "protocol/record_codec.h"
+#include "cluster/log_keys.h"
+#include "cluster/record_codec.h"
 
 namespace gridse::simulation::telemetry {
 namespace {
@@ -119,7 +119,7 @@ void Checker::check_report(const Switch& device, int value, const protocol::Topo
                  device.key.first, value);
 }
 
-void Checker::check_frame(const Gateway& gateway, const ingest::StreamFrame& frame,
+void Checker::check_frame(const Gateway& gateway, const gridse::telemetry::StreamFrame& frame,
                           const std::vector<const Gateway*>& gateways) {
   const std::vector<Meter>& meters = context_.devices.meters;
   std::map<Id, double>& values = last_frames_[gateway.get_name()] = {};

@@ -27,7 +27,7 @@ class Checker {
   // Call it before every transaction, because records are archived.
   void read_new_records();
   // `gateways` are all that run.
-  void check_frame(const Gateway& gateway, const ingest::StreamFrame& frame,
+  void check_frame(const Gateway& gateway, const gridse::telemetry::StreamFrame& frame,
                    const std::vector<const Gateway*>& gateways);
   // A state that the status shows as known must be one that its device has had just now.
   void check_known_states(const std::vector<const Gateway*>& gateways);

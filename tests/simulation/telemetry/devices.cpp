@@ -1,7 +1,7 @@
 #include "simulation/telemetry/devices.h"
 
 #include "grid/network_json.h"
-#include "ingest/mqtt/payload.h"
+#include "telemetry/mqtt/payload.h"
 
 namespace gridse::simulation::telemetry {
 namespace {
@@ -77,7 +77,7 @@ Devices::Devices(protocol::Simulation& simulation, const Scenario& scenario, Ran
   for (Switch& device : switches) device.history = {{0, 1}};
 }
 
-ingest::TelemetryModel Devices::make_model() const {
+gridse::telemetry::TelemetryModel Devices::make_model() const {
   std::string csv = "address,sensor,unit,hold_s,on_change\n";
   for (const Switch& device : switches) {
     csv += fmt::format("{}/{}#s,{},{}\n", kSourceNames.at(device.source), device.topic, device.key.first,
@@ -89,12 +89,14 @@ ingest::TelemetryModel Devices::make_model() const {
                        meter.kind == Meter::Kind::kEverySnapshot ? "" : std::to_string(kHoldDuration.count() / 1000),
                        meter.kind == Meter::Kind::kOnChange ? "yes" : "");
   }
-  const ingest::mqtt::ClientOptions options{.status_encoding = ingest::StatusEncoding::kSinglePoint};
+  const gridse::telemetry::mqtt::ClientOptions options{.status_encoding =
+                                                           gridse::telemetry::StatusEncoding::kSinglePoint};
   const std::optional<Duration> timeout = scenario_.is_lossy ? std::optional(kStateTimeout) : std::nullopt;
-  const ingest::TelemetryConfig config{.sources = {{"timed", options, ingest::TimeSource::kDevice, timeout},
-                                                   {"untimed", options, ingest::TimeSource::kArrival, timeout},
-                                                   {"unit", ingest::c37118::ClientOptions()}}};
-  return {config, ingest::IndexedNetwork(grid::parse_network(get_network_json())), csv};
+  const gridse::telemetry::TelemetryConfig config{
+      .sources = {{"timed", options, gridse::telemetry::TimeSource::kDevice, timeout},
+                  {"untimed", options, gridse::telemetry::TimeSource::kArrival, timeout},
+                  {"unit", gridse::telemetry::c37118::ClientOptions()}}};
+  return {config, gridse::telemetry::IndexedNetwork(grid::parse_network(get_network_json())), csv};
 }
 
 void Devices::run_periodically(Duration interval, const std::function<void()>& callback) {
@@ -135,7 +137,8 @@ std::int64_t Devices::read_clock(const Device& device) const {
 void Devices::send_phasor_frame() {
   const Switch& device = switches.back();
   if (!brokers[kPhasorSource].is_up) return;
-  const ingest::Sample bit{.key = "s", .value = device.get_value(), .kind = ingest::SampleKind::kBoolean};
+  const gridse::telemetry::Sample bit{
+      .key = "s", .value = device.get_value(), .kind = gridse::telemetry::SampleKind::kBoolean};
   publish_message(kPhasorSource, {{.group = device.topic, .time_ms = read_clock(device), .samples = {bit}}}, false);
 }
 
@@ -180,7 +183,7 @@ void Devices::publish_payload(Device& device, std::string_view members, std::int
   const std::string payload =
       fmt::format(R"({{{}, "time_ms": {}}})", members,
                   device.source == kTimedSource ? time_ms : time_ms - random_.draw_integer(0, 9000));
-  publication.message = ingest::mqtt::decode_payload(payload);
+  publication.message = gridse::telemetry::mqtt::decode_payload(payload);
   publication.message.group = device.topic;
   if (scenario_.is_lossy && has_faults && random_.draw_index(8) == 0) is_retained = !is_retained;
   if (!publication.meter_index || meters[*publication.meter_index].kind != Meter::Kind::kEverySnapshot) {

@@ -5,10 +5,10 @@
 
 #include <deque>
 
-#include "ingest/frame_assembler.h"
-#include "protocol/switch_table.h"
+#include "cluster/switch_table.h"
 #include "simulation/random.h"
 #include "simulation/run_log.h"
+#include "telemetry/frame_assembler.h"
 
 namespace gridse::simulation::telemetry {
 
@@ -20,14 +20,14 @@ inline constexpr Duration kHoldDuration{12'000};
 inline constexpr Duration kStateTimeout{4000};
 
 struct Scenario {
-  ingest::Timing timing;
+  gridse::telemetry::Timing timing;
   // Messages are also lost unnoticed, replayed, restored from an old disk, or only sometimes retained. The switches
   // then repeat their states, which expire after kStateTimeout.
   bool is_lossy = false;
 };
 
 struct Publication {
-  ingest::Message message;
+  gridse::telemetry::Message message;
   std::optional<std::size_t> meter_index;
   std::size_t sample_index = 0;  // into Meter::samples
   std::uint64_t sequence_number = 0;
@@ -86,7 +86,7 @@ class Devices {
  public:
   Devices(protocol::Simulation& simulation, const Scenario& scenario, Random random, RunLog& log);
 
-  [[nodiscard]] ingest::TelemetryModel make_model() const;
+  [[nodiscard]] gridse::telemetry::TelemetryModel make_model() const;
   // Starts the periodic messages.
   void start_reporting();
   // The following do nothing while the device's source is down.

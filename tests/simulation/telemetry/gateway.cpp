@@ -15,19 +15,20 @@ void Gateway::start_when_time_is_known() {
     node_.set_timer(protocol::kPollInterval, [this] { start_when_time_is_known(); });
     return;
   }
-  collector_ = std::make_unique<ingest::Collector>(
+  collector_ = std::make_unique<gridse::telemetry::Collector>(
       context_.model, context_.timing, get_time_ms(),
-      ingest::Collector::Handlers{[this](const ingest::StreamFrame& frame) { context_.on_frame(*this, frame); },
-                                  std::bind_front(ingest::send_switch_reports, std::ref(reader_))});
+      gridse::telemetry::Collector::Handlers{
+          [this](const gridse::telemetry::StreamFrame& frame) { context_.on_frame(*this, frame); },
+          std::bind_front(gridse::telemetry::send_switch_reports, std::ref(reader_))});
   collector_->await_log();
   const auto handle_changes = [this](const std::vector<protocol::LoggedChange>& changes) {
     receipts_.recorded_time_ms = changes.back().recorded_time_ms;
     collector_->handle_changes(changes, get_time_ms());
   };
-  follower_.emplace(ingest_, reader_, ingest::TopologyFollower::Options{context_.model.max_hold},
-                    ingest::TopologyFollower::Handlers{
-                        std::bind_front(&ingest::Collector::handle_model, collector_.get()), handle_changes,
-                        std::bind_front(&ingest::Collector::set_log_current, collector_.get())});
+  follower_.emplace(ingest_, reader_, gridse::telemetry::TopologyFollower::Options{context_.model.max_hold},
+                    gridse::telemetry::TopologyFollower::Handlers{
+                        std::bind_front(&gridse::telemetry::Collector::handle_model, collector_.get()), handle_changes,
+                        std::bind_front(&gridse::telemetry::Collector::set_log_current, collector_.get())});
   std::vector<std::string> peers = context_.cluster.get_node_names(protocol::NodeRole::kGateway);
   std::erase(peers, get_name());
   const auto send_message = [this](const std::string& peer, const protocol::HeldValuesMessage& message) {
@@ -41,7 +42,7 @@ void Gateway::start_when_time_is_known() {
                         faults_.links.at(source), *collector_, std::bind_front(&Gateway::get_time_ms, this),
                         std::bind_front(&Gateway::record_publication, this));
   }
-  protocol::run_periodically(node_, ingest::HoldReplicator::kTickInterval,
+  protocol::run_periodically(node_, gridse::telemetry::HoldReplicator::kTickInterval,
                              [this] { replicator_->handle_tick(get_time_ms()); });
   release_due_frames();
 }
@@ -55,8 +56,8 @@ void Gateway::handle_message(const std::string& sender, const protocol::Envelope
 
 void Gateway::fill_report(protocol::NodeReport& report) const {
   if (!collector_) return;
-  *report.mutable_telemetry() =
-      ingest::make_telemetry_report(ingest::make_source_summaries(context_.model, *collector_, get_time_ms()));
+  *report.mutable_telemetry() = gridse::telemetry::make_telemetry_report(
+      gridse::telemetry::make_source_summaries(context_.model, *collector_, get_time_ms()));
 }
 
 std::int64_t Gateway::get_time_ms() const {

@@ -1,12 +1,12 @@
 #pragma once
 
-// One run of a gateway's telemetry: the production state machines, connected as in ingest::Pipeline.
+// One run of a gateway's telemetry: the production state machines, connected as in gridse::telemetry::Pipeline.
 
-#include "ingest/hold_replicator.h"
-#include "ingest/status_report.h"
-#include "protocol/gateway/ingest.h"
-#include "protocol/reader/reader.h"
+#include "gateway/ingest.h"
+#include "reader/reader.h"
 #include "simulation/telemetry/link.h"
+#include "telemetry/hold_replicator.h"
+#include "telemetry/status_report.h"
 
 namespace gridse::simulation::telemetry {
 
@@ -31,13 +31,13 @@ struct Receipts {
 
 class Gateway final : public protocol::Role {
  public:
-  using FrameHandler = std::function<void(const Gateway&, const ingest::StreamFrame&)>;
+  using FrameHandler = std::function<void(const Gateway&, const gridse::telemetry::StreamFrame&)>;
 
   struct Context {
     protocol::Simulation& simulation;
     const protocol::ClusterDescription& cluster;
-    const ingest::TelemetryModel& model;
-    ingest::Timing timing;
+    const gridse::telemetry::TelemetryModel& model;
+    gridse::telemetry::Timing timing;
     Devices& devices;
     FrameHandler on_frame;
     // The largest error of any gateway's time so far.
@@ -65,9 +65,9 @@ class Gateway final : public protocol::Role {
   const GatewayFaults& faults_;
   protocol::Reader reader_;
   Receipts receipts_;
-  std::unique_ptr<ingest::Collector> collector_;
-  std::optional<ingest::HoldReplicator> replicator_;
-  std::optional<ingest::TopologyFollower> follower_;
+  std::unique_ptr<gridse::telemetry::Collector> collector_;
+  std::optional<gridse::telemetry::HoldReplicator> replicator_;
+  std::optional<gridse::telemetry::TopologyFollower> follower_;
   std::list<Link> links_;
 };
 

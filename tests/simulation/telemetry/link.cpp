@@ -3,7 +3,7 @@
 namespace gridse::simulation::telemetry {
 namespace {
 
-using ingest::mqtt::LinkMonitor;
+using gridse::telemetry::mqtt::LinkMonitor;
 
 constexpr Duration kReconnectDelay{250};
 // A small queue is full once its oldest packet has waited this long.
@@ -14,7 +14,8 @@ constexpr std::size_t kLargeMessageSize = 20'000;
 }  // namespace
 
 Link::Link(protocol::Simulation& simulation, protocol::SimulatedNode& node, Index source, Broker& broker,
-           const LinkFaults& faults, ingest::Collector& collector, Clock get_time_ms, Observer on_publication)
+           const LinkFaults& faults, gridse::telemetry::Collector& collector, Clock get_time_ms,
+           Observer on_publication)
     : simulation_(simulation),
       node_(node),
       source_(source),

@@ -3,9 +3,9 @@
 // One gateway's connection to one source. It stands for the socket and for mqtt::Connection, and uses the production
 // LinkMonitor.
 
-#include "ingest/collector.h"
-#include "ingest/mqtt/link_monitor.h"
 #include "simulation/telemetry/devices.h"
+#include "telemetry/collector.h"
+#include "telemetry/mqtt/link_monitor.h"
 
 namespace gridse::simulation::telemetry {
 
@@ -26,13 +26,13 @@ class Link {
 
   // The references must outlive the link, and `node` must not outlive it.
   Link(protocol::Simulation& simulation, protocol::SimulatedNode& node, Index source, Broker& broker,
-       const LinkFaults& faults, ingest::Collector& collector, Clock get_time_ms, Observer on_publication);
+       const LinkFaults& faults, gridse::telemetry::Collector& collector, Clock get_time_ms, Observer on_publication);
   Link(const Link&) = delete;
   Link& operator=(const Link&) = delete;
   ~Link() { broker_.subscribers.erase(node_.get_node_name()); }
 
  private:
-  using Time = ingest::mqtt::LinkMonitor::Time;
+  using Time = gridse::telemetry::mqtt::LinkMonitor::Time;
   struct Packet {
     enum class Kind : std::uint8_t { kMessage, kAcknowledgement, kFetchEnd, kLargeMessage };
 
@@ -43,7 +43,7 @@ class Link {
   };
 
   [[nodiscard]] Time get_time() const { return Time(node_.get_monotonic_time()); }
-  [[nodiscard]] ingest::SourceStatus& get_status() const { return collector_.get_statuses()[source_]; }
+  [[nodiscard]] gridse::telemetry::SourceStatus& get_status() const { return collector_.get_statuses()[source_]; }
   void run_tick();
   void connect_source();
   void start_fetch();
@@ -57,11 +57,11 @@ class Link {
   Index source_;
   Broker& broker_;
   const LinkFaults& faults_;
-  ingest::Collector& collector_;
+  gridse::telemetry::Collector& collector_;
   Clock get_time_ms_;
   Observer on_publication_;
   std::deque<Packet> packets_;
-  std::optional<ingest::mqtt::LinkMonitor> monitor_;  // while it is connected to a broker
+  std::optional<gridse::telemetry::mqtt::LinkMonitor> monitor_;  // while it is connected to a broker
   int request_id_ = 0;
   Time connect_time_;
   bool is_open_ = false;

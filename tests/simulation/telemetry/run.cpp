@@ -21,7 +21,8 @@ constexpr std::size_t kGatewayCount = 2;
 Scenario draw_scenario(Random& random) {
   const Duration period(random.draw_choice({500, 1000, 2000}));
   const Duration input_cutoff = protocol::scale_cutoffs(period).inputs;
-  return {{period, ingest::TelemetryConfig().get_wait(input_cutoff), input_cutoff}, random.draw_index(3) == 0};
+  return {{period, gridse::telemetry::TelemetryConfig().get_wait(input_cutoff), input_cutoff},
+          random.draw_index(3) == 0};
 }
 
 class Run {
@@ -235,7 +236,7 @@ class Run {
     return [this, name] {
       if (--pause_counts_[name] > 0) return;
       simulation_.get_node(name).resume();
-      resume_times_ms_[name] = simulation_.get_time_ms() + ingest::mqtt::LinkMonitor::kProbeInterval.count();
+      resume_times_ms_[name] = simulation_.get_time_ms() + gridse::telemetry::mqtt::LinkMonitor::kProbeInterval.count();
     };
   }
 
@@ -355,13 +356,13 @@ class Run {
   protocol::Simulation& simulation_ = nodes_.simulation;
   RunLog log_{simulation_, /*traces_messages=*/false};
   Devices devices_{simulation_, scenario_, random_.split_stream(), log_};
-  ingest::TelemetryModel model_ = devices_.make_model();
+  gridse::telemetry::TelemetryModel model_ = devices_.make_model();
   Gateway::Context context_{simulation_,
                             nodes_.cluster,
                             model_,
                             scenario_.timing,
                             devices_,
-                            [this](const Gateway& gateway, const ingest::StreamFrame& frame) {
+                            [this](const Gateway& gateway, const gridse::telemetry::StreamFrame& frame) {
                               checker_.check_frame(gateway, frame, list_running_gateways());
                             }};
   Checker checker_{context_, scenario_, log_};

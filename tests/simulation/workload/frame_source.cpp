@@ -1,7 +1,7 @@
 #include "simulation/workload/frame_source.h"
 
-#include "protocol/separation.h"
-#include "protocol/slices.h"
+#include "cluster/placement/separation.h"
+#include "cluster/readings/slices.h"
 #include "simulation/workload/http_connection.h"
 
 namespace gridse::simulation {

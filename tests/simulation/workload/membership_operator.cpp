@@ -1,7 +1,7 @@
 #include "simulation/workload/membership_operator.h"
 
+#include "cluster/membership/membership_change.h"
 #include "common/input_error.h"
-#include "protocol/membership/membership_change.h"
 
 namespace gridse::simulation {
 namespace {

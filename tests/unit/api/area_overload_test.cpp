@@ -5,8 +5,8 @@
 #include <ranges>
 
 #include "api/http/response.h"
-#include "api/report/binary_report.h"
 #include "unit/api/case_comparison.h"
+#include "wire/binary_report.h"
 
 namespace gridse::api {
 namespace {

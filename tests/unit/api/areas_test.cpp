@@ -6,7 +6,7 @@
 #include <random>
 
 #include "grid/network_json.h"
-#include "protocol/topology_record.h"
+#include "records/topology_record.h"
 #include "synthetic/frame_encoder.h"
 #include "synthetic/generator/snapshot_generator.h"
 #include "unit/api/service_fixture.h"

@@ -1,8 +1,8 @@
 // Calibration on a simulated cluster, with a generated network under field conditions.
 
+#include "coordinator/maintenance/calibration_scheduler.h"
 #include "grid/network_json.h"
-#include "protocol/calibration/proposals.h"
-#include "protocol/calibration/scheduler.h"
+#include "records/calibration/proposals.h"
 #include "synthetic/frame_encoder.h"
 #include "synthetic/generator/snapshot_generator.h"
 #include "unit/api/service_fixture.h"

@@ -1,6 +1,6 @@
 // What the topology log records of repeated, delayed and differently written requests.
 
-#include "protocol/topology_record.h"
+#include "records/topology_record.h"
 #include "unit/api/service_fixture.h"
 
 namespace gridse::api {

@@ -1,7 +1,7 @@
 // Writes of permanent blobs while stores are down.
 
+#include "blob_store/handoff.h"
 #include "grid/network_json.h"
-#include "protocol/store/handoff.h"
 #include "unit/api/service_fixture.h"
 
 namespace gridse::api {

@@ -1,4 +1,4 @@
-#include "api/frame_batch.h"
+#include "wire/frame_batch.h"
 
 #include "unit/api/service_fixture.h"
 

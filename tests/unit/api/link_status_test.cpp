@@ -1,4 +1,4 @@
-#include "protocol/coordinator/report_relay.h"
+#include "coordinator/maintenance/report_relay.h"
 #include "unit/api/service_fixture.h"
 
 namespace gridse::api {

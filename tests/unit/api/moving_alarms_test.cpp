@@ -1,7 +1,7 @@
 // Alarms whose feeders and elements move between areas.
 
 #include "alarms/alarm_store.h"
-#include "protocol/record_codec.h"
+#include "cluster/record_codec.h"
 #include "unit/api/substation_cluster.h"
 
 namespace gridse::api {

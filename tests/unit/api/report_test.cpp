@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "api/http/report_format.h"
-#include "api/report/binary_report.h"
 #include "api/report/sort_by_id.h"
 #include "api/report/voltage_tables.h"
+#include "wire/binary_report.h"
 
 namespace gridse::api {
 namespace {

@@ -5,10 +5,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "api/report/report.h"
 #include "api/service.h"
 #include "support/simulated_cluster.h"
 #include "support/three_feeder_network.h"
+#include "wire/report.h"
 
 namespace gridse::api {
 

@@ -1,8 +1,8 @@
 // Switch reports, overrides and the gateway's reading of the topology log, in a simulated cluster.
 
 #include "grid/network_json.h"
-#include "ingest/topology_follower.h"
-#include "protocol/reader/reader.h"
+#include "reader/reader.h"
+#include "telemetry/topology_follower.h"
 #include "unit/api/service_fixture.h"
 
 namespace gridse::api {
@@ -63,7 +63,7 @@ class SwitchReportTest : public ServiceTest {
     protocol::Reader& reader = node.add_role(std::make_unique<protocol::Reader>(node, cluster));
     int change_count = 0;
     bool is_log_current = false;
-    const ingest::TopologyFollower follower(
+    const telemetry::TopologyFollower follower(
         gateway, reader, {max_hold},
         {.on_model = [](const auto&) {},
          .on_changes = [&](const auto& changes) { change_count += static_cast<int>(changes.size()); },

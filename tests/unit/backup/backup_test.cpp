@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "backup/backup_directory.h"
+#include "cluster/log_keys.h"
 #include "common/file_io.h"
-#include "protocol/log_keys.h"
 #include "support/memory_blob_disk.h"
 #include "support/simulation.h"
 #include "support/temporary_directory.h"

@@ -5,11 +5,11 @@
 
 #include <set>
 
+#include "cluster/areas.h"
+#include "cluster/placement/placement.h"
 #include "common/input_error.h"
 #include "node/reconfiguration.h"
 #include "node/site.h"
-#include "protocol/areas.h"
-#include "protocol/placement.h"
 
 namespace gridse::node {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include "blob_store/blob_client.h"
 #include "common/file_io.h"
 #include "common/input_error.h"
 #include "node/layout.h"
 #include "node/site.h"
-#include "protocol/store/blob_client.h"
 #include "support/memory_blob_disk.h"
 #include "support/temporary_directory.h"
 

@@ -4,14 +4,14 @@
 
 #include <nlohmann/json.hpp>
 
-#include "unit/ingest/sample_model.h"
+#include "unit/telemetry/sample_model.h"
 
 namespace gridse::replay {
 namespace {
 
 TEST(MessageEncoder, RowsOfOnePowerAddUpToItsReading) {
-  const ingest::TelemetryModel model =
-      ingest::make_sample_model("address,sensor,unit,sign\nmq/t#in,1022,W\nmq/t#out,1022,W,-1");
+  const telemetry::TelemetryModel model =
+      telemetry::make_sample_model("address,sensor,unit,sign\nmq/t#in,1022,W\nmq/t#out,1022,W,-1");
   grid::SensorUpdate update{1022, grid::Component::kSymPowerSensor};
   update.phases[0].measured[0] = 500;
   const auto payload =

@@ -9,11 +9,11 @@
 #include <random>
 #include <thread>
 
+#include "blob_store/blob_client.h"
+#include "blob_store/blob_reader.h"
+#include "blob_store/store_role.h"
 #include "common/file_io.h"
 #include "common/input_error.h"
-#include "protocol/store/blob_client.h"
-#include "protocol/store/blob_reader.h"
-#include "protocol/store/store_role.h"
 #include "support/memory_blob_disk.h"
 #include "support/simulation.h"
 #include "support/temporary_directory.h"

@@ -15,7 +15,7 @@
 #include "storage/consensus/member_disk.h"
 #include "storage/etcd/checksum.h"
 #include "storage/etcd/database_file.h"
-#include "storage/etcd/gateway.h"
+#include "storage/etcd/http_client.h"
 #include "storage/etcd/wal_file.h"
 #include "storage/etcd/wal_reader.h"
 #include "unit/storage/etcd_cluster.h"
@@ -143,7 +143,7 @@ exec '{}/libexec/etcd' "$@"
 
   // Repeats the call to member `index` until it succeeds.
   Json call_etcd(int index, const std::string& path, const Json& request = Json::object()) {
-    EtcdGateway gateway(cluster_.get_loop(), cluster_.get_client_options().urls[index], std::nullopt);
+    EtcdHttpClient gateway(cluster_.get_loop(), cluster_.get_client_options().urls[index], std::nullopt);
     std::optional<GatewayResult> result;
     for (int attempt = 0; attempt < 90 && !(result && result->body); ++attempt) {
       gateway.post_json(path, request, 1s, [&](const GatewayResult& response) { result = response; });

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "net/http_server.h"
-#include "storage/etcd/gateway.h"
+#include "storage/etcd/http_client.h"
 
 namespace gridse::storage {
 namespace {

@@ -5,10 +5,10 @@
 
 #include <stdexcept>
 
+#include "cluster/membership/membership.h"
+#include "cluster/schema/messages.pb.h"
 #include "common/file_io.h"
 #include "common/input_error.h"
-#include "protocol/membership/membership.h"
-#include "protocol/messages.pb.h"
 
 namespace gridse::storage {
 namespace {

@@ -1,0 +1,1 @@
+gridse_add_module(blob_store UNITY gridse_cluster)

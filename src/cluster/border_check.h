@@ -1,0 +1,35 @@
+#pragma once
+
+// Verifies, before each commit, that all zones that hold a border bus report identical bits for it. A worker compares
+// the zones of one feeder, and the coordinator compares the feeders.
+
+#include <array>
+#include <optional>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "cluster/schema/messages.pb.h"
+#include "estimation/result.h"
+#include "grid/plan.h"
+
+namespace gridse::protocol {
+
+// `shared_bus_ids` includes every bus that another plan holds.
+BorderReport make_border_report(const grid::FeederPlan& plan, const std::unordered_set<Id>& shared_bus_ids,
+                                const estimation::FeederResult& result);
+
+class BorderCheck {
+ public:
+  using Words = std::array<std::uint64_t, 4>;
+
+  // Returns whether this is the first value for the bus.
+  bool add_value(Id bus_id, const Words& words);
+  void add_report(const BorderReport& report);
+  [[nodiscard]] std::optional<Id> get_mismatched_bus_id() const { return mismatched_bus_id_; }
+
+ private:
+  std::unordered_map<Id, Words> values_;
+  std::optional<Id> mismatched_bus_id_;
+};
+
+}  // namespace gridse::protocol

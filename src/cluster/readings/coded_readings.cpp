@@ -1,0 +1,200 @@
+#include "cluster/readings/coded_readings.h"
+
+#include <utility>
+
+#include "common/bit_stream.h"
+#include "common/versioned_message.h"
+
+namespace gridse::protocol {
+namespace {
+
+// A value's notation is its digit count, which indexes this array, or one of the next two constants.
+constexpr std::array kPowersOfTen = {1.0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7};
+constexpr std::uint8_t kBinary = kPowersOfTen.size();
+constexpr std::uint8_t kAbsent = kBinary + 1;
+constexpr int kNotationWidth = 4;
+constexpr int kEnumeratorWidth = 2;
+constexpr double kLowVoltageLimit = 1e3;
+constexpr std::size_t kLowVoltageClass = static_cast<std::size_t>(grid::SensorKind::kGlobalCurrent) + 1;
+constexpr std::size_t kExpectedReadingBytes = 8;
+constexpr grid::Reading kEmptyReading;
+
+struct Form {
+  std::array<std::uint8_t, 2> notations{kAbsent, kAbsent};
+  grid::Origin origin = grid::Origin::kMeasured;
+  grid::Qualifier qualifier = grid::Qualifier::kNone;
+  // The prediction of variance[1] is variance[0] instead of infinity.
+  bool has_equal_variances = true;
+
+  bool operator==(const Form&) const = default;
+
+  [[nodiscard]] double predict_second_variance(double first_variance) const {
+    return has_equal_variances ? first_variance : kEmptyReading.variance[1];
+  }
+};
+
+bool have_equal_bits(double left, double right) {
+  return std::bit_cast<std::uint64_t>(left) == std::bit_cast<std::uint64_t>(right);
+}
+
+// The previous reading of one class.
+struct ClassState {
+  Form form;
+  double default_variance = 0;
+  double variance = 0;
+  std::array<std::int64_t, 2> predicted_integers{};
+  std::array<IntegerContext, 2> contexts{IntegerContext(9), IntegerContext(9)};
+};
+
+// The state that the encoder and the decoder share.
+struct SliceState {
+  // Also makes ClassState::variance the prediction for this sensor.
+  ClassState& select_class(const ReadingModel& model) {
+    ClassState& state =
+        classes[model.base < kLowVoltageLimit ? kLowVoltageClass : static_cast<std::size_t>(model.kind)];
+    if (std::exchange(state.default_variance, model.default_variance) != model.default_variance) {
+      state.variance = model.default_variance;
+    }
+    return state;
+  }
+
+  std::array<ClassState, kLowVoltageClass + 1> classes;
+  std::int64_t next_index = 0;
+  IntegerContext index_context{1};
+};
+
+bool is_voltage(const ReadingModel& model) { return model.kind == grid::SensorKind::kVoltage; }
+
+double get_base(const ReadingModel& model, std::size_t part) { return part == 1 && is_voltage(model) ? 1 : model.base; }
+
+double convert_integer(std::int64_t integer, std::uint8_t digit_count, double base) {
+  return static_cast<double>(integer) / kPowersOfTen[digit_count] / base;
+}
+
+bool find_integer(double value, std::uint8_t digit_count, double base, std::int64_t& integer) {
+  const double scaled = value * base * kPowersOfTen[digit_count];
+  integer = std::abs(scaled) < kCodedIntegerLimit ? static_cast<std::int64_t>(scaled + std::copysign(0.5, scaled)) : 0;
+  return have_equal_bits(convert_integer(integer, digit_count, base), value);
+}
+
+// Prefers `previous_notation`, because a change is an exception.
+std::uint8_t find_notation(double value, double base, std::uint8_t previous_notation, std::int64_t& integer) {
+  if (have_equal_bits(value, kEmptyReading.value[0])) {
+    return kAbsent;
+  }
+  if (previous_notation < kBinary && find_integer(value, previous_notation, base, integer)) {
+    return previous_notation;
+  }
+  if (!find_integer(value, kBinary - 1, base, integer)) {
+    return kBinary;
+  }
+  std::uint8_t digit_count = 0;
+  while (!find_integer(value, digit_count, base, integer)) {
+    ++digit_count;
+  }
+  return digit_count;
+}
+
+bool write_flag(bool is_set, BitWriter& writer) {
+  writer.write_bits(is_set ? 1 : 0, 1);
+  return is_set;
+}
+
+bool read_flag(BitReader& reader) { return reader.read_bits(1) != 0; }
+
+void write_form(const Form& form, BitWriter& writer) {
+  writer.write_bits(form.notations[0], kNotationWidth);
+  writer.write_bits(form.notations[1], kNotationWidth);
+  writer.write_bits(static_cast<std::uint8_t>(form.origin), kEnumeratorWidth);
+  // These bits are 0 in format 2 of FeederInputs.
+  writer.write_bits(static_cast<std::uint8_t>(form.qualifier), kEnumeratorWidth);
+  write_flag(form.has_equal_variances, writer);
+}
+
+Form read_form(BitReader& reader) {
+  const auto read_field = [&reader](std::string_view name, int width, std::size_t limit) {
+    return static_cast<std::uint8_t>(check_stored_index(name, reader.read_bits(width), limit));
+  };
+  return {{read_field("notation", kNotationWidth, kAbsent + 1), read_field("notation", kNotationWidth, kAbsent + 1)},
+          static_cast<grid::Origin>(read_field("origin", kEnumeratorWidth, grid::kOriginNames.size())),
+          static_cast<grid::Qualifier>(reader.read_bits(kEnumeratorWidth)),
+          read_flag(reader)};
+}
+
+void write_reading(Index index, const grid::Reading& reading, const ReadingModel& model, SliceState& slice,
+                   BitWriter& writer) {
+  ClassState& state = slice.select_class(model);
+  const auto& [values, variances, origin, qualifier] = reading;
+  Form form{
+      .origin = origin, .qualifier = qualifier, .has_equal_variances = have_equal_bits(variances[0], variances[1])};
+  std::array<std::int64_t, 2> integers{};
+  form.notations = {find_notation(values[0], get_base(model, 0), state.form.notations[0], integers[0]),
+                    find_notation(values[1], get_base(model, 1), state.form.notations[1], integers[1])};
+  const std::int64_t skipped_count = index - std::exchange(slice.next_index, std::int64_t{index} + 1);
+  const bool has_form = std::exchange(state.form, form) != form;
+  const std::array has_variances = {!have_equal_bits(std::exchange(state.variance, variances[0]), variances[0]),
+                                    !have_equal_bits(form.predict_second_variance(variances[0]), variances[1])};
+  if (write_flag(skipped_count != 0 || has_form || has_variances[0] || has_variances[1], writer)) {
+    writer.write_integer(skipped_count, slice.index_context);
+    if (write_flag(has_form, writer)) write_form(form, writer);
+    if (write_flag(has_variances[0], writer)) writer.write_double(variances[0]);
+    if (write_flag(has_variances[1], writer)) writer.write_double(variances[1]);
+  }
+  for (std::size_t part = 0; part < 2; ++part) {
+    if (form.notations[part] < kBinary) {
+      writer.write_integer(integers[part] - state.predicted_integers[part], state.contexts[part]);
+      state.predicted_integers[part] = is_voltage(model) ? integers[part] : 0;
+    } else if (form.notations[part] == kBinary) {
+      writer.write_double(values[part]);
+    }
+  }
+}
+
+void read_reading(bool has_exception, const ReadingModel& model, ClassState& state, BitReader& reader,
+                  grid::Reading& reading) {
+  if (has_exception && read_flag(reader)) state.form = read_form(reader);
+  if (has_exception && read_flag(reader)) state.variance = reader.read_double();
+  reading.origin = state.form.origin;
+  reading.qualifier = state.form.qualifier;
+  reading.variance = {state.variance, has_exception && read_flag(reader)
+                                          ? reader.read_double()
+                                          : state.form.predict_second_variance(state.variance)};
+  for (std::size_t part = 0; part < 2; ++part) {
+    if (const std::uint8_t notation = state.form.notations[part]; notation < kBinary) {
+      // The sum is unsigned because it can overflow for malformed bytes.
+      const auto integer = static_cast<std::int64_t>(static_cast<std::uint64_t>(state.predicted_integers[part]) +
+                                                     reader.read_integer(state.contexts[part]));
+      state.predicted_integers[part] = is_voltage(model) ? integer : 0;
+      reading.value[part] = convert_integer(integer, notation, get_base(model, part));
+    } else {
+      reading.value[part] = notation == kBinary ? reader.read_double() : kEmptyReading.value[part];
+    }
+  }
+}
+
+}  // namespace
+
+[[gnu::flatten]] std::string encode_readings(std::span<const IndexedReading> readings) {
+  BitWriter writer(readings.size() * kExpectedReadingBytes);
+  SliceState slice;
+  for (const auto& [index, reading, model] : readings) {
+    write_reading(index, *reading, *model, slice, writer);
+  }
+  return std::move(writer).take_bytes();
+}
+
+[[gnu::flatten]] void decode_readings(std::string_view bytes, std::size_t reading_count,
+                                      std::span<const ReadingModel> models, std::span<grid::Reading> readings) {
+  BitReader reader(bytes);
+  for (SliceState slice; reading_count > 0; --reading_count) {
+    const bool has_exception = read_flag(reader);
+    slice.next_index += has_exception ? reader.read_integer(slice.index_context) : 0;
+    const auto index = static_cast<std::size_t>(slice.next_index++);
+    if (index >= readings.size()) {
+      throw InputError("coded readings: index {} of {} is out of range", index, readings.size());
+    }
+    read_reading(has_exception, models[index], slice.select_class(models[index]), reader, readings[index]);
+  }
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,75 @@
+#pragma once
+
+// Converts between frames, the slices that carry them to a feeder, and the feeder's reading vector.
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "cluster/readings/coded_readings.h"
+#include "cluster/schema/records.pb.h"
+#include "common/digest.h"
+#include "grid/frame.h"
+#include "grid/plan.h"
+
+namespace gridse::protocol {
+
+// Equal for equal readings, whichever encoding they arrived in. Its first bytes are replaced so that a frame with more
+// values, or with more trusted ones, has a smaller digest and therefore wins a conflict.
+Digest compute_frame_digest(const grid::SensorCatalog& catalog, std::span<const grid::SensorReading> frame);
+
+// The positions in one feeder's reading vector of the sensors of a catalog. Streams are numbered as in that catalog.
+class FeederRoutes {
+ public:
+  FeederRoutes(const grid::FeederPlan& plan, const grid::SensorCatalog& catalog);
+  // Those of a group, whose reading vector is the concatenation of its members'.
+  explicit FeederRoutes(std::span<const std::shared_ptr<const FeederRoutes>> members);
+
+  // Returns the feeder's part of `frame`, without a frame digest. The feeder must have a sensor in `stream`.
+  [[nodiscard]] Slice extract_slice(Index stream, std::span<const grid::SensorReading> frame) const;
+
+ private:
+  struct Route {
+    Index sensor = 0;
+    Index position = 0;
+    // Among the stream's routes, by position. A slice has this order, so that its code can omit the position.
+    Index rank = 0;
+    ReadingModel model;
+  };
+
+  void sort_routes();
+
+  Index sensor_count_ = 0;
+  // Ascending by sensor, like a frame.
+  std::map<Index, std::vector<Route>> routes_by_stream_;
+};
+
+// Returns one reading per model. A sensor that no slice lists delivered nothing. Throws InputError if a slice does not
+// fit.
+std::vector<grid::Reading> decode_slices(const FeederInputs& inputs, std::span<const ReadingModel> models);
+
+// Returns the reading vector of a range of grid::ZonePlan, with the frozen values.
+std::vector<grid::Reading> assemble_received_readings(const FeederInputs& inputs, const auto& zones) {
+  std::size_t sensor_count = 0;
+  for (const grid::ZonePlan& zone : zones) {
+    sensor_count += zone.sensors.size();
+  }
+  std::vector<ReadingModel> models(sensor_count);
+  for (auto model = models.begin(); const grid::ZonePlan& zone : zones) {
+    for (const grid::PlanSensor& sensor : zone.sensors) {
+      *model++ = make_reading_model(zone, sensor);
+    }
+  }
+  return decode_slices(inputs, models);
+}
+
+// The same as the estimator uses it.
+std::vector<grid::Reading> assemble_readings(const FeederInputs& inputs, const auto& zones) {
+  std::vector<grid::Reading> readings = assemble_received_readings(inputs, zones);
+  std::ranges::for_each(readings, &grid::Reading::drop_if_frozen);
+  return readings;
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,41 @@
+#pragma once
+
+// Which estimates have expired. No I/O.
+//
+// The retention counts only the time in which snapshots were published. So neither an outage nor a forward step of the
+// clocks expires anything, and the stores hold as many estimates as without it (journal/bug-retention-after-outage.md).
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster.h"
+#include "cluster/key_value.h"
+#include "cluster/schema/records.pb.h"
+
+namespace gridse::protocol {
+
+// Empty: for ever.
+using Retention = std::optional<Duration>;
+
+// Returns the form of cluster.toml, such as "90d".
+std::string format_retention(Retention retention);
+Retention select_longer_retention(Retention first, Retention second);
+
+// `pairs` is the result of a read of kRetentionKey.
+RetentionSettings decode_retention_settings(const std::vector<KeyValue>& pairs);
+Retention get_coordinator_retention(const RetentionSettings& settings, const std::string& coordinator_name);
+// Returns the longest retention of any coordinator.
+Retention compute_cluster_retention(const RetentionSettings& settings, const ClusterDescription& cluster);
+
+// Returns CommitRecord.last_unscanned_snapshot_id, also for a record of a release that did not write it.
+SnapshotId get_last_unscanned_id(const CommitRecord& record);
+// `scanned` lists the gaps up to get_last_unscanned_id(record).
+void add_scanned_gaps(const CommitRecord& scanned, CommitRecord& record);
+
+// Sets the first_retained_snapshot_id, publication_gaps and last_unscanned_snapshot_id of `record`, which follows
+// `previous`.
+void advance_expiry(const ClusterDescription& cluster, Retention retention, const CommitRecord& previous,
+                    CommitRecord& record);
+
+}  // namespace gridse::protocol

@@ -1,0 +1,1 @@
+gridse_add_module(coordinator UNITY gridse_records gridse_reduction)

@@ -1,0 +1,302 @@
+#include "coordinator/commit/committer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/load_shedding.h"
+#include "cluster/timeouts.h"
+#include "coordinator/commit/cutoff_adjustment.h"
+#include "coordinator/log_writer.h"
+
+namespace gridse::protocol {
+namespace {
+
+// Bounds the memory that an outage of etcd takes.
+constexpr std::size_t kPendingSkipLimit = 16;
+
+CommitRecord make_record(SnapshotId first_snapshot_id, SnapshotId last_snapshot_id, const SkipReason& reason) {
+  CommitRecord record;
+  record.set_first_snapshot_id(first_snapshot_id);
+  record.set_snapshot_id(last_snapshot_id);
+  record.set_skip_cause(reason.cause);
+  record.set_skip_reason(reason.text);
+  return record;
+}
+
+CommitRecord make_frameless_skip(SnapshotId first_snapshot_id, SnapshotId last_snapshot_id) {
+  return make_record(first_snapshot_id, last_snapshot_id,
+                     {NO_FRAMES, "no frame reached a coordinator before the cutoff"});
+}
+
+}  // namespace
+
+void Committer::record_message(const std::string& sender, const Envelope& message) {
+  context_.last_message_times[sender] = context_.environment.get_monotonic_time();
+  if (message.has_frame_notice()) {
+    context_.streams.record_arrivals(message.frame_notice(), context_.get_time_ms());
+  }
+  if (SnapshotRound* round = find_or_add_round(message.frame_notice().snapshot_id())) {
+    round->add_frame(sender, message.frame_notice());
+  }
+  if (SnapshotRound* round = find_or_add_round(message.frame_query_reply().snapshot_id())) {
+    round->add_registry_reply(sender, message.frame_query_reply());
+  }
+  for (const FactorReport& report : message.factor_batch().reports()) {
+    if (SnapshotRound* round = find_or_add_round(report.snapshot_id())) {
+      round->add_factor(sender, report);
+    }
+  }
+  if (SnapshotRound* round = find_or_add_round(message.subtree_factor_batch().snapshot_id())) {
+    round->add_subtree_factors(sender, message.subtree_factor_batch());
+  }
+  if (SnapshotRound* round = find_or_add_round(message.missing_passes().snapshot_id())) {
+    round->add_missing_passes(message.missing_passes());
+  }
+  for (const ShardReport& report : message.shard_batch().reports()) {
+    if (SnapshotRound* round = find_or_add_round(report.snapshot_id())) {
+      round->add_shard(report);
+    }
+  }
+  if (SnapshotRound* round = find_or_add_round(message.attempt_notice().snapshot_id())) {
+    const AttemptNotice& notice = message.attempt_notice();
+    round->add_peer_attempt(notice.origin().empty() ? sender : notice.origin(), notice);
+  }
+}
+
+void Committer::record_heartbeat(const std::string& sender, const Heartbeat& heartbeat) {
+  const bool were_gateways_late = deliveries_.has_backlog() || are_gateways_overloaded_;
+  deliveries_.record_heartbeat(sender, heartbeat);
+  if (were_gateways_late) {
+    context_.trigger.schedule_run();
+  }
+  for (auto& [snapshot_id, round] : rounds_) {
+    round.add_heartbeat(heartbeat);
+  }
+}
+
+void Committer::start_interval() {
+  const Duration time = context_.environment.get_monotonic_time();
+  if (time - std::exchange(interval_start_time_, time) > context_.cluster.get_heartbeat_interval() + kHedgeDelay) {
+    for (auto& [snapshot_id, round] : rounds_) {
+      round.record_activity();
+    }
+  }
+}
+
+SnapshotRound* Committer::find_or_add_round(SnapshotId snapshot_id) {
+  context_.newest_frame_id = std::max(context_.newest_frame_id, snapshot_id);
+  if (snapshot_id <= get_expired_snapshot_id()) {
+    return nullptr;
+  }
+  context_.trigger.schedule_run();
+  return &rounds_.try_emplace(snapshot_id, context_, snapshot_id).first->second;
+}
+
+SnapshotId Committer::get_expired_snapshot_id() const {
+  // Gateways and workers keep the largest result, and without the log nothing has confirmed the time.
+  if (!context_.view.get_heads().commit) {
+    return 0;
+  }
+  const SnapshotId overdue_id =
+      context_.cluster.round_down_to_snapshot(context_.get_time_ms() - context_.cluster.cutoffs.commit.count());
+  return std::max({context_.view.get_decided_snapshot_id(), overdue_id,
+                   pending_skips_.empty() ? 0 : pending_skips_.rbegin()->first});
+}
+
+// After an election, the append of a publication may fail only because a later snapshot's topology change went first.
+// The round outlasts its commit cutoff so that it can be appended again.
+std::int64_t Committer::get_expiry_time_ms(SnapshotId snapshot_id) const {
+  const Cutoffs& cutoffs = context_.cluster.cutoffs;
+  return snapshot_id + (snapshot_id == appended_publication_id_ ? cutoffs.get_deadline() : cutoffs.commit).count();
+}
+
+void Committer::advance_committer() {
+  const SnapshotId decided_id = context_.view.get_decided_snapshot_id();
+  if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit;
+      head && is_published(head->record) && rounds_.contains(decided_id)) {
+    rounds_.at(decided_id).report_evidence(tolerance_updater_);
+  }
+  rounds_.erase(rounds_.begin(), rounds_.upper_bound(decided_id));
+  pending_skips_.erase(pending_skips_.begin(), pending_skips_.upper_bound(decided_id));
+  while (!rounds_.empty() && context_.check_time_reached(get_expiry_time_ms(rounds_.begin()->first))) {
+    const auto round = rounds_.extract(rounds_.begin());
+    add_pending_skip(round.key(), describe_skip(round.key(), round.mapped()));
+    expired_round_load_ =
+        model_upgrader_.uses_outdated_model(round.key()) ? SnapshotLoad() : round.mapped().measure_load();
+  }
+  if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit;
+      head && head->record.has_last_publication()) {
+    context_.freshness.track_publication(head->record.last_publication());
+  }
+  for (auto& [snapshot_id, round] : rounds_) {
+    round.advance_round();
+  }
+  update_gateway_overload();
+  if (std::optional<CommitRecord> record = is_append_in_flight_ ? std::nullopt : prepare_record()) {
+    is_append_in_flight_ = true;
+    add_load_feedback(*record);
+    append_commit(context_, std::move(*record), [this] {
+      is_append_in_flight_ = false;
+      context_.trigger.schedule_run(kRetryDelay);
+    });
+  }
+}
+
+SkipReason Committer::describe_skip(SnapshotId snapshot_id, const SnapshotRound& round) const {
+  if (model_upgrader_.uses_outdated_model(snapshot_id)) {
+    return {NO_FACTORS, "the network model of an earlier release was still being upgraded"};
+  }
+  if (deliveries_.has_backlog()) {
+    return {DELIVERY_BACKLOG, "the gateways were still encoding an earlier estimate"};
+  }
+  if (snapshot_id == undelivered_snapshot_id_ && snapshot_id != appended_publication_id_) {
+    return {DELIVERY_BACKLOG, "no gateway had encoded the estimate before the cutoff"};
+  }
+  return round.describe_failure();
+}
+
+void Committer::add_pending_skip(SnapshotId snapshot_id, const SkipReason& reason) {
+  spdlog::warn("snapshot {} passed its commit cutoff: {}", snapshot_id, reason.text);
+  if (pending_skips_.size() < kPendingSkipLimit) {
+    pending_skips_[snapshot_id] = make_record(snapshot_id, snapshot_id, reason);
+  } else {
+    const SnapshotId first_id = pending_skips_.extract(std::prev(pending_skips_.end())).mapped().first_snapshot_id();
+    pending_skips_[snapshot_id] =
+        make_record(first_id, snapshot_id, {COMMIT_TIMEOUT, "the commit log was unavailable"});
+  }
+}
+
+void Committer::add_load_feedback(CommitRecord& record) const {
+  SnapshotLoad load = pending_skips_.contains(record.snapshot_id()) ? expired_round_load_ : SnapshotLoad();
+  if (const auto round = rounds_.find(record.snapshot_id()); round != rounds_.end()) {
+    load = round->second.measure_load();
+  }
+  if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit) {
+    add_delivery(head->record, record, load);
+    *record.mutable_load_shedding() =
+        update_load_shedding(head->record.load_shedding(), load, context_.cluster.cutoffs);
+    record_attempt_duration(head->record, load, record);
+  }
+}
+
+// The gateways report on the previous estimate. A fast snapshot suggests that the overload has ended since. That is
+// believed once, because shedding also makes it fast.
+void Committer::add_delivery(const CommitRecord& head, const CommitRecord& record, SnapshotLoad& load) const {
+  const LoadShedding& shedding = head.load_shedding();
+  if (!is_published(head) && head.skip_cause() != DELIVERY_BACKLOG && record.skip_cause() != DELIVERY_BACKLOG) {
+    load.is_unfinished |= shedding.has_tried_recovery() && is_published(record);
+    return;
+  }
+  const bool has_overload_ended = shedding.shed_fraction() > 0 && !shedding.has_tried_recovery() &&
+                                  is_published(record) &&
+                                  load.busy_duration <= 2 * context_.cluster.cutoffs.get_resend_interval();
+  if (const std::optional<LoadedTopology> topology = context_.view.find_newest_topology();
+      topology && !has_overload_ended) {
+    deliveries_.add_delivery(head.last_publication(), topology->network->areas.size(), load);
+  }
+}
+
+std::optional<CommitRecord> Committer::prepare_record() {
+  const std::optional<CommitEntry>& head = context_.view.get_heads().commit;
+  if (!head) {
+    const SnapshotId snapshot_id = context_.cluster.round_down_to_snapshot(
+        context_.get_time_ms() - context_.cluster.cutoffs.get_skip_cutoff().count());
+    return make_record(snapshot_id, snapshot_id, {NO_FRAMES, "the cluster had not started"});
+  }
+  const SnapshotId snapshot_id = head->record.snapshot_id() + context_.cluster.period.count();
+  if (std::optional<Publication> publication = prepare_publication(snapshot_id)) {
+    CommitRecord record = make_record(snapshot_id, snapshot_id, {NOT_SKIPPED});
+    *record.mutable_last_publication() = std::move(*publication);
+    appended_publication_id_ = snapshot_id;
+    return record;
+  }
+  std::optional<CommitRecord> record = prepare_skip(snapshot_id);
+  if (record && head->record.has_last_publication()) {
+    *record->mutable_last_publication() = head->record.last_publication();
+  }
+  return record;
+}
+
+// At a short period, a snapshot without a frame would delay several later ones until its commit cutoff.
+std::optional<CommitRecord> Committer::prepare_early_skip(SnapshotId snapshot_id) {
+  const Cutoffs& cutoffs = context_.cluster.cutoffs;
+  // A coordinator that has restarted or is cut off may not know of a peer's attempt. That attempt gets at most half of
+  // the time from its factor cutoff to the commit cutoff of the next snapshot, which needs the other half.
+  const std::int64_t delay_ms = std::min(cutoffs.get_skip_cutoff() + cutoffs.get_resend_interval(),
+                                         (cutoffs.factors + context_.cluster.period + cutoffs.commit) / 2)
+                                    .count();
+  if (rounds_.empty() || rounds_.begin()->first == snapshot_id || !pending_skips_.empty() ||
+      !rounds_.begin()->second.has_attempts()) {
+    return std::nullopt;
+  }
+  // The frame notices may have been lost. A repeated one starts a round, which lasts until the commit cutoff.
+  if (context_.check_time_reached(std::max(snapshot_id + cutoffs.factors.count(), frame_query_time_ms_))) {
+    frame_query_time_ms_ = context_.get_time_ms() + cutoffs.get_resend_interval().count();
+    Envelope query;
+    query.mutable_frame_query();
+    broadcast_message(context_.environment, context_.cluster.get_node_names(NodeRole::kGateway), query);
+  }
+  if (!peer_timeout_.check_ended(snapshot_id + delay_ms)) {
+    return std::nullopt;
+  }
+  return make_frameless_skip(snapshot_id, context_.cluster.round_down_to_snapshot(
+                                              std::min(context_.get_time_ms() - delay_ms, rounds_.begin()->first - 1)));
+}
+
+// A switch that precedes the snapshot and is about to be appended would make the estimate wrong, so it goes first.
+// Another estimate would only lengthen the gateways' backlog, so it waits for that too, and may be skipped.
+std::optional<Publication> Committer::prepare_publication(SnapshotId snapshot_id) {
+  if (!rounds_.contains(snapshot_id) || model_upgrader_.uses_outdated_model(snapshot_id) ||
+      (snapshot_id != appended_publication_id_ && deliveries_.has_backlog()) ||
+      (topology_writer_.has_pending_change(snapshot_id) &&
+       !context_.check_time_reached(snapshot_id + context_.cluster.cutoffs.get_freeze_cutoff().count()))) {
+    return std::nullopt;
+  }
+  // This also proposes the estimate to the gateways.
+  std::optional<Publication> publication = rounds_.at(snapshot_id).prepare_publication(peer_timeout_);
+  if (publication && snapshot_id != appended_publication_id_ && are_gateways_overloaded_ &&
+      deliveries_.is_undelivered(snapshot_id)) {
+    undelivered_snapshot_id_ = snapshot_id;
+    return std::nullopt;
+  }
+  return publication;
+}
+
+// One late delivery may be caused by a pause. Shedding shows that the overload has lasted. The estimate that ends the
+// shedding may itself be partial, so the wait lasts until a timely delivery has confirmed the recovery.
+void Committer::update_gateway_overload() {
+  const LoadShedding& shedding = context_.view.get_load_shedding();
+  if (are_gateways_overloaded_) {
+    const bool was_timely = !deliveries_.is_undelivered(undelivered_snapshot_id_) && !deliveries_.has_missed_deadline();
+    are_gateways_overloaded_ = shedding.is_overloaded() || shedding.has_tried_recovery() || !was_timely;
+  } else {
+    are_gateways_overloaded_ = shedding.shed_fraction() > 0 && deliveries_.has_missed_deadline();
+  }
+}
+
+std::optional<CommitRecord> Committer::prepare_skip(SnapshotId snapshot_id) {
+  const std::int64_t commit_cutoff_ms = context_.cluster.cutoffs.commit.count();
+  // The skip of a long gap delays the frame that has confirmed the time, and a peer must append it first as well.
+  if (Duration(context_.get_time_ms() - snapshot_id - commit_cutoff_ms) <= kUnconfirmedTimeLimit &&
+      !peer_timeout_.check_ended(snapshot_id + commit_cutoff_ms)) {
+    return prepare_early_skip(snapshot_id);
+  }
+  // One record covers all overdue snapshots up to the first that has a reason of its own.
+  std::int64_t last_time_ms = context_.get_time_ms() - commit_cutoff_ms;
+  if (!pending_skips_.empty()) {
+    const CommitRecord& skip = pending_skips_.begin()->second;
+    if (skip.first_snapshot_id() <= snapshot_id) {
+      return make_record(snapshot_id, skip.snapshot_id(), {skip.skip_cause(), skip.skip_reason()});
+    }
+    last_time_ms = std::min(last_time_ms, skip.first_snapshot_id() - 1);
+  }
+  if (!rounds_.empty()) {
+    last_time_ms = std::min(last_time_ms, rounds_.begin()->first - 1);
+  }
+  // The clock may have passed the cutoff of the first round since advance_committer() checked it.
+  if (last_time_ms < snapshot_id) {
+    return std::nullopt;
+  }
+  return make_frameless_skip(snapshot_id, context_.cluster.round_down_to_snapshot(last_time_ms));
+}
+
+}  // namespace gridse::protocol

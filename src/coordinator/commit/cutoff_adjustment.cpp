@@ -1,0 +1,40 @@
+#include "coordinator/commit/cutoff_adjustment.h"
+
+namespace gridse::protocol {
+namespace {
+
+// The shortest of them counts, so that one slow snapshot costs the next one no late frame.
+constexpr int kAttemptDurationCount = 3;
+
+}  // namespace
+
+void record_attempt_duration(const CommitRecord& previous, const SnapshotLoad& load, CommitRecord& record) {
+  auto& durations_ms = *record.mutable_attempt_durations_ms() = previous.attempt_durations_ms();
+  if (load.attempt_duration) {
+    // An interrupted attempt needed more than it had, and has cost its snapshot. So the second one in a row counts.
+    if (load.was_interrupted && durations_ms.size() > 1) {
+      durations_ms.erase(durations_ms.begin(), durations_ms.end() - 1);
+    }
+    const Duration attempt_duration = *load.attempt_duration * (load.was_interrupted ? 2 : 1);
+    durations_ms.Add(std::max(attempt_duration + load.delivery_duration, Duration(0)).count());
+    // Shedding shortens the attempts. Later cutoffs would then leave no time for the feeders that are admitted again.
+    if (previous.load_shedding().shed_fraction() > 0) {
+      *durations_ms.rbegin() = std::ranges::max(durations_ms);
+    }
+  }
+  if (durations_ms.size() > kAttemptDurationCount) {
+    durations_ms.erase(durations_ms.begin());
+  }
+}
+
+Cutoffs adjust_cutoffs(const Cutoffs& configured, const CommitRecord& head) {
+  if (head.attempt_durations_ms().empty()) {
+    return configured;
+  }
+  const Duration reserved_duration = Duration(std::ranges::min(head.attempt_durations_ms())) * 3 / 2;
+  const Duration shift =
+      std::clamp(configured.factors + reserved_duration - configured.commit, Duration(0), configured.inputs / 2);
+  return {configured.inputs - shift, configured.factors - shift, configured.commit};
+}
+
+}  // namespace gridse::protocol

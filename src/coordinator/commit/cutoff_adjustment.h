@@ -1,0 +1,15 @@
+#pragma once
+
+// Moves the input and factor cutoffs earlier on a cluster whose attempts would not end before the commit cutoff. The
+// measurements are in the newest commit record, so all coordinators use the same cutoffs (journal/cutoffs.md).
+
+#include "cluster/load_shedding.h"
+
+namespace gridse::protocol {
+
+// Sets record.attempt_durations_ms from those of `previous`, the record before it.
+void record_attempt_duration(const CommitRecord& previous, const SnapshotLoad& load, CommitRecord& record);
+
+Cutoffs adjust_cutoffs(const Cutoffs& configured, const CommitRecord& head);
+
+}  // namespace gridse::protocol

@@ -1,0 +1,114 @@
+#include "coordinator/commit/stream_monitor.h"
+
+#include "cluster/areas.h"
+
+namespace gridse::protocol {
+namespace {
+
+// A stream that was absent from this many consecutive estimates is silent.
+constexpr std::uint32_t kSilentEstimateCount = 3;
+constexpr int kReportedStreamLimit = 100;
+
+}  // namespace
+
+void StreamMonitor::record_arrivals(const FrameNotice& notice, std::int64_t time_ms) {
+  ModelArrivals& model = models_[notice.model_version()];
+  const Duration delay = std::max(Duration(time_ms - notice.snapshot_id()), Duration(0));
+  for (const auto* streams : {&notice.frames().streams(), &notice.unrouted_streams()}) {
+    for (const Index stream : *streams) {
+      Arrivals& arrivals = model.streams[stream];
+      if (notice.snapshot_id() > arrivals.snapshot_id) {
+        arrivals.snapshot_id = notice.snapshot_id();
+        arrivals.delay = delay;
+      }
+      if (delay <= cluster_.cutoffs.inputs) {
+        arrivals.timely_time_ms = std::max(arrivals.timely_time_ms, notice.snapshot_id() + delay.count());
+        if (notice.snapshot_id() > arrivals.timely_snapshot_id) {
+          const SnapshotId previous_id = std::exchange(arrivals.timely_snapshot_id, notice.snapshot_id());
+          arrivals.due_snapshot_id = (2 * notice.snapshot_id()) - previous_id;
+        }
+      }
+    }
+  }
+}
+
+void StreamMonitor::record_topology(const LoadedTopology& topology) {
+  models_[topology.model_version].directory = topology.network->directory;
+  while (models_.size() > 2) {
+    models_.erase(models_.begin());
+  }
+}
+
+StreamMonitor::Arrivals StreamMonitor::get_arrivals(const LoadedTopology& topology, Index stream) const {
+  const std::string& name = topology.network->directory->stream_names(static_cast<int>(stream));
+  Arrivals newest;
+  for (const auto& [version, model] : models_) {
+    std::optional<Index> index = stream;
+    if (version != topology.model_version) {
+      index = model.directory ? find_stream(*model.directory, name) : std::nullopt;
+    }
+    if (index && model.streams.contains(*index) && model.streams.at(*index).snapshot_id > newest.snapshot_id) {
+      newest = model.streams.at(*index);
+    }
+  }
+  return newest;
+}
+
+StreamSet StreamMonitor::find_silent_streams(const Manifest& previous, const LoadedTopology& topology,
+                                             SnapshotId snapshot_id) const {
+  StreamSet streams;
+  for (const Manifest::AbsentStream& absent : previous.absent_streams()) {
+    const std::optional<Index> stream = find_stream(*topology.network->directory, absent.name());
+    if (!stream || absent.estimate_count() < kSilentEstimateCount) {
+      continue;
+    }
+    if (const Arrivals arrivals = get_arrivals(topology, *stream);
+        arrivals.timely_time_ms < previous.snapshot_id() && arrivals.due_snapshot_id != snapshot_id) {
+      streams.insert(*stream);
+    }
+  }
+  return streams;
+}
+
+void StreamMonitor::add_absent_streams(const Manifest& previous, const LoadedTopology& topology,
+                                       const StreamSet& frameless_streams, const StreamSet& expected_streams,
+                                       Manifest& manifest) const {
+  std::map<std::string_view, std::uint32_t> previous_counts;
+  for (const Manifest::AbsentStream& absent : previous.absent_streams()) {
+    previous_counts[absent.name()] = absent.estimate_count();
+  }
+  for (const Index stream : frameless_streams) {
+    Manifest::AbsentStream& absent = *manifest.add_absent_streams();
+    absent.set_name(topology.network->directory->stream_names(static_cast<int>(stream)));
+    const bool has_returned = get_arrivals(topology, stream).timely_time_ms >= previous.snapshot_id();
+    const bool is_counted = expected_streams.contains(stream) || get_arrivals(topology, stream).snapshot_id == 0;
+    absent.set_estimate_count((is_counted ? 1 : 0) + (has_returned ? 0 : previous_counts[absent.name()]));
+  }
+}
+
+StreamReport StreamMonitor::make_report(const LoadedTopology& topology, SnapshotId decided_snapshot_id,
+                                        Duration input_cutoff) const {
+  const Directory& directory = *topology.network->directory;
+  StreamReport report;
+  report.set_stream_count(directory.stream_names_size());
+  report.set_input_cutoff_ms(input_cutoff.count());
+  for (int stream = 0; stream < directory.stream_names_size(); ++stream) {
+    const Arrivals arrivals = get_arrivals(topology, stream);
+    const bool is_missing = arrivals.snapshot_id + (arrivals.delay + cluster_.period).count() < decided_snapshot_id;
+    const bool is_late = !is_missing && arrivals.delay > input_cutoff / 2;
+    report.set_missing_count(report.missing_count() + (is_missing ? 1 : 0));
+    report.set_late_count(report.late_count() + (is_late ? 1 : 0));
+    auto& entries = is_missing ? *report.mutable_missing() : *report.mutable_late();
+    if ((is_missing || is_late) && entries.size() < kReportedStreamLimit) {
+      StreamReport::Entry& entry = *entries.Add();
+      entry.set_name(directory.stream_names(stream));
+      if (arrivals.snapshot_id > 0) {
+        entry.set_last_snapshot_id(arrivals.snapshot_id);
+        entry.set_delay_ms(arrivals.delay.count());
+      }
+    }
+  }
+  return report;
+}
+
+}  // namespace gridse::protocol

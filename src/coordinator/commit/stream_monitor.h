@@ -1,0 +1,66 @@
+#pragma once
+
+// Knows when each stream last delivered, and so which streams a snapshot need not wait for (journal/silent-streams.md).
+//
+// Only a published manifest makes a stream silent, so a coordinator that is cut off from the gateways cannot mistake
+// its own failure for that of the streams. A frame before the input cutoff ends the silence, even if it was too late to
+// use. A stream that skips snapshots regularly is awaited in the one for which it is due.
+
+#include <set>
+#include <unordered_map>
+
+#include "cluster/schema/messages.pb.h"
+#include "records/cluster_view.h"
+
+namespace gridse::protocol {
+
+// Indices into Directory.stream_names.
+using StreamSet = std::set<Index>;
+
+class StreamMonitor {
+ public:
+  explicit StreamMonitor(const ClusterDescription& cluster) : cluster_(cluster) {}
+
+  // `time_ms` is the cluster time. The notice's snapshot may be decided.
+  void record_arrivals(const FrameNotice& notice, std::int64_t time_ms);
+  // Lets the arrivals under this topology's model count under the next model too.
+  void record_topology(const LoadedTopology& topology);
+
+  // In both, `previous` is the manifest of the newest published estimate.
+  [[nodiscard]] StreamSet find_silent_streams(const Manifest& previous, const LoadedTopology& topology,
+                                              SnapshotId snapshot_id) const;
+  // `frameless_streams` are those for which the coordinator knows no frame of the manifest's snapshot. Gateways
+  // delay the sources of shed feeders, so a stream that has ever delivered is counted only if it is in
+  // `expected_streams`.
+  void add_absent_streams(const Manifest& previous, const LoadedTopology& topology, const StreamSet& frameless_streams,
+                          const StreamSet& expected_streams, Manifest& manifest) const;
+
+  [[nodiscard]] StreamReport make_report(const LoadedTopology& topology, SnapshotId decided_snapshot_id,
+                                         Duration input_cutoff) const;
+
+ private:
+  struct Arrivals {
+    // Of the newest frame.
+    SnapshotId snapshot_id = 0;
+    Duration delay{0};
+    // The arrival of the last frame that preceded its input cutoff.
+    std::int64_t timely_time_ms = 0;
+    // The newest snapshot with such a frame, and the one that follows it at the same interval as it followed the last.
+    SnapshotId timely_snapshot_id = 0;
+    SnapshotId due_snapshot_id = 0;
+  };
+
+  // Stream indices depend on the model.
+  struct ModelArrivals {
+    std::shared_ptr<const Directory> directory;
+    std::unordered_map<Index, Arrivals> streams;
+  };
+
+  [[nodiscard]] Arrivals get_arrivals(const LoadedTopology& topology, Index stream) const;
+
+  const ClusterDescription& cluster_;
+  // Of the two newest models.
+  std::map<TopologyVersion, ModelArrivals> models_;
+};
+
+}  // namespace gridse::protocol

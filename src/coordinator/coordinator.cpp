@@ -1,0 +1,222 @@
+#include "coordinator/coordinator.h"
+
+#include "cluster/membership/membership.h"
+#include "cluster/timeouts.h"
+#include "coordinator/commit/committer.h"
+#include "coordinator/commit/progress_relay.h"
+#include "coordinator/maintenance/calibration_scheduler.h"
+#include "coordinator/maintenance/estimate_scrubber.h"
+#include "coordinator/maintenance/hint_delivery.h"
+#include "coordinator/maintenance/log_archiver.h"
+#include "coordinator/maintenance/report_relay.h"
+#include "coordinator/placement/membership_monitor.h"
+#include "coordinator/placement/worker_pool.h"
+#include "coordinator/topology/model_upgrader.h"
+
+namespace gridse::protocol {
+namespace {
+
+// The logs are checked this many times while one archive's worth of snapshots passes.
+constexpr int kArchiveChecksPerArchive = 4;
+
+class Coordinator final : public Role {
+ public:
+  Coordinator(Environment& environment, const ClusterDescription& cluster, CoordinatorOptions options)
+      : context_(environment, cluster, options.node_name, [this] { advance_parts(); }),
+        archive_record_count_(options.archive_record_count),
+        topology_writer_(context_, std::move(options)),
+        committer_(context_, topology_writer_, model_upgrader_),
+        progress_relay_(context_),
+        worker_pool_(context_) {}
+
+  void start() override {
+    context_.store_monitor.probe_stores();
+    context_.retention.record_setting();
+    run_periodically(context_.environment, kPollInterval, [this] { context_.view.refresh_view(); });
+    run_periodically(context_.environment, context_.cluster.get_heartbeat_interval(), [this] { start_interval(); });
+    run_periodically(context_.environment, kProbeTimeout, [this] { complete_membership_changes(context_); });
+    run_periodically(context_.environment, kPollInterval, [this] { hint_delivery_.start_passes(); });
+    run_periodically(context_.environment, kPollInterval, [this] { scrubber_.advance_scrubber(); });
+    run_periodically(context_.environment, kSlowPollInterval, [this] { send_retention_notice(); });
+    const Duration archive_interval = context_.cluster.period * archive_record_count_ / kArchiveChecksPerArchive;
+    run_periodically(context_.environment, archive_interval, [this] {
+      commit_archiver_.archive_old_records();
+      topology_writer_.archive_old_records();
+    });
+  }
+
+  void handle_message(const std::string& sender, const Envelope& message) override {
+    context_.blobs.handle_message(sender, message);
+    context_.view.apply_notice(message);
+    report_relay_.handle_message(sender, message);
+    if (message.store().has_unavailable_blobs()) {
+      scrubber_.record_unavailable_blobs(message.store().unavailable_blobs());
+      topology_writer_.replace_blobs(message.store().unavailable_blobs());
+      if (sender == context_.environment.get_node_name()) {
+        context_.freshness.expire_load_deadline();
+      }
+    } else if (message.has_store()) {
+      context_.clock.add_reply(message.store().request_id(), sender, message.store().store_time_ms());
+    } else if (message.has_heartbeat()) {
+      context_.broadcaster.record_heartbeat(sender);
+      worker_pool_.record_heartbeat(sender, message.heartbeat());
+      committer_.record_heartbeat(sender, message.heartbeat());
+      // Only a gateway probes the clock. Workers get a reply whenever a snapshot expires.
+      if (message.heartbeat().probe_id() != 0) {
+        context_.environment.send_message(sender, make_heartbeat_reply(message.heartbeat()));
+        request_earlier_frames(sender);
+      }
+    } else if (message.has_topology_request()) {
+      topology_writer_.add_request(sender, message.topology_request());
+      context_.trigger.schedule_run();
+    } else if (message.has_switch_reports()) {
+      topology_writer_.add_reports(sender, message.switch_reports());
+      context_.trigger.schedule_run();
+    } else if (message.has_calibration_report()) {
+      calibration_scheduler_.add_report(message.calibration_report());
+    } else if (has_started_) {
+      committer_.record_message(sender, message);
+      progress_relay_.relay_reports(sender, message);
+    }
+  }
+
+  void fill_report(NodeReport& report) const override {
+    report.set_unready_reason(describe_unreadiness());
+    report.set_round_trip_ms(context_.clock.get_round_trip().count());
+    context_.retention.fill_report(report);
+    model_upgrader_.fill_report(report);
+    topology_writer_.fill_report(report);
+    context_.density.fill_report(report);
+    scrubber_.fill_report(report);
+    if (newest_topology_) {
+      *report.mutable_streams() = context_.streams.make_report(
+          *newest_topology_, context_.view.get_decided_snapshot_id(), context_.get_cutoffs().inputs);
+    }
+  }
+
+ private:
+  void start_interval() {
+    Envelope clock_request;
+    clock_request.mutable_store()->set_request_id(context_.clock.start_probe());
+    clock_request.mutable_store()->mutable_status_request();
+    broadcast_message(context_.environment, context_.clock_stores, clock_request);
+    worker_pool_.start_interval();
+    committer_.start_interval();
+    if (std::optional<LoadedTopology> topology = context_.view.find_newest_topology()) {
+      newest_topology_ = std::move(topology);
+    }
+    context_.trigger.schedule_run();
+  }
+
+  // A gateway announces each frame once, which may have been before this coordinator's start.
+  void request_earlier_frames(const std::string& gateway) {
+    if (has_started_ && queried_gateways_.insert(gateway).second) {
+      Envelope query;
+      query.mutable_frame_query();
+      context_.environment.send_message(gateway, query);
+    }
+  }
+
+  void send_retention_notice() {
+    const std::optional<CommitEntry>& head = context_.view.get_heads().commit;
+    if (head && head->record.first_retained_snapshot_id() > 0) {
+      Envelope notice;
+      notice.mutable_store()->mutable_retention_notice()->set_first_retained_snapshot_id(
+          head->record.first_retained_snapshot_id());
+      broadcast_message(context_.environment, context_.cluster.get_node_names(NodeRole::kStore), notice);
+    }
+  }
+
+  void advance_parts() {
+    has_started_ |= context_.environment.get_membership().get_record() && context_.clock.get_time_ms() &&
+                    context_.view.has_contact(kFailureTimeout);
+    if (!has_started_) {
+      return;
+    }
+    if (context_.view.get_heads().topology) {
+      context_.omissions.start_loading();
+      committer_.advance_committer();
+    }
+    model_upgrader_.advance_upgrader();
+    calibration_scheduler_.advance_scheduler();
+    topology_writer_.advance_writer();
+    worker_pool_.advance_pool();
+    // The slower twins stop at once, which frees their cores for the next snapshot or for a gateway on the same
+    // machine.
+    if (const SnapshotId expired_id = committer_.get_expired_snapshot_id(); expired_id > announced_expired_id_) {
+      announced_expired_id_ = expired_id;
+      context_.broadcaster.send_to_role(NodeRole::kWorker, make_heartbeat_reply({}));
+    }
+  }
+
+  [[nodiscard]] std::string describe_unreadiness() const {
+    if (!context_.clock.has_quorum()) {
+      return "no majority of the stores answers";
+    }
+    if (std::optional<std::string> outage = context_.store_monitor.describe_outage()) {
+      return *std::move(outage);
+    }
+    if (!context_.view.has_contact(kFailureTimeout)) {
+      return "etcd does not answer";
+    }
+    if (!context_.view.get_heads().commit) {
+      return "the network model is not stored yet";
+    }
+    if (const Duration lead(context_.view.get_decided_snapshot_id() - context_.get_time_ms());
+        lead > context_.cluster.get_frame_lead_limit()) {
+      return fmt::format(
+          "the snapshots of the next {} s are already decided, because the stores' clocks have gone back",
+          lead / std::chrono::seconds(1));
+    }
+    if (model_upgrader_.is_upgrading()) {
+      return "the coordinator is upgrading the network model of an earlier release";
+    }
+    if (!topology_writer_.has_model()) {
+      return "the coordinator is loading the network model";
+    }
+    return worker_pool_.is_ready() ? "" : "a feeder has no worker that is ready";
+  }
+
+  [[nodiscard]] Envelope make_heartbeat_reply(const Heartbeat& heartbeat) const {
+    Envelope message;
+    HeartbeatReply& reply = *message.mutable_heartbeat_reply();
+    if (const std::optional<std::int64_t> time_ms = context_.clock.get_time_ms()) {
+      reply.set_cluster_time_ms(*time_ms);
+    }
+    reply.set_expired_snapshot_id(committer_.get_expired_snapshot_id());
+    reply.set_topology_version(context_.view.get_topology_version());
+    reply.set_layout_revision(context_.view.get_layout_revision());
+    reply.set_placement_revision(context_.view.get_placement_revision());
+    reply.set_unready_reason(describe_unreadiness());
+    reply.set_probe_id(heartbeat.probe_id());
+    return message;
+  }
+
+  CoordinatorContext context_;
+  std::size_t archive_record_count_;
+  LogArchiver commit_archiver_{context_, kCommitLog, archive_record_count_};
+  HintDelivery hint_delivery_{context_.environment, context_.blobs};
+  EstimateScrubber scrubber_{context_};
+  TopologyWriter topology_writer_;
+  ModelUpgrader model_upgrader_{context_, topology_writer_};
+  CalibrationScheduler calibration_scheduler_{context_, topology_writer_};
+  Committer committer_;
+  ProgressRelay progress_relay_;
+  WorkerPool worker_pool_;
+  ReportRelay report_relay_{context_.environment, context_.cluster};
+  // As of the last heartbeat interval in which it was loaded.
+  std::optional<LoadedTopology> newest_topology_;
+  // Set once the membership, the cluster time and the log heads are known.
+  bool has_started_ = false;
+  std::set<std::string> queried_gateways_;
+  SnapshotId announced_expired_id_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Role> make_coordinator(Environment& environment, const ClusterDescription& cluster,
+                                       CoordinatorOptions options) {
+  return std::make_unique<Coordinator>(environment, cluster, std::move(options));
+}
+
+}  // namespace gridse::protocol

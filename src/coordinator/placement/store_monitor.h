@@ -1,0 +1,41 @@
+#pragma once
+
+// Tracks the stores that cannot take a write: those that do not answer, are full, or report a disk error.
+
+#include <set>
+
+#include "blob_store/store_selection.h"
+#include "cluster/broadcaster.h"
+
+namespace gridse::protocol {
+
+class StoreMonitor {
+ public:
+  StoreMonitor(Environment& environment, const ClusterDescription& cluster, BlobClient& blobs,
+               const Broadcaster& broadcaster)
+      : environment_(environment), cluster_(cluster), blobs_(blobs), broadcaster_(broadcaster) {}
+
+  // Schedules the next probe when this one has ended.
+  void probe_stores();
+  [[nodiscard]] const std::set<std::string>& get_unwritable_stores() const { return unwritable_stores_; }
+  // Of the stores that answered the last probe.
+  [[nodiscard]] const std::map<std::string, StoreStatus>& get_statuses() const { return statuses_; }
+  // Returns the stores for a new blob with this placement key.
+  [[nodiscard]] std::vector<std::string> select_stores(std::int64_t key) const;
+  // Returns why no manifest can be stored, if so.
+  [[nodiscard]] std::optional<std::string> describe_outage() const;
+
+ private:
+  void record_statuses(const std::vector<std::string>& stores, const std::map<std::string, StoreStatus>& statuses);
+
+  Environment& environment_;
+  const ClusterDescription& cluster_;
+  BlobClient& blobs_;
+  const Broadcaster& broadcaster_;
+  std::map<std::string, StoreStatus> statuses_;
+  // They have not answered the last probe.
+  std::set<std::string> silent_stores_;
+  std::set<std::string> unwritable_stores_;
+};
+
+}  // namespace gridse::protocol

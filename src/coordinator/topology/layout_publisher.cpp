@@ -1,0 +1,210 @@
+#include "coordinator/topology/layout_publisher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "cluster/timeouts.h"
+
+namespace gridse::protocol {
+namespace {
+
+constexpr TopologyVersion kVersionCountOfLongestWait = 64;
+
+// The order of PlannedLayouts.entries.
+std::pair<TopologyVersion, SnapshotId> get_sort_key(const PlannedLayout& planned) {
+  return {planned.version(), get_expiry_id(planned.layout())};
+}
+
+// Searches the parts of `layout` that are cached. If another part is unavailable, its load reports that.
+bool refers_to_any(LayoutCache& cache, const BlobReference& layout, const UnavailableBlobs& blobs) {
+  std::set<std::pair<SnapshotId, std::string_view>> addresses;
+  for (const BlobReference& blob : blobs.references()) {
+    addresses.emplace(blob.snapshot_id(), blob.digest());
+  }
+  const auto is_match = [&](const BlobReference& blob) {
+    return addresses.contains({blob.snapshot_id(), blob.digest()});
+  };
+  const auto has_matching_member = [&](const FeederContents& contents) {
+    return std::ranges::any_of(contents.members(), is_match, &FeederContents::Member::plan);
+  };
+  const std::shared_ptr<const LayoutIndex> index = cache.find_index(layout);
+  for (int area_index = 0; index && area_index < index->areas_size(); ++area_index) {
+    const std::shared_ptr<const Layout> area = cache.find_area(*index, area_index);
+    if (is_match(index->areas(area_index).layout()) ||
+        (area && (std::ranges::any_of(area->feeders(), is_match, &FeederLayout::plan) ||
+                  std::ranges::any_of(area->contents(), has_matching_member)))) {
+      return true;
+    }
+  }
+  return is_match(layout);
+}
+
+}  // namespace
+
+void LayoutPublisher::advance_publisher(const TopologyRecord& topology_head, const CommitRecord& commit_head) {
+  abandon_blocked_write();
+  if (is_step_in_flight_) {
+    return;
+  }
+  ClusterView& view = context_.view;
+  const SnapshotId undecided_id = commit_head.snapshot_id() + context_.cluster.period.count();
+  for (const TopologyRecord* record : view.find_topology_records(undecided_id, kNoExpiry)) {
+    const PlannedLayout listed = select_layout(view.get_planned_layouts(), *record);
+    // Only frames and publications cause a renewal. Without them nothing expires, so an idle cluster would grow.
+    const SnapshotId renewal_id = record->version() == topology_head.version()
+                                      ? commit_head.last_publication().snapshot_id() + (renewal_interval_.count() / 2)
+                                      : 0;
+    const bool is_due = listed.version() == record->version()
+                            ? get_expiry_id(listed.layout()) < std::max(view.get_requested_snapshot_id(), renewal_id)
+                            : check_planning_due(*record, topology_head);
+    if (is_due && planners_.contains(record->model_version())) {
+      advance_layout(*record,
+                     std::max({undecided_id, record->effective_snapshot_id(), view.get_requested_snapshot_id()}));
+      return;
+    }
+  }
+}
+
+void LayoutPublisher::withdraw_layouts_with(const UnavailableBlobs& unavailable) {
+  const auto is_affected = [&](const PlannedLayout& planned) {
+    return planned.has_layout() && refers_to_any(context_.view.get_layouts(), planned.layout(), unavailable);
+  };
+  const bool is_listed = std::ranges::any_of(context_.view.get_planned_layouts().entries(), is_affected);
+  if (is_step_in_flight_ || (!is_listed && !is_affected(stored_layout_))) {
+    return;
+  }
+  stored_layout_.Clear();
+  context_.trigger.schedule_run();
+  if (is_listed) {
+    spdlog::warn("no reachable store has {} blobs of the current layouts; planning them again",
+                 unavailable.references_size());
+    write_list({}, nullptr);
+  }
+}
+
+// A version is planned shortly before its snapshot, so that the other nodes can load it. The more versions it has
+// superseded, the more likely it is to be superseded too, and the longer it waits for that. A change after the freeze
+// cutoff ends the wait, and the margin beyond that cutoff is for an append in flight.
+bool LayoutPublisher::check_planning_due(const TopologyRecord& record, const TopologyRecord& head) {
+  const SnapshotId snapshot_id = record.effective_snapshot_id();
+  const std::int64_t freeze_ms = context_.cluster.cutoffs.get_freeze_cutoff().count();
+  const std::int64_t margin_ms = freeze_ms / 4;
+  const std::int64_t superseded_count =
+      std::min(record.version() - get_first_version_of_snapshot(record), kVersionCountOfLongestWait);
+  const std::int64_t wait_end_ms =
+      head.effective_snapshot_id() > snapshot_id
+          ? 0
+          : record.recorded_time_ms() + (freeze_ms * superseded_count / kVersionCountOfLongestWait);
+  return context_.check_time_reached(
+      std::clamp(wait_end_ms, snapshot_id - margin_ms, snapshot_id + freeze_ms + margin_ms));
+}
+
+void LayoutPublisher::advance_layout(const TopologyRecord& record, SnapshotId snapshot_id) {
+  PlannedLayout base = select_layout(context_.view.get_planned_layouts(), record);
+  const auto listed_key = get_sort_key(base);
+  // With an equal key, some areas of the stored layout may be renewed already.
+  if (stored_layout_.version() <= record.version() && get_sort_key(stored_layout_) >= listed_key) {
+    base = stored_layout_;
+  }
+  if (get_sort_key(base) > listed_key && get_sort_key(base) >= std::pair(record.version(), snapshot_id)) {
+    list_layout(base);
+    return;
+  }
+  PlannerDriver& driver = planners_.at(record.model_version());
+  const std::shared_ptr<const NetworkLayout> layout = context_.view.get_layouts().find_network_layout(base.layout());
+  if (!layout || !driver.is_ready(record.version())) {
+    return;
+  }
+  const std::int64_t interval_ms = renewal_interval_.count();
+  unwritable_stores_ = context_.store_monitor.get_unwritable_stores();
+  const LayoutOptions options{context_.stores,
+                              (((snapshot_id / interval_ms) + 2) * interval_ms) - context_.cluster.period.count(),
+                              static_cast<unsigned>(context_.environment.get_core_count()), unwritable_stores_};
+  is_step_in_flight_ = true;
+  driver.run_planner_task(
+      [version = record.version(), base_version = base.version(), layout, options](TopologyPlanner& planner) {
+        return planner.plan_version(version, base_version, *layout, options);
+      },
+      std::bind_front(&LayoutPublisher::store_layout, this, record.version()));
+}
+
+void LayoutPublisher::store_layout(TopologyVersion version, std::vector<Blob> blobs) {
+  PlannedLayout planned;
+  planned.set_version(version);
+  *planned.mutable_layout() = blobs.back().reference();
+  context_.blobs.cache_blob(blobs.back().content());
+  const auto references = std::make_shared<std::vector<BlobReference>>();
+  std::ranges::transform(blobs, std::back_inserter(*references), &Blob::reference);
+  written_references_ = references;
+  context_.blobs.put_blobs(std::move(blobs), kModelTransferTimeout, [this, planned, references](bool is_durable) {
+    if (references != written_references_) {
+      return;
+    }
+    written_references_.reset();
+    if (is_durable) {
+      stored_layout_ = planned;
+    }
+    finish_step(Duration(0));
+  });
+}
+
+// The next step then plans the version again, for other stores.
+void LayoutPublisher::abandon_blocked_write() {
+  const std::set<std::string>& unwritable_stores = context_.store_monitor.get_unwritable_stores();
+  const auto is_blocked = [&](const BlobReference& blob) { return lacks_majority(blob.stores(), unwritable_stores); };
+  if (written_references_ && unwritable_stores != unwritable_stores_ &&
+      std::ranges::any_of(*written_references_, is_blocked)) {
+    written_references_.reset();
+    is_step_in_flight_ = false;
+  }
+}
+
+void LayoutPublisher::list_layout(const PlannedLayout& planned) {
+  ClusterView& view = context_.view;
+  PlannedLayouts layouts = view.get_planned_layouts();
+  auto& entries = *layouts.mutable_entries();
+  *entries.Add() = planned;
+  std::ranges::sort(entries, {}, get_sort_key);
+  const SnapshotId undecided_id = view.get_decided_snapshot_id() + context_.cluster.period.count();
+  if (const TopologyRecord* oldest = view.find_topology_record(undecided_id)) {
+    const auto first_key = get_sort_key(select_layout(layouts, *oldest, undecided_id));
+    entries.erase(entries.begin(), std::ranges::lower_bound(entries, first_key, {}, get_sort_key));
+  }
+  write_list(std::move(layouts), context_.blobs.find_cached_blob(planned.layout()));
+}
+
+void LayoutPublisher::write_list(PlannedLayouts layouts, const std::string* root_blob) {
+  Envelope message;
+  RecordNotice& notice = *message.mutable_layout_notice();
+  notice.set_record(encode_record(std::move(layouts)));
+  if (root_blob != nullptr) {
+    notice.set_root_blob(*root_blob);
+  }
+  // The loser of a race notifies too, because the winner may have failed before it could.
+  const auto announce_layouts = [this, message](const std::optional<TransactionResult>& result) mutable {
+    if (result) {
+      message.mutable_layout_notice()->set_revision(result->revision);
+      if (!result->succeeded) {
+        message.mutable_layout_notice()->set_record(result->ranges.at(0).at(0).value);
+        message.mutable_layout_notice()->set_revision(result->ranges.at(0).at(0).mod_revision);
+      }
+      context_.broadcast_notice(message);
+      context_.view.apply_notice(message);
+    }
+    finish_step(result ? Duration(0) : kRetryDelay);
+  };
+  is_step_in_flight_ = true;
+  context_.environment.run_transaction({.comparisons = {{kLayoutsKey, context_.view.get_layout_revision()}},
+                                        .on_success = {PutOperation{kLayoutsKey, notice.record()}},
+                                        .on_failure = {RangeOperation{kLayoutsKey}}},
+                                       announce_layouts);
+}
+
+void LayoutPublisher::finish_step(Duration delay) {
+  is_step_in_flight_ = false;
+  context_.trigger.schedule_run(delay);
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,46 @@
+#pragma once
+
+// Builds the planner of a stored network model in the background, so that switching continues under the active model.
+// It works on one model at a time.
+
+#include <variant>
+
+#include "coordinator/coordinator_context.h"
+#include "records/model/topology_planner.h"
+
+namespace gridse::protocol {
+
+class ModelLoader {
+ public:
+  explicit ModelLoader(CoordinatorContext& context) : context_(context), scope_(context.environment) {}
+
+  // Discards any other model. Schedules the coordinator's trigger when the load ends.
+  void start_loading(const BlobReference& model);
+  void discard_model();
+
+  // Whether `model` is loading or loaded.
+  [[nodiscard]] bool has_model(const BlobReference& model) const { return model.digest() == digest_; }
+  // Returns a planner with the states of the model's file, or nullptr unless `model` is loaded. Throws InputError if
+  // the model is invalid.
+  [[nodiscard]] std::shared_ptr<TopologyPlanner> find_planner(const BlobReference& model) const;
+  // Whether `model` is loaded, and the other nodes have the time to load it and its plans before the next snapshot.
+  // That is so directly after a commit, and during most of a long period.
+  [[nodiscard]] bool is_ready_for_activation(const BlobReference& model) const;
+
+ private:
+  using PlannerOrError = std::variant<std::shared_ptr<TopologyPlanner>, std::string>;
+
+  // `contents` are those read so far. Discards the model if a blob is unavailable.
+  void read_blobs(std::vector<BlobReference> references, std::function<void(std::vector<std::string>)> callback,
+                  std::vector<std::string> contents = {});
+  void read_model(std::string_view model_record);
+  void set_result(PlannerOrError result);
+
+  CoordinatorContext& context_;
+  CancellationScope scope_;
+  Digest digest_;
+  std::optional<PlannerOrError> result_;
+  SnapshotId decided_id_at_load_ = 0;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,1 @@
+gridse_add_module(gateway UNITY gridse_reader)

@@ -1,0 +1,55 @@
+#include "gateway/cause_writer.h"
+
+#include "cluster/placement/placement.h"
+#include "cluster/record_codec.h"
+
+namespace gridse::protocol {
+namespace {
+
+// Sets the blob of `change`, unless `causes` has no groups. Each call chooses the stores anew, so a repetition avoids
+// those that have failed.
+Future<CalibrationChange> store_causes(Reader& reader, const KeptCauses& causes) {
+  CalibrationChange change;
+  change.set_action(CalibrationChange::REPLACE_CAUSES);
+  if (causes.groups().empty()) {
+    return Future(change);
+  }
+  const auto key = static_cast<std::int64_t>(reader.environment.generate_random_number() >> 1U);
+  const Blob blob =
+      make_blob(encode_record(causes), kPermanentSnapshotId, select_stores(reader.cluster.get_store_pool(), key));
+  *change.mutable_calibration() = blob.reference();
+  const Future<bool> written;
+  reader.blobs.put_blobs({blob}, kBackgroundTransferTimeout,
+                         [written](bool is_durable) { written.set_result(is_durable); });
+  return written.then([change](bool is_durable) {
+    return is_durable ? change : throw UnavailableError("no majority of the stores has saved the kept causes");
+  });
+}
+
+}  // namespace
+
+Future<bool> replace_kept_causes(Reader& reader, Ingest& ingest, const std::function<void(KeptCauses&)>& update) {
+  return reader.log.read_topology(std::nullopt).then([=, &reader, &ingest](const TopologyRecord& head) {
+    const auto append_version = [&reader, &ingest, version = head.tolerances().version()](CalibrationChange change) {
+      change.set_source_version(version);
+      const Future<bool> appended;
+      ingest.submit_topology_change(
+          {.request_id = fmt::format("gridse-causes-{:016x}", reader.environment.generate_random_number()),
+           .author = "gridse",
+           .calibration_change = change},
+          [appended](const TopologyChangeResult& result) {
+            appended.set_result(result.status == IngestStatus::kAccepted);
+          });
+      return appended;
+    };
+    return reader.calibrations.load_causes(head.tolerances()).then([=, &reader](const auto& current) {
+      KeptCauses causes = *current;
+      update(causes);
+      return causes.SerializeAsString() == current->SerializeAsString()
+                 ? Future(false)
+                 : store_causes(reader, causes).then(append_version);
+    });
+  });
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,242 @@
+#include "gateway/frame_router.h"
+
+#include <algorithm>
+
+#include "cluster/areas.h"
+#include "cluster/load_shedding.h"
+#include "cluster/schema/messages.pb.h"
+
+namespace gridse::protocol {
+namespace {
+
+// A task sends one message per worker, so this trades the number of messages against parallelism.
+constexpr std::ptrdiff_t kFramesPerSlicingTask = 16;
+
+// By snapshot ID and worker.
+using SliceMessages = std::map<std::pair<SnapshotId, std::string>, Envelope>;
+
+std::size_t count_bytes(const Frame& frame) {
+  return sizeof(Frame) + frame.body->size() + (frame.readings.capacity() * sizeof(grid::SensorReading));
+}
+
+void add_slices(const SlicingJob& job, TopologyVersion model_version, SliceMessages& messages) {
+  const Frame& frame = *job.frame;
+  for (const SlicingJob::Delivery& delivery : job.deliveries) {
+    Slice slice = delivery.routes->extract_slice(frame.catalog_stream, frame.readings);
+    slice.set_stream(frame.stream);
+    slice.set_frame_digest(frame.digest);
+    FeederLayout feeder = *delivery.feeder;
+    feeder.clear_zone_ids();
+    for (const std::string& worker : delivery.workers) {
+      SliceBatch& batch = *messages[{frame.snapshot_id, worker}].mutable_slice_batch();
+      batch.set_snapshot_id(frame.snapshot_id);
+      batch.set_model_version(model_version);
+      if (job.tolerances.version() > batch.tolerances().version()) {
+        *batch.mutable_tolerances() = job.tolerances;
+      }
+      SliceBatch::Entry& entry = *batch.add_entries();
+      *entry.mutable_feeder() = feeder;
+      *entry.mutable_slice() = slice;
+      entry.set_is_backup(worker != delivery.primary_worker);
+    }
+  }
+}
+
+}  // namespace
+
+FrameRouter::FrameRouter(Environment& environment, BlobClient& blobs, ClusterView& view, TopologyVersion model_version,
+                         Index area, std::shared_ptr<const Directory> directory,
+                         std::shared_ptr<const grid::SensorCatalog> catalog)
+    : environment_(environment),
+      view_(view),
+      model_version_(model_version),
+      area_(area),
+      directory_(std::move(directory)),
+      trigger_(environment, [this] { route_frames(); }),
+      routes_(
+          environment, blobs,
+          [catalog = std::move(catalog)](const grid::FeederPlan& plan) {
+            return std::make_shared<const FeederRoutes>(plan, *catalog);
+          },
+          [this] { schedule_routing(); }) {}
+
+std::shared_ptr<const Frame> FrameRouter::add_frame(std::shared_ptr<const Frame> frame) {
+  FrameState& state = frames_[{frame->snapshot_id, frame->stream}];
+  if (!state.frame) {
+    byte_count_ += count_bytes(*frame);
+    state.frame = std::move(frame);
+    route_frame(state);
+  }
+  return state.frame;
+}
+
+// Workers repeat their requests, which would multiply the load of a gateway whose slices are only late.
+void FrameRouter::resend_slices(SnapshotId snapshot_id, Index stream, const std::string& worker) {
+  if (const auto entry = frames_.find({snapshot_id, stream});
+      entry != frames_.end() && entry->second.newest_job.expired()) {
+    std::erase_if(entry->second.sent_slices, [&worker](const auto& slice) { return slice.first == worker; });
+    entry->second.routed_basis = {};
+    route_frame(entry->second);
+  }
+}
+
+void FrameRouter::remove_frames_up_to(SnapshotId expired_snapshot_id) {
+  while (!frames_.empty() && frames_.begin()->second.frame->snapshot_id <= expired_snapshot_id) {
+    byte_count_ -= count_bytes(*frames_.extract(frames_.begin()).mapped().frame);
+  }
+}
+
+std::vector<std::shared_ptr<const Frame>> FrameRouter::take_outdated_frames() {
+  std::vector<std::shared_ptr<const Frame>> outdated_frames;
+  std::erase_if(frames_, [&](const auto& entry) {
+    const std::shared_ptr<const Frame>& frame = entry.second.frame;
+    const TopologyRecord* record = view_.find_topology_record(frame->snapshot_id);
+    if (record == nullptr || record->model_version() == model_version_) {
+      return false;
+    }
+    byte_count_ -= count_bytes(*frame);
+    outdated_frames.push_back(frame);
+    return true;
+  });
+  return outdated_frames;
+}
+
+bool FrameRouter::is_stream_shed(SnapshotId snapshot_id, Index stream) {
+  const LoadShedding& shedding = view_.get_load_shedding();
+  const bool is_shedding = shedding.shed_fraction() > 0 && snapshot_id > view_.get_decided_snapshot_id();
+  const Receivers* receivers = is_shedding ? find_receivers(snapshot_id) : nullptr;
+  return receivers != nullptr && receivers->list_feeders(snapshot_id, stream, shedding).empty() &&
+         !receivers->list_feeders(snapshot_id, stream, {}).empty();
+}
+
+const FrameRouter::Receivers* FrameRouter::find_receivers(SnapshotId undecided_snapshot_id) {
+  const TopologyRecord* record = view_.find_topology_record(undecided_snapshot_id);
+  if (record == nullptr || record->model_version() != model_version_) {
+    return nullptr;
+  }
+  const BlobReference layout = select_layout(view_.get_planned_layouts(), *record, undecided_snapshot_id).layout();
+  if (layout.digest() == last_receivers_.layout_digest) {
+    return &last_receivers_;
+  }
+  const std::shared_ptr<const LayoutIndex> index = view_.get_layouts().find_index(layout);
+  if (!index) {
+    return nullptr;
+  }
+  Receivers receivers{layout.digest()};
+  for (const Index area : list_receiving_areas(*index, area_)) {
+    receivers.areas.push_back(view_.get_layouts().find_area(*index, area));
+  }
+  if (std::ranges::count(receivers.areas, nullptr) > 0) {
+    return nullptr;
+  }
+  for (std::size_t area = 0; area < receivers.areas.size(); ++area) {
+    for (int index = 0; index < receivers.areas[area]->feeders_size(); ++index) {
+      for (const Index stream : receivers.areas[area]->feeders(index).streams()) {
+        receivers.feeder_indices.emplace(stream, std::pair(area, index));
+      }
+    }
+  }
+  return &(last_receivers_ = std::move(receivers));
+}
+
+void FrameRouter::load_routes(const Receivers& receivers) {
+  const auto is_own_stream = [this](Index stream) {
+    return directory_->stream_areas(static_cast<int>(stream)) == area_;
+  };
+  bool are_all_loaded = true;
+  for (const std::shared_ptr<const Layout>& area : receivers.areas) {
+    for (const FeederLayout& feeder : area->feeders()) {
+      if (std::ranges::any_of(feeder.streams(), is_own_stream)) {
+        are_all_loaded &= routes_.find_or_load(feeder.plan()) != nullptr;
+        open_connections(environment_, view_.get_workers(feeder.feeder_id()));
+      }
+    }
+  }
+  is_ready_ |= are_all_loaded;
+  routes_.evict_idle_entries();
+}
+
+std::vector<const FeederLayout*> FrameRouter::Receivers::list_feeders(SnapshotId snapshot_id, Index stream,
+                                                                      const LoadShedding& shedding) const {
+  std::vector<const FeederLayout*> feeders;
+  for (auto [entry, end] = feeder_indices.equal_range(stream); entry != end; ++entry) {
+    const auto [area, index] = entry->second;
+    if (!select_admitted_feeders(shedding, snapshot_id, *areas[area]).is_shed(index)) {
+      feeders.push_back(&areas[area]->feeders(index));
+    }
+  }
+  return feeders;
+}
+
+void FrameRouter::route_frames() {
+  for (auto& [key, state] : frames_) {
+    route_frame(state);
+  }
+  if (const Receivers* receivers = find_receivers(std::numeric_limits<SnapshotId>::max())) {
+    load_routes(*receivers);
+  }
+}
+
+void FrameRouter::route_frame(FrameState& state) {
+  const Receivers* receivers = find_receivers(state.frame->snapshot_id);
+  if (receivers == nullptr) {
+    return;
+  }
+  const std::tuple basis(receivers->layout_digest, view_.get_placement_revision(),
+                         view_.get_load_shedding().shed_fraction());
+  if (std::exchange(state.routed_basis, basis) == basis) {
+    return;
+  }
+  std::vector<SlicingJob::Delivery> deliveries;
+  for (const FeederLayout* admitted :
+       receivers->list_feeders(state.frame->snapshot_id, state.frame->stream, view_.get_load_shedding())) {
+    const FeederLayout& feeder = *admitted;
+    const std::shared_ptr<const FeederRoutes> routes = routes_.find_or_load(feeder.plan());
+    if (!routes) {
+      state.routed_basis = {};
+      continue;
+    }
+    const std::vector<std::string> twins = view_.get_workers(feeder.feeder_id());
+    std::vector<std::string> workers;
+    for (const std::string& worker : twins) {
+      if (std::pair slice(worker, feeder.plan().digest()); std::ranges::count(state.sent_slices, slice) == 0) {
+        state.sent_slices.push_back(std::move(slice));
+        workers.push_back(worker);
+      }
+    }
+    if (!workers.empty()) {
+      deliveries.push_back({&feeder, routes, twins.front(), std::move(workers)});
+    }
+  }
+  if (deliveries.empty()) {
+    return;
+  }
+  const ToleranceRecord& tolerances = view_.find_topology_record(state.frame->snapshot_id)->tolerances();
+  auto job =
+      std::make_shared<const SlicingJob>(SlicingJob{state.frame, receivers->areas, std::move(deliveries), tolerances});
+  state.newest_job = job;
+  slicing_jobs_.add_item(std::move(job));
+}
+
+void FrameRouter::start_slicing_tasks(const SlicingJobs& jobs) {
+  for (auto first = jobs.begin(); first != jobs.end();) {
+    const SlicingJobs batch(first, std::ranges::next(first, kFramesPerSlicingTask, jobs.end()));
+    first += std::ssize(batch);
+    run_task(
+        environment_,
+        [batch, model_version = model_version_] {
+          SliceMessages messages;
+          for (const std::shared_ptr<const SlicingJob>& job : batch) {
+            add_slices(*job, model_version, messages);
+          }
+          return messages;
+        },
+        [&environment = environment_, batch](const SliceMessages& messages) {
+          for (const auto& [key, message] : messages) {
+            environment.send_message(key.second, message);
+          }
+        });
+  }
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,509 @@
+#include "gateway/ingest.h"
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <variant>
+
+#include "cluster/areas.h"
+#include "cluster/broadcaster.h"
+#include "cluster/cluster_clock.h"
+#include "cluster/frame_registry.h"
+#include "cluster/membership/membership.h"
+#include "cluster/readings/frame_list.h"
+#include "cluster/timeouts.h"
+#include "gateway/router_pool.h"
+#include "gateway/topology_client.h"
+
+namespace gridse::protocol {
+namespace {
+
+// For the bodies that wait to be decoded and the frames of undecided snapshots together.
+constexpr std::size_t kFrameByteLimit = 512'000'000;
+// With more bodies than this waiting, one whose snapshot has expired is discarded without validation.
+constexpr std::size_t kDecodeBacklogThreshold = 8;
+// A task decodes bodies up to this total size, because a typical frame takes less time than a thread switch.
+constexpr std::size_t kDecodeTaskBytes = 65'536;
+constexpr const char* kNoCoordinatorReason = "no coordinator answers";
+constexpr const char* kNoModelReason = "the gateway is loading the network model";
+
+struct Submission {
+  SnapshotId snapshot_id = 0;
+  std::string stream;
+  std::shared_ptr<const std::string> body;
+  Ingest::FrameCallback callback;
+};
+
+using FrameOrRefusal = std::variant<std::shared_ptr<Frame>, FrameResult>;
+
+struct DecodeJob {
+  Submission submission;
+  TopologyVersion model_version = 0;
+  // Thread-safe.
+  std::function<FrameOrRefusal()> decode_frame;
+};
+
+FrameResult make_late_result(SnapshotId snapshot_id) {
+  return {IngestStatus::kLate, fmt::format("snapshot {} is already decided or past its cutoff", snapshot_id)};
+}
+
+std::optional<std::span<const Id>> find_removed_sensor_ids(const ModelActivation& activation,
+                                                           const std::string& stream) {
+  const auto changed = std::ranges::find(activation.changed_streams(), stream, &ModelActivation::ChangedStream::name);
+  if (changed == activation.changed_streams().end()) {
+    return std::nullopt;
+  }
+  return std::span(changed->removed_sensor_ids().data(), changed->removed_sensor_ids().size());
+}
+
+FrameOrRefusal decode_body(const Directory& directory, const grid::SensorCatalog& catalog,
+                           const ModelActivation& activation, const Submission& submission) {
+  const auto& [snapshot_id, stream, body, callback] = submission;
+  try {
+    Frame frame{.snapshot_id = snapshot_id,
+                .stream = find_stream(directory, stream).value_or(0),
+                .catalog_stream = catalog.find_stream(stream).value_or(0),
+                .readings = grid::decode_frame(catalog, stream, *body, find_removed_sensor_ids(activation, stream)),
+                .body = body};
+    frame.digest = compute_frame_digest(catalog, frame.readings);
+    return std::make_shared<Frame>(std::move(frame));
+  } catch (const InputError& error) {
+    return FrameResult{IngestStatus::kInvalid, error.what()};
+  }
+}
+
+class GatewayIngest final : public Ingest {
+ public:
+  GatewayIngest(Environment& environment, const ClusterDescription& cluster)
+      : environment_(environment),
+        cluster_(cluster),
+        coordinators_(cluster.get_node_names(NodeRole::kCoordinator)),
+        blobs_(environment),
+        clock_(environment, 1),
+        view_(environment, cluster_, blobs_, [this] { update_models(); }),
+        routers_(environment, cluster_, blobs_, view_, [this] { update_models(); }),
+        topology_client_(environment, cluster) {
+    environment.get_membership().add_observer([this] { stores_.nodes = environment_.get_membership().get_stores(); });
+  }
+
+  void start() override {
+    run_periodically(environment_, cluster_.get_heartbeat_interval(), [this] {
+      Envelope message = make_heartbeat();
+      message.mutable_heartbeat()->set_probe_id(clock_.start_probe());
+      broadcast_message(environment_, coordinators_, message);
+    });
+  }
+
+  void handle_message(const std::string& sender, const Envelope& message) override {
+    blobs_.handle_message(sender, message);
+    view_.apply_notice(message);
+    if (message.has_heartbeat_reply()) {
+      handle_heartbeat_reply(sender, message.heartbeat_reply());
+    } else if (message.has_relay_request()) {
+      relay_message(environment_, message.relay_request());
+    } else if (message.has_topology_reply()) {
+      topology_client_.handle_reply(sender, message.topology_reply());
+    } else if (message.has_proposed_publication()) {
+      proposed_snapshot_id_ =
+          std::max(proposed_snapshot_id_, message.proposed_publication().publication().snapshot_id());
+      if (proposed_snapshot_id_ > delivered_snapshot_id_) {
+        undelivered_ids_.insert(proposed_snapshot_id_);
+      }
+    } else if (message.has_frame_query()) {
+      repeat_frame_notices(sender);
+    } else if (message.has_slice_request()) {
+      routers_.visit_routers([&](FrameRouter& router) {
+        router.resend_slices(message.slice_request().snapshot_id(), message.slice_request().stream(), sender);
+      });
+    }
+  }
+
+  void submit_frame(SnapshotId snapshot_id, const std::string& stream, std::string body,
+                    FrameCallback callback) override {
+    if (const std::optional<FrameResult> refusal = find_refusal(snapshot_id, body.size())) {
+      if (refusal->status == IngestStatus::kLate) {
+        clock_conflict_ = {snapshot_id, environment_.get_monotonic_time(), refusal->message};
+      }
+      callback(*refusal);
+      return;
+    }
+    start_submission({snapshot_id, stream, std::make_shared<const std::string>(std::move(body)),
+                      add_backpressure(snapshot_id, std::move(callback))});
+  }
+
+  void submit_topology_change(const TopologyChangeRequest& request, TopologyChangeCallback callback) override {
+    if (const std::optional<std::int64_t> time_ms = clock_.get_time_ms()) {
+      topology_client_.submit_change(request, *time_ms, std::move(callback));
+    } else {
+      callback({IngestStatus::kUnavailable, kNoCoordinatorReason});
+    }
+  }
+
+  [[nodiscard]] std::optional<ArrivalPosition> get_arrival_position() const override {
+    return topology_client_.get_arrival_position();
+  }
+
+  void record_delivery(SnapshotId snapshot_id) override {
+    if (snapshot_id > delivered_snapshot_id_) {
+      delivered_snapshot_id_ = snapshot_id;
+      // A longer wait comes from a step of the clocks, and would make the coordinators shed feeders after it.
+      if (const Duration wait = get_snapshot_age(snapshot_id);
+          wait <= cluster_.cutoffs.commit + kUnconfirmedTimeLimit) {
+        delivery_wait_ = wait;
+      }
+      undelivered_ids_.erase(undelivered_ids_.begin(), undelivered_ids_.upper_bound(snapshot_id));
+      // The coordinators may be waiting for this delivery.
+      if (view_.get_load_shedding().is_overloaded()) {
+        broadcast_message(environment_, coordinators_, make_heartbeat());
+      }
+    }
+  }
+
+  void await_frozen_readings() override { frozen_readings_deadline_.reset(); }
+
+  void restore_frozen_readings(std::map<Id, grid::Reading> readings) override {
+    frozen_readings_deadline_ = Duration(0);
+    routers_.restore_frozen_readings(std::move(readings));
+  }
+
+  [[nodiscard]] std::optional<std::string> find_unready_reason() const override {
+    const Duration timeout = cluster_.get_heartbeat_interval() * cluster_.get_missed_heartbeat_limit();
+    std::string reason = kNoCoordinatorReason;
+    for (const auto& [name, status] : coordinator_statuses_) {
+      if (!reason.empty() && environment_.get_monotonic_time() - status.reply_time <= timeout) {
+        reason = status.unready_reason;
+      }
+    }
+    if (!reason.empty()) {
+      return reason;
+    }
+    if (clock_conflict_.snapshot_id > expired_snapshot_id_ &&
+        environment_.get_monotonic_time() - clock_conflict_.time <= cluster_.get_frame_lead_limit()) {
+      return clock_conflict_.description;
+    }
+    if (!routers_.is_ready() || view_.get_placement_revision() == 0) {
+      return kNoModelReason;
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] std::optional<std::int64_t> get_cluster_time_ms() const override { return clock_.get_time_ms(); }
+
+ private:
+  struct UnsentNotice {
+    Envelope message;
+    std::set<Index> areas;
+  };
+
+  // The last frame that was refused because of a cluster time which no frame has confirmed.
+  struct ClockConflict {
+    SnapshotId snapshot_id = 0;
+    Duration time{};
+    std::string description;
+  };
+
+  struct CoordinatorStatus {
+    Duration reply_time;
+    std::string unready_reason;
+  };
+
+  [[nodiscard]] Envelope make_heartbeat() const {
+    Envelope message;
+    const Duration pending_age = undelivered_ids_.empty() ? Duration(0) : get_snapshot_age(*undelivered_ids_.begin());
+    message.mutable_heartbeat()->set_delivery_wait_ms(std::max(delivery_wait_, pending_age).count());
+    message.mutable_heartbeat()->set_has_delivery_backlog(pending_age > cluster_.cutoffs.commit);
+    message.mutable_heartbeat()->set_delivered_snapshot_id(delivered_snapshot_id_);
+    return message;
+  }
+
+  void handle_heartbeat_reply(const std::string& coordinator, const HeartbeatReply& reply) {
+    coordinator_statuses_[coordinator] = {environment_.get_monotonic_time(), reply.unready_reason()};
+    if (reply.has_cluster_time_ms()) {
+      clock_.add_reply(reply.probe_id(), coordinator, reply.cluster_time_ms());
+    }
+    if (reply.topology_version() > view_.get_topology_version() ||
+        reply.layout_revision() > view_.get_layout_revision() ||
+        reply.placement_revision() > view_.get_placement_revision()) {
+      view_.refresh_view();
+    }
+    expire_snapshots_up_to(reply.expired_snapshot_id());
+  }
+
+  void expire_snapshots_up_to(SnapshotId snapshot_id) {
+    expired_snapshot_id_ = std::max(expired_snapshot_id_.load(), snapshot_id);
+    routers_.visit_routers([snapshot_id](FrameRouter& router) { router.remove_frames_up_to(snapshot_id); });
+    accepted_frames_.erase(
+        accepted_frames_.begin(),
+        accepted_frames_.upper_bound({expired_snapshot_id_, std::numeric_limits<TopologyVersion>::max()}));
+  }
+
+  void update_models() {
+    expire_snapshots_up_to(view_.get_decided_snapshot_id());
+    routers_.update_routers([this](const std::string& stream, const Frame& frame) {
+      start_submission({frame.snapshot_id, stream, frame.body, [](const FrameResult&) {}});
+    });
+    if (const std::optional<TopologyEntry>& head = view_.get_heads().topology) {
+      topology_client_.observe_head(head->record);
+    }
+  }
+
+  [[nodiscard]] Duration get_snapshot_age(SnapshotId snapshot_id) const {
+    return Duration(clock_.get_time_ms().value_or(snapshot_id) - snapshot_id);
+  }
+
+  [[nodiscard]] SnapshotId get_next_snapshot_id() const {
+    return view_.get_decided_snapshot_id() + cluster_.period.count();
+  }
+
+  [[nodiscard]] std::optional<FrameResult> find_refusal(SnapshotId snapshot_id, std::size_t body_size) const {
+    if (snapshot_id <= 0 || snapshot_id % cluster_.period.count() != 0) {
+      return FrameResult{IngestStatus::kInvalid,
+                         fmt::format("snapshot ID {} is not a positive multiple of the period, {} ms", snapshot_id,
+                                     cluster_.period.count())};
+    }
+    const std::optional<std::int64_t> time_ms = clock_.get_time_ms();
+    if (!time_ms || view_.get_topology_version() == 0) {
+      return FrameResult{IngestStatus::kUnavailable, time_ms ? kNoModelReason : kNoCoordinatorReason};
+    }
+    if (snapshot_id > *time_ms + cluster_.get_frame_lead_limit().count()) {
+      return FrameResult{IngestStatus::kInvalid,
+                         fmt::format("snapshot ID {} is more than {} ms ahead of the cluster time {}", snapshot_id,
+                                     cluster_.get_frame_lead_limit().count(), *time_ms)};
+    }
+    // The coordinators do not expire such a snapshot on the clocks' word alone.
+    if (const Duration age(*time_ms - snapshot_id);
+        snapshot_id > expired_snapshot_id_ && age > cluster_.cutoffs.commit + kUnconfirmedTimeLimit) {
+      return FrameResult{
+          IngestStatus::kLate,
+          fmt::format("snapshot ID {} is {} s behind the cluster time {}; check the clocks of the source "
+                      "and of the stores",
+                      snapshot_id, age / std::chrono::seconds(1), *time_ms)};
+    }
+    std::size_t byte_count = decoding_byte_count_ + body_size;
+    routers_.visit_routers([&byte_count](const FrameRouter& router) { byte_count += router.get_byte_count(); });
+    if (byte_count > kFrameByteLimit) {
+      return FrameResult{IngestStatus::kOverloaded,
+                         fmt::format("the frames of undecided snapshots exceed {} bytes", kFrameByteLimit)};
+    }
+    return std::nullopt;
+  }
+
+  // A saturated gateway would spend the rest of the period on frames that are too late, and starve its readers.
+  // Withholding its responses until the next snapshot keeps the sources from sending them (journal/overload.md).
+  FrameCallback add_backpressure(SnapshotId snapshot_id, FrameCallback callback) {
+    return [this, snapshot_id, callback = std::move(callback),
+            start_time = environment_.get_monotonic_time()](const FrameResult& result) {
+      const Duration snapshot_age = get_snapshot_age(snapshot_id);
+      const bool is_shedding = view_.get_load_shedding().shed_fraction() > 0;
+      const bool is_saturated =
+          is_shedding || environment_.get_monotonic_time() - start_time > cluster_.cutoffs.get_resend_interval();
+      const bool is_late =
+          snapshot_age > cluster_.cutoffs.inputs || (is_shedding && snapshot_id <= proposed_snapshot_id_);
+      if (is_saturated && is_late && snapshot_age < cluster_.period) {
+        environment_.set_timer(cluster_.period - snapshot_age, std::bind_front(callback, result));
+      } else {
+        callback(result);
+      }
+    };
+  }
+
+  // An early frame is kept, because the overload may end before its snapshot begins.
+  [[nodiscard]] bool is_frame_shed(const AreaModel& model, const Submission& submission) const {
+    const std::optional<Index> stream = find_stream(*model.directory, submission.stream);
+    return stream && submission.snapshot_id <= std::max(get_next_snapshot_id(), clock_.get_time_ms().value_or(0)) &&
+           model.router->is_stream_shed(submission.snapshot_id, *stream);
+  }
+
+  void start_submission(const Submission& submission) {
+    decoding_byte_count_ += submission.body->size();
+    ++decoding_count_;
+    decode_submission(submission);
+  }
+
+  void finish_submission(const Submission& submission, const FrameResult& result) {
+    decoding_byte_count_ -= submission.body->size();
+    --decoding_count_;
+    if (result.status == IngestStatus::kLate) {
+      announce_unrouted_frame(submission);
+    }
+    submission.callback(result);
+  }
+
+  // An estimate without the verdicts would also be the one from which the other gateway restores them.
+  bool is_awaiting_frozen_readings() {
+    const Duration now = environment_.get_monotonic_time();
+    frozen_readings_deadline_ = frozen_readings_deadline_.value_or(now + cluster_.cutoffs.get_resend_interval());
+    return now < *frozen_readings_deadline_;
+  }
+
+  void decode_submission(const Submission& submission) {
+    const SnapshotId snapshot_id = submission.snapshot_id;
+    const AreaModel* model = routers_.find_or_load_model(snapshot_id, submission.stream);
+    if (model == nullptr || is_awaiting_frozen_readings()) {
+      wait_for_model(submission);
+      return;
+    }
+    if (is_frame_shed(*model, submission)) {
+      finish_submission(submission, {IngestStatus::kLate,
+                                     fmt::format("overload excludes this stream from snapshot {}", snapshot_id)});
+      return;
+    }
+    decode_jobs_.add_item({submission, model->version,
+                           [directory = model->directory, catalog = model->catalog, activation = model->activation,
+                            &expired_id = expired_snapshot_id_, snapshot_id, stream = submission.stream,
+                            body = submission.body, has_backlog = decoding_count_ > kDecodeBacklogThreshold] {
+                             return has_backlog && snapshot_id <= expired_id
+                                        ? make_late_result(snapshot_id)
+                                        : decode_body(*directory, *catalog, *activation, {snapshot_id, stream, body});
+                           }});
+  }
+
+  void start_decode_tasks(std::vector<DecodeJob> jobs) {
+    std::vector<DecodeJob> batch;
+    std::size_t byte_count = 0;
+    for (DecodeJob& job : jobs) {
+      const bool is_last = &job == &jobs.back();
+      byte_count += job.submission.body->size();
+      batch.push_back(std::move(job));
+      if (byte_count >= kDecodeTaskBytes || is_last) {
+        start_decode_task(std::exchange(batch, {}));
+        byte_count = 0;
+      }
+    }
+  }
+
+  // The task does not own the submissions, because their callbacks must be destroyed on the main thread.
+  void start_decode_task(std::vector<DecodeJob> jobs) {
+    std::vector<std::function<FrameOrRefusal()>> decoders(jobs.size());
+    std::ranges::transform(jobs, decoders.begin(), [](DecodeJob& job) { return std::move(job.decode_frame); });
+    run_task(
+        environment_,
+        [decoders = std::move(decoders)] {
+          std::vector<FrameOrRefusal> results(decoders.size());
+          std::ranges::transform(decoders, results.begin(), [](const auto& decode_frame) { return decode_frame(); });
+          return results;
+        },
+        [this, jobs = std::move(jobs)](const std::vector<FrameOrRefusal>& results) {
+          for (std::size_t index = 0; index < jobs.size(); ++index) {
+            finish_decoding(jobs[index], results[index]);
+          }
+        });
+  }
+
+  void finish_decoding(const DecodeJob& job, const FrameOrRefusal& result) {
+    const Submission& submission = job.submission;
+    const AreaModel* model = routers_.find_or_load_model(submission.snapshot_id, submission.stream);
+    if (model == nullptr || model->version != job.model_version) {
+      decode_submission(submission);
+    } else if (const auto* refusal = std::get_if<FrameResult>(&result)) {
+      finish_submission(submission, *refusal);
+    } else {
+      finish_submission(submission, accept_frame(*model, std::get<std::shared_ptr<Frame>>(result)));
+    }
+  }
+
+  void wait_for_model(const Submission& submission) {
+    const std::optional<std::int64_t> time_ms = clock_.get_time_ms();
+    if (time_ms && *time_ms < submission.snapshot_id + cluster_.cutoffs.commit.count()) {
+      announce_unrouted_frame(submission);
+      environment_.set_timer(kRetryDelay, [this, submission] { decode_submission(submission); });
+    } else {
+      finish_submission(submission, make_late_result(submission.snapshot_id));
+    }
+  }
+
+  FrameResult accept_frame(const AreaModel& model, const std::shared_ptr<Frame>& frame) {
+    // A late frame counts too, so that the gateways' verdicts agree. The digest omits them: a difference is no
+    // conflict.
+    model.freeze_detector->mark_frame(frame->catalog_stream, frame->snapshot_id, frame->readings);
+    if (frame->snapshot_id <= expired_snapshot_id_) {
+      return make_late_result(frame->snapshot_id);
+    }
+    const Index area = model.directory->stream_areas(static_cast<int>(frame->stream));
+    append_frame(frame->stream, frame->digest,
+                 *schedule_notice(frame->snapshot_id, model.version, area).mutable_frames());
+    if (model.router->add_frame(frame)->digest == frame->digest) {
+      accepted_frames_[{frame->snapshot_id, model.version}].try_emplace(frame->stream, frame->digest);
+      return {};
+    }
+    const std::string conflict =
+        fmt::format("stream \"{}\" already delivered different readings for snapshot {}",
+                    model.catalog->get_stream_names()[frame->catalog_stream], frame->snapshot_id);
+    spdlog::warn("{}", conflict);
+    return {IngestStatus::kConflict, conflict};
+  }
+
+  void announce_unrouted_frame(const Submission& submission) {
+    if (const auto stream = routers_.find_model_stream(submission.snapshot_id, submission.stream)) {
+      schedule_notice(submission.snapshot_id, stream->model_version, stream->area).add_unrouted_streams(stream->index);
+    }
+  }
+
+  FrameNotice& schedule_notice(SnapshotId snapshot_id, TopologyVersion model_version, Index area) {
+    UnsentNotice& unsent = unsent_notices_[{snapshot_id, model_version}];
+    unsent.areas.insert(area);
+    FrameNotice& notice = *unsent.message.mutable_frame_notice();
+    notice.set_snapshot_id(snapshot_id);
+    notice.set_model_version(model_version);
+    notice_trigger_.schedule_run(std::max(cluster_.get_notice_linger(), Duration(1)));
+    return notice;
+  }
+
+  void repeat_frame_notices(const std::string& coordinator) {
+    for (const auto& [key, digests] : accepted_frames_) {
+      Envelope message;
+      FrameNotice& notice = *message.mutable_frame_notice();
+      notice.set_snapshot_id(key.first);
+      notice.set_model_version(key.second);
+      for (const auto& [stream, digest] : digests) {
+        append_frame(stream, digest, *notice.mutable_frames());
+      }
+      environment_.send_message(coordinator, message);
+    }
+  }
+
+  void send_frame_notices() {
+    for (const auto& [key, unsent] : std::exchange(unsent_notices_, {})) {
+      broadcast_message(environment_, coordinators_, unsent.message);
+      broadcast_message(environment_, select_frame_registries(stores_, unsent.areas), unsent.message);
+    }
+  }
+
+  Environment& environment_;
+  ClusterDescription cluster_;
+  std::vector<std::string> coordinators_;
+  ClockConflict clock_conflict_;
+  StorePool stores_ = cluster_.get_store_pool();
+  BlobClient blobs_;
+  ClusterClock clock_;
+  ClusterView view_;
+  RouterPool routers_;
+  TopologyClient topology_client_;
+  Batcher<DecodeJob> decode_jobs_{environment_, Duration(0), std::bind_front(&GatewayIngest::start_decode_tasks, this)};
+
+  // By snapshot ID and model version.
+  std::map<std::pair<SnapshotId, TopologyVersion>, UnsentNotice> unsent_notices_;
+  // With the same key: the digests of the undecided snapshots' frames, by stream.
+  std::map<std::pair<SnapshotId, TopologyVersion>, std::map<Index, Digest>> accepted_frames_;
+  Trigger notice_trigger_{environment_, [this] { send_frame_notices(); }};
+  std::map<std::string, CoordinatorStatus> coordinator_statuses_;
+  // Also read by decoding tasks.
+  std::atomic<SnapshotId> expired_snapshot_id_ = 0;
+  SnapshotId proposed_snapshot_id_ = 0;
+  SnapshotId delivered_snapshot_id_ = 0;
+  // The proposed snapshots after that one.
+  std::set<SnapshotId> undelivered_ids_;
+  Duration delivery_wait_{0};
+  // Empty until the first frame that has to wait.
+  std::optional<Duration> frozen_readings_deadline_ = Duration(0);
+  std::size_t decoding_count_ = 0;
+  std::size_t decoding_byte_count_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Ingest> make_ingest(Environment& environment, const ClusterDescription& cluster) {
+  return std::make_unique<GatewayIngest>(environment, cluster);
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,155 @@
+#include "gateway/router_pool.h"
+
+#include "cluster/areas.h"
+#include "grid/sensor_catalog_codec.h"
+
+namespace gridse::protocol {
+
+RouterPool::RouterPool(Environment& environment, const ClusterDescription& cluster, BlobClient& blobs,
+                       ClusterView& view, const Callback& on_load)
+    : environment_(environment),
+      cluster_(cluster),
+      blobs_(blobs),
+      view_(view),
+      catalogs_(
+          environment, blobs,
+          [](const std::string& bytes) {
+            return std::make_shared<const grid::SensorCatalog>(grid::decode_sensor_catalog(bytes));
+          },
+          on_load) {}
+
+const AreaModel* RouterPool::find_or_load_model(SnapshotId snapshot_id, std::string_view stream) {
+  const TopologyRecord* record = find_record(snapshot_id);
+  const std::shared_ptr<const Directory> directory = record != nullptr ? find_directory(*record) : nullptr;
+  if (!directory) {
+    return nullptr;
+  }
+  const std::optional<Index> index = find_stream(*directory, stream);
+  return find_or_load_area(*record, index ? directory->stream_areas(static_cast<int>(*index)) : 0);
+}
+
+std::optional<ModelStream> RouterPool::find_model_stream(SnapshotId snapshot_id, std::string_view stream) {
+  const TopologyRecord* record = find_record(snapshot_id);
+  if (record == nullptr) {
+    return std::nullopt;
+  }
+  const std::shared_ptr<const Directory> directory = find_directory(*record);
+  const std::optional<Index> index = directory ? find_stream(*directory, stream) : std::nullopt;
+  if (!index) {
+    return std::nullopt;
+  }
+  return ModelStream{record->model_version(), *index, directory->stream_areas(static_cast<int>(*index))};
+}
+
+void RouterPool::update_routers(const OutdatedFrameHandler& on_outdated_frame) {
+  if (const TopologyRecord* newest = find_record(std::numeric_limits<SnapshotId>::max())) {
+    load_own_areas(*newest);
+  }
+  for (const auto& [key, model] : models_) {
+    for (const std::shared_ptr<const Frame>& frame : model.router->take_outdated_frames()) {
+      on_outdated_frame(model.directory->stream_names(static_cast<int>(frame->stream)), *frame);
+    }
+    model.router->schedule_routing();
+  }
+  if (const TopologyRecord* oldest = find_record(0)) {
+    load_own_areas(*oldest);
+    directories_.erase(directories_.begin(), directories_.lower_bound(oldest->model_version()));
+    const Duration oldest_use_time = environment_.get_monotonic_time() - (2 * cluster_.get_frame_lead_limit());
+    std::erase_if(models_, [&](const auto& entry) {
+      const AreaModel& model = entry.second;
+      return model.router->get_byte_count() == 0 &&
+             (model.version < oldest->model_version() || model.last_use_time < oldest_use_time);
+    });
+  }
+  catalogs_.evict_idle_entries();
+}
+
+void RouterPool::visit_routers(const std::function<void(FrameRouter&)>& visit) const {
+  for (const auto& [key, model] : models_) {
+    visit(*model.router);
+  }
+}
+
+const TopologyRecord* RouterPool::find_record(SnapshotId snapshot_id) {
+  return view_.find_topology_record(std::max(snapshot_id, view_.get_decided_snapshot_id() + cluster_.period.count()));
+}
+
+std::shared_ptr<const Directory> RouterPool::find_directory(const TopologyRecord& record) {
+  std::shared_ptr<const Directory>& directory = directories_[record.model_version()];
+  if (const auto index = directory ? nullptr : view_.get_layouts().find_index(record.base_layout())) {
+    directory = view_.get_layouts().find_directory(*index);
+  }
+  return directory;
+}
+
+const AreaModel* RouterPool::find_or_load_area(const TopologyRecord& record, Index area) {
+  const TopologyVersion version = record.model_version();
+  if (!models_.contains({version, area})) {
+    const std::shared_ptr<const Directory>& directory = directories_.at(version);
+    const auto catalog = catalogs_.find_or_load(directory->areas(static_cast<int>(area)).catalog());
+    const auto activation = view_.find_activation(record);
+    if (!catalog || !activation) {
+      return nullptr;
+    }
+    auto router = std::make_unique<FrameRouter>(environment_, blobs_, view_, version, area, directory, catalog);
+    router->schedule_routing();
+    models_[{version, area}] = {version,    directory,         catalog,
+                                activation, std::move(router), make_freeze_detector(version, *catalog)};
+  }
+  AreaModel& model = models_.at({version, area});
+  model.last_use_time = environment_.get_monotonic_time();
+  return &model;
+}
+
+std::unique_ptr<grid::FreezeDetector> RouterPool::make_freeze_detector(TopologyVersion version,
+                                                                       const grid::SensorCatalog& catalog) const {
+  auto detector =
+      std::make_unique<grid::FreezeDetector>(catalog.get_entries().size(), catalog.get_stream_names().size());
+  restore_verdicts(catalog, *detector);
+  for (const auto& [key, model] : std::ranges::subrange(models_.begin(), models_.lower_bound({version, 0}))) {
+    for (Index old_sensor = 0; const grid::SensorCatalog::Entry& entry : model.catalog->get_entries()) {
+      if (const std::optional<Index> sensor = catalog.find_sensor(entry.sensor.id)) {
+        detector->copy_history(*model.freeze_detector, old_sensor, *sensor);
+      }
+      ++old_sensor;
+    }
+  }
+  return detector;
+}
+
+void RouterPool::restore_frozen_readings(std::map<Id, grid::Reading> readings) {
+  restored_readings_ = std::move(readings);
+  for (const auto& [key, model] : models_) {
+    restore_verdicts(*model.catalog, *model.freeze_detector);
+  }
+}
+
+void RouterPool::restore_verdicts(const grid::SensorCatalog& catalog, grid::FreezeDetector& detector) const {
+  for (const auto& [sensor_id, reading] : restored_readings_) {
+    if (const std::optional<Index> sensor = catalog.find_sensor(sensor_id)) {
+      detector.restore_verdict(*sensor, reading);
+    }
+  }
+}
+
+void RouterPool::load_own_areas(const TopologyRecord& record) {
+  const std::shared_ptr<const Directory> directory = find_directory(record);
+  if (!directory) {
+    return;
+  }
+  was_ready_ = is_ready();
+  own_keys_.emplace();
+  for (const Index area : list_gateway_areas(cluster_, environment_.get_node_name(), directory->areas_size())) {
+    own_keys_->emplace_back(record.model_version(), area);
+    find_or_load_area(record, area);
+  }
+}
+
+bool RouterPool::is_ready() const {
+  const auto is_loaded = [this](const auto& key) {
+    return models_.contains(key) && models_.at(key).router->is_ready();
+  };
+  return was_ready_ || (own_keys_ && std::ranges::all_of(*own_keys_, is_loaded));
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,74 @@
+#pragma once
+
+// One FrameRouter, with its sensor catalog, per model and area. Those of this gateway's areas are loaded in advance.
+// Any other is loaded by its first frame, and released when its frames cease.
+
+#include "gateway/frame_router.h"
+#include "grid/freeze_detector.h"
+
+namespace gridse::protocol {
+
+// What decoding and routing the streams of one area requires.
+struct AreaModel {
+  TopologyVersion version = 0;
+  std::shared_ptr<const Directory> directory;
+  std::shared_ptr<const grid::SensorCatalog> catalog;
+  std::shared_ptr<const ModelActivation> activation;
+  std::unique_ptr<FrameRouter> router;
+  std::unique_ptr<grid::FreezeDetector> freeze_detector;
+  Duration last_use_time{};
+};
+
+struct ModelStream {
+  TopologyVersion model_version = 0;
+  Index index = 0;
+  Index area = 0;
+};
+
+class RouterPool {
+ public:
+  using OutdatedFrameHandler = std::function<void(const std::string& stream, const Frame&)>;
+
+  RouterPool(Environment& environment, const ClusterDescription& cluster, BlobClient& blobs, ClusterView& view,
+             const Callback& on_load);
+
+  // Returns nullptr while the model is loading. A decided snapshot gets the model of the first undecided one, and an
+  // unknown stream that of any area.
+  const AreaModel* find_or_load_model(SnapshotId snapshot_id, std::string_view stream);
+  // Returns std::nullopt if `stream` is unknown or the directory is loading.
+  std::optional<ModelStream> find_model_stream(SnapshotId snapshot_id, std::string_view stream);
+  // Called when the view has changed or a blob is loaded. Removes the frames whose snapshot now has another model.
+  void update_routers(const OutdatedFrameHandler& on_outdated_frame);
+
+  // Passes frozen readings, by sensor ID, to the models that are loaded now or later.
+  void restore_frozen_readings(std::map<Id, grid::Reading> readings);
+
+  void visit_routers(const std::function<void(FrameRouter&)>& visit) const;
+  // Whether the routes of this gateway's areas have been loaded once.
+  [[nodiscard]] bool is_ready() const;
+
+ private:
+  const TopologyRecord* find_record(SnapshotId snapshot_id);
+  std::shared_ptr<const Directory> find_directory(const TopologyRecord& record);
+  const AreaModel* find_or_load_area(const TopologyRecord& record, Index area);
+  // Returns one that continues the sensors' histories of the models before `version`.
+  [[nodiscard]] std::unique_ptr<grid::FreezeDetector> make_freeze_detector(TopologyVersion version,
+                                                                           const grid::SensorCatalog& catalog) const;
+  void restore_verdicts(const grid::SensorCatalog& catalog, grid::FreezeDetector& detector) const;
+  void load_own_areas(const TopologyRecord& record);
+
+  Environment& environment_;
+  const ClusterDescription& cluster_;
+  BlobClient& blobs_;
+  ClusterView& view_;
+  BlobCache<grid::SensorCatalog> catalogs_;
+  // By model version, and by model version and area.
+  std::map<TopologyVersion, std::shared_ptr<const Directory>> directories_;
+  std::map<std::pair<TopologyVersion, Index>, AreaModel> models_;
+  // The keys of the areas that load_own_areas loaded last.
+  std::optional<std::vector<std::pair<TopologyVersion, Index>>> own_keys_;
+  std::map<Id, grid::Reading> restored_readings_;
+  bool was_ready_ = false;
+};
+
+}  // namespace gridse::protocol

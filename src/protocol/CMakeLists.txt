@@ -1,5 +1,0 @@
-find_package(spdlog REQUIRED GLOBAL)
-gridse_add_module(protocol UNITY gridse_calibration gridse_common gridse_estimation gridse_grid gridse_results spdlog::spdlog)
-if(BUILD_TESTING)
-  target_link_libraries(protocol_test PRIVATE gridse_synthetic)
-endif()

@@ -1,0 +1,1 @@
+gridse_add_module(reader UNITY gridse_records)

@@ -1,0 +1,174 @@
+#include "reader/network_loader.h"
+
+#include "cluster/switch_table.h"
+#include "grid/network_json.h"
+#include "grid/topology_change.h"
+#include "reader/lost_versions_error.h"
+
+namespace gridse::protocol {
+namespace {
+
+// The last version of each distinct update. Updates assign values, so a repetition supersedes the earlier one.
+using UpdateVersions = std::map<std::string, TopologyVersion>;
+
+// Reads one page at a time, so that memory does not grow with the number of versions.
+void read_updates(LogFollower& log, TopologyVersion first_version, TopologyVersion last_version,
+                  const std::shared_ptr<UpdateVersions>& updates, const Future<UpdateVersions>& result) {
+  log.read_topologies(first_version, last_version).on_ready([=, &log](const auto& page) {
+    if (page.get_error()) {
+      result.set_error(page.get_error());
+      return;
+    }
+    for (const TopologyRecord& record : page.get_value()) {
+      (*updates)[record.update_json()] = record.version();
+    }
+    if (const TopologyVersion end_version = first_version + std::ssize(page.get_value()); end_version > last_version) {
+      result.set_result(std::move(*updates));
+    } else {
+      read_updates(log, end_version, last_version, updates, result);
+    }
+  });
+}
+
+// Returns what `record` shows of the activation of its model.
+TopologyRecord derive_activation(const TopologyRecord& record) {
+  TopologyRecord activation;
+  activation.set_version(record.model_version());
+  activation.set_model_version(record.model_version());
+  activation.set_period_ms(record.period_ms());
+  activation.set_network_digest(record.network_digest());
+  *activation.mutable_model() = record.model();
+  *activation.mutable_base_layout() = record.base_layout();
+  if (record.has_activation()) {
+    *activation.mutable_activation() = record.activation();
+  }
+  return activation;
+}
+
+}  // namespace
+
+std::unique_ptr<grid::IncrementalPlanner> PlannerSources::build_planner() const {
+  std::vector<std::string_view> contents(chunks.size());
+  std::ranges::transform(chunks, contents.begin(), [](const auto& chunk) { return std::string_view(*chunk); });
+  auto planner = std::make_unique<grid::IncrementalPlanner>(decode_planner_chunks(contents));
+  grid::TopologyChange change;
+  for (const std::string& update_json : updates) {
+    if (!update_json.empty()) {
+      std::ranges::copy(planner->parse_change(update_json), std::back_inserter(change));
+    }
+  }
+  planner->apply_change(change);
+  return planner;
+}
+
+grid::Network NetworkSources::build_network() const {
+  grid::Network network = grid::parse_network(*model_json);
+  const grid::ElementIndex index(network);
+  for (const std::string& update_json : updates) {
+    if (!update_json.empty()) {
+      grid::apply_topology_change(grid::parse_topology_change(update_json, network, index), index, network);
+    }
+  }
+  return network;
+}
+
+// With a capacity of 0, a loader keeps only its last blob.
+NetworkLoader::NetworkLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks, LogFollower& log)
+    : log_(log),
+      tasks_(tasks),
+      models_(environment, blobs, tasks, decode_record<Model>, 0),
+      chunks_(
+          environment, blobs, tasks, [](std::string_view chunk) { return std::string(chunk); }, 0),
+      activations_(environment, blobs, tasks, decode_record<ModelActivation>, 0),
+      checkpoints_(environment, blobs, tasks, decode_record<StateCheckpoint>, 0, ReadPurpose::kRecomputable) {}
+
+Future<std::shared_ptr<const std::string>> NetworkLoader::load_model(const TopologyRecord& record) {
+  using Bytes = std::shared_ptr<const std::string>;
+  const auto load_chunks = [this](const std::shared_ptr<const Model>& model) {
+    std::vector<Future<std::string>> chunks;
+    for (const BlobReference& chunk : model->network_chunks()) {
+      chunks.push_back(chunks_.load_blob(chunk).then([](const Bytes& bytes) { return *bytes; }));
+    }
+    return join_futures(chunks);
+  };
+  return load_model_record(record).then(load_chunks).then([this](const std::vector<std::string>& chunks) {
+    return tasks_.run_task([chunks] { return std::make_shared<const std::string>(join_network_chunks(chunks)); });
+  });
+}
+
+Future<NetworkSources> NetworkLoader::load_sources(const TopologyRecord& record) {
+  return load_model(record).then([updates = load_updates(record)](const std::shared_ptr<const std::string>& json) {
+    return updates.then([json](const std::vector<std::string>& loaded) { return NetworkSources{json, loaded}; });
+  });
+}
+
+Future<PlannerSources> NetworkLoader::load_planner_sources(const TopologyRecord& record) {
+  const auto load_chunks = [this](const std::shared_ptr<const Model>& model) {
+    std::vector<Future<std::shared_ptr<const std::string>>> chunks;
+    for (const BlobReference& chunk : model->planner_chunks()) {
+      chunks.push_back(chunks_.load_blob(chunk));
+    }
+    return join_futures(chunks);
+  };
+  return load_model_record(record).then(load_chunks).then([updates = load_updates(record)](const auto& chunks) {
+    return updates.then([chunks](const std::vector<std::string>& loaded) { return PlannerSources{chunks, loaded}; });
+  });
+}
+
+Future<std::pair<TopologyVersion, StateCheckpoint>> NetworkLoader::load_start_state(const TopologyRecord& record) {
+  if (!record.has_checkpoint()) {
+    const auto make_first_state = [version = record.model_version()](const auto& activation) {
+      return std::pair(version, make_first_checkpoint(*activation));
+    };
+    return record.has_activation() ? activations_.load_blob(record.activation()).then(make_first_state)
+                                   : Future(std::pair(record.model_version(), StateCheckpoint()));
+  }
+  const auto make_state = [](TopologyVersion version, const auto& blob) { return std::pair(version, *blob); };
+  Future<std::pair<TopologyVersion, StateCheckpoint>> state;
+  checkpoints_.load_blob(record.checkpoint()).on_ready([=, this](const auto& blob) {
+    TopologyRecord record_without_checkpoint = record;
+    record_without_checkpoint.clear_checkpoint();
+    state.set_result(blob.get_error() ? load_start_state(record_without_checkpoint)
+                                      : blob.then(std::bind_front(make_state, record.checkpoint_version())));
+  });
+  return state;
+}
+
+Future<std::vector<std::string>> NetworkLoader::load_updates(const TopologyRecord& record) {
+  return load_start_state(record).then([this, last_version = record.version()](const auto& start_state) {
+    const Future<UpdateVersions> changes;
+    read_updates(log_, start_state.first + 1, last_version, std::make_shared<UpdateVersions>(), changes);
+    return changes.then([first_json = start_state.second.update_json()](const UpdateVersions& versions) {
+      std::vector updates{first_json};
+      std::ranges::transform(versions, std::back_inserter(updates), &UpdateVersions::value_type::first);
+      std::ranges::sort(updates.begin() + 1, updates.end(), {},
+                        [&](const std::string& update) { return versions.at(update); });
+      return updates;
+    });
+  });
+}
+
+Future<std::vector<TopologyRecord>> NetworkLoader::read_activations(std::size_t limit, SnapshotId first_snapshot_id) {
+  return append_activations({}, std::nullopt, limit, first_snapshot_id);
+}
+
+Future<std::vector<TopologyRecord>> NetworkLoader::append_activations(std::vector<TopologyRecord> records,
+                                                                      std::optional<TopologyVersion> version,
+                                                                      std::size_t limit, SnapshotId first_snapshot_id) {
+  return log_.read_topology(version)
+      .then([this](const TopologyRecord& record) {
+        return catch_lost_versions(log_.read_topology(record.model_version()),
+                                   [record](const LostVersionsError&) { return derive_activation(record); });
+      })
+      .then([this, records = std::move(records), limit, first_snapshot_id](const TopologyRecord& activation) mutable {
+        records.push_back(activation);
+        if (!is_activation(activation) || records.size() >= limit ||
+            activation.effective_snapshot_id() <= first_snapshot_id) {
+          return Future(std::move(records));
+        }
+        return catch_lost_versions(append_activations(records, activation.version() - 1, limit, first_snapshot_id),
+                                   [records](const LostVersionsError&) { return records; });
+      });
+}
+
+}  // namespace gridse::protocol

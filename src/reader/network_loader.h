@@ -1,0 +1,64 @@
+#pragma once
+
+// Loads network models, and the network of any topology version.
+
+#include "grid/network.h"
+#include "grid/planning/incremental_planner.h"
+#include "reader/blob_loader.h"
+#include "reader/log_follower.h"
+#include "records/model/compiled_model.h"
+
+namespace gridse::protocol {
+
+// What the network of one topology version is built from.
+struct NetworkSources {
+  // Slow, so it belongs in a task.
+  [[nodiscard]] grid::Network build_network() const;
+
+  std::shared_ptr<const std::string> model_json;
+  // The states of a checkpoint or of the activation, then each later change. Any of them may be empty.
+  std::vector<std::string> updates;
+};
+
+// The same for the planner of one topology version.
+struct PlannerSources {
+  [[nodiscard]] std::unique_ptr<grid::IncrementalPlanner> build_planner() const;
+
+  std::vector<std::shared_ptr<const std::string>> chunks;
+  std::vector<std::string> updates;
+};
+
+class NetworkLoader {
+ public:
+  NetworkLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks, LogFollower& log);
+
+  Future<std::shared_ptr<const Model>> load_model_record(const TopologyRecord& record) {
+    return models_.load_blob(record.model());
+  }
+  // Returns the network file as it was activated.
+  Future<std::shared_ptr<const std::string>> load_model(const TopologyRecord& record);
+  Future<NetworkSources> load_sources(const TopologyRecord& record);
+  Future<PlannerSources> load_planner_sources(const TopologyRecord& record);
+  // Returns the versions that activated a model, the initial one included, newest first. The list ends after `limit`
+  // entries, or with the model of `first_snapshot_id`, or where a restored backup lacked a version. An activation that
+  // it lacked has no request_id, author or time, and a later base_layout of its model.
+  Future<std::vector<TopologyRecord>> read_activations(std::size_t limit, SnapshotId first_snapshot_id = 0);
+  Future<std::vector<std::string>> load_updates(const TopologyRecord& record);
+  // Returns a version up to that of `record`, and its states. That is its checkpoint if that is available, or else the
+  // activation.
+  Future<std::pair<TopologyVersion, StateCheckpoint>> load_start_state(const TopologyRecord& record);
+
+ private:
+  Future<std::vector<TopologyRecord>> append_activations(std::vector<TopologyRecord> records,
+                                                         std::optional<TopologyVersion> version, std::size_t limit,
+                                                         SnapshotId first_snapshot_id);
+
+  LogFollower& log_;
+  TaskQueue& tasks_;
+  BlobLoader<Model> models_;
+  BlobLoader<std::string> chunks_;
+  BlobLoader<ModelActivation> activations_;
+  BlobLoader<StateCheckpoint> checkpoints_;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,74 @@
+#include "reader/reader.h"
+
+#include "cluster/areas.h"
+#include "cluster/placement/placement.h"
+#include "cluster/record_codec.h"
+#include "cluster/schema/messages.pb.h"
+#include "records/topology_record.h"
+
+namespace gridse::protocol {
+
+void Reader::start() {
+  log.start_polling(cluster.get_etcd_poll_interval());
+
+  preload_initial_plans();
+}
+
+void Reader::handle_message(const std::string& sender, const Envelope& message) {
+  blobs.handle_message(sender, message);
+  log.handle_message(message);
+  status.handle_message(sender, message);
+  if (message.has_proposed_publication()) {
+    for (const std::string& manifest : message.proposed_publication().manifests()) {
+      blobs.cache_blob(manifest);
+    }
+  } else if (message.has_shard_copies()) {
+    estimates.cache_shards({message.shard_copies().contents().begin(), message.shard_copies().contents().end()});
+  } else if (message.has_topology_notice()) {
+    if (const auto record = decode_record<TopologyRecord>(message.topology_notice().record());
+        get_base_layout_version(record) == record.version()) {
+      preload_plans(record.base_layout());
+    }
+  } else if (message.has_layout_notice()) {
+    if (const auto layouts = decode_record<PlannedLayouts>(message.layout_notice().record());
+        !layouts.entries().empty()) {
+      preload_plans(layouts.entries().rbegin()->layout());
+    }
+  } else if (message.has_commit_notice()) {
+    if (const auto record = decode_record<CommitRecord>(message.commit_notice().record()); is_published(record)) {
+      preload_plans(record.last_publication().layout());
+    }
+  }
+}
+
+void Reader::preload_initial_plans() {
+  log.read_topology(std::nullopt)
+      .then([this](const TopologyRecord& record) { return log.read_planned_layout(record); })
+      .then([this](const PlannedLayout& planned) { return preload_plans(planned.layout()); })
+      .on_ready([this](const Future<std::monostate>&) {
+        if (!has_preloaded_plans) {
+          environment.set_timer(cluster.get_etcd_poll_interval(), [this] { preload_initial_plans(); });
+        }
+      });
+}
+
+Future<std::monostate> Reader::preload_plans(const BlobReference& layout) {
+  const auto load_own_plans = [this, layout](const std::shared_ptr<const LayoutIndex>& index) {
+    const std::vector<Index> areas = list_gateway_areas(cluster, environment.get_node_name(), index->areas_size());
+    plans.set_own_areas({areas.begin(), areas.end()}, index->areas_size());
+    return plans.load_own_plans(layout);
+  };
+  // A feeder's shards have the stores of its plan.
+  return plans.load_index(layout).then(load_own_plans).then([this](const PlanList& loaded) {
+    for (const Id area : plans.get_own_areas()) {
+      open_connections(environment, select_stores(cluster.get_store_pool(), get_area_key(area)));
+    }
+    for (const SelectedPlan& entry : loaded) {
+      open_connections(environment, entry.get_layout().plan().stores());
+    }
+    has_preloaded_plans = true;
+    return std::monostate();
+  });
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,55 @@
+#pragma once
+
+// The gateway's read path. Live reads use at most half of the compute threads, which leaves others for frames. Bulk
+// reads (old estimates, histories and network models) have their own threads and caches, so that they neither delay nor
+// evict live estimates.
+
+#include "reader/calibration_loader.h"
+#include "reader/estimate_loader.h"
+#include "reader/history_loader.h"
+#include "reader/network_loader.h"
+#include "reader/read_queue.h"
+#include "reader/status_probe.h"
+
+namespace gridse::protocol {
+
+struct PlannedVersion;
+
+struct Reader final : Role {
+  static constexpr int kRunningBulkReadLimit = 4;
+
+  Reader(Environment& node_environment, const ClusterDescription& description)
+      : environment(node_environment), cluster(description) {}
+
+  void start() override;
+  void handle_message(const std::string& sender, const Envelope& message) override;
+  // Caches the plans of this gateway's areas and connects to their stores, for which a read would otherwise wait.
+  Future<std::monostate> preload_plans(const BlobReference& layout);
+  // The same for the newest topology version. Retries until it succeeds.
+  void preload_initial_plans();
+
+  Environment& environment;
+  const ClusterDescription& cluster;
+  BlobClient blobs{environment};
+  LogFollower log{environment, blobs};
+  StatusProbe status{environment, blobs, log};
+  TaskQueue tasks{environment, std::max(environment.get_core_count() / 2, 2), /*reserved_thread_count=*/1};
+  TaskQueue bulk_tasks{environment, std::max(environment.get_core_count() / 4, 1)};
+  PlanLoader plans{environment, blobs, tasks};
+  EstimateLoader estimates{environment, blobs, tasks, plans};
+  EstimateLoader bulk_estimates{environment, blobs, bulk_tasks, plans};
+  HistoryLoader histories{blobs, bulk_tasks, plans};
+  // Reads of different snapshots share no blob, so only a few run at a time. That bounds their memory, and the load
+  // that they put on the stores.
+  ReadQueue bulk_reads{environment, kRunningBulkReadLimit};
+  // For the versions that this gateway plans itself. The cache keeps only the last.
+  ReadQueue plannings{environment, /*running_read_limit=*/1, kReadWaitTimeout};
+  FutureCache<std::shared_ptr<const PlannedVersion>> planned_versions{environment, 0};
+  NetworkLoader networks{environment, blobs, bulk_tasks, log};
+  CalibrationLoader calibrations{environment, blobs, bulk_tasks, log};
+  // Returns the bytes that the process can still allocate.
+  std::function<std::uint64_t()> probe_memory = std::numeric_limits<std::uint64_t>::max;
+  bool has_preloaded_plans = false;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,104 @@
+#include "records/calibration/index.h"
+
+#include <unordered_set>
+
+namespace gridse::protocol {
+namespace {
+
+std::set<Id> list_feeder_ids(const grid::FeederPlan& plan) {
+  std::set<Id> ids;
+  std::ranges::transform(plan.zones, std::inserter(ids, ids.end()), &grid::ZonePlan::feeder_id);
+  return ids;
+}
+
+bool contains_any(const auto& set, const auto& ids) {
+  return std::ranges::any_of(ids, [&set](Id id) { return set.contains(id); });
+}
+
+// Open or closed branches, by whether a plan owns both of their ends.
+struct BranchIds {
+  std::set<Id> inner_ids;
+  std::set<Id> tie_ids;
+};
+
+BranchIds classify_branches(const grid::FeederPlan& plan) {
+  std::unordered_set<Id> node_ids;
+  for (const grid::ZonePlan& zone : plan.zones) {
+    std::ranges::transform(zone.get_owned_nodes(), std::inserter(node_ids, node_ids.end()), &grid::PlanNode::id);
+  }
+  const auto is_owned = [&node_ids](const grid::BranchEnd& end) { return node_ids.contains(end.node_id); };
+  BranchIds ids;
+  for (const grid::ZonePlan& zone : plan.zones) {
+    for (const grid::PlanBranch& branch : zone.branches) {
+      (std::ranges::all_of(branch.ends, is_owned) ? ids.inner_ids : ids.tie_ids).insert(branch.id);
+    }
+    std::ranges::transform(zone.merged_links, std::inserter(ids.inner_ids, ids.inner_ids.end()), &grid::MergedLink::id);
+  }
+  return ids;
+}
+
+// Returns whether it removed any.
+bool remove_entries(CalibrationIndex& index, const auto& is_removed) {
+  auto& entries = *index.mutable_entries();
+  const int count = entries.size();
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    entry = is_removed(entry->proposals().digest()) ? entries.erase(entry) : entry + 1;
+  }
+  return entries.size() < count;
+}
+
+}  // namespace
+
+CalibrationIndex::Entry make_entry(const grid::FeederPlan& plan) {
+  const std::set<Id> tie_ids = classify_branches(plan).tie_ids;
+  const std::set<Id> feeder_ids = list_feeder_ids(plan);
+  CalibrationIndex::Entry entry;
+  entry.mutable_feeder_ids()->Add(feeder_ids.begin(), feeder_ids.end());
+  entry.mutable_tie_ids()->Add(tie_ids.begin(), tie_ids.end());
+  return entry;
+}
+
+void insert_entry(const CalibrationReport& report, CalibrationIndex& index) {
+  CalibrationIndex::Entry entry = report.entry();
+  entry.set_is_current(true);
+  const auto is_taken = [&entry](Id id) { return std::ranges::binary_search(entry.feeder_ids(), id); };
+  for (CalibrationIndex::Entry& other : *index.mutable_entries()) {
+    auto& ids = *other.mutable_feeder_ids();
+    ids.erase(std::ranges::remove_if(ids, is_taken).begin(), ids.end());
+    if (std::ranges::count(report.selected_digests(), other.proposals().digest()) > 0) {
+      other.set_is_current(false);
+      entry.set_snapshot_id(std::max(entry.snapshot_id(), other.snapshot_id()));
+    }
+  }
+  remove_entries(index, [&](const Digest& digest) {
+    return digest == entry.proposals().digest() || std::ranges::count(report.covered_digests(), digest) > 0;
+  });
+  *index.add_entries() = std::move(entry);
+}
+
+bool remove_unused_entries(const std::set<Digest>& used_digests, CalibrationIndex& index) {
+  return remove_entries(index, [&used_digests](const Digest& digest) { return !used_digests.contains(digest); });
+}
+
+std::uint64_t count_findings(const CalibrationIndex& index) {
+  std::uint64_t count = 0;
+  for (const CalibrationIndex::Entry& entry : index.entries()) {
+    count += entry.finding_count();
+  }
+  return count;
+}
+
+std::vector<int> list_nearby_entries(const CalibrationIndex& index, const grid::FeederPlan& plan) {
+  const std::set<Id> feeder_ids = list_feeder_ids(plan);
+  const std::set<Id> inner_ids = classify_branches(plan).inner_ids;
+  std::vector<int> indices;
+  for (int position = 0; position < index.entries_size(); ++position) {
+    const CalibrationIndex::Entry& entry = index.entries(position);
+    if (contains_any(feeder_ids, entry.feeder_ids()) || contains_any(inner_ids, entry.tie_ids())) {
+      indices.push_back(position);
+    }
+  }
+  return indices;
+}
+
+}  // namespace gridse::protocol

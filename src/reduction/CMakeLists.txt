@@ -1,0 +1,1 @@
+gridse_add_module(reduction UNITY gridse_cluster)

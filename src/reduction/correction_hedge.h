@@ -1,0 +1,53 @@
+#pragma once
+
+// Decides when a feeder's correction also goes to its other worker: once the first worker is silent, or takes twice as
+// long as the median shard. A hedge repeats the downward pass and the writes, so it must not fire only because all
+// workers or stores are slow (journal/twins-or-hedging.md).
+
+#include <map>
+#include <unordered_map>
+
+#include "cluster/scheduling.h"
+#include "grid/types.h"
+
+namespace gridse::protocol {
+
+// Of a worker that owes a shard.
+inline constexpr Duration kKeepaliveInterval{10};
+
+// Monotonic times, by sender.
+using MessageTimes = std::unordered_map<std::string, Duration>;
+
+// An area's few shards give no usable median, because their workers also serve other areas.
+enum class HedgeRule : std::uint8_t { kSilentOrSlow, kOnlySilent };
+
+class CorrectionHedge {
+ public:
+  using HedgeHandler = std::function<void(const std::vector<Id>& feeder_ids)>;
+
+  // Call it after sending `byte_count` bytes of corrections to `first_workers`, which is keyed by feeder ID. `on_hedge`
+  // receives each feeder at most once.
+  CorrectionHedge(Environment& environment, const MessageTimes& last_message_times,
+                  std::map<Id, std::string> first_workers, std::size_t byte_count, Duration round_trip, HedgeRule rule,
+                  HedgeHandler on_hedge);
+
+  // At most once per feeder.
+  void record_shard(Id feeder_id);
+
+ private:
+  void hedge_overdue_feeders();
+
+  Environment& environment_;
+  const MessageTimes& last_message_times_;
+  // Of the feeders that have no shard and are not hedged yet.
+  std::map<Id, std::string> first_workers_;
+  HedgeHandler on_hedge_;
+  HedgeRule rule_;
+  std::ptrdiff_t shards_until_median_;
+  // Monotonic times.
+  Duration start_time_;
+  Duration straggler_time_ = Duration::max();
+  Trigger trigger_{environment_, [this] { hedge_overdue_feeders(); }};
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,85 @@
+#include "reduction/correction_sender.h"
+
+#include <ranges>
+
+namespace gridse::protocol {
+
+CorrectionSender::CorrectionSender(Environment& environment, const MessageTimes& last_message_times,
+                                   const ReductionNode& node, CorrectionBatch corrections, Duration round_trip,
+                                   HedgeRule hedge_rule, WorkerLookup list_workers)
+    : environment_(environment), corrections_(std::move(corrections)), list_workers_(std::move(list_workers)) {
+  std::map<std::string, std::set<int>> children;
+  std::map<Id, std::string> first_workers;
+  std::size_t byte_count = 0;
+  for (int index = 0; index < node.children_size(); ++index) {
+    const ReductionNode& child = node.children(index);
+    for (const ReductionNode* leaf : list_leaves(child)) {
+      pending_children_[leaf->feeder_id()] = index;
+    }
+    std::vector<std::string> workers = list_workers_(index);
+    if (is_leaf(child)) {
+      workers.resize(1);
+      first_workers[child.feeder_id()] = workers.front();
+    }
+    for (const std::string& worker : workers) {
+      children[worker].insert(index);
+    }
+    byte_count += corrections_.entries(index).correction().size();
+  }
+  send_batches(children);
+  if (!first_workers.empty()) {
+    hedge_ = std::make_unique<CorrectionHedge>(environment, last_message_times, std::move(first_workers), byte_count,
+                                               round_trip, hedge_rule,
+                                               std::bind_front(&CorrectionSender::send_to_all_workers, this));
+  }
+}
+
+void CorrectionSender::resend_corrections() {
+  const auto feeder_ids = pending_children_ | std::views::keys;
+  send_to_all_workers({feeder_ids.begin(), feeder_ids.end()});
+}
+
+bool CorrectionSender::record_shard(const ShardReport& report) {
+  if (report.solve_digest() != corrections_.solve_digest() || pending_children_.erase(report.feeder_id()) == 0) {
+    return false;
+  }
+  if (hedge_) {
+    hedge_->record_shard(report.feeder_id());
+  }
+  return true;
+}
+
+std::optional<Duration> CorrectionSender::find_hedge_time(Id feeder_id) const {
+  const auto entry = hedge_times_.find(feeder_id);
+  return entry == hedge_times_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void CorrectionSender::send_to_all_workers(const std::vector<Id>& feeder_ids) {
+  std::set<int> indices;
+  for (const Id feeder_id : feeder_ids) {
+    hedge_times_.try_emplace(feeder_id, environment_.get_monotonic_time());
+    indices.insert(pending_children_.at(feeder_id));
+  }
+  std::map<std::string, std::set<int>> children;
+  for (const int index : indices) {
+    for (const std::string& worker : list_workers_(index)) {
+      children[worker].insert(index);
+    }
+  }
+  send_batches(children);
+}
+
+void CorrectionSender::send_batches(const std::map<std::string, std::set<int>>& children) const {
+  for (const auto& [worker, indices] : children) {
+    Envelope message;
+    CorrectionBatch& batch = *message.mutable_correction_batch();
+    batch.set_snapshot_id(corrections_.snapshot_id());
+    batch.set_solve_digest(corrections_.solve_digest());
+    for (const int index : indices) {
+      *batch.add_entries() = corrections_.entries(index);
+    }
+    environment_.send_message(worker, message);
+  }
+}
+
+}  // namespace gridse::protocol

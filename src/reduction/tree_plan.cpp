@@ -1,0 +1,45 @@
+#include "reduction/tree_plan.h"
+
+#include <fmt/ranges.h>
+
+#include "common/digest.h"
+
+namespace gridse::protocol {
+namespace {
+
+void build_node(const estimation::TreeShape& shape, std::span<ReductionNode> leaves, ReductionNode& node) {
+  for (const std::size_t index : shape.factor_indices) {
+    *node.add_children() = std::move(leaves[index]);
+  }
+  for (const estimation::TreeShape& child : shape.children) {
+    build_node(child, leaves, *node.add_children());
+  }
+  node.mutable_stale_bus_ids()->Add(shape.stale_bus_ids.begin(), shape.stale_bus_ids.end());
+  std::string identity = fmt::format("{};", fmt::join(shape.stale_bus_ids, " "));
+  for (const ReductionNode& child : node.children()) {
+    identity += child.digest();
+  }
+  node.set_digest(compute_digest(identity));
+  *node.mutable_workers() = node.children(0).workers();
+}
+
+}  // namespace
+
+ReductionNode plan_reduction_tree(std::vector<ReductionNode> leaves, const estimation::TreeShape& shape) {
+  ReductionNode root;
+  build_node(shape, leaves, root);
+  return root;
+}
+
+std::vector<const ReductionNode*> list_leaves(const ReductionNode& node) {
+  std::vector nodes{&node};
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    for (const ReductionNode& child : nodes[index]->children()) {
+      nodes.push_back(&child);
+    }
+  }
+  std::erase_if(nodes, [](const ReductionNode* candidate) { return !is_leaf(*candidate); });
+  return nodes;
+}
+
+}  // namespace gridse::protocol

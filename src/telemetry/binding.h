@@ -1,0 +1,58 @@
+#pragma once
+
+// Finds the telemetry files that apply at a topology version, and binds them to a network model of the cluster.
+
+#include "cluster/future.h"
+#include "cluster/schema/records.pb.h"
+#include "telemetry/frame_assembler.h"
+
+namespace gridse::protocol {
+struct ClusterDescription;
+struct Reader;
+}  // namespace gridse::protocol
+
+namespace gridse::telemetry {
+
+struct TelemetryInput {
+  TelemetryConfig config;
+  std::string point_map_csv;
+  std::int64_t modification_time_ms = 0;  // of a gateway's own point map
+};
+using TelemetryInputPointer = std::shared_ptr<const TelemetryInput>;
+
+struct Binding {
+  std::shared_ptr<TelemetryModel> model;
+  std::int64_t model_version = 0;  // of the network in `model`
+  std::int64_t base_version = 0;   // of the model that the rows' IDs refer to
+  // Unless `model` has the active network: why not, and the rows whose element that lacks.
+  std::string active_model_error;
+  std::vector<std::string> skipped_row_errors;
+};
+
+// These throw InputError unless the configuration fits the cluster.
+std::vector<std::string> select_gateways(const TelemetryConfig& config, const protocol::ClusterDescription& cluster);
+Timing select_timing(const TelemetryConfig& config, const protocol::ClusterDescription& cluster);
+// Also if the point map does not fit the network, or the files are ambiguous.
+TelemetryModel build_valid_model(const TelemetryInput& input, grid::Network network,
+                                 const protocol::ClusterDescription& cluster);
+
+// Both throw InputError. `local_path` is a gateway's own telemetry.toml, which has the credentials.
+TelemetryInput read_local_files(const std::filesystem::path& local_path);
+TelemetryInput decode_activated_files(const protocol::TelemetryFiles& files, const std::filesystem::path& local_path);
+
+// `record` must have telemetry files.
+protocol::Future<protocol::TelemetryFiles> load_activated_files(protocol::Reader& reader,
+                                                                const protocol::TopologyRecord& record);
+
+// The rows' IDs refer to the newest model up to `last_version` that accepts the files whole. If none does, it fails
+// with the newest one's InputError. The files are bound to the model of `head` if that accepts them too and has
+// renumbered no such ID. Otherwise they keep the earlier one, so that the removal of a sensor, or a rollback, does not
+// stop them.
+protocol::Future<Binding> bind_files(protocol::Reader& reader, const TelemetryInputPointer& input,
+                                     const protocol::TopologyRecord& head, std::int64_t last_version);
+// For a gateway's own files, which name no model. A model that was activated after their last edit may have renumbered
+// their IDs, so the one before it is tried first.
+protocol::Future<Binding> bind_local_files(protocol::Reader& reader, const TelemetryInputPointer& input,
+                                           const protocol::TopologyRecord& head);
+
+}  // namespace gridse::telemetry

@@ -1,0 +1,223 @@
+#include "telemetry/collector.h"
+
+#include <algorithm>
+
+namespace gridse::telemetry {
+namespace {
+
+constexpr std::string_view kExpiryError = "a value had expired when it arrived; check the device's clock and time_zone";
+
+}  // namespace
+
+Collector::Collector(const TelemetryModel& model, Timing timing, std::int64_t time_ms, Handlers handlers)
+    : model_(model),
+      timing_(timing),
+      handlers_(std::move(handlers)),
+      matcher_(model, statuses_, handlers_.observers),
+      live_interruption_counts_(model.map.points.size()),
+      tracker_(model, statuses_, timing.period),
+      monitor_(model, statuses_, tracker_, timing.period),
+      substitutes_(model, statuses_, timing.period),
+      assembler_(model, substitutes_, statuses_, timing, time_ms, handlers_.on_frame) {
+  for (const SourceConfig& source : model.config.sources) statuses_.emplace_back(source.name);
+  if (model.max_hold.count() > 0) graph_.emplace(model.network, model.map);
+}
+
+void Collector::handle_message(Index source, const Message& message, std::int64_t arrival_time_ms) {
+  if (message.is_withheld) {
+    // Another gateway may have these values, so the frames must continue to wait for them.
+    if (const auto group = model_.groups[source].find(message.group); group != model_.groups[source].end()) {
+      for (const auto& [key, point] : group->second.points_by_key) assembler_.record_arrival(point, *message.time_ms);
+    }
+    return;
+  }
+  statuses_[source].increment_counter("messages");
+  monitor_.record_message(source, arrival_time_ms);
+  const Delivery delivery{
+      {arrival_time_ms - message.max_delay.count(), arrival_time_ms}, message.is_retained, message.is_unsynchronized};
+  const std::vector<PointSample> samples = matcher_.match_message(source, message, arrival_time_ms);
+  // A message's points are scattered over the map, and each would otherwise stall on its own cache miss.
+  for (const PointSample& sample : samples) {
+    __builtin_prefetch(&live_interruption_counts_[sample.point]);
+    monitor_.prefetch_point(sample.point);
+    assembler_.prefetch_point(sample.point);
+  }
+  for (const PointSample& sample : samples) handle_sample(source, sample, delivery);
+  forward_reports(arrival_time_ms);
+}
+
+void Collector::handle_sample(Index source, const PointSample& sample, const Delivery& delivery) {
+  const Point& point = model_.map.points[sample.point];
+  SourceStatus& status = statuses_[source];
+  const bool is_undated = delivery.is_fetched && !sample.time_ms;
+  if (!sample.is_heartbeat) {
+    if (is_undated && point.is_measurement()) status.increment_counter("retained_values_without_time");
+    std::optional<std::uint32_t>& live_count = live_interruption_counts_[sample.point];
+    if (!delivery.is_fetched) {
+      live_count = status.get_interruption_count();
+    } else if (live_count == status.get_interruption_count()) {
+      // Without an interruption, a newer message would have arrived live.
+      return;
+    }
+  }
+  const std::int64_t arrival_time_ms = delivery.arrival.latest_ms;
+  // A switching operation may be announced as early as the topology log accepts it.
+  const bool is_early = Milliseconds(sample.time_ms.value_or(0) - arrival_time_ms) >
+                        (point.is_measurement() ? timing_.wait : timing_.period);
+  if (is_early && !sample.is_heartbeat) {
+    status.record_error("early_values", "a value's time is in the future; check the device's clock and time_zone");
+  }
+  if (!point.is_measurement()) {
+    add_switch_state(source, sample, delivery);
+    return;
+  }
+  if (sample.is_heartbeat && (is_early || is_undated)) return;
+  // An early value cannot be used, but no heartbeat may confirm the one that it has replaced.
+  if (point.hold && (!is_early || point.hold->is_reported_on_change)) {
+    substitutes_.record_sample(is_early ? PointSample{sample.point} : sample, delivery);
+    if (!monitor_held_value(sample.point, arrival_time_ms) && sample.value && !is_undated) {
+      status.record_error("expired_values", kExpiryError);
+    }
+  }
+  if (!is_early && !is_undated && !sample.is_heartbeat) add_measurement(source, sample, delivery);
+}
+
+void Collector::add_switch_state(Index source, const PointSample& sample, const Delivery& delivery) {
+  const Point& point = model_.map.points[sample.point];
+  tracker_.record_sample(sample, delivery);
+  if (!sample.value) return;
+  if (const SwitchAttribute& range = point.attributes.front(); !range.contains(static_cast<int>(sample.value->value))) {
+    record_point_error(
+        point,
+        fmt::format("expected an integer from {} to {}, got {}", range.minimum, range.maximum, sample.value->value),
+        statuses_[source]);
+  } else if (graph_ && delivery.is_fetched && sample.time_ms) {
+    fetched_report_times_ms_[{point.element_id, range.index}] = std::min(*sample.time_ms, delivery.arrival.latest_ms);
+  }
+}
+
+void Collector::add_measurement(Index source, const PointSample& sample, const Delivery& delivery) {
+  const TimeRange time = delivery.get_time_range(sample);
+  const Point& point = model_.map.points[sample.point];
+  const std::int64_t snapshot_id = timing_.get_next_snapshot_id(time.latest_ms - timing_.period.count() / 2);
+  const bool is_aligned = point.is_synchronized
+                              ? sample.time_ms == snapshot_id
+                              : std::max(time.latest_ms - snapshot_id, snapshot_id - time.earliest_ms) <=
+                                    model_.config.sources[source].get_tolerance().count();
+  std::string_view refusal = "unaligned_values";
+  if (is_aligned) {
+    constexpr std::array<std::string_view, 3> kRefusals = {"", "duplicate_values", "late_values"};
+    refusal = kRefusals.at(static_cast<std::size_t>(assembler_.add_value(sample.point, snapshot_id, sample.value,
+                                                                         Milliseconds(time.latest_ms - snapshot_id),
+                                                                         delivery.arrival.latest_ms)));
+  } else if (time.earliest_ms < time.latest_ms) {
+    assembler_.record_arrival(sample.point, snapshot_id);
+  }
+  if (point.hold) return;
+  if (!refusal.empty()) {
+    statuses_[source].increment_counter(refusal);
+  } else if (!sample.value) {
+    monitor_.record_invalid_value(sample.point);
+  } else if (!monitor_.record_measurement(sample.point, time.earliest_ms, delivery.arrival.latest_ms)) {
+    statuses_[source].record_error("expired_values", kExpiryError);
+  }
+}
+
+bool Collector::monitor_held_value(Index point, std::int64_t time_ms) {
+  const std::optional<std::int64_t> confirmation_time_ms = substitutes_.find_confirmation_time_ms(point);
+  monitor_.record_invalid_value(point);
+  return !confirmation_time_ms || monitor_.record_measurement(point, *confirmation_time_ms, time_ms);
+}
+
+void Collector::merge_hold(Index point, const HoldRegister& state, std::int64_t time_ms) {
+  substitutes_.merge_register(point, state);
+  monitor_held_value(point, time_ms);
+}
+
+void Collector::handle_progress(Index source, std::int64_t progress_time_ms, std::int64_t time_ms) {
+  statuses_[source].record_progress(progress_time_ms, time_ms);
+  forward_reports(time_ms);
+}
+
+void Collector::handle_stream_message(Index source, const Message& message, std::int64_t arrival_time_ms) {
+  handle_message(source, message, arrival_time_ms);
+  if (message.is_withheld) return;
+  const std::int64_t device_time_ms = message.is_unsynchronized ? arrival_time_ms : *message.time_ms;
+  handle_progress(source, std::min(device_time_ms, arrival_time_ms), arrival_time_ms);
+}
+
+std::int64_t Collector::release_due_frames(std::int64_t time_ms) {
+  forward_reports(time_ms);
+  end_switched_holds(time_ms);
+  return assembler_.release_due_frames(time_ms);
+}
+
+void Collector::forward_reports(std::int64_t time_ms) {
+  std::optional<protocol::SwitchReportBatch> batch = has_read_log_ ? tracker_.take_reports(time_ms) : std::nullopt;
+  if (!batch) return;
+  // A frame may leave before the logged change has been read back.
+  for (const protocol::SwitchReportBatch::Group& group : batch->groups()) {
+    for (const protocol::SwitchReport& report : group.reports()) {
+      record_transition({report.element_id(), report.attribute()}, group.time());
+    }
+  }
+  handlers_.on_switch_reports(std::move(*batch));
+}
+
+void Collector::record_transition(protocol::SwitchKey key, const protocol::ReportTime& time) {
+  if (graph_) graph_->record_transition(key.first, key.second, {time.earliest_time_ms(), time.latest_time_ms()});
+}
+
+void Collector::await_log() {
+  set_log_current(false);
+  has_read_log_ = false;
+}
+
+void Collector::handle_model(const LoggedModel& model) {
+  tracker_.set_model(model.network ? *model.network : model_.network, model.model_version, model.table);
+  if (!graph_) return;
+  if (model.network) {
+    end_holds(graph_->replace_network({*model.network, model_.map}, model.time_ms));
+  } else {
+    graph_->apply_change(model.states, 0);
+  }
+  for (Index point = 0; model.follows_lost_versions && point < model_.map.points.size(); ++point) {
+    if (model_.map.points[point].hold) substitutes_.record_switching(point, {model.time_ms, model.time_ms});
+  }
+}
+
+void Collector::handle_changes(const std::vector<protocol::LoggedChange>& changes, std::int64_t time_ms) {
+  for (const protocol::LoggedChange& change : changes) {
+    tracker_.apply_change(change);
+    if (!graph_) continue;
+    graph_->apply_change(change.elements, change.effective_time_ms);
+    if (!change.switching || !change.switching->has_report_time()) continue;
+    protocol::visit_switch_values(change.elements, [&](protocol::SwitchKey key, int /*value*/) {
+      record_transition(key, change.switching->report_time());
+    });
+  }
+  forward_reports(time_ms);
+  end_switched_holds(time_ms);
+}
+
+void Collector::set_log_current(bool is_current) {
+  has_read_log_ |= is_current;
+  tracker_.set_log_current(is_current);
+  substitutes_.set_holds_suspended(!is_current);
+}
+
+void Collector::end_switched_holds(std::int64_t time_ms) {
+  if (!graph_) return;
+  const std::int64_t oldest_time_ms = time_ms - (model_.max_hold + timing_.period).count();
+  end_holds(graph_->take_affected_points(oldest_time_ms));
+  if (substitutes_.are_holds_suspended() || fetched_report_times_ms_.empty()) return;
+  const SwitchingGraph::AffectedPoints affected =
+      graph_->find_affected_points(std::exchange(fetched_report_times_ms_, {}), oldest_time_ms);
+  for (const Index point : affected.points) substitutes_.record_possible_switching(point, affected.time.latest_ms);
+}
+
+void Collector::end_holds(const SwitchingGraph::AffectedPoints& affected) {
+  for (const Index point : affected.points) substitutes_.record_switching(point, affected.time);
+}
+
+}  // namespace gridse::telemetry

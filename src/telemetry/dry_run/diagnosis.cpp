@@ -1,0 +1,119 @@
+#include "telemetry/dry_run/diagnosis.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numbers>
+
+#include "offline/snapshot_estimator.h"
+#include "results/residuals.h"
+
+namespace gridse::telemetry {
+namespace {
+
+using std::numbers::sqrt3;
+
+// A mapping error multiplies the true value by `factor`.
+struct Hypothesis {
+  Complex factor;
+  std::string_view cause;
+  // Relative to the expected value. The default covers the usual range of voltages and separates all hypotheses.
+  double misfit_limit = 0.15;
+};
+
+// For a factor that is far from all others. The expected value of a flow can be that uncertain.
+constexpr double kWideMisfitLimit = 0.6;
+constexpr auto kHypotheses = std::to_array<Hypothesis>({
+    {-1, "the sign is reversed", kWideMisfitLimit},
+    {sqrt3, "the ratio is sqrt(3) times too large"},
+    {1 / sqrt3, "the ratio is sqrt(3) times too small"},
+    {3, "the ratio is 3 times too large"},
+    {1.0 / 3, "the ratio is 3 times too small"},
+    {1e3, "the ratio is 1000 times too large", kWideMisfitLimit},
+    {1e-3, "the ratio is 1000 times too small", kWideMisfitLimit},
+    {{-0.5, sqrt3 / 2}, "the angle leads by 120 degrees, as with a wrong phase"},
+    {{-0.5, -sqrt3 / 2}, "the angle lags by 120 degrees, as with a wrong phase"},
+    {{sqrt3 / 2, 0.5}, "the angle leads by 30 degrees, as with a line-to-line phasor"},
+    {{sqrt3 / 2, -0.5}, "the angle lags by 30 degrees, as with a line-to-line phasor"},
+});
+constexpr std::string_view kUnknownCause = "it contradicts the other readings";
+constexpr std::string_view kVoltageCause = "it is far from the rated voltage; check the ratio and the unit";
+constexpr double kDeenergizedVoltagePu = 0.05;
+
+std::optional<Hypothesis> find_hypothesis(Complex measured, Complex expected) {
+  const auto* match = std::ranges::find_if(kHypotheses, [&](const Hypothesis& hypothesis) {
+    return std::abs(measured / hypothesis.factor - expected) < hypothesis.misfit_limit * std::abs(expected);
+  });
+  return match == kHypotheses.end() ? std::nullopt : std::optional(*match);
+}
+
+// Corrects or removes the voltages that it diagnoses, so that they do not distort the estimate.
+std::map<Id, Diagnosis> diagnose_voltages(const grid::SensorCatalog& catalog, std::vector<grid::Reading>& readings) {
+  std::map<Id, Diagnosis> diagnoses;
+  for (Index index = 0; index < readings.size(); ++index) {
+    const grid::Sensor& sensor = catalog.get_entries()[index].sensor;
+    if (grid::get_quantity(sensor.component) != grid::Quantity::kVoltage || !readings[index].is_usable(0)) continue;
+    double& magnitude = readings[index].value[0];
+    if (const std::optional<Hypothesis> hypothesis = find_hypothesis(magnitude, 1)) {
+      diagnoses[sensor.id] = {hypothesis->cause, fmt::format("measured {:.4g} pu", magnitude)};
+      magnitude /= hypothesis->factor.real();
+    } else if (magnitude > kDeenergizedVoltagePu && std::abs(magnitude - 1) >= Hypothesis().misfit_limit) {
+      diagnoses[sensor.id] = {kVoltageCause, fmt::format("measured {:.4g} pu", magnitude)};
+      readings[index] = {};
+    }
+  }
+  return diagnoses;
+}
+
+// Returns the rejected values of one sensor as a complex number. A voltage's other part is neutral.
+Complex combine_values(const std::vector<results::RejectedMeasurement>& values, auto get_value) {
+  Complex combined = values.front().quantity.starts_with('u') ? 1 : 0;
+  for (const results::RejectedMeasurement& value : values) {
+    if (value.quantity.starts_with('u')) {
+      combined *= value.quantity == "u" ? Complex(get_value(value)) : std::polar(1.0, get_value(value));
+    } else {
+      combined += get_value(value) * (value.quantity == "p" || value.quantity == "i_real" ? Complex(1) : Complex(0, 1));
+    }
+  }
+  return combined;
+}
+
+Diagnosis diagnose_rejection(const std::vector<results::RejectedMeasurement>& values) {
+  std::vector<std::string> evidence;
+  evidence.reserve(values.size());
+  for (const results::RejectedMeasurement& value : values) {
+    evidence.push_back(fmt::format("{} is {:.5g}", value.quantity, value.measured) +
+                       (value.expected ? fmt::format(", expected {:.5g}", *value.expected) : ""));
+  }
+  const std::optional<Hypothesis> hypothesis = find_hypothesis(
+      combine_values(values, [](const auto& value) { return value.measured; }),
+      combine_values(values, [](const auto& value) { return value.expected.value_or(value.measured); }));
+  return {hypothesis ? hypothesis->cause : kUnknownCause, fmt::to_string(fmt::join(evidence, "; "))};
+}
+
+}  // namespace
+
+SnapshotDiagnoser::SnapshotDiagnoser(const IndexedNetwork& network)
+    : network_(network),
+      estimator_(std::make_unique<offline::SnapshotEstimator>(network.network, offline::SolverOptions())) {}
+
+SnapshotDiagnoser::~SnapshotDiagnoser() = default;
+
+std::map<Id, Diagnosis> SnapshotDiagnoser::diagnose_snapshot(const grid::TopologyChange& topology,
+                                                             std::span<const grid::SensorUpdate> updates) {
+  std::vector<grid::Reading> readings =
+      grid::compute_snapshot_readings(network_.catalog, updates, grid::UnlistedValues::kDrop);
+  std::map<Id, Diagnosis> diagnoses = diagnose_voltages(network_.catalog, readings);
+  estimator_->set_topology(topology, network_.index);
+  const offline::SnapshotEstimate estimate = estimator_->estimate_snapshot(readings);
+  std::map<Id, std::vector<results::RejectedMeasurement>> rejections;
+  for (const offline::ZoneEstimate& zone : estimate.list_zones()) {
+    for (const results::RejectedMeasurement& value : results::convert_rejected_values(zone.plan, zone.result)) {
+      rejections[value.sensor_id].push_back(value);
+    }
+  }
+  for (const auto& [sensor_id, values] : rejections) diagnoses.try_emplace(sensor_id, diagnose_rejection(values));
+  return diagnoses;
+}
+
+}  // namespace gridse::telemetry

@@ -1,0 +1,81 @@
+#include "telemetry/dry_run/recording.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "telemetry/receiver.h"
+
+namespace gridse::telemetry {
+namespace {
+
+constexpr Milliseconds kConnectTimeout{6000};
+constexpr Milliseconds kConnectPollInterval{20};
+constexpr std::size_t kUnmappedAddressLimit = 1'000'000;
+
+void run_loop_for(net::EventLoop& loop, Milliseconds duration) {
+  loop.post_after(duration, [&loop] { loop.stop(); });
+  loop.run();
+}
+
+// `groups` are in the order of their arrival.
+grid::TopologyChange compute_topology(const std::vector<protocol::SwitchReportBatch::Group>& groups,
+                                      std::int64_t snapshot_id) {
+  std::map<Id, grid::ElementChange> elements;
+  for (const protocol::SwitchReportBatch::Group& group : groups) {
+    if (group.time().earliest_time_ms() > snapshot_id) continue;
+    for (const protocol::SwitchReport& report : group.reports()) {
+      const grid::ElementChange empty{report.element_id(), static_cast<grid::Component>(report.component())};
+      set_attribute(elements.try_emplace(empty.id, empty).first->second, report.attribute(), report.value());
+    }
+  }
+  const auto changes = elements | std::views::values;
+  return {changes.begin(), changes.end()};
+}
+
+}  // namespace
+
+Recording record_sources(const TelemetryModel& model, Timing timing, int snapshot_count) {
+  Recording recording;
+  recording.observations.resize(model.map.points.size());
+  std::vector<protocol::SwitchReportBatch::Group> reports;
+  const auto on_frame = [&](StreamFrame frame) {
+    std::ranges::move(frame.updates, std::back_inserter(recording.snapshots[frame.snapshot_id].updates));
+  };
+  const auto on_reports = [&](const protocol::SwitchReportBatch& batch) {
+    std::ranges::copy(batch.groups(), std::back_inserter(reports));
+  };
+  const auto on_unmapped_sample = [&](Index source, const std::string& group, const Sample& sample) {
+    if (recording.unmapped_samples.size() >= kUnmappedAddressLimit) return;
+    const std::string& key = sample.named_key.empty() ? sample.key : sample.named_key;
+    recording.unmapped_samples[format_point_address({model.config.sources[source].name, group, key})] = sample;
+  };
+  const auto on_value = [&](const PointSample& sample, std::int64_t arrival_time_ms) {
+    recording.observations[sample.point] = {
+        sample.get_number(),
+        sample.time_ms ? std::optional(Milliseconds(arrival_time_ms - *sample.time_ms)) : std::nullopt};
+  };
+  const auto on_error = [&](Index point, std::string_view error) { recording.observations[point].error = error; };
+  net::EventLoop loop;
+  Receiver receiver(loop, model, timing, /*gateway_index=*/0, /*gateway_name=*/"check", get_wall_time_ms,
+                    {on_frame, on_reports, {on_unmapped_sample, on_value, on_error}});
+  Collector& collector = receiver.get_collector();
+  for (Milliseconds elapsed{0}; elapsed < kConnectTimeout; elapsed += kConnectPollInterval) {
+    if (std::ranges::all_of(collector.get_statuses(), &SourceStatus::is_connected)) break;
+    run_loop_for(loop, kConnectPollInterval);
+  }
+
+  const std::int64_t first_id = timing.get_next_snapshot_id(get_wall_time_ms() + timing.wait.count());
+  const std::int64_t last_id = first_id + (snapshot_count - 1) * timing.period.count();
+  run_loop_for(loop, Milliseconds(last_id - get_wall_time_ms()) + 2 * timing.wait);
+  std::erase_if(recording.snapshots,
+                [&](const auto& entry) { return entry.first < first_id || entry.first > last_id; });
+  for (auto& [snapshot_id, snapshot] : recording.snapshots) snapshot.topology = compute_topology(reports, snapshot_id);
+  for (Index point = 0; point < model.map.points.size(); ++point) {
+    if (model.point_sources[point] && !collector.get_monitor().has_delivered(point))
+      recording.silent_points.push_back(point);
+  }
+  recording.statuses = collector.get_statuses();
+  return recording;
+}
+
+}  // namespace gridse::telemetry

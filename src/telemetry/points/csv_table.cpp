@@ -1,0 +1,209 @@
+#include "telemetry/points/csv_table.h"
+
+#include <csv.h>
+
+#include <algorithm>
+#include <array>
+#include <set>
+
+#include "common/input_error.h"
+#include "telemetry/points/localized_number.h"
+#include "telemetry/text.h"
+
+namespace gridse::telemetry {
+namespace {
+
+constexpr std::string_view kByteOrderMark = "\uFEFF";
+constexpr std::string_view kDelimiters = ",;\t|";
+constexpr std::size_t kHeaderSearchSize = 65'536;
+constexpr auto kSpreadsheetErrors =
+    std::to_array<std::string_view>({"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "#SPILL!"});
+
+struct ParsedRows {
+  std::vector<CsvRow> rows;  // those with a non-empty cell
+  CsvRow current_row{1};
+  int previous_terminator = 0;
+  bool is_between_rows = true;
+};
+
+void handle_cell(void* bytes, std::size_t size, void* context) {
+  static_cast<ParsedRows*>(context)->current_row.cells.emplace_back(trim_text({static_cast<const char*>(bytes), size}));
+}
+
+void handle_row_end(int terminator, void* context) {
+  ParsedRows& parsed = *static_cast<ParsedRows*>(context);
+  parsed.is_between_rows = true;
+  const bool completes_crlf = std::exchange(parsed.previous_terminator, terminator) == '\r' && terminator == '\n';
+  if (completes_crlf && parsed.current_row.cells.empty()) return;
+  CsvRow row = std::exchange(parsed.current_row, {parsed.current_row.number + 1});
+  row.cell_count = row.cells.size();
+  while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
+  if (!row.cells.empty()) parsed.rows.push_back(std::move(row));
+}
+
+std::size_t find_line_end(std::string_view text, std::size_t offset) {
+  return std::min(text.find_first_of("\r\n", offset), text.size() - 1) + 1;
+}
+
+// Returns the size of the first row of `text`, or nothing if that row is not quoted correctly.
+std::optional<std::size_t> measure_quoted_row(std::string_view text, char delimiter) {
+  csv_parser parser{};
+  csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI);
+  csv_set_delim(&parser, delimiter);
+  const auto on_row_end = [](int /*terminator*/, void* is_complete) { *static_cast<bool*>(is_complete) = true; };
+  bool is_complete = false;
+  bool is_valid = true;
+  std::size_t size = 0;
+  while (is_valid && !is_complete && size < text.size()) {
+    const std::string_view line = text.substr(size, find_line_end(text, size) - size);
+    is_valid = csv_parse(&parser, line.data(), line.size(), nullptr, on_row_end, &is_complete) == line.size();
+    size += line.size();
+  }
+  is_valid = is_valid && csv_fini(&parser, nullptr, nullptr, nullptr) == 0;
+  csv_free(&parser);
+  return is_valid ? std::optional(size) : std::nullopt;
+}
+
+// Ends a row at the end of the text, or inside a quoted cell, which is an error.
+void finish_row(csv_parser& parser, char last_character, ParsedRows& parsed) {
+  csv_set_opts(&parser, CSV_STRICT | CSV_STRICT_FINI);
+  const bool is_closed = csv_fini(&parser, handle_cell, handle_row_end, &parsed) == 0;
+  csv_set_opts(&parser, CSV_REPALL_NL);
+  if (is_closed) return;
+  parsed.current_row.error = "a quoted cell has no closing quote at its end";
+  csv_fini(&parser, handle_cell, handle_row_end, &parsed);
+  parsed.previous_terminator = static_cast<unsigned char>(last_character);
+}
+
+bool starts_with_hash(std::string_view cell) { return cell.starts_with('#'); }
+
+// libcsv stays inside a quoted cell if text follows the closing quote, and so would swallow the next lines. Hence a
+// comment ends with its first line, and so does a row that is not quoted correctly.
+// `is_comment` receives a row's first cell.
+ParsedRows parse_rows(std::string_view text, char delimiter, const std::function<bool(std::string_view)>& is_comment) {
+  csv_parser parser{};
+  csv_init(&parser, CSV_REPALL_NL);
+  csv_set_delim(&parser, delimiter);
+  ParsedRows parsed;
+  while (!text.empty()) {
+    const std::size_t line_size = find_line_end(text, 0);
+    const std::string_view line = text.substr(0, line_size);
+    const bool ignores_quotes =
+        is_comment(trim_text(line.substr(0, line.find(delimiter)))) && !measure_quoted_row(line, delimiter);
+    csv_set_quote(&parser, ignores_quotes ? '\0' : '"');
+    parsed.is_between_rows = false;
+    csv_parse(&parser, text.data(), line_size, handle_cell, handle_row_end, &parsed);
+    std::size_t size = line_size;
+    if (!parsed.is_between_rows) {
+      const std::optional<std::size_t> row_size = measure_quoted_row(text, delimiter);
+      size = row_size.value_or(line_size);
+      csv_parse(&parser, text.data() + line_size, size - line_size, handle_cell, handle_row_end, &parsed);
+      if (!parsed.is_between_rows) finish_row(parser, text[size - 1], parsed);
+    }
+    text.remove_prefix(size);
+  }
+  csv_free(&parser);
+  return parsed;
+}
+
+bool is_header(const CsvRow& row, std::span<const std::string_view> required_names) {
+  return std::ranges::all_of(required_names, [&row](std::string_view name) {
+    return std::ranges::find(row.cells, name, normalize_keyword) != row.cells.end();
+  });
+}
+
+// Returns the delimiter and the header.
+std::pair<char, CsvRow> find_header(std::string_view text, std::span<const CsvColumn> columns) {
+  std::vector<std::string_view> required_names;
+  for (const CsvColumn& column : columns) {
+    if (column.is_required) required_names.push_back(column.name);
+  }
+  for (const char delimiter : kDelimiters) {
+    for (const ParsedRows parsed = parse_rows(text.substr(0, kHeaderSearchSize), delimiter, starts_with_hash);
+         const CsvRow& row : parsed.rows) {
+      if (is_header(row, required_names)) return {delimiter, row};
+    }
+  }
+  throw InputError("no header row has the columns {}", fmt::join(required_names, ", "));
+}
+
+}  // namespace
+
+CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value) {
+  if (text.find('\0') != std::string_view::npos)
+    throw InputError("the file is not UTF-8 text; save it as \"CSV UTF-8\"");
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  CsvRow header;
+  std::tie(delimiter_, header) = find_header(text, columns);
+  if (!header.error.empty()) throw InputError("row {}: {}", header.number, header.error);
+  read_header(header, columns);
+  const auto is_comment = [&](const CsvRow& row) {
+    const std::string& cell = row.cells.front();
+    return starts_with_hash(cell) && std::ranges::count(kSpreadsheetErrors, cell) == 0 && !is_value(*this, row);
+  };
+  const auto may_start_comment = [&](std::string_view cell) {
+    return starts_with_hash(cell) && is_comment({.cells = {std::string(cell)}});
+  };
+  for (CsvRow& row : parse_rows(text, delimiter_, may_start_comment).rows) {
+    if (row.cells == header.cells) continue;
+    std::vector<CsvRow>& rows = is_comment(row) ? comments_ : rows_;
+    rows.push_back(std::move(row));
+  }
+  const auto first_row = std::ranges::upper_bound(rows_, header.number, {}, &CsvRow::number);
+  title_rows_.assign(rows_.begin(), first_row);
+  rows_.erase(rows_.begin(), first_row);
+  for (CsvRow& row : rows_) {
+    // An unquoted decimal comma moves each later cell, so there even an empty cell beyond the header is an error.
+    const bool counts_empty_cells = delimiter_ == ',' && row.cell_count > header.cell_count;
+    if ((row.cells.size() <= header.cells.size() && !counts_empty_cells) || !row.error.empty()) continue;
+    row.error =
+        fmt::format("it has {} cells, but the header has {}; quote a cell that contains {:?}, or remove the rest",
+                    counts_empty_cells ? row.cell_count : row.cells.size(),
+                    counts_empty_cells ? header.cell_count : header.cells.size(), delimiter_);
+  }
+  detect_decimal_separator(columns);
+}
+
+std::string_view CsvTable::get_text(const CsvRow& row, std::string_view column) const {
+  const auto entry = column_indices_.find(column);
+  if (entry == column_indices_.end() || entry->second >= row.cells.size()) return {};
+  return row.cells[entry->second];
+}
+
+std::optional<double> CsvTable::convert_number(std::string_view text) const {
+  const std::optional<double> with_point = parse_localized_number(text, '.');
+  const std::optional<double> with_comma = parse_localized_number(text, ',');
+  if (!with_point || !with_comma || with_point == with_comma) return with_point ? with_point : with_comma;
+  if (decimal_separator_) return *decimal_separator_ == '.' ? with_point : with_comma;
+  if (delimiter_ == ',' && text.find(',') == std::string_view::npos) return with_point;
+  throw InputError("{:?} may mean {} or {}; remove the thousands separator, or add a fourth decimal", text, *with_point,
+                   *with_comma);
+}
+
+void CsvTable::read_header(const CsvRow& header, std::span<const CsvColumn> columns) {
+  for (std::size_t index = 0; index < header.cells.size(); ++index) {
+    const std::string name = normalize_keyword(header.cells[index]);
+    if (std::ranges::find(columns, name, &CsvColumn::name) == columns.end()) {
+      if (!name.empty()) unknown_columns_.push_back(remove_invalid_utf8(header.cells[index]));
+    } else if (!column_indices_.emplace(name, index).second) {
+      throw InputError("row {}: the column {} occurs twice", header.number, name);
+    }
+  }
+}
+
+void CsvTable::detect_decimal_separator(std::span<const CsvColumn> columns) {
+  std::set<char> separators;
+  for (const CsvColumn& column : columns) {
+    if (!column.is_numeric || !column_indices_.contains(column.name)) continue;
+    for (const CsvRow& row : rows_) {
+      if (!row.error.empty()) continue;
+      const std::string_view cell = get_text(row, column.name);
+      const std::string_view text = trim_text(cell.substr(0, cell.find('%')));
+      const bool permits_point = parse_localized_number(text, '.').has_value();
+      if (permits_point != parse_localized_number(text, ',').has_value()) separators.insert(permits_point ? '.' : ',');
+    }
+  }
+  if (separators.size() == 1) decimal_separator_ = *separators.begin();
+}
+
+}  // namespace gridse::telemetry

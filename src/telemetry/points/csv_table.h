@@ -1,0 +1,62 @@
+#pragma once
+
+// A CSV file as a spreadsheet saves it: UTF-8; separated by commas, semicolons, tabs or vertical bars; with any line
+// ending; with title rows above the header; and with numbers in the author's locale.
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace gridse::telemetry {
+
+struct CsvColumn {
+  std::string_view name;  // as normalize_keyword returns it
+  bool is_required = false;
+  bool is_numeric = false;
+};
+
+struct CsvRow {
+  std::size_t number = 0;  // from 1, as a spreadsheet shows it
+  std::vector<std::string> cells;
+  std::string error;           // why `cells` may be wrong
+  std::size_t cell_count = 0;  // including the empty cells at the end, which `cells` omits
+};
+
+class CsvTable {
+ public:
+  // Returns whether the first cell of a row is a value although it starts with '#'. It may only call get_text.
+  using ValuePredicate = std::function<bool(const CsvTable& table, const CsvRow& row)>;
+
+  // The header is the first row that has every required column. Throws InputError, except for an error in one row.
+  CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value);
+
+  // Excludes empty rows, repeated headers and comments, which start with '#'.
+  [[nodiscard]] const std::vector<CsvRow>& get_rows() const { return rows_; }
+  // Those above the header, except comments.
+  [[nodiscard]] const std::vector<CsvRow>& get_title_rows() const { return title_rows_; }
+  [[nodiscard]] const std::vector<CsvRow>& get_comments() const { return comments_; }
+  [[nodiscard]] const std::vector<std::string>& get_unknown_columns() const { return unknown_columns_; }
+
+  // Returns the trimmed cell, which is empty if the file lacks the column.
+  [[nodiscard]] std::string_view get_text(const CsvRow& row, std::string_view column) const;
+  // Returns nothing if `text` is not a finite number. Throws InputError if it is ambiguous in this file, as "1,732" is
+  // unless another number shows the decimal separator.
+  [[nodiscard]] std::optional<double> convert_number(std::string_view text) const;
+
+ private:
+  void read_header(const CsvRow& header, std::span<const CsvColumn> columns);
+  void detect_decimal_separator(std::span<const CsvColumn> columns);
+
+  char delimiter_ = ',';
+  std::optional<char> decimal_separator_;
+  std::map<std::string, std::size_t, std::less<>> column_indices_;
+  std::vector<std::string> unknown_columns_;
+  std::vector<CsvRow> title_rows_;
+  std::vector<CsvRow> comments_;
+  std::vector<CsvRow> rows_;
+};
+
+}  // namespace gridse::telemetry

@@ -1,0 +1,215 @@
+#include "telemetry/points/point_map.h"
+
+#include <algorithm>
+
+#include "common/input_error.h"
+#include "common/parse_number.h"
+#include "grid/violation.h"
+#include "telemetry/points/row_parser.h"
+#include "telemetry/text.h"
+
+namespace gridse::telemetry {
+namespace {
+
+void add_error(grid::ViolationList& errors, std::size_t row_number, const std::string& message) {
+  errors.add(fmt::format("row {}", row_number), "", message);
+}
+
+void check_addresses(const std::vector<Point>& points, grid::ViolationList& errors) {
+  boost::unordered_flat_map<std::string, const Point*> first_points(points.size());
+  for (const Point& point : points) {
+    if (!point.address) continue;
+    const auto [entry, is_new] = first_points.emplace(format_point_address(*point.address), &point);
+    if (is_new) continue;
+    add_error(errors, point.row_number,
+              fmt::format("address: {:?} is also in row {}", entry->first, entry->second->row_number));
+  }
+}
+
+bool is_valid_row(RowParser& parser, const CsvRow& row) {
+  try {
+    parser.parse_row(row);
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
+// Whether the row's first cell is the name of the element that the row maps.
+bool starts_with_element_name(const IndexedNetwork& network, const CsvTable& table, const CsvRow& row) {
+  const std::string_view sensor = table.get_text(row, "sensor");
+  if (sensor == row.cells.front()) return network.used_names.contains(sensor);
+  const std::optional<Id> id = parse_number<Id>(sensor.substr(sensor.starts_with("id:") ? 3 : 0));
+  const auto entry = id ? network.network.names.find(*id) : network.network.names.end();
+  return entry != network.network.names.end() && entry->second == row.cells.front();
+}
+
+// Returns the numbers of the comments that are points if their first cell is a name.
+std::vector<std::size_t> list_commented_points(const CsvTable& table, RowParser& parser) {
+  std::vector<std::size_t> row_numbers;
+  for (const CsvRow& row : table.get_comments()) {
+    if (table.get_text(row, "address").starts_with('#')) continue;
+    if (is_valid_row(parser, row) || parser.has_point_syntax()) row_numbers.push_back(row.number);
+  }
+  return row_numbers;
+}
+
+// An element, a phase, and a part of a measurement or an attribute.
+using Target = std::tuple<Id, std::size_t, std::size_t>;
+
+std::vector<Target> list_targets(const Point& point) {
+  std::vector<Target> targets;
+  if (point.is_measurement()) targets.emplace_back(point.element_id, point.phase, point.get_part());
+  for (const SwitchAttribute& attribute : point.attributes) targets.emplace_back(point.element_id, 0, attribute.index);
+  return targets;
+}
+
+using TargetPoints = boost::unordered_flat_map<Target, const Point*>;
+
+void check_sensor_complete(const Point& point, const TargetPoints& targets, grid::ViolationList& errors) {
+  const bool is_asymmetric = grid::is_asymmetric_sensor(point.component);
+  for (std::size_t phase = 0; phase < (is_asymmetric ? grid::kPhaseCount : 1); ++phase) {
+    if (targets.contains({point.element_id, phase, point.is_power() ? point.get_part() : 0})) continue;
+    add_error(errors, point.row_number,
+              fmt::format("sensor: {} needs a row for {}{}", point.element_id,
+                          point.is_power() ? "this power" : "its magnitude", is_asymmetric ? " in each phase" : ""));
+    return;
+  }
+}
+
+bool can_be_added(const Point& first, const Point& second) {
+  return first.is_power() && first.address && second.address && first.pseudo.has_value() == second.pseudo.has_value();
+}
+
+void check_targets(const std::vector<Point>& points, grid::ViolationList& errors) {
+  TargetPoints targets(points.size());
+  for (const Point& point : points) {
+    for (const Target& target : list_targets(point)) {
+      const auto [entry, is_new] = targets.emplace(target, &point);
+      if (is_new || can_be_added(*entry->second, point)) continue;
+      add_error(
+          errors, point.row_number,
+          fmt::format("sensor: row {} already maps this quantity of {}{}", entry->second->row_number, point.element_id,
+                      point.is_power() ? "; rows that add up need an address each, and pseudo in all or none" : ""));
+      break;
+    }
+  }
+  for (const Point& point : points) {
+    if (point.is_measurement()) check_sensor_complete(point, targets, errors);
+  }
+}
+
+}  // namespace
+
+PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, const PointCheck& check_point) {
+  const CsvTable table(csv, get_point_columns(), std::bind_front(starts_with_element_name, std::cref(network)));
+  RowParser parser(table, network);
+  PointMap map{.ignored_columns = table.get_unknown_columns()};
+  map.points.reserve(table.get_rows().size());
+  grid::ViolationList errors;
+  for (const CsvRow& row : table.get_title_rows()) {
+    if (is_valid_row(parser, row)) add_error(errors, row.number, "it is a point, but above the header");
+  }
+  map.commented_row_numbers = list_commented_points(table, parser);
+  for (const CsvRow& row : table.get_rows()) {
+    try {
+      Point point = parser.parse_row(row);
+      if (check_point) check_point(point);
+      map.points.push_back(std::move(point));
+    } catch (const InputError& error) {
+      add_error(errors, row.number, error.what());
+    }
+  }
+  errors.throw_if_any();
+  check_addresses(map.points, errors);
+  check_targets(map.points, errors);
+  errors.throw_if_any();
+  std::ranges::sort(map.points, {}, [](const Point& point) {
+    return std::tuple(point.element_id, point.phase, point.kind, point.row_number);
+  });
+  return map;
+}
+
+bool is_element_renumbered(const IndexedNetwork& network, const Point& point) {
+  const auto& external_ids = network.network.external_ids;
+  if (const auto entry = external_ids.find(point.element_id); point.external_id && entry != external_ids.end()) {
+    return entry->second != *point.external_id;
+  }
+  if (!point.element_name) return false;
+  const auto entry = network.network.names.find(point.element_id);
+  const bool has_name = entry != network.network.names.end() && entry->second == *point.element_name;
+  // If no element has the name any more, the element was only renamed or removed.
+  return !has_name && network.used_names.contains(*point.element_name) &&
+         (point.is_mapped_by_name || network.index.find_element(point.element_id));
+}
+
+bool is_element_replaced(const IndexedNetwork& network, const Point& point) {
+  const std::optional<grid::ElementLocation> location = network.index.find_element(point.element_id);
+  if (location && location->component != point.component) return true;
+  if (location && point.is_measurement()) {
+    const grid::SensorCatalog::Entry& entry = network.get_sensor(point.element_id);
+    if (network.catalog.get_stream_names()[entry.stream] != point.stream ||
+        entry.sensor.angle_measurement_type != point.angle_type) {
+      return true;
+    }
+  }
+  return is_element_renumbered(network, point);
+}
+
+std::optional<std::size_t> find_unbound_row(const IndexedNetwork& network, const PointMap& map) {
+  for (const Point& point : map.points) {
+    if (is_element_replaced(network, point)) return point.row_number;
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> list_map_warnings(const PointMap& map) {
+  std::vector<std::string> warnings;
+  warnings.reserve(map.ignored_columns.size() + map.commented_row_numbers.size());
+  for (const std::string& name : map.ignored_columns) {
+    warnings.push_back(fmt::format("the point map's column {:?} is ignored", name));
+  }
+  for (const std::size_t row_number : map.commented_row_numbers) {
+    warnings.push_back(
+        fmt::format("the point map's row {} is ignored as a comment, because it starts with #", row_number));
+  }
+  return warnings;
+}
+
+void print_map_warnings(const PointMap& map) {
+  for (const std::string& warning : list_map_warnings(map)) fmt::print(stderr, "warning: {}\n", warning);
+}
+
+std::string describe_point(const Point& point) {
+  constexpr std::array kKindNames = {"u", "i", "p", "angle", "q", "status", "tap_pos"};
+  std::string text = fmt::format("{:?} -> {} {} {}", point.address ? format_point_address(*point.address) : "",
+                                 grid::get_component_name(point.component), point.element_id,
+                                 kKindNames.at(static_cast<std::size_t>(point.kind)));
+  if (grid::is_asymmetric_sensor(point.component)) text += fmt::format(" phase={:c}", 'a' + point.phase);
+  for (const SwitchAttribute& attribute : point.attributes) {
+    if (attribute.index != kTapAttribute) text += fmt::format(" side={}", attribute.index + 1);
+  }
+  text += fmt::format(" scale={:.10g} sign={}", point.scale, point.is_inverted ? -1 : 1);
+  if (point.angle_offset != 0) text += fmt::format(" angle_offset={:g}", point.angle_offset);
+  if (point.sigma > 0) text += fmt::format(" sigma={:g}", point.sigma);
+  if (const auto& hold = point.hold) {
+    text += fmt::format(" hold_ms={} drift={:g} on_change={}", hold->age_limit.count(), hold->drift,
+                        hold->is_reported_on_change);
+  }
+  if (const auto& pseudo = point.pseudo) {
+    text += fmt::format(" pseudo={:g} pseudo_sigma={:g} profile={:?}", pseudo->value, pseudo->sigma, pseudo->profile);
+  }
+  if (const auto& encoding = point.encoding) {
+    text += fmt::format(" open={:?} closed={:?} quality_key={:?} good={:?} time_key={:?}",
+                        format_value_set(encoding->open_values), format_value_set(encoding->closed_values),
+                        normalize_keyword(encoding->quality_key), format_value_set(encoding->good_values),
+                        normalize_keyword(encoding->time_key));
+    if (!encoding->exponent_key.empty()) text += fmt::format(" exponent_key={:?}", encoding->exponent_key);
+    if (!encoding->no_data_values.is_empty()) {
+      text += fmt::format(" no_data={:?}", format_value_set(encoding->no_data_values));
+    }
+  }
+  return text;
+}
+
+}  // namespace gridse::telemetry

@@ -1,0 +1,266 @@
+#include "telemetry/switching_graph.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace gridse::telemetry {
+namespace {
+
+using grid::Component;
+
+constexpr Index kRoot = 0;
+constexpr Index kUnreached = std::numeric_limits<Index>::max();
+
+std::size_t get_terminal_index(grid::TerminalType type) {
+  using enum grid::TerminalType;
+  if (type == kSide3) return 2;
+  return type == kBranchTo || type == kSide2 ? 1 : 0;
+}
+
+bool is_voltage_dependent(Component component) {
+  return component == Component::kSource || component == Component::kShunt;
+}
+
+}  // namespace
+
+SwitchingGraph::SwitchingGraph(const IndexedNetwork& network, const PointMap& map) {
+  for (const grid::Node& node : network.network.nodes) add_vertex(node.id, Component::kNode);
+  grid::visit_equipment(network.network, [this](Component component, const auto& elements) {
+    if (component == Component::kNode) return;
+    for (const auto& element : elements) {
+      const Index vertex = add_vertex(element.id, component);
+      if constexpr (requires { element.status; }) add_edge(vertex, vertex_indices_.at(element.node), element.status);
+      if constexpr (requires { element.from_status; }) {
+        add_edge(vertex, vertex_indices_.at(element.from_node), element.from_status);
+        add_edge(vertex, vertex_indices_.at(element.to_node), element.to_status);
+      }
+      if constexpr (requires { element.sides; }) {
+        for (const grid::TransformerSide& side : element.sides) {
+          add_edge(vertex, vertex_indices_.at(side.node), side.status);
+        }
+      }
+      if constexpr (requires { element.tap_pos; }) vertices_[vertex].tap = element.tap_pos.value_or(element.tap_nom);
+      if (component == Component::kSource) add_edge(vertex, kRoot, /*is_closed=*/true);
+    }
+  });
+  add_held_points(network, map);
+}
+
+Index SwitchingGraph::add_vertex(Id id, Component component) {
+  vertices_.push_back({id, component});
+  return vertex_indices_[id] = static_cast<Index>(vertices_.size() - 1);
+}
+
+void SwitchingGraph::add_edge(Index element, Index node, bool is_closed) {
+  for (const Index vertex : {element, node}) vertices_[vertex].edges.push_back(static_cast<Index>(edges_.size()));
+  edges_.push_back({element, node, is_closed});
+}
+
+void SwitchingGraph::add_held_points(const IndexedNetwork& network, const PointMap& map) {
+  for (Index index = 0; index < map.points.size(); ++index) {
+    const Point& point = map.points[index];
+    if (!point.hold) continue;
+    HeldPoint& held = held_points_.emplace_back(HeldPoint{index, point.is_power()});
+    if (!network.catalog.find_sensor(point.element_id)) continue;
+    const grid::Sensor& sensor = network.get_sensor(point.element_id).sensor;
+    held.sensor = {sensor.component, sensor.measured_object, sensor.measured_terminal_type,
+                   sensor.angle_measurement_type};
+    const Index vertex = vertex_indices_.at(sensor.measured_object);
+    if (sensor.measured_terminal_type != grid::TerminalType::kNode) {
+      held.edge = vertices_[vertex].edges.at(get_terminal_index(sensor.measured_terminal_type));
+    }
+    held.node = held.edge ? edges_[*held.edge].node : vertex;
+  }
+}
+
+void SwitchingGraph::apply_change(const grid::TopologyChange& change, std::int64_t time_ms) {
+  for (const grid::ElementChange& element : change) {
+    const auto entry = vertex_indices_.find(element.id);
+    if (entry == vertex_indices_.end()) continue;
+    Vertex& vertex = vertices_[entry->second];
+    for (std::size_t side = 0; side < std::min(vertex.edges.size(), element.statuses.size()); ++side) {
+      Edge& edge = edges_[vertex.edges[side]];
+      if (edge.element != entry->second || element.statuses[side].value_or(edge.is_closed) == edge.is_closed) continue;
+      edge.is_closed = !edge.is_closed;
+      record_change(changes_.switching_ms, element.id, time_ms);
+    }
+    if (vertex.tap && element.tap_pos && std::exchange(vertex.tap, element.tap_pos) != element.tap_pos) {
+      record_change(changes_.tap_ms, element.id, time_ms);
+    }
+  }
+}
+
+void SwitchingGraph::record_transition(Id id, std::uint8_t attribute_index, TimeRange time) {
+  for (const std::int64_t time_ms : {time.earliest_ms, time.latest_ms}) {
+    record_change(attribute_index == kTapAttribute ? changes_.tap_ms : changes_.switching_ms, id, time_ms);
+  }
+}
+
+void SwitchingGraph::record_change(std::map<Id, std::int64_t>& times_ms, Id id, std::int64_t time_ms) {
+  times_ms[id] = std::max(times_ms[id], time_ms);
+  pending_times_ms_.insert(time_ms);
+}
+
+SwitchingGraph::AffectedPoints SwitchingGraph::take_affected_points(std::int64_t oldest_time_ms) {
+  pending_times_ms_.erase(pending_times_ms_.begin(), pending_times_ms_.lower_bound(oldest_time_ms));
+  if (pending_times_ms_.empty()) return {};
+  for (auto* times_ms : {&changes_.switching_ms, &changes_.tap_ms}) {
+    std::erase_if(*times_ms, [oldest_time_ms](const auto& entry) { return entry.second < oldest_time_ms; });
+  }
+  AffectedPoints affected{.time = {*std::exchange(pending_times_ms_, {}).begin()}};
+  affected.points = find_affected_points(changes_, affected.time);
+  return affected;
+}
+
+SwitchingGraph::AffectedPoints SwitchingGraph::find_affected_points(
+    const std::map<std::pair<Id, std::uint8_t>, std::int64_t>& times_ms, std::int64_t oldest_time_ms) const {
+  ChangeTimes changes;
+  for (const auto& [key, time_ms] : times_ms) {
+    std::int64_t& newest_ms = (key.second == kTapAttribute ? changes.tap_ms : changes.switching_ms)[key.first];
+    newest_ms = std::max(newest_ms, time_ms);
+  }
+  AffectedPoints affected{.time = {oldest_time_ms}};
+  affected.points = find_affected_points(changes, affected.time);
+  return affected;
+}
+
+SwitchingGraph::AffectedPoints SwitchingGraph::replace_network(SwitchingGraph next, std::int64_t time_ms) {
+  record_differences(*this, next, time_ms);
+  record_differences(next, *this, time_ms);
+  pending_times_ms_.insert(time_ms);
+  AffectedPoints affected{.time = {*pending_times_ms_.begin(), time_ms}};
+  affected.points = find_affected_points(changes_, affected.time);
+  std::ranges::copy(next.find_affected_points(changes_, affected.time), std::back_inserter(affected.points));
+  for (std::size_t index = 0; index < held_points_.size(); ++index) {
+    const HeldPoint& held = held_points_[index];
+    if (held.sensor != next.held_points_[index].sensor) affected.points.push_back(held.point);
+  }
+  std::ranges::sort(affected.points);
+  affected.points.erase(std::ranges::unique(affected.points).begin(), affected.points.end());
+  next.changes_ = std::move(changes_);
+  *this = std::move(next);
+  return affected;
+}
+
+void SwitchingGraph::record_differences(const SwitchingGraph& first, const SwitchingGraph& second,
+                                        std::int64_t time_ms) {
+  for (const auto& [id, index] : first.vertex_indices_) {
+    const Vertex& vertex = first.vertices_[index];
+    if (vertex.component == Component::kNode) continue;
+    const auto other = second.vertex_indices_.find(id);
+    if (other == second.vertex_indices_.end() || second.vertices_[other->second].component != vertex.component ||
+        second.list_terminals(other->second) != first.list_terminals(index)) {
+      record_change(changes_.switching_ms, id, time_ms);
+    } else if (second.vertices_[other->second].tap != vertex.tap) {
+      record_change(changes_.tap_ms, id, time_ms);
+    }
+  }
+}
+
+// Returns the node ID and the status of each.
+std::vector<std::pair<Id, bool>> SwitchingGraph::list_terminals(Index element) const {
+  std::vector<std::pair<Id, bool>> terminals;
+  for (const Index edge : vertices_[element].edges) {
+    terminals.emplace_back(vertices_[edges_[edge].node].id, edges_[edge].is_closed);
+  }
+  return terminals;
+}
+
+// Evaluates the changes from time.earliest_ms on, and extends `time` to the newest. They may include evaluated ones,
+// because a late report is logged after changes that followed it.
+std::vector<Index> SwitchingGraph::find_affected_points(const ChangeTimes& changes, TimeRange& time) const {
+  bool has_change = false;
+  const auto mark_vertices = [&](const std::map<Id, std::int64_t>& times_ms, std::vector<bool> is_marked) {
+    for (const auto& [id, time_ms] : times_ms) {
+      const auto entry = vertex_indices_.find(id);
+      if (time_ms < time.earliest_ms || entry == vertex_indices_.end()) continue;
+      is_marked[entry->second] = has_change = true;
+      time.latest_ms = std::max(time.latest_ms, time_ms);
+    }
+    return is_marked;
+  };
+  const std::vector<bool> is_switched = mark_vertices(changes.switching_ms, std::vector<bool>(vertices_.size()));
+  const std::vector<bool> is_changed = mark_vertices(changes.tap_ms, is_switched);
+  if (!has_change) return {};
+  const Regions regions = find_regions(search_tree(is_switched, /*is_switched_closed=*/true), is_changed);
+  const Tree always_energized = search_tree(is_switched, /*is_switched_closed=*/false);
+  const auto is_passive = [&](const Edge& edge) {
+    return (!edge.is_closed && !is_switched[edge.element]) || regions.is_passive[edge.element] ||
+           regions.is_passive[edge.node];
+  };
+  const auto has_passive_injection = [&](Index edge) {
+    const Vertex& element = vertices_[edges_[edge].element];
+    const bool is_appliance = element.edges.size() == 1 || element.component == Component::kSource;
+    return !is_appliance || is_passive(edges_[edge]);
+  };
+  std::vector<Index> points;
+  for (const HeldPoint& held : held_points_) {
+    if (!held.sensor || !regions.is_in_changed_island[held.node]) continue;
+    const bool is_unaffected = held.is_power && always_energized.parents[held.node] != kUnreached &&
+                               (held.edge ? is_passive(edges_[*held.edge])
+                                          : std::ranges::all_of(vertices_[held.node].edges, has_passive_injection));
+    if (!is_unaffected) points.push_back(held.point);
+  }
+  return points;
+}
+
+SwitchingGraph::Tree SwitchingGraph::search_tree(const std::vector<bool>& is_switched, bool is_switched_closed) const {
+  struct Visit {
+    Index vertex = 0;
+    Index parent_edge = kUnreached;
+    std::size_t edge_count = 0;  // of those that have been followed
+  };
+  Tree tree{{kRoot}, std::vector(vertices_.size(), kUnreached), std::vector<bool>(vertices_.size())};
+  tree.parents[kRoot] = kRoot;
+  // A vertex's index in tree.order, and the lowest one to which its subtree has an edge.
+  std::vector<std::size_t> ranks(vertices_.size());
+  std::vector<std::size_t> lowest_ranks(vertices_.size());
+  for (std::vector<Visit> stack{{kRoot}}; !stack.empty();) {
+    const auto [vertex, parent_edge, edge_count] = stack.back();
+    if (stack.back().edge_count++ == vertices_[vertex].edges.size()) {
+      const Index parent = tree.parents[vertex];
+      tree.is_behind_bridge[vertex] = lowest_ranks[vertex] > ranks[parent];
+      lowest_ranks[parent] = std::min(lowest_ranks[parent], lowest_ranks[vertex]);
+      stack.pop_back();
+      continue;
+    }
+    const Index edge = vertices_[vertex].edges[edge_count];
+    const auto [element, node, is_closed] = edges_[edge];
+    if (edge == parent_edge || !(is_switched[element] ? is_switched_closed : is_closed)) continue;
+    const Index neighbor = element == vertex ? node : element;
+    if (tree.parents[neighbor] == kUnreached) {
+      tree.parents[neighbor] = vertex;
+      ranks[neighbor] = lowest_ranks[neighbor] = tree.order.size();
+      tree.order.push_back(neighbor);
+      stack.push_back({neighbor, edge});
+    } else {
+      lowest_ranks[vertex] = std::min(lowest_ranks[vertex], ranks[neighbor]);
+    }
+  }
+  return tree;
+}
+
+SwitchingGraph::Regions SwitchingGraph::find_regions(const Tree& tree, const std::vector<bool>& is_changed) const {
+  // Both describe a vertex's subtree.
+  std::vector<bool> has_change = is_changed;
+  std::vector<bool> is_active = is_changed;
+  const auto vertices = tree.order | std::views::drop(1);
+  for (const Index vertex : vertices | std::views::reverse) {
+    const Index parent = tree.parents[vertex];
+    // Unequal ratios in a loop drive a flow that depends on the voltage.
+    const bool has_ratio_in_loop =
+        !tree.is_behind_bridge[vertex] && (vertices_[vertex].has_ratio() || vertices_[parent].has_ratio());
+    if (has_ratio_in_loop || is_voltage_dependent(vertices_[vertex].component)) is_active[vertex] = true;
+    if (is_active[vertex]) is_active[parent] = true;
+    if (has_change[vertex]) has_change[parent] = true;
+  }
+  Regions regions{std::vector<bool>(vertices_.size()), std::vector<bool>(vertices_.size())};
+  for (const Index vertex : vertices) {
+    const Index parent = tree.parents[vertex];
+    regions.is_in_changed_island[vertex] = parent == kRoot ? has_change[vertex] : regions.is_in_changed_island[parent];
+    regions.is_passive[vertex] = regions.is_passive[parent] || (tree.is_behind_bridge[vertex] && !is_active[vertex]);
+  }
+  return regions;
+}
+
+}  // namespace gridse::telemetry

@@ -1,0 +1,99 @@
+#pragma once
+
+// Follows the switch states of a network, and finds the held values that its changes may make obsolete.
+//
+// A change can alter every value of its island, so only those survive that the loads and generators alone determine:
+// the powers of a passive part that stayed energized. A part is passive if one terminal supplies it, and it has no
+// changed element, source, shunt or transformer in a loop. The test holds for every intermediate state, because it
+// takes a switched element as closed to find the parts, and as open to find what stayed energized.
+//
+// A vertex is a node or an element, and an edge is an element's terminal. Every source is also joined to a root.
+
+#include <set>
+
+#include "telemetry/model.h"
+#include "telemetry/point_sample.h"
+
+namespace gridse::telemetry {
+
+class SwitchingGraph {
+ public:
+  struct AffectedPoints {
+    std::vector<Index> points;  // those with a hold, ascending
+    TimeRange time;             // of the changes
+  };
+
+  // `network` has the current states, and may be of another model than `map`. Neither is used afterwards.
+  SwitchingGraph(const IndexedNetwork& network, const PointMap& map);
+
+  // Ignores the elements that the network lacks.
+  void apply_change(const grid::TopologyChange& change, std::int64_t time_ms);
+  // States that the attribute has changed at some point of `time`, whatever its state is now.
+  void record_transition(Id id, std::uint8_t attribute_index, TimeRange time);
+  // Evaluates the changes since the previous call, in linear time if there are any. Ignores those before
+  // `oldest_time_ms`.
+  AffectedPoints take_affected_points(std::int64_t oldest_time_ms);
+  // Evaluates changes that may have happened at these times, by element and attribute, and does not record them.
+  [[nodiscard]] AffectedPoints find_affected_points(const std::map<std::pair<Id, std::uint8_t>, std::int64_t>& times_ms,
+                                                    std::int64_t oldest_time_ms) const;
+  // Becomes `next`, and evaluates the differences in connections, states and sensors as a change at `time_ms`.
+  AffectedPoints replace_network(SwitchingGraph next, std::int64_t time_ms);
+
+ private:
+  struct Edge {
+    Index element = 0;
+    Index node = 0;
+    bool is_closed = true;
+  };
+  struct Vertex {
+    Id id = 0;
+    grid::Component component = grid::Component::kNode;
+    std::vector<Index> edges;  // an element's are in the order of its statuses
+    std::optional<int> tap;    // of a transformer
+
+    [[nodiscard]] bool has_ratio() const { return tap || component == grid::Component::kGenericBranch; }
+  };
+  struct HeldPoint {
+    Index point = 0;
+    bool is_power = false;
+    // What it measures. Empty if the network lacks the sensor.
+    std::optional<std::tuple<grid::Component, Id, grid::TerminalType, grid::AngleType>> sensor;
+    Index node = 0;
+    std::optional<Index> edge;  // unless it measures a node
+  };
+  // The newest of each element, by its ID.
+  struct ChangeTimes {
+    std::map<Id, std::int64_t> switching_ms;
+    std::map<Id, std::int64_t> tap_ms;
+  };
+  // A depth-first search from the root. The subtree of each child of the root is an island.
+  struct Tree {
+    std::vector<Index> order;
+    std::vector<Index> parents;          // kUnreached for the other vertices
+    std::vector<bool> is_behind_bridge;  // the edge to its parent is in no cycle
+  };
+  // By vertex.
+  struct Regions {
+    std::vector<bool> is_in_changed_island;
+    std::vector<bool> is_passive;
+  };
+
+  Index add_vertex(Id id, grid::Component component);
+  void add_edge(Index element, Index node, bool is_closed);
+  void add_held_points(const IndexedNetwork& network, const PointMap& map);
+  void record_change(std::map<Id, std::int64_t>& times_ms, Id id, std::int64_t time_ms);
+  void record_differences(const SwitchingGraph& first, const SwitchingGraph& second, std::int64_t time_ms);
+  [[nodiscard]] std::vector<std::pair<Id, bool>> list_terminals(Index element) const;
+  [[nodiscard]] std::vector<Index> find_affected_points(const ChangeTimes& changes, TimeRange& time) const;
+  [[nodiscard]] Tree search_tree(const std::vector<bool>& is_switched, bool is_switched_closed) const;
+  [[nodiscard]] Regions find_regions(const Tree& tree, const std::vector<bool>& is_changed) const;
+
+  std::vector<Vertex> vertices_{1};
+  std::vector<Edge> edges_;
+  boost::unordered_flat_map<Id, Index> vertex_indices_;
+  std::vector<HeldPoint> held_points_;
+  ChangeTimes changes_;
+  std::set<std::int64_t> pending_times_ms_;  // of the changes that are not evaluated
+};
+
+}  // namespace gridse::telemetry

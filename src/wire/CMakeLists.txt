@@ -1,0 +1,1 @@
+gridse_add_module(wire UNITY gridse_grid gridse_net)

@@ -1,0 +1,148 @@
+#include "worker/feeder_task.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace gridse::protocol {
+namespace {
+
+// Covers a primary's pass and the lingering of its report and of the ProgressNotice. A failed primary costs this much.
+constexpr Duration kStandbyDelay{20};
+
+}  // namespace
+
+void FeederTask::add_slice(const std::string& gateway, const Slice& slice, bool is_backup) {
+  gateways_.insert(gateway);
+  is_backup_ = is_backup;
+  if (is_backup) {
+    queue_.unawaited_tasks.insert(this);
+  }
+  const auto existing = slices_.find(slice.stream());
+  if (existing == slices_.end() || slice.frame_digest() < existing->second.frame_digest()) {
+    slices_[slice.stream()] = slice;
+    have_inputs_changed_ = true;
+  }
+}
+
+void FeederTask::request_factor(const google::protobuf::RepeatedField<Index>& optional_streams) {
+  optional_streams_.insert(optional_streams.begin(), optional_streams.end());
+  is_pass_requested_ |= has_primary_reported();
+  const auto passes = std::views::reverse(passes_);
+  if (const auto pass = std::ranges::find_if(passes, &PassExecution::has_factor); pass != passes.end()) {
+    pass->report_factor();
+    context_.factor_reports.flush_items();
+  }
+  advance_task();
+}
+
+void FeederTask::add_correction(const std::string& parent, const Digest& solve_digest,
+                                const CorrectionBatch::Entry& correction) {
+  pending_corrections_[{parent, solve_digest}] = correction;
+  // A hedged correction makes a backup's pass the most urgent work of the snapshot.
+  if (is_pass_pending_ &&
+      std::erase_if(queue_.waiting_tasks, [this](const auto& entry) { return entry.second == this; }) > 0) {
+    start_pass();
+  }
+  advance_task();
+}
+
+void FeederTask::advance_task() {
+  const Callback on_shard = [this] {
+    --queue_.pending_shard_count;
+    queue_.trigger.schedule_run();
+  };
+  for (auto entry = pending_corrections_.begin(); entry != pending_corrections_.end();) {
+    const auto pass = std::ranges::find(passes_, entry->second.pass_digest(), &PassExecution::get_pass_digest);
+    if (pass == passes_.end()) {
+      ++entry;
+    } else {
+      const auto& [parent, solve_digest] = entry->first;
+      queue_.pending_shard_count +=
+          pass->apply_correction(parent, solve_digest, entry->second.correction(), gateways_, on_shard) ? 1 : 0;
+      entry = pending_corrections_.erase(entry);
+    }
+  }
+  enqueue_pass_if_due();
+}
+
+void FeederTask::enqueue_pass_if_due() {
+  if (!estimator_) {
+    const ToleranceRecord& tolerances = common_inputs_.tolerances();
+    estimator_ = estimators_.find_or_load(feeder_.plan(), tolerances.calibration(), tolerances.causes());
+  }
+  if (!estimator_) {
+    return;
+  }
+  const auto is_optional = [this](Index stream) { return optional_streams_.contains(stream); };
+  is_urgent_ |=
+      running_pass_ != nullptr && queue_.waiting_tasks.empty() && std::ranges::all_of(feeder_.streams(), is_optional);
+  // A stalled pass goes on, because its complete factor may still be in time.
+  const std::vector<Id> previous_zone_ids =
+      std::exchange(stalled_zone_ids_, context_.stalls.list_stalled_zones(estimator_->get_plan(), is_urgent_));
+  if (!std::ranges::includes(previous_zone_ids, stalled_zone_ids_)) {
+    have_inputs_changed_ = true;
+    release_running_pass();
+  }
+  const bool is_due =
+      std::ranges::all_of(feeder_.streams(), [&](Index stream) { return has_slice(stream) || is_optional(stream); });
+  if (is_due && have_inputs_changed_ && !is_pass_pending_ &&
+      stalled_zone_ids_.size() < estimator_->get_plan().zones.size() &&
+      (!is_on_standby() || (!has_primary_reported() && check_standby_delay_ended()))) {
+    is_pass_pending_ = true;
+    queue_.waiting_tasks.emplace(std::pair(get_priority(), context_.environment.generate_random_number()), this);
+    queue_.trigger.schedule_run();
+  }
+}
+
+bool FeederTask::check_standby_delay_ended() {
+  const Duration time = context_.environment.get_monotonic_time();
+  standby_end_time_ = standby_end_time_.value_or(std::min(time + kStandbyDelay, queue_.last_standby_time));
+  if (time < standby_end_time_) {
+    standby_trigger_.schedule_run(*standby_end_time_ - time);
+  }
+  return time >= standby_end_time_;
+}
+
+bool FeederTask::start_pass() {
+  if (!estimator_ || (is_on_standby() && has_primary_reported())) {
+    is_pass_pending_ = false;
+    return false;
+  }
+  ++queue_.running_count;
+  queue_.unawaited_tasks.insert(this);
+  have_inputs_changed_ = false;
+  FeederInputs inputs = common_inputs_;
+  inputs.set_plan_digest(feeder_.plan().digest());
+  for (const auto& [stream, slice] : slices_) {
+    *inputs.add_slices() = slice;
+  }
+  running_pass_ =
+      &passes_.emplace_back(context_, estimator_, std::move(inputs), stalled_zone_ids_,
+                            [this, index = std::ssize(passes_)] { finish_pass(*std::next(passes_.begin(), index)); });
+  return true;
+}
+
+void FeederTask::finish_pass(PassExecution& pass) {
+  if (pass.has_factor()) {
+    pass.report_factor();
+    context_.costs.add_pass(feeder_, pass.get_cpu_timer());
+    if (!is_backup_) {
+      pass.store_inputs();
+    }
+  }
+  if (&pass == running_pass_) {
+    have_inputs_changed_ |= !pass.has_factor() && !pass.is_refused();
+    release_running_pass();
+  }
+  advance_task();
+}
+
+void FeederTask::release_running_pass() {
+  if (std::exchange(running_pass_, nullptr) != nullptr) {
+    is_pass_pending_ = false;
+    --queue_.running_count;
+    queue_.trigger.schedule_run();
+  }
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,114 @@
+#pragma once
+
+// Collects the slices of one feeder plan for one snapshot, and runs a pass as soon as every stream has delivered,
+// except those that a coordinator has declared optional. A slice that arrives later starts another pass.
+//
+// A backup is on standby: it waits for a moment, and omits the pass if a coordinator has the primary's factor by then.
+// A correction, or a request for the factor, starts it nevertheless (journal/twins-or-hedging.md).
+
+#include <list>
+
+#include "worker/estimator_cache.h"
+#include "worker/pass_execution.h"
+
+namespace gridse::protocol {
+
+class FeederTask;
+
+// In descending order of urgency. Twins compute different feeders first, and then those of a failed or slow primary.
+enum class TaskPriority : std::uint8_t { kPrimary, kBackup };
+
+// The upward passes of one snapshot on one worker.
+struct PassQueue {
+  // Runs the worker's scheduler.
+  Trigger& trigger;
+  // Monotonic. A later pass has no time to spare, so a backup no longer delays it.
+  Duration last_standby_time;
+  // The random number lets an overloaded worker serve other feeders in each snapshot.
+  std::multimap<std::pair<TaskPriority, std::uint64_t>, FeederTask*> waiting_tasks;
+  // A coordinator has the factors of their primaries.
+  std::set<Id> reported_feeder_ids;
+  std::size_t running_count = 0;
+  // They have started a pass or are backups, so no batch of reports waits for them.
+  std::set<const FeederTask*> unawaited_tasks;
+  // Shards that are being computed or written. The commit waits for them, so no pass starts meanwhile.
+  std::size_t pending_shard_count = 0;
+};
+
+class FeederTask {
+ public:
+  FeederTask(WorkerContext& context, EstimatorCache& estimators, PassQueue& queue, const FeederInputs& common_inputs,
+             FeederLayout feeder)
+      : context_(context),
+        estimators_(estimators),
+        queue_(queue),
+        common_inputs_(common_inputs),
+        feeder_(std::move(feeder)) {}
+
+  // Of different frames of one stream, the one with the smallest digest stands, so that all workers converge on it.
+  void add_slice(const std::string& gateway, const Slice& slice, bool is_backup);
+  // Called after a change of `common_inputs`.
+  void invalidate_inputs() {
+    have_inputs_changed_ = true;
+    estimator_.reset();
+    advance_task();
+  }
+  [[nodiscard]] bool has_slice(Index stream) const { return slices_.contains(stream); }
+  [[nodiscard]] TaskPriority get_priority() const {
+    return is_backup_ ? TaskPriority::kBackup : TaskPriority::kPrimary;
+  }
+  [[nodiscard]] std::int64_t get_cost() const { return static_cast<std::int64_t>(feeder_.cost()); }
+  // Repeats the newest factor, if there is one.
+  void request_factor(const google::protobuf::RepeatedField<Index>& optional_streams);
+  void end_standby() {
+    is_pass_requested_ = true;
+    advance_task();
+  }
+  void add_correction(const std::string& parent, const Digest& solve_digest, const CorrectionBatch::Entry& correction);
+  // Idempotent. The worker calls it after adding a slice or loading a plan.
+  void advance_task();
+  // Called by the scheduler when it takes this task from the queue. Returns false if the pass has become redundant,
+  // or must wait for a new calibration.
+  bool start_pass();
+
+ private:
+  [[nodiscard]] bool is_on_standby() const { return is_backup_ && !is_pass_requested_ && pending_corrections_.empty(); }
+  [[nodiscard]] bool has_primary_reported() const { return queue_.reported_feeder_ids.contains(feeder_.feeder_id()); }
+  // Starts the delay at the first call, and schedules advance_task() for its end.
+  bool check_standby_delay_ended();
+  void enqueue_pass_if_due();
+  void finish_pass(PassExecution& pass);
+  // Frees the running pass's share of the worker's limit, and allows another pass.
+  void release_running_pass();
+
+  WorkerContext& context_;
+  EstimatorCache& estimators_;
+  PassQueue& queue_;
+  // Without the plan and the slices.
+  const FeederInputs& common_inputs_;
+  FeederLayout feeder_;
+
+  EstimatorCache::Pointer estimator_;
+  std::map<Index, Slice> slices_;
+  std::set<Index> optional_streams_;
+  std::set<std::string> gateways_;
+  bool is_backup_ = false;
+  // A pass is waiting or running.
+  bool is_pass_pending_ = false;
+  bool have_inputs_changed_ = true;
+  bool is_pass_requested_ = false;
+  // The input cutoff has passed, and the worker has had the capacity for a further pass.
+  bool is_urgent_ = false;
+  // Monotonic.
+  std::optional<Duration> standby_end_time_;
+  Trigger standby_trigger_{context_.environment, [this] { advance_task(); }};
+  std::list<PassExecution> passes_;
+  // The newest pass, until it ends or stalls.
+  const PassExecution* running_pass_ = nullptr;
+  std::vector<Id> stalled_zone_ids_;
+  // By sender and solve digest. The slower twin receives a correction before it has finished the pass that the
+  // correction names.
+  std::map<std::pair<std::string, Digest>, CorrectionBatch::Entry> pending_corrections_;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,298 @@
+#include "worker/worker.h"
+
+#include "cluster/broadcaster.h"
+#include "worker/calibration_job_runner.h"
+#include "worker/feeder_task.h"
+
+namespace gridse::protocol {
+namespace {
+
+class Worker final : public Role {
+ public:
+  Worker(Environment& environment, const ClusterDescription& cluster, const WorkerOptions& options)
+      : context_(environment, cluster, options, [this] { advance_tasks(); }),
+        pass_trigger_(environment,
+                      [this] {
+                        start_waiting_passes();
+                        flush_final_reports();
+                      }),
+        plan_trigger_(environment,
+                      [this] {
+                        load_assigned_plans();
+                        advance_tasks();
+                      }),
+        estimators_(environment, context_.blobs, [this] { plan_trigger_.schedule_run(); }) {}
+
+  void start() override {
+    run_periodically(context_.environment, context_.cluster.get_heartbeat_interval(), [this] { send_heartbeat(); });
+  }
+
+  void handle_message(const std::string& sender, const Envelope& message) override {
+    context_.reductions.handle_message(sender, message);
+    switch (message.body_case()) {
+      case Envelope::kSliceBatch:
+        handle_slices(sender, message.slice_batch());
+        break;
+      case Envelope::kFactorRequest:
+        handle_factor_request(message.factor_request());
+        break;
+      case Envelope::kSubtreeRequest:
+        handle_subtree_request(message.subtree_request());
+        break;
+      case Envelope::kCorrectionBatch:
+        handle_corrections(sender, message.correction_batch());
+        break;
+      case Envelope::kProgressNotice:
+        handle_progress_notice(message.progress_notice());
+        break;
+      case Envelope::kHeartbeatReply:
+        handle_heartbeat_reply(message.heartbeat_reply());
+        break;
+      case Envelope::kRelayRequest:
+        relay_message(context_.environment, message.relay_request());
+        break;
+      case Envelope::kAssignment:
+        assignment_ = message.assignment();
+        load_assigned_plans();
+        break;
+      case Envelope::kCalibrationJobs:
+        calibration_jobs_.add_jobs(sender, message.calibration_jobs());
+        break;
+      default:
+        if (const auto& names = message.store().unwritable_stores().names(); !names.empty()) {
+          context_.unwritable_stores = {names.begin(), names.end()};
+          context_.unwritable_stores_time = context_.environment.get_monotonic_time();
+        }
+        has_write_progress_ |= is_write_acknowledgement(message.store());
+        context_.blobs.handle_message(sender, message);
+    }
+  }
+
+  void fill_report(NodeReport& report) const override {
+    report.set_unready_reason(has_loaded_plans_ ? "" : "the worker is loading its plans");
+    context_.density.fill_report(report);
+  }
+
+ private:
+  struct SnapshotState {
+    PassQueue queue;
+    // The fields that all feeders share.
+    FeederInputs common_inputs;
+    bool has_corrections = false;
+    // By plan digest.
+    std::map<Digest, FeederTask> tasks;
+  };
+
+  // Returns false for an expired snapshot. Without a coordinator to expire them, the oldest snapshots are dropped.
+  bool admit_snapshot(SnapshotId snapshot_id) {
+    if (snapshot_id > expired_snapshot_id_) {
+      const Duration time = context_.environment.get_monotonic_time();
+      snapshots_.try_emplace(snapshot_id,
+                             PassQueue{pass_trigger_, time + context_.cluster.cutoffs.get_freeze_cutoff()});
+    }
+    if (snapshots_.size() > context_.cluster.get_snapshot_window()) {
+      snapshots_.erase(snapshots_.begin());
+    }
+    return snapshots_.contains(snapshot_id);
+  }
+
+  // Also returns false for an outdated model. A newer model discards all work on the snapshot. Newer tolerances
+  // repeat its passes.
+  bool admit_snapshot(SnapshotId snapshot_id, TopologyVersion model_version, const ToleranceRecord& tolerances) {
+    if (const auto entry = snapshots_.find(snapshot_id); entry != snapshots_.end() && !entry->second.tasks.empty() &&
+                                                         entry->second.common_inputs.model_version() < model_version) {
+      snapshots_.erase(entry);
+    }
+    if (!admit_snapshot(snapshot_id) || snapshots_.at(snapshot_id).common_inputs.model_version() > model_version) {
+      return false;
+    }
+    SnapshotState& snapshot = snapshots_.at(snapshot_id);
+    FeederInputs& inputs = snapshot.common_inputs;
+    inputs.set_snapshot_id(snapshot_id);
+    inputs.set_model_version(model_version);
+    if (!inputs.has_tolerances() || inputs.tolerances().version() < tolerances.version()) {
+      *inputs.mutable_tolerances() = tolerances;
+      for (auto& [plan_digest, task] : snapshot.tasks) {
+        task.invalidate_inputs();
+      }
+    }
+    return true;
+  }
+
+  FeederTask& get_task(SnapshotId snapshot_id, const FeederLayout& feeder) {
+    SnapshotState& snapshot = snapshots_.at(snapshot_id);
+    return snapshot.tasks
+        .try_emplace(feeder.plan().digest(), context_, estimators_, snapshot.queue, snapshot.common_inputs, feeder)
+        .first->second;
+  }
+
+  void handle_slices(const std::string& sender, const SliceBatch& batch) {
+    if (admit_snapshot(batch.snapshot_id(), batch.model_version(), batch.tolerances())) {
+      for (const SliceBatch::Entry& entry : batch.entries()) {
+        FeederTask& task = get_task(batch.snapshot_id(), entry.feeder());
+        task.add_slice(sender, entry.slice(), entry.is_backup());
+        task.advance_task();
+      }
+    }
+  }
+
+  void handle_factor_request(const FactorRequest& request) {
+    if (!admit_snapshot(request.snapshot_id(), request.model_version(), request.tolerances())) {
+      return;
+    }
+    std::set<std::pair<std::string, Index>> lost_frames;
+    for (const FactorRequest::Entry& entry : request.entries()) {
+      FeederTask& task = get_task(request.snapshot_id(), entry.feeder());
+      task.request_factor(entry.optional_streams());
+      for (const FactorRequest::FrameSource& source : entry.sources()) {
+        if (!task.has_slice(source.stream())) {
+          lost_frames.emplace(source.gateway(), source.stream());
+        }
+      }
+    }
+    for (const auto& [gateway, stream] : lost_frames) {
+      Envelope message;
+      message.mutable_slice_request()->set_snapshot_id(request.snapshot_id());
+      message.mutable_slice_request()->set_stream(stream);
+      context_.environment.send_message(gateway, message);
+    }
+  }
+
+  void handle_subtree_request(const SubtreeRequest& request) {
+    const auto snapshot = snapshots_.find(request.snapshot_id());
+    if (!request.is_hedge() || snapshot == snapshots_.end()) {
+      return;
+    }
+    for (const ReductionNode& leaf : request.nodes()) {
+      if (const auto task = snapshot->second.tasks.find(leaf.plan_digest()); task != snapshot->second.tasks.end()) {
+        task->second.end_standby();
+      }
+    }
+  }
+
+  void handle_corrections(const std::string& sender, const CorrectionBatch& batch) {
+    const auto snapshot = snapshots_.find(batch.snapshot_id());
+    if (snapshot == snapshots_.end()) {
+      return;
+    }
+    snapshot->second.has_corrections = true;
+    // The longest tasks start first, so that all threads finish together.
+    std::multimap<std::pair<TaskPriority, std::int64_t>, std::pair<FeederTask*, const CorrectionBatch::Entry*>>
+        corrections;
+    for (const CorrectionBatch::Entry& entry : batch.entries()) {
+      if (const auto task = snapshot->second.tasks.find(entry.plan_digest()); task != snapshot->second.tasks.end()) {
+        corrections.emplace(std::pair(task->second.get_priority(), -task->second.get_cost()),
+                            std::pair(&task->second, &entry));
+      }
+    }
+    for (const auto& [priority, correction] : corrections) {
+      const auto& [task, entry] = correction;
+      task->add_correction(sender, batch.solve_digest(), *entry);
+    }
+  }
+
+  void handle_progress_notice(const ProgressNotice& notice) {
+    if (admit_snapshot(notice.snapshot_id())) {
+      const auto& feeder_ids = notice.feeder_ids_with_factor();
+      snapshots_.at(notice.snapshot_id()).queue.reported_feeder_ids.insert(feeder_ids.begin(), feeder_ids.end());
+    }
+  }
+
+  void handle_heartbeat_reply(const HeartbeatReply& reply) {
+    expired_snapshot_id_ = std::max(expired_snapshot_id_, reply.expired_snapshot_id());
+    snapshots_.erase(snapshots_.begin(), snapshots_.upper_bound(expired_snapshot_id_));
+    context_.reductions.expire_snapshots(expired_snapshot_id_);
+  }
+
+  void load_assigned_plans() {
+    bool is_loaded = !assignment_.digest().empty();
+    for (const BlobReference& plan : assignment_.plans()) {
+      is_loaded &= estimators_.find_or_load(plan, assignment_.calibration()) != nullptr;
+      open_connections(context_.environment, plan.stores());
+    }
+    has_loaded_plans_ |= is_loaded;
+  }
+
+  void send_heartbeat() {
+    load_assigned_plans();
+    estimators_.evict_idle_entries();
+    Envelope message;
+    message.mutable_heartbeat()->set_assignment_digest(assignment_.digest());
+    context_.costs.report_costs(context_.options.core_count, *message.mutable_heartbeat());
+    message.mutable_heartbeat()->set_has_loaded_plans(has_loaded_plans_);
+    const bool has_progress = std::exchange(has_write_progress_, false) || context_.task_token.use_count() > 1;
+    for (const auto& [snapshot_id, snapshot] : snapshots_) {
+      if (snapshot.queue.running_count > 0 || (snapshot.queue.pending_shard_count > 0 && has_progress)) {
+        message.mutable_heartbeat()->add_busy_snapshot_ids(snapshot_id);
+      }
+    }
+    broadcast_message(context_.environment, context_.coordinators, message);
+  }
+
+  // Older snapshots go first, except those that a coordinator has already solved without the remaining passes.
+  void start_waiting_passes() {
+    std::size_t running_count = 0;
+    for (const auto& [snapshot_id, snapshot] : snapshots_) {
+      running_count += snapshot.queue.running_count;
+    }
+    for (const bool has_corrections : {false, true}) {
+      for (auto& [snapshot_id, snapshot] : snapshots_) {
+        auto& tasks = snapshot.queue.waiting_tasks;
+        const bool is_eligible = snapshot.has_corrections == has_corrections && snapshot.queue.pending_shard_count == 0;
+        while (is_eligible && !tasks.empty() && running_count < context_.options.running_pass_limit) {
+          running_count += tasks.extract(tasks.begin()).mapped()->start_pass() ? 1 : 0;
+        }
+      }
+    }
+  }
+
+  // A batch waits only while another report is expected.
+  void flush_final_reports() {
+    bool has_pending_pass = false;
+    bool has_pending_shard = false;
+    for (const auto& [snapshot_id, snapshot] : snapshots_) {
+      const std::size_t task_count = std::max<std::size_t>(snapshot.tasks.size(), assignment_.plans_size());
+      has_pending_pass |= snapshot.queue.running_count > 0 || snapshot.queue.unawaited_tasks.size() < task_count;
+      has_pending_shard |= snapshot.queue.pending_shard_count > 0;
+    }
+    if (!has_pending_pass) {
+      context_.factor_reports.flush_items();
+    }
+    if (!has_pending_shard) {
+      context_.shard_reports.flush_items();
+    }
+  }
+
+  // Slices may arrive several periods early.
+  [[nodiscard]] bool is_snapshot_in_flight() const {
+    return !snapshots_.empty() && snapshots_.begin()->first <= context_.environment.get_wall_time_ms();
+  }
+
+  void advance_tasks() {
+    for (auto& [snapshot_id, snapshot] : snapshots_) {
+      for (auto& [plan_digest, task] : snapshot.tasks) {
+        task.advance_task();
+      }
+    }
+  }
+
+  WorkerContext context_;
+  Trigger pass_trigger_;
+  Trigger plan_trigger_;
+  EstimatorCache estimators_;
+  CalibrationJobRunner calibration_jobs_{context_, estimators_, [this] { return is_snapshot_in_flight(); }};
+  Assignment assignment_;
+  bool has_loaded_plans_ = false;
+  bool has_write_progress_ = false;
+  SnapshotId expired_snapshot_id_ = 0;
+  std::map<SnapshotId, SnapshotState> snapshots_;
+};
+
+}  // namespace
+
+std::unique_ptr<Role> make_worker(Environment& environment, const ClusterDescription& cluster,
+                                  const WorkerOptions& options) {
+  return std::make_unique<Worker>(environment, cluster, options);
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,128 @@
+#include "cluster/load_shedding.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+#include <utility>
+
+namespace gridse::protocol {
+namespace {
+
+TEST(LoadSheddingTest, StartsAtTheSecondSaturatedSnapshotAndEndsEvenIfEveryPublicationIsLate) {
+  LoadShedding state;
+  for (const double expected_fraction : {0.0, 0.5, 0.75, 0.875, 0.9375, 0.9375}) {
+    state = update_load_shedding(state, {.busy_duration = Duration(1300), .was_interrupted = true}, {});
+    EXPECT_EQ(state.shed_fraction(), expected_fraction);
+  }
+  for (int index = 0; index < 45; ++index) {
+    EXPECT_TRUE(index > 25 || state.shed_fraction() > 0.9);
+    state = update_load_shedding(state, {.busy_duration = Duration(1300)}, {});
+  }
+  EXPECT_EQ(state.shed_fraction(), 0);
+}
+
+TEST(LoadSheddingTest, NeitherAnOutageNorALateStartIsSaturation) {
+  for (const SnapshotLoad& load : {SnapshotLoad{.busy_duration = Duration(1000)},
+                                   SnapshotLoad{.busy_duration = Duration(500), .was_interrupted = true}}) {
+    LoadShedding state;
+    for (int count = 0; count < 5; ++count) {
+      state = update_load_shedding(state, load, {});
+      EXPECT_EQ(state.shed_fraction(), 0);
+    }
+  }
+}
+
+TEST(LoadSheddingTest, UnfinishedSnapshotWithoutEvidenceChangesNothing) {
+  LoadShedding state;
+  state.set_shed_fraction(0.75);
+  EXPECT_EQ(update_load_shedding(state, {.busy_duration = Duration(100), .is_unfinished = true}, {}).shed_fraction(),
+            0.75);
+}
+
+TEST(LoadSheddingTest, EndsWithTheFirstFastSnapshot) {
+  LoadShedding state;
+  state.set_shed_fraction(0.9);
+  EXPECT_EQ(update_load_shedding(state, {.busy_duration = Duration(100)}, {}).shed_fraction(), 0);
+}
+
+TEST(LoadSheddingTest, LateDeliveryIsSaturationOnlyIfTheGatewaysWereSlow) {
+  LoadShedding state;
+  state.set_is_overloaded(true);
+  SnapshotLoad load{.busy_duration = Duration(900), .delivery_wait = Duration(1420), .delivery_duration = Duration(30)};
+  EXPECT_EQ(update_load_shedding(state, load, {}).shed_fraction(), 0);
+  load.delivery_duration = Duration(520);
+  EXPECT_EQ(update_load_shedding(state, load, {}).shed_fraction(), 0.5);
+}
+
+// A CPU quota: the first 300 ms of a period's work run at full speed, and the rest ten times more slowly.
+TEST(LoadSheddingTest, FailedRecoveryIsNotRepeatedUnderTheSameLoad) {
+  LoadShedding state;
+  int skip_count = 0;
+  for (int index = 0; index < 25; ++index) {
+    const double work_ms = 1300 * (1 - state.shed_fraction());
+    const Duration duration(static_cast<int>(work_ms + (9 * std::max(work_ms - 300, 0.0))));
+    const bool is_skipped = duration > Cutoffs().commit;
+    skip_count += index >= 10 && is_skipped ? 1 : 0;
+    state = update_load_shedding(state,
+                                 {.busy_duration = std::min(duration, Cutoffs().commit),
+                                  .is_unfinished = is_skipped,
+                                  .was_interrupted = is_skipped},
+                                 {});
+  }
+  EXPECT_LE(skip_count, 3);
+}
+
+TEST(LoadSheddingTest, ConvergesToTimelyDeliveriesAndEndsWithTheFirstFastSnapshot) {
+  LoadShedding state;
+  Duration wait(0);
+  for (int index = 0; index < 100; ++index) {
+    const Duration work(static_cast<int>(400 + (800 * (1 - state.shed_fraction()))));
+    const Duration previous_wait = std::exchange(wait, 2 * work);
+    state = update_load_shedding(
+        state, {.busy_duration = work, .delivery_wait = previous_wait, .delivery_duration = previous_wait / 2}, {});
+    EXPECT_TRUE(index < 3 || wait.count() < 1400) << index;
+  }
+  EXPECT_NEAR(wait.count(), 1175, 75);
+  EXPECT_EQ(update_load_shedding(state, {.busy_duration = Duration(100)}, {}).shed_fraction(), 0);
+}
+
+TEST(LoadSheddingTest, AdmitsTheLargestFeederAsOftenAsItsTurnComes) {
+  Layout area;
+  for (const int cost : {100, 20, 25, 30}) {
+    area.add_feeders()->set_cost(cost);
+  }
+  LoadShedding state;
+  state.set_shed_fraction(0.85);
+  std::array<int, 4> admission_counts{};
+  for (SnapshotId snapshot_id = 0; snapshot_id < 200'000; snapshot_id += 2000) {
+    for (int index = 0; index < area.feeders_size(); ++index) {
+      admission_counts.at(index) += select_admitted_feeders(state, snapshot_id, area).is_shed(index) ? 0 : 1;
+    }
+  }
+  EXPECT_GE(std::ranges::min(admission_counts), 20);
+}
+
+TEST(LoadSheddingTest, AdmitsEveryFeederInTurnWithinTheCostLimit) {
+  Layout area;
+  for (int index = 0; index < 40; ++index) {
+    area.add_feeders()->set_cost(index % 10 == 0 ? 91 : 1);
+  }
+  LoadShedding state;
+  state.set_shed_fraction(0.75);
+  std::set<int> admitted_indices;
+  for (SnapshotId snapshot_id = 0; snapshot_id < 100'000; snapshot_id += 2000) {
+    const AdmittedFeeders admitted = select_admitted_feeders(state, snapshot_id, area);
+    std::uint64_t cost = 0;
+    for (int index = 0; index < area.feeders_size(); ++index) {
+      if (!admitted.is_shed(index)) {
+        cost += area.feeders(index).cost();
+        admitted_indices.insert(index);
+      }
+    }
+    EXPECT_EQ(cost, 100);
+  }
+  EXPECT_EQ(admitted_indices.size(), 40);
+}
+
+}  // namespace
+}  // namespace gridse::protocol

@@ -1,0 +1,71 @@
+// Each test shows an open bug of the README's known issues, and so is disabled.
+// tests/system/test_known_protocol_issues.py expects them to fail.
+
+#include "blob_store/handoff.h"
+#include "unit/roles/cluster_fixture.h"
+
+namespace gridse::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+
+using KnownIssuesTest = ClusterTest;
+
+TEST_F(KnownIssuesTest, DISABLED_FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream) {
+  start_cluster();
+  simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
+    return name.starts_with("coordinator") ? 500ms : 1ms;
+  };
+  EXPECT_TRUE(is_published(run_snapshot(2).record));
+}
+
+TEST_F(KnownIssuesTest, DISABLED_SilentStreamThatReturnsBeforeTheInputCutoffIsUsed) {
+  start_cluster();
+  for (int count = 0; count < 4; ++count) {
+    run_snapshot(2);
+  }
+  const SnapshotId snapshot_id = begin_snapshot();
+  send_frames(snapshot_id, 2);
+  simulation.run_for(300ms);
+  send_frames(snapshot_id);
+  EXPECT_THAT(wait_for_outcome(snapshot_id).manifest.missing_streams(), testing::IsEmpty());
+}
+
+// The limit of the simulator's property `availability`, and the longest election that it injects.
+TEST_F(KnownIssuesTest, DISABLED_ElectionAfterASwitchingStormKeepsTheLimitOfOneFault) {
+  constexpr Duration kWaitLimit = 750ms;
+  constexpr Duration kElectionDuration = 460ms;
+  start_cluster();
+  run_snapshot();
+  const SnapshotId snapshot_id = begin_snapshot();
+  const std::int64_t election_time_ms = snapshot_id + cluster.cutoffs.get_freeze_cutoff().count();
+  simulation.get_fault_model().get_transaction_delays = [=, this](auto&&...) {
+    const Duration elapsed(simulation.get_time_ms() - election_time_ms);
+    return FaultModel::TransactionDelays{elapsed < 0ms ? 1ms : std::max(kElectionDuration - elapsed, 1ms)};
+  };
+  send_frames(snapshot_id);
+  for (int index = 0; simulation.get_time_ms() < election_time_ms; ++index) {
+    const std::string update =
+        fmt::format(R"({{"sym_load":[{{"id":{},"status":{}}}]}})", network.get_network().sym_loads[0].id, index % 2);
+    gateways.at("gateway-0")->submit_topology_change({std::to_string(index), snapshot_id - 1, update}, [](auto&&) {});
+    simulation.run_for(1ms);
+  }
+  expect_complete_estimate(wait_for_outcome(snapshot_id), kWaitLimit);
+}
+
+TEST_F(KnownIssuesTest, DISABLED_HintsStopGrowingWhileAStoreIsDown) {
+  coordinator_options.archive_record_count = 2;
+  start_cluster();
+  simulation.get_node("store-2").kill();
+  const auto count_hints_after_snapshots = [this] {
+    for (int count = 0; count < 50; ++count) {
+      run_snapshot();
+    }
+    return count_keys(kHintKeyPrefix);
+  };
+  const std::ptrdiff_t earlier_count = count_hints_after_snapshots();
+  EXPECT_LT(count_hints_after_snapshots(), earlier_count * 3 / 2);
+}
+
+}  // namespace
+}  // namespace gridse::protocol

@@ -1,0 +1,119 @@
+// Mutates valid inputs. A parser may only succeed or throw InputError. With --gtest_shuffle, each --gtest_repeat
+// iteration uses another seed.
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "common/input_error.h"
+#include "telemetry/c37118/session.h"
+#include "telemetry/collector.h"
+#include "telemetry/mqtt/payload.h"
+#include "unit/telemetry/sample_model.h"
+#include "unit/telemetry/sample_stream.h"
+
+namespace gridse::telemetry::c37118 {
+namespace {
+
+constexpr int kIterationCount = 20'000;
+constexpr std::int64_t kSnapshotId = std::int64_t{kSecond} * 1000;
+constexpr Timing kFuzzTiming{Milliseconds(2000), Milliseconds(300)};
+
+class FuzzTest : public testing::Test {
+ protected:
+  FuzzTest() { spdlog::set_level(spdlog::level::off); }
+
+  std::string mutate_bytes(std::string bytes) {
+    constexpr std::string_view kSpecialBytes("\0\1\x7F\x80\xAA\xFF\",;.\n#%-e9", 16);
+    while (!bytes.empty() && random_() % 2 == 0) {
+      const std::size_t offset = random_() % bytes.size();
+      const std::array replacements = {std::string(1, static_cast<char>(random_())),
+                                       std::string(1, kSpecialBytes[random_() % kSpecialBytes.size()]),
+                                       bytes.substr(random_() % bytes.size(), 8), std::string()};
+      bytes.replace(offset, 1, replacements[random_() % replacements.size()]);
+    }
+    return bytes;
+  }
+
+  // Every frame that the collector builds must be acceptable, because one bad value would lose the whole stream.
+  Collector make_collector() {
+    const auto on_frame = [this](const StreamFrame& frame) {
+      ++frame_count_;
+      EXPECT_NO_THROW(
+          grid::decode_frame(model_.network.catalog, frame.stream, grid::encode_binary_frame(frame.updates)));
+    };
+    return {model_, kFuzzTiming, kSnapshotId - 1, {on_frame, [](const protocol::SwitchReportBatch&) {}}};
+  }
+
+  // Returns the number of iterations that threw InputError.
+  static int run_iterations(const std::function<void()>& iteration) {
+    int rejection_count = 0;
+    for (int index = 0; index < kIterationCount; ++index) {
+      try {
+        iteration();
+      } catch (const InputError&) {
+        ++rejection_count;
+      }
+    }
+    return rejection_count;
+  }
+
+  std::mt19937 random_{GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1U};
+  const TelemetryModel model_ = make_sample_model(
+      "address,sensor,unit,hold_s\npdc/1#V1,20,kV\npdc/7#IA,23,A\npdc/1#Breaker,10,status\npdc/2#P,11,tap\n"
+      "mq/t#s.p,1022,MW,9\nmq/t#q.0,1022,var");
+  int frame_count_ = 0;
+};
+
+TEST_F(FuzzTest, C37118Stream) {
+  const std::vector<Frame> frames = {
+      make_frame(FrameType::kConfiguration2, encode_configuration(make_configuration())),
+      make_frame(FrameType::kData, make_data_body()),
+      make_frame(FrameType::kConfiguration3, decode_hex("0001") + make_configuration_3_body().substr(0, 40)),
+      make_frame(FrameType::kConfiguration3, decode_hex("ffff") + make_configuration_3_body().substr(40)),
+      make_frame(FrameType::kData, decode_hex("0000 0006 0008 0000 0000 0005"))};
+  const ClientOptions options{.stream_id = kStreamId};
+  run_iterations([&] {
+    Collector collector = make_collector();
+    Session session(
+        options, kFuzzTiming.period, collector.get_statuses()[0], [](Command) {},
+        [&](const Message& message) { collector.handle_message(0, message, kSnapshotId); });
+    std::string bytes;
+    for (Frame frame : frames) {
+      frame.body = mutate_bytes(frame.body);  // before the checksum, so that it reaches the parsers
+      bytes += encode_frame(frame);
+    }
+    FrameSplitter splitter;
+    splitter.append_bytes(mutate_bytes(bytes));
+    while (const auto frame = splitter.take_frame(/*is_end_of_input=*/true)) session.handle_frame(*frame);
+    collector.release_due_frames(kSnapshotId + 400);
+  });
+  EXPECT_GT(frame_count_, kIterationCount / 10);
+  EXPECT_LT(frame_count_, kIterationCount);
+}
+
+TEST_F(FuzzTest, MqttPayload) {
+  const int rejection_count = run_iterations([&] {
+    Message message =
+        mqtt::decode_payload(mutate_bytes(R"({"time_ms":1800000000000,"s":{"p":1e300},"q":["2.5",null,true]})"));
+    message.group = "t";
+    Collector collector = make_collector();
+    collector.handle_message(1, message, kSnapshotId);
+    collector.release_due_frames(kSnapshotId + 400);
+  });
+  EXPECT_GT(std::min(rejection_count, frame_count_), kIterationCount / 10);
+}
+
+TEST_F(FuzzTest, PointMap) {
+  const int rejection_count = run_iterations([&] {
+    parse_point_map(
+        mutate_bytes("address;sensor;unit;ratio;accuracy;hold_s;pseudo\r\npdc/1#V;\"Busbar, north\";V;1.200,5;1 %\r\n"
+                     "mq/t#p;1022;kW;1e3;0,5;60;9\r\n;1022;var;;;;7\r\nmq/s;11;tap"),
+        model_.network);
+  });
+  EXPECT_GT(std::min(rejection_count, kIterationCount - rejection_count), kIterationCount / 10);
+}
+
+}  // namespace
+}  // namespace gridse::telemetry::c37118
