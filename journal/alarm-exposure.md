@@ -36,7 +36,7 @@ A feeder's first violation is evaluated twice, because its inputs are read only 
 ## What remains
 
 - In the one wrong clear, the estimator follows a pseudo voltage that is 0.08 pu off, against a measured voltage and the meters, and reports no suspect zone. No linearization shows that.
-  `PseudoVoltageThatOverridesTheModelDoesNotClear` was the expected failure, until [the estimator was fixed](bug-pseudo-voltage-outvotes-readings.md).
-- By construction, a loss of readings beyond the adjacent areas is [not seen](bug-distant-loss-clears-alarm.md).
+  `PseudoVoltageThatOverridesTheModelDoesNotClear` was the expected failure, until [the estimator was fixed](bugs/pseudo-voltage-outvotes-readings.md).
+- By construction, a loss of readings beyond the adjacent areas is [not seen](bugs/distant-loss-clears-alarm.md).
 
 Release 0.4.0 replaced exposures by [kept causes](kept-causes.md).

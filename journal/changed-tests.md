@@ -5,26 +5,26 @@ in `tests/`, `tools/gridse_check/`, `benchmarks/` and `docs/promises.md`. Change
 
 | Change | Verdict |
 |---|---|
-| The reference takes a listed lower limit of a bus's sigma | **Weaker.** The widening is [deliberate](bug-lone-meter-behind-sag.md), but nothing checks its size or its buses. One contradicted reading permits it in a feeder, and one in a substation permits it everywhere. Too small a sigma still fails. The check had no test; it has one now |
-| Promises: corruption beneath the file system shows only after a read or the scrub | **Weaker wording.** A healthy status no longer claims that the disks are intact. The [product detects more](bug-healthy-before-scrub.md) than before. The README lists it, with an expected failure |
+| The reference takes a listed lower limit of a bus's sigma | **Weaker.** The widening is [deliberate](bugs/lone-meter-behind-sag.md), but nothing checks its size or its buses. One contradicted reading permits it in a feeder, and one in a substation permits it everywhere. Too small a sigma still fails. The check had no test; it has one now |
+| Promises: corruption beneath the file system shows only after a read or the scrub | **Weaker wording.** A healthy status no longer claims that the disks are intact. The [product detects more](bugs/healthy-before-scrub.md) than before. The README lists it, with an expected failure |
 | Promises: promise 7 and `continue-without` depend on clocks, and clocks that were ahead stop publication | **Weaker wording.** 0.2.0 said that only promise 8 did. The README lists both, each with an expected failure |
 | Promises: a long election can cost a snapshot | **Weaker wording**, of a limit that 0.2.0 gave only in `performance.md`. The README lists it, with an expected failure |
-| Promises: no audit of an estimate of 0.2.0 | [Justified](bug-audit-of-another-release.md): the condition was always the same release |
-| `EveryElementIsReportedOnce…` let any node and link be unknown | Was wider than [its cause](bug-undetermined-link-flow.md). Now exactly the undetermined nodes are, and only their buses' links may be |
-| The torn log was read without `MemberDisk` | [Justified](bug-zeroed-log-block.md), but no test had a torn log there. `TornEndThatWasNeverAppliedIsReadable` now does |
-| The simulator excused a refused stream until the activation's acknowledgement | [Stricter](bug-loosened-simulator.md) in the first snapshot, but wider in later ones. Now both rules apply |
+| Promises: no audit of an estimate of 0.2.0 | [Justified](bugs/audit-of-another-release.md): the condition was always the same release |
+| `EveryElementIsReportedOnce…` let any node and link be unknown | Was wider than [its cause](bugs/undetermined-link-flow.md). Now exactly the undetermined nodes are, and only their buses' links may be |
+| The torn log was read without `MemberDisk` | [Justified](bugs/zeroed-log-block.md), but no test had a torn log there. `TornEndThatWasNeverAppliedIsReadable` now does |
+| The simulator excused a refused stream until the activation's acknowledgement | [Stricter](bugs/loosened-simulator.md) in the first snapshot, but wider in later ones. Now both rules apply |
 | The simulator's waits, invalid frames, calibration, etcd limits and consensus faults | Stricter |
-| `--skip-contradicted` in the fault tests | As strict: it was unconditional, and these estimates are [now audited](bug-checker-skips-suspect-estimates.md) |
+| `--skip-contradicted` in the fault tests | As strict: it was unconditional, and these estimates are [now audited](bugs/checker-skips-suspect-estimates.md) |
 | Median sigma, weights of shunts, `random_networks.py`, the bad joint, scopes | Stricter |
-| The reference's priors, frozen meters, bypassed branches and corrected taps | Justified by changes of the model: [section level](bug-silent-meters-outvote-flow.md), [large sigma](bug-large-sigma.md), [frozen](bug-frozen-meters-outvote-flow.md), [bypassed](bug-sensor-on-bypassed-branch.md), [tap](bug-corrected-tap-keeps-ratio-error.md). No limit grew |
-| 404 for an unknown feeder or area; `absent` for a removed bus | Justified: [filters](bug-unknown-filter-gets-200.md), [history](bug-history-of-removed-bus.md) |
-| `UncertainValueDoesNotClear` starts from an inferred value | [Justified](bug-lost-readings-clear-alarm.md); a new test has the old start |
-| `OneLateGatewayCountsOnlyIfThereIsNoOther` is deleted with its function | [As strict](bug-overloaded-gateways.md): `BacklogOfOneGatewayCostsNothing` and `SlowGatewayWhoseTwinIsDownStartsShedding` have its cases |
-| The collector's times: -100 to 100, and 4300 to 4350 | Justified: [nearest sample](bug-earlier-sample-wins.md), [rank after an outage](bug-restarted-gateway-wins.md) |
-| A second CFG-2 before the fallback; an invalid time or row does not throw | Justified: [CFG-3](bug-cfg3-replaced.md), [invalid rows](bug-one-error-stops-all-telemetry.md). The tests now check that the time or row is not used |
-| The calibration index selects the newest proposals | [Justified](bug-calibration-selected-by-feeder.md) |
-| The console waits for a version instead of a reload | [Justified](bug-console-activation-reload.md) |
-| The backup tests' corrupt blob, and `MissingBlobError` after a failed run | As strict; [justified](bug-lost-blob-stops-backups.md) |
+| The reference's priors, frozen meters, bypassed branches and corrected taps | Justified by changes of the model: [section level](bugs/silent-meters-outvote-flow.md), [large sigma](bugs/large-sigma.md), [frozen](bugs/frozen-meters-outvote-flow.md), [bypassed](bugs/sensor-on-bypassed-branch.md), [tap](bugs/corrected-tap-keeps-ratio-error.md). No limit grew |
+| 404 for an unknown feeder or area; `absent` for a removed bus | Justified: [filters](bugs/unknown-filter-gets-200.md), [history](bugs/history-of-removed-bus.md) |
+| `UncertainValueDoesNotClear` starts from an inferred value | [Justified](bugs/lost-readings-clear-alarm.md); a new test has the old start |
+| `OneLateGatewayCountsOnlyIfThereIsNoOther` is deleted with its function | [As strict](bugs/overloaded-gateways.md): `BacklogOfOneGatewayCostsNothing` and `SlowGatewayWhoseTwinIsDownStartsShedding` have its cases |
+| The collector's times: -100 to 100, and 4300 to 4350 | Justified: [nearest sample](bugs/earlier-sample-wins.md), [rank after an outage](bugs/restarted-gateway-wins.md) |
+| A second CFG-2 before the fallback; an invalid time or row does not throw | Justified: [CFG-3](bugs/cfg3-replaced.md), [invalid rows](bugs/one-error-stops-all-telemetry.md). The tests now check that the time or row is not used |
+| The calibration index selects the newest proposals | [Justified](bugs/calibration-selected-by-feeder.md) |
+| The console waits for a version instead of a reload | [Justified](bugs/console-activation-reload.md) |
+| The backup tests' corrupt blob, and `MissingBlobError` after a failed run | As strict; [justified](bugs/lost-blob-stops-backups.md) |
 
 ## Later changes
 
@@ -32,12 +32,12 @@ A tester read the changes from e070f19 to edbae52. The last five rows are later 
 
 | Change | Verdict |
 |---|---|
-| `CollectorTest::publish_status` returns nothing for a report with `is_out_of_order` | **Weaker.** It is [justified](bug-gateway-reverts-older-report.md) for `ConflictingStatusWithAnEarlierTime…`. But a replay has that flag too, so `RepeatedOldReportIsNotPassedOn` now passes even if the replay is passed on, as without `&& !is_replay` in `collector.cpp:191`. It has since been repaired, and expects that `reports_` is empty |
+| `CollectorTest::publish_status` returns nothing for a report with `is_out_of_order` | **Weaker.** It is [justified](bugs/gateway-reverts-older-report.md) for `ConflictingStatusWithAnEarlierTime…`. But a replay has that flag too, so `RepeatedOldReportIsNotPassedOn` now passes even if the replay is passed on, as without `&& !is_replay` in `collector.cpp:191`. It has since been repaired, and expects that `reports_` is empty |
 | Promises: the deadline "needs a cluster that is sized for its network" | **Weaker wording** than the brief, although the page did not name the deadline before. The README lists overloaded coordinators and gateways, with expected failures |
 | The reference's check of widened sigmas | Stricter: it bounds their size, at twice the explained shift, and a substation's reading permits them only in the feeders at its bus. Too small a sigma still fails |
-| `UnsolicitedStreamUsesConfiguration3OnlyUntil…` is replaced by `UnsolicitedStreamTest` | [Justified](bug-unsolicited-scales-guessed.md), with more orders of frames. Its last case has no replacement there: after a CFG-2 with other contents, the next CFG-3 applies again. That case has since been restored |
-| `SwitchingGraphTest` expects more affected sensors | As strict, since the lists are exact. Justified: [trip](bug-held-voltage-after-trip.md), [tap](bug-held-flow-after-tap.md) |
-| `SkipsOnlyTheRowsOfUnknownElementsOnRequest` no longer expects an exception | [Justified](bug-one-error-stops-all-telemetry.md). `NoInvalidRowStopsAnUnrelatedElementOnAGateway` checks that such rows are dropped and reported |
+| `UnsolicitedStreamUsesConfiguration3OnlyUntil…` is replaced by `UnsolicitedStreamTest` | [Justified](bugs/unsolicited-scales-guessed.md), with more orders of frames. Its last case has no replacement there: after a CFG-2 with other contents, the next CFG-3 applies again. That case has since been restored |
+| `SwitchingGraphTest` expects more affected sensors | As strict, since the lists are exact. Justified: [trip](bugs/held-voltage-after-trip.md), [tap](bugs/held-flow-after-tap.md) |
+| `SkipsOnlyTheRowsOfUnknownElementsOnRequest` no longer expects an exception | [Justified](bugs/one-error-stops-all-telemetry.md). `NoInvalidRowStopsAnUnrelatedElementOnAGateway` checks that such rows are dropped and reported |
 | The simulator excuses a refused stream only in an activation's first snapshot | Stricter in later snapshots. It now asks whether the previous snapshot's model lacks the stream, instead of the first model |
 | `collect_powers` in `flows_test.cpp` | Stricter: exactly the undetermined nodes are unknown |
 | `test_entry_that_the_device_confirmed…` repeats the report until it is logged | As strict for its subject, and it now requires the confirmation. It no longer shows that one report suffices |
@@ -45,10 +45,10 @@ A tester read the changes from e070f19 to edbae52. The last five rows are later 
 | `raises=` on three expected failures | Stricter: other exceptions now fail |
 | `test_known_issue` selects `*.DISABLED_NAME` | As strict: exactly one test must still run |
 | The text `row 2: it has 5 cells`; a tenth field of `SwitchReport`; `Link` omits a sleep of 0 s | As strict |
-| `UnsolicitedStreamTest` expects invalid channels where it expected the scales of CFG-3 | **Fewer values**, with exact expectations as before. It follows the [deleted timing rule](bug-unsolicited-type-from-timing.md), and the changelog has the upgrade step |
-| `ContradictedReportDoesNotRevertAnotherGatewaysChange` records the change at 91,010 instead of 31,000 | [Justified](bug-late-report-delays-change.md): another gateway cannot log a report before it arrives. The checks are unchanged |
+| `UnsolicitedStreamTest` expects invalid channels where it expected the scales of CFG-3 | **Fewer values**, with exact expectations as before. It follows the [deleted timing rule](bugs/unsolicited-type-from-timing.md), and the changelog has the upgrade step |
+| `ContradictedReportDoesNotRevertAnotherGatewaysChange` records the change at 91,010 instead of 31,000 | [Justified](bugs/late-report-delays-change.md): another gateway cannot log a report before it arrives. The checks are unchanged |
 | The runbook test waits for both gateways' revocation | Stricter |
-| The release fixtures' factor cutoff is 2,750 ms instead of 3,500 | Less time for the workers, with the same commit cutoff, data and assertions. It avoids a [limit of the product](bug-fixture-cutoffs-leave-one-period.md) that is not the subject of these tests, and that has no test |
+| The release fixtures' factor cutoff is 2,750 ms instead of 3,500 | Less time for the workers, with the same commit cutoff, data and assertions. It avoids a [limit of the product](bugs/fixture-cutoffs-leave-one-period.md) that is not the subject of these tests, and that has no test |
 | `count_pixels` accepts ±2 of 255 per channel | **Wider**, because the exact comparison was wrong: a profile that was drawn under its translucent band had no pixel of exactly its color. No two different colors of the theme are that close |
 
 ## Changes after 4dbd73d
@@ -57,7 +57,7 @@ Another second reader, who wrote none of them, read these.
 
 | Change | Verdict |
 |---|---|
-| The checker accepts widened priors that the readings contradict, up to a bound (2573eec) | The old check was [wrong](bug-checker-refuses-widened-priors.md). The new one was **weaker** than needed: it bounded only the active power's variance, so a planted factor of 100 on the reactive power passed. Now it bounds both, with a test |
+| The checker accepts widened priors that the readings contradict, up to a bound (2573eec) | The old check was [wrong](bugs/checker-refuses-widened-priors.md). The new one was **weaker** than needed: it bounded only the active power's variance, so a planted factor of 100 on the reactive power passed. Now it bounds both, with a test |
 | `_add_unchecked_variance` | Was **weaker**: it trusted the listed fault probability, and a planted factor of 10 on lone voltages passed. It has since been removed, with its test. A new test requires that a factor of 1.1 is reported |
 | `test_loading_sigma_includes_the_fault_rate…` has a load of 0.9 instead of 1.1 | The old case contradicted the expected failure of a small overload. The formula is the same, but 1.1 was left without a lower bound. It has one again |
 | `test_changes_are_accepted_without_a_recent_archive…` | It also checks repeated IDs, but was **weaker** in repeating a change after any error. Now only after 503 |
@@ -66,13 +66,13 @@ Another second reader, who wrote none of them, read these.
 | `lost_readings_test.cpp` replaces the cases of `evaluation_test.cpp` with hand-made sigmas | [Justified](alarm-exposure.md), and stricter: a power flow is the oracle. `ConnectingALoadDoesNotHideARecovery` had no replacement, and has since been restored |
 | Its random test exempts an absent meter of a load without a specified power | Added after a failure, but right: nothing bounds that load. It permits only holding an alarm, never clearing a true one |
 | `SnapshotsAreSkippedInsteadOfABacklog`: at most 3 of 20 published instead of at least 5 | The old check was wrong: it required late estimates. The bound on the backlog and the recovery are unchanged |
-| `LostArchiveDoesNotPreventExpiry` expires one estimate later; `FailedReads…` waits 100 periods | [Justified](bug-late-stores-expire-estimates.md), with exact counts; stricter |
-| A second shortening of the retention needs a confirmation | [Justified](bug-unapplied-retention-edit.md). The first change has its own test |
+| `LostArchiveDoesNotPreventExpiry` expires one estimate later; `FailedReads…` waits 100 periods | [Justified](bugs/late-stores-expire-estimates.md), with exact counts; stricter |
+| A second shortening of the retention needs a confirmation | [Justified](bugs/unapplied-retention-edit.md). The first change has its own test |
 | `test_continuing_on_an_old_disk…` restores the store too | Still an expected failure; the former case is a passing test |
-| An early report leaves the statuses `[0, 0]` instead of `[0]` | As strict: the lists are exact, and the [second change](bug-early-report-after-restart.md) keeps the state |
-| `MistypedSensorLeavesNoPartialSum` refuses a negative term on another topic | Stricter. [Removed sensors](bug-removed-sensor-stops-neighbors.md) have their own tests |
+| An early report leaves the statuses `[0, 0]` instead of `[0]` | As strict: the lists are exact, and the [second change](bugs/early-report-after-restart.md) keeps the state |
+| `MistypedSensorLeavesNoPartialSum` refuses a negative term on another topic | Stricter. [Removed sensors](bugs/removed-sensor-stops-neighbors.md) have their own tests |
 | The console: "Partly open at bus N", the end of the long log, `edit_responses` passes errors on, every reply of the tie's change is lost | Stricter, or as strict |
-| The collector's release times: 150 instead of 350 without a skipped sensor, and 75 instead of 350 in two snapshots after a restart | As exact. The old times were the [bug](bug-silent-meter-delays-stream.md), whose entry has the cost |
+| The collector's release times: 150 instead of 350 without a skipped sensor, and 75 instead of 350 in two snapshots after a restart | As exact. The old times were the [bug](bugs/silent-meter-delays-stream.md), whose entry has the cost |
 | `test_estimator_limits.py`: seed 107 passes, and seed 117 is the expected failure | Stricter |
 | Removed marks of expected failures; `SeparatedCoordinatorsTest`; `alarm_benchmark.cpp` | The same checks, or more cases |
 
@@ -111,11 +111,11 @@ A tester, estimator4, read these changes.
 | ca7e4c80, `lost_readings_test.cpp` | Stricter: an expected failure became an assertion |
 | 7e174f5a, 9b865197 | No existing test changed |
 
-After that reading, `test_high_meter_that_other_readings_refute_is_listed` became an expected failure with the same assertion, because its fix was [undone](bug-idle-loads-list-good-meter.md).
+After that reading, `test_high_meter_that_other_readings_refute_is_listed` became an expected failure with the same assertion, because its fix was [undone](bugs/idle-loads-list-good-meter.md).
 
 ## Repair without a membership
 
-The stores of `BlobDiskTest.run_repair` had no membership record, which [a repair now needs](bug-restored-cluster-skips-repair.md). They get the initial one, as every real store does. The checks and seeds are unchanged.
+The stores of `BlobDiskTest.run_repair` had no membership record, which [a repair now needs](bugs/restored-cluster-skips-repair.md). They get the initial one, as every real store does. The checks and seeds are unchanged.
 
 ## The count of revocations
 
@@ -128,11 +128,11 @@ A second reader, who wrote none of them, read these. Planted violations are reco
 
 | Change | Verdict |
 |---|---|
-| The checker accepts widened pseudo variances | **Weaker**, and [tightened in part](bug-pseudo-loads-hide-overload.md#second-reading-of-the-checker) |
-| `OldHeldVoltageOfAnotherFeederDoesNotClear` | Justified, but [narrower](bug-held-level-hides-its-loss.md) |
-| The [viewer's test](bug-viewer-causes-skips.md); the [refetched value's](bug-fetched-value-blocks-copy.md) | Stricter |
+| The checker accepts widened pseudo variances | **Weaker**, and [tightened in part](bugs/pseudo-loads-hide-overload.md#second-reading-of-the-checker) |
+| `OldHeldVoltageOfAnotherFeederDoesNotClear` | Justified, but [narrower](bugs/held-level-hides-its-loss.md) |
+| The [viewer's test](bugs/viewer-causes-skips.md); the [refetched value's](bugs/fetched-value-blocks-copy.md) | Stricter |
 | Expected failures of alarms, holds, backups, the status, idle ties and pseudo loads became assertions | Stricter, with the same cases |
-| The idle tie's assertions are expected failures again, because its [fix was undone](bug-idle-tie-passes-for-outage.md) | Not read by a second reader. The cases are unchanged |
+| The idle tie's assertions are expected failures again, because its [fix was undone](bugs/idle-tie-passes-for-outage.md) | Not read by a second reader. The cases are unchanged |
 | `test_directory_copy.py` checks which files change, instead of a line of `cluster.toml`. Its expected failure passes for five layouts | Stricter. The remaining case has a new expected failure |
 | The activation after lost switch states passes `accept_loss` | Another requirement than the expected failure's. It also checks the states and a restart, and that nothing changes without the flag |
 | A refused rollback must exit with 2 and name its cause | Stricter |

@@ -22,7 +22,7 @@ main thread, which is the probable cause of the maxima. A worker with an `Offscr
 
 Without coordinates, the map is D3's tidy tree of the breadth-first supply forest. It is deterministic, so every operator
 sees the same picture. A force layout was not tried. A closed tie was a shortcut in that forest
-([bug-console-tree-with-closed-tie.md](bug-console-tree-with-closed-tie.md)).
+([bugs/console-tree-with-closed-tie.md](bugs/console-tree-with-closed-tie.md)).
 
 ## What the screenshots showed
 

@@ -24,7 +24,7 @@ Release 0.2.0 (22e56d9) and 7d01771 ran alternately, three times each, on an idl
 | RMS error, pu | 1.21e-4 | 1.15e-4 |
 
 The waits differ by less than the runs of one commit do. The median CPU time is 7 to 8% higher, and the memory 5%. Under field conditions the consensus
-nodes take 132 to 143 ms of that time instead of 111 to 125. Their [mutual TLS](bug-unauthenticated-etcd.md) is the likely cause, but was not timed alone.
+nodes take 132 to 143 ms of that time instead of 111 to 125. Their [mutual TLS](bugs/unauthenticated-etcd.md) is the likely cause, but was not timed alone.
 
 ## After the alarms' new rule
 

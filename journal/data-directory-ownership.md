@@ -1,7 +1,7 @@
 # Which data a directory of `gridse up` may run on
 
-Releases up to 0.2.0 wrote absolute paths into `cluster.toml`, so [a copy ran on the original's data](bug-copied-directory.md). The fixes asked who had written a path, the old release or the operator.
-They came to use a marker, `cluster.json` and the logs, and testers broke them three times, last with [a marker that outlasted its file](bug-marker-keeps-absolute-paths.md).
+Releases up to 0.2.0 wrote absolute paths into `cluster.toml`, so [a copy ran on the original's data](bugs/copied-directory.md). The fixes asked who had written a path, the old release or the operator.
+They came to use a marker, `cluster.json` and the logs, and testers broke them three times, last with [a marker that outlasted its file](bugs/marker-keeps-absolute-paths.md).
 
 The question was wrong: a path that the operator wrote is copied too. A copy of a directory whose `data_directory`, or link `data`, led to another disk had always run on the original's data.
 
@@ -18,7 +18,7 @@ The file also names the original. A copy with the original's paths then uses its
 
 Cost: a copy with the absolute paths of 0.2.0 needs one edit if its original has started since, as does a moved one. The logs used to decide some of those cases. The error names the edit.
 
-**Data without an owner is refused (0.4.0).** Data on another disk has no owner until a start writes one. 0.3.0 told a copy from its original by [creation times](bug-copy-takes-unowned-data.md),
+**Data without an owner is refused (0.4.0).** Data on another disk has no owner until a start writes one. 0.3.0 told a copy from its original by [creation times](bugs/copy-takes-unowned-data.md),
 which failed for a copy into an older directory, and on file systems without them. An original and its copy have equal files, so no rule can tell them apart: the operator says so, with `gridse adopt`,
 which the refusal prints. It is a command and no option of `up`, because an option would stay in a service's unit and be copied with it. An empty disk needs no adoption. Cost: one command after moving data to another disk,
 or after a corrupt `owner` file.

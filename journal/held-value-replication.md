@@ -8,8 +8,8 @@ Workers use one gateway's whole frame. A gateway that has missed messages lacks 
 
 | Option | Result |
 |---|---|
-| Release its frames last while it may lack a value | Large streams [missed the cutoff](bug-silent-meter-delays-stream.md). A shorter delay [lost against 25 ms of latency](bug-nearer-gateway-wins.md) |
-| Discard its values if the other gateway had no outage then | [Revived old values](bug-reconnect-revives-retained-value.md), [lost all after two resets](bug-two-resets-discard-holds.md), and [missed common outages](bug-staggered-reconnect-keeps-hold.md) |
+| Release its frames last while it may lack a value | Large streams [missed the cutoff](bugs/silent-meter-delays-stream.md). A shorter delay [lost against 25 ms of latency](bugs/nearer-gateway-wins.md) |
+| Discard its values if the other gateway had no outage then | [Revived old values](bugs/reconnect-revives-retained-value.md), [lost all after two resets](bugs/two-resets-discard-holds.md), and [missed common outages](bugs/staggered-reconnect-keeps-hold.md) |
 | Also exchange the outage times every 50 ms, and delay only the gateway that connected later (`f93e38ff`) | Passed its tests, but has the same discards |
 | Send every value to the other gateway | Not built. With holds on all points, it doubles the work without any fault |
 | **Request the missed values during and after an outage** | Chosen. The frames become equal, so their order no longer matters. All rules above are deleted |

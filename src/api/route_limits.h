@@ -1,6 +1,6 @@
 #pragma once
 
-// Bounds the memory and the work of each route before its handler starts (journal/bug-reads-exhaust-gateway.md).
+// Bounds the memory and the work of each route before its handler starts (journal/bugs/reads-exhaust-gateway.md).
 // Estimates and events are bounded by EstimateEncoder instead, because their requests also wait for snapshots.
 
 #include "api/http/router.h"

@@ -2,7 +2,7 @@
 
 // Switching can make a mesh denser than a network file may be, because the real state of a switch is always recorded.
 // The estimator then refuses the pass. This class keeps the refusal from stopping the node, and holds it for the
-// cluster's status (journal/bug-switching-into-dense-mesh.md).
+// cluster's status (journal/bugs/switching-into-dense-mesh.md).
 
 #include <variant>
 

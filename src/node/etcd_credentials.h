@@ -1,7 +1,7 @@
 #pragma once
 
 // etcd always requires mutual TLS. A cluster without a [tls] table derives the certificates from its shared secret
-// (journal/bug-unauthenticated-etcd.md). Any other gets the last valid copy of the machine's files, because etcd reads
+// (journal/bugs/unauthenticated-etcd.md). Any other gets the last valid copy of the machine's files, because etcd reads
 // them for each connection, even between the copies of a certificate and its key.
 
 #include <array>

@@ -1,6 +1,6 @@
 #pragma once
 
-// The part of a store's node that keeps the last AppliedPosition in a file (journal/bug-continue-without-old-disk.md).
+// The part of a store's node that keeps the last AppliedPosition in a file (journal/bugs/continue-without-old-disk.md).
 
 #include <filesystem>
 

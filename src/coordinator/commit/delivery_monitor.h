@@ -1,7 +1,7 @@
 #pragma once
 
 // Knows from the gateways' heartbeats how late they encode estimates for their readers
-// (journal/bug-overloaded-gateways.md). A reader can use two gateways at once, so the faster one counts. One that has
+// (journal/bugs/overloaded-gateways.md). A reader can use two gateways at once, so the faster one counts. One that has
 // not reported for kFailureTimeout serves no reader either, and is ignored.
 
 #include <map>

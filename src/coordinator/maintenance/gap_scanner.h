@@ -1,7 +1,7 @@
 #pragma once
 
 // Finds the publication gaps among the retained commit records of releases before 0.3.0, which listed none. The next
-// commit record stores the result, so a cluster completes one scan (journal/bug-outage-before-upgrade.md).
+// commit record stores the result, so a cluster completes one scan (journal/bugs/outage-before-upgrade.md).
 
 #include "cluster/retention.h"
 #include "records/log_reader.h"

@@ -1,10 +1,10 @@
 #pragma once
 
 // Records this coordinator's retention in etcd, and knows the others'. A commit that may expire an estimate compares
-// the revision of that key, so it never acts on an outdated setting (journal/bug-retention-reverts.md).
+// the revision of that key, so it never acts on an outdated setting (journal/bugs/retention-reverts.md).
 //
 // An outdated copy of cluster.toml can equal an edited one. So once the retention has been changed, a shorter one
-// applies only with a confirmation, which is valid for one change (journal/bug-unapplied-retention-edit.md).
+// applies only with a confirmation, which is valid for one change (journal/bugs/unapplied-retention-edit.md).
 
 #include "cluster/retention.h"
 #include "cluster/schema/node_report.pb.h"

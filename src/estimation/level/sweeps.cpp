@@ -261,7 +261,7 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
     system.eliminate(problem, partition);
     system.solve(problem, {}, Detail::kFaultTests, posterior);
     // Between two sources, magnitudes hardly determine the flow that only rotates the voltages. Its Gauss-Newton step
-    // can be several times the capacity, and oscillates (journal/bug-tied-substations-diverge.md).
+    // can be several times the capacity, and oscillates (journal/bugs/tied-substations-diverge.md).
     if (problem.is_above_feeders && !problem.settings.is_repetition && !problem.has_damped_currents &&
         has_large_rotation(problem, partition->roots, posterior)) {
       problem.has_damped_currents = true;

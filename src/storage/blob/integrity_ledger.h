@@ -1,7 +1,7 @@
 #pragma once
 
 // Records which segments of a directory need no check after a restart, where the scrub is, and which corrupt blobs have
-// not been replaced. Thread-safe. See journal/bug-healthy-before-scrub.md.
+// not been replaced. Thread-safe. See journal/bugs/healthy-before-scrub.md.
 //
 // A segment stays checked while only this store changes its files: any other write, and any copy or restore, gives them
 // another change time. Corruption beneath the file system does not, so the first sign of it makes every segment

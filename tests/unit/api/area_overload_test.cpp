@@ -177,7 +177,7 @@ TEST_F(GatewayOverloadTest, FurtherMediaTypesCauseNoSkip) {
   EXPECT_EQ(count_published(outcomes, 12), 12);
 }
 
-// Expected failure: only the cheapest media type counts as the load (journal/bug-viewer-causes-skips.md).
+// Expected failure: only the cheapest media type counts as the load (journal/bugs/viewer-causes-skips.md).
 TEST_F(GatewayOverloadTest, JsonBesideABinaryReaderIsNotLate) {
   const Exchange& subscription = start_request({.target = "/v1/events?values=true"}, 0);
   const auto has_outcome_at_deadline = [&] {
@@ -242,7 +242,7 @@ TEST_F(SaturatingViewerTest, CausesNoSkipOnOneCoreAtHalfCapacity) {
   EXPECT_TRUE(publishes_all_with_viewer());
 }
 
-// Expected failure: a running response is not preempted (journal/bug-viewer-causes-skips.md).
+// Expected failure: a running response is not preempted (journal/bugs/viewer-causes-skips.md).
 TEST_F(SaturatingViewerTest, CausesNoSkipOnOneCoreAtCapacity) {
   set_read_task_duration(kTaskDurationAtCapacity);
   share_one_core();

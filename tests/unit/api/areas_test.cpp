@@ -152,7 +152,7 @@ TEST(AreasTest, TrafficPerNodeDoesNotGrowWithTheNetwork) {
   const auto [message_count, peer_count, byte_count] = find_peak_traffic(large, "all of worker");
   EXPECT_LE(message_count, 2 * small_message_count);
   EXPECT_LE(peer_count, 2 * small_peer_count);
-  // Expected failure: the tree's factors grow with their borders (journal/bug-loosened-unit-tests.md).
+  // Expected failure: the tree's factors grow with their borders (journal/bugs/loosened-unit-tests.md).
   const double byte_ratio = byte_count / small_byte_count;
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(byte_ratio, 2), "byte_ratio");
 }

@@ -442,7 +442,7 @@ TEST_F(FaultToleranceTest, DecidesEverySnapshotAfterAnEtcdOutage) {
   EXPECT_LT(read_commit_log().size(), 25);
 }
 
-// A known issue of the README, so the check is expected to fail.
+// Known issue K20, so the check is expected to fail.
 TEST_F(FaultToleranceTest, LongElectionCostsNoSnapshot) {
   start_cluster();
   const SnapshotId snapshot_id = begin_snapshot();

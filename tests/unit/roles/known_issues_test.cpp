@@ -1,4 +1,4 @@
-// Each test shows an open bug of the README's known issues, and so is disabled.
+// Each test shows an open bug of docs/known-issues.md, and so is disabled.
 // tests/system/test_known_protocol_issues.py expects them to fail.
 
 #include "blob_store/handoff.h"

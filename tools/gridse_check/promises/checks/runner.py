@@ -88,7 +88,7 @@ def check_record(
     """`process_count` is the number of processes that check estimates; one per core by default.
 
     `skips_contradicted` omits the solve of each suspect estimate that a change was too late for. One pass can miss the
-    limits there (journal/bug-checker-skips-suspect-estimates.md), which a test with random timing must not depend on.
+    limits there (journal/bugs/checker-skips-suspect-estimates.md), which a test with random timing must not depend on.
     """
     with open_record(record_path) as record:
         run, history, log = record.read_run(), History(record), TopologyLog(record)

@@ -1,7 +1,0 @@
-# A corrupt `owner` file on one store's disk stopped `gridse up`
-
-Found by a tester, operator10-2; a regression of [the owners of linked stores](bug-copy-runs-on-linked-stores.md). Any content counted as the name of another owner, also zeros.
-
-A file that does not start with an absolute path now counts as absent, and the start replaces it. The cost: a copy that starts first is stopped only by the owners of the other linked directories.
-
-Test: `test_corrupt_owner_file_is_replaced`, which fails without the fix.

@@ -1,8 +1,0 @@
-# An obsolete early report blocked every report with its time
-
-- **Found by** a tester, as a lead of connectors9.
-- **Symptom.** Another state with the same timestamp was never applied, which is likely with whole seconds.
-- **Cause and fix.** The [record in the log](bug-early-report-after-restart.md) had only the time. Its request ID now has the value too.
-- **Test.** `EarlyTapTest.ObsoleteReportDoesNotBlockAnotherValueWithItsTime`.
-
-The unit tests of the fix fail with its lines reverted.
