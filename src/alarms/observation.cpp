@@ -98,7 +98,7 @@ void observe_unproven_readings(const grid::ZonePlan& plan, const estimation::Zon
         add_reading(UNDERVOLTAGE, node.id, 1, get_voltage_level(settings, node.u_rated).low_pu());
         add_reading(OVERVOLTAGE, node.id, 1, get_voltage_level(settings, node.u_rated).high_pu());
       }
-    } else if (calibration::is_flow(sensor) && plan.branches[sensor.object].rating && !result.branch_errors.empty() &&
+    } else if (is_flow(sensor) && plan.branches[sensor.object].rating && !result.branch_errors.empty() &&
                result.branch_errors[sensor.object].current_sigma > smallest_sigma) {
       const grid::PlanBranch& branch = plan.branches[sensor.object];
       add_reading(OVERLOAD, branch.id, estimation::compute_capacity(branch), settings.loading_limit());

@@ -70,11 +70,11 @@ std::unordered_set<Id> list_running_sensors(const calibration::PublishedFeeders&
 // Returns the vertex that is without supply if the sensor reads 0, or kNoIndex.
 Index find_sensor_vertex(const estimation::FeederTree& tree, std::size_t zone, const grid::ZonePlan& plan,
                          const grid::PlanSensor& sensor) {
-  const std::optional<Index> bus = calibration::find_sensor_bus(plan, sensor);
+  const std::optional<Index> bus = find_sensor_bus(plan, sensor);
   if (!bus || sensor.correction.is_faulty) {
     return kNoIndex;
   }
-  return calibration::is_flow(sensor) ? tree.branch_vertices[zone][sensor.object] : tree.bus_vertices[zone][*bus];
+  return is_flow(sensor) ? tree.branch_vertices[zone][sensor.object] : tree.bus_vertices[zone][*bus];
 }
 
 // `was_running` tells a zero that has stopped from one that is idle.
@@ -85,7 +85,7 @@ Section describe_reading(const grid::PlanSensor& sensor, const grid::Reading& re
   return {.appliance_count = sensor.kind == grid::SensorKind::kAppliancePower && !was_running ? -1 : 0,
           .zero_count = 1,
           .stopped_count = was_running ? 1 : 0,
-          .has_stopped_flow = was_running && calibration::is_flow(sensor),
+          .has_stopped_flow = was_running && is_flow(sensor),
           .sensor_id = sensor.id};
 }
 

@@ -45,7 +45,7 @@ struct Measurements {
 
   void add_sensor(const grid::ZonePlan& zone, const grid::PlanSensor& sensor) {
     has_voltage |= sensor.kind == grid::SensorKind::kVoltage;
-    if (calibration::is_flow(sensor)) {
+    if (is_flow(sensor)) {
       branch_ids.insert(zone.branches[sensor.object].id);
     }
   }

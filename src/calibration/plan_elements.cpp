@@ -50,19 +50,6 @@ void extract_zone(const grid::ZonePlan& zone, std::vector<Id>& ids, Calibration&
 
 }  // namespace
 
-std::optional<Index> find_sensor_bus(const grid::ZonePlan& zone, const grid::PlanSensor& sensor) {
-  std::optional<Index> bus;
-  if (is_flow(sensor)) {
-    const grid::PlanBranch& branch = zone.branches[sensor.object];
-    if (branch.is_closed() && branch.ends[0].bus != branch.ends[1].bus) bus = branch.ends[sensor.end].bus;
-  } else if (sensor.kind != grid::SensorKind::kAppliancePower) {
-    bus = zone.nodes[sensor.object].bus;
-  } else if (zone.appliances[sensor.object].is_connected) {
-    bus = zone.nodes[zone.appliances[sensor.object].node].bus;
-  }
-  return bus && zone.buses[*bus].is_energized ? bus : std::nullopt;
-}
-
 Id get_object_id(const grid::ZonePlan& zone, const grid::PlanSensor& sensor) {
   if (is_flow(sensor)) return zone.branches[sensor.object].id;
   return sensor.kind == grid::SensorKind::kAppliancePower ? zone.appliances[sensor.object].id

@@ -3,6 +3,7 @@
 // Which elements one feeder calibrates, and the way from its plan back to a calibration.
 
 #include "calibration/calibration.h"
+#include "grid/sensor_location.h"
 
 namespace gridse::calibration {
 
@@ -16,14 +17,9 @@ inline bool is_fitted(const grid::ZonePlan& zone, const grid::PlanBranch& branch
   return branch.is_closed() && from.bus != to.bus && *to.bus < zone.owned_bus_count && zone.buses[*to.bus].is_energized;
 }
 
-// Returns the bus whose voltage enters the value of `sensor`, or nothing if the sensor has no row.
-std::optional<Index> find_sensor_bus(const grid::ZonePlan& zone, const grid::PlanSensor& sensor);
-
 inline bool is_injection(const grid::PlanSensor& sensor) {
   return sensor.kind == grid::SensorKind::kNodePower || sensor.kind == grid::SensorKind::kAppliancePower;
 }
-
-inline bool is_flow(const grid::PlanSensor& sensor) { return sensor.kind >= grid::SensorKind::kBranchPower; }
 
 Id get_object_id(const grid::ZonePlan& zone, const grid::PlanSensor& sensor);
 

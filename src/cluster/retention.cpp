@@ -89,6 +89,19 @@ void add_scanned_gaps(const CommitRecord& scanned, CommitRecord& record) {
   record.set_last_unscanned_snapshot_id(0);
 }
 
+SnapshotId compute_retention_midpoint(const CommitRecord& record) {
+  if (record.first_retained_snapshot_id() == 0) {
+    return 0;
+  }
+  const Gaps gaps(record.publication_gaps().begin(), record.publication_gaps().end());
+  const SnapshotId newest_id = record.last_publication().snapshot_id();
+  std::int64_t retained_ms = newest_id - record.first_retained_snapshot_id();
+  for (const PublicationGap& gap : gaps) {
+    retained_ms -= gap.duration_ms();
+  }
+  return compute_oldest_time_ms(newest_id, Duration(std::max<std::int64_t>(retained_ms, 0) / 2), gaps);
+}
+
 void advance_expiry(const ClusterDescription& cluster, Retention retention, const CommitRecord& previous,
                     CommitRecord& record) {
   Gaps gaps(previous.publication_gaps().begin(), previous.publication_gaps().end());

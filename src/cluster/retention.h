@@ -33,6 +33,9 @@ SnapshotId get_last_unscanned_id(const CommitRecord& record);
 // `scanned` lists the gaps up to get_last_unscanned_id(record).
 void add_scanned_gaps(const CommitRecord& scanned, CommitRecord& record);
 
+// Returns the time before which the estimates have passed half of their retention. It is 0 if none expires.
+SnapshotId compute_retention_midpoint(const CommitRecord& record);
+
 // Sets the first_retained_snapshot_id, publication_gaps and last_unscanned_snapshot_id of `record`, which follows
 // `previous`.
 void advance_expiry(const ClusterDescription& cluster, Retention retention, const CommitRecord& previous,

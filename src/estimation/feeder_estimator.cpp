@@ -17,6 +17,7 @@
 #include "estimation/report/rejected_states.h"
 #include "estimation/report/row_weights.h"
 #include "estimation/report/unbalance.h"
+#include "estimation/report/zero_sections.h"
 #include "estimation/rows/load_prior.h"
 #include "estimation/rows/start_point.h"
 #include "estimation/rows/zone_problems.h"
@@ -262,6 +263,7 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
     if (!zone.suspicion && is_unbalanced) zone.suspicion = {SuspectReason::kUnbalance};
     if (reports_weights_) append_row_weights(solution, result.row_weights);
   }
+  list_zero_sensors(model_->tree, get_plan(), pass.readings, result.zones);
   if (!solutions.empty() && !suspicions[0]) add_factor_evidence(solutions, result.evidence);
   if (!solutions.empty()) result.evidence.count_feeder(suspicions[0] == Suspicion{SuspectReason::kResiduals});
   return result;

@@ -154,6 +154,8 @@ struct ZoneResult {
   bool has_link_flows_from_shares = false;
   // Those of this zone's elements, by descending probability.
   std::vector<Cause> causes;
+  // Indices into ZonePlan::sensors of the readings of the sections that may be cut off (report/zero_sections.h).
+  std::vector<Index> zero_sensors;
 
   // Whether the zone is suspect for a reason that puts its balanced values in doubt.
   [[nodiscard]] bool is_contradicted() const { return suspicion && suspicion->reason != SuspectReason::kUnbalance; }

@@ -6,12 +6,12 @@
 namespace gridse::protocol {
 namespace {
 
-// Sets the blob of `change`, unless `causes` has no groups. Each call chooses the stores anew, so a repetition avoids
+// Sets the blob of `change`, unless `causes` is empty. Each call chooses the stores anew, so a repetition avoids
 // those that have failed.
 Future<CalibrationChange> store_causes(Reader& reader, const KeptCauses& causes) {
   CalibrationChange change;
   change.set_action(CalibrationChange::REPLACE_CAUSES);
-  if (causes.groups().empty()) {
+  if (causes.groups().empty() && causes.archives().empty()) {
     return Future(change);
   }
   const auto key = static_cast<std::int64_t>(reader.environment.generate_random_number() >> 1U);

@@ -64,6 +64,8 @@ void map_other_tables(MaybeConstZone& zone, stored::ZoneResult& message) {
       .map_column(message.mutable_cause_element_id(), &Cause::element_id)
       .map_column(message.mutable_cause_probability(), &Cause::probability)
       .map_column(message.mutable_cause_estimated_offset(), &Cause::estimated_offset);
+  ColumnTable("zero_sensors", zone.zero_sensors, message.zero_sensors_size())
+      .map_column(message.mutable_zero_sensors(), std::identity());
 }
 
 void encode_zone(const estimation::ZoneResult& zone, stored::ZoneResult& message) {
