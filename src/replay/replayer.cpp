@@ -10,6 +10,7 @@
 #include "replay/routed_client.h"
 #include "replay/telemetry/devices.h"
 #include "replay/topology_sender.h"
+#include "replay/undetermined_nodes.h"
 #include "synthetic/generator/switching.h"
 
 namespace gridse::replay {
@@ -174,10 +175,14 @@ class Replayer {
     for (const std::string& stream : catalog_.get_stream_names()) {
       if (const auto delay = draw_frame_delay(options_.stream_timing, stream, index)) delays[stream] = *delay;
     }
+    const std::vector<bool> has_reading = find_sensors_with_readings(scenario.sensors, delays);
     PreparedSnapshot snapshot{
-        .topology = std::move(scenario.topology_change),
-        .truth = {std::move(true_voltages), find_nodes_without_readings(scenario.sensors, delays),
-                  has_all_readings(scenario.sensors, delays), find_timely_streams(scenario.sensors, delays)}};
+        .topology = scenario.topology_change,
+        .truth = {std::move(true_voltages), find_nodes_without_readings(has_reading),
+                  has_all_readings(scenario.sensors, delays), find_timely_streams(scenario.sensors, delays),
+                  [this, change = scenario.topology_change, has_reading] {
+                    return find_undetermined_nodes(source_.get_network(), index_, change, has_reading);
+                  }}};
     if (devices_) {
       snapshot.device_messages = devices_->get_encoder().encode_measurements(scenario.sensors);
     } else {
@@ -219,19 +224,28 @@ class Replayer {
     return sensor_count;
   }
 
-  [[nodiscard]] std::vector<bool> find_nodes_without_readings(std::span<const grid::SensorUpdate> updates,
-                                                              const FrameDelays& delays) const {
+  // By sensor index: whether its reading is sent before the deadline.
+  [[nodiscard]] std::vector<bool> find_sensors_with_readings(std::span<const grid::SensorUpdate> updates,
+                                                             const FrameDelays& delays) const {
     std::vector<bool> is_stream_in_time;
     for (const std::string& stream : catalog_.get_stream_names()) {
       is_stream_in_time.push_back(delays.contains(stream) &&
                                   static_cast<double>(delays.at(stream).count()) < options_.hit_criteria.deadline_ms);
     }
+    std::vector<bool> has_reading(catalog_.get_entries().size());
+    for (const grid::SensorUpdate& update : updates) {
+      const Index sensor = catalog_.find_sensor(update.id).value();
+      has_reading[sensor] = is_stream_in_time[catalog_.get_entries()[sensor].stream];
+    }
+    return has_reading;
+  }
+
+  [[nodiscard]] std::vector<bool> find_nodes_without_readings(const std::vector<bool>& has_reading) const {
     const grid::Network& network = source_.get_network();
     std::vector<bool> lacks_reading(network.nodes.size(), true);
-    for (const grid::SensorUpdate& update : updates) {
-      const grid::SensorCatalog::Entry& entry = catalog_.get_entries()[catalog_.find_sensor(update.id).value()];
-      if (is_stream_in_time[entry.stream])
-        lacks_reading[grid::find_terminal_node(network, index_, entry.sensor)] = false;
+    for (Index sensor = 0; sensor < has_reading.size(); ++sensor) {
+      if (has_reading[sensor])
+        lacks_reading[grid::find_terminal_node(network, index_, network.sensors[sensor])] = false;
     }
     return lacks_reading;
   }

@@ -28,8 +28,14 @@ Index count_unmeasured_buses(std::span<const ReceivedBus> buses, const grid::Ele
     const std::optional<Index> node = find_node(index, bus.id);
     if (!node || truth.lacks_reading.empty() || !truth.lacks_reading[*node]) measured_zone_ids.insert(bus.zone_id);
   }
+  std::vector<bool> is_undetermined;
   return static_cast<Index>(std::ranges::count_if(buses, [&](const ReceivedBus& bus) {
-    return is_withheld(bus, truth) && !measured_zone_ids.contains(bus.zone_id);
+    if (!is_withheld(bus, truth)) return false;
+    if (!measured_zone_ids.contains(bus.zone_id)) return true;
+    const std::optional<Index> node = find_node(index, bus.id);
+    if (!node || truth.has_all_readings || !truth.find_undetermined_nodes) return false;
+    if (is_undetermined.empty()) is_undetermined = truth.find_undetermined_nodes();
+    return static_cast<bool>(is_undetermined[*node]);
   }));
 }
 

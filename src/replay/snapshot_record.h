@@ -2,6 +2,7 @@
 
 // The replayer's assessment of one snapshot.
 
+#include <functional>
 #include <limits>
 #include <span>
 
@@ -53,7 +54,7 @@ struct SnapshotRecord {
   Index suspect_zone_count = 0;
   Index bus_count = 0;
   Index withheld_bus_count = 0;    // absent, or less determined than the sent readings allow
-  Index unmeasured_bus_count = 0;  // withheld, in a zone without any reading
+  Index unmeasured_bus_count = 0;  // withheld, and undetermined or in a zone without any reading
   bool has_lost_frame = false;     // the estimate lacks one of SnapshotTruth::timely_streams
 
   // Over the energized buses, in per unit.
@@ -77,6 +78,8 @@ struct SnapshotTruth {
   std::vector<bool> lacks_reading;       // no reading of a terminal at this node was sent before the deadline
   bool has_all_readings = false;         // every replayed sensor's reading was sent without a delay
   std::set<std::string> timely_streams;  // those whose frame was sent before the default input cutoff
+  // Returns the nodes that those readings cannot determine. Few snapshots need it.
+  std::function<std::vector<bool>()> find_undetermined_nodes;
 };
 
 // Assesses the buses that `estimate` has. A bus that `index` lacks has no truth.

@@ -114,7 +114,26 @@ def test_withheld_zone_is_a_miss_unless_none_of_its_readings_was_sent(
     mock_cluster.estimate_overrides = {"buses": {"id": mock_cluster.bus_ids, "zone_id": zone_ids, **columns}}
     summary = run_replay(*GENERATOR_ARGUMENTS, "--snapshots", 1, "--dead-streams", dead_pattern)
     assert summary["withheld_bus_count"] == sum(zone_ids) > 0
-    assert (summary["hit_count"], summary["unmeasured_bus_count"]) == (hit_count, hit_count * sum(zone_ids))
+    assert (summary["hit_count"], summary["unmeasured_bus_count"] == sum(zone_ids)) == (hit_count, hit_count)
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_no_bus_that_the_estimator_determines_is_excused(run_gridse, run_replay, mock_cluster, tmp_path, seed):
+    arguments = ["--preset", "cuvara", "--scale", "0.02", "--seed", seed, "--meshing", "dense", "--snapshots", 1]
+    run_gridse("generate", *arguments, "--sensor-dropout", 0.7, "--output", tmp_path)
+    files = [tmp_path / "input.json", "--updates", tmp_path / "updates.json"]
+    run_gridse("estimate", *files, "--output", tmp_path / "output.json")
+    nodes = json.loads((tmp_path / "output.json").read_text())["data"][0]["node"]
+    is_determined = np.array([node["status"] in ("estimated", "magnitude_only") for node in nodes])
+
+    def count_excused_buses(is_withheld):
+        values = [None if flag else 1 for flag in is_withheld]
+        buses = {"id": [node["id"] for node in nodes], "zone_id": [0] * len(nodes), "status": ["inferred"] * len(nodes)}
+        mock_cluster.estimate_overrides = {"buses": buses | dict.fromkeys(("u_pu", "u_angle", "u_sigma_pu"), values)}
+        return run_replay(*files, "--snapshots", 1)["unmeasured_bus_count"]
+
+    assert count_excused_buses(is_determined) == 0 < sum(is_determined)
+    assert count_excused_buses(~is_determined) > sum(~is_determined) / 2
 
 
 @pytest.mark.parametrize(("status", "angle"), [("inferred", 0), ("magnitude_only", None)])

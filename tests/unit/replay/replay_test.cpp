@@ -81,6 +81,18 @@ TEST_F(EstimateAssessment, ExcusesAWithheldBusOnlyIfItsWholeZoneHasNoReading) {
   EXPECT_THAT(format_snapshot_line(assess_snapshot(20)), testing::ContainsRegex("MISS .*1 withheld.*1 unmeasured"));
 }
 
+TEST_F(EstimateAssessment, ExcusesAWithheldBusBesideReadingsOnlyIfTheyCannotDetermineIt) {
+  estimate_.buses[0] = {.id = 3};
+  truth_.lacks_reading = {false, true, true};
+  truth_.find_undetermined_nodes = [] { return std::vector{false, true, false}; };
+  EXPECT_THAT(format_snapshot_line(assess_snapshot(20)), testing::ContainsRegex(R"(hit .* 3 buses \(1 unmeasured\))"));
+  estimate_.buses[2] = {.id = 7};
+  EXPECT_THAT(format_snapshot_line(assess_snapshot(20)), testing::ContainsRegex("MISS .*1 withheld.*1 unmeasured"));
+  estimate_.buses[2] = {7, 0.97, 0, 0.01};
+  truth_.has_all_readings = true;
+  EXPECT_FALSE(assess_snapshot(20).is_hit);
+}
+
 TEST_F(EstimateAssessment, ReportsCoverageAndSuspectShareThroughARecordFile) {
   estimate_.buses[2].u_sigma_pu = 0.016;
   estimate_.suspect_zone_ids = {9};
