@@ -49,10 +49,21 @@ version did that once the gateway was ready. The cluster test killed both gatewa
 its estimate had no verdict, and was then the newest. Now the read starts with the plans, and the first frames wait for it for
 at most one resend interval.
 
+That left a bug (journal/telemetry-review.md): a gateway that restarted between the freeze and the verdict saw a constant for ever.
+So did a gateway to which a source failed over.
+
+| Option | Outcome |
+|---|---|
+| Read the stored verdicts at intervals | The newest estimate may come from either gateway's frame. Not built |
+| Copy the other gateway's histories at the start | 5 MB per area, and no help after a failover from a dead gateway. Not built |
+| Send the verdicts | Two restarts in turn before the verdict lose it. Not built |
+| **Send the history of each value that has repeated more often than any recent one** | Chosen (`FreezeExchange`). Few values are overdue, and the message repeats in every snapshot, so it needs no acknowledgement |
+
+The notice can overtake the frame that it describes. The receiver then stores one repetition less, and both reach the verdict in the same snapshot.
+A gateway that is not the area's own subscribes to those by sending its notices, empty or not.
+
 ## What stays undecidable
 
 - A sensor that freezes, and a constant load behind a noise-free meter, give the same inputs. Leaving the value out is true of both.
 - A coarse or slowly polled sensor is believed until three of its intervals have passed.
-- A sensor that stops before a gateway has seen three changes, with no verdict in the newest estimate, looks constant.
-  If the other gateway judges it later, that is a bug and no limit (journal/telemetry-review.md). Reading the verdicts again at intervals would not fix it,
-  because the newest estimate may come from either gateway's frame. The gateways have to tell each other.
+- A sensor that stops before any running gateway has seen three changes, with no verdict in the newest estimate, looks constant.

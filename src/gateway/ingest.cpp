@@ -109,6 +109,8 @@ class GatewayIngest final : public Ingest {
       if (proposed_snapshot_id_ > delivered_snapshot_id_) {
         undelivered_ids_.insert(proposed_snapshot_id_);
       }
+    } else if (message.has_overdue_values()) {
+      routers_.handle_overdue_values(sender, message);
     } else if (message.has_frame_query()) {
       repeat_frame_notices(sender);
     } else if (message.has_slice_request()) {
@@ -415,7 +417,7 @@ class GatewayIngest final : public Ingest {
   FrameResult accept_frame(const AreaModel& model, const std::shared_ptr<Frame>& frame) {
     // A late frame counts too, so that the gateways' verdicts agree. The digest omits them: a difference is no
     // conflict.
-    model.freeze_detector->mark_frame(frame->catalog_stream, frame->snapshot_id, frame->readings);
+    model.freezes->mark_frame(frame->catalog_stream, frame->snapshot_id, frame->readings);
     if (frame->snapshot_id <= expired_snapshot_id_) {
       return make_late_result(frame->snapshot_id);
     }

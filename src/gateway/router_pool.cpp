@@ -94,33 +94,44 @@ const AreaModel* RouterPool::find_or_load_area(const TopologyRecord& record, Ind
     auto router = std::make_unique<FrameRouter>(environment_, blobs_, view_, version, area, directory, catalog);
     router->schedule_routing();
     models_[{version, area}] = {version,    directory,         catalog,
-                                activation, std::move(router), make_freeze_detector(version, *catalog)};
+                                activation, std::move(router), make_freeze_exchange(version, area, catalog)};
   }
   AreaModel& model = models_.at({version, area});
   model.last_use_time = environment_.get_monotonic_time();
   return &model;
 }
 
-std::unique_ptr<grid::FreezeDetector> RouterPool::make_freeze_detector(TopologyVersion version,
-                                                                       const grid::SensorCatalog& catalog) const {
-  auto detector =
-      std::make_unique<grid::FreezeDetector>(catalog.get_entries().size(), catalog.get_stream_names().size());
-  restore_verdicts(catalog, *detector);
+std::unique_ptr<FreezeExchange> RouterPool::make_freeze_exchange(
+    TopologyVersion version, Index area, const std::shared_ptr<const grid::SensorCatalog>& catalog) const {
+  const std::vector<NodeDescription> gateways = cluster_.get_nodes(NodeRole::kGateway);
+  std::vector<std::string> area_gateways;
+  for (const std::size_t gateway : select_area_gateways(gateways, area, cluster_.get_quorums().twin_count)) {
+    area_gateways.push_back(gateways[gateway].name);
+  }
+  auto exchange = std::make_unique<FreezeExchange>(environment_, std::move(area_gateways), version, area, catalog);
+  restore_verdicts(*catalog, exchange->get_detector());
   for (const auto& [key, model] : std::ranges::subrange(models_.begin(), models_.lower_bound({version, 0}))) {
     for (Index old_sensor = 0; const grid::SensorCatalog::Entry& entry : model.catalog->get_entries()) {
-      if (const std::optional<Index> sensor = catalog.find_sensor(entry.sensor.id)) {
-        detector->copy_history(*model.freeze_detector, old_sensor, *sensor);
+      if (const std::optional<Index> sensor = catalog->find_sensor(entry.sensor.id)) {
+        exchange->get_detector().copy_history(model.freezes->get_detector(), old_sensor, *sensor);
       }
       ++old_sensor;
     }
   }
-  return detector;
+  return exchange;
+}
+
+void RouterPool::handle_overdue_values(const std::string& sender, const Envelope& message) const {
+  const OverdueValues& values = message.overdue_values();
+  if (const auto model = models_.find({values.model_version(), values.area()}); model != models_.end()) {
+    model->second.freezes->handle_message(sender, message);
+  }
 }
 
 void RouterPool::restore_frozen_readings(std::map<Id, grid::Reading> readings) {
   restored_readings_ = std::move(readings);
   for (const auto& [key, model] : models_) {
-    restore_verdicts(*model.catalog, *model.freeze_detector);
+    restore_verdicts(*model.catalog, model.freezes->get_detector());
   }
 }
 

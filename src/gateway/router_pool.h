@@ -4,7 +4,7 @@
 // Any other is loaded by its first frame, and released when its frames cease.
 
 #include "gateway/frame_router.h"
-#include "grid/freeze_detector.h"
+#include "gateway/freeze_exchange.h"
 
 namespace gridse::protocol {
 
@@ -15,7 +15,7 @@ struct AreaModel {
   std::shared_ptr<const grid::SensorCatalog> catalog;
   std::shared_ptr<const ModelActivation> activation;
   std::unique_ptr<FrameRouter> router;
-  std::unique_ptr<grid::FreezeDetector> freeze_detector;
+  std::unique_ptr<FreezeExchange> freezes;
   Duration last_use_time{};
 };
 
@@ -43,6 +43,9 @@ class RouterPool {
   // Passes frozen readings, by sensor ID, to the models that are loaded now or later.
   void restore_frozen_readings(std::map<Id, grid::Reading> readings);
 
+  // Ignores the values of an area that is not loaded.
+  void handle_overdue_values(const std::string& sender, const Envelope& message) const;
+
   void visit_routers(const std::function<void(FrameRouter&)>& visit) const;
   // Whether the routes of this gateway's areas have been loaded once.
   [[nodiscard]] bool is_ready() const;
@@ -52,8 +55,8 @@ class RouterPool {
   std::shared_ptr<const Directory> find_directory(const TopologyRecord& record);
   const AreaModel* find_or_load_area(const TopologyRecord& record, Index area);
   // Returns one that continues the sensors' histories of the models before `version`.
-  [[nodiscard]] std::unique_ptr<grid::FreezeDetector> make_freeze_detector(TopologyVersion version,
-                                                                           const grid::SensorCatalog& catalog) const;
+  [[nodiscard]] std::unique_ptr<FreezeExchange> make_freeze_exchange(
+      TopologyVersion version, Index area, const std::shared_ptr<const grid::SensorCatalog>& catalog) const;
   void restore_verdicts(const grid::SensorCatalog& catalog, grid::FreezeDetector& detector) const;
   void load_own_areas(const TopologyRecord& record);
 

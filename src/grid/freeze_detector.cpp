@@ -46,6 +46,11 @@ bool FreezeDetector::History::is_changed_by(const Reading& reading) const {
   return value_count > 0 && reading.is_measured() && !has_value(reading);
 }
 
+bool FreezeDetector::History::is_overdue() const {
+  return is_frozen || (repeat_count > 0 && value_count == kRequiredValueCount &&
+                       static_cast<float>(repeat_count) > std::ceil(longest_repeat_count));
+}
+
 float FreezeDetector::History::get_repeat_limit() const {
   return std::floor(kIntervalFactor * (longest_repeat_count + 1));
 }
@@ -84,7 +89,8 @@ void FreezeDetector::History::add_reading(const Reading& reading, bool have_othe
 FreezeDetector::FreezeDetector(std::size_t sensor_count, std::size_t stream_count)
     : histories_(sensor_count), streams_(stream_count) {}
 
-void FreezeDetector::mark_readings(Stream& stream, std::int64_t snapshot_id, const auto& visit_readings) {
+std::vector<OverdueValue> FreezeDetector::mark_readings(Stream& stream, std::int64_t snapshot_id,
+                                                        const auto& visit_readings) {
   const bool is_new = snapshot_id > stream.snapshot_id;
   bool have_others_moved = false;
   if (is_new) {
@@ -96,18 +102,25 @@ void FreezeDetector::mark_readings(Stream& stream, std::int64_t snapshot_id, con
     have_others_moved =
         std::exchange(stream, {snapshot_id, moving_frame_count_}).moving_frame_count < moving_frame_count_;
   }
+  std::vector<OverdueValue> overdue_values;
   visit_readings([&](Index sensor, Reading& reading) {
     History& history = histories_[sensor];
     if (is_new && reading.is_measured()) history.add_reading(reading, have_others_moved);
+    if (is_new && history.is_overdue() && history.has_value(reading)) {
+      overdue_values.push_back({sensor, history.value, history.repeat_count, history.longest_repeat_count,
+                                history.value_count, history.is_frozen});
+    }
     // A held copy of a frozen value is no better.
     if (history.is_frozen && reading.origin != Origin::kPseudo && history.has_value(reading)) {
       reading.qualifier = Qualifier::kFrozen;
     }
   });
+  return overdue_values;
 }
 
-void FreezeDetector::mark_frame(Index stream, std::int64_t snapshot_id, std::span<SensorReading> frame) {
-  mark_readings(streams_.at(stream), snapshot_id, [frame](const auto& visit) {
+std::vector<OverdueValue> FreezeDetector::mark_frame(Index stream, std::int64_t snapshot_id,
+                                                     std::span<SensorReading> frame) {
+  return mark_readings(streams_.at(stream), snapshot_id, [frame](const auto& visit) {
     for (auto& [sensor, reading] : frame) visit(sensor, reading);
   });
 }
@@ -121,6 +134,23 @@ void FreezeDetector::mark_snapshot(std::span<Reading> readings) {
 void FreezeDetector::restore_verdict(Index sensor, const Reading& reading) {
   if (History& history = histories_.at(sensor); history.value_count == 0 || history.has_value(reading)) {
     history = {.value = reading.value, .value_count = 1, .is_frozen = true};
+  }
+}
+
+void FreezeDetector::adopt_value(Index stream, std::int64_t snapshot_id, const OverdueValue& overdue) {
+  History& history = histories_.at(overdue.sensor);
+  const bool has_value = history.has_value({.value = overdue.value});
+  const bool lacks_frame = streams_.at(stream).snapshot_id < snapshot_id;
+  if (has_value && !lacks_frame && history.value_count >= overdue.value_count) {
+    history.is_frozen |= overdue.is_frozen;
+  } else if (has_value || lacks_frame) {
+    // The frame may still arrive, and would then count twice.
+    history = {.value = overdue.value,
+               .steps = has_value ? history.steps : History().steps,
+               .repeat_count = overdue.repeat_count - (lacks_frame && !overdue.is_frozen ? 1 : 0),
+               .longest_repeat_count = overdue.longest_repeat_count,
+               .value_count = overdue.value_count,
+               .is_frozen = overdue.is_frozen || (has_value && history.is_frozen)};
   }
 }
 

@@ -15,17 +15,31 @@
 
 namespace gridse::grid {
 
+// A value that is frozen, or has repeated more often than any recent one of its sensor. The members are those of the
+// sensor's history.
+struct OverdueValue {
+  Index sensor = 0;
+  std::array<double, 2> value{};
+  std::uint32_t repeat_count = 0;
+  float longest_repeat_count = 0;
+  std::uint8_t value_count = 0;
+  bool is_frozen = false;
+};
+
 class FreezeDetector {
  public:
   FreezeDetector(std::size_t sensor_count, std::size_t stream_count);
 
-  // A frame that is not newer than the stream's last one is marked, but changes no history.
-  void mark_frame(Index stream, std::int64_t snapshot_id, std::span<SensorReading> frame);
+  // A frame that is not newer than the stream's last one is marked, but changes no history and has no result.
+  std::vector<OverdueValue> mark_frame(Index stream, std::int64_t snapshot_id, std::span<SensorReading> frame);
   // The same for the next snapshot of a detector with one stream. `readings` is by sensor index.
   void mark_snapshot(std::span<Reading> readings);
 
   // Adopts the verdict that `reading` is frozen, unless the sensor has delivered another value.
   void restore_verdict(Index sensor, const Reading& reading);
+  // Continues another detector's history of a value in the frame of `stream` and `snapshot_id`, unless this one knows
+  // a later value, or enough for a verdict of its own.
+  void adopt_value(Index stream, std::int64_t snapshot_id, const OverdueValue& overdue);
   void copy_history(const FreezeDetector& source, Index source_sensor, Index sensor);
 
  private:
@@ -43,6 +57,7 @@ class FreezeDetector {
 
     [[nodiscard]] bool has_value(const Reading& reading) const;
     [[nodiscard]] bool is_changed_by(const Reading& reading) const;
+    [[nodiscard]] bool is_overdue() const;
     [[nodiscard]] float get_repeat_limit() const;
     [[nodiscard]] double estimate_repeat_probability() const;
     void add_reading(const Reading& reading, bool have_others_moved);
@@ -55,7 +70,7 @@ class FreezeDetector {
   };
 
   // `visit_readings` calls its argument with each sensor index and reading.
-  void mark_readings(Stream& stream, std::int64_t snapshot_id, const auto& visit_readings);
+  std::vector<OverdueValue> mark_readings(Stream& stream, std::int64_t snapshot_id, const auto& visit_readings);
 
   std::vector<History> histories_;
   std::vector<Stream> streams_;

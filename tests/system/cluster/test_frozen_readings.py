@@ -92,7 +92,6 @@ def test_verdict_is_stored_and_outlasts_an_activation_and_a_restart(case, feeder
     assert publish_snapshot(cluster, feeder.add_snapshot)[1] == feeder.frozen_ids
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="a gateway reads the stored verdicts only at its start")
 def test_gateway_that_restarts_before_a_verdict_adopts_it(case, feeder, start_cluster):
     case.write_files(feeder.dataset)
     cluster = start_cluster("--period-ms", PERIOD_MS, network=case.directory / "input.json")
@@ -109,5 +108,4 @@ def test_gateway_that_restarts_before_a_verdict_adopts_it(case, feeder, start_cl
     cluster.kill_node("gateway-1")
     cluster.wait_until_ready()
     wait_until(lambda: publish_voltage(19_930), "the sensor is frozen")
-    if not any(publish_voltage(19_930, gateway_indices=[1]) for _ in range(3)):
-        raise LookupError("the frames of gateway-1 have no verdict")
+    assert any(publish_voltage(19_930, gateway_indices=[1]) for _ in range(3))

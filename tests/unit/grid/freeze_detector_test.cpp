@@ -124,5 +124,43 @@ TEST_F(FreezeDetectorTest, RestoredVerdictHoldsOnlyForItsValue) {
   EXPECT_THAT(repeat_value(1, 2), IsEmpty());
 }
 
+class FreezeAdoptionTest : public FreezeDetectorTest {
+ protected:
+  // The sensor changes in every fifth snapshot, and then stops at 4. Returns its overdue value in the last snapshot.
+  std::vector<OverdueValue> stop_slow_sensor(int repeat_count) {
+    for (const double value : {1, 2, 3}) repeat_value(5, value);
+    repeat_value(repeat_count, 4);
+    std::array other_frame{SensorReading{1, make_reading(draw_value())}};
+    detector_.mark_frame(1, ++snapshot_id_, other_frame);
+    std::array frame{SensorReading{0, make_reading(4)}};
+    return detector_.mark_frame(0, snapshot_id_, frame);
+  }
+};
+
+TEST_F(FreezeAdoptionTest, UsualRepetitionsAreNotOverdue) { EXPECT_THAT(stop_slow_sensor(4), IsEmpty()); }
+
+TEST_F(FreezeAdoptionTest, NewDetectorReachesTheVerdictInTheSameSnapshot) {
+  const OverdueValue overdue = stop_slow_sensor(5).at(0);
+  const std::int64_t overdue_id = snapshot_id_;
+  const std::vector<int> expected_indices = repeat_value(12, 4);
+  ASSERT_THAT(expected_indices, ElementsAre(9, 10, 11));
+  for (const bool has_frame : {false, true}) {
+    detector_ = FreezeDetector(2, 2);
+    snapshot_id_ = overdue_id - 2;
+    repeat_value(has_frame ? 2 : 1, 4);
+    detector_.adopt_value(0, overdue_id, overdue);
+    repeat_value(has_frame ? 0 : 1, 4);
+    EXPECT_EQ(repeat_value(12, 4), expected_indices);
+  }
+}
+
+TEST_F(FreezeAdoptionTest, VerdictOnAnEarlierValueIsIgnored) {
+  const OverdueValue overdue = stop_slow_sensor(20).at(0);
+  const std::int64_t overdue_id = snapshot_id_;
+  repeat_value(1, 5);
+  detector_.adopt_value(0, overdue_id, overdue);
+  EXPECT_THAT(repeat_value(1, 4), IsEmpty());
+}
+
 }  // namespace
 }  // namespace gridse::grid
