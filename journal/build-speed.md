@@ -29,6 +29,18 @@ several sources together shares them.
   `using` declarations and aliases see only a main file, and a neighbor can hide a missing `#include`. `-DGRIDSE_UNITY_BUILD=OFF` finds both.
 - About 20 names in anonymous namespaces collided. The numerical modules are cheap, have their own code generation options, and stay as they were.
 
+## One file under AddressSanitizer
+
+`lateral_smoother.cpp` took 14 minutes with ASan and UBSan, and CI waited for it. Its kernels are flattened into one function per lane count.
+
+| Options for that file | Compile time |
+|---|---|
+| Without `use-after-scope`, at `-O3` or `-O2` | Over 100 s; stopped |
+| Without `flatten`, at `-O3`; at `-O1` | 94 s; 30 s. Not adopted: vectors would cross calls between functions of different targets |
+| Without `use-after-scope` and UBSan's four pointer checks, at `-O2` | 16 s |
+
+I had guessed `use-after-scope` alone. ASan's bounds checks, which matter for the padded lanes, stay on. A cold ASan build takes 73 minutes of CPU time.
+
 ## Cost
 
 An edit of one source in a unity module compiles its nine neighbors too.

@@ -5,6 +5,11 @@ gridse_add_module(estimation gridse_grid Eigen3::Eigen)
 target_compile_options(gridse_estimation PRIVATE -O3 -fcx-limited-range -Wno-psabi)
 # With AVX-512, that pass of g++ fuses a complex product even under -ffp-contract=off.
 set_source_files_properties(level/lateral_smoother.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)
+if(CMAKE_CXX_FLAGS MATCHES "sanitize=address")
+  # These checks keep each temporary of the flattened kernels in memory, and g++ then needs 14 minutes instead of 16 s.
+  set_property(SOURCE level/lateral_smoother.cpp APPEND PROPERTY COMPILE_OPTIONS -fno-sanitize-address-use-after-scope
+               -fno-sanitize=null,alignment,pointer-overflow,object-size)
+endif()
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   # The default tuning clears small structs with `rep stos`, which takes longer than computing their contents.
   target_compile_options(gridse_estimation PRIVATE -mtune=skylake)
