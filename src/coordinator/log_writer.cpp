@@ -1,6 +1,7 @@
 #include "coordinator/log_writer.h"
 
 #include "cluster/log_keys.h"
+#include "common/invariant.h"
 
 namespace gridse::protocol {
 namespace {
@@ -41,6 +42,50 @@ void add_freshness_writes(const CoordinatorContext& context, const CommitRecord&
     const Publication& previous = head ? head->record.last_publication() : Publication::default_instance();
     std::ranges::move(context.freshness.make_freshness_writes(previous, record.last_publication()),
                       std::back_inserter(transaction.on_success));
+  }
+}
+
+// `heads` are those that the append compares, so the last check before etcd covers what etcd will hold.
+void check_successor(const ClusterDescription& cluster, const LogHeads& heads, const CommitRecord& record) {
+  const CommitRecord& previous = heads.commit ? heads.commit->record : CommitRecord::default_instance();
+  check_invariant(!heads.commit || record.first_snapshot_id() == previous.snapshot_id() + cluster.period.count(),
+                  "the outcome of snapshot {} follows that of {}", record.first_snapshot_id(), previous.snapshot_id());
+  check_invariant(record.first_snapshot_id() <= record.snapshot_id() &&
+                      (!is_published(record) || record.first_snapshot_id() == record.snapshot_id()),
+                  "an outcome covers the snapshots {} to {}", record.first_snapshot_id(), record.snapshot_id());
+  const Publication& publication = record.last_publication();
+  check_invariant(publication.snapshot_id() ==
+                      (is_published(record) ? record.snapshot_id() : previous.last_publication().snapshot_id()),
+                  "the outcome of snapshot {} names {} as the newest estimate", record.snapshot_id(),
+                  publication.snapshot_id());
+  check_invariant(publication.topology_version() >= previous.last_publication().topology_version() &&
+                      record.first_retained_snapshot_id() >= previous.first_retained_snapshot_id(),
+                  "the topology version or the expiry decreases at snapshot {}", record.snapshot_id());
+  if (is_published(record)) {
+    const TopologyRecord& newest = heads.topology ? heads.topology->record : TopologyRecord::default_instance();
+    check_invariant(newest.effective_snapshot_id() > record.snapshot_id()
+                        ? publication.topology_version() < newest.version()
+                        : publication.topology_version() == newest.version(),
+                    "snapshot {} is published under version {}, but version {} starts at {}", record.snapshot_id(),
+                    publication.topology_version(), newest.version(), newest.effective_snapshot_id());
+    check_invariant(get_expiry_id(publication.layout()) >= record.snapshot_id(),
+                    "the layout of snapshot {} expires with {}", record.snapshot_id(),
+                    publication.layout().snapshot_id());
+  }
+}
+
+void check_successors(const LogHeads& heads, std::span<const TopologyRecord> records) {
+  const TopologyRecord* previous = heads.topology ? &heads.topology->record : &TopologyRecord::default_instance();
+  const SnapshotId decided_id = heads.commit ? heads.commit->record.snapshot_id() : -1;
+  for (const TopologyRecord& record : records) {
+    check_invariant(record.version() == previous->version() + 1 && record.model_version() >= previous->model_version(),
+                    "version {} of model {} follows version {} of model {}", record.version(), record.model_version(),
+                    previous->version(), previous->model_version());
+    check_invariant(record.effective_snapshot_id() >= previous->effective_snapshot_id() &&
+                        record.effective_snapshot_id() > decided_id,
+                    "version {} starts at snapshot {}, but the previous one at {}, and {} is decided", record.version(),
+                    record.effective_snapshot_id(), previous->effective_snapshot_id(), decided_id);
+    previous = &record;
   }
 }
 
@@ -123,6 +168,7 @@ void append_commit(CoordinatorContext& context, CommitRecord record, Callback ca
   }
   context.omissions.apply_expiry(previous);
   advance_expiry(context.cluster, retention, previous, record);
+  check_successor(context.cluster, context.view.get_heads(), record);
   const std::optional<TopologyEntry>& topology = context.view.get_heads().topology;
   const bool compares_topology = !topology || topology->record.effective_snapshot_id() <= record.snapshot_id();
   append_records<CommitRecord>(context, {kCommitLog, &LogHeads::commit, &Envelope::mutable_commit_notice},
@@ -130,6 +176,7 @@ void append_commit(CoordinatorContext& context, CommitRecord record, Callback ca
 }
 
 void append_topologies(CoordinatorContext& context, std::vector<TopologyRecord> records, Callback callback) {
+  check_successors(context.view.get_heads(), records);
   append_records<TopologyRecord>(context, {kTopologyLog, &LogHeads::topology, &Envelope::mutable_topology_notice},
                                  std::move(records), /*compares_topology=*/true, std::move(callback));
 }

@@ -4,6 +4,7 @@
 
 #include "cluster/log_keys.h"
 #include "cluster/schema/messages.pb.h"
+#include "common/invariant.h"
 
 namespace gridse::protocol {
 namespace {
@@ -178,6 +179,9 @@ std::vector<std::string> ClusterView::get_workers(Id feeder_id) const {
 }
 
 void ClusterView::apply_commit(const CommitEntry& entry) {
+  check_invariant(!heads_.commit || entry.record.snapshot_id() != get_decided_snapshot_id() ||
+                      entry.digest == heads_.commit->digest,
+                  "snapshot {} has two outcomes", entry.record.snapshot_id());
   if (entry.record.snapshot_id() <= get_decided_snapshot_id()) {
     return;
   }

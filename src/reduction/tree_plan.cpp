@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "common/digest.h"
+#include "common/invariant.h"
 
 namespace gridse::protocol {
 namespace {
@@ -28,6 +29,13 @@ void build_node(const estimation::TreeShape& shape, std::span<ReductionNode> lea
 ReductionNode plan_reduction_tree(std::vector<ReductionNode> leaves, const estimation::TreeShape& shape) {
   ReductionNode root;
   build_node(shape, leaves, root);
+  std::set<Id> feeder_ids;
+  for (const ReductionNode* leaf : list_leaves(root)) {
+    check_invariant(!leaf->digest().empty() && feeder_ids.insert(leaf->feeder_id()).second,
+                    "the reduction tree has feeder {} twice", leaf->feeder_id());
+  }
+  check_invariant(feeder_ids.size() == leaves.size(), "the reduction tree has {} of {} feeders", feeder_ids.size(),
+                  leaves.size());
   return root;
 }
 

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "cluster/areas.h"
+#include "common/invariant.h"
 #include "estimation/factor_codec.h"
 #include "estimation/substation_solver.h"
 
@@ -123,6 +124,9 @@ bool Attempt::add_shard(const ShardReport& report) {
   if (!corrections_ || !corrections_->record_shard(report)) {
     return false;
   }
+  check_invariant(factors_.contains(report.feeder_id()) && report.shard().snapshot_id() == snapshot_id_,
+                  "snapshot {} takes a shard of feeder {} and snapshot {}", snapshot_id_, report.feeder_id(),
+                  report.shard().snapshot_id());
   shards_.emplace(report.feeder_id(), report);
   border_check_.add_report(report.border());
   statistics_.set_shards_ms(get_elapsed_ms());
@@ -233,6 +237,9 @@ std::vector<AreaManifest> Attempt::build_area_manifests() const {
   for (const FeederLayout& feeder : topology_.layout->feeders()) {
     FeederManifest& entry = *areas[feeder.area()].add_feeders();
     entry.set_feeder_id(feeder.feeder_id());
+    check_invariant(feeder.index_in_area() + 1 == areas[feeder.area()].feeders_size(),
+                    "feeder {} has index {} in its layout, but not in its manifest", feeder.feeder_id(),
+                    feeder.index_in_area());
     if (const auto report = shards_.find(feeder.feeder_id()); report != shards_.end()) {
       *entry.mutable_shard() = report->second.shard();
       for (const Id zone_id : report->second.unestimated_zone_ids()) {

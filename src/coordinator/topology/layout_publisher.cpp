@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cluster/timeouts.h"
+#include "common/invariant.h"
 
 namespace gridse::protocol {
 namespace {
@@ -163,6 +164,8 @@ void LayoutPublisher::abandon_blocked_write() {
 
 void LayoutPublisher::list_layout(const PlannedLayout& planned) {
   ClusterView& view = context_.view;
+  check_invariant(planned.version() <= view.get_topology_version(), "version {} is planned, but the newest is {}",
+                  planned.version(), view.get_topology_version());
   PlannedLayouts layouts = view.get_planned_layouts();
   auto& entries = *layouts.mutable_entries();
   *entries.Add() = planned;
