@@ -6,8 +6,8 @@
 namespace gridse::simulation {
 namespace {
 
-std::vector<Model> draw_models(Random random) {
-  const RandomNetwork initial(random.split_stream());
+std::vector<Model> draw_models(Random random, const NetworkShape& shape) {
+  const RandomNetwork initial(random.split_stream(), shape);
   const RandomNetwork revision = initial.draw_revision(random.split_stream());
   return {Model(initial), Model(revision), Model(revision.draw_revision(random.split_stream()))};
 }
@@ -19,9 +19,10 @@ Model::Model(RandomNetwork random_network)
       json(grid::format_network(generator.get_network())),
       network(grid::parse_network(json)) {}
 
-Context::Context(std::uint64_t seed, bool traces_messages)
+Context::Context(std::uint64_t seed, bool traces_messages, const ScenarioSource& make_scenario)
     : random(seed),
-      models(draw_models(random.split_stream())),
+      scenario(make_scenario(random.split_stream())),
+      models(draw_models(random.split_stream(), scenario.network_shape)),
       cluster{.simulation = protocol::Simulation(seed), .cluster = scenario.cluster},
       log(simulation, traces_messages) {
   cluster.set_network(models.front().json, {scenario.zone_size, scenario.area_size});

@@ -29,7 +29,7 @@ struct Model {
 };
 
 struct Context {
-  Context(std::uint64_t seed, bool traces_messages);
+  Context(std::uint64_t seed, bool traces_messages, const ScenarioSource& make_scenario = draw_scenario);
 
   // Starts the node, or kills and restarts it. It keeps its disk and its clock's error.
   void start_node(const std::string& name);
@@ -49,7 +49,7 @@ struct Context {
   }
 
   Random random;
-  const Scenario scenario = draw_scenario(random.split_stream());
+  const Scenario scenario;
   // The initial model, then those that the operator may activate.
   const std::vector<Model> models;
   const std::vector<std::string> gateways = scenario.cluster.get_node_names(NodeRole::kGateway);

@@ -8,6 +8,7 @@
 
 #include "common/parallel_for.h"
 #include "simulation/consensus/run.h"
+#include "simulation/load/run.h"
 #include "simulation/run.h"
 #include "simulation/telemetry/run.h"
 
@@ -22,6 +23,9 @@ struct Options {
   unsigned thread_count = 1;
   // Empty selects every mode.
   std::string mode;
+  // If not empty, the load is measured with each of these numbers of areas, and no seed runs.
+  std::vector<int> measured_area_counts;
+  bool has_many_areas = false;
   bool runs_consensus = false;
   bool runs_telemetry = false;
   bool prints_trace = false;
@@ -78,13 +82,12 @@ std::vector<std::uint64_t> select_seeds(const Options& options) {
 }
 
 int run_seeds(const Options& options) {
-  spdlog::set_level(spdlog::level::off);
   const std::vector<std::uint64_t> seeds = select_seeds(options);
   const auto run_one_seed = [&options](std::uint64_t seed, bool traces_messages) {
     if (options.runs_telemetry) {
       return run_telemetry_seed(seed);
     }
-    return options.runs_consensus ? run_consensus_seed(seed) : run_seed(seed, traces_messages);
+    return options.runs_consensus ? run_consensus_seed(seed) : run_seed(seed, traces_messages, options.has_many_areas);
   };
   Summary summary;
   visit_in_parallel(options.seed_count, options.thread_count, [&](std::size_t index) {
@@ -114,10 +117,18 @@ int main(int argc, char** argv) {
   app.add_option("--threads", options.thread_count, "The number of seeds that run at once")->check(CLI::PositiveNumber);
   app.add_option("--mode", options.mode, "Run only the seeds with this fault mode")
       ->check(CLI::IsMember({"none", "single", "overlapping"}));
+  app.add_option("--load", options.measured_area_counts, "Print the busiest nodes' load with these numbers of areas")
+      ->check(CLI::PositiveNumber);
+  app.add_flag("--areas", options.has_many_areas, "Simulate networks of up to 24 areas");
   app.add_flag("--consensus", options.runs_consensus, "Simulate the recovery of the consensus nodes instead");
   app.add_flag("--telemetry", options.runs_telemetry, "Simulate held values and switch reports instead");
   app.add_flag("--trace", options.prints_trace, "Print every fault, message, transaction and outcome");
   app.add_flag("--check-replay", options.checks_replay, "Repeat each seed and compare the traces");
   CLI11_PARSE(app, argc, argv);
+  spdlog::set_level(spdlog::level::off);
+  if (!options.measured_area_counts.empty()) {
+    gridse::simulation::print_load(options.measured_area_counts, options.first_seed);
+    return EXIT_SUCCESS;
+  }
   return gridse::simulation::run_seeds(options);
 }

@@ -19,26 +19,31 @@ grid::ElementChange switch_line(Id line_id, bool is_closed) {
 
 }  // namespace
 
-RandomNetwork::RandomNetwork(Random random) : random_(random) {
-  std::vector<Id> busbars(random_.draw_integer(1, 2));
-  for (Id& busbar : busbars) {
-    busbar = add_node();
+RandomNetwork::RandomNetwork(Random random, const NetworkShape& shape) : random_(random) {
+  std::vector<Id> busbars(shape.substation_count.value_or(random_.draw_integer(1, 2)));
+  if (shape.has_local_streams) {
+    stream_count_ = static_cast<int>(busbars.size()) * shape.feeders_per_substation;
+    has_stream_per_feeder_ = true;
+  }
+  for (int index = 0; index < std::ssize(busbars); ++index) {
+    const Id busbar = busbars[index] = add_node();
     network_.sources.push_back({.id = next_id_++, .node = busbar, .u_ref = 1});
     if (random_.draw_bernoulli(0.5)) {
-      add_voltage_sensor(busbar, 0);
+      add_voltage_sensor(busbar, shape.has_local_streams ? index : 0);
     }
   }
-  std::vector<std::vector<Id>> feeders(random_.draw_integer(2, 4));
+  std::vector<std::vector<Id>> feeders(shape.substation_count ? busbars.size() * shape.feeders_per_substation
+                                                              : random_.draw_integer(2, 4));
   for (int feeder = 0; feeder < std::ssize(feeders); ++feeder) {
     feeders[feeder] = add_feeder(busbars[feeder % busbars.size()], feeder);
   }
   for (std::size_t feeder = 1; feeder < feeders.size(); ++feeder) {
     const Id from_node = random_.draw_element(feeders[feeder - 1]);
     const Id to_node = random_.draw_element(feeders[feeder]);
-    add_line(from_node, to_node, random_.draw_bernoulli(0.2));
+    add_line(from_node, to_node, random_.draw_bernoulli(shape.closed_tie_probability));
     ties_.push_back(network_.lines.back());
   }
-  const double fault_probability = random_.draw_choice({0.0, 0.15});
+  const double fault_probability = shape.may_have_faulty_sensors ? random_.draw_choice({0.0, 0.15}) : 0;
   for (const grid::Sensor& sensor : network_.sensors) {
     if (random_.draw_bernoulli(fault_probability)) {
       faulty_sensor_ids_.insert(sensor.id);

@@ -1,7 +1,7 @@
 #pragma once
 
-// A distribution network of 5 to 34 buses: one or two substations, radial feeders, ties between them, and streams that
-// either follow the feeders or cut across them.
+// A distribution network: substations, radial feeders of 2 to 8 buses, ties between them, and streams that either
+// follow the feeders or cut across them.
 
 #include <set>
 #include <string>
@@ -16,9 +16,19 @@ namespace gridse::simulation {
 inline constexpr double kRatedVoltage = 10e3;
 inline constexpr Complex kLoadPower{20e3, 5e3};
 
+struct NetworkShape {
+  // Empty: 1 or 2 substations with 2 to 4 feeders in all.
+  std::optional<int> substation_count;
+  int feeders_per_substation = 2;
+  double closed_tie_probability = 0.2;
+  // Each feeder has a stream of its own. Otherwise there are 1 to 4.
+  bool has_local_streams = false;
+  bool may_have_faulty_sensors = true;
+};
+
 class RandomNetwork {
  public:
-  explicit RandomNetwork(Random random);
+  explicit RandomNetwork(Random random, const NetworkShape& shape = {});
 
   [[nodiscard]] const grid::Network& get_network() const { return network_; }
   [[nodiscard]] bool has_faulty_sensors() const { return !faulty_sensor_ids_.empty(); }

@@ -136,8 +136,8 @@ std::string_view get_seed_mode(std::uint64_t seed) {
   return get_mode_name(draw_scenario(Random(seed).split_stream()).fault_mode);
 }
 
-RunResult run_seed(std::uint64_t seed, bool traces_messages) {
-  Context context(seed, traces_messages);
+RunResult run_seed(std::uint64_t seed, bool traces_messages, bool has_many_areas) {
+  Context context(seed, traces_messages, has_many_areas ? draw_area_scenario : draw_scenario);
   context.log.increment_counter(fmt::format("mode: {}", get_mode_name(context.scenario.fault_mode)));
   context.log.increment_counter("cluster: with sites", context.scenario.has_sites());
   context.log.increment_counter("cluster: tolerates two failures", context.scenario.cluster.tolerated_failures == 2);

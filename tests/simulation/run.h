@@ -18,6 +18,6 @@ struct RunResult {
 std::string_view get_seed_mode(std::uint64_t seed);
 
 // Thread-safe. `traces_messages` changes only the trace.
-RunResult run_seed(std::uint64_t seed, bool traces_messages);
+RunResult run_seed(std::uint64_t seed, bool traces_messages, bool has_many_areas);
 
 }  // namespace gridse::simulation

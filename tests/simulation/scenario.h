@@ -9,6 +9,7 @@
 
 #include "cluster/cluster.h"
 #include "simulation/random.h"
+#include "simulation/random_network.h"
 
 namespace gridse::simulation {
 
@@ -34,6 +35,7 @@ struct Scenario {
   // Also the renewal interval of plans.
   std::size_t archive_record_count = 0;
   std::size_t inline_update_byte_limit = 0;
+  NetworkShape network_shape;
   Index zone_size = 0;
   Index area_size = 0;
   // Upper bounds without a fault: on the duration of one message or task, and on the error of a clock.
@@ -71,5 +73,9 @@ struct Scenario {
 std::string_view get_mode_name(FaultMode mode);
 
 Scenario draw_scenario(Random random);
+// Like draw_scenario, with 3 to 24 substations and up to as many areas.
+Scenario draw_area_scenario(Random random);
+
+using ScenarioSource = std::function<Scenario(Random)>;
 
 }  // namespace gridse::simulation

@@ -43,6 +43,8 @@ struct FaultModel {
   std::function<Duration(const std::string& node_name)> get_compute_duration = [](auto&&) { return Duration(1); };
   // A disk task runs at the end of its duration.
   std::function<Duration(const std::string& node_name)> get_disk_duration = [](auto&&) { return Duration(1); };
+  // If set, it must call each callback of a node, and can measure it.
+  std::function<void(const std::string& node_name, const Callback&)> run_callback;
 };
 
 class Simulation;
@@ -104,9 +106,10 @@ class SimulatedNode final : public Environment {
     if (is_alive_ && is_paused_) {
       deferred_callbacks_.push_back(std::move(callback));
     } else if (is_alive_) {
-      callback();
+      run_callback(callback);
     }
   }
+  void run_callback(const Callback& callback);
 
   Simulation& simulation_;
   std::string name_;
@@ -186,6 +189,14 @@ inline Duration SimulatedNode::get_monotonic_time() const { return simulation_.e
 inline void SimulatedNode::set_timer(Duration delay, Callback callback) {
   simulation_.schedule_event(
       delay, [this, callback = std::move(callback)]() mutable { dispatch_callback(std::move(callback)); });
+}
+
+inline void SimulatedNode::run_callback(const Callback& callback) {
+  if (const auto& wrapper = simulation_.fault_model_.run_callback) {
+    wrapper(name_, callback);
+  } else {
+    callback();
+  }
 }
 
 inline std::uint64_t SimulatedNode::generate_random_number() { return simulation_.random_generator_(); }

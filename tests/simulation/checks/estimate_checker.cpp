@@ -100,6 +100,7 @@ void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
   const grid::NetworkPlan plan = planner_.replan_network(network_);
   plans_[record.version()] = directory.areas_size() > 1 ? group_substations(plan) : plan;
   context_.log.increment_counter("topology: several areas", directory.areas_size() > 1);
+  context_.log.increment_counter("topology: several levels of areas", directory.areas_size() > 16);
   context_.log.increment_counter("topology: buses moved between feeders",
                                  map_bus_owners(plan) != map_bus_owners(previous));
   context_.log.increment_counter("topology: feeder added or removed", plan.feeders.size() != previous.feeders.size());

@@ -15,6 +15,12 @@ std::string mask_digits(std::string text) {
   return text;
 }
 
+bool replaces_causes(const History& history, const TopologyRecord& record) {
+  return protocol::is_tolerance_change(record) &&
+         record.tolerances().causes().digest() !=
+             history.versions.at(record.version() - 1).tolerances().causes().digest();
+}
+
 }  // namespace
 
 void LogChecker::check_new_records() {
@@ -79,9 +85,14 @@ void LogChecker::check_version(const TopologyRecord& record) {
   if (version > protocol::kInitialTopologyVersion) {
     check_calibration(record, history_.versions.at(version - 1));
   }
-  if (protocol::is_tolerance_change(record)) {
+  if (replaces_causes(history_, record)) {
+    check_property(
+        record.update_json().empty() && !history_.sent_changes.contains(record.request_id()) &&
+            std::ranges::equal(record.tolerances().values(), history_.versions.at(version - 1).tolerances().values()),
+        kTopologyLog, "version {} changes more than the kept causes", version);
+  } else if (protocol::is_tolerance_change(record)) {
     const TopologyRecord* previous = &record;
-    while (previous == &record || previous->has_calibration_change()) {
+    while (previous == &record || previous->has_calibration_change() || replaces_causes(history_, *previous)) {
       previous = &history_.versions.at(history_.versions.at(previous->version() - 1).tolerances().version());
     }
     check_property(record.update_json().empty() && !history_.sent_changes.contains(record.request_id()) &&
