@@ -1,0 +1,156 @@
+# Journal
+
+One entry per design decision: the problem, each option with its numbers, and what failed. An entry describes the code of its time;
+the manual describes today's. [bugs/](bugs/) has one note per bug, and the patches here plant bugs that the simulator must find.
+
+## The estimator
+
+- [The baseline](baseline.md)
+- [The correction step](correction-step.md)
+- [Drawing feeders and zones](zone-drawing.md)
+- [Ordering and wide fronts](ordering.md)
+- [Laterals: a second solver for radial subtrees](laterals.md)
+- [Stars and lattices](network-shapes.md)
+- [Observability and barely determined directions](observability.md)
+- [Feeders without a voltage reading](voltage-level.md)
+- [Bad data and wrong switch states in one pass](bad-data.md)
+- [Wrong states that no single reading proves](weak-evidence.md)
+- [One error model in place of the special cases](error-model.md)
+- [Learning the tolerances](tolerance-learning.md)
+- [One prior for unmetered loads](load-prior.md)
+- [One table of hypotheses](hypothesis-table.md)
+- [Misleading values where readings are few or old](misleading-values.md)
+- [Labelling held values and pseudo-measurements](held-and-pseudo-values.md)
+- [Frozen readings](frozen-readings.md)
+- [Per-phase voltages in the balanced estimate](phase-voltages.md)
+- [Flows do not follow from the published voltages](flows-and-voltages.md)
+- [Groups and accuracy](groups-and-accuracy.md)
+- [Leads in the estimator](estimator-leads.md)
+- [Calibration: the method](calibration.md)
+
+## Phases and models
+
+- [The network model per conductor](conductor-model.md)
+- [Importing OpenDSS, CIM100 and pandapower](import.md)
+- [Reading and writing datasets](input-formats.md)
+- [Which element of a new model keeps a switch state](model-identity.md)
+- [Replacing the network model live](model-activation.md)
+
+## Alarms
+
+- [Alarms](alarms.md)
+- [Evidence of a recovery](alarm-exposure.md)
+- [Unconfirmed alarms and unreported openings](unconfirmed-alarms.md)
+- [Causes of alarms in the topology version](kept-causes.md)
+- [Fewer alarms than release 0.2.0 behind wrong taps](fewer-alarms-behind-wrong-taps.md)
+
+## Telemetry
+
+- [One rule that orders switch reports](switch-order.md)
+- [Held values as registers](held-registers.md)
+- [Copying held values between the gateways](held-value-replication.md)
+- [Telemetry files are activated whole, and a gateway guesses nothing](telemetry-activation.md)
+- [Telemetry without failover](telemetry-redundancy.md)
+- [Reading the point map, and checking it](point-map.md)
+- [What a device's value means](signal-meaning.md)
+- [Lost telemetry](lost-telemetry.md)
+
+## The protocol
+
+- [Why this is a cluster](why-a-cluster.md)
+- [The commit](commit-design.md)
+- [When to stop waiting](cutoffs.md)
+- [Waiting for a stream that may be dead](silent-streams.md)
+- [Twins that always run, or hedging after a delay](twins-or-hedging.md)
+- [Which hedges and feedback rules to keep](timing-mechanisms.md)
+- [What a failed worker costs](worker-failure.md)
+- [What a machine's failure and return cost](machine-failure.md)
+- [The order of a worker's work](overload.md)
+- [Placing feeders by measured cost](placement.md)
+- [Adding and draining nodes](membership.md)
+- [Switching storms](switching-storms.md)
+- [Cluster time](cluster-time.md)
+- [Publication after the clocks were ahead](clock-steps.md)
+- [Timeouts between sites](round-trip.md)
+- [Publishing without the newest store](unavailable-plans.md)
+- [Calibration on a cluster](live-calibration.md)
+- [Learned tolerances on a cluster](live-tolerances.md)
+
+## Storage and consensus
+
+- [The engine under the stores](blob-engine.md)
+- [Compression](compression.md)
+- [Restoring three copies](store-repair.md)
+- [A third copy of what cannot be recomputed](hinted-handoff.md)
+- [Copies return from their substitutes](substitute-copies.md)
+- [Sites and tolerated failures](sites.md)
+- [Four known issues about lost data are conditions](storage-conditions.md)
+- [The status says what is at risk, and what is lost](unreadable-estimates.md)
+- [Restarting etcd members safely](etcd-recovery.md)
+- [Consensus recovery with a fixed membership](fixed-membership.md)
+- [Keeping etcd and memory flat](bounded-growth.md)
+- [Backup and restore](backup.md)
+- [Which data a directory of `gridse up` may run on](data-directory-ownership.md)
+
+## Speed
+
+- [From snapshot to reader](latency.md)
+- [The speed of one pass](estimator-speed.md)
+- [Nodes and rows in SIMD lanes](zone-kernel.md)
+- [The cost of the error model](error-model-speed.md)
+- [The offline command's time outside the estimator](offline-speed.md)
+- [What the fixes of 0.3.0 cost](cost-of-fixes.md)
+- [Gateway memory and the first snapshot](gateway-memory-and-startup.md)
+- [The stall of ten seconds](ten-second-stall.md)
+- [The final figures of 0.2.0](final-figures.md)
+
+## Scale
+
+- [Scaling to 4 million buses](scaling.md)
+- [The reduction tree](reduction-tree.md)
+- [The coordinator at 4 million buses](coordinator-at-scale.md)
+- [A coordinator for 4 million buses on one core](compiled-model.md)
+- [Replaying 4 million buses from many processes](distributed-replay.md)
+- [A network of any size that fits the gateway's memory](large-network-downloads.md)
+
+## Interfaces and operation
+
+- [The gateway's read path](read-path.md)
+- [Response formats](response-formats.md)
+- [1,000 readers](many-readers.md)
+- [The history of a bus](history.md)
+- [Limits on HTTP requests](request-limits.md)
+- [The network layer](network-layer.md)
+- [How clients follow the cluster](client-failover.md)
+- [The web console](console.md)
+- [When the console says "Live"](console-freshness.md)
+- [Metrics without a connection to every node](monitoring.md)
+- [Process supervision and deployment](process-supervision.md)
+- [Rolling restarts](rolling-restart.md)
+- [Rotating certificates and the authority](certificate-rotation.md)
+- [Packaging](packaging.md)
+
+## Testing and the build
+
+- [The generator and the replayer](generator.md)
+- [Field conditions in the generator](field-conditions.md)
+- [Which withheld buses make a miss](hit-rule.md)
+- [An independent reference estimator](reference-estimator.md)
+- [A reference for the error model](reference-error-model.md)
+- [Checking estimates with their listed weights](listed-weights.md)
+- [The promise checker](promise-checker.md)
+- [The deterministic simulator](simulator.md)
+- [Sanitizers in CI](sanitizers.md)
+- [Build speed](build-speed.md)
+- [Tests, checkers and promises that changed since 0.2.0](changed-tests.md)
+- [Fault runs on separate machines](fault-runs.md)
+- [Fault runs under field conditions](field-fault-runs.md)
+- [The promise check at 40,000 buses on one host](local-fault-runs.md)
+- [Fault runs across calibrations](calibrated-fault-runs.md)
+
+## Reviews
+
+- [Review of structure and style](style-review.md)
+- [An independent review of the load prior, the hypotheses, the kept causes and the importer](estimator-review.md)
+- [An independent review of telemetry and readings](telemetry-review.md)
+- [An independent check of sites, repair, clock steps and model identity](sites-review.md)
