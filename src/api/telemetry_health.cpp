@@ -107,6 +107,14 @@ std::vector<std::string> list_telemetry_problems(const protocol::ClusterStatus& 
 
 std::vector<std::string> list_telemetry_warnings(const protocol::ClusterStatus& status) {
   std::vector<std::string> warnings;
+  for (const auto& [gateway, report] : status.reports) {
+    if (report.telemetry().has_ignored_point_map()) {
+      warnings.push_back(fmt::format(
+          "{} ignores its own point map, which was modified after the activation of topology version {}; apply it with "
+          "`gridse points activate`, or replace it with that of `gridse points export`",
+          gateway, report.telemetry().files_version()));
+    }
+  }
   for (const auto& [name, health] : combine_telemetry_reports(status)) {
     if (!health.best_report.is_broker() && lacks_redundancy(health)) {
       warnings.push_back(describe_missing_redundancy(name, health));

@@ -22,8 +22,8 @@ std::map<std::string, SourceHealth> combine_telemetry_reports(const protocol::Cl
 // Returns one sentence per lost source, per broker that only one of several gateways reaches, and per gateway with an
 // invalid configuration.
 std::vector<std::string> list_telemetry_problems(const protocol::ClusterStatus& status);
-// Returns one sentence per phasor unit that only one of several gateways reaches, which may accept only one client, and
-// per source that contradicts a logged switch state.
+// Returns one sentence per phasor unit that only one of several gateways reaches, which may accept only one client,
+// per source that contradicts a logged switch state, and per gateway that ignores an edit of its point map.
 std::vector<std::string> list_telemetry_warnings(const protocol::ClusterStatus& status);
 
 }  // namespace gridse::api

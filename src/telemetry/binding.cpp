@@ -19,6 +19,10 @@ using protocol::Future;
 using protocol::TopologyRecord;
 using ModelJson = std::shared_ptr<const std::string>;
 
+std::int64_t get_modification_time_ms(const std::filesystem::path& path) {
+  return std::chrono::file_clock::to_sys(std::filesystem::last_write_time(path)).time_since_epoch() / Milliseconds(1);
+}
+
 void check_broker(const std::string& name, const mqtt::ClientOptions& options, std::size_t gateway_count) {
   if (gateway_count > 1 && !options.client_id.empty() &&
       options.client_id.find(mqtt::kGatewayPlaceholder) == std::string::npos) {
@@ -123,13 +127,17 @@ TelemetryModel build_valid_model(const TelemetryInput& input, grid::Network netw
 TelemetryInput read_local_files(const std::filesystem::path& local_path) {
   TelemetryInput input{load_telemetry_config(local_path)};
   input.point_map_csv = read_file(input.config.point_map_path);
-  const auto time = std::chrono::file_clock::to_sys(std::filesystem::last_write_time(input.config.point_map_path));
-  input.modification_time_ms = time.time_since_epoch() / Milliseconds(1);
+  input.modification_time_ms = get_modification_time_ms(input.config.point_map_path);
   return input;
 }
 
 TelemetryInput decode_activated_files(const protocol::TelemetryFiles& files, const std::filesystem::path& local_path) {
   return {parse_activated_config(files.config(), local_path), decompress_content(files.compressed_point_map())};
+}
+
+bool has_ignored_point_map(const TelemetryInput& activated, const std::filesystem::path& local_path) {
+  const std::filesystem::path path = load_point_map_path(local_path);
+  return get_modification_time_ms(path) > activated.modification_time_ms && read_file(path) != activated.point_map_csv;
 }
 
 Future<protocol::TelemetryFiles> load_activated_files(protocol::Reader& reader, const TopologyRecord& record) {

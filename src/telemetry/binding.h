@@ -16,7 +16,7 @@ namespace gridse::telemetry {
 struct TelemetryInput {
   TelemetryConfig config;
   std::string point_map_csv;
-  std::int64_t modification_time_ms = 0;  // of a gateway's own point map
+  std::int64_t modification_time_ms = 0;  // of a gateway's own point map, or the time of the activation
 };
 using TelemetryInputPointer = std::shared_ptr<const TelemetryInput>;
 
@@ -39,6 +39,9 @@ TelemetryModel build_valid_model(const TelemetryInput& input, grid::Network netw
 // Both throw InputError. `local_path` is a gateway's own telemetry.toml, which has the credentials.
 TelemetryInput read_local_files(const std::filesystem::path& local_path);
 TelemetryInput decode_activated_files(const protocol::TelemetryFiles& files, const std::filesystem::path& local_path);
+
+// Whether the gateway's own point map is newer than the activated one, and differs from it.
+bool has_ignored_point_map(const TelemetryInput& activated, const std::filesystem::path& local_path);
 
 // `record` must have telemetry files.
 protocol::Future<protocol::TelemetryFiles> load_activated_files(protocol::Reader& reader,

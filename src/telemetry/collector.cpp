@@ -72,8 +72,9 @@ void Collector::handle_sample(Index source, const PointSample& sample, const Del
     return;
   }
   if (sample.is_heartbeat && (is_early || is_undated)) return;
-  // An early value cannot be used, but no heartbeat may confirm the one that it has replaced.
-  if (point.hold && (!is_early || point.hold->is_reported_on_change)) {
+  // An early value cannot be used, but no heartbeat may confirm the one that it has replaced. A withdrawal applies
+  // whatever its time.
+  if (point.hold && (!is_early || !sample.value || point.hold->is_reported_on_change)) {
     substitutes_.record_sample(is_early ? PointSample{sample.point} : sample, delivery);
     if (!monitor_held_value(sample.point, arrival_time_ms) && sample.value && !is_undated) {
       status.record_error("expired_values", kExpiryError);

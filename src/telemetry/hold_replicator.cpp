@@ -171,6 +171,7 @@ void HoldReplicator::append_point(Index point, const std::string& row_digest, st
     entry.set_confirmation_time_ms(record.confirmation_time_ms);
   }
   copy.set_device_time_ms(state->device_time_ms);
+  copy.set_sent_after_ms(state->sent_after_ms);
   copy.set_arrival_time_ms(state->arrival_time_ms);
   copy.set_known_until_ms(state->known_until_ms);
   copy.set_is_retained(state->is_fetched);
@@ -184,7 +185,12 @@ void HoldReplicator::import_points(const protocol::HeldValuesReply& reply, std::
       collector_.get_assembler().merge_interval(
           point->second, {copy.interval().previous_snapshot_id(), copy.interval().last_snapshot_id()});
     }
-    HoldRegister state{{}, copy.device_time_ms(), copy.arrival_time_ms(), copy.known_until_ms(), copy.is_retained()};
+    HoldRegister state{{},
+                       copy.device_time_ms(),
+                       copy.sent_after_ms(),
+                       copy.arrival_time_ms(),
+                       copy.known_until_ms(),
+                       copy.is_retained()};
     for (const HeldPoint::Record& entry : copy.records()) {
       state.records.push_back({entry.has_value() ? std::optional(entry.value()) : std::nullopt, entry.time_ms(),
                                entry.confirmation_time_ms()});

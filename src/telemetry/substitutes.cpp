@@ -11,6 +11,13 @@ bool is_later(const HoldRegister& state, const HoldRegister& other) {
       other.device_time_ms != 0 && state.device_time_ms != other.device_time_ms) {
     return state.device_time_ms > other.device_time_ms;
   }
+  if (state.sent_after_ms >= other.arrival_time_ms) return true;
+  if (other.sent_after_ms >= state.arrival_time_ms) return false;
+  // Neither gateway has received the other's write, so one has lost a message unnoticed.
+  if (!state.is_fetched && !other.is_fetched && state.records.back().value != other.records.back().value &&
+      other.known_until_ms >= state.arrival_time_ms) {
+    return false;
+  }
   // A value whose clock was fast must not return when it is fetched.
   if (state.is_fetched && state.records.back().value && state.known_until_ms <= other.device_time_ms) return false;
   return state.known_until_ms >= std::max(other.known_until_ms, other.arrival_time_ms);
@@ -67,7 +74,7 @@ void Substitutes::record_live_sample(const PointSample& sample, const Delivery& 
   append_record(record, state);
   const SourceStatus& status = get_status(sample.point);
   state.arrival_time_ms = delivery.arrival.latest_ms;
-  state.known_until_ms = status.get_progress_time_ms();
+  state.sent_after_ms = state.known_until_ms = status.get_progress_time_ms();
   state.is_fetched = false;
   entry.current_count = entry.confirmable_count = status.get_interruption_count();
 }
@@ -137,6 +144,8 @@ void Substitutes::merge_register(Index point, const HoldRegister& other) {
   } else if (!is_later(state, other)) {
     state.records = {HoldRecord()};
     state.device_time_ms = std::max(state.device_time_ms, other.device_time_ms);
+    state.is_fetched |= other.is_fetched;
+    state.sent_after_ms = std::max(state.sent_after_ms, other.sent_after_ms);
     state.arrival_time_ms = std::max(state.arrival_time_ms, other.arrival_time_ms);
     entry.current_count = entry.confirmable_count = std::nullopt;
   }

@@ -2,9 +2,10 @@
 
 // Held values and pseudo-measurements, for the points that have no measurement at a snapshot and a rule for one.
 //
-// A held value is a last-writer-wins register. Two values with a device's time are ordered by it. Anything else is
-// ordered by the time until which it is known to be the point's last message, because a gateway that reads a backlog
-// dates old messages later than another one dated their successors. If two writes cannot be ordered, nothing is held.
+// A held value is a last-writer-wins register. Two values with a device's time are ordered by it. Any other write is
+// later than one that had arrived before it can have been sent. If their intervals overlap, as for a fetched write or
+// one of a backlog, the write that is known for longer to be the point's last message wins. If two writes cannot be
+// ordered, nothing is held.
 //
 // A held value is modelled as a random walk: variance = sigma^2 + drift^2 * age / age_limit.
 
@@ -35,6 +36,7 @@ struct HoldRegister {
   // The last write, after those that still apply to an open snapshot.
   boost::container::small_vector<HoldRecord, kRecordCount> records;
   std::int64_t device_time_ms = 0;   // of the newest value; 0 if that had none
+  std::int64_t sent_after_ms = 0;    // of the last write; 0 if that was fetched
   std::int64_t arrival_time_ms = 0;  // of the last write
   std::int64_t known_until_ms = 0;   // no later message was sent before this time
   bool is_fetched = false;           // so it may have an unretained successor

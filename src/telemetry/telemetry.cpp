@@ -7,6 +7,7 @@
 
 #include "gateway/ingest.h"
 #include "grid/network_json.h"
+#include "reader/lost_versions_error.h"
 #include "reader/reader.h"
 #include "telemetry/binding.h"
 #include "telemetry/pipeline.h"
@@ -22,6 +23,7 @@ using protocol::TopologyVersion;
 constexpr Milliseconds kStartRetryDelay{100};
 constexpr Milliseconds kClockSampleInterval{100};
 constexpr Milliseconds kFilesPollInterval{1000};
+constexpr Milliseconds kOwnMapCheckInterval{5000};
 // Limits the share of the time that refused files take.
 constexpr int kRetryDelayFactor = 5;
 // For a gateway to reconnect and copy the held values, before the next one disconnects.
@@ -59,6 +61,7 @@ class Telemetry::Implementation {
     sample_cluster_time();
     schedule_poll({});
     update_report();
+    check_own_point_map();
   }
 
   [[nodiscard]] bool is_starting() const { return is_starting_; }
@@ -95,11 +98,23 @@ class Telemetry::Implementation {
       has_unbound_row_ = status.has_unbound_row;
       report_ = make_telemetry_report(status.sources);
       report_.set_files_version(version);
+      report_.set_has_ignored_point_map(has_ignored_point_map_);
       std::string error = status.configuration_error;
       if (const std::string& cause = setup_.binding.active_model_error; has_unbound_row_ && !cause.empty()) {
         error += "; activate a point map that fits it: " + remove_invalid_utf8(cause);
       }
       report_.set_configuration_error(load_error_.empty() ? error : load_error_);
+    });
+  }
+
+  void check_own_point_map() {
+    const auto has_ignored_edit = [setup_version = setup_.files_version, input = setup_.input,
+                                   path = options_.config_path] {
+      return setup_version != 0 && has_ignored_point_map(*input, path);
+    };
+    reader_.bulk_tasks.run_task(has_ignored_edit).on_ready([this, input = setup_.input](const Future<bool>& result) {
+      has_ignored_point_map_ = input == setup_.input && !result.get_error() && result.get_value();
+      check_timer_.start(kOwnMapCheckInterval, [this] { check_own_point_map(); });
     });
   }
 
@@ -132,10 +147,17 @@ class Telemetry::Implementation {
       return reader_.bulk_tasks.run_task(
           [path] { return std::make_shared<const TelemetryInput>(read_local_files(path)); });
     }
-    return load_activated_files(reader_, head).then([this, path](const protocol::TelemetryFiles& files) {
-      return reader_.bulk_tasks.run_task(
-          [path, files] { return std::make_shared<const TelemetryInput>(decode_activated_files(files, path)); });
-    });
+    const auto use_head = [head](const protocol::LostVersionsError&) { return head; };
+    return catch_lost_versions(reader_.log.read_topology(head.telemetry_version()), use_head)
+        .then([this, path](const TopologyRecord& activation) {
+          return load_activated_files(reader_, activation).then([=, this](const protocol::TelemetryFiles& files) {
+            return reader_.bulk_tasks.run_task([path, files, time_ms = activation.recorded_time_ms()] {
+              auto input = std::make_shared<TelemetryInput>(decode_activated_files(files, path));
+              input->modification_time_ms = time_ms;
+              return TelemetryInputPointer(std::move(input));
+            });
+          });
+        });
   }
 
   Future<Setup> load_setup(const TopologyRecord& head) {
@@ -227,7 +249,7 @@ class Telemetry::Implementation {
           ingest_, reader_);
     }
     load_error_.clear();
-    has_unbound_row_ = false;
+    has_unbound_row_ = has_ignored_point_map_ = false;
     // After a replacement, a report from before the sources have reconnected would be a false alarm.
     held_points ? report_timer_.start(kFilesPollInterval, [this] { update_report(); }) : update_report();
     read_pipeline_status([this](const Pipeline::Status& /*status*/) { is_starting_ = false; });
@@ -243,12 +265,14 @@ class Telemetry::Implementation {
   net::Timer clock_timer_;
   net::Timer poll_timer_;  // also waits for the gateway's turn, so that one setup is in progress at a time
   net::Timer report_timer_;
+  net::Timer check_timer_{loop_};
   SourceStatus status_{options_.gateway_name};
   protocol::TelemetryReport report_;
   bool is_starting_ = true;
   Setup setup_;
   TopologyVersion tried_model_version_ = 0;
   bool has_unbound_row_ = false;
+  bool has_ignored_point_map_ = false;
   std::string load_error_;
   std::vector<std::unique_ptr<Pipeline>> stopped_pipelines_;  // until they are idle
   std::unique_ptr<Pipeline> pipeline_;

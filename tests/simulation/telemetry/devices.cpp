@@ -152,6 +152,7 @@ void Devices::operate_switch(Switch& device) {
 }
 
 void Devices::report_state(Switch& device) {
+  if (device.clock_error > Duration(0)) device.early_times_ms.insert(read_clock(device));
   publish_payload(device, fmt::format(R"("s": {})", device.get_value()), read_clock(device), {}, device.is_retained);
 }
 

@@ -58,6 +58,7 @@ struct Switch : Device {
   int highest_value = 1;
   // Each state with the time from which the device has reported it.
   std::vector<std::pair<std::int64_t, int>> history;
+  std::set<std::int64_t> early_times_ms;  // of the reports that it sent while its clock was fast
 
   [[nodiscard]] int get_value() const { return history.back().second; }
 };

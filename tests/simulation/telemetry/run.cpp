@@ -53,6 +53,7 @@ class Run {
       operate_each_switch();
     }
     check_recovery();
+    check_reports_without_coordinators();
   }
 
   [[nodiscard]] const RunLog& get_log() const { return log_; }
@@ -315,6 +316,27 @@ class Run {
     return [] {};
   }
 
+  // A fast clock's report is logged up to a period before its time, and refuses the device's reports until that time.
+  [[nodiscard]] bool has_announced_report() const {
+    const std::int64_t time_ms = simulation_.get_time_ms();
+    return std::ranges::any_of(devices_.switches, [&](const Switch& device) {
+      const auto next_time = device.early_times_ms.upper_bound(device.has_whole_seconds ? time_ms - 1000 : time_ms);
+      return next_time != device.early_times_ms.end() &&
+             Duration(*next_time - time_ms) < scenario_.timing.period + kStatusInterval;
+    });
+  }
+
+  // The first batches of both gateways are lost, and no other change of the log follows.
+  void check_reports_without_coordinators() {
+    const auto coordinators = nodes_.cluster.get_nodes(NodeRole::kCoordinator);
+    for (const protocol::NodeDescription& coordinator : coordinators) simulation_.get_node(coordinator.name).kill();
+    for (Switch& device : devices_.switches) devices_.operate_switch(device);
+    simulation_.run_for(kRestartDuration);
+    for (const protocol::NodeDescription& coordinator : coordinators) start_node(coordinator);
+    simulation_.run_for(kSettlingDuration / 2);
+    checker_.check_final_states(list_running_gateways(), /*allows_unknown=*/false);
+  }
+
   void check_recovery() {
     log_.add_line("the faults have ended");
     devices_.has_faults = false;
@@ -324,6 +346,7 @@ class Run {
     simulation_.run_for(scenario_.timing.period);
     checker_.check_final_states(list_running_gateways(), /*allows_unknown=*/true);
     checker_.expectations.is_quiet = false;
+    while (has_announced_report()) simulation_.run_for(scenario_.timing.period);
     for (Switch& device : devices_.switches) {
       random_.draw_index(2) == 0 ? devices_.report_state(device) : devices_.operate_switch(device);
     }

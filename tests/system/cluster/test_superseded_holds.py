@@ -10,7 +10,6 @@ from .telemetry_site import get_time_ms
 from .test_known_value_limits import check_power
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="the collector drops an early sample, even an invalid one")
 def test_invalid_value_with_a_future_time_ends_a_hold(telemetry_site, broker):
     site = telemetry_site
     site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900"])
@@ -20,7 +19,6 @@ def test_invalid_value_with_a_future_time_ends_a_hold(telemetry_site, broker):
     check_power(site, site.meters[0], None)
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="a merge prefers the register with the later known_until_ms")
 def test_merge_keeps_a_value_that_the_other_gateway_has_lost_unnoticed(telemetry_site, broker):
     site = telemetry_site
     site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900"])

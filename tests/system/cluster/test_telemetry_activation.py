@@ -193,13 +193,17 @@ def test_renumbered_sensor_is_not_followed_by_its_old_id(site, activate_files, i
     assert not set(site.meters) & set(site.read_next_readings())
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="a gateway reads only its credentials after an activation")
 def test_status_reports_an_ignored_edit_of_a_gateways_own_point_map(site, activate_files):
+    def count_warnings():
+        warnings = site.cluster.send_request("GET", "/v1/status").json()["warnings"]
+        return sum("gridse points activate" in warning for warning in warnings)
+
     activate_files()
     local_file = next(site.cluster.directory.rglob("points.csv"))
     edit_file(local_file, f"load,{site.meters[0]},kW,900", f"load,{site.meters[0]},kW,900,,2")
-    for index in GATEWAY_INDICES:
-        site.restart_gateway(index)
+    site.restart_gateway(0)
     assert_load_ratio(site, 1)
-    if "gridse points activate" not in site.cluster.send_request("GET", "/v1/status").text:
-        raise LookupError("the status does not say that the edit needs `gridse points activate`")
+    wait_until(lambda: count_warnings() == len(GATEWAY_INDICES), "each gateway reports the edit")
+    double_load_ratio(site)
+    activate_files()
+    wait_until(lambda: count_warnings() == 0, "the activation ends the warnings")

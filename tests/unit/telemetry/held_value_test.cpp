@@ -37,6 +37,14 @@ TEST_F(CollectorTest, InvalidValueForTheSnapshotIsNotReplacedByAHeldOne) {
   EXPECT_TRUE(frames_.empty());
 }
 
+TEST_F(CollectorTest, InvalidValueWithAFutureTimeEndsAHold) {
+  start_collector("hold_s", "mq/t,20,V,60");
+  publish_payload(-1000, "1", -1000);
+  publish_payload(1000, "null", 61'000);
+  advance_time(3000);
+  EXPECT_THAT(frames_, ElementsAre(testing::Key(0)));
+}
+
 TEST_F(CollectorTest, RetainedValueWithoutATimeEndsTheHoldOfAnother) {
   start_collector("hold_s", "mq/t,20,V,60");
   publish_payload(-1000, "1");

@@ -381,6 +381,22 @@ TEST_F(HoldScenarioTest, StalledGatewayHoldsNoValueThatTheOtherHasFetchedASucces
   }
 }
 
+TEST_F(HoldScenarioTest, MergeKeepsASuccessorThatTheOtherGatewayHasLostUnnoticed) {
+  start_gateways("address,sensor,unit,hold_s\nmq/20,20,V,900");
+  for (const auto& [successor, expected] : {std::pair("2", Values{{20, 2}}), std::pair("null", Values{})}) {
+    publish_payload("1");
+    simulation_.publish_payload(20, successor);
+    simulation_.gateways[1].backlog.pop_back();
+    simulation_.advance_time(1000);
+    run_faults(Fault::kDisconnect, Fault::kNone);
+    run_faults(Fault::kNone, Fault::kNone);
+    EXPECT_EQ(simulation_.get_values(0), expected);
+    run_faults(Fault::kNone, Fault::kDisconnect);
+    run_faults(Fault::kNone, Fault::kNone);
+    expect_values(expected);
+  }
+}
+
 TEST_F(HoldScenarioTest, ValueThatHasWaitedBehindALastWillIsHeld) {
   start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900");
   run_faults(Fault::kStall, Fault::kStall);
