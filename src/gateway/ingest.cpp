@@ -223,9 +223,11 @@ class GatewayIngest final : public Ingest {
     if (reply.has_cluster_time_ms()) {
       clock_.add_reply(reply.probe_id(), coordinator, reply.cluster_time_ms());
     }
+    // Notices can bring everything else, and none of a commit follows while the cluster time is unconfirmed.
+    const bool lacks_commit_head = reply.expired_snapshot_id() > 0 && !view_.get_heads().commit;
     if (reply.topology_version() > view_.get_topology_version() ||
         reply.layout_revision() > view_.get_layout_revision() ||
-        reply.placement_revision() > view_.get_placement_revision()) {
+        reply.placement_revision() > view_.get_placement_revision() || lacks_commit_head) {
       view_.refresh_view();
     }
     expire_snapshots_up_to(reply.expired_snapshot_id());

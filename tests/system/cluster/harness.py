@@ -22,11 +22,13 @@ SMALL_SCALE = ("--scale", "0.02")
 SMALL_PRESET = ("--preset", "cuvara", *SMALL_SCALE)
 
 
-def wait_until(condition, description):
-    """Return the first true result of `condition`."""
+def wait_until(condition, description, describe_state=str):
+    """Return the first true result of `condition`. The message of a timeout ends with `describe_state()`."""
     deadline = time.monotonic() + TIMEOUT_S
     while not (result := condition()):
-        assert time.monotonic() < deadline, f"timeout of {TIMEOUT_S} s while waiting until {description}"
+        assert time.monotonic() < deadline, (
+            f"timeout of {TIMEOUT_S} s while waiting until {description}{describe_state()}"
+        )
         time.sleep(0.02)
     return result
 
@@ -132,7 +134,27 @@ class ClusterClient:
         return False
 
     def wait_until_ready(self):
-        wait_until(self.is_ready, "every gateway is ready")
+        wait_until(self.is_ready, "every gateway is ready", self.describe_unreadiness)
+
+    def describe_unreadiness(self):
+        """Return each gateway's reply to /readyz, the status's problems, and the end of each log in `directory`."""
+        if not self.cluster_file.exists():
+            return f": {self.cluster_file} does not exist"
+        replies = []
+        for index, url in enumerate(self.read_cluster_file()["gateways"]):
+            try:
+                replies.append(f"{url}: {self.send_request('GET', '/readyz', index).text}")
+                replies.append(f"problems: {self.send_request('GET', '/v1/status', index).json().get('problems')}")
+            except requests.RequestException as error:
+                replies.append(f"{url}: {error}")
+        return f": {'; '.join(replies)}\n{self.format_log_ends()}"
+
+    def format_log_ends(self):
+        return "\n".join(
+            line
+            for path in sorted(self.directory.glob("logs/*.log"))
+            for line in (f"==> {path} <==", *path.read_text(errors="replace").splitlines()[-20:])
+        )
 
     def read_estimate(self, snapshot_id, gateway_index=0):
         response = self.send_request("GET", f"/v1/estimates/{snapshot_id}", gateway_index)
@@ -244,5 +266,4 @@ class Supervisor(ClusterClient):
         with contextlib.suppress(FileNotFoundError, tomllib.TOMLDecodeError):
             delete_boot_records(self.directory, *self.get_pids())
         shutil.rmtree(self.directory / "data", ignore_errors=True)  # Each etcd member preallocates 128 MB.
-        for path in sorted(self.directory.glob("logs/*.log")):
-            print(f"==> {path} <==", *path.read_text(errors="replace").splitlines()[-20:], sep="\n")
+        print(self.format_log_ends())

@@ -1,5 +1,6 @@
 // The clocks of all machines are ahead for a while, and the sources keep the right time.
 
+#include "cluster/log_keys.h"
 #include "unit/roles/cluster_fixture.h"
 
 namespace gridse::protocol {
@@ -75,6 +76,35 @@ TEST_F(ClockStepTest, FirstFrameAfterALongOutageIsPublishedAndTheOutageSkipped) 
   expect_complete_estimate(outcome);
   EXPECT_GE(outcome.record.last_publication().topology_version(), 2);
   EXPECT_EQ(wait_for_outcome(last_id + cluster.period.count()).record.skip_cause(), NO_FRAMES);
+}
+
+TEST_F(ClockStepTest, GatewayThatHasEverythingElseFromNoticesReadsTheCommitLog) {
+  start_cluster();
+  run_snapshot();
+  stop_cluster_for(24h);
+  start_cluster();
+  int read_count = 0;
+  simulation.get_fault_model().get_transaction_delays = [&](const std::string& node, const Transaction& transaction) {
+    const auto is_head_read = [](const Operation& operation) {
+      const auto* range = std::get_if<RangeOperation>(&operation);
+      return range != nullptr && range->key == kCommitLog.get_head_key();
+    };
+    read_count += node == "gateway-0" && std::ranges::any_of(transaction.on_success, is_head_read) ? 1 : 0;
+    return FaultModel::TransactionDelays();
+  };
+  start_node(*std::ranges::find(cluster.nodes, "gateway-0", &NodeDescription::name));
+  for (const auto& [key, get_notice] : {std::pair(kTopologyLog.get_head_key(), &Envelope::mutable_topology_notice),
+                                        {kPlacementKey, &Envelope::mutable_placement_notice},
+                                        {kLayoutsKey, &Envelope::mutable_layout_notice}}) {
+    if (const auto& entries = simulation.get_key_value_store().get_entries(); entries.contains(key)) {
+      Envelope message;
+      (message.*get_notice)()->set_record(entries.at(key).value);
+      (message.*get_notice)()->set_revision(entries.at(key).mod_revision);
+      gateways.at("gateway-0")->handle_message("coordinator-0", message);
+    }
+  }
+  simulation.run_for(10s);
+  EXPECT_EQ(read_count, 1);
 }
 
 }  // namespace
