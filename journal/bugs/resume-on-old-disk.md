@@ -1,4 +1,4 @@
-# Members resumed on an old disk that passed for current (fixed in part)
+# Members resumed on an old disk that passed for current
 
 K3, from [the journal](../fixed-membership.md). One member lags, one is down, and the third has an old copy. It counts as current under `disks_never_restored`, or if it was rolled back in place after a SIGKILL
 and still has the last polled position. The two resumed, and acknowledged estimates became skips. The test extends those 200 ms by pausing the node but not its etcd.
@@ -19,8 +19,27 @@ made fail after it had invalidated two current logs. Now a member refuses only i
 ## What remains
 
 If the whole disk went back and no other reachable store saw the commits, every reachable byte equals that of a history in which the machines failed at the time of the copy. The promises require
-an unattended resume in that history, so no rule can refuse this one. That is the expected failure `test_rollback_in_place_after_a_kill_is_noticed[data]`.
+an unattended resume in that history, so no rule can refuse this one.
 
 Cost: without a serving member, a resume waits for the stores' replies: one tick of 100 ms if they run, and at most 2 s.
 
 Tests: `ResumeDecisionTest`, the other case of that test, and `test_store_prevents_a_resume_on_an_old_disk_that_was_never_to_be_restored`. The last two failed before.
+
+## Reporting the loss
+
+When the third member returned, nothing told it that its log and the others' had parted. A follower answers an append below its commit index with that
+index, so etcd does not notice either. The database comparison replaced it as corrupt, and the status became healthy.
+
+| Option | Verdict (reasoned; only the last was built) |
+|---|---|
+| Treat such a resume as a forced recovery, with a fork | Exact, but adopting a plan ends a log's being current. A failed attempt after a mere SIGKILL would need an operator |
+| Each member writes a counter to etcd, and checks it on its return | No horizon, but it misses the last second, which is exactly the window of a rollback in place |
+| Compare the entry at the returning member's commit index | The others' logs hold only 128 MB, and old and new history often reach the same term at the same index |
+| **A resume that completes a quorum starts in a term above all earlier ones, and the members keep its first entry's position** | A log that has committed that index in an earlier term proves the loss. Raft excludes a false report |
+
+The term is the time in milliseconds, as a fork's is. Members that start together take the largest that any of them announces, and one that finds a
+running quorum keeps its own, so that no start deposes a new leader. etcd stores its commit index only with the next entry, so the database's applied index counts too.
+
+Still unreported: entries that the returning member had not applied, which look like writes in flight, and a loss after which the others resume 16 more times before that member returns.
+
+Test: `test_old_disk_under_disks_never_restored_is_reported_when_the_newer_disk_returns`, for a member that reboots and one that was only paused. The consensus simulator checks that no report is false.

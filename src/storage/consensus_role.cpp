@@ -80,10 +80,11 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     if (!is_voting()) {
       report.set_unready_reason(describe_wait());
     } else if (const auto path = disk_.find_lost_log()) {
-      report.set_unready_reason(fmt::format(
-          "continue-without dropped acknowledged records, which only {} on {} still has. Move it out of that directory "
-          "to acknowledge the loss",
-          path->string(), get_host()));
+      report.set_unready_reason(
+          fmt::format("continue-without or a restored disk has dropped acknowledged records, which only {} on {} still "
+                      "has. Move it "
+                      "out of that directory to acknowledge the loss",
+                      path->string(), get_host()));
     } else if (run_) {
       report.set_unready_reason(run_->describe_database_problem());
     }
@@ -265,6 +266,12 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     log.set_is_current(continuity_.verify_log(log));
     log.set_has_voted(has_voted_);
     return log;
+  }
+
+  protocol::ResumePositions read_resume_positions() override { return disk_.read_resume_positions(); }
+
+  void write_resume_positions(const protocol::ResumePositions& positions) override {
+    disk_.write_resume_positions(positions);
   }
 
   bool record_plan(bool is_bootstrap) override {

@@ -8,8 +8,8 @@
 #include <utility>
 
 #include "cluster/stable_hash.h"
-#include "storage/blob/message_file.h"
 #include "storage/blob/segment_pool.h"
+#include "storage/message_file.h"
 
 namespace gridse::storage {
 namespace {

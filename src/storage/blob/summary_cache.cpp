@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "storage/blob/message_file.h"
+#include "storage/message_file.h"
 
 namespace gridse::storage {
 

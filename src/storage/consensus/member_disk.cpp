@@ -13,6 +13,7 @@
 #include "storage/etcd/database_file.h"
 #include "storage/etcd/wal_reader.h"
 #include "storage/etcd/wal_writer.h"
+#include "storage/message_file.h"
 
 namespace gridse::storage {
 namespace {
@@ -30,6 +31,7 @@ constexpr const char* kExclusionRequestName = "continue-without";
 constexpr const char* kExclusionAcceptanceName = "continue-without.accepted";
 constexpr const char* kExclusionEffectName = "continue-without.effect";
 constexpr const char* kProgressName = "etcd.progress";
+constexpr const char* kResumesName = "etcd.resumes";
 
 struct Progress {
   std::uint64_t applied_index = 0;
@@ -68,7 +70,8 @@ LogSummary MemberDisk::summarize_log() const {
     return summary;
   }
   undo_interrupted_history_change(get_etcd_directory());
-  summary = read_log_summary(get_etcd_directory());
+  const std::uint64_t database_index = read_applied_index(get_etcd_directory()).value_or(0);
+  summary = read_log_summary(get_etcd_directory(), database_index);
   if (summary.condition() != LogSummary::CORRUPT && summary.last_index() == 0 &&
       fs::exists(directory_ / kUnusedMarkerName)) {
     const std::uint64_t term = summary.term();
@@ -78,8 +81,7 @@ LogSummary MemberDisk::summarize_log() const {
   }
   // etcd syncs an entry before it applies it. It would skip the new entries that replace the missing ones.
   const Progress progress = read_progress(directory_ / kProgressName);
-  if (const std::uint64_t applied_index =
-          std::max(progress.applied_index, read_applied_index(get_etcd_directory()).value_or(0));
+  if (const std::uint64_t applied_index = std::max(progress.applied_index, database_index);
       summary.condition() == LogSummary::READABLE && applied_index > summary.last_index()) {
     spdlog::error("the etcd log in {} is corrupt: it ends at index {}, but the member has applied index {}",
                   get_etcd_directory().string(), summary.last_index(), applied_index);
@@ -118,7 +120,7 @@ void MemberDisk::prepare_log(const LogSummary& log, const LogTarget& target) {
       break;
     case LogAction::kSaveAsLost:
       spdlog::error(
-          "continue-without dropped committed entries, up to index {}; this member's log has them, and is kept in {}",
+          "the cluster has dropped committed entries, up to index {}; this member's log has them, and is kept in {}",
           log.committed_index(),
           move_log(fmt::format("{}{:016x}-{}", kLostDirectoryPrefix, log.history().cluster_id(), log.last_index()))
               .string());
@@ -147,6 +149,16 @@ fs::path MemberDisk::move_log(const std::string& name) {
 
 void MemberDisk::record_progress(std::uint64_t applied_index, std::int64_t wall_time_ms) {
   overwrite_file(directory_ / kProgressName, format_progress({applied_index, wall_time_ms}) + '\n');
+}
+
+protocol::ResumePositions MemberDisk::read_resume_positions() const {
+  protocol::ResumePositions positions;
+  load_message_file(directory_ / kResumesName, positions);
+  return positions;
+}
+
+void MemberDisk::write_resume_positions(const protocol::ResumePositions& positions) {
+  save_message_file(directory_ / kResumesName, positions.SerializeAsString());
 }
 
 void MemberDisk::mark_redundant() { set_marker(directory_ / kRedundantMarkerName, true); }

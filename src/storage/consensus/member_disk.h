@@ -5,11 +5,12 @@
 //   etcd-v2/           etcd's data directory
 //   etcd.current       see log_continuity.h
 //   etcd.progress      the last applied index and time that the node saw, as a check on etcd-v2/
+//   etcd.resumes       a ResumePositions message, after its digest
 //   etcd.unused        present from the agreement to create the cluster until the member first votes
 //   etcd.redundant     present while etcd-v2/ belongs to a member ID that release 0.1.0 removed or had not promoted
 //   etcd.corrupt/      the last etcd-v2/ that was replaced as corrupt
 //   etcd.superseded/   the last etcd-v2/ whose final entries a forced recovery dropped
-//   etcd.lost-ID/      each etcd-v2/ whose committed entries a forced recovery dropped; only the operator deletes it
+//   etcd.lost-ID/      each etcd-v2/ whose committed entries the cluster has dropped; only the operator deletes it
 //   etcd.log           etcd's output; etcd.log.1 is that of the previous run
 //   member-count-N     empty; N is the number of consensus nodes with which the member has voted
 //   continue-without   an operator's request, which the node accepts by adding the suffix .accepted
@@ -45,6 +46,10 @@ class MemberDisk {
 
   // Not durable, and ignores failures: an older record is still true.
   void record_progress(std::uint64_t applied_index, std::int64_t wall_time_ms);
+
+  // An absent or corrupt file has no positions. The write ignores failures.
+  [[nodiscard]] protocol::ResumePositions read_resume_positions() const;
+  void write_resume_positions(const protocol::ResumePositions& positions);
 
   void mark_redundant();
   void set_unused(bool is_unused);

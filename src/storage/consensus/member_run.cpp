@@ -7,6 +7,8 @@
 
 #include "cluster/idle_phase.h"
 #include "storage/etcd/transaction_codec.h"
+#include "storage/etcd/wal_reader.h"
+#include "storage/etcd/wal_writer.h"
 
 namespace gridse::storage {
 namespace {
@@ -69,6 +71,7 @@ void MemberRun::start_etcd() {
       disk_.discard_log(order_.log);  // On a log without entries, etcd would ignore the initial cluster.
     } else {
       continuity_.check_files();
+      raise_log_term(disk_.get_etcd_directory(), order_.log, order_.target.minimum_term);
     }
     if (order_.kind == Kind::kRejoin) {
       continuity_.record_progress(order_.target.minimum_term, 0);
@@ -124,7 +127,8 @@ void MemberRun::handle_status(const MemberStatus& status) {
     clear_space_alarms();
   }
   poll_timer_.start(is_verified_ ? kPollInterval : kStartupPollInterval, [this] { poll_status(); });
-  supervisor_.handle_status({is_verified_, has_leader, has_leader && status.is_leader, status.cluster_id});
+  supervisor_.handle_status({is_verified_, has_leader, has_leader && status.is_leader, status.cluster_id, status.term,
+                             status.committed_index});
 }
 
 // A member that hangs in a write to its log reports its last leader for ever. A linearizable read needs the same
@@ -159,7 +163,9 @@ void MemberRun::scrub_values() {
       supervisor_.handle_corrupt_values();
       return;
     }
-    is_verified_ = true;
+    if (!std::exchange(is_verified_, true) && order_.kind == Kind::kResume && order_.target.minimum_term > 0) {
+      supervisor_.add_resume_positions(read_resume_position(disk_.get_etcd_directory(), order_.target.minimum_term));
+    }
     disk_.record_member_count(options_.members.size());
     disk_.set_unused(false);
     scrub_timer_.start(scrub_ && scrub_->is_conclusive() ? kScrubInterval : kScrubRetryDelay,

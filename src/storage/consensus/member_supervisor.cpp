@@ -36,6 +36,7 @@ constexpr int kWithdrawalTicks = 100;
 
 MemberSupervisor::MemberSupervisor(MemberHost& host, std::string name, std::vector<std::string> member_names)
     : host_(host), view_(std::move(name), std::move(member_names)), state_(view_.get_state()) {
+  *state_.mutable_resume_positions() = host_.read_resume_positions();
   enter_waiting();
 }
 
@@ -65,7 +66,14 @@ void MemberSupervisor::handle_tick(bool needs_restart) {
 
 void MemberSupervisor::handle_message(const std::string& sender, const ConsensusMessage& message) {
   view_.receive_message(sender, message);
+  add_resume_positions(message.resume_positions());
   advance_state();
+}
+
+void MemberSupervisor::add_resume_positions(const protocol::ResumePositions& positions) {
+  if (merge_resume_positions(*state_.mutable_resume_positions(), positions)) {
+    host_.write_resume_positions(state_.resume_positions());
+  }
 }
 
 void MemberSupervisor::handle_barrier(const std::optional<BarrierResult>& result) {
@@ -87,7 +95,13 @@ void MemberSupervisor::handle_status(const RunStatus& status) {
   if (status.has_leader) {
     state_.mutable_log()->mutable_history()->set_cluster_id(status.cluster_id);
     set_running_position({});
+    state_.clear_resume_term();
     stalled_tick_count_ = 0;
+  }
+  if (status.has_leader && status.committed_index > committed_log_.committed_index()) {
+    committed_log_.mutable_history()->set_cluster_id(status.cluster_id);
+    committed_log_.set_committed_term(status.term);
+    committed_log_.set_committed_index(status.committed_index);
   }
   state_.set_has_leader(status.has_leader);
   state_.set_is_leader(status.is_leader);
@@ -169,8 +183,8 @@ bool MemberSupervisor::could_resume_lose_commits(const AppliedPositions& positio
 
 // An etcd that could not start again keeps running, because it can vote when an unreachable member returns.
 bool MemberSupervisor::should_stop_etcd() const {
-  if (is_serving(state_)) {
-    return false;
+  if (has_dropped_log() || is_serving(state_)) {
+    return has_dropped_log();
   }
   const bool needs_plan = view_.list_serving_members().empty() && !view_.has_active_quorum() && view_.can_recover();
   return needs_plan || view_.is_superseded() || is_stalled();
@@ -214,14 +228,14 @@ void MemberSupervisor::advance_waiting() {
       serving_names.empty() ? host_.get_store_positions() : AppliedPositions();
   const bool has_newer_store = positions && could_resume_lose_commits(*positions, /*counts_unknown_positions=*/false);
   // After a resume has failed, the other ways to start take precedence.
-  state_.set_can_resume(state_.log().is_current() && !view_.is_superseded() &&
+  state_.set_can_resume(state_.log().is_current() && !view_.is_superseded() && !has_dropped_log() &&
                         (failed_run_count_ <= 1 || !can_rejoin_or_recover()) && !has_newer_store);
   state_.clear_planner_nonce();
   if (state_.can_resume() && (view_.has_active_quorum() || !serving_names.empty())) {
     // An unknown position only delays the start, because its member reports it while this one waits.
     if (positions && !could_resume_lose_commits(*positions, /*counts_unknown_positions=*/true) &&
         start_delay_tick_count_ == 0 && view_.is_admitted()) {
-      start_etcd({.kind = StartOrder::Kind::kResume});
+      start_etcd({.kind = StartOrder::Kind::kResume, .target = {.minimum_term = view_.choose_resume_term()}});
     }
     return;
   }
@@ -310,11 +324,14 @@ void MemberSupervisor::start_planned_voter() {
 void MemberSupervisor::start_etcd(StartOrder order) {
   cancel_barrier();  // Its result is valid only if etcd has been stopped since it began.
   order.log = std::exchange(*state_.mutable_log(), {});
+  order.target.resume_positions = state_.resume_positions();
   state_.mutable_log()->set_condition(LogSummary::READABLE);
   *state_.mutable_log()->mutable_history() =
       order.kind == StartOrder::Kind::kResume ? order.log.history() : order.target.history;
   if (order.kind == StartOrder::Kind::kResume) {
     set_running_position(order.log);
+  } else if (choose_log_action(order.log, order.target) != LogAction::kKeep) {
+    committed_log_.Clear();
   }
   state_.set_phase(ConsensusMessage::STARTING);
   state_.set_can_resume(false);
@@ -345,8 +362,8 @@ void MemberSupervisor::withdraw_member() {
 }
 
 void MemberSupervisor::enter_waiting() {
-  LogSummary& log = *state_.mutable_log() = host_.read_log();
-  if (log.condition() == LogSummary::READABLE && data_failure_count_ >= kMaxDataFailures) {
+  LogSummary& log = *state_.mutable_log() = committed_log_ = host_.read_log();
+  if (log.condition() == LogSummary::READABLE && data_failure_count_ >= kMaxDataFailures && !has_dropped_log()) {
     log.Clear();
     log.set_condition(LogSummary::CORRUPT);
   }
@@ -355,6 +372,7 @@ void MemberSupervisor::enter_waiting() {
                log.is_current() ? "" : "not ");
   corrupt_tick_count_ = 0;
   state_.set_phase(ConsensusMessage::WAITING);
+  state_.set_resume_term(std::max<std::int64_t>(0, host_.get_wall_time_ms()));
   state_.set_has_leader(false);
   state_.set_is_leader(false);
   state_.clear_admitted_nonces();

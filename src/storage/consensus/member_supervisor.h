@@ -14,6 +14,10 @@
 // voter starts once all have adopted it. Plans are thus totally ordered, and a member that one leaves out can start
 // only by a barrier or a later plan.
 //
+// An old copy can pass for current, if the operator breaks the conditions for restored disks. So a resume that
+// completes a quorum starts in a term above all earlier ones, and the members pass on the position of its first entry.
+// A member that has committed more then keeps its log and reports the loss (journal/bug-resume-on-old-disk.md).
+//
 // A member that makes plans fail withdraws for a while: it sends nothing, so the others treat it as absent. That is as
 // safe as a partition.
 
@@ -37,7 +41,7 @@ struct StartOrder {
 
   Kind kind = Kind::kResume;
   protocol::LogSummary log;
-  // For kRejoin and kRecover. With kRecover, `member_id` is 0 if only `contact_name` knows it.
+  // With kRecover, `member_id` is 0 if only `contact_name` knows it. kResume has at most a `minimum_term`.
   LogTarget target;
   // kRecover: the voter with the newest log. kBootstrap: the member that starts before this one, if any.
   std::string contact_name;
@@ -56,7 +60,10 @@ struct RunStatus {
   bool is_verified = false;  // etcd has caught up in this run, and its values are intact.
   bool has_leader = false;
   bool is_leader = false;
-  std::uint64_t cluster_id = 0;  // Valid if `has_leader`.
+  // Valid if `has_leader`.
+  std::uint64_t cluster_id = 0;
+  std::uint64_t term = 0;
+  std::uint64_t committed_index = 0;
 };
 
 // The effects of a MemberSupervisor. No method may call the supervisor before it returns.
@@ -69,6 +76,9 @@ class MemberHost {
   virtual void broadcast_state(const protocol::ConsensusMessage& message) = 0;
   // Called only while etcd is stopped.
   virtual protocol::LogSummary read_log() = 0;
+  virtual protocol::ResumePositions read_resume_positions() { return {}; }
+  // Ignores failures, because the other members have them too.
+  virtual void write_resume_positions(const protocol::ResumePositions& /*positions*/) {}
   // Returns what the stores have reported since this member last voted, or nothing while their replies are awaited.
   [[nodiscard]] virtual std::optional<AppliedPositions> get_store_positions() const { return AppliedPositions(); }
   // Durably ends the log's being current, and makes an empty log UNUSED if `is_bootstrap`. Returns false on failure.
@@ -99,6 +109,8 @@ class MemberSupervisor {
   // `result` is empty if the barrier failed.
   void handle_barrier(const std::optional<BarrierResult>& result);
   void handle_status(const RunStatus& status);
+  // After a resume with a `minimum_term`, call it before the status is verified.
+  void add_resume_positions(const protocol::ResumePositions& positions);
   // Reports the end of `log` as that of the running etcd, until that has a leader.
   void set_running_position(const protocol::LogSummary& log);
   void handle_exit(ExitCause cause);
@@ -123,6 +135,7 @@ class MemberSupervisor {
   // Whether this member could start without a current log.
   [[nodiscard]] bool can_rejoin_or_recover() const;
   [[nodiscard]] bool could_resume_lose_commits(const AppliedPositions& positions, bool counts_unknown_positions) const;
+  [[nodiscard]] bool has_dropped_log() const { return has_dropped_commits(committed_log_, state_.resume_positions()); }
   [[nodiscard]] bool is_stalled() const;
   [[nodiscard]] bool should_stop_etcd() const;
 
@@ -146,6 +159,8 @@ class MemberSupervisor {
   MemberView view_;
   protocol::ConsensusMessage& state_;  // This member's entry in `view_`.
   std::string sent_state_;
+  // Its history and committed position also follow a running etcd. The term can then be that of a later entry.
+  protocol::LogSummary committed_log_;
   std::optional<Barrier> barrier_;
   std::vector<std::uint64_t> scrubbed_nonces_;  // Those that the scrub in progress will admit.
   int start_delay_tick_count_ = 0;              // Until the next attempt to start.

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace gridse::storage {
@@ -65,7 +66,7 @@ void MemberView::advance_tick() {
 ConsensusMessage MemberView::make_message() const {
   ConsensusMessage message = get_state();
   for (const std::string& name : get_state().linked_members()) {
-    (*message.mutable_relayed_messages())[name] = reports_.at(name);
+    ((*message.mutable_relayed_messages())[name] = reports_.at(name)).clear_resume_positions();
   }
   return message;
 }
@@ -124,6 +125,14 @@ bool MemberView::has_active_quorum() const {
             have_same_forks(message.log().history(), get_state().log().history()));
   };
   return std::cmp_greater_equal(std::ranges::count_if(reports_, is_active), compute_quorum_size(get_member_count()));
+}
+
+std::uint64_t MemberView::choose_resume_term() const {
+  if (!list_serving_members().empty() ||
+      reports_.size() - select_waiting_members().size() >= compute_quorum_size(get_member_count())) {
+    return 0;
+  }
+  return std::ranges::max(reports_ | std::views::values | std::views::transform(&ConsensusMessage::resume_term));
 }
 
 bool MemberView::can_recover() const {

@@ -48,6 +48,9 @@ class MemberView {
   [[nodiscard]] bool is_superseded() const;
   // Whether a quorum with this member's history, and with links to it, runs or is about to start.
   [[nodiscard]] bool has_active_quorum() const;
+  // Returns 0 if a quorum runs without this member, whose higher term would only depose the leader. Otherwise members
+  // that resume together get the same term. Terms grow more slowly than the time in milliseconds, so it is a new one.
+  [[nodiscard]] std::uint64_t choose_resume_term() const;
   // Whether the reachable members could agree on a plan, once they have stopped.
   [[nodiscard]] bool can_recover() const;
   // Whether operators have excluded every member that is not among `reports`, and at least one.

@@ -19,6 +19,7 @@ using LogPosition = std::pair<std::uint64_t, std::uint64_t>;
 
 // etcd creates a log with entries of this term, which only list the members. The first leader has a later term.
 constexpr std::uint64_t kCreationTerm = 1;
+constexpr int kMaxResumePositionCount = 16;
 
 LogPosition get_last_position(const auto& log) { return {log.last_term(), log.last_index()}; }
 
@@ -197,9 +198,36 @@ bool have_same_forks(const LogHistory& first, const LogHistory& second) {
   return (first.forks().empty() && second.forks().empty()) || first.cluster_id() == second.cluster_id();
 }
 
+bool merge_resume_positions(protocol::ResumePositions& positions, const protocol::ResumePositions& added) {
+  const auto get_key = [](const auto& entry) { return std::tuple(entry.term(), entry.index(), entry.cluster_id()); };
+  auto& entries = *positions.mutable_positions();
+  bool has_changed = false;
+  for (const auto& entry : added.positions()) {
+    const bool is_full = entries.size() == kMaxResumePositionCount;
+    if (std::ranges::count(entries, get_key(entry), get_key) == 0 &&
+        (!is_full || get_key(entry) > get_key(entries[0]))) {
+      *(is_full ? entries.Mutable(0) : entries.Add()) = entry;
+      std::ranges::sort(entries, {}, get_key);
+      has_changed = true;
+    }
+  }
+  return has_changed;
+}
+
+// Within one history, the terms of committed entries never decrease with their index.
+bool has_dropped_commits(const LogSummary& log, const protocol::ResumePositions& positions) {
+  return std::ranges::any_of(positions.positions(), [&log](const auto& position) {
+    return position.cluster_id() == log.history().cluster_id() && position.term() > log.committed_term() &&
+           position.index() <= log.committed_index();
+  });
+}
+
 LogAction choose_log_action(const LogSummary& log, const LogTarget& target) {
   if (log.condition() != LogSummary::READABLE) {
     return log.condition() == LogSummary::CORRUPT ? LogAction::kSaveAsCorrupt : LogAction::kDelete;
+  }
+  if (has_dropped_commits(log, target.resume_positions)) {
+    return LogAction::kSaveAsLost;
   }
   const bool is_same_history = log.history().cluster_id() == target.history.cluster_id();
   const LogPosition fork_position = find_fork_position(log.history(), target.history);

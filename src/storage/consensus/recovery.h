@@ -62,11 +62,17 @@ ExclusionEffect describe_exclusion_effect(const MemberReports& reports, const Ap
 
 bool have_same_forks(const protocol::LogHistory& first, const protocol::LogHistory& second);
 
+// Returns whether `positions` has changed. It keeps a bounded number of the newest.
+bool merge_resume_positions(protocol::ResumePositions& positions, const protocol::ResumePositions& added);
+// Whether other members have resumed without an entry that `log` has committed, which takes an old copy among them.
+bool has_dropped_commits(const protocol::LogSummary& log, const protocol::ResumePositions& positions);
+
 // What a member's log must have before its etcd starts.
 struct LogTarget {
   protocol::LogHistory history;
   std::uint64_t member_id = 0;
   std::uint64_t minimum_term = 0;
+  protocol::ResumePositions resume_positions;
 };
 
 // All but the first two replace the log with one that has no entries.
@@ -76,7 +82,7 @@ enum class LogAction : std::uint8_t {
   kDelete,         // It is absent, or belongs to a removed member ID.
   kSaveAsCorrupt,
   kSaveAsSuperseded,  // A fork dropped some of its entries, none of which is known to be committed.
-  kSaveAsLost,        // A fork dropped committed entries.
+  kSaveAsLost,        // A fork or a resume dropped committed entries.
 };
 
 LogAction choose_log_action(const protocol::LogSummary& log, const LogTarget& target);

@@ -67,10 +67,8 @@ bool check_later_records(const fs::path& path, const WalEnd& end) {
   return !types.empty();
 }
 
-LogSummary summarize_files(const fs::path& etcd_directory) {
-  const std::vector<fs::path> paths = list_files(get_wal_directory(etcd_directory), ".wal");
-  // The newest file may have no entry yet, so the one before it is read too.
-  LogState state;
+// The newest file may have no entry yet, so the one before it is read too.
+std::optional<WalEnd> read_newest_files(const std::vector<fs::path>& paths, LogState& state) {
   std::optional<WalEnd> end;
   for (std::size_t index = std::max<std::size_t>(paths.size(), 2) - 2; index < paths.size(); ++index) {
     end = read_wal_file(paths[index], [&, previous_end = end](const wal::Record& record) {
@@ -80,6 +78,13 @@ LogSummary summarize_files(const fs::path& etcd_directory) {
       apply_record(record, state);
     });
   }
+  return end;
+}
+
+LogSummary summarize_files(const fs::path& etcd_directory, std::uint64_t applied_index) {
+  const std::vector<fs::path> paths = list_files(get_wal_directory(etcd_directory), ".wal");
+  LogState state;
+  const std::optional<WalEnd> end = read_newest_files(paths, state);
   const bool has_doubtful_end = end && check_later_records(paths.back(), *end);
   const LogPosition position = std::max(state.last_entry, state.last_committed_snapshot);
   if (position.index == 0 && state.raft_state.term() == 0) {
@@ -93,7 +98,8 @@ LogSummary summarize_files(const fs::path& etcd_directory) {
   summary.set_has_doubtful_end(has_doubtful_end);
   summary.set_last_term(position.term);
   summary.set_last_index(position.index);
-  summary.set_committed_index(state.raft_state.commit_index());
+  summary.set_committed_index(
+      std::max(state.raft_state.commit_index(), std::min(applied_index, state.last_entry.index)));
   summary.set_committed_term(std::max(std::prev(state.terms.upper_bound(summary.committed_index()))->second,
                                       state.last_committed_snapshot.term));
   // etcd stores entries before the state that has their term.
@@ -107,9 +113,27 @@ LogSummary summarize_files(const fs::path& etcd_directory) {
 
 }  // namespace
 
-LogSummary read_log_summary(const fs::path& etcd_directory) {
+protocol::ResumePositions read_resume_position(const fs::path& etcd_directory, std::uint64_t minimum_term) {
+  LogState state;
   try {
-    return summarize_files(etcd_directory);
+    read_newest_files(list_files(get_wal_directory(etcd_directory), ".wal"), state);
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot read the log of the running etcd to its end: {}", error.what());
+  }
+  protocol::ResumePositions result;
+  const auto first = std::ranges::find_if(state.terms, [=](const auto& entry) { return entry.second >= minimum_term; });
+  if (first != state.terms.end()) {
+    protocol::ResumePositions::Position& position = *result.add_positions();
+    position.set_cluster_id(state.metadata.cluster_id());
+    position.set_term(first->second);
+    position.set_index(first->first);
+  }
+  return result;
+}
+
+LogSummary read_log_summary(const fs::path& etcd_directory, std::uint64_t applied_index) {
+  try {
+    return summarize_files(etcd_directory, applied_index);
   } catch (const std::runtime_error& error) {
     spdlog::error("the etcd log in {} is corrupt: {}", etcd_directory.string(), error.what());
     LogSummary summary;

@@ -60,10 +60,14 @@ void raise_log_term(const fs::path& etcd_directory, const protocol::LogSummary& 
   if (log.term() >= minimum_term) {
     return;
   }
-  WalEnd end = read_wal_file(paths.back(), [](const wal::Record&) {});
   wal::State state;
   state.set_term(minimum_term);
-  state.set_commit_index(log.committed_index());
+  // Each file starts with the state.
+  WalEnd end = read_wal_file(paths.back(), [&state](const wal::Record& record) {
+    if (record.type() == wal::Record::STATE) {
+      state.set_commit_index(parse_record_data<wal::State>(record).commit_index());
+    }
+  });
   const std::string bytes = encode_wal_record(wal::Record::STATE, state.SerializeAsString(), end.checksum);
   // The rest of a torn record may follow. Zeros mark the end of the log, and let a torn write be recognized.
   overwrite_durably(paths.back(), end.file_offset, std::string(bytes.size() + sizeof(std::uint64_t), '\0'));

@@ -247,6 +247,11 @@ void ConsensusMachine::launch_etcd(storage::StartOrder order) {
   } else if (order.kind != Kind::kResume) {
     prepare_log(order);
   }
+  if (disk_.storage->term < order.target.minimum_term) {
+    disk_.storage->term = order.target.minimum_term;
+    disk_.storage->vote.reset();
+  }
+  resume_term_ = order.kind == Kind::kResume ? order.target.minimum_term : 0;
   if (order.kind == Kind::kRejoin) {
     record_progress();
   }
@@ -264,10 +269,6 @@ void ConsensusMachine::prepare_log(const storage::StartOrder& order) {
   if (action != LogAction::kKeep && action != LogAction::kChangeHistory) {
     disk_.storage.emplace();
     disk_.has_corrupt_log = disk_.has_corrupt_database = false;
-  }
-  if (disk_.storage->term < order.target.minimum_term) {
-    disk_.storage->term = order.target.minimum_term;
-    disk_.storage->vote.reset();
   }
   disk_.history = order.target.history;
   disk_.storage->cluster_id = disk_.history.cluster_id();
@@ -316,9 +317,25 @@ void ConsensusMachine::advance_raft() {
   const bool has_leader = has_caught_up_ && raft_->has_leader();
   if (has_leader) {
     record_progress();
+    report_resume_position();
     disk_.has_unused_marker = false;
   }
-  supervisor_->handle_status({has_caught_up_, has_leader, has_leader && raft_->is_leader(), disk_.storage->cluster_id});
+  const RaftStorage& storage = *disk_.storage;
+  supervisor_->handle_status({has_caught_up_, has_leader, has_leader && raft_->is_leader(), storage.cluster_id,
+                              storage.term, storage.commit_index});
+}
+
+void ConsensusMachine::report_resume_position() {
+  const RaftLog& log = disk_.storage->log;
+  if (const std::uint64_t term = std::exchange(resume_term_, 0); term > 0) {
+    const auto first = std::ranges::lower_bound(log, term, {}, &RaftEntry::term);
+    protocol::ResumePositions positions;
+    protocol::ResumePositions::Position& position = *positions.add_positions();
+    position.set_cluster_id(disk_.storage->cluster_id);
+    position.set_term(first->term);
+    position.set_index(first - log.begin() + 1);
+    supervisor_->add_resume_positions(positions);
+  }
 }
 
 void ConsensusMachine::handle_commit(std::size_t index) {

@@ -14,6 +14,7 @@ namespace gridse::simulation {
 struct ConsensusDisk {
   std::optional<RaftStorage> storage;
   protocol::LogHistory history;
+  protocol::ResumePositions resume_positions;
   bool has_corrupt_log = false;
   bool has_corrupt_database = false;  // etcd exits when it starts.
   bool has_current_marker = false;
@@ -49,6 +50,10 @@ class ConsensusMachine final : private storage::MemberHost {
   [[nodiscard]] std::int64_t get_wall_time_ms() const override;
   void broadcast_state(const protocol::ConsensusMessage& message) override;
   protocol::LogSummary read_log() override;
+  protocol::ResumePositions read_resume_positions() override { return disk_.resume_positions; }
+  void write_resume_positions(const protocol::ResumePositions& positions) override {
+    disk_.resume_positions = positions;
+  }
   bool record_plan(bool is_bootstrap) override;
   void start_etcd(const storage::StartOrder& order) override;
   void stop_etcd() override;
@@ -67,6 +72,7 @@ class ConsensusMachine final : private storage::MemberHost {
   void advance_raft();
   void handle_commit(std::size_t index);
   void record_progress();
+  void report_resume_position();
 
   ConsensusCluster& cluster_;
   int index_;
@@ -81,6 +87,7 @@ class ConsensusMachine final : private storage::MemberHost {
   std::uint64_t run_number_ = 0;
   std::optional<RaftModel> raft_;
   bool has_caught_up_ = false;
+  std::uint64_t resume_term_ = 0;                                 // Of this run, until its first entry is reported.
   std::map<std::uint64_t, protocol::Callback> commit_callbacks_;  // By proposed value.
 };
 

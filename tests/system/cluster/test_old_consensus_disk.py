@@ -200,15 +200,22 @@ def test_rollback_in_place_after_a_kill_is_noticed(deployment, run_gridse, tmp_p
     assert_estimate_is_kept(client, expected)
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="the third member does not compare its log with the others'")
-def test_old_disk_under_disks_never_restored_is_reported_when_the_newer_disk_returns(deployment, run_gridse, tmp_path):
+@pytest.mark.parametrize("is_paused", [False, True], ids=["rebooted", "paused"])
+def test_old_disk_under_disks_never_restored_is_reported_when_the_newer_disk_returns(
+    deployment, run_gridse, tmp_path, is_paused
+):
     client, (lagging, restored, absent) = deployment
     wait_until_healthy(client)
     lagging.stop_process()
     restore_disk = copy_disk(restored, tmp_path)
     restored.start_process()
     publish_estimate(client)
-    stop_machines(restored, absent)
+    stop_machines(restored)
+    if is_paused:
+        for name in absent.get_pids():
+            absent.signal_node(name, signal.SIGSTOP)
+    else:
+        absent.stop_process()
     restore_disk()
     for machine in (lagging, restored, absent):
         path = machine.directory / "cluster.toml"
@@ -216,9 +223,16 @@ def test_old_disk_under_disks_never_restored_is_reported_when_the_newer_disk_ret
     boot_machines(lagging, restored)
     # The two disks equal those of an earlier power loss.
     assert not is_loss_reported(run_gridse, client, "has seen the cluster commit")
-    boot_machines(absent)
-    deadline = time.monotonic() + 20  # The members compare their databases after 10 s.
-    while "etcd.lost-" not in run_gridse("status", "--cluster", client.cluster_file, check=False).stdout:
-        if time.monotonic() > deadline:
-            raise LookupError("the status does not name the dropped records")
-        time.sleep(0.5)
+    if is_paused:
+        for name in absent.get_pids():
+            absent.signal_node(name, signal.SIGCONT)
+    else:
+        stop_machines(lagging, restored)  # The evidence must outlast a restart.
+        boot_machines(lagging, restored, absent)
+    wait_until(
+        lambda: "etcd.lost-" in run_gridse("status", "--cluster", client.cluster_file, check=False).stdout,
+        "the status names the dropped records",
+    )
+    (lost_directory,) = (absent.directory / "data/consensus-2").glob("etcd.lost-*")
+    lost_directory.rename(tmp_path / "lost")
+    wait_until_healthy(client)

@@ -67,5 +67,33 @@ TEST(ResumeDecisionTest, LaggingMemberWaitsForThePositionOfARunningMemberWithout
   }
 }
 
+protocol::ResumePositions make_resume_position(std::uint64_t term, std::uint64_t index) {
+  protocol::ResumePositions positions;
+  positions.add_positions()->set_term(term);
+  positions.mutable_positions(0)->set_index(index);
+  return positions;
+}
+
+TEST(ResumeDecisionTest, OnlyACommitOfTheSameIndexInAnEarlierTermIsDropped) {
+  LogSummary log = make_current_log(kStoreIndex + 1);
+  log.set_committed_term(5);
+  log.set_committed_index(kStoreIndex);
+  EXPECT_EQ(choose_log_action(log, {.resume_positions = make_resume_position(6, kStoreIndex)}), LogAction::kSaveAsLost);
+  EXPECT_FALSE(has_dropped_commits(log, make_resume_position(6, kStoreIndex + 1)));
+  EXPECT_FALSE(has_dropped_commits(log, make_resume_position(5, kStoreIndex)));
+  log.mutable_history()->set_cluster_id(1);
+  EXPECT_FALSE(has_dropped_commits(log, make_resume_position(6, kStoreIndex)));
+}
+
+TEST(ResumeDecisionTest, MergeKeepsTheNewestPositionsAndSettles) {
+  protocol::ResumePositions positions;
+  for (std::uint64_t term = 1; term <= 100; ++term) {
+    EXPECT_TRUE(merge_resume_positions(positions, make_resume_position(term, term)));
+  }
+  EXPECT_EQ(positions.positions(0).term(), 85);
+  EXPECT_FALSE(merge_resume_positions(positions, make_resume_position(84, 84)));
+  EXPECT_FALSE(merge_resume_positions(positions, make_resume_position(100, 100)));
+}
+
 }  // namespace
 }  // namespace gridse::storage

@@ -1,4 +1,4 @@
-#include "storage/blob/message_file.h"
+#include "storage/message_file.h"
 
 #include <spdlog/spdlog.h>
 
@@ -16,7 +16,7 @@ void load_message_file(const std::filesystem::path& path, google::protobuf::Mess
     }
   }
 } catch (const InputError& error) {
-  spdlog::warn("reading all segments again: {}", error.what());
+  spdlog::warn("ignoring a file whose content can be recomputed: {}", error.what());
   message.Clear();
 }
 
@@ -24,7 +24,7 @@ bool save_message_file(const std::filesystem::path& path, const std::string& ser
   write_file_atomically(path, prepend_digest(serialized_message), {.is_private = true, .is_durable = true});
   return true;
 } catch (const std::system_error& error) {
-  spdlog::warn("the next start will read the newest segments again: {}", error.what());
+  spdlog::warn("cannot save a file whose content can be recomputed: {}", error.what());
   return false;
 }
 
