@@ -3,7 +3,8 @@
 // Which estimates have expired. No I/O.
 //
 // The retention counts only the time in which snapshots were published. So neither an outage nor a forward step of the
-// clocks expires anything, and the stores hold as many estimates as without it (journal/bugs/retention-after-outage.md).
+// clocks expires anything, and the stores hold as many estimates as without it
+// (journal/bugs/retention-after-outage.md).
 
 #include <optional>
 #include <string>
