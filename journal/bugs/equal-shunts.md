@@ -30,3 +30,5 @@ Choosing one of two equal shunts would be wrong in half of the cases.
 
 **Tests.** The three `test_equal_shunts_*` in `test_ambiguous_faults.py`.
 `test_tripped_shunt_beside_a_smaller_one_has_no_power` fails with the undone change.
+
+**Later.** [What was left is fixed](large-shunt-absorbs-small.md).

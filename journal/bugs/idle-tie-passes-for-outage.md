@@ -10,3 +10,5 @@
 A fix must know whether the neighbor has a supply of its own, which the feeder's plan does not say.
 
 **Tests.** The first two in `test_idle_tie.py` are strict expected failures.
+
+**Later.** [The table of hypotheses](../outage-hypotheses.md) replaced this rule.

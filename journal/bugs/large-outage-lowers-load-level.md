@@ -27,3 +27,5 @@ Suspect estimates of 40 on that feeder, with 1% of its charging, before and afte
 
 That is also what remains of K12 with sparse metering: dead ends of 1 to 7 buses, whose only readings are those of 0 to 4 loads. Without any reading there, an outage changes only an upstream flow, exactly as idle loads would.
 No rule can flag those outages without flagging the same dead ends while they are energized, and an error bar that covers 0 pu would withhold them always.
+
+**Later.** [The table of hypotheses](../outage-hypotheses.md) replaced this rule.

@@ -13,3 +13,5 @@
 **Left.** With the utility's own zones or feeders, 1 of those 8 snapshots still misses the outage, as before 32f70b82. Its cause has not been examined.
 
 **Tests.** In `test_feeder_pairs.py`, `test_one_zero_flow_can_mark_an_outage_after_a_reported_transfer` fails without the fix. `test_outage_after_a_reported_transfer_is_suspect_in_every_snapshot` has two strict expected failures.
+
+**Later.** [The table of hypotheses](../outage-hypotheses.md) replaced this rule.

@@ -23,12 +23,6 @@ bool exceeds_prior(const grid::Reading& reading, const estimation::RowWeight& we
   return excess > 0;
 }
 
-bool suspects_switch_state(std::span<const estimation::ZoneResult> zones) {
-  return std::ranges::any_of(zones, [](const estimation::ZoneResult& zone) {
-    return zone.suspicion && zone.suspicion->reason == estimation::SuspectReason::kSwitchState;
-  });
-}
-
 boost::unordered_flat_set<Id> collect_element_ids(const grid::FeederPlan& plan) {
   boost::unordered_flat_set<Id> ids;
   const auto insert_ids = [&](const auto& elements) {
@@ -51,6 +45,12 @@ MeanEstimate estimate_with_ties(const Layout& layout, MeanSnapshot snapshot, con
 }
 
 }  // namespace
+
+bool suspects_switch_state(std::span<const estimation::ZoneResult> zones) {
+  return std::ranges::any_of(zones, [](const estimation::ZoneResult& zone) {
+    return zone.suspicion && zone.suspicion->reason == estimation::SuspectReason::kSwitchState;
+  });
+}
 
 grid::FeederPlan add_tie_injections(grid::FeederPlan plan) {
   // An appliance's ID is the key of its variables and of its row weight, so it must be unique in the feeder.

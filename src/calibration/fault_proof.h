@@ -32,6 +32,8 @@ class FaultProof {
   std::optional<MeanEstimate> estimate_with_ties_;
 };
 
+bool suspects_switch_state(std::span<const estimation::ZoneResult> zones);
+
 // Returns the voltage sensors of a suspect `sample` that may be right. `plan` is its plan without a calibration.
 std::vector<Id> list_unproven_voltages(grid::FeederPlan plan, const Sample& sample);
 

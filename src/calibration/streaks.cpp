@@ -1,9 +1,19 @@
 #include "calibration/streaks.h"
 
+#include "calibration/fault_proof.h"
 #include "calibration/fit.h"
 #include "calibration/plan_elements.h"
 
 namespace gridse::calibration {
+namespace {
+
+bool can_extend_streak(const Finding& finding, const Sample& sample) {
+  // The fit weighs no outage, and would list each sensor that shows one.
+  if (finding.kind == FindingKind::kFaultySensor) return !suspects_switch_state(sample.results);
+  return finding.kind == FindingKind::kWrongTap || finding.kind == FindingKind::kWrongShuntStatus;
+}
+
+}  // namespace
 
 std::optional<Proposal> extend_streaks(const grid::FeederPlan& plan, const Sample& sample, std::uint32_t required_count,
                                        Streaks& streaks) {
@@ -15,9 +25,7 @@ std::optional<Proposal> extend_streaks(const grid::FeederPlan& plan, const Sampl
   const Streaks previous = std::exchange(streaks, {});
   const auto extend_streak = [&](Id id) { streaks[id] = previous.contains(id) ? previous.at(id) + 1 : 1; };
   for (const Finding& finding : fitted.calibration.findings) {
-    const bool is_discrete = finding.kind == FindingKind::kFaultySensor || finding.kind == FindingKind::kWrongTap ||
-                             finding.kind == FindingKind::kWrongShuntStatus;
-    if (is_discrete && !is_corrected(finding, proposal.calibration)) extend_streak(finding.id);
+    if (can_extend_streak(finding, sample) && !is_corrected(finding, proposal.calibration)) extend_streak(finding.id);
   }
   const bool is_contradicted = std::ranges::any_of(sample.results, &estimation::ZoneResult::is_contradicted);
   for (const LayoutSensor& entry : layout.sensors) {

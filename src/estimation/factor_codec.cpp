@@ -76,7 +76,7 @@ void visit_members(Record& record, const Visitor& visit) {
     visit_all(record.id, record.kind, record.branch_kind, record.is_angle_reference, record.has_live_owner,
               record.fragment, record.systematic_sigma, record.evidence);
   } else if constexpr (std::is_same_v<Record, SideEvidence>) {
-    visit_all(record.has_supply, record.has_outage, record.has_voltage_reading);
+    visit_all(record.outage_odds, record.outage_log_ratio, record.is_dependent, record.has_voltage_reading);
   } else if constexpr (std::is_same_v<Record, BorderEvidence>) {
     visit_all(record.sides, record.has_contradicted_side, record.has_confirmed_voltage, record.rejected_voltage,
               record.metered_power.sigma, record.metered_power.magnitude);

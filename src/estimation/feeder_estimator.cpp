@@ -12,6 +12,7 @@
 #include "estimation/report/alternatives.h"
 #include "estimation/report/diagnosis.h"
 #include "estimation/report/disagreement.h"
+#include "estimation/report/energization.h"
 #include "estimation/report/metered_currents.h"
 #include "estimation/report/metered_overloads.h"
 #include "estimation/report/rejected_states.h"
@@ -30,7 +31,6 @@ struct FeederPass {
   std::vector<Index> zone_indices;
   // The zones that are left out like stale ones, because their rows have no finite solution.
   std::vector<Index> diverged_zone_indices;
-  std::vector<SupplyEvidence> supply;
   std::vector<Level> zones;
   // Empty, or for each zone a factor that defers all its rows.
   std::vector<BorderFactor> stacked_zones;
@@ -109,11 +109,11 @@ void combine_zones(const FeederModel& model, FeederPass& pass, bool must_stack_r
     problem = solve_borders(pass, model.feeder_partitions);
   }
   if (!problem.settings.is_plain) add_metered_head_power({&model, pass.zone_indices, pass.zones}, problem);
+  std::vector<TieSide> tie_sides;
+  if (const auto table = build_table(model, pass)) tie_sides = describe_borders(model, *table, problem);
   pass.level = reduce_problem(std::move(problem), model.feeder_partitions, kDeferredFlowLimit);
-  if (is_representable(pass.level->get_factor())) {
-    if (const auto table = build_table(model, pass)) pass.level->set_tie_sides(describe_ties(model, *table));
-    return;
-  }
+  pass.level->set_tie_sides(std::move(tie_sides));
+  if (is_representable(pass.level->get_factor())) return;
   std::ranges::copy(std::exchange(pass.zone_indices, {}), std::back_inserter(pass.diverged_zone_indices));
   pass.zones.clear();
   pass.stacked_zones.clear();
@@ -195,7 +195,7 @@ std::shared_ptr<const FeederPass> FeederEstimator::estimate_zones(std::span<cons
   PassSettings settings{.tolerances = tolerances, .is_plain = is_plain_, .trusts_pseudo_values = trusts_pseudo_values_};
   if (settings.is_plain) settings.tolerances.values.fill(0);
   std::vector<Problem> problems = build_zone_problems(model_, pass->readings, settings);
-  pass->supply = collect_supply_evidence(*model_, pass->readings, problems);
+  add_border_evidence(*model_, pass->readings, problems);
   set_start_point(*model_, problems);
   if (!trusts_pseudo_values_) add_load_factors(*model_, problems);
   pass->zones.reserve(problems.size());
@@ -212,8 +212,8 @@ std::shared_ptr<const FeederPass> FeederEstimator::estimate_zones(std::span<cons
 
 std::shared_ptr<const FeederPass> FeederEstimator::repeat_pass(const FeederPass& pass,
                                                                const Correction& correction) const {
-  const auto next = std::make_shared<FeederPass>(
-      FeederPass{pass.readings, pass.zone_indices, pass.diverged_zone_indices, pass.supply});
+  const auto next =
+      std::make_shared<FeederPass>(FeederPass{pass.readings, pass.zone_indices, pass.diverged_zone_indices});
   for (const ZoneSolution& solution : solve_zones(*model_, pass, correction)) {
     Problem problem = pass.zones[next->zones.size()].get_problem();
     problem.settings.is_repetition = true;
@@ -231,10 +231,8 @@ std::shared_ptr<const FeederPass> FeederEstimator::repeat_pass(const FeederPass&
 FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Correction& correction) const {
   std::vector<ZoneSolution> solutions = solve_zones(*model_, pass, correction);
   const PassSettings& settings = pass.level->get_problem().settings;
-  const auto suspicions =
-      diagnose_feeder(model_->tree, solutions, settings,
-                      check_energization(*model_, solutions, pass.supply, correction.loaded_open_branch_ids,
-                                         settings.tolerances[grid::Tolerance::kSensorFault]));
+  const auto suspicions = diagnose_feeder(model_->tree, solutions, settings,
+                                          check_energization(*model_, solutions, correction.loaded_open_branch_ids));
   const Alternatives alternatives = settings.is_plain ? Alternatives() : find_alternatives(*model_, solutions);
   const std::optional<HypothesisTable> table = build_table(*model_, pass);
   const Mixture mixture = table ? compute_mixture(*model_, *table, solutions, correction) : Mixture();

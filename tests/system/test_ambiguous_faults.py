@@ -47,11 +47,13 @@ def test_undervoltage_of_a_lone_meter_behind_an_unreported_tap_lists_both_causes
     assert causes >= {(transformer, "tap_position"), (sensor, "sensor_fault")}
 
 
-def estimate_shunts(case, rated_powers, wrong_count):
+def estimate_shunts(case, rated_powers, wrong_count, node_indices=(3, 3, 3)):
     """Returns the estimate, and each shunt's share of its rated power. All are reported on; `wrong_count` are off."""
     feeder = MeteredFeeder()
-    attributes = {"node": feeder.nodes[3], "status": 1, "g1": 0}
-    shunts = [feeder.add_element("shunt", b1=power / 20e3**2, **attributes) for power in rated_powers]
+    shunts = [
+        feeder.add_element("shunt", node=feeder.nodes[index], status=1, g1=0, b1=power / 20e3**2)
+        for power, index in zip(rated_powers, node_indices, strict=False)
+    ]
     true_states = {"shunt": [{"id": shunt, "status": 0} for shunt in shunts[:wrong_count]]}
     readings = PowerFlow(apply_update(feeder.dataset, true_states)).simulate_readings()
     estimate = case.estimate_network(apply_update(feeder.dataset, readings))
@@ -85,11 +87,12 @@ def test_equal_shunts_with_one_wrong_status_make_their_zone_suspect_and_are_not_
     assert estimate.named_element_ids == set()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the variance of the larger shunt absorbs the error")
-def test_tripped_shunt_beside_a_much_larger_one_has_no_power(case):
-    estimate, shares = estimate_shunts(case, [1e5, 1e6], wrong_count=1)
+@pytest.mark.parametrize("node_indices", [(3, 3), (3, 8), (8, 3)], ids=str)
+@pytest.mark.parametrize("rated_powers", [(1e5, 1e6), (1e5, 3e6), (3e5, 1e6), (3e5, 3e6)], ids=str)
+def test_tripped_shunt_beside_a_much_larger_one_has_no_power(case, rated_powers, node_indices):
+    _, shares = estimate_shunts(case, rated_powers, wrong_count=1, node_indices=node_indices)
 
-    assert estimate.suspect_zones or abs(shares[0]) < 0.1
+    assert shares == pytest.approx([0, 1], abs=0.1)
 
 
 def estimate_faulty_reactive_flow(case, gain):

@@ -128,18 +128,7 @@ def count_missed_outages_after_transfer(case, layout):
     return count_misleading_estimates(grid.estimate_event(case, updates), true_magnitudes)
 
 
-@pytest.mark.parametrize("layout", ["zones", "feeders"])
-def test_one_zero_flow_can_mark_an_outage_after_a_reported_transfer(case, layout):
-    """The next test requires that of every snapshot."""
-    assert count_missed_outages_after_transfer(case, layout) <= 1
-
-
-MISSED_OUTAGE = mark_known_issue("one of eight snapshots misses the outage")
-
-
-@pytest.mark.parametrize(
-    "layout", ["automatic", pytest.param("zones", marks=MISSED_OUTAGE), pytest.param("feeders", marks=MISSED_OUTAGE)]
-)
+@pytest.mark.parametrize("layout", ["automatic", "zones", "feeders"])
 def test_outage_after_a_reported_transfer_is_suspect_in_every_snapshot(case, layout):
     assert count_missed_outages_after_transfer(case, layout) == 0
 

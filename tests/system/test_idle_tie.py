@@ -25,8 +25,10 @@ class TiedFeeders(Feeder):
         return case.estimate_files()[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a zero flow toward a tie counts as an outage")
-@pytest.mark.parametrize("branch_ends", [[0], [0, 1]], ids=str)
+OPEN_TIE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open tie explains two zero flows better")
+
+
+@pytest.mark.parametrize("branch_ends", [[0], pytest.param([0, 1], marks=OPEN_TIE)], ids=str)
 def test_closed_tie_without_current_makes_no_zone_suspect(case, branch_ends):
     grid = TiedFeeders()
     for end in branch_ends:
@@ -35,7 +37,6 @@ def test_closed_tie_without_current_makes_no_zone_suspect(case, branch_ends):
     assert grid.estimate_with_closed_tie(case).suspect_zones == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a zero flow toward a tie counts as an outage")
 def test_line_without_current_before_a_closed_tie_makes_no_zone_suspect(case):
     """The other feeder supplies the ten loads beyond that line."""
     grid = TiedFeeders()

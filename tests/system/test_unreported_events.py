@@ -183,9 +183,6 @@ def test_tap_on_side_1_of_a_three_winding_transformer_is_one_fault(case, positio
     assert np.abs(get_node_column(estimate.output, "u_pu") - abs(flow.node_voltages)).max() < 2e-3
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="three loads that read 0 are more likely idle than without supply"
-)
 @pytest.mark.parametrize("has_flow_sensor", [False, True])
 def test_outage_of_three_metered_loads_without_a_voltage_sensor_is_suspect(case, has_flow_sensor):
     feeder = Feeder(12)
@@ -199,6 +196,21 @@ def test_outage_of_three_metered_loads_without_a_voltage_sensor_is_suspect(case,
     estimate = case.estimate_network(apply_update(feeder.dataset, remove_elements(snapshot, feeder.lines)))
 
     assert feeder.nodes[-1] in estimate.suspect_node_ids
+
+
+@pytest.mark.parametrize("load_count", [1, 2])
+def test_outage_of_fewer_metered_loads_is_listed_as_a_cause(case, load_count):
+    """Idle loads give the same readings, and are over 100 times as probable."""
+    feeder = Feeder(12)
+    feeder.add_voltage_sensor(feeder.nodes[0])
+    for load in feeder.loads.values():
+        feeder.add_power_sensor(load)
+    line = feeder.lines[-load_count]
+    snapshot = feeder.simulate_snapshot({"line": [{"id": line, "from_status": 0}]})
+
+    estimate = case.estimate_network(apply_update(feeder.dataset, remove_elements(snapshot, feeder.lines)))
+
+    assert (line, "open_branch") in {(cause["id"], cause["kind"]) for cause in estimate.report["causes"]}
 
 
 def test_wrong_tap_of_a_substation_leaves_its_sensor_accepted_where_faults_are_common(case):
@@ -268,6 +280,31 @@ def test_large_outage_does_not_pass_for_light_load(case, generator_power):
     estimate = estimate_unreported_update(case, feeder, {"line": [{"id": feeder.lines[1], "from_status": 0}]})
 
     assert feeder.nodes[-1] in estimate.suspect_node_ids
+
+
+@pytest.mark.parametrize("line_index", [1, 2, 4, 10])
+@pytest.mark.parametrize("load_level", [0.2, 0.35])
+def test_outage_of_most_of_a_feeder_at_light_load_is_suspect(case, load_level, line_index):
+    feeder = create_feeder_with_ammeter(line_index)
+    loads = [
+        {"id": load["id"]} | {name: load_level * load[name] for name in ("p_specified", "q_specified")}
+        for load in feeder.dataset["sym_load"]
+    ]
+    opening = {"line": [{"id": feeder.lines[line_index], "from_status": 0}]}
+    flows = [PowerFlow(apply_update(feeder.dataset, {"sym_load": loads} | update)) for update in ({}, opening)]
+    rng = np.random.default_rng(line_index)
+    updates = [flow.simulate_readings(rng) for flow in flows for _ in range(40)]
+    for update in updates:
+        update["sym_current_sensor"][0].pop("i_angle_measured", None)
+    case.write_files(feeder.dataset, updates)
+
+    estimates = case.estimate_files()
+
+    assert not any(estimate.suspect_zones for estimate in estimates[:40])
+    unflagged = [estimate for estimate in estimates[40:] if feeder.nodes[-1] not in estimate.suspect_node_ids]
+    # An ammeter that reads 2 sigma above zero also fits a lower level of all loads.
+    assert len(unflagged) <= 4
+    assert all("open_branch" in {cause["kind"] for cause in estimate.report["causes"]} for estimate in unflagged)
 
 
 @pytest.mark.parametrize("has_rooftop_generators", [False, True])

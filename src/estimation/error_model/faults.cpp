@@ -263,6 +263,13 @@ bool has_complete_subset(std::span<const double> shares) {
   return (sums >> (kResolution - kTolerance)).any();
 }
 
+// Returns the error of a shunt, as a multiple of the change to its opposite status.
+Complex compute_status_ratio(const Row& shunt, const Prediction& prediction) {
+  return to_complex(prediction.error) / to_complex(shunt.value - shunt.fallback);
+}
+
+bool favors_opposite_status(Complex ratio) { return ratio.real() > std::max(0.5, 2 * std::abs(ratio.imag())); }
+
 // Each test assumes that the other rows are right. So equal shunts would all be rejected for the error of one, and the
 // error of several would reject the readings instead. Unless exactly one shunt explains the error, all that it
 // contradicts are put in doubt, and the next sweep decides those that the readings separate. An error that no
@@ -275,11 +282,8 @@ bool doubt_shunts(Problem& problem, std::span<const Index> injections, const Pos
     Row& row = problem.rows[index];
     if (row.fault_class != grid::Tolerance::kShuntFault || sum_entries(row.suspected_error_squares) > 0) continue;
     const Prediction prediction = predict_row(posterior.rows[index], problem.compute_weight(row));
-    // The error, as a multiple of the change to the opposite status.
-    const Complex ratio = to_complex(prediction.error) / to_complex(row.value - row.fallback);
-    if (!(ratio.real() > std::max(0.5, 2 * std::abs(ratio.imag())) &&
-          compute_chi_square(row, prediction) > square(kVisibleSigmaCount)))
-      continue;
+    const Complex ratio = compute_status_ratio(row, prediction);
+    if (!(favors_opposite_status(ratio) && compute_chi_square(row, prediction) > square(kVisibleSigmaCount))) continue;
     contradicted_shunts.push_back(&row);
     explained_shares.push_back(compute_squared_magnitude(problem.values[problem.get_terms(row)[0].variable]) /
                                ratio.real());
@@ -289,6 +293,30 @@ bool doubt_shunts(Problem& problem, std::span<const Index> injections, const Pos
   for (Row* const row : contradicted_shunts)
     row->total_variance = row->suspected_error_squares = (row->fallback * row->fallback) + row->fault_variance;
   return true;
+}
+
+// The test of a shunt cannot tell its fault from that of a sensor if neither status explains the error. It then keeps
+// the variance of its prior odds, which hides the fault of a much smaller shunt. Returns whether any has lost that.
+bool confirm_large_shunts(Problem& problem, std::span<const Index> injections, const Posterior& posterior) {
+  std::vector<Row*> confirmed_shunts;
+  bool has_candidate = false;
+  for (const Index index : injections) {
+    Row& row = problem.rows[index];
+    if (row.fault_class != grid::Tolerance::kShuntFault || sum_entries(row.suspected_error_squares) > 0) continue;
+    const Prediction prediction = predict_row(posterior.rows[index], problem.compute_weight(row));
+    const Complex ratio = compute_status_ratio(row, prediction);
+    has_candidate |= favors_opposite_status(ratio);
+    const Prediction opposite{prediction.error - row.value + row.fallback, prediction.covariance};
+    if (compute_magnitude(ratio) < 0.5 && compute_chi_square(row, prediction) > square(kVisibleSigmaCount) &&
+        compute_chi_square(row, opposite) > kSuspectChiSquare)
+      confirmed_shunts.push_back(&row);
+  }
+  if (!has_candidate) return false;
+  for (Row* const row : confirmed_shunts) {
+    row->prior_odds = 0;
+    reset_row(*row);
+  }
+  return !confirmed_shunts.empty();
 }
 
 // The priors compete with the taps as those were before their tests, which are undone if a prior explains their error.
@@ -395,7 +423,9 @@ bool reweight_rows(Problem& problem, const Posterior& posterior) {
     }
   });
   // These predictions rest on a tap that has just been contradicted, and would reject all readings beyond it at once.
-  if (release_new_tap_errors(problem, doubted_taps) || doubt_shunts(problem, readings[2], posterior)) return true;
+  if (release_new_tap_errors(problem, doubted_taps) || confirm_large_shunts(problem, readings[2], posterior) ||
+      doubt_shunts(problem, readings[2], posterior))
+    return true;
 
   const auto predict = [&](Index index) {
     return predict_row(posterior.rows[index], problem.compute_weight(problem.rows[index]));

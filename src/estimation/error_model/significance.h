@@ -2,14 +2,8 @@
 
 #include "estimation/border_factor.h"
 #include "estimation/error_model/constants.h"
-#include "grid/reading.h"
 
 namespace gridse::estimation {
-
-// Whether the sensor of `reading` could tell the active power `power` from zero.
-inline bool is_visible(double power, const grid::Reading& reading) {
-  return square(power / kVisibleSigmaCount) > reading.variance[0];
-}
 
 // Whether a wrong switch state is more likely than `count` faulty sensors where `expected_count` are usual.
 inline bool exceeds_chance(int count, double expected_count) {

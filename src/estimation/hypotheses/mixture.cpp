@@ -6,6 +6,7 @@
 #include <set>
 
 #include "estimation/error_model/constants.h"
+#include "estimation/hypotheses/outages.h"
 #include "estimation/hypotheses/priors.h"
 #include "estimation/hypotheses/tie_modes.h"
 
@@ -15,8 +16,6 @@ namespace {
 // Of the hypotheses that compete, only so many are solved for their voltages.
 constexpr std::size_t kSolvedLimit = 4;
 constexpr std::ptrdiff_t kObservedBorderLimit = 4;
-// The error bars cover the shift of a hypothesis with this probability, and less of a rarer one's.
-constexpr double kCoveredProbability = 0.01;
 // A shift that exceeds both misleads.
 constexpr double kUncoveredSigmaCount = 5;
 constexpr double kNegligibleShift = 0.004;
@@ -76,7 +75,10 @@ class MixtureBuilder {
           kSigmaLimit));
     mark_shared_buses();
     for (std::vector<Cause>& causes : mixture_.causes) {
-      std::erase_if(causes, [](const Cause& cause) { return cause.probability < kListedProbability; });
+      std::erase_if(causes, [&](const Cause& cause) {
+        return cause.probability < kListedProbability &&
+               !(cause.kind == CauseKind::kOpenBranch && shown_outage_ids_.contains(cause.element_id));
+      });
       std::ranges::stable_sort(causes, std::greater(), &Cause::probability);
     }
     return std::move(mixture_);
@@ -167,9 +169,11 @@ class MixtureBuilder {
 
   void add_own_changes(const Explanation& reported) {
     const double origin = reported.create_fit(table_.model).get_log_evidence();
-    for (const ScoredCandidate& score : score_changes(table_.model, pool_, reported, table_.outages)) {
+    outages_ = list_outages(model_, table_, list_border_evidence(model_, zones_));
+    for (const ScoredCandidate& score : score_changes(table_.model, pool_, reported, outages_.hypotheses)) {
+      const std::optional<Cause>& cause = score.candidate->cause;
       changes_.push_back({.log_odds = score.log_evidence - origin,
-                          .open_id = score.candidate->cause->element_id,
+                          .open_id = cause ? std::optional(cause->element_id) : std::nullopt,
                           .score = score,
                           .outage_node = score.candidate->node});
     }
@@ -205,20 +209,23 @@ class MixtureBuilder {
     double log_total = 0;
     for (const Change& change : changes_) log_total = add_logarithms(log_total, change.log_odds);
     // Any unmetered loop may have opened. That alone must not widen the error bars of every flawless snapshot.
-    if (1 - compute_exponential(-log_total) < kListedProbability) return compute_exponential(-log_total);
+    const bool is_improbable = 1 - compute_exponential(-log_total) < kListedProbability;
     std::map<Id, double> branch_probabilities;
     std::vector<double> outage_probabilities(table_.nodes.size());
     double switch_probability = 0;
     for (std::size_t rank = 0; const Change& change : changes_) {
       const double probability = compute_exponential(change.log_odds - log_total);
       if (probability < kNegligibleProbability) break;
+      const bool is_shown = change.outage_node != kNoIndex && outages_.has_zero_reading[change.outage_node];
+      if (is_improbable && !is_shown) continue;
+      if (is_shown && change.open_id) shown_outage_ids_.insert(*change.open_id);
       (change.outage_node == kNoIndex ? switch_probability : outage_probabilities[change.outage_node]) += probability;
       for (const std::optional<Id>& id : {change.open_id, change.closed_id}) {
         if (id) branch_probabilities[*id] += probability;
       }
       if (!change.score) {
         for (Index vertex = 0; vertex < estimates_.size(); ++vertex) add_shift(vertex, change.port_shift, probability);
-      } else if (rank++ < kSolvedLimit) {
+      } else if (!is_improbable && rank++ < kSolvedLimit) {
         add_shifts(change.score->create_fit(table_.model), nullptr, probability, change.outage_node);
       }
     }
@@ -247,10 +254,14 @@ class MixtureBuilder {
     const auto best =
         std::ranges::max_element(branch_probabilities, {}, [](const auto& entry) { return entry.second; });
     if (best != branch_probabilities.end() && best->second > kSuspectProbability) suspicion.element_id = best->first;
+    std::vector<bool> has_outage(estimates_.size());
     for (Index vertex = 0; vertex < estimates_.size(); ++vertex) {
       const TableNode& node = table_.nodes[vertex];
+      has_outage[vertex] = outages_.has_zero_reading[vertex] && outage_probabilities[vertex] > kCoveredProbability;
       if (node.parent != kNoIndex) outage_probabilities[vertex] += outage_probabilities[node.parent];
-      if ((outage_probabilities[vertex] > kSuspectProbability || is_suspect) && node.zone != kNoIndex)
+      if (outage_probabilities[vertex] > kSuspectProbability || (node.parent != kNoIndex && has_outage[node.parent]))
+        has_outage[vertex] = true;
+      if (node.zone != kNoIndex && (is_suspect || (has_outage[vertex] && model_.tree.vertices[vertex].is_owned)))
         mixture_.suspicions[node.zone] = suspicion;
     }
   }
@@ -361,9 +372,11 @@ class MixtureBuilder {
   std::span<const ZoneSolution> zones_;
   std::vector<const VariableSolution*> estimates_;  // by vertex; null without one
   std::set<Index> tie_leaves_;                      // of the ties with a finding
+  std::set<Id> shown_outage_ids_;                   // of the branches above a zero reading
   std::vector<Shifts> shifts_;                      // by vertex
   std::vector<Member> pool_;
   std::vector<std::vector<Hypothesis>> candidates_;  // which changes_ refer to
+  Outages outages_;
   std::vector<Change> changes_;
   Mixture mixture_;
 };
@@ -379,7 +392,8 @@ void report_causes(const Mixture& mixture, Index zone, ZoneResult& result) {
   if (mixture.causes.empty()) return;
   result.causes = mixture.causes[zone];
   const std::optional<Suspicion>& suspicion = mixture.suspicions[zone];
-  if (suspicion && (suspicion->element_id || !result.suspicion)) result.suspicion = suspicion;
+  const bool is_vague = !result.suspicion || result.suspicion->reason == SuspectReason::kResiduals;
+  if (suspicion && (suspicion->element_id || is_vague)) result.suspicion = suspicion;
   std::vector<RejectedState>& states = result.rejected_states;
   // The estimate knows no joints, and lets a tap absorb one.
   if (std::ranges::count(mixture.rejected_states[zone], StateAttribute::kResistance, &RejectedState::attribute) > 0) {

@@ -10,6 +10,8 @@ inline constexpr double kOpeningOdds = 1e-4;
 inline constexpr double kClosureOdds = 3e-4;
 // Of each branch of the loop that an unreported closure forms. Both together are a load transfer.
 inline constexpr double kTransferOdds = 0.3;
+// Readings support or refute an outage from this log likelihood ratio on.
+inline constexpr double kSupportingLogRatio = 1;
 
 // ---- Anomalies
 
@@ -41,9 +43,14 @@ inline constexpr double kPotentialRange = 0.3;
 // The smallest standard deviation of an equation that holds exactly: in a potential, and as a share of a capacity.
 inline constexpr double kPotentialFloor = 1e-4;
 inline constexpr double kPowerFloor = 1e-4;
+// A float holds these odds.
+inline constexpr double kLargestLogOdds = 60;
 
 // ---- Publication
 
+// The error bars cover the shift of a hypothesis with this probability, and less of a rarer one's. No error bar covers
+// an outage, so one that zero readings show makes its buses suspect.
+inline constexpr double kCoveredProbability = 0.01;
 inline constexpr double kListedProbability = 0.05;
 inline constexpr double kSuspectProbability = 0.2;
 inline constexpr double kSuspectHarmlessProbability = 0.8;  // of a topology that moves no voltage far

@@ -30,6 +30,17 @@ struct TableTie {
   Index end = 0;                // of the branch, on the side of the leaf's parent
 };
 
+// What the readings at a node, or in its subtree, say about its supply.
+struct SupplyReadings {
+  double log_ratio = 0;        // of their likelihood without supply, over that with supply
+  double flow_log_ratio = 0;   // the part of that of its zero flows that the linear model lacks
+  double upstream_odds = 0;    // of an outage in the feeders that supply a root
+  bool has_tie = false;        // to another feeder that may supply it
+  bool has_zero_flow = false;  // in the branch above it
+  bool has_inner_zero_flow = false;
+  bool has_load = false;  // an appliance that is expected to have some power, or another feeder
+};
+
 struct HypothesisTable {
   std::vector<TableNode> nodes;
   TreeModel model;
@@ -37,7 +48,7 @@ struct HypothesisTable {
   // The common load factors, and the loops of the reported topology.
   std::vector<Member> fixed;
   std::vector<Hypothesis> anomalies;
-  std::vector<Hypothesis> outages;
+  std::vector<SupplyReadings> supplies;  // by node
 
   [[nodiscard]] Index find_root(Index node) const;
   // Returns the nodes whose branches lead from the leaf of `tie` to its other node, or else to the root.

@@ -33,13 +33,6 @@ double limit_odds(double odds) {
 
 double get_fault_odds(const Row& row) { return limit_odds(row.prior_odds); }
 
-// What the readings of a subtree say about its supply.
-struct SupplyReadings {
-  double log_ratio = 0;  // of their likelihood without supply, over that with supply
-  bool has_tie = false;
-  bool has_zero_flow = false;  // in the branch above it
-};
-
 class TableBuilder {
  public:
   TableBuilder(const FeederModel& model, std::span<const Problem* const> problems, const grid::Tolerances& tolerances)
@@ -66,14 +59,13 @@ class TableBuilder {
     for (Index node = 0; node < nodes_.size(); ++node) {
       if (!has_balance_[node]) add_injection(node, {}, Vector2{} + square(nodes_[node].capacity));
     }
-    HypothesisTable table{
-        std::move(nodes_), TreeModel(std::move(blocks_)), std::move(ties_), {}, std::move(anomalies_)};
+    HypothesisTable table{std::move(nodes_),     TreeModel(std::move(blocks_)), std::move(ties_), {},
+                          std::move(anomalies_), std::move(supplies_)};
     add_load_factors(table);
     for (const TableTie& tie : table.ties) {
       if (tie.other_node != kNoIndex && table.nodes[tie.leaf].branch->is_closed())
         table.fixed.push_back(solve_columns(table.model, table.create_closure(tie, 1)));
     }
-    add_outages(table);
     return table;
   }
 
@@ -171,8 +163,8 @@ class TableBuilder {
     for (Index node = 0; node < nodes_.size(); ++node) {
       const bool is_leaf = node >= model_.tree.vertices.size();
       has_balance_[node] = is_leaf;
-      supplies_[node].has_tie = is_leaf ? nodes_[node].branch->is_closed()
-                                        : !model_.tree.vertices[node].is_owned || model_.tree.vertices[node].is_in_loop;
+      supplies_[node].has_load = supplies_[node].has_tie =
+          !is_leaf && !model_.tree.vertices[node].is_owned && nodes_[node].parent != kNoIndex;
     }
     is_on_path_.resize(nodes_.size());
     for (const TableTie& tie : ties_) {
@@ -313,7 +305,10 @@ class TableBuilder {
     if (row.kind >= RowKind::kGlobalCurrent) {
       axis = normalize(power);
       variances = Vector2{variances[0] + (row.is_delivered(1) ? variances[1] : 0), kInfinity};
-      if (is_zero) variances = Vector2{} + (variances[0] + squared_power);
+      if (is_zero) {
+        variances = Vector2{} + (variances[0] + squared_power);
+        supplies_[node].flow_log_ratio -= (zero_chi_square - (squared_power / variances[0])) / 2;
+      }
       if (!is_zero && !row.is_rejected()) variances[0] = std::max(variances[0], row.total_variance[0]);
     }
     Hypothesis fault = create_hypothesis(CauseKind::kSensorFault, sensor_id, node, get_fault_odds(row) / 2);
@@ -359,6 +354,7 @@ class TableBuilder {
           create_direction(node, kBalanceMultiplier, source.specified_power * nodes_[node].squared_magnitude), 1,
           square(kShuntPowerSpread / 2));
     } else if (is_reading && row.prior_odds < 1) {
+      supplies_[node].has_load |= source.has_specified_power;
       add_meter(node, row, is_measured, sensor_id);
     } else {
       add_load_prior(node, source, row, is_reading);
@@ -384,13 +380,15 @@ class TableBuilder {
     const double ratio =
         std::sqrt(variance[0] / spread) *
         compute_exponential(std::min((square(value[0]) / variance[0]) - (square(distance[0]) / spread), 1e3) / 2);
-    supplies_[node].log_ratio -=
-        compute_logarithm(std::min(std::lerp(ratio, 1.0, kIdleLoadProbability), 1 / kLowestFaultOdds));
+    const bool expects_power = to_complex(row.fallback) != Complex();
+    supplies_[node].log_ratio -= compute_logarithm(
+        std::clamp(std::lerp(ratio, 1.0, kIdleLoadProbability), expects_power ? 0.0 : 1.0, 1 / kLowestFaultOdds));
   }
 
   void add_load_prior(Index node, const RowSource& source, const Row& row, bool is_rejected) {
     const bool is_pseudo = !is_rejected && row.is_delivered(0) && row.is_delivered(1);
     const Complex mean = to_complex(is_pseudo ? row.value : row.fallback);
+    supplies_[node].has_load = true;
     if (mean == Complex()) return add_injection(node, {}, row.fault_variance);
     const Complex base = is_pseudo ? mean : source.specified_power;
     const double squared_size = compute_squared_magnitude(base);
@@ -456,37 +454,6 @@ class TableBuilder {
     for (const double mean : {5, 20}) {
       anomalies_.push_back(create_hypothesis(CauseKind::kBadJoint, branch.id, index, kJointOdds / 2, size));
       anomalies_.back().add_error(direction, mean, square(mean / 2));
-    }
-  }
-
-  // A free injection cancels the flow into a subtree without supply, and each flow inside that reads zero.
-  void add_outages(HypothesisTable& table) {
-    // A cut inside another needs its columns.
-    constexpr std::size_t kInnerEquationLimit = 8;
-    constexpr int kSolvedCutLimit = 8;
-    int solved_count = 0;
-    std::vector<Hypothesis> inner_cuts(table.nodes.size());
-    for (auto index = static_cast<Index>(table.nodes.size()); index-- > 0;) {
-      const TableNode& node = table.nodes[index];
-      if (node.parent == kNoIndex) continue;
-      const SupplyReadings& supply = supplies_[index];
-      supplies_[node.parent].log_ratio += supply.log_ratio;
-      supplies_[node.parent].has_tie |= supply.has_tie;
-      if (supply.has_tie || supply.log_ratio < -1 || !node.is_energized || !node.branch->is_closed()) continue;
-      Hypothesis cut = std::move(inner_cuts[index]);
-      Hypothesis& outer_cut = inner_cuts[node.parent];
-      if (!supply.has_zero_flow && outer_cut.equations.empty()) outer_cut = cut;
-      for (Index component = 0; component < 2; ++component) {
-        cut.add_free_term({{get_unknown(index, kBalanceMultiplier, component), 1}}, kHighestLoading * node.capacity);
-        cut.add_observation({{get_unknown(index, kExport, component), 1}}, 0, square(kPowerFloor * node.capacity));
-      }
-      if (supply.has_zero_flow && outer_cut.equations.empty() && cut.equations.size() <= kInnerEquationLimit &&
-          ++solved_count <= kSolvedCutLimit)
-        outer_cut = *solve_columns(table.model, cut);
-      cut.cause = {CauseKind::kOpenBranch, node.branch->id};
-      cut.node = index;
-      cut.log_weight += compute_logarithm(kOpeningOdds) + supply.log_ratio;
-      table.outages.push_back(std::move(cut));
     }
   }
 

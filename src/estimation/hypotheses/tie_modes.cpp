@@ -1,6 +1,7 @@
 #include "estimation/hypotheses/tie_modes.h"
 
 #include "estimation/error_model/constants.h"
+#include "estimation/hypotheses/outages.h"
 #include "estimation/hypotheses/priors.h"
 
 namespace gridse::estimation {
@@ -108,12 +109,13 @@ Hypothesis create_port_probe(const HypothesisTable& table, const TableTie& tie) 
   return probe;
 }
 
-std::vector<TieSide> describe_ties(const FeederModel& model, const HypothesisTable& table) {
-  if (std::ranges::count(table.ties, kNoIndex, &TableTie::other_node) == 0) return {};
+std::vector<TieSide> describe_borders(const FeederModel& model, const HypothesisTable& table, Problem& feeder_problem) {
+  if (model.borders.empty() && table.ties.empty()) return {};
   Explanation explanation{table.fixed};
   const std::vector<Hypothesis> candidates = screen_candidates(table.model, explanation, table.anomalies);
   const std::vector<Competition> competitions = select_anomalies(table.model, candidates, explanation);
   explanation = merge_competitors(std::move(explanation), competitions);
+  describe_supply(model, table, explanation, feeder_problem);
   std::vector<TieSide> sides;
   for (const TableTie& tie : table.ties) {
     if (tie.other_node != kNoIndex) continue;

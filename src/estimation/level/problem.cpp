@@ -19,7 +19,7 @@ void merge_variables(Problem& problem) {
       merged.has_live_owner |= variable.has_live_owner;
       merged.is_anchor |= variable.is_anchor;
       merged.systematic_sigma = std::max(merged.systematic_sigma, variable.systematic_sigma);
-      merged.evidence.merge_evidence(variable.evidence);
+      if (!is_new) merged.evidence.merge_evidence(variable.evidence);
       child.variables.push_back(entry->second);
     }
   }

@@ -118,19 +118,15 @@ std::optional<Suspicion> find_contradiction(const FeederTree& tree, std::span<co
 
 std::vector<std::optional<Suspicion>> diagnose_feeder(const FeederTree& tree, std::span<const ZoneSolution> zones,
                                                       const PassSettings& settings,
-                                                      const EnergizationCheck& energization) {
-  const double fault_probability = settings.tolerances[grid::Tolerance::kSensorFault];
-  std::optional<Suspicion> suspicion = energization.suspicion;
-  if (!suspicion) suspicion = find_contradiction(tree, zones, fault_probability);
-  std::vector suspicions(zones.size(), suspicion);
+                                                      std::vector<std::optional<Suspicion>> suspicions) {
+  const auto contradiction = find_contradiction(tree, zones, settings.tolerances[grid::Tolerance::kSensorFault]);
   // Several such shunts share an error that the readings cannot assign. Their powers have no error bars.
   std::vector<int> shunt_counts;
   std::ranges::transform(zones, std::back_inserter(shunt_counts), count_undecided_shunts);
   const bool has_shared_error = std::reduce(shunt_counts.begin(), shunt_counts.end()) > 1;
-  for (std::size_t index = 0; index < zones.size() && !suspicion; ++index) {
-    if (has_shared_error && shunt_counts[index] > 0) suspicions[index] = {SuspectReason::kSwitchState};
-    const auto vertices = std::span(tree.bus_vertices[zones[index].zone]).first(zones[index].plan->owned_bus_count);
-    if (std::ranges::any_of(vertices, [&](Index vertex) { return energization.is_unconfirmed[vertex]; }))
+  for (std::size_t index = 0; index < zones.size(); ++index) {
+    if (!suspicions[index]) suspicions[index] = contradiction;
+    if (!suspicions[index] && has_shared_error && shunt_counts[index] > 0)
       suspicions[index] = {SuspectReason::kSwitchState};
   }
   return suspicions;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "estimation/report/energization.h"
+#include "estimation/report/zone_report.h"
 
 namespace gridse::estimation {
 
@@ -8,6 +8,6 @@ namespace gridse::estimation {
 // has absorbed. A wrong flow moves the voltages of the whole feeder, wherever the evidence for it is.
 std::vector<std::optional<Suspicion>> diagnose_feeder(const FeederTree& tree, std::span<const ZoneSolution> zones,
                                                       const PassSettings& settings,
-                                                      const EnergizationCheck& energization);
+                                                      std::vector<std::optional<Suspicion>> suspicions);
 
 }  // namespace gridse::estimation

@@ -168,9 +168,8 @@ Score score_fault(const Row& row, const Verdict& verdict) {
 
 }  // namespace
 
-std::vector<std::pair<const FeederBorder*, BorderEvidence>> list_border_evidence(const FeederModel& model,
-                                                                                 std::span<const ZoneSolution> zones) {
-  std::vector<std::pair<const FeederBorder*, BorderEvidence>> entries;
+std::vector<BorderEntry> list_border_evidence(const FeederModel& model, std::span<const ZoneSolution> zones) {
+  std::vector<BorderEntry> entries;
   for (const ZoneSolution& zone : zones) {
     for (const FeederBorder& border : std::ranges::equal_range(model.borders, zone.zone, {}, &FeederBorder::zone))
       entries.emplace_back(&border, zone.variables[border.current].evidence);

@@ -25,9 +25,10 @@ struct ZoneSolution {
   std::vector<Verdict> factor_verdicts;
 };
 
+using BorderEntry = std::pair<const FeederBorder*, BorderEvidence>;
+
 // Returns each border of the feeder whose zone is among `zones`, with the evidence of its current.
-std::vector<std::pair<const FeederBorder*, BorderEvidence>> list_border_evidence(const FeederModel& model,
-                                                                                 std::span<const ZoneSolution> zones);
+std::vector<BorderEntry> list_border_evidence(const FeederModel& model, std::span<const ZoneSolution> zones);
 
 // Everything but the suspicion and the rejected states.
 ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& settings);

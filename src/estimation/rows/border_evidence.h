@@ -10,8 +10,12 @@ namespace gridse::estimation {
 
 // What the readings on one side of a branch between two feeders show.
 struct SideEvidence {
-  bool has_supply = false;
-  bool has_outage = false;
+  // The odds that this side has an outage that includes the branch's end.
+  float outage_odds = 0;
+  // The log of the likelihood of this side's readings without supply, over that with supply.
+  float outage_log_ratio = 0;
+  // The branch may be this side's only supply.
+  bool is_dependent = false;
   bool has_voltage_reading = false;
 };
 
@@ -35,8 +39,9 @@ struct BorderEvidence {
 
   void merge_evidence(const BorderEvidence& other) {
     for (std::size_t end = 0; end < sides.size(); ++end) {
-      sides[end].has_supply |= other.sides[end].has_supply;
-      sides[end].has_outage |= other.sides[end].has_outage;
+      sides[end].outage_odds += other.sides[end].outage_odds;
+      sides[end].outage_log_ratio += other.sides[end].outage_log_ratio;
+      sides[end].is_dependent |= other.sides[end].is_dependent;
       sides[end].has_voltage_reading |= other.sides[end].has_voltage_reading;
     }
     metered_power = std::min(metered_power, other.metered_power);
