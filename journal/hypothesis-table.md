@@ -108,6 +108,15 @@ Other topologies now widen nothing until their probabilities add up to 0.05, fro
 
 `events.py` from seed 1 has 0 of 1,500 misleading scenarios, against 2. `switch_states.py --late` under field conditions marks 81 of 84, against 105 of 115, and under clean ones 83 of 85, against 114 of 116. Without `--late` both mark 38 of 38, against 53 of 54 and 53 of 53. Wider error bars leave fewer zones inaccurate.
 
+## Two later gains across feeders
+
+| Change | 1,800 seeds from 0, before and after |
+|---|---|
+| A feeder's load level is a sixth variable of a mode. The levels of two neighbors differ by 0.2, or with odds of 0.02 by 1 | Misleading SCADA transfers 14 → 4% of 50; named 56 → 72% |
+| If a closed tie's current has a cluster of contradictions, each opening of its loop has prior odds of 1. The heads' estimates, which the modes are tested against, were bent to fit that loop | Opened loops named under sparse metering 60 → 78% of 50; misleading 6 → 2% |
+
+Both were measured in one run. The second affects no open tie; the first may have a share in the loops' gain.
+
 ## Cost
 
 At 40,000 buses under field conditions, on one thread, `solve_ms` is about four times that of 0.3.0: 850 to 2,600 against 230 to 730 ms in three alternating runs. The host was overloaded, and that includes the new
@@ -120,7 +129,6 @@ The table is built twice, since keeping it cost 70 MB and 9% of the samples in p
 ## What remains
 
 - Fold each quiet lateral into its parent's block, so that it has no hypotheses and no columns. Solve four columns at once.
-- A load level that both feeders share, as a sixth variable of a mode. SCADA transfers need it.
 - The table has its own constants for the loads' prior. It should read the estimator's factors.
 - Its findings change no weight. A certain shunt, joint or flow fault that the estimator has not rejected is only listed.
 - `energization`, `alternatives`, `rejected_states`, `metered_currents`, `metered_overloads` and the clusters of rejections still run beside it, so `src/estimation` has grown.

@@ -29,6 +29,8 @@ An outage makes its zones suspect from the probability at which error bars cover
 Without that condition a low flow at the head is enough, and a light load gives that too.
 
 A wrong guess: that the linear model scores an ammeter near zero rightly. It has no direction for that current and widens its variance, so a reading at 3 σ had a χ² of 0.9 under an outage. The hypothesis now carries the difference.
+It also kept the charging of a head cable whose sensor reads zero. That cost the outage a factor of 400, and the old rule had hidden it: without the correction, 8 of 1,500 scenarios of `events.py` misled.
+The calibration's fits skip the table, so during an outage they would list each zero sensor as faulty. A sample with a suspect switch state now extends no sensor's streak.
 
 ## Indistinguishable states
 

@@ -60,6 +60,15 @@ def test_opening_of_a_ring_lists_the_open_line(case, substation_count, area_coun
     assert estimate.suspect_node_ids >= {*grid.nodes[0], *grid.nodes[1]}
 
 
+@pytest.mark.parametrize("line_index", [20, 24])
+def test_transfer_between_feeders_with_only_head_sensors_is_listed(case, line_index):
+    """One head flow rises as the other falls, although neighboring feeders have similar load levels."""
+    grid = FeederPair()
+    updates, _ = grid.simulate_event({}, grid.build_transfer(line_index))
+
+    assert get_probabilities(grid.estimate_event(case, updates)[-1])[grid.tie, "closed_branch"] > 0.2
+
+
 def test_faulty_head_sensor_is_no_transfer(case):
     grid = create_metered_pair(1)
 

@@ -24,6 +24,10 @@ inline constexpr double kZeroFaultShare = 0.2;
 inline constexpr double kJointOdds = 3e-4;
 inline constexpr double kLoadChangeOdds = 0.005;
 inline constexpr double kLargeLoadOdds = 1e-4;
+// The standard deviations of a feeder's load level and of its difference from a neighbor's, and the odds of a far
+// larger error.
+inline constexpr double kLoadLevelSigma = 0.25;
+inline constexpr double kLevelDifferenceSigma = 0.2;
 inline constexpr double kLoadLevelOdds = 0.02;
 // That what the rest of the network says about a border is wrong, and the error of a potential if it is.
 inline constexpr double kWrongBorderOdds = 0.01;

@@ -48,6 +48,7 @@ struct HypothesisTable {
   // The common load factors, and the loops of the reported topology.
   std::vector<Member> fixed;
   std::vector<Hypothesis> anomalies;
+  Member load_factor;                    // one of `fixed`, or null if no load has a prior
   std::vector<SupplyReadings> supplies;  // by node
 
   [[nodiscard]] Index find_root(Index node) const;

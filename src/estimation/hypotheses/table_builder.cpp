@@ -59,8 +59,8 @@ class TableBuilder {
     for (Index node = 0; node < nodes_.size(); ++node) {
       if (!has_balance_[node]) add_injection(node, {}, Vector2{} + square(nodes_[node].capacity));
     }
-    HypothesisTable table{std::move(nodes_),     TreeModel(std::move(blocks_)), std::move(ties_), {},
-                          std::move(anomalies_), std::move(supplies_)};
+    HypothesisTable table{std::move(nodes_), TreeModel(std::move(blocks_)), std::move(ties_), {}, std::move(anomalies_),
+                          nullptr,           std::move(supplies_)};
     add_load_factors(table);
     for (const TableTie& tie : table.ties) {
       if (tie.other_node != kNoIndex && table.nodes[tie.leaf].branch->is_closed())
@@ -305,16 +305,14 @@ class TableBuilder {
     if (row.kind >= RowKind::kGlobalCurrent) {
       axis = normalize(power);
       variances = Vector2{variances[0] + (row.is_delivered(1) ? variances[1] : 0), kInfinity};
-      if (is_zero) {
-        variances = Vector2{} + (variances[0] + squared_power);
-        supplies_[node].flow_log_ratio -= (zero_chi_square - (squared_power / variances[0])) / 2;
-      }
+      if (is_zero) variances = Vector2{} + (variances[0] + squared_power);
       if (!is_zero && !row.is_rejected()) variances[0] = std::max(variances[0], row.total_variance[0]);
     }
     Hypothesis fault = create_hypothesis(CauseKind::kSensorFault, sensor_id, node, get_fault_odds(row) / 2);
     Hypothesis gain = fault;
     const double fault_variance = row.fault_variance[0] + compute_squared_magnitude(nodes_[node].export_power);
     double zero_ratio = 2 * kZeroFaultShare * compute_exponential(-zero_chi_square / 2);
+    double model_chi_square = 0;  // without any export
     for (int component = 0; component < 2; ++component, axis *= Complex(0, 1)) {
       if (variances[component] == kInfinity) continue;
       const double value = (power * std::conj(axis)).real();
@@ -322,11 +320,16 @@ class TableBuilder {
       blocks_[node].branch.bottom_right += Matrix2::create_outer_product(weights, to_vector(axis));
       blocks_[node].branch_right_side.bottom += weights * value;
       fault.add_fault(create_direction(node, kExport, axis), value, variances[component], fault_variance);
+      model_chi_square += square(value) / variances[component];
       zero_ratio *= std::sqrt(fault_variance / variances[component]);
     }
     fault.log_weight += compute_logarithm(1 + zero_ratio);
     anomalies_.push_back(std::move(fault));
     supplies_[node].has_zero_flow |= is_zero;
+    // The model widens a current without a direction. It also keeps the branch's charging, which an opening may end.
+    const double excess = model_chi_square - zero_chi_square;
+    if (is_zero)
+      supplies_[node].flow_log_ratio += (row.kind < RowKind::kGlobalCurrent ? std::max(excess, 0.0) : excess) / 2;
     if (is_zero || sum_entries(variances) == kInfinity) return;
     supplies_[node].log_ratio += compute_logarithm(get_fault_odds(row));
     // A wrong ratio or polarity leaves the power factor right.
@@ -423,8 +426,9 @@ class TableBuilder {
     table.fixed.push_back(solve_columns(table.model, Hypothesis().add_error(losses_, 0, square(kLossLevelSigma))));
     for (std::size_t group = 0; group < levels_.size(); ++group) {
       if (levels_[group].empty()) continue;
-      const double sigma = std::array{0.25, 0.5, 0.08}[group];
+      const double sigma = std::array{kLoadLevelSigma, 0.5, 0.08}[group];
       table.fixed.push_back(solve_columns(table.model, Hypothesis().add_error(levels_[group], 0, square(sigma))));
+      if (group == 0) table.load_factor = table.fixed.back();
       Hypothesis level{.log_weight = compute_logarithm(kLoadLevelOdds)};
       level.add_error(levels_[group], 0, square(4 * sigma));
       level.equations[0].column = table.fixed.back()->equations[0].column;

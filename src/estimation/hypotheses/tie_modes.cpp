@@ -74,7 +74,12 @@ class ModeFinder {
   }
 
   void add_mode(TieState state, Fit fit, Id open_branch_id = 0) {
-    const auto [means, covariance] = fit.predict_values(*probe_);
+    auto [means, covariance] = fit.predict_values(*probe_);
+    // The amplitude of a factor is its prior variance times the value of its direction, plus an independent error.
+    constexpr double kVariance = square(kLoadLevelSigma);
+    means[kLoadLevel] *= kVariance;
+    for (double& entry : std::span(covariance).last(kPortVariableCount)) entry *= kVariance;
+    covariance.back() = kVariance * (1 + covariance.back());
     TieMode mode{state, open_branch_id, static_cast<float>(fit.get_log_evidence() - origin_)};
     float* entry = mode.port.covariance.data();
     double sum = mode.log_evidence;
@@ -106,6 +111,8 @@ Hypothesis create_port_probe(const HypothesisTable& table, const TableTie& tie) 
         Direction{{get_unknown(port, kPotential, 1), 1}}, Direction{{get_unknown(tie.leaf, kExport), 1}},
         Direction{{get_unknown(tie.leaf, kExport, 1), 1}}})
     probe.add_observation(direction, 0, 1);
+  probe.add_observation({}, 0, 1);
+  if (table.load_factor) probe.equations.back() = table.load_factor->equations[0];
   return probe;
 }
 

@@ -24,6 +24,7 @@ enum PortVariable : std::uint8_t {
   // What the feeder receives at the port.
   kPortActivePower,
   kPortReactivePower,
+  kLoadLevel,  // the relative error that the priors of the feeder's loads share
   kPortVariableCount
 };
 
@@ -71,7 +72,7 @@ struct TieFinding {
   Id branch_id = 0;
   std::uint8_t end = 0;
   std::vector<TieOutcome> outcomes;
-  // Of a closed tie: the other side's posterior of the port's potential, and of the last three PortVariables.
+  // Of a closed tie: the other side's posterior of the port's potential, and of its angle and power.
   PackedGaussian<4> other_side;
 };
 

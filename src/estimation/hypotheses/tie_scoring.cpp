@@ -4,7 +4,7 @@
 #include <map>
 #include <numbers>
 
-#include "estimation/error_model/constants.h"
+#include "estimation/error_model/significance.h"
 #include "estimation/hypotheses/priors.h"
 
 namespace gridse::estimation {
@@ -72,10 +72,12 @@ class PairPosterior {
     }
   }
 
-  // A feeder may have judged its few voltage readings wrongly, so the observation can have a further error.
-  void add_potential(Weights weights, double value, double variance) {
-    const double wrong_variance = variance + square(kWrongPotentialSigma);
-    const double log_odds = compute_logarithm(kWrongBorderOdds);
+  // With `odds`, the observation has a further error of `sigma`. A feeder may have judged its few voltage readings
+  // wrongly, so the defaults are those of a potential.
+  void add_robust_observation(Weights weights, double value, double variance, double odds = kWrongBorderOdds,
+                              double sigma = kWrongPotentialSigma) {
+    const double wrong_variance = variance + square(sigma);
+    const double log_odds = compute_logarithm(odds);
     const bool is_wrong =
         log_odds + compute_log_density(weights, value, wrong_variance) > compute_log_density(weights, value, variance);
     add_observation(weights, value, is_wrong ? wrong_variance : variance, is_wrong ? log_odds : 0);
@@ -98,6 +100,8 @@ struct ResolvedSide {
   double angle = 0;
   double magnitude_variance = square(kForwardedHeadSigma);
   double angle_variance = square(kForwardedHeadSigma);
+  // The estimate fits the heads to the closed tie only by contradicting other rows.
+  bool is_contradicted = false;
 };
 
 // Returns the index of each bus voltage by its ID.
@@ -183,7 +187,8 @@ class TieScorer {
     TieFinding finding{sides_[end]->side->branch_id, end};
     const std::size_t head = (end * kPortVariableCount) + kHeadPotential;
     for (const auto& [open_id, change] : pairs.changes) {
-      const double odds = is_closed ? kOpeningOdds : kClosureOdds * (open_id ? kTransferOdds : 1);
+      const double odds =
+          is_closed ? (sides_[0]->is_contradicted ? 1 : kOpeningOdds) : kClosureOdds * (open_id ? kTransferOdds : 1);
       const double log_odds = change.first + compute_logarithm(odds) - pairs.reported_evidence;
       if (log_odds < compute_logarithm(kNegligibleProbability)) continue;
       const Weights port{{head + kPortRise, 1}};
@@ -205,7 +210,8 @@ class TieScorer {
     for (std::size_t end = 0; end < 2; ++end) {
       const ResolvedSide& side = *sides_[end];
       if (!side.has_head) continue;
-      pair.add_potential({{(end * kPortVariableCount) + kHeadPotential, 1}}, side.potential, side.magnitude_variance);
+      pair.add_robust_observation({{(end * kPortVariableCount) + kHeadPotential, 1}}, side.potential,
+                                  side.magnitude_variance);
     }
     return pair;
   }
@@ -213,6 +219,8 @@ class TieScorer {
   [[nodiscard]] PairPosterior join_modes(const TieMode& from, const TieMode& to) const {
     constexpr std::size_t kTo = kPortVariableCount;
     PairPosterior pair = observe_heads(from, to);
+    pair.add_robust_observation({{kLoadLevel, 1}, {kTo + kLoadLevel, -1}}, 0, square(kLevelDifferenceSigma),
+                                kLoadLevelOdds, 4 * kLoadLevelSigma);
     if (from.state == TieState::kIdle) return pair;
     // The tie's losses and charging, and the linearization of the feeders' losses, leave this share of its power.
     constexpr double kImbalanceShare = 0.02;
@@ -245,7 +253,7 @@ class TieScorer {
       pair.add_observation(potentials, 0, square(kPotentialFloor),
                            compute_logarithm(compute_squared_magnitude(impedance)));
     } else {
-      pair.add_potential(potentials, 0, square(kPotentialFloor));
+      pair.add_robust_observation(potentials, 0, square(kPotentialFloor));
     }
     const Weights angles{{kPortAngle, 1}, {kTo + kPortAngle, -1}};
     const double angle = pair.compute_mean(angles);
@@ -395,6 +403,13 @@ std::vector<Correction> distribute_corrections(const Level& level, LevelSolution
   for (auto& [key, entry] : sides) {
     const auto anchor = buses.find(entry.side->anchor_id);
     if (entry.side->has_head && anchor != buses.end()) resolve_head(solution.variables[anchor->second], entry);
+    const auto current = std::ranges::find_if(problem.variables, [&](const Variable& variable) {
+      return variable.kind == VariableKind::kBranchCurrent && variable.id == key.first;
+    });
+    entry.is_contradicted =
+        entry.side->is_closed && current != problem.variables.end() &&
+        is_border_cluster(solution.variables[current - problem.variables.begin()].contradiction_count,
+                          problem.settings.tolerances[grid::Tolerance::kSensorFault]);
   }
   std::map<TieKey, TieFinding> findings = collect_findings(sides, parent);
 
