@@ -51,27 +51,31 @@ std::vector<LogEntry<Record>> decode_archive(const LogArchive& archive, LogPosit
   return entries;
 }
 
-// Returns the first of `archives` that fill one page. One without counts may do so alone.
-std::vector<ArchiveRecord> select_archives(const std::vector<LogEntry<ArchiveRecord>>& archives, std::size_t limit) {
-  std::vector<ArchiveRecord> selected;
+// Keeps the first of `archives` that fill one page. One without counts may do so alone.
+void truncate_archives(std::vector<ArchiveRecord>& archives, std::size_t limit) {
   std::size_t record_count = 0;
   std::size_t byte_count = 0;
-  for (auto entry = archives.begin(); entry != archives.end() && record_count < limit && byte_count < kLogPageBytes;
-       ++entry) {
-    const ArchiveRecord& archive = selected.emplace_back(entry->record);
-    record_count += archive.record_count() > 0 ? archive.record_count() : limit;
-    byte_count += archive.byte_count();
+  auto end = archives.begin();
+  for (; end != archives.end() && record_count < limit && byte_count < kLogPageBytes; ++end) {
+    record_count += end->record_count() > 0 ? end->record_count() : limit;
+    byte_count += end->byte_count();
   }
-  return selected;
+  archives.erase(end, archives.end());
 }
 
-// `archives` are consecutive and have one level. Each level takes one round trip.
+// `archives` are consecutive, and their levels do not increase. Each level takes one round trip.
 template <typename Record>
-void read_archives(BlobClient& blobs, const std::vector<ArchiveRecord>& archives, LogPosition first_position,
+void read_archives(BlobClient& blobs, std::vector<ArchiveRecord> archives, LogPosition first_position,
                    std::size_t limit, const LogReader::EntriesCallback<Record>& callback) {
-  std::vector<BlobReference> references(archives.size());
-  std::ranges::transform(archives, references.begin(), &ArchiveRecord::archive);
-  const auto decode_contents = [=, &blobs, level = archives.at(0).level()](const auto& contents) {
+  truncate_archives(archives, limit);
+  const std::uint32_t level = archives.at(0).level();
+  const auto first_lower =
+      std::ranges::find_if(archives, [level](const ArchiveRecord& archive) { return archive.level() != level; });
+  std::vector<BlobReference> references;
+  std::ranges::transform(archives.begin(), first_lower, std::back_inserter(references), &ArchiveRecord::archive);
+  const LogPosition last_position = std::prev(first_lower)->last_position();
+  archives.erase(archives.begin(), first_lower);
+  const auto decode_contents = [=, &blobs](const auto& contents) {
     LogArchive joined;
     for (const std::optional<std::string>& bytes : contents) {
       if (!bytes) {
@@ -82,10 +86,15 @@ void read_archives(BlobClient& blobs, const std::vector<ArchiveRecord>& archives
     }
     if (level == 0) {
       callback(decode_archive<Record>(joined, first_position, limit));
-    } else {
-      read_archives<Record>(blobs, select_archives(decode_archive<ArchiveRecord>(joined, first_position, limit), limit),
-                            first_position, limit, callback);
+      return;
     }
+    std::vector<ArchiveRecord> children;
+    std::ranges::transform(decode_archive<ArchiveRecord>(joined, first_position, limit), std::back_inserter(children),
+                           &LogEntry<ArchiveRecord>::record);
+    if (!children.empty() && children.back().last_position() == last_position) {
+      children.insert(children.end(), archives.begin(), archives.end());
+    }
+    read_archives<Record>(blobs, std::move(children), first_position, limit, callback);
   };
   blobs.get_blobs(std::move(references), kForegroundTransferTimeout, decode_contents);
 }
@@ -97,8 +106,8 @@ void read_entries(Environment& environment, BlobClient& blobs, const LogKeys& ke
   read_stored_records(environment, query, [=, &blobs](const std::optional<StoredRecords>& stored) {
     if (!stored) {
       callback(std::nullopt);
-    } else if (stored->records.empty() && stored->next_archive) {
-      read_archives<Record>(blobs, {*stored->next_archive}, query.first_position, limit, callback);
+    } else if (stored->records.empty() && !stored->next_archives.empty()) {
+      read_archives<Record>(blobs, stored->next_archives, query.first_position, limit, callback);
     } else {
       std::vector<LogEntry<Record>> entries;
       for (const KeyValue& pair : stored->records) {
@@ -117,7 +126,8 @@ void read_next_range(Environment& environment, const RecordQuery& query, std::si
       stored->records.empty() ? query.first_position : parse_key_position(stored->records.back().key) + 1;
   range_count = std::min(range_count, query.count_limit - stored->records.size());
   Transaction transaction{
-      .on_success = {RangeOperation{keys.get_archive_key(position), keys.get_archive_key(kEndPosition), 1},
+      .on_success = {RangeOperation{keys.get_archive_key(position), keys.get_archive_key(kEndPosition),
+                                    static_cast<std::int64_t>(std::min(kMaxRangeCount, query.count_limit))},
                      RangeOperation{keys.get_record_key(position), keys.get_record_key(kEndPosition),
                                     static_cast<std::int64_t>(range_count)}}};
   environment.run_transaction(std::move(transaction), [=, &environment](std::optional<TransactionResult> result) {
@@ -126,8 +136,8 @@ void read_next_range(Environment& environment, const RecordQuery& query, std::si
       return;
     }
     std::vector<KeyValue>& records = result->ranges.at(1);
-    if (const auto archive = decode_head<ArchiveRecord>(result->ranges.at(0))) {
-      stored->next_archive = archive->record;
+    for (const KeyValue& archive : result->ranges.at(0)) {
+      stored->next_archives.push_back(decode_record<ArchiveRecord>(archive.value));
       records.clear();
     }
     std::size_t largest_size = kLogPageBytes / kMaxRangeCount;

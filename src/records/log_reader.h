@@ -58,8 +58,8 @@ struct StoredRecords {
   // Consecutive, from the query's first position.
   std::vector<KeyValue> records;
   std::size_t byte_count = 0;
-  // Present if etcd no longer holds the record after `records`.
-  std::optional<ArchiveRecord> next_archive;
+  // Consecutive. Not empty if etcd no longer holds the record after `records`.
+  std::vector<ArchiveRecord> next_archives;
 };
 
 // Reads from etcd until either limit is reached. It is not a barrier.

@@ -31,15 +31,3 @@ def test_known_issue(gridse_binary, name):
     if "1 test from 1 test suite ran" not in process.stdout:
         raise RuntimeError(f"the test did not run to its end: {process.stdout}{process.stderr}")
     assert process.returncode == 0, process.stdout
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gateway reads one log archive per etcd request")
-@pytest.mark.parametrize("seed", [8317, 10215])
-def test_repeated_activation_after_a_switching_storm_is_acknowledged(gridse_binary, seed):
-    executable = gridse_binary.with_name("simulate")
-    if not executable.exists():
-        pytest.skip(f"{executable} does not exist")
-    process = subprocess.run([executable, "--seed", str(seed)], capture_output=True, text=True)
-    if process.returncode != 0 and "is not acknowledged" not in process.stdout:
-        raise RuntimeError(f"seed {seed} failed for another reason: {process.stdout}{process.stderr}")
-    assert process.returncode == 0, process.stdout

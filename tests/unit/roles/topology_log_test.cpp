@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "records/topology_record.h"
 #include "unit/roles/cluster_fixture.h"
 
@@ -64,6 +66,31 @@ TEST_F(TopologyLogTest, RepeatedRequestReturnsItsVersionEvenAfterArchivingAndRes
   EXPECT_EQ(change_topology({"0", std::nullopt, make_transfer(false)}).status, IngestStatus::kConflict);
   EXPECT_EQ(change_topology({"open", std::nullopt, R"({"line":[{"id":3,"to_status":0}]})"}).record.version(), 11);
   expect_complete_estimate(run_snapshot());
+}
+
+TEST_F(TopologyLogTest, OneReadSpansTheArchivesOfAllLevels) {
+  constexpr TopologyVersion kVersionCount = 33;
+  coordinator_options.archive_record_count = 2;
+  start_cluster();
+  for (TopologyVersion version = 2; version <= kVersionCount; ++version) {
+    change_topology({std::to_string(version), std::nullopt, make_transfer(version % 2 == 0)});
+  }
+  simulation.run_for(2 * cluster.period);
+  ASSERT_GT(count_keys("gridse/topology/archive/"), 1);
+  const TopologyVersion archived_count = kVersionCount - count_keys("gridse/topology/record/");
+  SimulatedNode& node = simulation.start_node("reader");
+  BlobClient blobs(node);
+  node.add_message_handler(std::bind_front(&BlobClient::handle_message, &blobs));
+  for (TopologyVersion first_version = 1; first_version <= archived_count; ++first_version) {
+    std::vector<TopologyVersion> versions;
+    LogReader(node, blobs).read_topologies(first_version, 2 * kVersionCount, [&](const auto& entries) {
+      for (const TopologyEntry& entry : entries.value()) {
+        versions.push_back(entry.record.version());
+      }
+    });
+    simulation.run_for(kPromptWait);
+    EXPECT_TRUE(std::ranges::equal(versions, std::views::iota(first_version, archived_count + 1))) << first_version;
+  }
 }
 
 TEST_F(TopologyLogTest, RequestIdsExpireOnlyAfterTheIdempotencyWindow) {
