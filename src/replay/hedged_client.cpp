@@ -11,8 +11,10 @@ namespace {
 
 constexpr std::size_t kCopyCount = 2;
 constexpr std::size_t kMaxInFlightPerGateway = 64;
-// Until the connections are open again, because each TLS handshake delays the requests to the other gateway by 3 ms.
-constexpr std::size_t kMaxInFlightAfterFailure = 4;
+// Each TLS handshake delays the exchanges with the other gateway by 3 ms, and a large snapshot is in flight for most of
+// its period. So a step opens this many connections, and the next waits for a multiple of its duration.
+constexpr std::size_t kConnectionsPerStep = 4;
+constexpr int kStepPauseFactor = 4;
 constexpr auto kRetryDelay = std::chrono::milliseconds(50);
 constexpr const char* kProbeTarget = "/readyz";
 
@@ -46,39 +48,45 @@ void HedgedClient::open_connections(std::size_t request_count, net::Duration tim
   connection_count_ = std::clamp<std::size_t>(request_count, 1, kMaxInFlightPerGateway);
   const auto pending_count = std::make_shared<std::size_t>(active_gateways_.size());
   for (const std::size_t gateway_index : active_gateways_) {
-    fill_connection_pool(gateways_[gateway_index], timeout, [pending_count, on_finished] {
+    fill_connection_pool(gateways_[gateway_index], connection_count_, timeout, [pending_count, on_finished](bool) {
       if (--*pending_count == 0) on_finished();
     });
   }
 }
 
-void HedgedClient::fill_connection_pool(Gateway& gateway, net::Duration timeout,
-                                        const std::function<void()>& on_finished) const {
-  const auto pending_count = std::make_shared<std::size_t>(connection_count_);
-  for (std::size_t index = 0; index < connection_count_; ++index) {
-    gateway.client->send_request({.target = kProbeTarget}, timeout,
-                                 [pending_count, on_finished](const net::HttpResult&) {
-                                   if (--*pending_count == 0) on_finished();
-                                 });
+void HedgedClient::fill_connection_pool(Gateway& gateway, std::size_t connection_count, net::Duration timeout,
+                                        const std::function<void(bool)>& on_finished) {
+  const auto results = std::make_shared<std::vector<bool>>();
+  for (std::size_t index = 0; index < connection_count; ++index) {
+    gateway.client->send_request({.target = kProbeTarget}, timeout, [=](const net::HttpResult& result) {
+      results->push_back(result.response.has_value());
+      if (results->size() == connection_count) on_finished(std::ranges::count(*results, false) == 0);
+    });
   }
 }
 
-void HedgedClient::reconnect_gateway(std::size_t gateway_index) {
-  const auto reopen_connections = [this, gateway_index] {
-    fill_connection_pool(gateways_[gateway_index], attempt_timeout_, [this, gateway_index] {
-      gateways_[gateway_index].is_reconnecting = false;
-      send_queued_attempts(gateway_index);
-    });
-  };
-  const auto handle_probe = [=, this](const net::HttpResult& result) {
-    if (result.response) {
-      loop_.post_after(protocol::compute_idle_phase_delay(read_unix_time_ms(), period_, protocol::WorkLength::kShort),
-                       reopen_connections);
+void HedgedClient::schedule_reconnection(std::size_t gateway_index, net::Duration delay) {
+  const std::int64_t time_ms = read_unix_time_ms() + (delay / protocol::Duration(1));
+  loop_.post_after(delay + protocol::compute_idle_phase_delay(time_ms, period_, protocol::WorkLength::kShort),
+                   [this, gateway_index] { reopen_connections(gateway_index); });
+}
+
+void HedgedClient::reopen_connections(std::size_t gateway_index) {
+  Gateway& gateway = gateways_[gateway_index];
+  const std::size_t count = std::min(gateway.reopened_count.value() + kConnectionsPerStep, connection_count_);
+  const auto start_time = std::chrono::steady_clock::now();
+  fill_connection_pool(gateway, count, attempt_timeout_, [=, this, &gateway](bool is_open) {
+    if (!is_open) {
+      gateway.reopened_count = kConnectionsPerStep;
+      schedule_reconnection(gateway_index, kRetryDelay);
+    } else if (count < connection_count_) {
+      gateway.reopened_count = count;
+      schedule_reconnection(gateway_index, kStepPauseFactor * (std::chrono::steady_clock::now() - start_time));
     } else {
-      loop_.post_after(kRetryDelay, [this, gateway_index] { reconnect_gateway(gateway_index); });
+      gateway.reopened_count.reset();
     }
-  };
-  gateways_[gateway_index].client->send_request({.target = kProbeTarget}, attempt_timeout_, handle_probe);
+    send_queued_attempts(gateway_index);
+  });
 }
 
 void HedgedClient::send_request(net::HttpRequest request, net::Duration timeout, Callback callback) {
@@ -99,7 +107,7 @@ void HedgedClient::enqueue_attempt(const Attempt& attempt) {
 
 void HedgedClient::send_queued_attempts(std::size_t gateway_index) {
   Gateway& gateway = gateways_[gateway_index];
-  const std::size_t limit = gateway.is_reconnecting ? kMaxInFlightAfterFailure : kMaxInFlightPerGateway;
+  const std::size_t limit = gateway.reopened_count.value_or(kMaxInFlightPerGateway);
   for (; !gateway.queue.empty() && gateway.in_flight_count < limit; gateway.queue.pop_front()) {
     const Attempt& attempt = gateway.queue.front();
     if (std::chrono::steady_clock::now() >= attempt.call->deadline) continue;
@@ -116,8 +124,8 @@ void HedgedClient::send_queued_attempts(std::size_t gateway_index) {
 void HedgedClient::handle_result(const Attempt& attempt, std::size_t gateway_index, const net::HttpResult& result) {
   Call& call = *attempt.call;
   const std::optional<net::HttpResponse>& response = result.response;
-  if (!response && !std::exchange(gateways_[gateway_index].is_reconnecting, true)) {
-    reconnect_gateway(gateway_index);
+  if (!response && !std::exchange(gateways_[gateway_index].reopened_count, kConnectionsPerStep)) {
+    schedule_reconnection(gateway_index, kRetryDelay);
   }
   if (response && response->status / 100 == 2) {
     call.report_result(CallStatus::kSucceeded, response->body);

@@ -4,12 +4,13 @@
 //
 // A copy that fails is repeated until the call has a result. If the cluster has more than two gateways, one that is
 // unreachable or unavailable is replaced by the next. Both copies are sent even if the first succeeds at once.
-// The connections to a gateway that returns are opened between snapshots.
+// The connections to a gateway that returns are opened between snapshots, a few at a time.
 //
 // First copies alternate between the gateways, and a burst of calls sends all of them before any second copy. So each
 // gateway starts with a different half of a snapshot.
 
 #include <deque>
+#include <optional>
 
 #include "client/cluster_file.h"
 #include "net/http_client.h"
@@ -63,11 +64,15 @@ class HedgedClient {
     std::unique_ptr<net::HttpClient> client;
     std::deque<Attempt> queue;
     std::size_t in_flight_count = 0;
-    bool is_reconnecting = false;
+    // Set from a failure until the pool is full again: the limit of in_flight_count.
+    std::optional<std::size_t> reopened_count;
   };
 
-  void fill_connection_pool(Gateway& gateway, net::Duration timeout, const std::function<void()>& on_finished) const;
-  void reconnect_gateway(std::size_t gateway_index);
+  // `on_finished` receives whether every connection works.
+  static void fill_connection_pool(Gateway& gateway, std::size_t connection_count, net::Duration timeout,
+                                   const std::function<void(bool)>& on_finished);
+  void schedule_reconnection(std::size_t gateway_index, net::Duration delay);
+  void reopen_connections(std::size_t gateway_index);
   void enqueue_attempt(const Attempt& attempt);
   void send_queued_attempts(std::size_t gateway_index);
   void handle_result(const Attempt& attempt, std::size_t gateway_index, const net::HttpResult& result);

@@ -34,5 +34,35 @@ TEST_F(HedgedClientTest, SendsRequestsConcurrentlyAgainAfterGatewayReturns) {
   run_until([&] { return pending_responders.size() == kRequestCount; });
 }
 
+TEST_F(HedgedClientTest, ReopensOnlyAFewConnectionsAtATime) {
+  constexpr std::size_t kConnectionCount = 64;
+  std::vector<std::shared_ptr<net::HttpResponder>> probes;
+  bool holds_probes = false;
+  const auto handle_request = [&](const net::HttpRequest& /*request*/, std::shared_ptr<net::HttpResponder> responder) {
+    holds_probes ? probes.push_back(std::move(responder)) : responder->send_response({});
+  };
+  std::optional<net::HttpServer> server(std::in_place, loop_, net::HttpServerOptions{{net::kHost, 0}}, handle_request);
+  const net::Address address{net::kHost, server->get_port()};
+  HedgedClient client(loop_,
+                      {.gateway_urls = {"http://" + net::format_address(address)}, .period = net::milliseconds(100)},
+                      2 * net::kTestTimeout);
+  bool is_finished = false;
+  client.open_connections(kConnectionCount, net::kTestTimeout, [&] { is_finished = true; });
+  run_until([&] { return std::exchange(is_finished, false); });
+  server.reset();
+  client.send_request({.target = "/"}, net::milliseconds(200), [&](const CallResult&) { is_finished = true; });
+  run_until([&] { return is_finished; });
+
+  holds_probes = true;
+  server.emplace(loop_, net::HttpServerOptions{address}, handle_request);
+  for (std::size_t count = 8; count <= kConnectionCount; count += 4) {
+    run_until([&] { return probes.size() >= count; });
+    ASSERT_EQ(probes.size(), count);
+    for (const auto& responder : std::exchange(probes, {})) {
+      responder->send_response({});
+    }
+  }
+}
+
 }  // namespace
 }  // namespace gridse::replay
