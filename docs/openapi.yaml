@@ -1004,7 +1004,7 @@ components:
       properties:
         snapshot_id: *snapshot_id
         topology_version: {type: integer}
-        status: {enum: [published, expired], description: Only an event can have the status `expired`}
+        status: {enum: [published, expired, superseded], description: Only an event can be `expired` or `superseded`}
         missing_streams: &strings {$ref: "#/components/schemas/Strings"}
         conflicting_streams: *strings
         too_late_for: *too_late_for

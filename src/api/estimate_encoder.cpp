@@ -13,6 +13,10 @@ std::string format_query(const EstimateQuery& query) {
                      query.table_name.has_value(), query.table_name.value_or(""));
 }
 
+std::string make_body_key(const protocol::Publication& publication, const EstimateQuery& query) {
+  return publication.manifest().digest() + format_query(query);
+}
+
 // Returns the publication's area count. `allow_absent` covers only the areas of the active model, so that it hides no
 // mistyped one.
 Future<int> check_areas(protocol::PlanLoader& plans, const protocol::Publication& publication,
@@ -56,11 +60,11 @@ Report make_report(const protocol::Publication& publication, const protocol::Est
   return report;
 }
 
-// A small response may use the thread that is reserved for the delivery, which it delays only briefly.
+// A small response may use the thread that is reserved for the standard ones, which it delays only briefly.
 protocol::ReadTaskPriority select_priority(const protocol::Estimate& estimate, bool is_bulk, bool is_urgent) {
   using enum protocol::ReadTaskPriority;
   constexpr std::size_t kSmallResponseBusLimit = 4096;
-  if (is_urgent) return kStandardResponse;
+  if (is_urgent) return kCluster;
   std::size_t bus_count = 0;
   for (const protocol::FeederEstimate& feeder : estimate.feeders) {
     for (const grid::ZonePlan& zone : feeder.plan->zones) bus_count += zone.buses.size();
@@ -129,9 +133,10 @@ protocol::SizedValue<net::SharedBytes> make_cached_body(std::string body) {
 }
 
 Future<net::SharedBytes> EstimateEncoder::encode_estimate(const protocol::Publication& publication,
-                                                          const EstimateQuery& query) {
+                                                          const EstimateQuery& query, IfSuperseded if_superseded) {
+  record_publication(publication);
   record_query(publication.snapshot_id(), query);
-  return find_or_encode(publication, query);
+  return find_or_encode(publication, query, if_superseded);
 }
 
 void EstimateEncoder::record_query(protocol::SnapshotId snapshot_id, const EstimateQuery& query) {
@@ -140,70 +145,30 @@ void EstimateEncoder::record_query(protocol::SnapshotId snapshot_id, const Estim
   }
 }
 
-Future<std::vector<net::SharedBytes>> EstimateEncoder::prefetch_estimate(const protocol::Publication& publication) {
+void EstimateEncoder::prefetch_estimate(const protocol::Publication& publication) {
   if (publication.snapshot_id() <= newest_snapshot_id_) {
-    return delivery_.bodies;
+    return;
   }
   newest_snapshot_id_ = publication.snapshot_id();
-  delivery_.queries = select_delivery_queries();
-  std::vector<Future<net::SharedBytes>> bodies;
-  std::ranges::transform(delivery_.queries, std::back_inserter(bodies),
-                         [&](const auto& entry) { return find_or_encode(publication, entry.second); });
-  delivery_.bodies = join_futures(bodies);
   // No request holds a quota for a prefetch, so they must not accumulate.
   const bool has_backlog = pending_prefetch_count_ > 0;
   for (const auto& [key, live_query] : std::exchange(live_queries_, {})) {
     const EstimateQuery& query = live_query.query;
     if (is_standard(query)) {
-      // A reader that has fallen behind asks less than once per snapshot, and its backlog must count.
+      // A reader that has fallen behind asks less than once per snapshot.
       if (reader_.environment.get_monotonic_time() - live_query.time < protocol::Duration(kBulkReadAgeMs)) {
         live_queries_.try_emplace(key, live_query);
       }
-      find_or_encode(publication, query);
+      find_or_encode(publication, query, IfSuperseded::kFail);
     } else if (!has_backlog) {
       ++pending_prefetch_count_;
       prefetch_limiter_.wait_for_slot()
-          .then([this, publication, query](std::monostate) { return find_or_encode(publication, query); })
+          .then([this, publication, query](std::monostate) {
+            return find_or_encode(publication, query, IfSuperseded::kFail);
+          })
           .on_ready([this](const auto&) { --pending_prefetch_count_; });
     }
   }
-  return delivery_.bodies;
-}
-
-std::map<std::set<Id>, EstimateQuery> EstimateEncoder::select_delivery_queries() const {
-  std::map<std::set<Id>, EstimateQuery> queries;
-  for (const auto& [key, live_query] : live_queries_) {
-    if (const EstimateQuery& query = live_query.query; is_standard(query)) {
-      EstimateQuery& selected = queries.try_emplace(query.filter.area_ids, query).first->second;
-      if (query.format.cost_rank < selected.format.cost_rank) {
-        selected = query;
-      }
-    }
-  }
-  const auto network = queries.extract(std::set<Id>());
-  const int area_count = reader_.plans.get_area_count();
-  if (network.empty() || std::ssize(reader_.plans.get_own_areas()) != area_count) {
-    return queries;
-  }
-  const auto is_costlier = [&network](const auto& entry) {
-    return entry.second.format.cost_rank > network.mapped().format.cost_rank;
-  };
-  if (std::ssize(queries) < area_count || std::ranges::any_of(queries, is_costlier)) {
-    return {{network.key(), network.mapped()}};
-  }
-  return queries;
-}
-
-Future<std::monostate> EstimateEncoder::wait_for_delivery(protocol::SnapshotId snapshot_id,
-                                                          const EstimateQuery& query) const {
-  const auto entry = delivery_.queries.find(query.filter.area_ids);
-  if (snapshot_id != newest_snapshot_id_ ||
-      (entry != delivery_.queries.end() && entry->second.format.media_type == query.format.media_type)) {
-    return Future(std::monostate());
-  }
-  const Future<std::monostate> end;
-  delivery_.bodies.on_ready([end](const auto&) { end.set_result(std::monostate()); });
-  return end;
 }
 
 bool EstimateEncoder::is_standard(const EstimateQuery& query) const {
@@ -218,29 +183,45 @@ bool EstimateEncoder::is_live(protocol::SnapshotId snapshot_id) const {
 }
 
 Future<net::SharedBytes> EstimateEncoder::find_or_encode(const protocol::Publication& publication,
-                                                         const EstimateQuery& query) {
+                                                         const EstimateQuery& query, IfSuperseded if_superseded) {
   if (!is_standard(query)) {
-    return find_or_load_body(publication, query);
+    return find_or_load_body(publication, query, /*is_urgent=*/false);
   }
-  // Standard queries with the same response share one encoding, or a reader could multiply the delivery's work.
-  return wait_for_delivery(publication.snapshot_id(), query)
-      .then(
-          [this, publication, query](std::monostate) { return check_areas(reader_.plans, publication, query.filter); })
-      .then([this, publication, query](int area_count) {
-        EstimateQuery canonical = query;
-        canonical.filter = {.allows_absent_ids = true, .area_ids = query.filter.area_ids};
-        if (area_count == 1) {
-          canonical.filter.area_ids.erase(0);
-        }
-        return find_or_load_body(publication, canonical);
-      });
+  // Standard queries with the same response share one encoding, or a reader could multiply the urgent work.
+  return check_areas(reader_.plans, publication, query.filter).then([=, this](int area_count) {
+    EstimateQuery canonical = query;
+    canonical.filter = {.allows_absent_ids = true, .area_ids = query.filter.area_ids};
+    if (area_count == 1) {
+      canonical.filter.area_ids.erase(0);
+    }
+    return find_or_encode_standard(publication, canonical, if_superseded);
+  });
+}
+
+Future<net::SharedBytes> EstimateEncoder::find_or_encode_standard(const protocol::Publication& publication,
+                                                                  const EstimateQuery& query,
+                                                                  IfSuperseded if_superseded) {
+  const bool is_cached = bodies_.contains(make_body_key(publication, query));
+  if (!is_cached && is_superseded(publication) && if_superseded == IfSuperseded::kFail) {
+    throw SupersededError();
+  }
+  if (is_cached || is_superseded(publication) || !is_live(publication.snapshot_id())) {
+    return find_or_load_body(publication, query, /*is_urgent=*/false);
+  }
+  Future<std::monostate>& end = urgent_encodings_.try_emplace(format_query(query), std::monostate()).first->second;
+  if (!end.is_ready()) {
+    return end.then([=, this](std::monostate) { return find_or_encode_standard(publication, query, if_superseded); });
+  }
+  end = {};
+  Future<net::SharedBytes> body = find_or_load_body(publication, query, /*is_urgent=*/true);
+  body.on_ready([end](const auto&) { end.set_result(std::monostate()); });
+  return body;
 }
 
 Future<net::SharedBytes> EstimateEncoder::find_or_load_body(const protocol::Publication& publication,
-                                                            const EstimateQuery& query) {
-  return bodies_.find_or_load(publication.manifest().digest() + format_query(query), [&] {
-    const bool is_bulk = !is_live(publication.snapshot_id());
-    const bool is_urgent = !is_bulk && is_standard(query);
+                                                            const EstimateQuery& query, bool is_urgent) {
+  return bodies_.find_or_load(make_body_key(publication, query), [&] {
+    const bool is_bulk = !is_live(publication.snapshot_id()) || (is_superseded(publication) && reader_.is_behind());
     const auto load = [&reader = reader_, publication, query, is_bulk, is_urgent] {
       return check_areas(reader.plans, publication, query.filter)
           .then([=, &reader](int) { return allow_added_buses(reader, publication, query); })

@@ -2,6 +2,9 @@
 
 // Encodes published estimates off the main thread. Readers with equal queries share one encoding and one buffer. The
 // bytes are a pure function of the publication and the query.
+//
+// Only the newest estimate has priority, and each standard query has one such encoding at a time. So a gateway that
+// cannot keep up leaves estimates out instead of falling behind (journal/readers-and-the-record.md).
 
 #include "api/burst_limiter.h"
 #include "api/http/report_format.h"
@@ -42,30 +45,39 @@ Json describe_skip(protocol::SnapshotId snapshot_id, const protocol::CommitRecor
 using BodyCache = protocol::FutureCache<net::SharedBytes>;
 protocol::SizedValue<net::SharedBytes> make_cached_body(std::string body);
 
+// A newer estimate was published while this one waited for its encoding.
+class SupersededError : public std::runtime_error {
+ public:
+  SupersededError() : std::runtime_error("a newer estimate has been published") {}
+};
+
+// What a reader gets in that case: the estimate at a low priority, or SupersededError.
+enum class IfSuperseded : std::uint8_t { kEncode, kFail };
+
 class EstimateEncoder {
  public:
   EstimateEncoder(protocol::Reader& reader, BodyCache& bodies) : reader_(reader), bodies_(bodies) {}
 
-  Future<net::SharedBytes> encode_estimate(const protocol::Publication& publication, const EstimateQuery& query);
+  Future<net::SharedBytes> encode_estimate(const protocol::Publication& publication, const EstimateQuery& query,
+                                           IfSuperseded if_superseded);
+  // `publication` must be committed.
+  void record_publication(const protocol::Publication& publication) {
+    published_snapshot_id_ = std::max(published_snapshot_id_, publication.snapshot_id());
+  }
+  [[nodiscard]] bool is_superseded(const protocol::Publication& publication) const {
+    return publication.snapshot_id() < published_snapshot_id_;
+  }
   // Adds `query` to those of the next prefetch, if it is standard or `snapshot_id` is recent or undecided. That
   // includes a skipped snapshot, or a gateway would seem to have no readers during skips.
   void record_query(protocol::SnapshotId snapshot_id, const EstimateQuery& query);
   // Starts the encodings that readers requested of the previous estimate. `publication` need not be committed: they are
-  // cached by manifest digest, so a reader reaches them only through a commit record. Returns the newest delivery.
-  Future<std::vector<net::SharedBytes>> prefetch_estimate(const protocol::Publication& publication);
+  // cached by manifest digest, so a reader reaches them only through a commit record.
+  void prefetch_estimate(const protocol::Publication& publication);
 
  private:
   struct LiveQuery {
     EstimateQuery query;
     protocol::Duration time;  // of its last request; monotonic
-  };
-
-  // The encodings by which the coordinators judge this gateway's load: one of each of its areas, in the cheapest format
-  // that is read. If others counted too, any reader could make the cluster shed or skip.
-  struct Delivery {
-    // By EstimateFilter::area_ids.
-    std::map<std::set<Id>, EstimateQuery> queries;
-    Future<std::vector<net::SharedBytes>> bodies{std::vector<net::SharedBytes>()};
   };
 
   static constexpr std::size_t kPrefetchedQueryLimit = 256;
@@ -75,21 +87,23 @@ class EstimateEncoder {
   // The voltages of the network, or of one of this gateway's areas. There are few such queries, so they need no queue.
   [[nodiscard]] bool is_standard(const EstimateQuery& query) const;
   [[nodiscard]] bool is_live(protocol::SnapshotId snapshot_id) const;
-  [[nodiscard]] std::map<std::set<Id>, EstimateQuery> select_delivery_queries() const;
-  // Ready once the standard `query` of `snapshot_id` would not share the cores with that snapshot's delivery.
-  [[nodiscard]] Future<std::monostate> wait_for_delivery(protocol::SnapshotId snapshot_id,
-                                                         const EstimateQuery& query) const;
-  Future<net::SharedBytes> find_or_encode(const protocol::Publication& publication, const EstimateQuery& query);
-  Future<net::SharedBytes> find_or_load_body(const protocol::Publication& publication, const EstimateQuery& query);
+  Future<net::SharedBytes> find_or_encode(const protocol::Publication& publication, const EstimateQuery& query,
+                                          IfSuperseded if_superseded);
+  Future<net::SharedBytes> find_or_encode_standard(const protocol::Publication& publication, const EstimateQuery& query,
+                                                   IfSuperseded if_superseded);
+  Future<net::SharedBytes> find_or_load_body(const protocol::Publication& publication, const EstimateQuery& query,
+                                             bool is_urgent);
 
   protocol::Reader& reader_;
   BodyCache& bodies_;
   BurstLimiter prefetch_limiter_{reader_.environment, kPrefetchesPerIteration};
+  protocol::SnapshotId published_snapshot_id_ = 0;
   // The newest proposed snapshot, and the queries that readers have made of live estimates since its proposal.
   // Standard queries stay a few seconds longer.
   protocol::SnapshotId newest_snapshot_id_ = 0;
   std::map<std::string, LiveQuery> live_queries_;
-  Delivery delivery_;
+  // By standard query: ready when its newest encoding with priority has ended.
+  std::map<std::string, Future<std::monostate>> urgent_encodings_;
   int pending_prefetch_count_ = 0;
   // Of live estimates.
   protocol::ReadQueue custom_reads_{reader_.environment, kRunningCustomReadLimit};

@@ -54,14 +54,12 @@ class RoutedService final : public Service {
       services_.telemetry->handle_message(sender, message.held_values());
     }
     if (message.has_commit_notice()) {
-      coverage_.record_commit(protocol::decode_record<protocol::CommitRecord>(message.commit_notice().record()));
+      const auto record = protocol::decode_record<protocol::CommitRecord>(message.commit_notice().record());
+      coverage_.record_commit(record);
+      services_.encoder.record_publication(record.last_publication());
     }
     if (message.has_proposed_publication()) {
-      const protocol::Publication& publication = message.proposed_publication().publication();
-      services_.encoder.prefetch_estimate(publication)
-          .on_ready([this, snapshot_id = publication.snapshot_id()](const auto&) {
-            services_.ingest->record_delivery(snapshot_id);
-          });
+      services_.encoder.prefetch_estimate(message.proposed_publication().publication());
     }
   }
 

@@ -53,6 +53,10 @@ class Environment {
   // Starts tasks in submission order on a pool of at least four threads, so that one stalled task delays no other.
   // `task` must not throw or touch the role's state. `completion` runs after `task` has returned.
   virtual void run_compute_task(Callback task, Callback completion) = 0;
+  // The same for tasks without a deadline, on threads of their own that yield their cores to all other work.
+  virtual void run_background_task(Callback task, Callback completion) {
+    run_compute_task(std::move(task), std::move(completion));
+  }
   // The same for tasks that block on the disk, on threads of their own. Disk tasks may run concurrently.
   virtual void run_disk_task(Callback task, Callback completion) = 0;
 

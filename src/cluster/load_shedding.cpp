@@ -44,30 +44,16 @@ CandidateRange fill_range(const Layout& area, int first_index, double admitted_c
   return range;
 }
 
-// Returns the areas that are shed after a saturated snapshot. Empty means all.
-std::set<std::uint32_t> extend_shed_areas(const LoadShedding& state, const SnapshotLoad& load) {
-  if (load.was_interrupted || load.late_areas.empty() || (state.shed_fraction() > 0 && state.shed_areas().empty())) {
-    return {};
-  }
-  std::set<std::uint32_t> areas = load.late_areas;
-  areas.insert(state.shed_areas().begin(), state.shed_areas().end());
-  return areas;
-}
-
 }  // namespace
 
 LoadShedding update_load_shedding(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs) {
-  const Duration work_duration = load.busy_duration + load.delivery_duration;
-  const bool was_encoding_slow = load.delivery_duration > cutoffs.get_resend_interval();
-  const bool was_late = load.was_interrupted || (was_encoding_slow && load.delivery_wait > cutoffs.commit);
-  const bool is_saturated = was_late && work_duration > cutoffs.commit / 2;
+  const Duration work_duration = load.busy_duration;
+  const bool is_saturated = load.was_interrupted && work_duration > cutoffs.commit / 2;
   const bool is_shedding = state.shed_fraction() > 0;
 
   LoadShedding next_state;
   next_state.set_is_overloaded(is_saturated || is_shedding);
-  next_state.set_unconfirmed_count(is_shedding && !is_saturated && !was_encoding_slow ? state.unconfirmed_count() + 1
-                                                                                      : 0);
-  // A late delivery shows one snapshot later, so the first unsaturated one does not confirm a recovery.
+  next_state.set_unconfirmed_count(is_shedding && !is_saturated ? state.unconfirmed_count() + 1 : 0);
   next_state.set_has_tried_recovery(state.has_tried_recovery() && (state.is_overloaded() || is_saturated));
   if (!state.is_overloaded() && !is_shedding) {
     return next_state;
@@ -85,19 +71,12 @@ LoadShedding update_load_shedding(const LoadShedding& state, const SnapshotLoad&
     fraction = is_recovering ? 1 : fraction * (state.has_tried_recovery() ? std::min(growth, kCautiousGrowth) : growth);
   }
   next_state.set_shed_fraction(1 - std::clamp(fraction, kMinimumAdmittedFraction, 1.0));
-  if (is_saturated) {
-    const std::set<std::uint32_t> areas = extend_shed_areas(state, load);
-    next_state.mutable_shed_areas()->Assign(areas.begin(), areas.end());
-  } else if (next_state.shed_fraction() > 0) {
-    *next_state.mutable_shed_areas() = state.shed_areas();
-  }
   return next_state;
 }
 
 AdmittedFeeders select_admitted_feeders(const LoadShedding& state, SnapshotId snapshot_id, const Layout& area) {
   const int feeder_count = area.feeders_size();
-  if (state.shed_fraction() == 0 || feeder_count == 0 ||
-      (!state.shed_areas().empty() && !std::ranges::binary_search(state.shed_areas(), area.feeders(0).area()))) {
+  if (state.shed_fraction() == 0 || feeder_count == 0) {
     return {.admitted_count = feeder_count, .feeder_count = feeder_count};
   }
   double admitted_cost = 0;

@@ -4,8 +4,6 @@
 // commit record, so gateways and coordinators agree on it, and a node that cannot append cannot change it
 // (journal/overload.md).
 
-#include <set>
-
 #include "cluster/cluster.h"
 #include "cluster/schema/records.pb.h"
 
@@ -15,18 +13,12 @@ namespace gridse::protocol {
 struct SnapshotLoad {
   // The time during which its work made progress, since its last restart.
   Duration busy_duration{0};
-  // It was decided before its work had ended, or its delivery is unknown, so it shows no spare capacity.
+  // It was decided before its work had ended, so it shows no spare capacity.
   bool is_unfinished = false;
   // The commit cutoff ended work that was still making progress. An outage stops the work earlier.
   bool was_interrupted = false;
   // From the start of an attempt to its durable manifest, or to the interruption.
   std::optional<Duration> attempt_duration;
-  // Until the slowest area's gateways had encoded the previous estimate: from its snapshot's time, and from its
-  // manifest.
-  Duration delivery_wait{0};
-  Duration delivery_duration{0};
-  // The areas whose gateways finished after the commit cutoff. Empty if all did.
-  std::set<std::uint32_t> late_areas;
 };
 
 // Returns the state after one outcome.

@@ -60,7 +60,7 @@ class Coordinator final : public Role {
     } else if (message.has_heartbeat()) {
       context_.broadcaster.record_heartbeat(sender);
       worker_pool_.record_heartbeat(sender, message.heartbeat());
-      committer_.record_heartbeat(sender, message.heartbeat());
+      committer_.record_heartbeat(message.heartbeat());
       // Only a gateway probes the clock. Workers get a reply whenever a snapshot expires.
       if (message.heartbeat().probe_id() != 0) {
         context_.environment.send_message(sender, make_heartbeat_reply(message.heartbeat()));

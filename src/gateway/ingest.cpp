@@ -12,6 +12,7 @@
 #include "cluster/membership/membership.h"
 #include "cluster/readings/frame_list.h"
 #include "cluster/timeouts.h"
+#include "common/invariant.h"
 #include "gateway/router_pool.h"
 #include "gateway/topology_client.h"
 
@@ -88,7 +89,7 @@ class GatewayIngest final : public Ingest {
 
   void start() override {
     run_periodically(environment_, cluster_.get_heartbeat_interval(), [this] {
-      Envelope message = make_heartbeat();
+      Envelope message;
       message.mutable_heartbeat()->set_probe_id(clock_.start_probe());
       broadcast_message(environment_, coordinators_, message);
     });
@@ -106,9 +107,6 @@ class GatewayIngest final : public Ingest {
     } else if (message.has_proposed_publication()) {
       proposed_snapshot_id_ =
           std::max(proposed_snapshot_id_, message.proposed_publication().publication().snapshot_id());
-      if (proposed_snapshot_id_ > delivered_snapshot_id_) {
-        undelivered_ids_.insert(proposed_snapshot_id_);
-      }
     } else if (message.has_overdue_values()) {
       routers_.handle_overdue_values(sender, message);
     } else if (message.has_frame_query()) {
@@ -143,22 +141,6 @@ class GatewayIngest final : public Ingest {
 
   [[nodiscard]] std::optional<ArrivalPosition> get_arrival_position() const override {
     return topology_client_.get_arrival_position();
-  }
-
-  void record_delivery(SnapshotId snapshot_id) override {
-    if (snapshot_id > delivered_snapshot_id_) {
-      delivered_snapshot_id_ = snapshot_id;
-      // A longer wait comes from a step of the clocks, and would make the coordinators shed feeders after it.
-      if (const Duration wait = get_snapshot_age(snapshot_id);
-          wait <= cluster_.cutoffs.commit + kUnconfirmedTimeLimit) {
-        delivery_wait_ = wait;
-      }
-      undelivered_ids_.erase(undelivered_ids_.begin(), undelivered_ids_.upper_bound(snapshot_id));
-      // The coordinators may be waiting for this delivery.
-      if (view_.get_load_shedding().is_overloaded()) {
-        broadcast_message(environment_, coordinators_, make_heartbeat());
-      }
-    }
   }
 
   void await_frozen_readings() override { frozen_readings_deadline_.reset(); }
@@ -208,15 +190,6 @@ class GatewayIngest final : public Ingest {
     Duration reply_time;
     std::string unready_reason;
   };
-
-  [[nodiscard]] Envelope make_heartbeat() const {
-    Envelope message;
-    const Duration pending_age = undelivered_ids_.empty() ? Duration(0) : get_snapshot_age(*undelivered_ids_.begin());
-    message.mutable_heartbeat()->set_delivery_wait_ms(std::max(delivery_wait_, pending_age).count());
-    message.mutable_heartbeat()->set_has_delivery_backlog(pending_age > cluster_.cutoffs.commit);
-    message.mutable_heartbeat()->set_delivered_snapshot_id(delivered_snapshot_id_);
-    return message;
-  }
 
   void handle_heartbeat_reply(const std::string& coordinator, const HeartbeatReply& reply) {
     coordinator_statuses_[coordinator] = {environment_.get_monotonic_time(), reply.unready_reason()};
@@ -325,6 +298,8 @@ class GatewayIngest final : public Ingest {
   }
 
   void finish_submission(const Submission& submission, const FrameResult& result) {
+    check_invariant(decoding_count_ > 0 && decoding_byte_count_ >= submission.body->size(),
+                    "a frame of snapshot {} is answered twice", submission.snapshot_id);
     decoding_byte_count_ -= submission.body->size();
     --decoding_count_;
     if (result.status == IngestStatus::kLate) {
@@ -494,10 +469,6 @@ class GatewayIngest final : public Ingest {
   // Also read by decoding tasks.
   std::atomic<SnapshotId> expired_snapshot_id_ = 0;
   SnapshotId proposed_snapshot_id_ = 0;
-  SnapshotId delivered_snapshot_id_ = 0;
-  // The proposed snapshots after that one.
-  std::set<SnapshotId> undelivered_ids_;
-  Duration delivery_wait_{0};
   // Empty until the first frame that has to wait.
   std::optional<Duration> frozen_readings_deadline_ = Duration(0);
   std::size_t decoding_count_ = 0;

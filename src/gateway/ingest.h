@@ -76,8 +76,6 @@ class Ingest : public Role {
   virtual void submit_topology_change(const TopologyChangeRequest& request, TopologyChangeCallback callback) = 0;
   // For a request that is read now. Empty until the gateway has read the topology log.
   [[nodiscard]] virtual std::optional<ArrivalPosition> get_arrival_position() const = 0;
-  // Called when the responses that readers will request of a proposed estimate are encoded.
-  virtual void record_delivery(SnapshotId snapshot_id) = 0;
   // Lets the first frames wait briefly for the next call.
   virtual void await_frozen_readings() = 0;
   // `readings`, by sensor ID, are frozen in the newest estimate. Each stays so until its sensor delivers another value.

@@ -26,6 +26,8 @@ constexpr std::size_t kDiskThreadCount = 4;
 // waited in its sockets would run its passes in the order of arrival instead of by priority.
 constexpr int kRoleNicenessIncrement = 5;
 constexpr int kEstimationNicenessIncrement = 14;
+// Leaves a background thread a tenth of a busy core. Under SCHED_IDLE, another program could starve it.
+constexpr int kBackgroundNicenessIncrement = 10;
 // Above this size, opening every connection that might be used would take a quadratic number of handshakes.
 constexpr std::size_t kMaxFullyConnectedNodeCount = 64;
 constexpr Duration kEtcdHedgeDelayPerGateway{4};
@@ -99,6 +101,14 @@ std::unique_ptr<ThreadPool> make_compute_pool(const ClusterConfig& config, const
   return std::async(std::launch::async, make_pool).get();
 }
 
+std::unique_ptr<ThreadPool> make_background_pool(std::ptrdiff_t core_count) {
+  const auto make_pool = [core_count] {
+    setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kBackgroundNicenessIncrement);
+    return std::make_unique<ThreadPool>(std::max(kMinComputeThreadCount, core_count), core_count);
+  };
+  return std::async(std::launch::async, make_pool).get();
+}
+
 std::uint64_t generate_seed() {
   std::random_device device;
   return std::uniform_int_distribution<std::uint64_t>()(device);
@@ -115,6 +125,7 @@ ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig
       etcd_client_(loop, make_etcd_options(config, node, get_etcd_tls_files())),
       random_engine_(generate_seed()),
       compute_pool_(make_compute_pool(config, node)),
+      background_pool_(make_background_pool(std::max(core_count_, 1))),
       disk_pool_(std::make_unique<ThreadPool>(kDiskThreadCount)) {
   membership_.add_observer([this] { update_peers(membership_.get_record().value()); });
   for (const NodeConfig& peer : config.nodes) {
@@ -139,6 +150,7 @@ void ProcessEnvironment::update_peers(const protocol::MembershipRecord& record) 
 
 void ProcessEnvironment::stop_tasks() {
   compute_pool_->stop_threads();
+  background_pool_->stop_threads();
   disk_pool_->stop_threads();
 }
 
@@ -174,6 +186,10 @@ void ProcessEnvironment::run_compute_task(Callback task, Callback completion) {
 
 Duration ProcessEnvironment::get_oldest_compute_task_age() const {
   return compute_submission_times_.empty() ? Duration(0) : get_monotonic_time() - compute_submission_times_.front();
+}
+
+void ProcessEnvironment::run_background_task(Callback task, Callback completion) {
+  run_task(*background_pool_, std::move(task), std::move(completion));
 }
 
 void ProcessEnvironment::run_disk_task(Callback task, Callback completion) {

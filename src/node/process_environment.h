@@ -46,6 +46,7 @@ class ProcessEnvironment : public protocol::Environment {
   void send_message(const std::string& node_name, const protocol::Envelope& message) override;
   void open_connection(const std::string& node_name) override { transport_.connect_peer(node_name); }
   void run_compute_task(protocol::Callback task, protocol::Callback completion) override;
+  void run_background_task(protocol::Callback task, protocol::Callback completion) override;
   void run_disk_task(protocol::Callback task, protocol::Callback completion) override;
   void run_transaction(protocol::Transaction transaction, protocol::TransactionCallback callback) override;
 
@@ -62,6 +63,7 @@ class ProcessEnvironment : public protocol::Environment {
   // Of the unfinished compute tasks; monotonic and ascending.
   std::list<protocol::Duration> compute_submission_times_;
   std::unique_ptr<ThreadPool> compute_pool_;
+  std::unique_ptr<ThreadPool> background_pool_;
   std::unique_ptr<ThreadPool> disk_pool_;
 };
 

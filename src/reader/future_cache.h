@@ -30,6 +30,11 @@ class FutureCache {
   // A smaller one applies from the next insertion.
   void set_capacity(std::size_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
 
+  // Also true while the value is loading.
+  [[nodiscard]] bool contains(const std::string& key) const {
+    return entries_by_key_.contains(key) || pending_loads_.contains(key);
+  }
+
   // `load` returns a Future<SizedValue<Value>>. It is called inside this call or not at all.
   template <typename Loader>
   Future<Value> find_or_load(const std::string& key, Loader load) {

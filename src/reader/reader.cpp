@@ -22,7 +22,7 @@ void Reader::handle_message(const std::string& sender, const Envelope& message) 
     for (const std::string& manifest : message.proposed_publication().manifests()) {
       blobs.cache_blob(manifest);
     }
-  } else if (message.has_shard_copies()) {
+  } else if (message.has_shard_copies() && !is_behind()) {
     estimates.cache_shards({message.shard_copies().contents().begin(), message.shard_copies().contents().end()});
   } else if (message.has_topology_notice()) {
     if (const auto record = decode_record<TopologyRecord>(message.topology_notice().record());

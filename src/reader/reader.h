@@ -1,8 +1,8 @@
 #pragma once
 
 // The gateway's read path. Live reads use at most half of the compute threads, which leaves others for frames. Bulk
-// reads (old estimates, histories and network models) have their own threads and caches, so that they neither delay nor
-// evict live estimates.
+// reads (old estimates, histories and network models) have background threads and their own caches, so that they
+// neither delay nor evict live estimates.
 
 #include "reader/calibration_loader.h"
 #include "reader/estimate_loader.h"
@@ -27,6 +27,8 @@ struct Reader final : Role {
   Future<std::monostate> preload_plans(const BlobReference& layout);
   // The same for the newest topology version. Retries until it succeeds.
   void preload_initial_plans();
+  // Whether the live reads have a backlog, which only the newest estimate may then add to.
+  [[nodiscard]] bool is_behind() const { return tasks.get_urgent_wait() > cluster.cutoffs.get_resend_interval(); }
 
   Environment& environment;
   const ClusterDescription& cluster;
@@ -34,7 +36,8 @@ struct Reader final : Role {
   LogFollower log{environment, blobs};
   StatusProbe status{environment, blobs, log};
   TaskQueue tasks{environment, std::max(environment.get_core_count() / 2, 2), /*reserved_thread_count=*/1};
-  TaskQueue bulk_tasks{environment, std::max(environment.get_core_count() / 4, 1)};
+  TaskQueue bulk_tasks{environment, std::max(environment.get_core_count() / 4, 1), /*reserved_thread_count=*/0,
+                       TaskThreads::kBackground};
   PlanLoader plans{environment, blobs, tasks};
   EstimateLoader estimates{environment, blobs, tasks, plans};
   EstimateLoader bulk_estimates{environment, blobs, bulk_tasks, plans};

@@ -11,17 +11,22 @@
 
 namespace gridse::protocol {
 
-// In descending order. Decoding and the cluster's own work must not wait for the encoding of responses.
-enum class ReadTaskPriority : std::uint8_t { kCluster, kStandardResponse, kSmallResponse, kCustomResponse };
+// In descending order. kCluster is for decoding, alarms and the standard responses of the newest estimate, so that none
+// of them starves another. kCustomResponse has no deadline, and runs in the background.
+enum class ReadTaskPriority : std::uint8_t { kCluster, kSmallResponse, kCustomResponse };
+
+enum class TaskThreads : std::uint8_t { kByPriority, kBackground };
 
 class TaskQueue {
  public:
   static constexpr std::size_t kQueuedTaskLimit = 4096;
 
-  // A running task cannot be preempted, so the tasks of each priority below kStandardResponse leave
+  // A running task cannot be preempted, so the tasks of each priority below kCluster leave
   // `reserved_thread_count` of the threads to the other priorities.
-  TaskQueue(Environment& environment, int thread_limit, int reserved_thread_count = 0)
+  TaskQueue(Environment& environment, int thread_limit, int reserved_thread_count = 0,
+            TaskThreads threads = TaskThreads::kByPriority)
       : environment_(environment),
+        threads_(threads),
         idle_thread_count_(thread_limit),
         response_task_limit_(thread_limit - reserved_thread_count) {}
 
@@ -31,7 +36,8 @@ class TaskQueue {
     const auto packaged = std::make_shared<std::packaged_task<Result()>>(std::move(task));
     const Future<std::monostate> completion;
     if (queue_.size() < kQueuedTaskLimit) {
-      queue_.emplace(priority, QueuedTask{[packaged] { (*packaged)(); }, completion});
+      queue_.emplace(priority,
+                     QueuedTask{[packaged] { (*packaged)(); }, completion, environment_.get_monotonic_time()});
       start_next_task();
     } else {
       completion.set_error(std::make_exception_ptr(UnavailableError("the gateway's queue of read tasks is full")));
@@ -39,15 +45,22 @@ class TaskQueue {
     return completion.then([packaged](std::monostate) { return packaged->get_future().get(); });
   }
 
+  // Of the next task to start, unless that is a small or a custom response.
+  [[nodiscard]] Duration get_urgent_wait() const {
+    const bool is_waiting = !queue_.empty() && queue_.begin()->first == ReadTaskPriority::kCluster;
+    return is_waiting ? environment_.get_monotonic_time() - queue_.begin()->second.submission_time : Duration(0);
+  }
+
  private:
   struct QueuedTask {
     Callback task;
     Future<std::monostate> completion;
+    Duration submission_time;
   };
 
   void start_next_task() {
     auto entry = queue_.begin();
-    while (entry != queue_.end() && entry->first > ReadTaskPriority::kStandardResponse &&
+    while (entry != queue_.end() && entry->first > ReadTaskPriority::kCluster &&
            running_counts_[entry->first] == response_task_limit_) {
       entry = queue_.upper_bound(entry->first);
     }
@@ -58,7 +71,9 @@ class TaskQueue {
     --idle_thread_count_;
     ++running_counts_[priority];
     QueuedTask next = std::move(queue_.extract(entry).mapped());
-    environment_.run_compute_task(std::move(next.task), [this, priority, completion = next.completion] {
+    const bool is_background = threads_ == TaskThreads::kBackground || priority == ReadTaskPriority::kCustomResponse;
+    const auto run = is_background ? &Environment::run_background_task : &Environment::run_compute_task;
+    (environment_.*run)(std::move(next.task), [this, priority, completion = next.completion] {
       ++idle_thread_count_;
       --running_counts_[priority];
       start_next_task();
@@ -67,6 +82,7 @@ class TaskQueue {
   }
 
   Environment& environment_;
+  TaskThreads threads_;
   int idle_thread_count_;
   int response_task_limit_;
   std::map<ReadTaskPriority, int> running_counts_;

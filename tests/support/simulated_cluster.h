@@ -64,11 +64,7 @@ struct SimulatedCluster {
       coordinator_options.node_name = description.name;
       answer_pings(node, node.add_role(make_coordinator(node, cluster, coordinator_options)));
     } else if (description.role == NodeRole::kGateway) {
-      Ingest* ingest = gateways[description.name] = &node.add_role(make_ingest(node, cluster));
-      // Takes the place of the read path.
-      node.add_message_handler([ingest](const std::string&, const Envelope& message) {
-        ingest->record_delivery(message.proposed_publication().publication().snapshot_id());
-      });
+      gateways[description.name] = &node.add_role(make_ingest(node, cluster));
     } else {
       const Role& role = node.add_role(make_worker(node, cluster, worker_options));
       if (do_all_nodes_answer_pings) answer_pings(node, role);

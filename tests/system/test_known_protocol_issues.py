@@ -5,8 +5,6 @@ import subprocess
 import pytest
 
 REASONS = {
-    "FirstEstimatesOfAnOverloadAreNotLate": "only an overloaded cluster waits for a gateway before the commit",
-    "SlowerOfTwoOverloadedGatewaysHasABoundedBacklog": "only the faster gateway counts",
     "FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream": "the cutoffs adapt only to earlier attempts",
     "SilentStreamThatReturnsBeforeTheInputCutoffIsUsed": "a silent stream is not awaited",
     "HintsStopGrowingWhileAStoreIsDown": "hints have no size limit",

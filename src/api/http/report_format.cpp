@@ -10,7 +10,7 @@ namespace gridse::api {
 namespace {
 
 constexpr std::array<ReportFormat, 3> kFormats = {
-    {kJsonFormat, {"text/csv", encode_csv_report, /*cost_rank=*/1}, {kBinaryMediaType, encode_binary_report}}};
+    {kJsonFormat, {"text/csv", encode_csv_report}, {kBinaryMediaType, encode_binary_report}}};
 
 struct Preference {
   double quality = 0;

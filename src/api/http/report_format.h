@@ -8,11 +8,9 @@ namespace gridse::api {
 struct ReportFormat {
   std::string_view media_type;
   std::string (*encode_report)(const Report&) = nullptr;
-  // A format with a higher rank takes longer to encode.
-  int cost_rank = 0;
 };
 
-inline constexpr ReportFormat kJsonFormat{kJsonMediaType, encode_json_report, /*cost_rank=*/2};
+inline constexpr ReportFormat kJsonFormat{kJsonMediaType, encode_json_report};
 
 // Returns the format with the highest quality in the Accept header. Of equal ones it prefers that with the more
 // specific media range, and then JSON. Throws HttpError 406 if none is acceptable.

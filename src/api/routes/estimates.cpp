@@ -1,6 +1,7 @@
 #include "api/report/flow_tables.h"
 #include "api/report/sensor_tables.h"
 #include "api/routes/routes.h"
+#include "reader/lost_versions_error.h"
 #include "records/audit.h"
 
 namespace gridse::api {
@@ -43,16 +44,27 @@ Future<Outcome> read_outcome(Services& services, const Request& request) {
   return services.reader.log.read_commits(*snapshot_id, 1, wait).then(select_outcome);
 }
 
+Future<net::SharedBytes> deliver_latest_estimate(Services& services, const EstimateQuery& query) {
+  return protocol::catch_error<SupersededError>(
+      services.reader.log.read_latest_publication().then([&services, query](const protocol::Publication& latest) {
+        return deliver_estimate(services, latest, query, IfSuperseded::kFail);
+      }),
+      [&services, query](const SupersededError&) { return deliver_latest_estimate(services, query); });
+}
+
 Future<net::HttpResponse> get_view(Services& services, const Request& request, const EstimateView& view,
                                    protocol::EstimateFilter filter) {
   const EstimateQuery query{view, std::move(filter), request.find_text("table"),
                             negotiate_format(request.message.headers), request.client_name};
-  if (const auto snapshot_id = request.get_integer_or_latest("snapshot_id")) {
-    services.encoder.record_query(*snapshot_id, query);
+  const std::optional<protocol::SnapshotId> snapshot_id = request.get_integer_or_latest("snapshot_id");
+  if (!snapshot_id) {
+    std::ignore = request.find_integer("wait_ms", kWaitRangeMs);  // It has no effect, but must be valid.
+    return respond_with_body(deliver_latest_estimate(services, query), query.format.media_type);
   }
+  services.encoder.record_query(*snapshot_id, query);
   const auto encode_outcome = [&services, query](const Outcome& outcome) {
     if (const auto* publication = std::get_if<protocol::Publication>(&outcome)) {
-      return deliver_estimate(services, *publication, query);
+      return deliver_estimate(services, *publication, query, IfSuperseded::kEncode);
     }
     return Future(net::share_bytes(query.format.encode_report({.metadata = std::get<Json>(outcome)})));
   };

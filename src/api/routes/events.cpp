@@ -1,7 +1,9 @@
 // Server-sent events. A subscription is a cursor into the commit log that advances only when the client's socket has
 // accepted the previous event, so a slow client misses no outcome and occupies the memory of one event.
+// If it is the gateway that cannot keep up, the events of superseded estimates say so instead of carrying values.
 
 #include "api/routes/routes.h"
+#include "reader/lost_versions_error.h"
 
 namespace gridse::api {
 namespace {
@@ -17,28 +19,42 @@ std::string format_event(SnapshotId snapshot_id, const Json& data) {
   return fmt::format("id: {}\ndata: {}\n\n", snapshot_id, format_json(data));
 }
 
+struct EventCursor {
+  SnapshotId next_id = 0;
+  // The last values took the gateway longer than a period, and were the newest when it began.
+  bool is_gateway_behind = false;
+
+  auto operator<=>(const EventCursor&) const = default;
+};
+
 struct Events {
   std::vector<net::SharedBytes> buffers;
-  SnapshotId next_id = 0;
+  EventCursor cursor;
 };
+
+net::SharedBytes format_event_without_values(const protocol::Publication& publication, std::string_view status) {
+  Json description = describe_publication(publication);
+  description["status"] = status;
+  return net::share_bytes(format_event(publication.snapshot_id(), description));
+}
 
 // Subscriptions with the same cursor and query share one read.
 class EventReader {
  public:
   explicit EventReader(Services& services) : services_(services) {}
 
-  // Returns the events from `next_id` on of one commit record, or a keep-alive comment. Without `query` they carry no
+  // Returns the events from `cursor` on of one commit record, or a keep-alive comment. Without `query` they carry no
   // values.
-  Future<Events> read_events(SnapshotId next_id, const std::optional<EstimateQuery>& query) {
-    const auto [entry, is_new] = pending_reads_.try_emplace({next_id, query ? format_filter(query->filter) : ""});
+  Future<Events> read_events(EventCursor cursor, const std::optional<EstimateQuery>& query) {
+    const auto [entry, is_new] = pending_reads_.try_emplace({cursor, query ? format_filter(query->filter) : ""});
     Future<Events> events = entry->second;
     if (is_new) {
       if (query) {
-        services_.encoder.record_query(next_id, *query);
+        services_.encoder.record_query(cursor.next_id, *query);
       }
       events.on_ready([this, entry = entry](const Future<Events>&) { pending_reads_.erase(entry); });
-      events.set_result(services_.reader.log.read_commits(next_id, 1, kKeepAliveInterval)
-                            .then(std::bind_front(&EventReader::encode_events, this, next_id, query)));
+      events.set_result(services_.reader.log.read_commits(cursor.next_id, 1, kKeepAliveInterval)
+                            .then(std::bind_front(&EventReader::encode_events, this, cursor, query)));
     }
     return events.then([this](const Events& ready) {
       return write_limiter_.wait_for_slot().then([ready](std::monostate) { return ready; });
@@ -46,43 +62,57 @@ class EventReader {
   }
 
  private:
-  Future<Events> encode_events(SnapshotId next_id, const std::optional<EstimateQuery>& query,
+  Future<Events> encode_events(EventCursor cursor, const std::optional<EstimateQuery>& query,
                                const std::vector<CommitRecord>& records) {
     if (records.empty()) {
-      return Future(Events{{net::share_bytes(": keep-alive\n\n")}, next_id});
+      return Future(Events{{net::share_bytes(": keep-alive\n\n")}, cursor});
     }
     if (!protocol::is_published(records.front())) {
-      return Future(encode_skips(next_id, records.front()));
+      return Future(encode_skips(cursor, records.front()));
     }
     const protocol::Publication& publication = records.front().last_publication();
-    const SnapshotId snapshot_id = publication.snapshot_id();
-    next_id = snapshot_id + services_.cluster.period.count();
-    if (const bool is_expired = snapshot_id < services_.reader.log.get_first_retained_id(); is_expired || !query) {
-      Json description = describe_publication(publication);
-      if (is_expired) {
-        description["status"] = "expired";
-      }
-      return Future(Events{{net::share_bytes(format_event(snapshot_id, description))}, next_id});
+    cursor.next_id = publication.snapshot_id() + services_.cluster.period.count();
+    if (const bool is_expired = publication.snapshot_id() < services_.reader.log.get_first_retained_id();
+        is_expired || !query) {
+      return Future(Events{{format_event_without_values(publication, is_expired ? "expired" : "published")}, cursor});
     }
-    return deliver_estimate(services_, publication, *query).then([snapshot_id, next_id](const net::SharedBytes& body) {
-      return Events{{net::share_bytes(fmt::format("id: {}\ndata: ", snapshot_id)), body, net::share_bytes("\n\n")},
-                    next_id};
-    });
+    return encode_values(cursor, publication, *query);
   }
 
-  [[nodiscard]] Events encode_skips(SnapshotId next_id, const CommitRecord& record) const {
+  Future<Events> encode_values(EventCursor cursor, const protocol::Publication& publication,
+                               const EstimateQuery& query) {
+    const auto omit_values = [publication, next_id = cursor.next_id](auto&&...) {
+      return Future(Events{{format_event_without_values(publication, "superseded")}, {next_id, true}});
+    };
+    const bool is_newest = !services_.encoder.is_superseded(publication);
+    if (!is_newest && cursor.is_gateway_behind) {
+      return omit_values();
+    }
+    const protocol::Environment& environment = services_.reader.environment;
+    const auto make_events =
+        [&environment, is_newest, snapshot_id = publication.snapshot_id(), next_id = cursor.next_id,
+         deadline = environment.get_monotonic_time() + services_.cluster.period](const net::SharedBytes& body) {
+          return Events{{net::share_bytes(fmt::format("id: {}\ndata: ", snapshot_id)), body, net::share_bytes("\n\n")},
+                        {next_id, is_newest && environment.get_monotonic_time() > deadline}};
+        };
+    const IfSuperseded if_superseded = cursor.is_gateway_behind ? IfSuperseded::kFail : IfSuperseded::kEncode;
+    return protocol::catch_error<SupersededError>(
+        deliver_estimate(services_, publication, query, if_superseded).then(make_events), omit_values);
+  }
+
+  [[nodiscard]] Events encode_skips(EventCursor cursor, const CommitRecord& record) const {
     std::string events;
-    next_id = std::max(next_id, record.first_snapshot_id());
+    SnapshotId& next_id = cursor.next_id = std::max(cursor.next_id, record.first_snapshot_id());
     for (int count = 0; count < kSkipsPerWrite && next_id <= record.snapshot_id(); ++count) {
       events += format_event(next_id, describe_skip(next_id, record));
       next_id += services_.cluster.period.count();
     }
-    return {{net::share_bytes(std::move(events))}, next_id};
+    return {{net::share_bytes(std::move(events))}, cursor};
   }
 
   Services& services_;
   BurstLimiter write_limiter_{services_.reader.environment, kWritesPerIteration};
-  std::map<std::pair<SnapshotId, std::string>, Future<Events>> pending_reads_;
+  std::map<std::pair<EventCursor, std::string>, Future<Events>> pending_reads_;
 };
 
 class Subscription : public std::enable_shared_from_this<Subscription> {
@@ -95,7 +125,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
         responder_(std::move(responder)),
         headers_(std::move(headers)),
         query_(std::move(query)),
-        next_id_(services.cluster.round_up_to_snapshot(after_id + 1)),
+        cursor_{services.cluster.round_up_to_snapshot(after_id + 1)},
         on_end_(std::move(on_end)) {}
 
   void start_stream() {
@@ -118,14 +148,14 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
 
   void read_next_outcome() {
     if (!std::exchange(is_reading_, true)) {
-      reader_.read_events(next_id_, query_).on_ready(bind_weakly(&Subscription::write_events));
+      reader_.read_events(cursor_, query_).on_ready(bind_weakly(&Subscription::write_events));
     }
   }
 
   void write_events(const Future<Events>& ready) {
     try {
       std::ignore = access_.authorize_client(headers_, AccessRole::kViewer);  // The token may be revoked.
-      next_id_ = ready.get_value().next_id;
+      cursor_ = ready.get_value().cursor;
     } catch (const std::exception&) {
       // A comment, so that every `data` line of the stream is an outcome.
       const net::SharedBytes problem = make_problem_response(std::current_exception()).body;
@@ -146,7 +176,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   Responder responder_;
   net::HttpHeaders headers_;
   std::optional<EstimateQuery> query_;  // empty if the events carry no values
-  SnapshotId next_id_;
+  EventCursor cursor_;
   std::function<void(const std::shared_ptr<Subscription>&)> on_end_;
   bool is_reading_ = false;
 };

@@ -38,8 +38,8 @@ struct Services {
 
 // Encodes an estimate for a reader, which ends the delivery stage of the snapshot's wait.
 inline Future<net::SharedBytes> deliver_estimate(Services& services, const protocol::Publication& publication,
-                                                 const EstimateQuery& query) {
-  return services.encoder.encode_estimate(publication, query)
+                                                 const EstimateQuery& query, IfSuperseded if_superseded) {
+  return services.encoder.encode_estimate(publication, query, if_superseded)
       .then([&services, snapshot_id = publication.snapshot_id()](const net::SharedBytes& body) {
         services.outcomes.record_delivery(snapshot_id);
         return body;

@@ -89,12 +89,7 @@ Json describe_nodes(const protocol::ClusterDescription& cluster, const ClusterSt
 }
 
 std::string describe_shedding(const protocol::LoadShedding& shedding) {
-  std::string text =
-      fmt::format("the cluster is overloaded and sheds {:.0f}% of the feeders", 100 * shedding.shed_fraction());
-  if (!shedding.shed_areas().empty()) {
-    text += fmt::format(" of the areas whose gateways are late: {}", fmt::join(shedding.shed_areas(), ", "));
-  }
-  return text;
+  return fmt::format("the cluster is overloaded and sheds {:.0f}% of the feeders", 100 * shedding.shed_fraction());
 }
 
 // A link can be cut between two nodes that this gateway reaches.

@@ -62,12 +62,7 @@ void Committer::record_message(const std::string& sender, const Envelope& messag
   }
 }
 
-void Committer::record_heartbeat(const std::string& sender, const Heartbeat& heartbeat) {
-  const bool were_gateways_late = deliveries_.has_backlog() || are_gateways_overloaded_;
-  deliveries_.record_heartbeat(sender, heartbeat);
-  if (were_gateways_late) {
-    context_.trigger.schedule_run();
-  }
+void Committer::record_heartbeat(const Heartbeat& heartbeat) {
   for (auto& [snapshot_id, round] : rounds_) {
     round.add_heartbeat(heartbeat);
   }
@@ -130,7 +125,6 @@ void Committer::advance_committer() {
   for (auto& [snapshot_id, round] : rounds_) {
     round.advance_round();
   }
-  update_gateway_overload();
   if (std::optional<CommitRecord> record = is_append_in_flight_ ? std::nullopt : prepare_record()) {
     is_append_in_flight_ = true;
     add_load_feedback(*record);
@@ -144,12 +138,6 @@ void Committer::advance_committer() {
 SkipReason Committer::describe_skip(SnapshotId snapshot_id, const SnapshotRound& round) const {
   if (model_upgrader_.uses_outdated_model(snapshot_id)) {
     return {NO_FACTORS, "the network model of an earlier release was still being upgraded"};
-  }
-  if (deliveries_.has_backlog()) {
-    return {DELIVERY_BACKLOG, "the gateways were still encoding an earlier estimate"};
-  }
-  if (snapshot_id == undelivered_snapshot_id_ && snapshot_id != appended_publication_id_) {
-    return {DELIVERY_BACKLOG, "no gateway had encoded the estimate before the cutoff"};
   }
   return round.describe_failure();
 }
@@ -171,27 +159,9 @@ void Committer::add_load_feedback(CommitRecord& record) const {
     load = round->second.measure_load();
   }
   if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit) {
-    add_delivery(head->record, record, load);
     *record.mutable_load_shedding() =
         update_load_shedding(head->record.load_shedding(), load, context_.cluster.cutoffs);
     record_attempt_duration(head->record, load, record);
-  }
-}
-
-// The gateways report on the previous estimate. A fast snapshot suggests that the overload has ended since. That is
-// believed once, because shedding also makes it fast.
-void Committer::add_delivery(const CommitRecord& head, const CommitRecord& record, SnapshotLoad& load) const {
-  const LoadShedding& shedding = head.load_shedding();
-  if (!is_published(head) && head.skip_cause() != DELIVERY_BACKLOG && record.skip_cause() != DELIVERY_BACKLOG) {
-    load.is_unfinished |= shedding.has_tried_recovery() && is_published(record);
-    return;
-  }
-  const bool has_overload_ended = shedding.shed_fraction() > 0 && !shedding.has_tried_recovery() &&
-                                  is_published(record) &&
-                                  load.busy_duration <= 2 * context_.cluster.cutoffs.get_resend_interval();
-  if (const std::optional<LoadedTopology> topology = context_.view.find_newest_topology();
-      topology && !has_overload_ended) {
-    deliveries_.add_delivery(head.last_publication(), topology->network->areas.size(), load);
   }
 }
 
@@ -243,34 +213,14 @@ std::optional<CommitRecord> Committer::prepare_early_skip(SnapshotId snapshot_id
 }
 
 // A switch that precedes the snapshot and is about to be appended would make the estimate wrong, so it goes first.
-// Another estimate would only lengthen the gateways' backlog, so it waits for that too, and may be skipped.
 std::optional<Publication> Committer::prepare_publication(SnapshotId snapshot_id) {
   if (!rounds_.contains(snapshot_id) || model_upgrader_.uses_outdated_model(snapshot_id) ||
-      (snapshot_id != appended_publication_id_ && deliveries_.has_backlog()) ||
       (topology_writer_.has_pending_change(snapshot_id) &&
        !context_.check_time_reached(snapshot_id + context_.cluster.cutoffs.get_freeze_cutoff().count()))) {
     return std::nullopt;
   }
   // This also proposes the estimate to the gateways.
-  std::optional<Publication> publication = rounds_.at(snapshot_id).prepare_publication(peer_timeout_);
-  if (publication && snapshot_id != appended_publication_id_ && are_gateways_overloaded_ &&
-      deliveries_.is_undelivered(snapshot_id)) {
-    undelivered_snapshot_id_ = snapshot_id;
-    return std::nullopt;
-  }
-  return publication;
-}
-
-// One late delivery may be caused by a pause. Shedding shows that the overload has lasted. The estimate that ends the
-// shedding may itself be partial, so the wait lasts until a timely delivery has confirmed the recovery.
-void Committer::update_gateway_overload() {
-  const LoadShedding& shedding = context_.view.get_load_shedding();
-  if (are_gateways_overloaded_) {
-    const bool was_timely = !deliveries_.is_undelivered(undelivered_snapshot_id_) && !deliveries_.has_missed_deadline();
-    are_gateways_overloaded_ = shedding.is_overloaded() || shedding.has_tried_recovery() || !was_timely;
-  } else {
-    are_gateways_overloaded_ = shedding.shed_fraction() > 0 && deliveries_.has_missed_deadline();
-  }
+  return rounds_.at(snapshot_id).prepare_publication(peer_timeout_);
 }
 
 std::optional<CommitRecord> Committer::prepare_skip(SnapshotId snapshot_id) {

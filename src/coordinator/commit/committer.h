@@ -5,7 +5,6 @@
 
 #include <map>
 
-#include "coordinator/commit/delivery_monitor.h"
 #include "coordinator/commit/snapshot_round.h"
 #include "coordinator/topology/model_upgrader.h"
 #include "coordinator/topology/topology_writer.h"
@@ -22,7 +21,7 @@ class Committer {
 
   // Records frame notices, factors, shards and the peers' notices, and ignores other messages.
   void record_message(const std::string& sender, const Envelope& message);
-  void record_heartbeat(const std::string& sender, const Heartbeat& heartbeat);
+  void record_heartbeat(const Heartbeat& heartbeat);
   // Called once per heartbeat interval. A late call shows that this coordinator itself has been busy.
   void start_interval();
   // The topology log must have its initial version.
@@ -36,9 +35,7 @@ class Committer {
   [[nodiscard]] std::int64_t get_expiry_time_ms(SnapshotId snapshot_id) const;
   [[nodiscard]] SkipReason describe_skip(SnapshotId snapshot_id, const SnapshotRound& round) const;
   void add_pending_skip(SnapshotId snapshot_id, const SkipReason& reason);
-  void update_gateway_overload();
   void add_load_feedback(CommitRecord& record) const;
-  void add_delivery(const CommitRecord& head, const CommitRecord& record, SnapshotLoad& load) const;
   std::optional<CommitRecord> prepare_record();
   std::optional<Publication> prepare_publication(SnapshotId snapshot_id);
   std::optional<CommitRecord> prepare_skip(SnapshotId snapshot_id);
@@ -53,14 +50,9 @@ class Committer {
   std::map<SnapshotId, CommitRecord> pending_skips_;
   // Of the last round that passed its commit cutoff.
   SnapshotLoad expired_round_load_;
-  DeliveryMonitor deliveries_{context_.environment, context_.cluster};
-  // While this holds, a publication waits until a gateway has encoded it.
-  bool are_gateways_overloaded_ = false;
   PeerTimeout peer_timeout_{context_};
   // The last snapshot whose publication this coordinator has tried to append.
   SnapshotId appended_publication_id_ = 0;
-  // The last one whose publication has waited for a gateway.
-  SnapshotId undelivered_snapshot_id_ = 0;
   // The cluster time from which the gateways may be asked again for their frame notices.
   std::int64_t frame_query_time_ms_ = 0;
   Duration interval_start_time_{0};  // monotonic

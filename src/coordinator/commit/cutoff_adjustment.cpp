@@ -16,7 +16,7 @@ void record_attempt_duration(const CommitRecord& previous, const SnapshotLoad& l
       durations_ms.erase(durations_ms.begin(), durations_ms.end() - 1);
     }
     const Duration attempt_duration = *load.attempt_duration * (load.was_interrupted ? 2 : 1);
-    durations_ms.Add(std::max(attempt_duration + load.delivery_duration, Duration(0)).count());
+    durations_ms.Add(std::max(attempt_duration, Duration(0)).count());
     // Shedding shortens the attempts. Later cutoffs would then leave no time for the feeders that are admitted again.
     if (previous.load_shedding().shed_fraction() > 0) {
       *durations_ms.rbegin() = std::ranges::max(durations_ms);

@@ -151,8 +151,7 @@ void SnapshotRound::update_expectations() {
   const LoadShedding& shedding = context_.view.get_load_shedding();
   StreamSet silent_streams =
       context_.streams.find_silent_streams(context_.freshness.get_previous_manifest(), topology_, snapshot_id_);
-  if (shedding_ && shedding_->shed_fraction() == shedding.shed_fraction() &&
-      std::ranges::equal(shedding_->shed_areas(), shedding.shed_areas()) && silent_streams_ == silent_streams) {
+  if (shedding_ && shedding_->shed_fraction() == shedding.shed_fraction() && silent_streams_ == silent_streams) {
     return;
   }
   shedding_ = shedding;

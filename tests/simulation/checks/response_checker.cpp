@@ -108,6 +108,16 @@ void ResponseChecker::check_outcome(SnapshotId snapshot_id, std::optional<Id> zo
   }
 }
 
+void ResponseChecker::check_superseded_event(SnapshotId snapshot_id, std::string_view body) const {
+  const auto entry = history_.outcomes.find(snapshot_id);
+  check_property(entry != history_.outcomes.end() && entry->second.estimate &&
+                     entry->second.estimate->topology_version == read_integer_member(body, "topology_version") &&
+                     std::any_of(std::next(entry), history_.outcomes.end(),
+                                 [](const auto& later) { return later.second.estimate.has_value(); }),
+                 kSingleOutcome, "snapshot {} has the event {}, but no such estimate or no later one", snapshot_id,
+                 body);
+}
+
 std::int64_t read_integer_member(std::string_view json, std::string_view key) {
   constexpr std::size_t kMaximumLength = 24;
   const std::string prefix = fmt::format("\"{}\":", key);

@@ -14,6 +14,8 @@ class ResponseChecker {
 
   // `body` is the JSON outcome of a snapshot, for the whole network or as one zone reports it.
   void check_outcome(SnapshotId snapshot_id, std::optional<Id> zone_id, std::string_view body);
+  // A later estimate must have been published.
+  void check_superseded_event(SnapshotId snapshot_id, std::string_view body) const;
 
  private:
   const History& history_;

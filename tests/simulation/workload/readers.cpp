@@ -120,11 +120,18 @@ void Subscriber::handle_data(const std::string& data) {
 }
 
 void Subscriber::handle_event(SnapshotId snapshot_id, std::string_view body) {
-  checker_.check_outcome(snapshot_id, std::nullopt, body);
+  const bool is_superseded = body.find(R"("status":"superseded")") != std::string_view::npos;
+  if (is_superseded) {
+    checker_.check_superseded_event(snapshot_id, body);
+    context_.log.increment_counter("read: superseded event");
+  } else {
+    checker_.check_outcome(snapshot_id, std::nullopt, body);
+  }
   check_property(history_.outcomes.upper_bound(last_event_id_) == history_.outcomes.find(snapshot_id), kReadOrder,
                  "the event of snapshot {} follows that of snapshot {}", snapshot_id, last_event_id_);
   last_event_id_ = snapshot_id;
-  if (std::optional<std::int64_t>& time_ms = history_.outcomes.at(snapshot_id).delivery_time_ms; !time_ms) {
+  if (std::optional<std::int64_t>& time_ms = history_.outcomes.at(snapshot_id).delivery_time_ms;
+      !time_ms && !is_superseded) {
     time_ms = context_.get_time_ms();
     context_.log.add_line("delivered snapshot {}", snapshot_id);
   }

@@ -1,7 +1,5 @@
 // All gateways are slow, or those of one area among two.
 
-#include <gtest/gtest-spi.h>
-
 #include <ranges>
 
 #include "api/http/response.h"
@@ -33,15 +31,20 @@ class AreaOverloadTest : public testing::Test, public SubstationCluster {
   }
 };
 
-TEST_F(AreaOverloadTest, OnlyTheAreaOfTheSlowGatewaysIsShed) {
+TEST_F(AreaOverloadTest, ReaderOfSlowGatewaysCausesNoShedding) {
   read_through_slow_gateways("&area=1");
   EXPECT_FALSE(has_stale_zone(0));
-  EXPECT_TRUE(has_stale_zone(1));
-  EXPECT_THAT(get_json("/v1/status").at("problems").dump(), testing::HasSubstr("gateways are late: 1"));
+  EXPECT_FALSE(has_stale_zone(1));
 }
 
 TEST_F(AreaOverloadTest, ExportedCaseListsTheStaleFeeders) {
-  read_through_slow_gateways("&area=1");
+  start_substations(make_network({0, 1, 2, 3}), 2 * kSubstationBusCount);
+  lose_messages([lost_id = std::optional<Id>()](const std::string&, const protocol::Envelope& message) mutable {
+    return std::ranges::any_of(message.factor_batch().reports(), [&](const protocol::FactorReport& report) {
+      return report.feeder_id() == (lost_id = lost_id.value_or(report.feeder_id()));
+    });
+  });
+  publish_snapshots(1);
   const Json estimate = get_json("/v1/estimates/latest?table=zones");
   std::set<Id> expected_ids;
   for (const Json& zone : estimate.at("zones")) {
@@ -133,29 +136,44 @@ class GatewayOverloadTest : public ServiceTest {
   SnapshotId proposed_id_ = 0;
 };
 
-TEST_F(GatewayOverloadTest, SubscribersGetSkipsInsteadOfLateEstimates) {
+// One encoding then takes longer than a period.
+constexpr Duration kOverloadedTaskDuration{800};
+
+TEST_F(GatewayOverloadTest, SubscribersGetTheNewestValuesAndEveryOutcome) {
+  const Exchange& outcomes = start_request({.target = "/v1/events"}, 0);
   const Exchange& subscription = start_request({.target = "/v1/events?values=true"}, 0);
   start_request({.target = "/v1/events?values=true"}, 1);
-  ASSERT_GT(count_published(subscription, 2), 0);
-  set_read_task_duration(Duration(800));
-  count_published(subscription, 5);
-  EXPECT_EQ(count_published(subscription, 12), 0);
-  EXPECT_THAT(subscription.body, testing::HasSubstr("no gateway had encoded the estimate"));
+  ASSERT_GT(count_published(outcomes, 2), 0);
+  set_read_task_duration(kOverloadedTaskDuration);
+  for (int count = 0; count < 30; ++count) {
+    ASSERT_EQ(count_published(outcomes, 1), 1);
+    ASSERT_LE(outcomes.parse_events().size(), subscription.parse_events().size() + 5);
+  }
+  const std::vector<Json> events = subscription.parse_events();
+  const auto is_superseded = [](const Json& event) { return event.at("status") == "superseded"; };
+  EXPECT_GE(std::ranges::count_if(events, is_superseded), 5);
+  EXPECT_GE(std::ranges::count_if(events, [](const Json& event) { return event.contains("buses"); }), 5);
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    EXPECT_EQ(events[index].at("snapshot_id"), outcomes.parse_events().at(index).at("snapshot_id"));
+  }
   simulation.get_fault_model() = {};
-  count_published(subscription, 3);
+  count_published(subscription, 5);
   EXPECT_EQ(count_published(subscription, 3), 3);
+  const Json& omitted_id = std::ranges::find_if(events, is_superseded)->at("snapshot_id");
+  EXPECT_TRUE(get_json("/v1/estimates/" + omitted_id.dump()).contains("buses"));
 }
 
-TEST_F(GatewayOverloadTest, ReadersOfDecidedSnapshotsGetSkipsInsteadOfLateEstimates) {
+TEST_F(GatewayOverloadTest, ReadersOfEverySnapshotNeitherCauseSkipsNorDelayTheNewest) {
   const Exchange& outcomes = start_request({.target = "/v1/events"}, 0);
   queries_ = {""};
   ASSERT_GT(count_published(outcomes, 2), 0);
-  set_read_task_duration(Duration(800));
-  count_published(outcomes, 5);
-  EXPECT_EQ(count_published(outcomes, 12), 0);
-  queries_.clear();
-  count_published(outcomes, 7);
-  EXPECT_EQ(count_published(outcomes, 3), 3);
+  set_read_task_duration(kOverloadedTaskDuration);
+  EXPECT_EQ(count_published(outcomes, 30), 30);
+  const SnapshotId newest_id = outcomes.parse_events().back().at("snapshot_id");
+  const Exchange& latest = start_request({.target = "/v1/estimates/latest"}, 0);
+  EXPECT_EQ(count_published(outcomes, 10), 10);
+  ASSERT_EQ(latest.status, 200);
+  EXPECT_GE(latest.parse_body().at("snapshot_id"), newest_id);
 }
 
 TEST_F(GatewayOverloadTest, EquivalentQueriesCauseNoSkip) {
@@ -177,7 +195,6 @@ TEST_F(GatewayOverloadTest, FurtherMediaTypesCauseNoSkip) {
   EXPECT_EQ(count_published(outcomes, 12), 12);
 }
 
-// Expected failure: only the cheapest media type counts as the load (journal/bugs/viewer-causes-skips.md).
 TEST_F(GatewayOverloadTest, JsonBesideABinaryReaderIsNotLate) {
   const Exchange& subscription = start_request({.target = "/v1/events?values=true"}, 0);
   const auto has_outcome_at_deadline = [&] {
@@ -191,8 +208,7 @@ TEST_F(GatewayOverloadTest, JsonBesideABinaryReaderIsNotLate) {
   set_read_task_duration(kTaskDurationAtCapacity);
   ASSERT_TRUE(has_outcome_at_deadline());
   media_types_ = {kBinaryMediaType};
-  const bool is_on_time = has_outcome_at_deadline();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_on_time), "is_on_time");
+  EXPECT_TRUE(has_outcome_at_deadline());
 }
 
 // Both gateways get ten requests per second, each with another filter.
@@ -242,12 +258,10 @@ TEST_F(SaturatingViewerTest, CausesNoSkipOnOneCoreAtHalfCapacity) {
   EXPECT_TRUE(publishes_all_with_viewer());
 }
 
-// Expected failure: a running response is not preempted (journal/bugs/viewer-causes-skips.md).
 TEST_F(SaturatingViewerTest, CausesNoSkipOnOneCoreAtCapacity) {
   set_read_task_duration(kTaskDurationAtCapacity);
   share_one_core();
-  const bool has_no_skip = publishes_all_with_viewer();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_no_skip), "has_no_skip");
+  EXPECT_TRUE(publishes_all_with_viewer());
 }
 
 }  // namespace

@@ -45,15 +45,6 @@ TEST(LoadSheddingTest, EndsWithTheFirstFastSnapshot) {
   EXPECT_EQ(update_load_shedding(state, {.busy_duration = Duration(100)}, {}).shed_fraction(), 0);
 }
 
-TEST(LoadSheddingTest, LateDeliveryIsSaturationOnlyIfTheGatewaysWereSlow) {
-  LoadShedding state;
-  state.set_is_overloaded(true);
-  SnapshotLoad load{.busy_duration = Duration(900), .delivery_wait = Duration(1420), .delivery_duration = Duration(30)};
-  EXPECT_EQ(update_load_shedding(state, load, {}).shed_fraction(), 0);
-  load.delivery_duration = Duration(520);
-  EXPECT_EQ(update_load_shedding(state, load, {}).shed_fraction(), 0.5);
-}
-
 // A CPU quota: the first 300 ms of a period's work run at full speed, and the rest ten times more slowly.
 TEST(LoadSheddingTest, FailedRecoveryIsNotRepeatedUnderTheSameLoad) {
   LoadShedding state;
@@ -72,17 +63,18 @@ TEST(LoadSheddingTest, FailedRecoveryIsNotRepeatedUnderTheSameLoad) {
   EXPECT_LE(skip_count, 3);
 }
 
-TEST(LoadSheddingTest, ConvergesToTimelyDeliveriesAndEndsWithTheFirstFastSnapshot) {
+TEST(LoadSheddingTest, ConvergesToTimelyCommitsAndEndsWithTheFirstFastSnapshot) {
   LoadShedding state;
-  Duration wait(0);
-  for (int index = 0; index < 100; ++index) {
-    const Duration work(static_cast<int>(400 + (800 * (1 - state.shed_fraction()))));
-    const Duration previous_wait = std::exchange(wait, 2 * work);
+  Duration work(0);
+  for (int index = 0; index < 25; ++index) {
+    work = Duration(static_cast<int>(800 + (1600 * (1 - state.shed_fraction()))));
+    const bool is_late = work > Cutoffs().commit;
     state = update_load_shedding(
-        state, {.busy_duration = work, .delivery_wait = previous_wait, .delivery_duration = previous_wait / 2}, {});
-    EXPECT_TRUE(index < 3 || wait.count() < 1400) << index;
+        state,
+        {.busy_duration = std::min(work, Cutoffs().commit), .is_unfinished = is_late, .was_interrupted = is_late}, {});
+    EXPECT_TRUE(index < 3 || !is_late) << index;
   }
-  EXPECT_NEAR(wait.count(), 1175, 75);
+  EXPECT_NEAR(work.count(), 1175, 75);
   EXPECT_EQ(update_load_shedding(state, {.busy_duration = Duration(100)}, {}).shed_fraction(), 0);
 }
 

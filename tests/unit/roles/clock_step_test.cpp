@@ -50,21 +50,6 @@ TEST_F(ClockStepTest, PublicationResumesWithTheChangesOfTheGap) {
   EXPECT_GE(outcome.record.last_publication().topology_version(), 3);
 }
 
-TEST_F(ClockStepTest, DeliveryUnderTheWrongTimeIsNoOverload) {
-  start_cluster();
-  const SnapshotId snapshot_id = run_snapshot().record.snapshot_id();
-  set_all_clocks(1h);
-  for (const auto& [name, gateway] : gateways) {
-    gateway->record_delivery(snapshot_id + 1);
-  }
-  set_all_clocks(0ms);
-  drop_messages([](auto&&, auto&&, const Envelope& message) {
-    EXPECT_LE(message.heartbeat().delivery_wait_ms(), kPromptWait.count());
-    return false;
-  });
-  simulation.run_for(1s);
-}
-
 TEST_F(ClockStepTest, FirstFrameAfterALongOutageIsPublishedAndTheOutageSkipped) {
   start_cluster();
   const SnapshotId last_id = run_snapshot().record.snapshot_id();

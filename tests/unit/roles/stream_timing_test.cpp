@@ -226,38 +226,17 @@ TEST_F(StreamTimingTest, OneSlowSnapshotCostsTheNextOneNoLateFrame) {
   expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 900ms}), 900ms + kPromptWait);
 }
 
-TEST_F(StreamTimingTest, FirstFastSnapshotEndsSheddingDespiteThePreviousLateDelivery) {
+TEST_F(StreamTimingTest, LateProposalsStartNoShedding) {
   start_cluster();
-  simulation.get_fault_model().get_message_delays = [](auto&&, auto&&, const Envelope& message) {
-    return std::vector<Duration>{message.has_proposed_publication() ? 1100ms : 1ms};
-  };
-  simulation.get_fault_model().get_compute_duration = [](const auto&) { return 120ms; };
-  for (int count = 0; count < 3; ++count) {
-    run_snapshot();
-  }
-  ASSERT_GE(run_snapshot().record.load_shedding().shed_fraction(), 0.5);
-  simulation.get_fault_model() = {};
-  // The round must last a heartbeat interval to receive the gateways' reports.
-  simulation.get_fault_model().get_compute_duration = [](const auto&) { return 30ms; };
-  EXPECT_EQ(run_snapshot().record.load_shedding().shed_fraction(), 0);
-  simulation.get_fault_model() = {};
-  expect_complete_estimate(run_snapshot());
-}
-
-TEST_F(StreamTimingTest, SlowGatewayWhoseTwinIsDownStartsShedding) {
-  start_cluster();
-  simulation.get_node("gateway-1").kill();
   simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
     return name.starts_with("worker") ? 140ms : 1ms;
   };
   simulation.get_fault_model().get_message_delays = [](auto&&, auto&&, const Envelope& message) {
-    return std::vector{message.has_proposed_publication() ? 1300ms : 20ms};
+    return std::vector{message.has_proposed_publication() ? 1700ms : 20ms};
   };
-  double shed_fraction = 0;
   for (int count = 0; count < 6; ++count) {
-    shed_fraction = std::max(shed_fraction, run_snapshot().record.load_shedding().shed_fraction());
+    expect_complete_estimate(run_snapshot(), cluster.cutoffs.commit);
   }
-  EXPECT_GT(shed_fraction, 0);
 }
 
 TEST_F(StreamTimingTest, SkipsDueToLateSourcesStartNoShedding) {

@@ -42,7 +42,9 @@ class History:
         @cache
         def read_label(digest: str) -> tuple[Label, bool]:
             body = record.read_document(digest)
-            label = Label(body["snapshot_id"], body["status"], body.get("topology_version"), body.get("reason"))
+            # The event of a published estimate whose values the gateway left out.
+            status = "published" if body["status"] == "superseded" and "buses" not in body else body["status"]
+            label = Label(body["snapshot_id"], status, body.get("topology_version"), body.get("reason"))
             return label, "buses" in body
 
         self.stream_operations = record.read_operations(Kind.SUBSCRIPTION, Kind.EVENT)

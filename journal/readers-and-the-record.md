@@ -1,0 +1,37 @@
+# Readers never affect the record
+
+## Problem
+
+A gateway's encoding time went through its heartbeats into the committer, which shed feeders or skipped snapshots
+([overloaded-gateways.md](bugs/overloaded-gateways.md)). So a reader damaged the permanent record for everyone, and three fixes
+([viewer-causes-skips.md](bugs/viewer-causes-skips.md)) left three known issues. The feedback did not even bound the delay: an overloaded gateway delivered 9 s late.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Remove the feedback and nothing else | Tried before: 20 of 20 estimates late ([timing-mechanisms.md](timing-mechanisms.md)), because the backlog grows without a bound |
+| Commit only what a gateway has encoded | A prototype bounded the wait at 1.9 s, but skipped 6 of 24 snapshots. Readers still decide the record |
+| **Always publish, and let each gateway leave estimates out** | Chosen |
+
+It deletes `DeliveryMonitor`, the committer's wait for a gateway, three heartbeat fields, shedding by area and the ranking of media types.
+Shedding now has one input, the work time of the snapshot itself.
+
+- Each standard query has one encoding with priority at a time. When it ends, the waiting estimates that are no longer the newest lose their turn.
+  A prefetch is dropped, `latest` reads the head again, and a read by ID goes to the background.
+- A subscription omits values only after the gateway took over a period for what was then the newest estimate. A rule by the subscriber's
+  lag would have omitted them for a slow client or a replay too. The status is `superseded` instead of `published`, so that an old program that tests for `published` finds values.
+- Background threads have a niceness of 10. `SCHED_IDLE` leaves 0.3% of a busy core, so any other program on the machine would stop histories and alarm examinations.
+
+## What the tests found
+
+My first version starved the newest estimate twice, in virtual time. Alarms and the decoding of shard copies outranked its encoding; they now share one
+queue in order of arrival, and a gateway with a backlog ignores the copies. And a superseded read was encoded in the background, but still decoded its blobs with priority.
+
+## Replaced tests
+
+| Removed | Replacement |
+|---|---|
+| `DeliveryTest`, two tests of `StreamTimingTest`, and one each of `ClockStepTest` and `LoadSheddingTest` | They required the deleted feedback. `LateProposalsStartNoShedding` requires complete estimates under the same delays |
+| `SubscribersGetSkips...`, `ReadersOfDecidedSnapshotsGetSkips...`, `OnlyTheAreaOfTheSlowGatewaysIsShed` | The same overloads, with no skip or stale zone, and a bounded lag |
+| `ConvergesToTimelyDeliveries...` | The same total work, without the delivery's share |
