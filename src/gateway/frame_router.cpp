@@ -5,6 +5,7 @@
 #include "cluster/areas.h"
 #include "cluster/load_shedding.h"
 #include "cluster/schema/messages.pb.h"
+#include "common/invariant.h"
 
 namespace gridse::protocol {
 namespace {
@@ -61,6 +62,8 @@ FrameRouter::FrameRouter(Environment& environment, BlobClient& blobs, ClusterVie
           [this] { schedule_routing(); }) {}
 
 std::shared_ptr<const Frame> FrameRouter::add_frame(std::shared_ptr<const Frame> frame) {
+  check_invariant(directory_->stream_areas(static_cast<int>(frame->stream)) == area_,
+                  "the router of area {} got a frame of stream {}", area_, frame->stream);
   FrameState& state = frames_[{frame->snapshot_id, frame->stream}];
   if (!state.frame) {
     byte_count_ += count_bytes(*frame);
@@ -84,6 +87,7 @@ void FrameRouter::remove_frames_up_to(SnapshotId expired_snapshot_id) {
   while (!frames_.empty() && frames_.begin()->second.frame->snapshot_id <= expired_snapshot_id) {
     byte_count_ -= count_bytes(*frames_.extract(frames_.begin()).mapped().frame);
   }
+  check_invariant(frames_.empty() == (byte_count_ == 0), "{} frames have {} bytes", frames_.size(), byte_count_);
 }
 
 std::vector<std::shared_ptr<const Frame>> FrameRouter::take_outdated_frames() {
@@ -211,7 +215,10 @@ void FrameRouter::route_frame(FrameState& state) {
   if (deliveries.empty()) {
     return;
   }
-  const ToleranceRecord& tolerances = view_.find_topology_record(state.frame->snapshot_id)->tolerances();
+  const TopologyRecord& record = *view_.find_topology_record(state.frame->snapshot_id);
+  check_invariant(record.model_version() == model_version_, "a frame of model {} is routed under model {}",
+                  model_version_, record.model_version());
+  const ToleranceRecord& tolerances = record.tolerances();
   auto job =
       std::make_shared<const SlicingJob>(SlicingJob{state.frame, receivers->areas, std::move(deliveries), tolerances});
   state.newest_job = job;

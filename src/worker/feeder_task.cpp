@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/invariant.h"
+
 namespace gridse::protocol {
 namespace {
 
@@ -48,6 +50,8 @@ void FeederTask::add_correction(const std::string& parent, const Digest& solve_d
 
 void FeederTask::advance_task() {
   const Callback on_shard = [this] {
+    check_invariant(queue_.pending_shard_count > 0, "feeder {} finished a shard that was not pending",
+                    feeder_.feeder_id());
     --queue_.pending_shard_count;
     queue_.trigger.schedule_run();
   };
@@ -108,6 +112,10 @@ bool FeederTask::start_pass() {
     is_pass_pending_ = false;
     return false;
   }
+  check_invariant(is_pass_pending_ && running_pass_ == nullptr, "feeder {} starts a pass out of turn",
+                  feeder_.feeder_id());
+  check_invariant(estimator_->get_plan().id == feeder_.feeder_id(), "feeder {} has the plan of feeder {}",
+                  feeder_.feeder_id(), estimator_->get_plan().id);
   ++queue_.running_count;
   queue_.unawaited_tasks.insert(this);
   have_inputs_changed_ = false;
@@ -140,6 +148,7 @@ void FeederTask::finish_pass(PassExecution& pass) {
 void FeederTask::release_running_pass() {
   if (std::exchange(running_pass_, nullptr) != nullptr) {
     is_pass_pending_ = false;
+    check_invariant(queue_.running_count > 0, "feeder {} finished a pass that was not running", feeder_.feeder_id());
     --queue_.running_count;
     queue_.trigger.schedule_run();
   }

@@ -6,6 +6,7 @@
 #include "cluster/readings/slices.h"
 #include "cluster/record_codec.h"
 #include "cluster/tolerance_record.h"
+#include "common/invariant.h"
 #include "estimation/factor_codec.h"
 #include "estimation/reduction_tree.h"
 #include "results/shard_codec.h"
@@ -55,6 +56,9 @@ UpwardResult run_upward_pass(const estimation::GroupEstimator& estimator, const 
 std::pair<Blob, ShardReport> encode_shard(const estimation::GroupEstimator& estimator,
                                           const estimation::FeederResult& result, const Digest& plan_digest,
                                           const Digest& solve_digest, const BlobReference& inputs) {
+  check_invariant(std::ranges::equal(result.zones, estimator.get_plan().zones, {}, &estimation::ZoneResult::id,
+                                     &grid::ZonePlan::id),
+                  "the result of feeder {} does not have the zones of its plan", result.id);
   Shard shard;
   shard.set_snapshot_id(inputs.snapshot_id());
   shard.set_plan_digest(plan_digest);
@@ -127,6 +131,7 @@ void PassExecution::store_inputs() {
 }
 
 void PassExecution::report_factor() {
+  check_invariant(has_factor(), "feeder {} reports a pass without a factor", estimator_->get_plan().id);
   FactorReport report = factor_report_;
   context_.reductions.add_pass(report);
   if (estimator_->is_group()) {
@@ -138,6 +143,7 @@ void PassExecution::report_factor() {
 bool PassExecution::apply_correction(const std::string& parent, const Digest& solve_digest,
                                      const std::string& correction, const std::set<std::string>& gateways,
                                      Callback on_shard) {
+  check_invariant(has_factor(), "feeder {} corrects a pass without a factor", estimator_->get_plan().id);
   const auto [entry, is_new] = shards_.try_emplace(solve_digest);
   entry->second.waiting_parents[parent] = context_.keepalives.acquire_token(parent);
   if (!is_new) {
