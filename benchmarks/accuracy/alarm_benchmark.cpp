@@ -129,6 +129,7 @@ void run_benchmark(const Options& options) {
   offline::SnapshotEstimator estimator(network, {.thread_count = options.thread_count});
 
   AlarmScore score;
+  score.alarms.retained_snapshot_count = options.snapshot_count;
   score.state.mutable_settings()->set_significance_sigmas(options.significance);
   score.state.mutable_settings()->set_loading_limit(options.loading_limit);
   LoadingScore loadings;

@@ -117,10 +117,15 @@ bool AbsentElements::remove_elements_of(const protocol::GroupPlan& plan) {
   return count > 0;
 }
 
+AbsentElements list_elements(const Alarm& alarm, AbsentElements elements) {
+  std::ranges::for_each(alarm.element_ids(), std::bind_front(&AbsentElements::add_element, &elements, alarm.kind()));
+  return elements;
+}
+
 AbsentElements list_open_elements(const AlarmState& state) {
   AbsentElements elements;
   for (const Alarm& alarm : state.open_alarms()) {
-    std::ranges::for_each(alarm.element_ids(), std::bind_front(&AbsentElements::add_element, &elements, alarm.kind()));
+    elements = list_elements(alarm, std::move(elements));
   }
   return elements;
 }

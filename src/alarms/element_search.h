@@ -23,6 +23,7 @@ class AbsentElements {
   std::array<std::unordered_set<Id>, Kind_ARRAYSIZE> ids_;
 };
 
+AbsentElements list_elements(const Alarm& alarm, AbsentElements elements = {});
 AbsentElements list_open_elements(const AlarmState& state);
 
 // Returns the feeders of `area`, and those of other areas that have an open alarm of `state` or one of its elements.

@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <unordered_map>
 
-#include "alarms/examination.h"
-#include "alarms/openings.h"
 #include "alarms/settings.h"
+#include "grid/sensor_location.h"
 
 namespace gridse::alarms {
 namespace {
@@ -110,10 +109,9 @@ class Evaluation {
       return;
     }
     Tracker tracker{alarm};
-    for (int index = 0; index < alarm.element_ids_size(); ++index) {
-      const Id element_id = alarm.element_ids(index);
+    for (const Id element_id : alarm.element_ids()) {
       if (alarm.has_id() || !foreign_.has_element(alarm.kind(), element_id, make_claim(alarm))) {
-        tracker.elements[element_id] = get_violation_sigma(alarm, index);
+        tracker.elements[element_id] = get_violation_sigma(alarm, element_id);
       }
     }
     if (tracker.elements.empty()) {
@@ -217,10 +215,125 @@ class Evaluation {
   Settings settings_;
   AlarmState& state_;
   const ForeignAlarms& foreign_;
-  std::map<std::pair<Id, Kind>, Tracker> trackers_;  // by feeder ID and kind
+  std::map<FeederKey, Tracker> trackers_;
   // By kind and element ID: the alarm that held the element before this estimate.
   std::array<std::unordered_map<Id, Tracker*>, Kind_ARRAYSIZE> trackers_by_element_;
   std::size_t element_count_ = 0;
+};
+
+// Returns by how many sigmas of the currents at its bus the power of a rejected reading is off. That exceeds its
+// normalized residual if the residual allows for a load beyond its prior.
+double compute_current_residual(const grid::ZonePlan& zone, const estimation::ZoneResult& result,
+                                const estimation::RejectedValue& value) {
+  const std::optional<Index> bus = find_sensor_bus(zone, zone.sensors[value.sensor]);
+  float sigma = 0;
+  for (std::size_t index = 0; index < result.branch_errors.size(); ++index) {
+    if (zone.branches[index].ends[0].bus == bus || zone.branches[index].ends[1].bus == bus) {
+      sigma = std::max(sigma, result.branch_errors[index].current_sigma);
+    }
+  }
+  return sigma > 0 ? std::abs(value.measured - value.expected.value_or(0)) / sigma : 0;
+}
+
+// By feeder ID: the largest residual of its unrefuted readings. To trust one moves a value by at most that many of its
+// sigmas.
+std::map<Id, double> find_unrefuted_residuals(const protocol::FeederEstimate& group) {
+  std::map<Id, double> residuals;
+  for (auto result = group.shard->result.zones.begin(); const grid::ZonePlan& zone : group.plan->zones) {
+    for (const estimation::RejectedValue& value : result->rejected_values | std::views::filter(is_unrefuted)) {
+      residuals[zone.feeder_id] = std::max(
+          {residuals[zone.feeder_id], value.normalized_residual, compute_current_residual(zone, *result, value)});
+    }
+    ++result;
+  }
+  return residuals;
+}
+
+std::set<Id> list_zero_sensors(const protocol::Estimate& estimate) {
+  std::set<Id> sensor_ids;
+  for (const protocol::FeederEstimate& group : estimate.feeders) {
+    for (auto result = group.shard->result.zones.begin(); const grid::ZonePlan& zone : group.plan->zones) {
+      for (const Index sensor : (result++)->zero_sensors) {
+        sensor_ids.insert(zone.sensors.at(sensor).id);
+      }
+    }
+  }
+  return sensor_ids;
+}
+
+class ObservationCollector {
+ public:
+  ObservationCollector(const AlarmState& state, const protocol::Estimate& previous, Observations& observations)
+      : settings_(complete_settings(state.settings())),
+        open_elements_(observations.absent),
+        previous_zero_ids_(list_zero_sensors(previous)),
+        observations_(observations) {}
+
+  void add_group(const protocol::FeederEstimate& group) {
+    std::map<Id, double> residuals = find_unrefuted_residuals(group);
+    std::vector<Observation> readings;
+    for (auto next = group.shard->result.zones.begin(); const grid::ZonePlan& zone : group.plan->zones) {
+      const estimation::ZoneResult& result = *next++;
+      if (zone.nodes.empty()) {
+        continue;
+      }
+      observations_.feeder_node_ids[zone.feeder_id] = zone.nodes.front().id;
+      const double residual = residuals[zone.feeder_id];
+      observe_zone(zone, result, settings_, [&](const Observation& value) { add_value(value, residual); });
+      observe_unproven_readings(zone, result, settings_, [&](const Observation& value) { readings.push_back(value); });
+      if (residual > 0 && std::ranges::count(result.buses, estimation::StatusReason::kSigmaAboveLimit,
+                                             &estimation::BusEstimate::reason) > 0) {
+        observations_.doubts.try_emplace({zone.feeder_id, UNDERVOLTAGE}, Doubt{zone.nodes.front().id});
+      }
+      add_interruption(zone, result);
+    }
+    for (const Observation& reading : readings) {
+      observations_.add_trusted_value(reading, settings_);
+    }
+  }
+
+  void remove_needless_doubts() {
+    for (const auto& [key, value] : observations_.values) {
+      if (value.compute_significant_excess(settings_.significance_sigmas()) > 0) {
+        observations_.doubts.erase({value.feeder_id, value.kind});
+      }
+    }
+  }
+
+ private:
+  void add_value(const Observation& value, double residual) {
+    if (value.compute_significant_excess(settings_.significance_sigmas()) > 0 ||
+        open_elements_.contains(value.kind, value.element_id)) {
+      observations_.values[{value.kind, value.element_id}] = value;
+    }
+    if (value.compute_significant_excess(-residual) > (residual > 0 ? 0 : get_deadband(settings_, value.kind))) {
+      const Doubt doubt{value.node_id, {value.compute_significant_excess(-4 - residual), value.sigma}};
+      Doubt& largest = observations_.doubts.try_emplace({value.feeder_id, value.kind}, doubt).first->second;
+      largest.bound = std::max(largest.bound, doubt.bound);
+    }
+  }
+
+  void add_interruption(const grid::ZonePlan& zone, const estimation::ZoneResult& result) {
+    const auto get_interruption = [&]() -> Interruption& {
+      observations_.interruptions[zone.feeder_id].node_ids = {zone.nodes.front().id};
+      return observations_.interruptions[zone.feeder_id];
+    };
+    for (const Index sensor : result.zero_sensors) {
+      if (!previous_zero_ids_.contains(zone.sensors.at(sensor).id)) {
+        get_interruption().sensor_ids.insert(zone.sensors[sensor].id);
+      }
+    }
+    for (const grid::PlanBranch& branch : zone.branches) {
+      if (open_elements_.contains(UNREPORTED_OPENING, branch.id)) {
+        get_interruption().branch_ids.insert(branch.id);
+      }
+    }
+  }
+
+  Settings settings_;
+  AbsentElements open_elements_;
+  std::set<Id> previous_zero_ids_;
+  Observations& observations_;
 };
 
 }  // namespace
@@ -234,55 +347,26 @@ void Observations::add_trusted_value(const Observation& trusted, const Settings&
 
 Observations collect_observations(const protocol::Estimate& estimate, Index area, const AlarmState& state,
                                   const protocol::Estimate& previous) {
-  const Settings settings = complete_settings(state.settings());
-  Observations observations{.snapshot_id = estimate.manifest->snapshot_id(), .absent = list_open_elements(state)};
-  const AbsentElements open_elements = observations.absent;
-  const auto add_observation = [&](const Observation& observation) {
-    const bool is_violation = observation.compute_significant_excess(settings.significance_sigmas()) > 0;
-    if (is_violation || open_elements.contains(observation.kind, observation.element_id)) {
-      observations.values[{observation.kind, observation.element_id}] = observation;
-    }
-    if (!is_violation && observation.compute_significant_excess(0) > get_deadband(settings, observation.kind)) {
-      observations.doubted_feeders[observation.feeder_id] = observation.node_id;
-    }
-  };
-  std::unordered_map<Id, const estimation::ZoneResult*> previous_zones;
-  for (const protocol::FeederEstimate& feeder : previous.feeders) {
-    observations.previous_snapshot_id = previous.manifest->snapshot_id();
-    for (const estimation::ZoneResult& zone : feeder.shard->result.zones) {
-      previous_zones[zone.id] = &zone;
-    }
-  }
-  std::vector<Observation> readings;
-  const auto is_opening = [&](const grid::PlanBranch& branch) {
-    return open_elements.contains(UNREPORTED_OPENING, branch.id);
-  };
-  for (const protocol::FeederEstimate& feeder : estimate.feeders) {
-    observations.absent.remove_elements_of(*feeder.plan);
-    for (auto result = feeder.shard->result.zones.begin(); const grid::ZonePlan& zone : feeder.plan->zones) {
-      if (feeder.area != area) {
-        observations.foreign_feeder_ids.insert(zone.feeder_id);
+  Observations observations{.snapshot_id = estimate.manifest->snapshot_id(),
+                            .previous_snapshot_id = previous.manifest ? previous.manifest->snapshot_id() : 0,
+                            .absent = list_open_elements(state)};
+  ObservationCollector collector(state, previous, observations);
+  for (const protocol::FeederEstimate& group : estimate.feeders) {
+    observations.absent.remove_elements_of(*group.plan);
+    for (const auto& member : group.plan->members) {
+      if (group.area != area) {
+        observations.foreign_feeder_ids.insert(member->id);
       }
-      if (std::ranges::any_of(result->rejected_values, is_unrefuted)) {
-        observations.doubted_feeders[zone.feeder_id] = zone.nodes.front().id;
-      }
-      if ((previous_zones.contains(zone.id) && has_flow_dropped(zone, *previous_zones[zone.id], *result)) ||
-          std::ranges::any_of(zone.branches, is_opening)) {
-        observations.interrupted_feeders[zone.feeder_id] = zone.nodes.front().id;
-      }
-      observe_unproven_readings(zone, *result, settings,
-                                [&](const Observation& reading) { readings.push_back(reading); });
-      observe_zone(zone, *result++, settings, add_observation);
     }
+    collector.add_group(group);
   }
-  for (const Observation& reading : readings) {
-    observations.add_trusted_value(reading, settings);
-  }
+  collector.remove_needless_doubts();
   return observations;
 }
 
-double get_violation_sigma(const Alarm& alarm, int index) {
-  return index < alarm.element_sigmas_size() ? alarm.element_sigmas(index) : alarm.sigma();
+double get_violation_sigma(const Alarm& alarm, Id element_id) {
+  const auto index = std::ranges::lower_bound(alarm.element_ids(), element_id) - alarm.element_ids().begin();
+  return index < alarm.element_sigmas_size() ? alarm.element_sigmas(static_cast<int>(index)) : alarm.sigma();
 }
 
 // The violation of a pending alarm must stay significant for the whole delay. An active alarm needs evidence of the
@@ -296,7 +380,7 @@ bool has_recovered(const Alarm& alarm, const Observation& observation, double vi
   const double margin = (settings.significance_sigmas() / 2 * observation.sigma) +
                         (2 * std::max(observation.sigma - violation_sigma, 0.0));
   return (!observation.is_suspect || !alarm.has_id()) &&
-         (!observation.is_energized ||
+         (!observation.is_energized || observation.is_recovery_shown ||
           observation.get_excess() <= -std::max(get_deadband(settings, observation.kind), margin));
 }
 

@@ -8,7 +8,7 @@
 
 #include "alarms/element_search.h"
 #include "alarms/foreign_alarms.h"
-#include "alarms/observation.h"
+#include "alarms/openings.h"
 
 namespace gridse::alarms {
 
@@ -18,6 +18,14 @@ inline constexpr std::size_t kTrackedElementLimit = 100'000;
 inline constexpr int kClearedAlarmLimit = 200;
 
 using ElementKey = std::pair<Kind, Id>;
+using FeederKey = std::pair<Id, Kind>;
+
+// The doubt about a sensor may hide a violation.
+struct Doubt {
+  Id node_id = 0;
+  // The largest excess that an element may then have, and its sigma.
+  std::pair<double, double> bound;
+};
 
 // What one estimate says about the alarms of one area.
 struct Observations {
@@ -27,12 +35,13 @@ struct Observations {
   std::int64_t snapshot_id = 0;
   // The violations, and the known values of the elements of the open alarms.
   std::map<ElementKey, Observation> values;
+  // By feeder ID: a node that it owns.
+  std::map<Id, Id> feeder_node_ids;
   // These raise no alarm; they only update the open ones.
   std::set<Id> foreign_feeder_ids;
-  // The feeders in which the doubt about a sensor may hide a violation, each with one of its nodes.
-  std::map<Id, Id> doubted_feeders;
-  // Likewise those with a flow that has dropped since `previous_snapshot_id`, or with an unreported opening.
-  std::map<Id, Id> interrupted_feeders;
+  // Only where there is no violation of the same kind.
+  std::map<FeederKey, Doubt> doubts;
+  std::map<Id, Interruption> interruptions;  // by feeder ID
   std::int64_t previous_snapshot_id = 0;
   // The elements of the open alarms that the model lacks.
   AbsentElements absent;
@@ -42,8 +51,8 @@ struct Observations {
 Observations collect_observations(const protocol::Estimate& estimate, Index area, const AlarmState& state,
                                   const protocol::Estimate& previous = {});
 
-// The smallest standard deviation of the violations of alarm.element_ids(index).
-double get_violation_sigma(const Alarm& alarm, int index);
+// The smallest standard deviation of the violations of an element of `alarm`.
+double get_violation_sigma(const Alarm& alarm, Id element_id);
 
 // Whether `observation` takes its element out of `alarm`. `settings` are complete.
 bool has_recovered(const Alarm& alarm, const Observation& observation, double violation_sigma,

@@ -1,6 +1,6 @@
 #include "alarms/evaluator.h"
 
-#include <spdlog/spdlog.h>
+#include <numeric>
 
 #include "alarms/alarm_store.h"
 #include "alarms/examination.h"
@@ -12,371 +12,314 @@ namespace gridse::alarms {
 namespace {
 
 using protocol::Future;
-using Alarms = std::vector<Alarm*>;
+using protocol::KeptCauses;
 
-// Per area and snapshot, for each purpose. The others wait for a later snapshot.
-constexpr std::size_t kExaminationLimit = 32;
-constexpr std::size_t kRepeatedExaminationLimit = 4;
 // An older reference is replaced if no reading that matters has been lost since.
-// That is checked once in this time, and so are the alarms whose values have not changed.
+// That is checked once in this time, and so are the alarms and doubts whose values have not changed.
 constexpr std::int64_t kReferenceAgeMs = 60'000;
 // Dropouts change a sigma by less.
 constexpr double kSigmaGrowthLimit = 1.25;
 constexpr int kKeptCauseLimit = 100'000;
+constexpr int kArchivedReadingLimit = 1'000'000;
 
-void record_confirmation(Alarm& alarm, double bound, const std::optional<Confirmation>& confirmation) {
+template <typename Entry>
+auto list_entries(const google::protobuf::RepeatedPtrField<Entry>& entries, std::int64_t alarm_id) {
+  return std::ranges::equal_range(entries, alarm_id, {}, &Entry::alarm_id);
+}
+
+template <typename Entry>
+const Entry* find_entry(const google::protobuf::RepeatedPtrField<Entry>& entries, const Alarm& alarm,
+                        std::int64_t snapshot_id) {
+  const auto own = list_entries(entries, alarm.id());
+  const auto entry = std::ranges::find(own, snapshot_id, &Entry::snapshot_id);
+  return entry == own.end() ? nullptr : &*entry;
+}
+
+// The last of `changes` wins. `get_size` is 0 for an entry that is not needed.
+template <typename Entries>
+Entries merge_entries(const Entries& entries, const Entries& changes, int size_limit, const auto& get_size) {
+  std::map<std::pair<std::int64_t, std::int64_t>, const typename Entries::value_type*> sorted;
+  for (const Entries* list : {&entries, &changes}) {
+    for (const auto& entry : *list) {
+      sorted[{entry.alarm_id(), entry.snapshot_id()}] = &entry;
+    }
+  }
+  Entries merged;
+  for (const auto& [key, entry] : sorted) {
+    if (const int size = get_size(*entry); size > 0 && size <= size_limit) {
+      size_limit -= size;
+      *merged.Add() = *entry;
+    }
+  }
+  return merged;
+}
+
+// Returns the snapshots whose readings a recovery is compared with.
+std::set<std::int64_t> list_reference_ids(const Alarm& alarm, const KeptCauses& causes) {
+  std::set<std::int64_t> snapshot_ids{alarm.reference_snapshot_id(), alarm.violation_snapshot_id()};
+  for (const KeptCauses::Group& group : list_entries(causes.groups(), alarm.id())) {
+    snapshot_ids.insert(group.snapshot_id());
+  }
+  return snapshot_ids;
+}
+
+void record_confirmation(Alarm& alarm, double bound, const Confirmation& confirmation) {
   alarm.set_examined_bound(static_cast<float>(bound));
-  if (confirmation && confirmation->is_confirmed && !alarm.needs_trusted_sensors()) {
+  if (confirmation.is_confirmed && !alarm.needs_trusted_sensors()) {
     alarm.clear_is_unconfirmed();
     alarm.clear_lone_sensor_id();
-  } else if (confirmation && confirmation->lone_sensor_id &&
-             !(alarm.needs_trusted_sensors() && alarm.has_lone_sensor_id())) {
-    alarm.set_lone_sensor_id(*confirmation->lone_sensor_id);
+  } else if (confirmation.lone_sensor_id && !(alarm.needs_trusted_sensors() && alarm.has_lone_sensor_id())) {
+    alarm.set_lone_sensor_id(*confirmation.lone_sensor_id);
   }
 }
 
-bool has_measured_voltage(const PublishedFeeders& feeders) {
-  for (const auto& [feeder_id, feeder] : feeders) {
-    for (auto next = feeder.inputs.readings->begin(); const grid::ZonePlan& zone : feeder.inputs.plan->zones) {
-      for (const grid::PlanSensor& sensor : zone.sensors) {
-        if ((next++)->is_measured() && sensor.kind == grid::SensorKind::kVoltage) {
-          return true;
-        }
-      }
-    }
-  }
-  return false;
-}
-
-// Whether `group`, the feeders of one substation, decides each kind of alarm for `feeder_id`: no trusted value is
-// beyond its limit, or one is significantly. Otherwise the readings of other substations could make a violation
-// significant.
-bool is_group_sufficient(const PublishedFeeders& group, Id feeder_id, const Settings& settings) {
-  if (group.size() <= 1 || !has_measured_voltage(group)) {
-    return false;
-  }
-  Settings without_margin = settings;
-  without_margin.set_significance_sigmas(0);
-  std::map<Kind, bool> significance_by_kind;
-  for (const Observation& value : find_trusted_violations(group, feeder_id, without_margin)) {
-    if (value.get_excess() > 0) {
-      significance_by_kind[value.kind] |= value.compute_significant_excess(settings.significance_sigmas()) > 0;
-    }
-  }
-  return std::ranges::all_of(std::views::values(significance_by_kind), std::identity());
-}
-
+// The tasks read only `settings_`, `context_.kept_causes` and their own copies.
 class Evaluator : public std::enable_shared_from_this<Evaluator> {
  public:
   Evaluator(EvaluationContext context, Observations observations, AlarmState state)
       : context_(std::move(context)),
         observations_(std::move(observations)),
+        snapshot_id_(observations_.snapshot_id),
+        is_periodic_snapshot_(snapshot_id_ / kReferenceAgeMs != observations_.previous_snapshot_id / kReferenceAgeMs),
         state_(std::move(state)),
-        settings_(complete_settings(state_.settings())) {}
+        settings_(complete_settings(state_.settings())),
+        examiner_(context_.load_feeders, context_.run_task, snapshot_id_, context_.has_successor,
+                  context_.history->debt) {}
 
   Future<AlarmState> evaluate_snapshot() {
-    return examine_interrupted_feeders()
-        .then([this](const auto&) { return examine_doubted_feeders(); })
-        .then([this](const auto&) { return examine_recoveries(); })
+    for (const auto& [feeder_id, interruption] : observations_.interruptions) {
+      examiner_.add_job(Urgency::kRequired, std::bind_front(&Evaluator::examine_interruption, this, interruption));
+    }
+    add_doubt_jobs();
+    return examiner_.run_jobs()
+        .then([this](const auto&) {
+          std::ranges::for_each(*state_.mutable_open_alarms(), std::bind_front(&Evaluator::add_recovery_jobs, this));
+          return examiner_.run_jobs();
+        })
         .then([this](const auto&) {
           for (const auto& [key, count] : unverified_elements_) {
             observations_.values.erase(key);
           }
           apply_observations(observations_, context_.area, state_, *context_.foreign);
-          return confirm_alarms();
+          std::ranges::for_each(*state_.mutable_open_alarms(), std::bind_front(&Evaluator::add_confirmation_job, this));
+          return examiner_.run_jobs();
         })
         .then([self = shared_from_this()](const auto&) { return self->state_; });
   }
 
  private:
-  // Takes turns between the snapshots.
-  template <typename Item>
-  [[nodiscard]] std::vector<Item> select_items(std::vector<Item> first, std::vector<Item> repeated) const {
-    const auto limit_items = [this](std::vector<Item>& items, std::size_t limit) {
-      constexpr std::uint64_t kFibonacciMultiplier = 0x9e3779b97f4a7c15;
-      if (items.size() > limit) {
-        const std::uint64_t hash =
-            (static_cast<std::uint64_t>(observations_.snapshot_id) * kFibonacciMultiplier) >> 32U;
-        std::ranges::rotate(items, items.begin() + (hash % items.size()));
-        items.resize(limit);
-      }
-    };
-    limit_items(first, kExaminationLimit);
-    limit_items(repeated, context_.has_successor ? 0 : kRepeatedExaminationLimit);
-    first.insert(first.end(), repeated.begin(), repeated.end());
-    return first;
-  }
-
-  [[nodiscard]] Future<Scope> load_scope_since(std::int64_t earlier_id, const std::set<Id>& node_ids) const {
-    return load_scope(context_.load_feeders, earlier_id, observations_.snapshot_id, node_ids);
-  }
-
-  // Passes examine(scope) to `use_result`, or std::nullopt if the scope is empty. Returns false, and does not call it,
-  // if a read has failed.
-  template <typename Examination, typename Callback>
-  Future<bool> run_examination(const Future<Scope>& loaded_scope, const Examination& examine,
-                               const Callback& use_result) {
-    const auto result = std::make_shared<std::optional<std::invoke_result_t<Examination, const Scope&>>>();
-    const Future<bool> completion;
-    loaded_scope
-        .then([this, result, examine](const Scope& scope) {
-          return scope.later.empty() || scope.earlier.empty() ? Future(true) : context_.run_task([=] {
-            *result = examine(scope);
-            return true;
-          });
-        })
-        .on_ready([=](const Future<bool>& task) {
-          try {
-            std::ignore = task.get_value();
-            use_result(*result);
-          } catch (const std::exception& error) {
-            spdlog::debug("the examination of an alarm is postponed: {}", error.what());
-          }
-          completion.set_result(!task.get_error());
-        });
-    return completion;
-  }
-
   [[nodiscard]] const Observation* find_observation(const Alarm& alarm, Id element_id) const {
     const auto entry = observations_.values.find({alarm.kind(), element_id});
     return entry == observations_.values.end() ? nullptr : &entry->second;
   }
 
+  // Those of the elements that have a value.
+  [[nodiscard]] auto list_observations(const Alarm& alarm) const {
+    return alarm.element_ids() | std::views::transform([&](Id id) { return find_observation(alarm, id); }) |
+           std::views::filter(std::identity());
+  }
+
   // Returns a node of each zone that has reported an element of `alarm`.
   [[nodiscard]] std::set<Id> list_node_ids(const Alarm& alarm) const {
     std::set<Id> node_ids;
-    for (const Id element_id : alarm.element_ids()) {
-      if (const Observation* const observation = find_observation(alarm, element_id)) {
-        node_ids.insert(observation->node_id);
-      }
-    }
+    std::ranges::transform(list_observations(alarm), std::inserter(node_ids, node_ids.end()), &Observation::node_id);
     return node_ids;
-  }
-
-  Future<bool> examine_interrupted_feeders() {
-    std::set<Id> node_ids;
-    std::ranges::copy(std::views::values(observations_.interrupted_feeders), std::inserter(node_ids, node_ids.end()));
-    if (node_ids.empty()) {
-      return Future(true);
-    }
-    std::set<Id> tracked_ids;
-    for (const Alarm& alarm : state_.open_alarms()) {
-      if (alarm.kind() == UNREPORTED_OPENING) {
-        tracked_ids.insert(alarm.element_ids().begin(), alarm.element_ids().end());
-      }
-    }
-    const auto examine = [tracked_ids](const Scope& scope) {
-      std::vector<Observation> openings;
-      for (const auto& [feeder_id, feeder] : scope.later) {
-        std::ranges::copy(observe_openings(scope.earlier, feeder, tracked_ids), std::back_inserter(openings));
-      }
-      return openings;
-    };
-    const auto scope = join_futures(std::vector{context_.load_feeders(observations_.previous_snapshot_id, node_ids, 0),
-                                                context_.load_feeders(observations_.snapshot_id, node_ids, 0)})
-                           .then([](const std::vector<PublishedFeeders>& both) {
-                             return Scope{both[both[0].empty() ? 1 : 0], both[1]};
-                           });
-    return run_examination(scope, examine, [this](const std::optional<std::vector<Observation>>& openings) {
-      for (const Observation& opening : openings.value_or(std::vector<Observation>())) {
-        observations_.values[{opening.kind, opening.element_id}] = opening;
-      }
-    });
-  }
-
-  // Returns only the groups that own the nodes if `is_sufficient` accepts them. The full scope needs the layouts, plans
-  // and shards of other areas.
-  Future<Scope> load_sufficient_scope(const std::set<Id>& node_ids,
-                                      const std::function<bool(const PublishedFeeders&)>& is_sufficient) {
-    return context_.load_feeders(observations_.snapshot_id, node_ids, 0).then([=, this](const PublishedFeeders& group) {
-      return context_.run_task(std::bind_front(is_sufficient, group)).then([=, this](bool is_accepted) {
-        return is_accepted ? Future(Scope{group, group}) : load_scope_since(observations_.snapshot_id, node_ids);
-      });
-    });
-  }
-
-  // Replaces the published values by those of the trusted sensors, where only these are violations.
-  Future<std::vector<bool>> examine_doubted_feeders() {
-    std::vector<Id> continued_ids;
-    std::vector<Id> other_ids;
-    for (const auto& [feeder_id, node_id] : observations_.doubted_feeders) {
-      const bool is_continued = std::ranges::any_of(state_.open_alarms(), [&](const Alarm& alarm) {
-        return alarm.feeder_id() == feeder_id && alarm.needs_trusted_sensors();
-      });
-      (is_continued ? continued_ids : other_ids).push_back(feeder_id);
-    }
-    const auto add_violations = [this](const std::optional<std::vector<Observation>>& violations) {
-      for (const Observation& violation : violations.value_or(std::vector<Observation>())) {
-        observations_.add_trusted_value(violation, settings_);
-      }
-    };
-    std::vector<Future<bool>> examinations;
-    for (const Id feeder_id : select_items(continued_ids, other_ids)) {
-      examinations.push_back(run_examination(
-          load_sufficient_scope({observations_.doubted_feeders.at(feeder_id)},
-                                [feeder_id, settings = settings_](const PublishedFeeders& group) {
-                                  return is_group_sufficient(group, feeder_id, settings);
-                                }),
-          [feeder_id, settings = settings_](const Scope& scope) {
-            return find_trusted_violations(scope.earlier, feeder_id, settings);
-          },
-          add_violations));
-    }
-    return join_futures(examinations);
-  }
-
-  [[nodiscard]] auto list_groups(const Alarm& alarm) const {
-    return std::ranges::equal_range(context_.kept_causes->groups(), alarm.id(), {},
-                                    &protocol::KeptCauses::Group::alarm_id);
-  }
-
-  [[nodiscard]] bool is_periodic_snapshot() const {
-    return observations_.snapshot_id / kReferenceAgeMs != observations_.previous_snapshot_id / kReferenceAgeMs;
   }
 
   // Returns Alarm.examined_bound for this snapshot, and the sigma of its element.
   [[nodiscard]] std::pair<double, double> compute_bound(const Alarm& alarm) const {
     std::pair bound(-1.0, 0.0);
-    for (const Id element_id : alarm.element_ids()) {
-      if (const Observation* const observation = find_observation(alarm, element_id)) {
-        bound = std::max(bound, {observation->compute_significant_excess(-4), observation->sigma});
-      }
+    for (const Observation* const observation : list_observations(alarm)) {
+      bound = std::max(bound, {observation->compute_significant_excess(-4), observation->sigma});
     }
     return bound;
   }
 
-  [[nodiscard]] bool is_examination_due(const Alarm& alarm) const {
-    const auto [bound, sigma] = compute_bound(alarm);
-    return is_periodic_snapshot() ||
-           std::abs(bound - alarm.examined_bound()) > std::max(get_deadband(settings_, alarm.kind()) / 2, sigma / 8);
+  [[nodiscard]] bool has_bound_changed(Kind kind, double examined_bound, std::pair<double, double> bound) const {
+    return std::abs(bound.first - examined_bound) > std::max(get_deadband(settings_, kind) / 2, bound.second / 8);
   }
 
-  // A cause also widens the later held values of its sensor, so those change no bound.
-  [[nodiscard]] bool has_held_values(const Alarm& alarm) const {
-    return std::ranges::any_of(alarm.element_ids(), [&](Id element_id) {
-      const Observation* const observation = find_observation(alarm, element_id);
-      return observation != nullptr && observation->has_held_values;
+  [[nodiscard]] bool is_examination_due(const Alarm& alarm) const {
+    return is_periodic_snapshot_ || has_bound_changed(alarm.kind(), alarm.examined_bound(), compute_bound(alarm));
+  }
+
+  [[nodiscard]] bool has_causes(const Alarm& alarm) const {
+    return !list_entries(context_.kept_causes->groups(), alarm.id()).empty();
+  }
+
+  Future<std::size_t> examine_interruption(const Interruption& interruption) {
+    return find_running_sensors(context_.load_feeders, snapshot_id_, interruption).then([=, this](const auto& ids) {
+      const auto examine_scope = [=, this](const Scope& scope, Reach) -> Conclusion {
+        return [this, openings = observe_openings(scope.later, ids, interruption.branch_ids)] {
+          for (const Observation& opening : openings) {
+            observations_.values[{opening.kind, opening.element_id}] = opening;
+          }
+        };
+      };
+      return examiner_.run_examination({snapshot_id_, interruption.node_ids, Reach::kOwners, examine_scope});
     });
   }
 
-  // Holds back the elements that would leave `alarm`, if lost readings may be the reason. Returns whether it has.
-  bool hold_back_recoveries(const Alarm& alarm) {
-    std::vector<Id> recovered_ids;
+  void add_doubt_jobs() {
+    std::map<FeederKey, double>& bounds = context_.history->doubt_bounds;
+    if (is_periodic_snapshot_) {
+      bounds.clear();
+    }
+    for (const auto& [key, doubt] : observations_.doubts) {
+      const bool is_continued = std::ranges::any_of(state_.open_alarms(), [&](const Alarm& alarm) {
+        return alarm.needs_trusted_sensors() && FeederKey(alarm.feeder_id(), alarm.kind()) == key;
+      });
+      if (is_continued || !bounds.contains(key) || has_bound_changed(key.second, bounds[key], doubt.bound)) {
+        examiner_.add_job(is_continued ? Urgency::kRequired : Urgency::kChanged,
+                          std::bind_front(&Evaluator::examine_doubt, this, key, doubt));
+      }
+    }
+  }
+
+  // Replaces the published values by those of the trusted sensors, where only these are violations. Readings of other
+  // substations can reveal a violation, so only the full scope shows that there is none.
+  Future<std::size_t> examine_doubt(FeederKey key, const Doubt& doubt) {
+    const auto examine_scope = [=, this](const Scope& scope, Reach reach) -> Conclusion {
+      const std::vector<Observation> violations = find_trusted_violations(scope.later, key.first, settings_);
+      const bool is_violated = std::ranges::count(violations, key.second, &Observation::kind) > 0;
+      if (!is_violated && reach != Reach::kAll) {
+        return nullptr;
+      }
+      return [=, this] {
+        context_.history->doubt_bounds[key] = is_violated ? estimation::kInfinity : doubt.bound.first;
+        for (const Observation& violation : violations) {
+          observations_.add_trusted_value(violation, settings_);
+        }
+      };
+    };
+    return examiner_.run_examination({snapshot_id_, {doubt.node_id}, Reach::kNeighbors, examine_scope});
+  }
+
+  // Holds back the elements that would leave `alarm`, if lost readings may be the reason. Returns how urgent their
+  // examination is, if there are any.
+  std::optional<Urgency> hold_back_recoveries(const Alarm& alarm) {
+    std::vector<Id> candidate_ids;
     int leaving_count = 0;
     bool has_sigma_grown = false;
-    // A sigma also grows with the load. Only an examination tells that from a loss.
-    const bool ignores_growth = alarm.has_id() && list_groups(alarm).empty() && is_examination_due(alarm);
-    for (int index = 0; index < alarm.element_ids_size(); ++index) {
-      const Observation* const observation = find_observation(alarm, alarm.element_ids(index));
-      const double sigma = get_violation_sigma(alarm, index);
-      const bool is_recovered =
-          observation != nullptr &&
-          has_recovered(alarm, *observation, ignores_growth ? estimation::kInfinity : sigma, settings_);
-      leaving_count += is_recovered || observations_.absent.contains(alarm.kind(), alarm.element_ids(index)) ? 1 : 0;
-      if (is_recovered && observation->is_energized) {
-        recovered_ids.push_back(observation->element_id);
-        has_sigma_grown |= observation->sigma > kSigmaGrowthLimit * sigma;
-      }
-    }
-    if (!has_sigma_grown && !alarm.needs_trusted_sensors() &&
-        !(alarm.has_id() && leaving_count == alarm.element_ids_size())) {
-      return false;
-    }
-    for (const Id element_id : recovered_ids) {
-      unverified_elements_[{alarm.kind(), element_id}] = 0;
-    }
-    return !recovered_ids.empty();
-  }
-
-  Future<std::vector<bool>> examine_recoveries() {
-    Alarms recovering;
-    Alarms waiting;
-    Alarms aged;
-    for (Alarm& alarm : *state_.mutable_open_alarms()) {
-      if (alarm.kind() == UNREPORTED_OPENING) {
-        continue;
-      }
-      if (alarm.violation_snapshot_id() == 0) {
-        alarm.set_reference_snapshot_id(alarm.observed_snapshot_id());
-        alarm.set_violation_snapshot_id(alarm.observed_snapshot_id());
-      }
-      const bool has_causes = !list_groups(alarm).empty();
-      const bool is_held_back = hold_back_recoveries(alarm);
-      alarm.set_is_recovery_hidden(is_held_back && alarm.is_recovery_hidden());
-      if (is_held_back) {
-        (alarm.is_recovery_hidden() && !has_causes ? waiting : recovering).push_back(&alarm);
-      } else if (has_causes && (is_examination_due(alarm) || has_held_values(alarm))) {
-        waiting.push_back(&alarm);
-      } else if (is_periodic_snapshot() &&
-                 observations_.snapshot_id - alarm.reference_snapshot_id() > kReferenceAgeMs) {
-        aged.push_back(&alarm);
-      }
-    }
-    std::vector<Future<bool>> examinations;
-    for (Alarm* const alarm : select_items(select_items(recovering, waiting), aged)) {
-      examine_recovery(*alarm, examinations);
-    }
-    return join_futures(examinations);
-  }
-
-  void examine_recovery(Alarm& alarm, std::vector<Future<bool>>& examinations) {
-    const std::set<Id> node_ids = list_node_ids(alarm);
-    if (node_ids.empty()) {
-      return;
-    }
-    const auto is_recovery = [copy = alarm, settings = settings_](const Observation& value) {
-      const auto index = std::ranges::lower_bound(copy.element_ids(), value.element_id) - copy.element_ids().begin();
-      return has_recovered(copy, value, get_violation_sigma(copy, static_cast<int>(index)), settings);
-    };
-    Recovery recovery{.kind = alarm.kind(), .has_recovered = is_recovery};
-    if (alarm.needs_trusted_sensors() && alarm.has_lone_sensor_id()) {
-      recovery.trusted_sensor_id = alarm.lone_sensor_id();
-    }
-    std::set<std::int64_t> snapshot_ids{alarm.reference_snapshot_id(), alarm.violation_snapshot_id()};
-    for (const protocol::KeptCauses::Group& group : list_groups(alarm)) {
-      snapshot_ids.insert(group.snapshot_id());
-    }
+    // A sigma also grows with the load, and with causes that are outdated. Only an examination tells that from a loss.
+    const bool ignores_growth = alarm.has_id() && is_examination_due(alarm);
     for (const Id element_id : alarm.element_ids()) {
       const Observation* const observation = find_observation(alarm, element_id);
-      recovery.excesses[element_id] = observation == nullptr ? 0 : observation->get_excess();
-      if (const auto element = unverified_elements_.find({alarm.kind(), element_id});
-          element != unverified_elements_.end()) {
-        element->second = snapshot_ids.size();
+      if (observation == nullptr) {
+        leaving_count += observations_.absent.contains(alarm.kind(), element_id) ? 1 : 0;
+        continue;
+      }
+      const double sigma = get_violation_sigma(alarm, element_id);
+      const bool is_leaving = has_recovered(alarm, *observation, sigma, settings_);
+      leaving_count += is_leaving ? 1 : 0;
+      Observation narrowed = *observation;
+      narrowed.sigma = has_causes(alarm) ? std::min(narrowed.sigma, sigma) : narrowed.sigma;
+      if (observation->is_energized &&
+          (is_leaving || (ignores_growth && has_recovered(alarm, narrowed, narrowed.sigma, settings_)))) {
+        candidate_ids.push_back(element_id);
+        has_sigma_grown |= observation->sigma > kSigmaGrowthLimit * sigma || !is_leaving;
       }
     }
-    alarm.clear_is_recovery_hidden();
+    const bool is_ending = leaving_count == alarm.element_ids_size();
+    if (candidate_ids.empty() || !(has_sigma_grown || alarm.needs_trusted_sensors() || (alarm.has_id() && is_ending))) {
+      return std::nullopt;
+    }
+    for (const Id element_id : candidate_ids) {
+      unverified_elements_[{alarm.kind(), element_id}] = 0;
+    }
+    return is_ending && (!alarm.is_recovery_hidden() || has_causes(alarm)) ? Urgency::kRequired : Urgency::kChanged;
+  }
+
+  void add_recovery_jobs(Alarm& alarm) {
+    if (alarm.kind() == UNREPORTED_OPENING) {
+      return;
+    }
+    if (alarm.violation_snapshot_id() == 0) {
+      alarm.set_reference_snapshot_id(alarm.observed_snapshot_id());
+      alarm.set_violation_snapshot_id(alarm.observed_snapshot_id());
+    }
+    std::optional<Urgency> urgency = hold_back_recoveries(alarm);
+    alarm.set_is_recovery_hidden(urgency && alarm.is_recovery_hidden());
+    // A cause also widens the later held values of its sensor, so those change no bound.
+    if (!urgency && has_causes(alarm) &&
+        (is_examination_due(alarm) || std::ranges::any_of(list_observations(alarm), &Observation::has_held_values))) {
+      urgency = Urgency::kChanged;
+    } else if (!urgency && is_periodic_snapshot_ && snapshot_id_ - alarm.reference_snapshot_id() > kReferenceAgeMs) {
+      urgency = Urgency::kRoutine;
+    }
+    if (urgency) {
+      examiner_.add_job(*urgency, std::bind_front(&Evaluator::examine_recovery, this, std::ref(alarm)));
+    }
+    for (const std::int64_t earlier_id : list_reference_ids(alarm, *context_.kept_causes)) {
+      if (alarm.has_id() && context_.expiring_ids.first <= earlier_id && earlier_id < context_.expiring_ids.second &&
+          (alarm.data_missing() || has_causes(alarm) || snapshot_id_ - earlier_id > 2 * kReferenceAgeMs) &&
+          find_entry(context_.kept_causes->archives(), alarm, earlier_id) == nullptr) {
+        examiner_.add_job(Urgency::kRequired,
+                          std::bind_front(&Evaluator::archive_readings, this, std::cref(alarm), earlier_id));
+      }
+    }
+  }
+
+  Future<std::size_t> archive_readings(const Alarm& alarm, std::int64_t earlier_id) {
+    const auto examine_scope = [=, this, alarm_id = alarm.id()](const Scope& scope, Reach) -> Conclusion {
+      return [this, archive = protocol::encode_archive(alarm_id, earlier_id, scope.earlier)] {
+        *context_.history->cause_changes.add_archives() = archive;
+      };
+    };
+    std::set<Id> node_ids = list_node_ids(alarm);
+    if (const auto entry = observations_.feeder_node_ids.find(alarm.feeder_id());
+        entry != observations_.feeder_node_ids.end()) {
+      node_ids.insert(entry->second);
+    }
+    return examiner_.run_examination({earlier_id, node_ids, Reach::kAll, examine_scope});
+  }
+
+  Future<std::size_t> examine_recovery(Alarm& alarm) {
+    const std::set<std::int64_t> earlier_ids = list_reference_ids(alarm, *context_.kept_causes);
+    Recovery recovery{.alarm = alarm, .has_kept_causes = has_causes(alarm)};
+    for (const Id element_id : alarm.element_ids()) {
+      if (const auto element = unverified_elements_.find({alarm.kind(), element_id});
+          element != unverified_elements_.end()) {
+        element->second = earlier_ids.size();
+        recovery.candidate_ids.insert(element_id);
+      }
+    }
     if (alarm.has_examined_bound() || !alarm.is_unconfirmed()) {
       alarm.set_examined_bound(static_cast<float>(compute_bound(alarm).first));
     }
-    for (const std::int64_t snapshot_id : snapshot_ids) {
-      const auto use_effect = std::bind_front(&Evaluator::use_loss_effect, this, std::ref(alarm), snapshot_id);
-      const auto examine = [recovery, settings = settings_](const Scope& scope) {
-        return compute_loss_effect(scope.earlier, scope.later, recovery, settings);
-      };
-      // An old snapshot that cannot be read must not hold the alarm for ever.
-      examinations.push_back(
-          run_examination(load_scope_since(snapshot_id, node_ids), examine, use_effect).then([=, this](bool is_done) {
-            if (!is_done && observations_.snapshot_id - snapshot_id > kReferenceAgeMs) {
-              use_effect(std::nullopt);
-            }
-            return is_done;
-          }));
+    alarm.clear_is_recovery_hidden();
+    std::vector<Future<std::size_t>> runs;
+    runs.reserve(earlier_ids.size());
+    for (const std::int64_t earlier_id : earlier_ids) {
+      runs.push_back(examiner_.run_examination(make_comparison(alarm, earlier_id, recovery)));
     }
+    return join_futures(runs).then([](const auto& counts) { return std::reduce(counts.begin(), counts.end()); });
   }
 
-  // Without the snapshot of the violation, only the return of its sigma shows that the readings are back.
-  [[nodiscard]] bool is_loss_lasting(const Alarm& alarm, Id element_id) const {
-    const auto index = std::ranges::lower_bound(alarm.element_ids(), element_id) - alarm.element_ids().begin();
-    return alarm.data_missing() && find_observation(alarm, element_id)->sigma >
-                                       kSigmaGrowthLimit * get_violation_sigma(alarm, static_cast<int>(index));
-  }
-
-  void raise_element_sigmas(Alarm& alarm) {
-    for (int index = 0; index < alarm.element_sigmas_size(); ++index) {
-      if (const Observation* const observation = find_observation(alarm, alarm.element_ids(index))) {
-        alarm.set_element_sigmas(index, std::max(alarm.element_sigmas(index), static_cast<float>(observation->sigma)));
+  Examination make_comparison(Alarm& alarm, std::int64_t earlier_id, const Recovery& recovery) {
+    const auto use_effect = std::bind_front(&Evaluator::use_loss_effect, this, std::ref(alarm), earlier_id);
+    const KeptCauses::Archive* const archive = earlier_id < context_.expiring_ids.first
+                                                   ? find_entry(context_.kept_causes->archives(), alarm, earlier_id)
+                                                   : nullptr;
+    const auto examine_scope = [=, this](const Scope& scope, Reach reach) -> Conclusion {
+      std::optional<LossEffect> effect = check_trusted_sensor(scope.later, recovery);
+      if (!effect && reach == Reach::kAll) {
+        effect = compute_loss_effect(archive == nullptr ? scope.earlier : decode_archive(*archive, scope.later),
+                                     scope.later, recovery, settings_);
+      } else if (!effect && shows_recovery(scope, recovery, settings_)) {
+        effect = {.has_shift = true};
       }
-    }
+      return effect ? std::bind_front(use_effect, effect) : Conclusion();
+    };
+    // A snapshot that cannot be read must not hold the alarm for ever.
+    const auto handle_absence = [=, this, violation_id = alarm.violation_snapshot_id()](bool has_expired) {
+      if (has_expired || snapshot_id_ - violation_id > kReferenceAgeMs) {
+        use_effect(std::nullopt);
+      }
+    };
+    const bool may_be_local = archive == nullptr && !recovery.has_kept_causes && !recovery.candidate_ids.empty();
+    return {archive == nullptr ? earlier_id : snapshot_id_, list_node_ids(alarm),
+            may_be_local ? Reach::kOwners : Reach::kAll, examine_scope, handle_absence};
   }
 
   // Returns whether lost readings can explain the recovery of one of the elements.
@@ -387,71 +330,90 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
       if (element == unverified_elements_.end()) {
         continue;
       }
-      if (effect ? effect->hidden_element_ids.contains(element_id) : is_loss_lasting(alarm, element_id)) {
+      Observation& observation = observations_.values.at(element->first);
+      // Without the readings of the violation, only the return of its sigma shows that they are back.
+      if (effect ? effect->hidden_element_ids.contains(element_id)
+                 : alarm.data_missing() &&
+                       observation.sigma > kSigmaGrowthLimit * get_violation_sigma(alarm, element_id)) {
         is_hidden = true;
       } else if (--element->second == 0) {
         unverified_elements_.erase(element);
+        observation.is_recovery_shown = effect && has_causes(alarm);
       }
     }
     return is_hidden;
   }
 
-  // `effect` is that of the readings lost since `snapshot_id`, or empty if that snapshot is gone.
-  void use_loss_effect(Alarm& alarm, std::int64_t snapshot_id, const std::optional<LossEffect>& effect) {
+  void raise_element_sigmas(Alarm& alarm) {
+    for (int index = 0; index < alarm.element_sigmas_size(); ++index) {
+      if (const Observation* const observation = find_observation(alarm, alarm.element_ids(index))) {
+        alarm.set_element_sigmas(index, std::max(alarm.element_sigmas(index), static_cast<float>(observation->sigma)));
+      }
+    }
+  }
+
+  // `effect` is that of the readings lost since `earlier_id`, or empty if those are unknown.
+  void use_loss_effect(Alarm& alarm, std::int64_t earlier_id, const std::optional<LossEffect>& effect) {
     const bool is_hidden = verify_recoveries(alarm, effect);
     alarm.set_is_recovery_hidden(alarm.is_recovery_hidden() || is_hidden);
     const bool is_refuted = effect ? !effect->has_shift && effect->causes.empty() : !alarm.data_missing();
-    const bool has_group =
-        std::ranges::count(list_groups(alarm), snapshot_id, &protocol::KeptCauses::Group::snapshot_id) > 0;
+    const bool is_reference = earlier_id == alarm.reference_snapshot_id();
     // A reference that has replaced an expired one may lack the readings already.
-    if (effect && !effect->has_cost_precision && snapshot_id == alarm.reference_snapshot_id() &&
-        (snapshot_id <= alarm.violation_snapshot_id() || !alarm.data_missing()) && list_groups(alarm).empty()) {
+    if (effect && !effect->has_cost_precision && is_reference &&
+        (earlier_id <= alarm.violation_snapshot_id() || !alarm.data_missing()) && !has_causes(alarm)) {
       raise_element_sigmas(alarm);
     }
     // Readings that have returned can leave fewer causes than are kept, which then show the recovery.
-    const bool is_outdated = has_group && (is_refuted || (effect && effect->hidden_element_ids.empty()));
+    const bool is_outdated = find_entry(context_.kept_causes->groups(), alarm, earlier_id) != nullptr &&
+                             (is_refuted || (effect && effect->hidden_element_ids.empty()));
     if (is_outdated || (is_hidden && alarm.has_id() && effect && !effect->causes.empty())) {
-      (*context_.cause_changes)[{alarm.id(), snapshot_id}] = effect ? effect->causes : std::vector<grid::KeptCause>();
+      KeptCauses::Group& group = *context_.history->cause_changes.add_groups();
+      group.set_alarm_id(alarm.id());
+      group.set_snapshot_id(earlier_id);
+      protocol::encode_causes(effect.value_or(LossEffect()).causes, group);
     }
-    const bool is_aged = observations_.snapshot_id - snapshot_id > kReferenceAgeMs;
-    if (snapshot_id == alarm.reference_snapshot_id() &&
-        (!effect || (is_aged && !effect->has_shift && !alarm.data_missing()))) {
-      alarm.set_reference_snapshot_id(observations_.snapshot_id);
+    const bool is_aged = snapshot_id_ - earlier_id > kReferenceAgeMs;
+    if (is_reference && (!effect || (is_aged && !effect->has_shift && !alarm.data_missing()))) {
+      alarm.set_reference_snapshot_id(snapshot_id_);
     }
   }
 
-  Future<std::vector<bool>> confirm_alarms() {
-    Alarms unexamined;
-    Alarms examined;
-    for (Alarm& alarm : *state_.mutable_open_alarms()) {
-      if (alarm.has_id() && alarm.is_unconfirmed() && alarm.kind() != UNREPORTED_OPENING &&
-          alarm.violation_snapshot_id() == observations_.snapshot_id) {
-        if (!alarm.has_examined_bound()) {
-          unexamined.push_back(&alarm);
-        } else if (is_examination_due(alarm)) {
-          examined.push_back(&alarm);
-        }
+  void add_confirmation_job(Alarm& alarm) {
+    // While a doubted sensor is needed, the alarm cannot be confirmed.
+    if (!alarm.has_id() || !alarm.is_unconfirmed() || alarm.kind() == UNREPORTED_OPENING ||
+        alarm.violation_snapshot_id() != snapshot_id_ || context_.has_successor ||
+        (alarm.needs_trusted_sensors() && alarm.has_lone_sensor_id()) ||
+        (alarm.has_examined_bound() && !is_examination_due(alarm))) {
+      return;
+    }
+    examiner_.add_job(alarm.has_examined_bound() ? Urgency::kRoutine : Urgency::kRequired,
+                      std::bind_front(&Evaluator::examine_violation, this, std::ref(alarm)));
+  }
+
+  // More readings cannot take a confirmation back, but they can give one.
+  Future<std::size_t> examine_violation(Alarm& alarm) {
+    const auto record = std::bind_front(record_confirmation, std::ref(alarm), compute_bound(alarm).first);
+    const auto examine_scope = [=, this, copy = std::make_shared<Alarm>(alarm)](const Scope& scope, Reach reach) {
+      const bool is_measured = is_measured_twice(scope.later, *copy, settings_);
+      const Confirmation confirmation = is_measured || reach == Reach::kOwners
+                                            ? Confirmation{is_measured}
+                                            : confirm_violation(scope.later, *copy, settings_);
+      if (confirmation.lone_sensor_id) {
+        copy->set_lone_sensor_id(*confirmation.lone_sensor_id);
       }
-    }
-    std::vector<Future<bool>> examinations;
-    for (Alarm* const alarm : select_items(context_.has_successor ? Alarms() : unexamined, examined)) {
-      const auto is_sufficient = [copy = *alarm, settings = settings_](const PublishedFeeders& group) {
-        return is_measured_twice(group, copy, settings);
-      };
-      const auto examine = [copy = *alarm, settings = settings_](const Scope& scope) {
-        return confirm_violation(scope.earlier, copy, settings);
-      };
-      examinations.push_back(
-          run_examination(load_sufficient_scope(list_node_ids(*alarm), is_sufficient), examine,
-                          std::bind_front(record_confirmation, std::ref(*alarm), compute_bound(*alarm).first)));
-    }
-    return join_futures(examinations);
+      return confirmation.is_confirmed || reach == Reach::kAll ? std::bind_front(record, confirmation) : Conclusion();
+    };
+    return examiner_.run_examination({snapshot_id_, list_node_ids(alarm),
+                                      alarm.kind() == OVERLOAD ? Reach::kNeighbors : Reach::kOwners, examine_scope});
   }
 
-  EvaluationContext context_;
+  const EvaluationContext context_;
   Observations observations_;
+  const std::int64_t snapshot_id_;
+  const bool is_periodic_snapshot_;
   AlarmState state_;
-  Settings settings_;
+  const Settings settings_;
+  Examiner examiner_;
   // They count as missing. Each has the number of examinations that must still release it.
   std::map<ElementKey, std::size_t> unverified_elements_;
 };
@@ -463,25 +425,20 @@ Future<AlarmState> evaluate_observations(EvaluationContext context, Observations
       ->evaluate_snapshot();
 }
 
-void update_kept_causes(const CauseChanges& changes, const AlarmState& state, protocol::KeptCauses& record) {
-  CauseChanges groups = changes;
-  for (const protocol::KeptCauses::Group& group : record.groups()) {
-    groups.try_emplace({group.alarm_id(), group.snapshot_id()}, protocol::decode_causes(group));
-  }
-  record.clear_groups();
-  for (std::size_t cause_count = 0; const auto& [key, causes] : groups) {
-    const auto& [alarm_id, snapshot_id] = key;
-    const bool has_cleared = alarm_id / kAlarmIdsPerArea == state.last_alarm_id() / kAlarmIdsPerArea &&
-                             alarm_id <= state.last_alarm_id() &&
-                             std::ranges::count(state.open_alarms(), alarm_id, &Alarm::id) == 0;
-    if (!causes.empty() && !has_cleared && cause_count + causes.size() <= kKeptCauseLimit) {
-      cause_count += causes.size();
-      protocol::KeptCauses::Group& group = *record.add_groups();
-      group.set_alarm_id(alarm_id);
-      group.set_snapshot_id(snapshot_id);
-      protocol::encode_causes(causes, group);
-    }
-  }
+void update_kept_causes(const KeptCauses& changes, const AlarmState& state, KeptCauses& record) {
+  const auto is_needed = [&](const auto& entry) {
+    const auto alarm = std::ranges::find(state.open_alarms(), entry.alarm_id(), &Alarm::id);
+    return alarm == state.open_alarms().end()
+               ? entry.alarm_id() / kAlarmIdsPerArea != state.last_alarm_id() / kAlarmIdsPerArea ||
+                     entry.alarm_id() > state.last_alarm_id()
+               : std::is_same_v<decltype(entry), const KeptCauses::Group&> ||
+                     list_reference_ids(*alarm, record).contains(entry.snapshot_id());
+  };
+  *record.mutable_groups() = merge_entries(record.groups(), changes.groups(), kKeptCauseLimit,
+                                           [&](const auto& group) { return is_needed(group) * group.causes_size(); });
+  *record.mutable_archives() =
+      merge_entries(record.archives(), changes.archives(), kArchivedReadingLimit,
+                    [&](const auto& archive) { return is_needed(archive) * archive.origins_size(); });
 }
 
 }  // namespace gridse::alarms

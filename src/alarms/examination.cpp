@@ -2,9 +2,10 @@
 
 #include <ranges>
 
+#include "alarms/evaluation.h"
 #include "calibration/calibration.h"
-#include "estimation/error_model/constants.h"
 #include "estimation/rows/circuit.h"
+#include "grid/sensor_location.h"
 
 namespace gridse::alarms {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 using calibration::Case;
 using calibration::CaseResults;
 using calibration::CaseSolver;
+using calibration::collect_inputs;
+using calibration::visit_readings;
 using Values = std::map<Id, Observation>;
 
 // An error with odds of 1 has half its square as its second moment, so it is at the square root of 2 sigma.
@@ -21,49 +24,7 @@ constexpr std::array kCauseScales{0.5, 1.5, 5.0, 15.0, 50.0, 150.0, 500.0, 1500.
 constexpr double kTrustedFaultProbability = 1e-12;
 constexpr int kConfirmationSolveLimit = 64;
 
-// Finds some elements in the results of a Case.
-class ElementReader {
- public:
-  ElementReader(const Case& feeders, Kind kind, std::set<Id> element_ids, const Settings& settings)
-      : feeders_(feeders), kind_(kind), element_ids_(std::move(element_ids)), settings_(settings) {}
-
-  // Omits the elements without a value.
-  [[nodiscard]] Values read_values(const CaseResults& results) const {
-    Values values;
-    for (const auto& [feeder_id, result] : results) {
-      for (auto zone = result.zones.begin(); const grid::ZonePlan& plan : feeders_.at(feeder_id).plan->zones) {
-        observe_zone(plan, *zone++, settings_, [&](const Observation& observation) {
-          if (observation.kind == kind_ && element_ids_.contains(observation.element_id)) {
-            values[observation.element_id] = observation;
-          }
-        });
-      }
-    }
-    return values;
-  }
-
- private:
-  const Case& feeders_;
-  Kind kind_;
-  std::set<Id> element_ids_;
-  const Settings& settings_;
-};
-
-std::vector<Id> list_feeder_ids(const Values& values) {
-  std::set<Id> ids;
-  std::ranges::transform(std::views::values(values), std::inserter(ids, ids.end()), &Observation::feeder_id);
-  return {ids.begin(), ids.end()};
-}
-
-double compute_largest_excess(const Values& values, double sigma_count) {
-  double largest = -estimation::kInfinity;
-  for (const auto& [element_id, value] : values) {
-    largest = std::max(largest, value.compute_significant_excess(sigma_count));
-  }
-  return largest;
-}
-
-grid::Tolerances get_tolerances(const PublishedFeeders& feeders, bool trusts_sensors = false) {
+grid::Tolerances get_tolerances(const PublishedFeeders& feeders, bool trusts_sensors) {
   const auto all = std::views::values(feeders);
   const auto has_inputs = [](const calibration::PublishedFeeder& feeder) {
     return feeder.inputs.stale_zone_ids.size() < feeder.zones.size();
@@ -76,271 +37,366 @@ grid::Tolerances get_tolerances(const PublishedFeeders& feeders, bool trusts_sen
   return tolerances;
 }
 
-// `sensor_ids` are ascending.
-Case remove_readings(const Case& feeders, std::span<const Id> sensor_ids) {
+// Estimates the elements of an alarm in variants of some feeders' inputs. It omits the elements without a value.
+class ElementSolver {
+ public:
+  ElementSolver(const PublishedFeeders& feeders, const Alarm& alarm, const Settings& settings,
+                bool trusts_sensors = false)
+      : feeders_(feeders), alarm_(alarm), settings_(settings), solver_(get_tolerances(feeders, trusts_sensors)) {
+    for (const auto& [feeder_id, feeder] : feeders) {
+      add_values(feeder_id, feeder.zones, published_values);
+      AbsentElements elements = list_elements(alarm);
+      if (elements.remove_elements_of({{feeder.inputs.plan}})) {
+        reported_ids_.push_back(feeder_id);
+      }
+    }
+  }
+
+  Values compute_values(const Case& inputs) { return read_values(solver_.solve_case(inputs, reported_ids_)); }
+  CaseResults compute_results(const Case& inputs) { return solver_.solve_case(inputs); }
+
+  [[nodiscard]] Values read_values(const CaseResults& results) const {
+    Values values;
+    for (const Id feeder_id : reported_ids_) {
+      add_values(feeder_id, results.at(feeder_id).zones, values);
+    }
+    return values;
+  }
+
+  Values published_values;
+
+ private:
+  void add_values(Id feeder_id, std::span<const estimation::ZoneResult> zones, Values& values) const {
+    for (auto zone = zones.begin(); const grid::ZonePlan& plan : feeders_.at(feeder_id).inputs.plan->zones) {
+      observe_zone(plan, *zone++, settings_, [&](const Observation& observation) {
+        if (observation.kind == alarm_.kind() &&
+            std::ranges::binary_search(alarm_.element_ids(), observation.element_id)) {
+          values[observation.element_id] = observation;
+        }
+      });
+    }
+  }
+
+  const PublishedFeeders& feeders_;
+  const Alarm& alarm_;
+  const Settings& settings_;
+  CaseSolver solver_;
+  std::vector<Id> reported_ids_;
+};
+
+double compute_largest_excess(const Values& values, double sigma_count) {
+  double largest = -estimation::kInfinity;
+  for (const auto& [element_id, value] : values) {
+    largest = std::max(largest, value.compute_significant_excess(sigma_count));
+  }
+  return largest;
+}
+
+Case remove_readings(const Case& feeders, const std::set<Id>& sensor_ids) {
   return calibration::change_readings(feeders, [&](const grid::PlanSensor& sensor, grid::Reading& reading) {
-    const bool is_removed = std::ranges::binary_search(sensor_ids, sensor.id);
+    const bool is_removed = sensor_ids.contains(sensor.id);
     reading = is_removed ? grid::Reading() : reading;
     return is_removed;
   });
 }
 
 Case remove_refuted_readings(const PublishedFeeders& feeders) {
-  std::vector<Id> sensor_ids;
+  std::set<Id> sensor_ids;
   for (const auto& [feeder_id, feeder] : feeders) {
     for (auto plan = feeder.inputs.plan->zones.begin(); const estimation::ZoneResult& zone : feeder.zones) {
       for (const auto& value : zone.rejected_values | std::views::filter(std::not_fn(is_unrefuted))) {
-        sensor_ids.push_back(plan->sensors[value.sensor].id);
+        sensor_ids.insert(plan->sensors[value.sensor].id);
       }
       ++plan;
     }
   }
-  std::ranges::sort(sensor_ids);
-  return remove_readings(calibration::collect_inputs(feeders), sensor_ids);
+  return remove_readings(collect_inputs(feeders), sensor_ids);
 }
 
-// Without an angle, an ammeter leaves the estimate of its current a wide sigma, although it measures the magnitude.
-void add_ammeter_overloads(const calibration::FeederCase& feeder, const Settings& settings,
-                           std::vector<Observation>& violations) {
-  for (auto next = feeder.readings->begin(); const grid::ZonePlan& zone : feeder.plan->zones) {
-    for (const grid::PlanSensor& sensor : zone.sensors) {
-      const grid::Reading& reading = *next++;
-      if (sensor.kind < grid::SensorKind::kLocalCurrent || !reading.is_measured() || !std::isnan(reading.value[1]) ||
-          sensor.correction.is_faulty || !zone.branches[sensor.object].rating) {
-        continue;
-      }
-      const double capacity = estimation::compute_capacity(zone.branches[sensor.object]);
-      violations.push_back({OVERLOAD, zone.branches[sensor.object].id, reading.value[0] / capacity,
-                            std::sqrt(reading.variance[0]) / capacity, settings.loading_limit(), true, false,
-                            zone.feeder_id, zone.nodes.front().id, true, sensor.id});
-    }
-  }
+// Returns what the measured voltmeters read, by node ID, and the loadings that the ammeters without an angle read.
+std::multimap<Id, Observation> list_direct_readings(const Case& feeders, const Settings& settings) {
+  std::multimap<Id, Observation> values;
+  visit_readings(
+      feeders, [&](const grid::ZonePlan& zone, const grid::PlanSensor& sensor, const grid::Reading& reading) {
+        const bool is_ammeter = sensor.kind >= grid::SensorKind::kLocalCurrent && std::isnan(reading.value[1]);
+        if (reading.is_measured() && !sensor.correction.is_faulty &&
+            (is_ammeter || sensor.kind == grid::SensorKind::kVoltage)) {
+          observe_reading(zone, sensor, reading.value[0], std::sqrt(reading.variance[0]), settings,
+                          [&](const Observation& value) { values.emplace(value.element_id, value); });
+        }
+      });
+  return values;
 }
 
-// Gives `observation` the reading of a voltmeter at its bus, if the zone has one.
-void use_own_voltmeter(const grid::ZonePlan& zone, std::span<const grid::Reading> readings, Observation& observation) {
-  for (auto next = readings.begin(); const grid::PlanSensor& sensor : zone.sensors) {
-    if (const grid::Reading& reading = *next++; sensor.kind == grid::SensorKind::kVoltage && reading.is_measured() &&
-                                                !sensor.correction.is_faulty &&
-                                                zone.nodes[sensor.object].id == observation.element_id) {
-      observation.value = reading.value[0];
-      observation.sigma = std::sqrt(reading.variance[0]);
-      observation.lone_sensor_id = sensor.id;
-    }
-  }
+// Returns the direct reading of the element of `observation`, if it is beyond the limit by `sigma_count`.
+const Observation* find_violating_reading(const std::multimap<Id, Observation>& readings,
+                                          const Observation& observation, double sigma_count) {
+  const auto [first, last] = readings.equal_range(observation.element_id);
+  const auto entry = std::find_if(first, last, [&](const auto& reading) {
+    return reading.second.kind == observation.kind && reading.second.compute_significant_excess(sigma_count) > 0;
+  });
+  return entry == last ? nullptr : &entry->second;
 }
 
-// Counts the buses of `alarm` that violate their limit both in the estimate and by their own voltmeter.
-int count_violating_voltmeters(const calibration::PublishedFeeder& feeder, const Alarm& alarm,
-                               const Settings& settings) {
-  int count = 0;
-  auto next = feeder.inputs.readings->begin();
-  for (auto zone = feeder.zones.begin(); const grid::ZonePlan& plan : feeder.inputs.plan->zones) {
-    const std::span<const grid::Reading> readings(std::exchange(next, next + std::ssize(plan.sensors)),
-                                                  plan.sensors.size());
-    const estimation::ZoneResult& result = *zone++;
-    if (result.status != estimation::ZoneStatus::kFresh) continue;
-    observe_zone(plan, result, settings, [&](Observation observation) {
-      if (observation.kind != alarm.kind() || observation.compute_significant_excess(2) <= 0 ||
-          !std::ranges::binary_search(alarm.element_ids(), observation.element_id))
-        return;
-      observation.lone_sensor_id = {};
-      use_own_voltmeter(plan, readings, observation);
-      if (observation.lone_sensor_id && observation.compute_significant_excess(estimation::kVisibleSigmaCount) > 0)
-        ++count;
-    });
-  }
-  return count;
-}
-
-// Returns the IDs at even positions, and then the others. So each half leaves sensors in every feeder, and a redundant
-// violation outlasts both.
-std::vector<Id> interleave_sensors(std::span<const Id> sensor_ids) {
-  std::vector<Id> ordered_ids;
-  for (const std::size_t first : {0, 1}) {
-    for (std::size_t index = first; index < sensor_ids.size(); index += 2) ordered_ids.push_back(sensor_ids[index]);
-  }
-  return ordered_ids;
-}
-
-// A group test: if a violation outlasts the removal of some sensors, it rests on none of them alone.
-class LoneSensorSearch {
- public:
-  LoneSensorSearch(CaseSolver& solver, const Case& feeders, const ElementReader& reader, std::vector<Id> reported_ids)
-      : solver_(solver), feeders_(feeders), reader_(reader), reported_ids_(std::move(reported_ids)) {}
-
-  // Requires that the violation ends without `sensor_ids`. Each half that ends it too is searched, the worse first.
-  std::optional<Id> find_sensor(std::span<const Id> sensor_ids) {
-    if (sensor_ids.size() <= 1) {
-      return sensor_ids.empty() ? std::nullopt : std::optional(sensor_ids.front());
-    }
-    std::multimap<double, std::span<const Id>> halves;
-    for (const std::span<const Id> half :
-         {sensor_ids.first(sensor_ids.size() / 2), sensor_ids.subspan(sensor_ids.size() / 2)}) {
-      if (++solve_count_ <= kConfirmationSolveLimit) {
-        std::vector<Id> sorted_ids(half.begin(), half.end());
-        std::ranges::sort(sorted_ids);
-        const CaseResults results = solver_.solve_case(remove_readings(feeders_, sorted_ids), reported_ids_);
-        halves.emplace(compute_largest_excess(reader_.read_values(results), 1), half);
-      }
-    }
-    for (const auto& [excess, half] : halves) {
-      if (const std::optional<Id> sensor_id = excess > 0 ? std::nullopt : find_sensor(half)) {
-        return sensor_id;
-      }
-    }
-    return std::nullopt;
-  }
-
- private:
-  CaseSolver& solver_;
-  const Case& feeders_;
-  const ElementReader& reader_;
-  std::vector<Id> reported_ids_;
-  int solve_count_ = 0;
+struct Suspects {
+  // Those at even positions come first, so that each half leaves sensors in every feeder, and a redundant violation
+  // outlasts both.
+  std::vector<Id> sensor_ids;
+  // The alarm's lone sensor so far, and the voltmeters of a voltage alarm if there are at most two.
+  std::set<Id> probable_ids;
 };
 
-}  // namespace
-
-LossEffect compute_loss_effect(const PublishedFeeders& earlier, const PublishedFeeders& later, const Recovery& recovery,
-                               const Settings& settings) {
-  const auto element_ids = std::views::keys(recovery.excesses);
-  bool is_trusted_sensor_lost = false;
-  calibration::change_readings(
-      calibration::collect_inputs(later), [&](const grid::PlanSensor& sensor, const grid::Reading& reading) {
-        is_trusted_sensor_lost |= sensor.id == recovery.trusted_sensor_id &&
-                                  (reading.origin == grid::Origin::kPseudo || !reading.is_usable(0));
-        return false;
-      });
-  if (is_trusted_sensor_lost) {
-    return {.has_shift = true, .hidden_element_ids = {element_ids.begin(), element_ids.end()}};
+// Returns the sensors whose fault could explain the violation.
+Suspects list_suspects(const Case& inputs, const Alarm& alarm) {
+  std::vector<Id> sensor_ids;
+  std::vector<Id> voltmeter_ids;
+  std::vector<Id> flow_ids;
+  visit_readings(inputs, [&](const auto&, const grid::PlanSensor& sensor, const grid::Reading& reading) {
+    if (reading.origin != grid::Origin::kPseudo && reading.is_usable(0)) {
+      const bool is_voltmeter = sensor.kind == grid::SensorKind::kVoltage;
+      (is_voltmeter ? voltmeter_ids : (is_flow(sensor) ? flow_ids : sensor_ids)).push_back(sensor.id);
+    }
+  });
+  sensor_ids.insert(sensor_ids.end(), flow_ids.begin(), flow_ids.end());
+  // Without the only voltmeter no loading has a value, but its fault could not explain an overload.
+  if (alarm.kind() != OVERLOAD || voltmeter_ids.size() > 1) {
+    sensor_ids.insert(sensor_ids.end(), voltmeter_ids.begin(), voltmeter_ids.end());
   }
-  const Case complete = calibration::collect_inputs(earlier);
+  Suspects suspects;
+  for (const std::size_t first : {0, 1}) {
+    for (std::size_t index = first; index < sensor_ids.size(); index += 2) {
+      suspects.sensor_ids.push_back(sensor_ids[index]);
+    }
+  }
+  if (alarm.has_lone_sensor_id()) {
+    suspects.probable_ids.insert(alarm.lone_sensor_id());
+  }
+  if (alarm.kind() != OVERLOAD && voltmeter_ids.size() <= 2) {
+    suspects.probable_ids.insert(voltmeter_ids.begin(), voltmeter_ids.end());
+  }
+  return suspects;
+}
+
+// A group test: if a violation outlasts the removal of some sensors, it rests on none of them alone. Requires that it
+// ends without `sensor_ids`. Each half that ends it too is searched, the worse first.
+std::optional<Id> find_lone_sensor(ElementSolver& solver, const Case& inputs, std::span<const Id> sensor_ids,
+                                   int& remaining_solve_count) {
+  if (sensor_ids.size() <= 1) {
+    return sensor_ids.empty() ? std::nullopt : std::optional(sensor_ids.front());
+  }
+  std::multimap<double, std::span<const Id>> halves;
+  for (const auto half : {sensor_ids.first(sensor_ids.size() / 2), sensor_ids.subspan(sensor_ids.size() / 2)}) {
+    if (remaining_solve_count-- > 0) {
+      const Values values = solver.compute_values(remove_readings(inputs, {half.begin(), half.end()}));
+      halves.emplace(compute_largest_excess(values, 1), half);
+    }
+  }
+  for (const auto& [excess, half] : halves) {
+    if (const auto id = excess > 0 ? std::nullopt : find_lone_sensor(solver, inputs, half, remaining_solve_count)) {
+      return id;
+    }
+  }
+  return std::nullopt;
+}
+
+// Sets all but `hidden_element_ids`. That gets only the elements whose shift no causes cover.
+// `present` are the later values without any causes.
+LossEffect find_loss(const PublishedFeeders& earlier, const PublishedFeeders& later, const Alarm& alarm,
+                     const Values& present, const Settings& settings) {
+  const Case complete = collect_inputs(earlier);
   if (calibration::reduce_case(earlier, later, {}) == complete) {
     return {.has_cost_precision = false};
   }
-  const ElementReader reader(complete, recovery.kind, {element_ids.begin(), element_ids.end()}, settings);
-  CaseSolver solver(get_tolerances(earlier));
-  const CaseResults complete_results = solver.solve_case(complete);
+  const double deadband = get_deadband(settings, alarm.kind());
+  ElementSolver solver(earlier, alarm, settings);
+  const CaseResults complete_results = solver.compute_results(complete);
   const Case reduced = calibration::reduce_case(earlier, later, complete_results);
-  const CaseResults reduced_results = solver.solve_case(reduced);
-  const Values reduced_values = reader.read_values(reduced_results);
-  Values shifted = reader.read_values(complete_results);
-  const bool has_cost_precision = std::ranges::any_of(shifted, [&](const Values::value_type& entry) {
-    return !reduced_values.contains(entry.first) ||
-           reduced_values.at(entry.first).sigma > entry.second.sigma + (get_deadband(settings, recovery.kind) / 10);
-  });
-  std::erase_if(shifted, [&](const auto& entry) {
-    const auto value = reduced_values.find(entry.first);
-    return value != reduced_values.end() &&
-           entry.second.get_excess() - value->second.get_excess() <=
-               std::max(get_deadband(settings, recovery.kind), -recovery.excesses.at(entry.first));
-  });
+  const Values reduced_values = solver.compute_values(reduced);
   // Whether the remaining sensors show a wrong state depends on their noise, so one snapshot says little about it.
-  const std::vector<grid::KeptCause> states = calibration::list_rejected_states(complete, complete_results);
-  if (shifted.empty() && states.empty()) {
-    return {.has_cost_precision = has_cost_precision};
+  LossEffect effect{.has_cost_precision = false,
+                    .causes = calibration::list_rejected_states(complete, complete_results)};
+  Values shifted;
+  for (const auto& [id, value] : solver.read_values(complete_results)) {
+    const auto other = reduced_values.find(id);
+    const bool is_lost = other == reduced_values.end();
+    effect.has_cost_precision |= is_lost || other->second.sigma > value.sigma + (deadband / 10);
+    const double distance = present.contains(id) ? -present.at(id).get_excess() : 0;
+    if (is_lost || value.get_excess() - other->second.get_excess() > std::max(deadband, distance)) {
+      shifted[id] = value;
+      effect.hidden_element_ids.insert(id);
+    }
   }
-  LossEffect effect{.has_shift = !shifted.empty(), .causes = states};
+  effect.has_shift = !shifted.empty();
+  effect.has_cost_precision |= effect.has_shift || !effect.causes.empty();
   const auto is_covered = [&](const Values::value_type& entry) {
     return !shifted.contains(entry.first) ||
            shifted.at(entry.first).get_excess() <= entry.second.compute_significant_excess(-kCauseSigmaCount);
   };
-  for (const auto* scale = kCauseScales.begin(); scale != kCauseScales.end() && !shifted.empty(); ++scale) {
+  const CaseResults reduced_results = effect.has_shift ? solver.compute_results(reduced) : CaseResults();
+  for (const auto* scale = kCauseScales.begin(); scale != kCauseScales.end() && effect.has_shift; ++scale) {
     auto causes = calibration::find_causes(complete_results, reduced, reduced_results, *scale);
-    calibration::merge_causes(states, causes);
-    const CaseResults results = solver.solve_case(calibration::apply_causes(reduced, causes), list_feeder_ids(shifted));
-    if (std::ranges::all_of(reader.read_values(results), is_covered)) {
-      effect.causes = std::move(causes);
-      shifted.clear();
-    }
-  }
-  const Case present = calibration::apply_causes(calibration::collect_inputs(later), effect.causes);
-  effect.hidden_element_ids = {element_ids.begin(), element_ids.end()};
-  for (auto [id, value] : ElementReader(present, recovery.kind, effect.hidden_element_ids, settings)
-                              .read_values(CaseSolver(get_tolerances(later)).solve_case(present))) {
-    value.is_suspect = false;
-    if (!shifted.contains(id) && recovery.has_recovered(value)) {
-      effect.hidden_element_ids.erase(id);
+    calibration::merge_causes(effect.causes, causes);
+    if (std::ranges::all_of(solver.compute_values(calibration::apply_causes(reduced, causes)), is_covered)) {
+      return {.has_shift = true, .causes = std::move(causes)};
     }
   }
   return effect;
 }
 
-bool is_unrefuted(const estimation::RejectedValue& value) {
-  return value.normalized_residual < estimation::kVisibleSigmaCount;
+// Like has_recovered. The published value has passed the deadband and the test for a suspect zone already.
+bool is_inside_limit(const Alarm& alarm, Observation value, Settings settings) {
+  value.is_suspect = false;
+  settings.set_voltage_deadband_pu(0);
+  settings.set_loading_deadband(0);
+  return has_recovered(alarm, value, get_violation_sigma(alarm, value.element_id), settings);
+}
+
+bool has_voltmeter(const Case& feeders) {
+  bool is_found = false;
+  visit_readings(feeders, [&](const auto&, const grid::PlanSensor& sensor, const grid::Reading& reading) {
+    is_found |= sensor.kind == grid::SensorKind::kVoltage && reading.is_usable(0);
+  });
+  return is_found;
+}
+
+bool has_wrong_state(const calibration::PublishedFeeder& feeder) {
+  return std::ranges::any_of(feeder.zones, [](const estimation::ZoneResult& zone) {
+    return !zone.rejected_states.empty() || std::ranges::any_of(zone.causes, [](const estimation::Cause& cause) {
+      return cause.kind != estimation::CauseKind::kSensorFault;
+    });
+  });
+}
+
+}  // namespace
+
+std::optional<LossEffect> check_trusted_sensor(const PublishedFeeders& later, const Recovery& recovery) {
+  std::optional<LossEffect> effect;
+  const Alarm& alarm = recovery.alarm;
+  visit_readings(collect_inputs(later), [&](const auto&, const grid::PlanSensor& sensor, const grid::Reading& reading) {
+    if (!alarm.needs_trusted_sensors() || !alarm.has_lone_sensor_id() || sensor.id != alarm.lone_sensor_id()) {
+      return;
+    }
+    if (reading.origin == grid::Origin::kPseudo || !reading.is_usable(0)) {
+      effect = {.has_shift = true, .hidden_element_ids = {alarm.element_ids().begin(), alarm.element_ids().end()}};
+    } else if (!alarm.has_id()) {
+      effect = {.has_shift = true};
+    }
+  });
+  return effect;
+}
+
+// The other feeders count as lost too. So the shift is the part of the published violation that the remaining readings
+// miss, and the recovery must hold with it.
+bool shows_recovery(const Scope& scope, const Recovery& recovery, const Settings& settings) {
+  const Alarm& alarm = recovery.alarm;
+  const Case reduced = calibration::reduce_case(scope.earlier, scope.later, {});
+  if (alarm.needs_trusted_sensors() || !has_voltmeter(reduced) ||
+      (reduced != collect_inputs(scope.earlier) &&
+       std::ranges::any_of(std::views::values(scope.earlier), has_wrong_state))) {
+    return false;
+  }
+  ElementSolver solver(scope.earlier, alarm, settings);
+  const Values earlier = solver.compute_values(reduced);
+  const Values later = ElementSolver(scope.later, alarm, settings).compute_values(collect_inputs(scope.later));
+  return std::ranges::all_of(recovery.candidate_ids, [&](Id id) {
+    if (!solver.published_values.contains(id) || !earlier.contains(id) || !later.contains(id)) {
+      return false;
+    }
+    Observation value = later.at(id);
+    value.add_excess(std::max(solver.published_values.at(id).get_excess() - earlier.at(id).get_excess(), 0.0));
+    return !value.is_suspect && is_inside_limit(alarm, value, settings);
+  });
+}
+
+LossEffect compute_loss_effect(const PublishedFeeders& earlier, const PublishedFeeders& later, const Recovery& recovery,
+                               const Settings& settings) {
+  const Alarm& alarm = recovery.alarm;
+  const Case inputs = collect_inputs(later);
+  ElementSolver solver(later, alarm, settings);
+  Values values = recovery.has_kept_causes ? solver.compute_values(inputs) : solver.published_values;
+  LossEffect effect = find_loss(earlier, later, alarm, values, settings);
+  if (!effect.causes.empty()) {
+    values = solver.compute_values(calibration::apply_causes(inputs, effect.causes));
+  } else if (!effect.has_shift && !recovery.has_kept_causes) {
+    return effect;
+  }
+  for (const Id id : alarm.element_ids()) {
+    if (!values.contains(id) || !is_inside_limit(alarm, values.at(id), settings)) {
+      effect.hidden_element_ids.insert(id);
+    }
+  }
+  return effect;
 }
 
 std::vector<Observation> find_trusted_violations(const PublishedFeeders& feeders, Id feeder_id,
                                                  const Settings& settings) {
-  std::vector<Observation> violations;
-  CaseSolver solver(get_tolerances(feeders, true));
   const Case inputs = remove_refuted_readings(feeders);
-  for (const auto& [id, result] : solver.solve_case(inputs, {feeder_id})) {
-    auto next = inputs.at(id).readings->begin();
+  const std::multimap<Id, Observation> readings = list_direct_readings(inputs, settings);
+  const double sigma_count = settings.significance_sigmas();
+  std::vector<Observation> violations;
+  for (const auto& [id, result] : CaseSolver(get_tolerances(feeders, true)).solve_case(inputs, {feeder_id})) {
     for (auto zone = result.zones.begin(); const grid::ZonePlan& plan : feeders.at(id).inputs.plan->zones) {
-      const std::span<const grid::Reading> readings(std::exchange(next, next + std::ssize(plan.sensors)),
-                                                    plan.sensors.size());
-      observe_zone(plan, *zone++, settings, [&](Observation observation) {
-        // A tap in doubt widens the sigma of a bus that its own voltmeter shows beyond the limit.
-        if (observation.compute_significant_excess(0) > get_deadband(settings, observation.kind) &&
-            observation.compute_significant_excess(settings.significance_sigmas()) <= 0) {
-          use_own_voltmeter(plan, readings, observation);
-        }
-        // Readings that contradict each other make the zone suspect.
-        if (!observation.is_suspect && observation.compute_significant_excess(settings.significance_sigmas()) > 0) {
-          violations.emplace_back(observation).is_trusted = true;
+      // Readings that contradict each other make the zone suspect.
+      observe_zone(plan, *zone++, settings, [&](const Observation& value) {
+        if (!value.is_suspect && value.compute_significant_excess(sigma_count) > 0) {
+          violations.emplace_back(value).is_trusted = true;
+        } else if (!value.is_suspect && value.compute_significant_excess(0) > get_deadband(settings, value.kind)) {
+          // A tap in doubt widens the sigma of a bus that its own voltmeter shows beyond the limit.
+          if (const Observation* const reading = find_violating_reading(readings, value, sigma_count)) {
+            violations.push_back(*reading);
+          }
         }
       });
     }
   }
-  // The sensors of a head branch belong to the feeder below it.
-  for (const auto& [id, feeder] : inputs) {
-    add_ammeter_overloads(feeder, settings, violations);
-  }
+  // Without an angle, an ammeter leaves the estimate of its current a wide sigma, although it measures the magnitude.
+  // That of a head branch belongs to the feeder below it.
+  std::ranges::copy_if(std::views::values(readings), std::back_inserter(violations), [&](const Observation& value) {
+    return value.kind == OVERLOAD && value.compute_significant_excess(sigma_count) > 0;
+  });
   return violations;
 }
 
 bool is_measured_twice(const PublishedFeeders& feeders, const Alarm& alarm, const Settings& settings) {
   const auto own = feeders.find(alarm.feeder_id());
-  return alarm.kind() != OVERLOAD && own != feeders.end() &&
-         count_violating_voltmeters(own->second, alarm, settings) >= 2;
+  if (alarm.kind() == OVERLOAD || own == feeders.end()) {
+    return false;
+  }
+  // With the nodes at its feeder's borders, such as the busbar.
+  std::set<Id> node_ids = calibration::list_foreign_nodes(*own->second.inputs.plan);
+  node_ids.insert(alarm.element_ids().begin(), alarm.element_ids().end());
+  Alarm extended;
+  extended.set_kind(alarm.kind());
+  extended.mutable_element_ids()->Add(node_ids.begin(), node_ids.end());
+  const std::multimap<Id, Observation> readings = list_direct_readings(collect_inputs(feeders), settings);
+  const auto is_measured = [&](const Values::value_type& entry) {
+    return entry.second.compute_significant_excess(2) > 0 &&
+           find_violating_reading(readings, entry.second, estimation::kVisibleSigmaCount) != nullptr;
+  };
+  return std::ranges::count_if(ElementSolver(feeders, extended, settings).published_values, is_measured) >= 2;
 }
 
 Confirmation confirm_violation(const PublishedFeeders& feeders, const Alarm& alarm, const Settings& settings) {
-  if (is_measured_twice(feeders, alarm, settings)) {
-    return {true};
-  }
   for (const bool trusts_sensors : {false, true}) {
-    const Case inputs = trusts_sensors ? remove_refuted_readings(feeders) : calibration::collect_inputs(feeders);
-    const ElementReader reader(inputs, alarm.kind(), {alarm.element_ids().begin(), alarm.element_ids().end()},
-                               settings);
-    CaseSolver solver(get_tolerances(feeders, trusts_sensors));
-    const CaseResults results = solver.solve_case(inputs);
-    const Values values = reader.read_values(results);
-    if (compute_largest_excess(values, 2) <= 0) {
+    const Case inputs = trusts_sensors ? remove_refuted_readings(feeders) : collect_inputs(feeders);
+    ElementSolver solver(feeders, alarm, settings, trusts_sensors);
+    const CaseResults results = solver.compute_results(inputs);
+    if (compute_largest_excess(solver.read_values(results), 2) <= 0) {
       continue;
     }
-    std::vector<Id> sensor_ids;
-    std::vector<Id> voltmeter_ids;
-    calibration::change_readings(inputs, [&](const grid::PlanSensor& sensor, const grid::Reading& reading) {
-      if (reading.origin != grid::Origin::kPseudo && reading.is_usable(0)) {
-        (sensor.kind == grid::SensorKind::kVoltage ? voltmeter_ids : sensor_ids).push_back(sensor.id);
+    const Suspects suspects = list_suspects(inputs, alarm);
+    for (const Id sensor_id : suspects.probable_ids) {
+      if (compute_largest_excess(solver.compute_values(remove_readings(inputs, {sensor_id})), 1) <= 0) {
+        return {false, sensor_id};
       }
-      return false;
-    });
-    // Without the only voltmeter no loading has a value, but its fault could not explain an overload.
-    if (alarm.kind() != OVERLOAD || voltmeter_ids.size() > 1) {
-      sensor_ids.insert(sensor_ids.end(), voltmeter_ids.begin(), voltmeter_ids.end());
     }
-    const auto sensor_id =
-        LoneSensorSearch(solver, inputs, reader, list_feeder_ids(values)).find_sensor(interleave_sensors(sensor_ids));
+    int solve_limit = kConfirmationSolveLimit;
+    const auto sensor_id = find_lone_sensor(solver, inputs, suspects.sensor_ids, solve_limit);
     if (sensor_id || alarm.kind() != OVERLOAD) {
       return {!sensor_id, sensor_id};
     }
     const Case doubted = calibration::apply_causes(inputs, calibration::list_idle_appliances(inputs, results));
-    return {compute_largest_excess(reader.read_values(solver.solve_case(doubted, list_feeder_ids(values))),
-                                   kCauseSigmaCount) > 0};
+    return {compute_largest_excess(solver.compute_values(doubted), kCauseSigmaCount) > 0};
   }
   return {};
 }

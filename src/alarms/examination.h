@@ -1,30 +1,27 @@
 #pragma once
 
-// What the values of some feeders rest on. Each function estimates them again without some readings.
-
-#include <set>
+// What the values of some feeders rest on. Each function estimates them again without some readings. All `settings` are
+// complete.
 
 #include "alarms/observation.h"
-#include "calibration/lost_readings.h"
+#include "alarms/scope.h"
 
 namespace gridse::alarms {
 
 using calibration::PublishedFeeders;
 
-// The elements of an alarm that may have recovered.
+// An alarm whose elements may have recovered.
 struct Recovery {
-  Kind kind = UNDERVOLTAGE;
-  // By element ID: Observation::get_excess in the later snapshot, or 0 if it is unknown.
-  std::map<Id, double> excesses;
-  std::function<bool(const Observation&)> has_recovered;
-  // No estimate had the violation that this sensor showed, so only its readings can show the recovery.
-  std::optional<Id> trusted_sensor_id;
+  Alarm alarm;
+  bool has_kept_causes = false;
+  // The elements that wait for the result.
+  std::set<Id> candidate_ids;
 };
 
 struct LossEffect {
-  // The loss has moved an element away from its limit by more than the deadband, and by more than it is inside.
+  // The loss may have moved an element away from its limit by more than the deadband, and by more than it is inside.
   bool has_shift = false;
-  // It has increased the sigma of an element by a tenth of the deadband.
+  // It may have increased the sigma of an element by a tenth of the deadband.
   bool has_cost_precision = true;
   // The violation's wrong taps and shunts, and what makes the sigmas cover that shift. Nothing does if a zone has
   // become stale.
@@ -33,12 +30,16 @@ struct LossEffect {
   std::set<Id> hidden_element_ids;
 };
 
-// Compares the readings of a violation with those of a later snapshot. All `settings` below are complete.
+// If no estimate had the violation that one sensor showed, only that sensor can end it. Returns the effect if the
+// sensor's state decides it.
+std::optional<LossEffect> check_trusted_sensor(const PublishedFeeders& later, const Recovery& recovery);
+
+// Whether the readings that `scope` has in both snapshots show the recovery, whatever the other feeders have lost.
+bool shows_recovery(const Scope& scope, const Recovery& recovery, const Settings& settings);
+
+// Compares the readings of a violation with those of a later snapshot.
 LossEffect compute_loss_effect(const PublishedFeeders& earlier, const PublishedFeeders& later, const Recovery& recovery,
                                const Settings& settings);
-
-// Whether only its prior contradicts the reading.
-bool is_unrefuted(const estimation::RejectedValue& value);
 
 // Returns the violations in one feeder if every sensor is right that no other reading refutes, and the loadings that
 // the ammeters of all `feeders` read.
@@ -52,10 +53,11 @@ struct Confirmation {
   std::optional<Id> lone_sensor_id;
 };
 
+// It tries alarm.lone_sensor_id first.
 Confirmation confirm_violation(const PublishedFeeders& feeders, const Alarm& alarm, const Settings& settings);
 
-// Whether two voltmeters of the alarm's feeder each show its violation. That confirms it without a solve, and without
-// any other feeder.
-bool is_measured_twice(const calibration::PublishedFeeders& feeders, const Alarm& alarm, const Settings& settings);
+// Whether two voltmeters at its elements or their borders each show the violation of a voltage alarm. That confirms it
+// without a solve.
+bool is_measured_twice(const PublishedFeeders& feeders, const Alarm& alarm, const Settings& settings);
 
 }  // namespace gridse::alarms

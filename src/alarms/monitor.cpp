@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "alarms/evaluator.h"
 #include "cluster/record_codec.h"
+#include "cluster/retention.h"
 #include "gateway/cause_writer.h"
 #include "reader/feeder_loader.h"
 
@@ -149,7 +149,7 @@ void Monitor::write_causes(AreaProgress& progress) {
     return;
   }
   const auto update =
-      std::bind_front(update_kept_causes, std::exchange(*progress.cause_changes, {}), progress.current_state);
+      std::bind_front(update_kept_causes, std::exchange(progress.history->cause_changes, {}), progress.current_state);
   protocol::KeptCauses causes = *kept_causes_;
   update(causes);
   if (causes.SerializeAsString() != kept_causes_->SerializeAsString()) {
@@ -302,12 +302,18 @@ Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& 
     }
     return Future(std::move(state));
   }
+  const EvaluationContext context{
+      .load_feeders = std::bind_front(protocol::load_published_feeders, std::ref(reader_)),
+      .run_task = [this](std::function<bool()> task) { return reader_.bulk_tasks.run_task(std::move(task)); },
+      .history = areas_[area].history,
+      .area = static_cast<Index>(area),
+      .foreign = areas_[area].foreign,
+      .expiring_ids = {reader_.log.get_first_retained_id(), protocol::compute_retention_midpoint(record)},
+      .has_successor = has_successor};
   const Future<protocol::Estimate> previous = load_previous_estimate(area, previous_id);
   return load_alarm_estimate(reader_, record.last_publication(), area, state, areas_[area].host_feeder_ids)
       .then([=, this](const protocol::Estimate& estimate) {
-        return previous
-            .then(
-                [=, this](const auto& loaded) { return apply_estimate(area, has_successor, state, loaded, estimate); })
+        return previous.then([=, this](const auto& loaded) { return apply_estimate(context, state, loaded, estimate); })
             .then([is_removed = area >= estimate.manifest->areas_size()](AlarmState next_state) {
               next_state.set_is_retired(is_removed && next_state.open_alarms().empty());
               return next_state;
@@ -347,18 +353,11 @@ Future<std::shared_ptr<const protocol::KeptCauses>> Monitor::load_kept_causes(pr
       });
 }
 
-Future<AlarmState> Monitor::apply_estimate(Id area, bool has_successor, const AlarmState& state,
+Future<AlarmState> Monitor::apply_estimate(EvaluationContext context, const AlarmState& state,
                                            const protocol::Estimate& previous, const protocol::Estimate& estimate) {
-  EvaluationContext context{
-      .load_feeders = std::bind_front(protocol::load_published_feeders, std::ref(reader_)),
-      .run_task = [this](std::function<bool()> task) { return reader_.bulk_tasks.run_task(std::move(task)); },
-      .area = static_cast<Index>(area),
-      .foreign = areas_[area].foreign,
-      .has_successor = has_successor,
-      .cause_changes = areas_[area].cause_changes};
   return load_kept_causes(estimate.manifest->topology_version()).then([=, this](const auto& causes) mutable {
     context.kept_causes = causes;
-    return reader_.tasks.run_task([=] { return collect_observations(estimate, area, state, previous); })
+    return reader_.tasks.run_task([=] { return collect_observations(estimate, context.area, state, previous); })
         .then([=](const Observations& observations) { return evaluate_observations(context, observations, state); });
   });
 }

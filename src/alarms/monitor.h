@@ -5,8 +5,7 @@
 // The gateways of area 0 also evaluate the areas of earlier models, until their alarms have cleared.
 
 #include "alarms/alarm_store.h"
-#include "alarms/cause_changes.h"
-#include "alarms/foreign_alarms.h"
+#include "alarms/evaluator.h"
 #include "gateway/ingest.h"
 #include "reader/reader.h"
 
@@ -32,8 +31,7 @@ class Monitor {
     std::shared_ptr<const ForeignAlarms> foreign = std::make_shared<const ForeignAlarms>();
     // For load_alarm_estimate.
     std::set<Id> host_feeder_ids;
-    // Of the evaluations since the last write.
-    std::shared_ptr<CauseChanges> cause_changes = std::make_shared<CauseChanges>();
+    std::shared_ptr<ExaminationHistory> history = std::make_shared<ExaminationHistory>();
     bool is_writing_causes = false;
   };
 
@@ -52,8 +50,7 @@ class Monitor {
   Future<AlarmState> evaluate_with_other_areas(Id area, const AlarmState& initial, protocol::SnapshotId decided_id);
   Future<AlarmState> evaluate_backlog(Id area, const AlarmState& initial, protocol::SnapshotId decided_id);
   Future<AlarmState> apply_record(Id area, const protocol::CommitRecord& record, bool has_successor, AlarmState state);
-  // `has_successor`: a later estimate is applied before the state is stored.
-  Future<AlarmState> apply_estimate(Id area, bool has_successor, const AlarmState& state,
+  Future<AlarmState> apply_estimate(EvaluationContext context, const AlarmState& state,
                                     const protocol::Estimate& previous, const protocol::Estimate& estimate);
   // Returns the last estimate of `area` up to `snapshot_id`, or an empty one if that cannot be read.
   Future<protocol::Estimate> load_previous_estimate(Id area, protocol::SnapshotId snapshot_id);

@@ -1,8 +1,7 @@
 #include "alarms/observation.h"
 
-#include "calibration/plan_elements.h"
-#include "estimation/error_model/constants.h"
 #include "estimation/rows/circuit.h"
+#include "grid/sensor_location.h"
 #include "results/bus_values.h"
 #include "results/flows.h"
 
@@ -70,6 +69,21 @@ void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& resu
   add_loadings(flows.three_winding_transformers);
 }
 
+void observe_reading(const grid::ZonePlan& plan, const grid::PlanSensor& sensor, double magnitude, double sigma,
+                     const Settings& settings, const std::function<void(const Observation&)>& add_observation) {
+  const auto add_reading = [&](Kind kind, Id id, double unit, double limit) {
+    add_observation({kind, id, magnitude / unit, sigma / unit, limit, true, false, plan.feeder_id,
+                     plan.nodes.front().id, true, sensor.id});
+  };
+  if (sensor.kind == grid::SensorKind::kVoltage) {
+    const grid::PlanNode& node = plan.nodes[sensor.object];
+    add_reading(UNDERVOLTAGE, node.id, 1, get_voltage_level(settings, node.u_rated).low_pu());
+    add_reading(OVERVOLTAGE, node.id, 1, get_voltage_level(settings, node.u_rated).high_pu());
+  } else if (const grid::PlanBranch& branch = plan.branches[sensor.object]; branch.rating) {
+    add_reading(OVERLOAD, branch.id, estimation::compute_capacity(branch), settings.loading_limit());
+  }
+}
+
 void observe_unproven_readings(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
                                const Settings& settings,
                                const std::function<void(const Observation&)>& add_observation) {
@@ -88,20 +102,14 @@ void observe_unproven_readings(const grid::ZonePlan& plan, const estimation::Zon
     const double smallest_sigma = std::abs(reading - std::sqrt(square[1])) / (estimation::kAlternativeSigmaCount + 1);
     const double sigma =
         std::sqrt(sensor.default_variance > 0 ? std::fmin(sensor.default_variance, square[2]) : square[2]);
-    const auto add_reading = [&](Kind kind, Id id, double unit, double limit) {
-      add_observation({kind, id, reading / unit, sigma / unit, limit, true, result.suspicion.has_value(),
-                       plan.feeder_id, plan.nodes.front().id, true, sensor.id});
-    };
-    if (sensor.kind == grid::SensorKind::kVoltage) {
-      const grid::PlanNode& node = plan.nodes[sensor.object];
-      if (result.buses[node.bus].u_sigma_pu > smallest_sigma) {
-        add_reading(UNDERVOLTAGE, node.id, 1, get_voltage_level(settings, node.u_rated).low_pu());
-        add_reading(OVERVOLTAGE, node.id, 1, get_voltage_level(settings, node.u_rated).high_pu());
-      }
-    } else if (is_flow(sensor) && plan.branches[sensor.object].rating && !result.branch_errors.empty() &&
-               result.branch_errors[sensor.object].current_sigma > smallest_sigma) {
-      const grid::PlanBranch& branch = plan.branches[sensor.object];
-      add_reading(OVERLOAD, branch.id, estimation::compute_capacity(branch), settings.loading_limit());
+    if (sensor.kind == grid::SensorKind::kVoltage
+            ? result.buses[plan.nodes[sensor.object].bus].u_sigma_pu > smallest_sigma
+            : is_flow(sensor) && !result.branch_errors.empty() &&
+                  result.branch_errors[sensor.object].current_sigma > smallest_sigma) {
+      observe_reading(plan, sensor, reading, sigma, settings, [&](Observation observation) {
+        observation.is_suspect = result.suspicion.has_value();
+        add_observation(observation);
+      });
     }
   }
 }

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "alarms/alarms.pb.h"
+#include "estimation/error_model/constants.h"
 #include "estimation/result.h"
 #include "grid/plan.h"
 
@@ -25,11 +26,13 @@ struct Observation {
   bool is_trusted = false;
   std::optional<Id> lone_sensor_id;
   bool has_held_values = false;  // in its zone
+  // An estimate with the causes that still apply shows a recovery, which the published sigma may not.
+  bool is_recovery_shown = false;
 
+  [[nodiscard]] double get_sign() const { return kind == OVERVOLTAGE || kind == OVERLOAD ? 1 : -1; }
   // Positive beyond the limit.
-  [[nodiscard]] double get_excess() const {
-    return kind == OVERVOLTAGE || kind == OVERLOAD ? value - limit : limit - value;
-  }
+  [[nodiscard]] double get_excess() const { return get_sign() * (value - limit); }
+  void add_excess(double excess) { value += get_sign() * excess; }
   // Positive for a violation.
   [[nodiscard]] double compute_significant_excess(double sigma_count) const {
     return is_energized ? get_excess() - (sigma_count * sigma) : -1;
@@ -40,9 +43,18 @@ inline double get_deadband(const Settings& settings, Kind kind) {
   return kind == OVERLOAD ? settings.loading_deadband() : settings.voltage_deadband_pu();
 }
 
+// Whether only its prior contradicts the reading.
+inline bool is_unrefuted(const estimation::RejectedValue& value) {
+  return value.normalized_residual < estimation::kVisibleSigmaCount;
+}
+
 // `settings` are complete. It includes the loadings that are not published because they depend on a prior.
 void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& result, const Settings& settings,
                   const std::function<void(const Observation&)>& add_observation);
+
+// Gives the trusted values of a voltage or flow sensor that reads `magnitude`. Both numbers are per unit.
+void observe_reading(const grid::ZonePlan& plan, const grid::PlanSensor& sensor, double magnitude, double sigma,
+                     const Settings& settings, const std::function<void(const Observation&)>& add_observation);
 
 // Gives the rejected voltage and flow readings that the published sigma still covers, because nothing proves them
 // wrong.

@@ -3,20 +3,28 @@
 // Finds an opening that no switch has reported by what one snapshot cannot show: loads can be idle, or balanced by
 // generators, but they do not stop together (docs/alarms.md#unreported-openings).
 
-#include <set>
-
 #include "alarms/observation.h"
-#include "calibration/lost_readings.h"
+#include "alarms/scope.h"
 
 namespace gridse::alarms {
 
-// Whether a current of the zone has fallen so far that its readings are worth a comparison. Both are results of `plan`.
-bool has_flow_dropped(const grid::ZonePlan& plan, const estimation::ZoneResult& earlier,
-                      const estimation::ZoneResult& later);
+// A feeder in which a section may be cut off.
+struct Interruption {
+  std::set<Id> node_ids;
+  // Its ZoneResult::zero_sensors that the previous estimate did not list.
+  std::set<Id> sensor_ids;
+  // The elements of the open alarms.
+  std::set<Id> branch_ids;
+};
 
-// Returns the branches of `feeder` beyond which all sensors have stopped since `earlier`, and what is known of
-// `tracked_ids`. The value is 1 if a sensor beyond the branch shows a supply, and otherwise 0.
-std::vector<Observation> observe_openings(const calibration::PublishedFeeders& earlier,
-                                          const calibration::PublishedFeeder& feeder, const std::set<Id>& tracked_ids);
+// Returns the sensors of the feeder that were far from zero when one of interruption.sensor_ids last was, in its last
+// reading before `snapshot_id`. It omits the snapshots that cannot be read.
+protocol::Future<std::set<Id>> find_running_sensors(const FeederLoader& load_feeders, std::int64_t snapshot_id,
+                                                    const Interruption& interruption);
+
+// Returns the branches beyond which the sensors of `running_ids` have stopped, and what is known of `tracked_ids`. The
+// value is 1 if a sensor beyond the branch shows a supply, and otherwise 0.
+std::vector<Observation> observe_openings(const calibration::PublishedFeeders& feeders, const std::set<Id>& running_ids,
+                                          const std::set<Id>& tracked_ids);
 
 }  // namespace gridse::alarms

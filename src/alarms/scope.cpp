@@ -5,7 +5,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
-#include "calibration/plan_elements.h"
+#include "grid/sensor_location.h"
 
 namespace gridse::alarms {
 namespace {
@@ -55,7 +55,7 @@ struct Measurements {
 };
 
 // Returns the nodes beyond the borders across which `scope` must continue.
-std::set<Id> list_outer_nodes(const Scope& scope, const std::set<Id>& node_ids) {
+std::set<Id> list_outer_nodes(const Scope& scope, const std::set<Id>& node_ids, Reach reach) {
   const std::unordered_map<Id, Id> owners = index_owners(scope.earlier);
   const Measurements measurements(scope.later);
   // By feeder ID: whether it owns one of `node_ids`.
@@ -80,8 +80,8 @@ std::set<Id> list_outer_nodes(const Scope& scope, const std::set<Id>& node_ids) 
         }
         if (!owners.contains(node->id)) {
           outer_ids.insert(node->id);
-        } else if (open_feeders.at(queue.front()) || !measurements.has_voltage ||
-                   !measurements.branch_ids.contains(branch.id)) {
+        } else if (reach == Reach::kAll && (open_feeders.at(queue.front()) || !measurements.has_voltage ||
+                                            !measurements.branch_ids.contains(branch.id))) {
           open_feeder(owners.at(node->id), false);
         }
       }
@@ -92,69 +92,76 @@ std::set<Id> list_outer_nodes(const Scope& scope, const std::set<Id>& node_ids) 
 
 // Returns the nodes of scope.earlier that scope.later lacks.
 std::set<Id> list_unmatched_nodes(const Scope& scope) {
-  const std::unordered_map<Id, Id> owners = index_owners(scope.later);
+  PublishedFeeders changed = scope.earlier;
+  std::erase_if(changed, [&](const auto& entry) {
+    const auto later = scope.later.find(entry.first);
+    return later != scope.later.end() && later->second.inputs.plan == entry.second.inputs.plan;
+  });
+  const std::unordered_map<Id, Id> owners = index_owners(changed.empty() ? changed : scope.later);
   std::set<Id> node_ids;
-  for (const auto& [feeder_id, feeder] : scope.earlier) {
-    for (const grid::ZonePlan& zone : feeder.inputs.plan->zones) {
-      for (const grid::PlanNode& node : zone.get_owned_nodes()) {
-        if (!owners.contains(node.id)) {
-          node_ids.insert(node.id);
-        }
-      }
-    }
-  }
+  std::ranges::copy_if(std::views::keys(index_owners(changed)), std::inserter(node_ids, node_ids.end()),
+                       [&](Id id) { return !owners.contains(id); });
   return node_ids;
 }
 
-class ScopeSearch : public std::enable_shared_from_this<ScopeSearch> {
- public:
-  ScopeSearch(FeederLoader load_feeders, std::int64_t earlier_id, std::int64_t later_id, std::set<Id> node_ids)
-      : load_feeders_(std::move(load_feeders)),
-        earlier_id_(earlier_id),
-        later_id_(later_id),
-        node_ids_(std::move(node_ids)) {}
+struct ScopeQuery {
+  FeederLoader load_feeders;
+  std::int64_t earlier_id = 0;
+  std::int64_t later_id = 0;
+  std::set<Id> node_ids;
+  Reach reach = Reach::kAll;
+};
 
-  Future<Scope> add_owners(const std::set<Id>& node_ids) {
-    const std::size_t feeder_count = scope_.earlier.size();
+// The reads keep it alive, because the failure of one ends the search before the other returns.
+struct ScopeSearch : ScopeQuery, std::enable_shared_from_this<ScopeSearch> {
+  explicit ScopeSearch(ScopeQuery query) : ScopeQuery(std::move(query)) {}
+
+  Future<Scope> add_owners(const std::set<Id>& outer_ids) {
+    const std::size_t feeder_count = scope.earlier.size();
     // The same nodes find all later feeders, unless switching has divided one.
     return join_futures(
-               std::vector{add_feeders(earlier_id_, node_ids, scope_.earlier),
-                           add_feeders(later_id_, later_id_ == earlier_id_ ? std::set<Id>() : node_ids, scope_.later)})
+               std::vector{add_feeders(earlier_id, outer_ids, scope.earlier),
+                           add_feeders(later_id, later_id == earlier_id ? std::set<Id>() : outer_ids, scope.later)})
         .then([this](const auto&) {
-          if (later_id_ == earlier_id_) {
-            scope_.later = scope_.earlier;
-          }
-          return add_feeders(later_id_, list_unmatched_nodes(scope_), scope_.later);
+          scope.later = later_id == earlier_id ? scope.earlier : scope.later;
+          return add_feeders(later_id, list_unmatched_nodes(scope), scope.later);
         })
-        .then([this, feeder_count, self = shared_from_this()](bool) {
-          return scope_.earlier.size() == feeder_count ? Future(scope_)
-                                                       : add_owners(list_outer_nodes(scope_, node_ids_));
+        .then([=, this, self = shared_from_this()](bool) {
+          return scope.earlier.size() == feeder_count || reach == Reach::kOwners
+                     ? Future(scope)
+                     : add_owners(list_outer_nodes(scope, node_ids, reach));
         });
   }
 
- private:
-  // The read keeps the search alive, because the failure of a concurrent read ends it earlier.
-  Future<bool> add_feeders(std::int64_t snapshot_id, const std::set<Id>& node_ids, PublishedFeeders& feeders) {
-    return (node_ids.empty() ? Future(PublishedFeeders())
-                             : load_feeders_(snapshot_id, node_ids, node_ids == node_ids_ ? 2 : 0))
+  Future<bool> add_feeders(std::int64_t snapshot_id, const std::set<Id>& owned_ids, PublishedFeeders& feeders) {
+    return (owned_ids.empty()
+                ? Future(PublishedFeeders())
+                : load_feeders(snapshot_id, owned_ids, owned_ids == node_ids ? static_cast<int>(reach) : 0))
         .then([&feeders, self = shared_from_this()](const PublishedFeeders& loaded) {
           feeders.insert(loaded.begin(), loaded.end());
           return true;
         });
   }
 
-  FeederLoader load_feeders_;
-  std::int64_t earlier_id_;
-  std::int64_t later_id_;
-  std::set<Id> node_ids_;
-  Scope scope_;
+  Scope scope;
 };
 
 }  // namespace
 
 Future<Scope> load_scope(const FeederLoader& load_feeders, std::int64_t earlier_id, std::int64_t later_id,
-                         const std::set<Id>& node_ids) {
-  return std::make_shared<ScopeSearch>(load_feeders, earlier_id, later_id, node_ids)->add_owners(node_ids);
+                         const std::set<Id>& node_ids, Reach reach) {
+  const auto search = std::make_shared<ScopeSearch>(ScopeQuery{load_feeders, earlier_id, later_id, node_ids, reach});
+  return search->add_owners(node_ids);
+}
+
+std::size_t count_nodes(const PublishedFeeders& feeders) {
+  std::size_t count = 0;
+  for (const auto& [feeder_id, feeder] : feeders) {
+    for (const grid::ZonePlan& zone : feeder.inputs.plan->zones) {
+      count += zone.nodes.size();
+    }
+  }
+  return count;
 }
 
 }  // namespace gridse::alarms

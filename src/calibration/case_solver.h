@@ -21,6 +21,15 @@ struct FeederCase {
 using Case = std::map<Id, FeederCase>;
 using CaseResults = std::map<Id, estimation::FeederResult>;
 
+// Calls `visit_reading(zone, sensor, reading)` for each reading.
+void visit_readings(const Case& feeders, const auto& visit_reading) {
+  for (const auto& [feeder_id, feeder] : feeders) {
+    for (auto reading = feeder.readings->begin(); const grid::ZonePlan& zone : feeder.plan->zones) {
+      for (const grid::PlanSensor& sensor : zone.sensors) visit_reading(zone, sensor, *reading++);
+    }
+  }
+}
+
 // Calls `change_reading(sensor, reading)` for a copy of each reading. A feeder keeps its pointer if all calls return
 // false, so that CaseSolver reuses its pass.
 Case change_readings(Case feeders, const std::function<bool(const grid::PlanSensor&, grid::Reading&)>& change_reading);

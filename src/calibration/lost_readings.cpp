@@ -21,9 +21,8 @@ constexpr double kContradictionSigmaCount = 3;
 
 std::unordered_map<Id, Reading> index_readings(const Case& feeders) {
   std::unordered_map<Id, Reading> readings;
-  change_readings(feeders, [&](const grid::PlanSensor& sensor, const Reading& reading) {
+  visit_readings(feeders, [&](const grid::ZonePlan&, const grid::PlanSensor& sensor, const Reading& reading) {
     readings[sensor.id] = reading;
-    return false;
   });
   return readings;
 }
@@ -88,6 +87,18 @@ bool has_equal_weight(const Reading& first, const Reading& second) {
 }
 
 }  // namespace
+
+std::set<Id> list_foreign_nodes(const grid::FeederPlan& plan) {
+  std::set<Id> node_ids;
+  for (const grid::ZonePlan& zone : plan.zones) {
+    for (const grid::PlanNode& node : std::span(zone.nodes).subspan(zone.get_owned_nodes().size()))
+      node_ids.insert(node.id);
+  }
+  for (const grid::ZonePlan& zone : plan.zones) {
+    for (const grid::PlanNode& node : zone.get_owned_nodes()) node_ids.erase(node.id);
+  }
+  return node_ids;
+}
 
 Case collect_inputs(const PublishedFeeders& feeders) {
   Case inputs;

@@ -4,6 +4,8 @@
 // estimated twice: as it was, and *reduced* to the sensors and origins of the later one. A real change of the grid
 // enters neither, so their difference is the effect of the loss alone.
 
+#include <set>
+
 #include "calibration/case_solver.h"
 
 namespace gridse::calibration {
@@ -13,10 +15,14 @@ struct PublishedFeeder {
   FeederCase inputs;  // with its calibration, but without causes
   grid::Tolerances tolerances;
   std::vector<estimation::ZoneResult> zones;
+  std::int64_t snapshot_id = 0;
 };
 
 // By feeder ID.
 using PublishedFeeders = std::map<Id, PublishedFeeder>;
+
+// Returns the nodes that the feeder holds and another one owns.
+std::set<Id> list_foreign_nodes(const grid::FeederPlan& plan);
 
 Case collect_inputs(const PublishedFeeders& feeders);
 

@@ -7,9 +7,9 @@
 
 namespace gridse::protocol {
 
-// Returns the feeders that own `node_ids`, those within `border_count` borders, and their groups. Returns none if the
-// snapshot has expired or was not published.
-Future<calibration::PublishedFeeders> load_published_feeders(Reader& reader, SnapshotId snapshot_id,
+// Returns the feeders that own `node_ids`, and those within `border_count` borders, in the last estimate up to
+// `time_ms`. Returns none if that has expired.
+Future<calibration::PublishedFeeders> load_published_feeders(Reader& reader, std::int64_t time_ms,
                                                              std::set<Id> node_ids, int border_count);
 
 }  // namespace gridse::protocol

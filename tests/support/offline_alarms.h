@@ -36,12 +36,14 @@ class OfflineAlarms {
                                           ++examination_count;
                                           return protocol::Future(task());
                                         },
-                                    .kept_causes = kept_causes};
+                                    .history = history_,
+                                    .kept_causes = kept_causes,
+                                    .expiring_ids = list_expiring_ids()};
     const protocol::Estimate previous = std::exchange(last_estimate_, convert_offline_estimate(estimate, snapshot_id));
     const Observations observations = collect_observations(last_estimate_, 0, state, previous);
     state = evaluate_observations(context, observations, state).get_value();
     protocol::KeptCauses causes = *kept_causes;
-    update_kept_causes(*context.cause_changes, state, causes);
+    update_kept_causes(std::exchange(history_->cause_changes, {}), state, causes);
     if (causes.SerializeAsString() != kept_causes->SerializeAsString()) {
       kept_causes = std::make_shared<const protocol::KeptCauses>(causes);
       ++version_count;
@@ -55,6 +57,7 @@ class OfflineAlarms {
   std::shared_ptr<const protocol::KeptCauses> kept_causes = std::make_shared<const protocol::KeptCauses>();
   std::size_t retained_snapshot_count = 64;
   int examination_count = 0;
+  std::set<Id> loaded_feeder_ids;
   // Of the changes of `kept_causes`.
   int version_count = 0;
   std::size_t stored_byte_count = 0;
@@ -64,6 +67,11 @@ class OfflineAlarms {
     calibration::PublishedFeeders feeders;
     std::unordered_map<Id, Id> feeder_ids;  // by node ID
   };
+
+  [[nodiscard]] std::pair<std::int64_t, std::int64_t> list_expiring_ids() const {
+    const std::size_t count = snapshots_.size() > retained_snapshot_count ? snapshots_.size() / 2 : 0;
+    return {snapshots_.begin()->first, std::next(snapshots_.begin(), static_cast<int>(count))->first};
+  }
 
   void store_snapshot(const offline::SnapshotEstimate& estimate, std::int64_t snapshot_id) {
     Snapshot& snapshot = snapshots_[snapshot_id];
@@ -79,19 +87,19 @@ class OfflineAlarms {
         }
       }
       snapshot.feeders[result.id] = {calibration::apply_causes({{result.id, inputs}}, {}).at(result.id),
-                                     estimate.tolerances.value_or(grid::Tolerances()), result.zones};
+                                     estimate.tolerances.value_or(grid::Tolerances()), result.zones, snapshot_id};
       ++index;
     }
   }
 
-  [[nodiscard]] protocol::Future<calibration::PublishedFeeders> load_feeders(std::int64_t snapshot_id,
-                                                                             const std::set<Id>& node_ids,
-                                                                             int /*border_count*/) const {
+  protocol::Future<calibration::PublishedFeeders> load_feeders(std::int64_t snapshot_id, const std::set<Id>& node_ids,
+                                                               int /*border_count*/) {
     calibration::PublishedFeeders feeders;
-    if (const auto snapshot = snapshots_.find(snapshot_id); snapshot != snapshots_.end()) {
-      const auto& [all, feeder_ids] = snapshot->second;
+    if (const auto snapshot = snapshots_.upper_bound(snapshot_id); snapshot != snapshots_.begin()) {
+      const auto& [all, feeder_ids] = std::prev(snapshot)->second;
       for (const Id node_id : node_ids | std::views::filter([&](Id id) { return feeder_ids.contains(id); })) {
         feeders.insert(*all.find(feeder_ids.at(node_id)));
+        loaded_feeder_ids.insert(feeder_ids.at(node_id));
       }
     }
     return protocol::Future(feeders);
@@ -99,6 +107,7 @@ class OfflineAlarms {
 
   std::map<std::int64_t, Snapshot> snapshots_;
   protocol::Estimate last_estimate_;
+  std::shared_ptr<ExaminationHistory> history_ = std::make_shared<ExaminationHistory>();
 };
 
 }  // namespace gridse::alarms

@@ -1,7 +1,7 @@
 #pragma once
 
-// The subtrees of a feeder in which all measured readings are zero. One snapshot cannot tell an opening from idle loads,
-// so the estimator only lists their sensors, and the alarms compare those with earlier snapshots.
+// The subtrees of a feeder in which all measured readings are zero. One snapshot cannot tell an opening from idle
+// loads, so the estimator only lists their sensors, and the alarms compare those with earlier snapshots.
 
 #include <functional>
 

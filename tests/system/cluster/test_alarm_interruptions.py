@@ -19,10 +19,6 @@ from .test_alarm_lost_readings import PERIOD_MS, publish_readings
 ZONE_STATUSES = "fresh", "unobservable", "deenergized"
 
 
-def mark_open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=LookupError, reason=reason)
-
-
 @pytest.mark.parametrize(("seed", "is_loss_first"), [(11, True), (12, False)])
 def test_alarms_outlast_their_sensors_across_a_restart_and_an_activation(
     start_cluster, run_gridse, tmp_path, seed, is_loss_first
@@ -85,11 +81,9 @@ def test_alarm_outlasts_a_loss_that_is_longer_than_the_retention(start_cluster, 
     for _ in range(4):
         (alarm,) = publish_readings(cluster, usual_readings, pseudo=[meter])
 
-    if alarm["state"] != "active":
-        raise LookupError(f"a pseudo value has cleared {alarm}")
+    assert alarm["state"] == "active"
 
 
-@mark_open_bug("the snapshot of the violation has expired")
 def test_overload_outlasts_a_partial_return_of_readings_after_the_retention(start_cluster, tmp_path):
     islands = Islands(37, VIOLATIONS, 1)
     site = IslandCluster(partial(start_cluster, "--retention", "3s"), tmp_path / "network.json", islands)
@@ -105,8 +99,12 @@ def test_overload_outlasts_a_partial_return_of_readings_after_the_retention(star
     wait_until(has_violation_expired, "the snapshot of the violation has expired")
     alarms = site.publish_snapshots(4, has_events=True, **losses)
 
-    if cleared := [alarms[alarm["id"]] for alarm in raised if alarms[alarm["id"]]["state"] != "active"]:
-        raise LookupError(site.describe_alarms(cleared))
+    cleared = [alarms[alarm["id"]] for alarm in raised if alarms[alarm["id"]]["state"] != "active"]
+    assert site.describe_alarms(cleared) == []
+    for _ in range(RECOVERY_SNAPSHOT_LIMIT):
+        if select_active(alarms):
+            alarms = site.publish_snapshots(1, has_events=False)
+    assert site.describe_alarms(select_active(alarms)) == []
 
 
 class Spur(NetworkBuilder):
@@ -166,10 +164,7 @@ def test_reported_opening_raises_no_alarm(start_spur, component):
     assert spur.publish_snapshots(cluster, 3) == []
 
 
-@pytest.mark.parametrize(
-    "interruption",
-    ["none", "restart", pytest.param("no_readings", marks=mark_open_bug("only the previous estimate is compared"))],
-)
+@pytest.mark.parametrize("interruption", ["none", "restart", "no_readings"])
 def test_unreported_opening_raises_an_alarm(start_spur, interruption):
     spur, cluster = start_spur(3)
     spur.elements[spur.lines[1]]["from_status"] = 0
@@ -184,6 +179,4 @@ def test_unreported_opening_raises_an_alarm(start_spur, interruption):
             ZONE_STATUSES,
         )
     alarms = spur.publish_snapshots(cluster, 3)
-    if not alarms:
-        raise LookupError("no alarm is raised")
     assert [(alarm["kind"], alarm["state"]) for alarm in alarms] == [("unreported_opening", "active")]

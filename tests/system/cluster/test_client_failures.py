@@ -241,8 +241,6 @@ def test_watch_of_an_area_waits_for_an_unavailable_cluster(start_cluster, gridse
             watch.kill()
 
 
-# The outcome depends on the machine's speed, so the marker is not strict.
-@pytest.mark.xfail(raises=AssertionError, reason="each recovery is examined with all 250 feeders of its busbar")
 def test_watch_reports_the_end_of_alarms_that_leave_the_list(start_cluster, gridse_binary, tmp_path):
     alarm_count = 250
     builder, network_path, output_path = NetworkBuilder(), tmp_path / "input.json", tmp_path / "output"

@@ -2,12 +2,24 @@
 
 // Two 20 kV feeders on one busbar, with a power flow as the truth, the estimator, and the alarm rules.
 
+#include <gtest/gtest.h>
+
 #include <random>
 
 #include "support/offline_alarms.h"
 #include "synthetic/generator/power_flow.h"
 
 namespace gridse::alarms {
+
+// The parameter selects a part of the seeds, so that the shards share a long test.
+class SeedPartTest : public testing::TestWithParam<unsigned> {
+ public:
+  static constexpr unsigned kPartCount = 10;
+
+  static auto list_seeds(unsigned seed_count) {
+    return std::views::iota(GetParam() * seed_count / kPartCount, (GetParam() + 1) * seed_count / kPartCount);
+  }
+};
 
 class AlarmScenario {
  public:

@@ -50,6 +50,17 @@ TEST_P(LoneMeterTest, RaisesAnUnconfirmedAlarm) {
   EXPECT_FALSE(evaluate_snapshot());
 }
 
+TEST_F(EvidenceTest, VoltmeterOfAnotherSubstationRevealsTheOverloadOfADoubtedMeter) {
+  add_transmission_lines(1);
+  add_voltmeter(network.sources[0].node);
+  set_origins({own.head_sensor_id, busbar_voltmeter_id, own.end_voltmeter_id, other.end_voltmeter_id}, std::nullopt);
+  const auto [load_id, meter_id] = add_transformer_load(100e3);
+  network.transformers.back().uk = 0.01;
+  set_levels({load_id}, 9.6);
+  expect_lone_sensor(OVERLOAD, meter_id);
+  EXPECT_FALSE(has_active_alarm(state_without_causes, OVERLOAD));
+}
+
 TEST_F(EvidenceTest, SecondSensorConfirmsAnOverload) {
   set_origins({own.head_sensor_id}, std::nullopt);
   const auto [load_id, meter_id] = add_transformer_load(100e3);
@@ -117,6 +128,21 @@ TEST_F(EvidenceTest, LoadsThatStopTogetherRaiseAnOpeningUntilOneRuns) {
   set_origins(own.meter_ids, grid::Origin::kMeasured);
   set_levels({own.load_ids.back()}, 0.3);
   EXPECT_FALSE(evaluate_snapshot(UNREPORTED_OPENING));
+}
+
+TEST_F(EvidenceTest, OpeningIsFoundAcrossAGapOfItsReadings) {
+  evaluate_snapshot();
+  stop_loads(31);
+  const std::vector meter_ids(own.meter_ids.end() - 3, own.meter_ids.end());
+  set_origins(meter_ids, std::nullopt);
+  for (int snapshot = 0; snapshot < 5; ++snapshot) {
+    ASSERT_FALSE(evaluate_snapshot(UNREPORTED_OPENING));
+  }
+  // One zero shows no opening, and it is no longer new when the next arrives.
+  for (const Id meter_id : meter_ids) {
+    set_origins({meter_id}, grid::Origin::kMeasured);
+    EXPECT_EQ(evaluate_snapshot(UNREPORTED_OPENING), meter_id != meter_ids[0]);
+  }
 }
 
 TEST_F(EvidenceTest, ReportOfTheOpeningClearsItsAlarm) {

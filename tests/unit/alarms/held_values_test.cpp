@@ -39,8 +39,11 @@ class SlowSensorScenario : public AlarmScenario {
   unsigned snapshot_count_ = 0;
 };
 
-TEST(HeldValueTest, RecoveryClearsOnceEachSensorHasReportedIt) {
-  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+using SeededHeldValueTest = SeedPartTest;
+INSTANTIATE_TEST_SUITE_P(Part, SeededHeldValueTest, testing::Range(0U, SeedPartTest::kPartCount));
+
+TEST_P(SeededHeldValueTest, RecoveryClearsOnceEachSensorHasReportedIt) {
+  for (const unsigned seed : list_seeds(kSeedCount)) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     SlowSensorScenario scenario(seed);
     scenario.reduce_common_error();
@@ -70,9 +73,9 @@ TEST(HeldValueTest, RecoveryClearsOnceEachSensorHasReportedIt) {
   }
 }
 
-TEST(HeldValueTest, ValuesFromBeforeTheViolationDoNotClear) {
+TEST_P(SeededHeldValueTest, ValuesFromBeforeTheViolationDoNotClear) {
   unsigned hidden_count = 0;
-  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+  for (const unsigned seed : list_seeds(kSeedCount)) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     SlowSensorScenario scenario(seed);
     const std::vector fast_ids{scenario.own.head_sensor_id, scenario.own.end_voltmeter_id,
@@ -95,7 +98,7 @@ TEST(HeldValueTest, ValuesFromBeforeTheViolationDoNotClear) {
     scenario.set_levels(scenario.own.load_ids, 0.25);
     EXPECT_FALSE(scenario.evaluate_slow_snapshots(kReportInterval + 1));
   }
-  EXPECT_GT(hidden_count, kSeedCount / 3);
+  EXPECT_GT(hidden_count, kSeedCount / kPartCount / 3);
 }
 
 // The meters show a violation against pseudo flows and a pseudo voltage. Returns whether it has raised an alarm.
@@ -125,9 +128,9 @@ bool raise_alarm_against_pseudo_values(unsigned seed, SlowSensorScenario& scenar
   return scenario.evaluate_snapshot(scenario.kind);
 }
 
-TEST(HeldValueTest, HoldingTheMetersThatContradictPseudoValuesDoesNotClear) {
+TEST_P(SeededHeldValueTest, HoldingTheMetersThatContradictPseudoValuesDoesNotClear) {
   unsigned hidden_count = 0;
-  for (unsigned seed = 0; seed < 5 * kSeedCount; ++seed) {
+  for (const unsigned seed : list_seeds(5 * kSeedCount)) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     SlowSensorScenario scenario(seed);
     if (raise_alarm_against_pseudo_values(seed, scenario)) {
@@ -136,7 +139,7 @@ TEST(HeldValueTest, HoldingTheMetersThatContradictPseudoValuesDoesNotClear) {
       hidden_count += AlarmScenario::has_active_alarm(scenario.state_without_causes, scenario.kind) ? 0 : 1;
     }
   }
-  EXPECT_GT(hidden_count, kSeedCount / 2);
+  EXPECT_GT(hidden_count, kSeedCount / kPartCount / 2);
 }
 
 TEST(HeldValueTest, ShiftThatTheViolationHadTooDoesNotHideIt) {

@@ -124,6 +124,41 @@ TEST_F(LostReadingTest, FurtherLossAfterTheViolationHasExpiredDoesNotClear) {
   EXPECT_FALSE(evaluate_snapshot());
 }
 
+TEST_F(LostReadingTest, ArchivedReadingsShowAPartialReturnAfterTheViolationHasExpired) {
+  alarms.retained_snapshot_count = 4;
+  set_levels(own.load_ids, 0.3);
+  set_origins({own.head_sensor_id}, std::nullopt);
+  const auto [load_id, meter_id] = add_transformer_load(100e3);
+  set_levels({load_id}, 2);
+  // Its pseudo value then has no larger sigma than its reading.
+  sigmas[meter_id] = 0.008;
+  pseudo_levels[meter_id] = 0.2;
+  ASSERT_TRUE(evaluate_snapshot());
+  stale_feeder_ids = {own.line_ids[0]};
+  for (int index = 0; index < 8; ++index) {
+    ASSERT_TRUE(evaluate_snapshot());
+  }
+  stale_feeder_ids.clear();
+  set_origins({meter_id}, kPseudo);
+  for (int index = 0; index < 8; ++index) {
+    ASSERT_TRUE(evaluate_snapshot()) << index;
+  }
+  EXPECT_FALSE(has_active_alarm(state_without_causes, OVERLOAD));
+  set_origins({meter_id}, kMeasured);
+  set_levels({load_id}, 1);
+  EXPECT_FALSE(evaluate_snapshot());
+  EXPECT_EQ(alarms.kept_causes->ByteSizeLong(), 0);
+}
+
+TEST_F(LostReadingTest, RecoveryThatItsOwnFeederShowsLoadsNoDistantFeeder) {
+  ASSERT_TRUE(evaluate_snapshot());
+  set_origins({own.meter_ids[5], other.meter_ids[5]}, std::nullopt);
+  set_levels(own.load_ids, 0.5);
+  alarms.loaded_feeder_ids.clear();
+  EXPECT_FALSE(evaluate_snapshot());
+  EXPECT_EQ(alarms.loaded_feeder_ids, std::set{own.line_ids[0]});
+}
+
 TEST_F(LostReadingTest, GradualLossOfReadingsDoesNotClear) {
   set_origins({own.head_sensor_id}, std::nullopt);
   ASSERT_TRUE(evaluate_snapshot());
@@ -211,8 +246,6 @@ TEST_F(LostReadingTest, BusWithManyLoadsDependsOnEach) {
   ASSERT_FALSE(has_active_alarm(state_without_causes, OVERLOAD));
   set_origins({meter_ids.begin(), meter_ids.end() - 4}, kMeasured);
   set_levels(load_ids, 0.1);
-  // The next topology version has only the causes of the four.
-  evaluate_snapshot();
   EXPECT_FALSE(evaluate_snapshot());
 }
 
@@ -712,11 +745,14 @@ class RandomScenario : public AlarmScenario {
   std::set<Id> unmeasured_ids_;
 };
 
-TEST(RandomLostReadingTest, AlarmFollowsThePowerFlow) {
+using SeededLostReadingTest = SeedPartTest;
+INSTANTIATE_TEST_SUITE_P(Part, SeededLostReadingTest, testing::Range(0U, SeedPartTest::kPartCount));
+
+TEST_P(SeededLostReadingTest, AlarmFollowsThePowerFlow) {
   constexpr unsigned kSeedCount = 3000;
   int kept_count = 0;
   int cleared_count = 0;
-  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+  for (const unsigned seed : list_seeds(kSeedCount)) {
     const auto kind = std::array{UNDERVOLTAGE, OVERVOLTAGE, OVERLOAD}.at(seed % 3);
     RandomScenario scenario(seed, kind);
     if (!scenario.evaluate_snapshot(kind)) {
@@ -739,8 +775,8 @@ TEST(RandomLostReadingTest, AlarmFollowsThePowerFlow) {
       ++cleared_count;
     }
   }
-  EXPECT_GT(kept_count, kSeedCount / 200);
-  EXPECT_GT(cleared_count, kSeedCount / 20);
+  EXPECT_GT(kept_count, kSeedCount / kPartCount / 200);
+  EXPECT_GT(cleared_count, kSeedCount / kPartCount / 20);
 }
 
 TEST(RandomLostReadingTest, TieClearsTheAlarmOfLoadsWithoutSpecifiedPowers) {

@@ -164,18 +164,19 @@ TEST_P(ModelErrorTest, RepairClearsTheAlarm) {
       scenario.set_origins({scenario.witness_ids.back()}, std::nullopt);
     }
     scenario.has_error = false;
-    // Causes apply from the next topology version.
-    const bool is_active =
-        scenario.evaluate_snapshot(kind) && (scenario.alarms.version_count == 0 || scenario.evaluate_snapshot(kind));
+    const bool is_active = scenario.evaluate_snapshot(kind);
     EXPECT_EQ(is_active, AlarmScenario::has_active_alarm(scenario.state_without_causes, kind));
     cleared_count += is_active ? 0 : 1;
   });
   EXPECT_GT(cleared_count, kSeedCount / 6);
 }
 
-TEST(UnmeteredModelErrorTest, AlarmOutlastsTheSensorsThatShowAShunt) {
+using UnmeteredModelErrorTest = SeedPartTest;
+INSTANTIATE_TEST_SUITE_P(Part, UnmeteredModelErrorTest, testing::Range(0U, SeedPartTest::kPartCount));
+
+TEST_P(UnmeteredModelErrorTest, AlarmOutlastsTheSensorsThatShowAShunt) {
   int wrong_clear_count = 0;
-  for (unsigned seed = 0; seed < 300; ++seed) {
+  for (const unsigned seed : list_seeds(300)) {
     std::mt19937 generator(~seed);
     ModelErrorScenario scenario(seed, 1.6);
     add_connected_capacitor(scenario, std::uniform_real_distribution()(generator));

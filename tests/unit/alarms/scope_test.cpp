@@ -11,7 +11,7 @@ TEST(ScopeTest, SearchOutlivesAReadThatEndsAfterTheOtherHasFailed) {
   const auto token = std::make_shared<int>();
   const protocol::Future<Scope> scope = load_scope(
       [&reads, token = std::shared_ptr(token)](std::int64_t, const std::set<Id>&, int) { return reads.emplace_back(); },
-      1, 2, {7});
+      1, 2, {7}, Reach::kAll);
   ASSERT_EQ(reads.size(), 2);
 
   reads[0].set_error(std::make_exception_ptr(std::runtime_error("unreadable")));
