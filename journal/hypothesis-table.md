@@ -117,6 +117,23 @@ Other topologies now widen nothing until their probabilities add up to 0.05, fro
 
 Both were measured in one run. The second affects no open tie; the first may have a share in the loops' gain.
 
+## The older rules
+
+Each was switched off in turn, against 866 estimator tests, `events.py` (1,500 scenarios), `switch_states.py --late` under field conditions (81 of 84) and the scorer (1,800 seeds). The benchmarks ran on groups of rules, as named.
+
+| Rule | Without it | Decision |
+|---|---|---|
+| Outages of energized sections | See [outage-hypotheses.md](outage-hypotheses.md) | Deleted |
+| Majorities of rejected voltages, in a zone or a subtree | No test fails, and neither benchmark changes. False flags for dense joints 16 → 8%, and 36 → 44% are named | Deleted |
+| Clusters of rejected flows in a feeder | No test fails. `switch_states.py` marks 80 of 84 | Kept, as the one fallback |
+| Clusters at borders | 4 tests fail. The coordinators' scores also use them for loops that the estimate has bent | Kept |
+| `rejected_states` | 4 tests of the calibration fail, whose fits skip the table. Named taps fall from 86 / 24 to 56 / 0% (dense / sparse) | Kept |
+| `alternatives` | 1 test fails. Misleading joints rise from 4 / 2 to 8 / 10%: the table gives a joint before one voltmeter less than 0.01 | Kept |
+| `metered_overloads` | 12 tests fail. The table has no shifts of currents | Kept |
+| `metered_currents` | No test failed, and no benchmark changes. But only it makes one meter's loading significant above an alarm limit below the rating, which now has a test | Kept |
+
+The scorer's rows for `rejected_states` and `alternatives` are from one run without both, and without the voltage majorities.
+
 ## Cost
 
 At 40,000 buses under field conditions, on one thread, `solve_ms` is about four times that of 0.3.0: 850 to 2,600 against 230 to 730 ms in three alternating runs. The host was overloaded, and that includes the new
@@ -131,6 +148,4 @@ The table is built twice, since keeping it cost 70 MB and 9% of the samples in p
 - Fold each quiet lateral into its parent's block, so that it has no hypotheses and no columns. Solve four columns at once.
 - The table has its own constants for the loads' prior. It should read the estimator's factors.
 - Its findings change no weight. A certain shunt, joint or flow fault that the estimator has not rejected is only listed.
-- `energization`, `alternatives`, `rejected_states`, `metered_currents`, `metered_overloads` and the clusters of rejections still run beside it, so `src/estimation` has grown.
-  Without the clusters, 5 of 20 opened loops misled under sparse metering in an early run. Between two substations, the estimate bends the heads' angles to fit the reported loop.
 - `causes` is stored, but has no HTTP table.

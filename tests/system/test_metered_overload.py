@@ -57,6 +57,14 @@ def test_overload_that_one_meter_shows_is_significant(case, component, true_load
     assert_overload_is_significant(case, CustomerFeeder(component), true_loading)
 
 
+def test_loading_that_one_meter_shows_is_significantly_above_a_lowered_limit(case):
+    feeder = CustomerFeeder(specified_loading=0.3)
+
+    loading, sigma = feeder.estimate_loading(case, feeder.simulate_loading(0.9))
+
+    assert loading - SIGNIFICANCE_SIGMAS * sigma > 0.8
+
+
 def test_overload_below_the_specified_power_is_significant(case):
     assert_overload_is_significant(case, CustomerFeeder(specified_loading=3), 1.3)
 

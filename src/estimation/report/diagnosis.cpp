@@ -7,25 +7,14 @@
 namespace gridse::estimation {
 namespace {
 
-// Returns 1 for a reading that contradicts the estimate, and -1 for one that confirms it.
-int get_voltage_vote(const ZoneSolution& zone, std::size_t row) {
-  const Verdict& verdict = zone.verdicts[row];
-  return static_cast<int>(verdict.is_rejected && !zone.circuit->rows[row].is_faulty) -
-         static_cast<int>(verdict.is_used && !zone.rows[row].is_pseudo_observation());
-}
-
-// Several rejected flows close together more likely have one cause in the model. So does a majority of rejected
-// voltages.
+// No table of hypotheses is complete. Several rejected flows close together more likely have one cause in the model.
 bool has_rejection_cluster(std::span<const ZoneSolution> zones, double fault_probability) {
   int flow_count = 0;
   int rejected_flow_count = 0;
   Index border_count = 0;
   for (const ZoneSolution& zone : zones) {
-    int voltage_majority = 0;
     for (const Verdict* verdict = zone.verdicts.data(); const RowSource& source : zone.circuit->rows) {
-      if (source.kind == RowKind::kVoltage) {
-        voltage_majority += get_voltage_vote(zone, verdict - zone.verdicts.data());
-      } else if (source.kind < RowKind::kInjection && !source.is_faulty) {
+      if (source.kind != RowKind::kVoltage && source.kind < RowKind::kInjection && !source.is_faulty) {
         ++flow_count;
         rejected_flow_count += static_cast<int>(verdict->is_rejected);
       } else if (source.kind == RowKind::kBoundary) {
@@ -34,26 +23,9 @@ bool has_rejection_cluster(std::span<const ZoneSolution> zones, double fault_pro
       }
       ++verdict;
     }
-    if (exceeds_chance(voltage_majority - 1, fault_probability)) return true;
   }
   return is_cluster(rejected_flow_count, flow_count, fault_probability) ||
          is_border_cluster(border_count, fault_probability);
-}
-
-// The same for the voltages beyond one branch, such as a bad joint.
-bool has_rejected_subtree(const FeederTree& tree, std::span<const ZoneSolution> zones, double fault_probability) {
-  std::vector<int> majorities(tree.vertices.size());
-  for (const ZoneSolution& zone : zones) {
-    for (std::size_t index = 0; const RowSource& source : zone.circuit->rows) {
-      if (source.kind != RowKind::kVoltage) break;
-      majorities[tree.bus_vertices[zone.zone][source.bus]] += get_voltage_vote(zone, index++);
-    }
-  }
-  for (std::size_t index = majorities.size(); index-- > 0;) {
-    if (exceeds_chance(majorities[index] - 1, fault_probability)) return true;
-    if (const Index parent = tree.vertices[index].parent; parent != kNoIndex) majorities[parent] += majorities[index];
-  }
-  return false;
 }
 
 // A tap absorbs an error of any size, but no position explains one beyond its range.
@@ -97,11 +69,10 @@ int count_undecided_shunts(const ZoneSolution& zone) {
   return count;
 }
 
-std::optional<Suspicion> find_contradiction(const FeederTree& tree, std::span<const ZoneSolution> zones,
-                                            double fault_probability) {
+std::optional<Suspicion> find_contradiction(std::span<const ZoneSolution> zones, double fault_probability) {
   std::optional<Suspicion> suspicion;
-  if (has_rejection_cluster(zones, fault_probability) || has_rejected_subtree(tree, zones, fault_probability) ||
-      std::ranges::any_of(zones, has_impossible_tap) || std::ranges::any_of(zones, has_unconfirmed_extreme_flow))
+  if (has_rejection_cluster(zones, fault_probability) || std::ranges::any_of(zones, has_impossible_tap) ||
+      std::ranges::any_of(zones, has_unconfirmed_extreme_flow))
     suspicion = {SuspectReason::kResiduals};
   for (const ZoneSolution& zone : zones) {
     if (!(zone.linearization_distance < kNonlinearStep) || zone.is_oscillating)
@@ -116,10 +87,9 @@ std::optional<Suspicion> find_contradiction(const FeederTree& tree, std::span<co
 
 }  // namespace
 
-std::vector<std::optional<Suspicion>> diagnose_feeder(const FeederTree& tree, std::span<const ZoneSolution> zones,
-                                                      const PassSettings& settings,
+std::vector<std::optional<Suspicion>> diagnose_feeder(std::span<const ZoneSolution> zones, const PassSettings& settings,
                                                       std::vector<std::optional<Suspicion>> suspicions) {
-  const auto contradiction = find_contradiction(tree, zones, settings.tolerances[grid::Tolerance::kSensorFault]);
+  const auto contradiction = find_contradiction(zones, settings.tolerances[grid::Tolerance::kSensorFault]);
   // Several such shunts share an error that the readings cannot assign. Their powers have no error bars.
   std::vector<int> shunt_counts;
   std::ranges::transform(zones, std::back_inserter(shunt_counts), count_undecided_shunts);
