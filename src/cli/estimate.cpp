@@ -8,7 +8,8 @@ void configure_estimate(CLI::App& command) {
   const auto options = std::make_shared<offline::EstimateOptions>();
   command.add_option("network", options->network_path, "Network, as a power-grid-model input dataset")->required();
   command.add_option("--updates", options->updates_path, "Snapshots, as an update dataset");
-  command.add_option("--output", options->output_path, "Path of the sym_output dataset to write")->required();
+  command.add_option("--output", options->output_path, "Path of the output dataset to write")->required();
+  command.add_flag("--three-phase", options->is_three_phase, "Estimate per phase, as if gridse.three_phase were true");
   add_solver_options(command, options->solver);
   command.add_flag("--converge", options->solver.converge, "Repeat the pass until it reaches the centralized optimum");
   command.add_flag_callback(

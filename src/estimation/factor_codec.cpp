@@ -74,7 +74,7 @@ void visit_members(Record& record, const Visitor& visit) {
     visit_all(record.tolerances.values, record.is_plain, record.is_repetition);
   } else if constexpr (std::is_same_v<Record, Variable>) {
     visit_all(record.id, record.kind, record.branch_kind, record.is_angle_reference, record.has_live_owner,
-              record.fragment, record.systematic_sigma, record.evidence);
+              record.fragment, record.systematic_sigma, record.evidence, record.conductor);
   } else if constexpr (std::is_same_v<Record, SideEvidence>) {
     visit_all(record.outage_odds, record.outage_log_ratio, record.is_dependent, record.has_voltage_reading);
   } else if constexpr (std::is_same_v<Record, BorderEvidence>) {
@@ -83,13 +83,14 @@ void visit_members(Record& record, const Visitor& visit) {
   } else if constexpr (std::is_same_v<Record, Fragment>) {
     visit_all(record.has_voltage_reading, record.has_phasor, record.has_frame, record.has_level);
   } else if constexpr (std::is_same_v<Record, Term>) {
-    visit_all(record.variable, record.sign, record.coefficient);
+    visit_all(record.variable, record.share.real, record.share.imaginary, record.coefficient);
   } else if constexpr (std::is_same_v<Record, Row>) {
     // The receiver resets the rest of the sweeps' state.
     visit_all(record.value, record.variance, record.fallback, record.fault_variance, record.prior_odds,
               record.fault_probability, record.total_variance, record.error_sizes, record.error_classes,
               record.fault_class, record.kind, record.capacity, record.tap_range, record.first_term, record.term_count,
-              record.load_factor, record.base_power, record.has_soft_prior);
+              record.coupling_count, record.mutual_count, record.is_neutral, record.load_factor, record.base_power,
+              record.has_soft_prior);
   } else if constexpr (std::is_same_v<Record, VariableSolution>) {
     visit_all(record.value, record.magnitude_sigma, record.null_entries, record.fragment, record.has_live_owner,
               record.contradiction_count, record.evidence);
@@ -163,7 +164,7 @@ void validate_row(const BorderFactor& factor, const Row& row) {
   const bool is_factor_row = row.kind == RowKind::kLoadFactor;
   const std::size_t voltage_count = is_factor_row ? 0 : 1 + static_cast<int>(row.kind == RowKind::kDrop);
   require_consistent(
-      row.kind <= RowKind::kLoadFactor && row.term_count >= 1 &&
+      row.kind <= RowKind::kLoadFactor && row.term_count >= 1 && row.coupling_count == 0 && row.mutual_count == 0 &&
           std::size_t{row.first_term} + row.term_count <= factor.terms.size() &&
           (row.kind < RowKind::kBoundary || row.term_count == voltage_count + 1) &&
           (!row.is_observation() || row.term_count <= 2) &&

@@ -91,7 +91,7 @@ bool is_representable(const BorderFactor& factor) {
 // Plain least squares has no priors, and the calibration fixes values that a table would not know. A table is larger
 // than all else in a pass, so the way down builds it again.
 std::optional<HypothesisTable> build_table(const FeederModel& model, const FeederPass& pass) {
-  if (pass.zones.empty()) return std::nullopt;
+  if (pass.zones.empty() || model.is_per_phase()) return std::nullopt;
   const PassSettings& settings = pass.zones[0].get_problem().settings;
   if (settings.is_plain || settings.trusts_pseudo_values) return std::nullopt;
   std::vector<const Problem*> problems(model.circuits.size());
@@ -108,7 +108,8 @@ void combine_zones(const FeederModel& model, FeederPass& pass, bool must_stack_r
     for (const Level& zone : pass.zones) pass.stacked_zones.push_back(defer_all_rows(zone.get_problem()));
     problem = solve_borders(pass, model.feeder_partitions);
   }
-  if (!problem.settings.is_plain) add_metered_head_power({&model, pass.zone_indices, pass.zones}, problem);
+  if (!problem.settings.is_plain && !model.is_per_phase())
+    add_metered_head_power({&model, pass.zone_indices, pass.zones}, problem);
   std::vector<TieSide> tie_sides;
   if (const auto table = build_table(model, pass)) tie_sides = describe_borders(model, *table, problem);
   pass.level = reduce_problem(std::move(problem), model.feeder_partitions, kDeferredFlowLimit);
@@ -236,7 +237,7 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
   const Alternatives alternatives = settings.is_plain ? Alternatives() : find_alternatives(*model_, solutions);
   const std::optional<HypothesisTable> table = build_table(*model_, pass);
   const Mixture mixture = table ? compute_mixture(*model_, *table, solutions, correction) : Mixture();
-  if (!settings.is_plain) {
+  if (!settings.is_plain && !model_->is_per_phase()) {
     limit_current_sigmas(model_->tree, alternatives, settings.tolerances[grid::Tolerance::kSensorFault], solutions);
     limit_overload_sigmas({model_.get(), pass.zone_indices, pass.zones}, alternatives, solutions);
   }

@@ -156,6 +156,11 @@ struct ZoneResult {
   std::vector<Cause> causes;
   // Indices into ZonePlan::sensors of the readings of the sections that may be cut off (report/zero_sections.h).
   std::vector<Index> zero_sensors;
+  // Only of a per-phase plan, by appliance: the power that it injects, for a shunt beyond that of its admittance.
+  std::vector<Complex> leg_powers;
+  std::vector<Complex> wire_currents;  // likewise by branch, in place of BranchError::current_correction
+  // Likewise by sensor: the phasor that the estimate gives for its reading.
+  std::vector<std::optional<Complex>> channel_estimates;
 
   // Whether the zone is suspect for a reason that puts its balanced values in doubt.
   [[nodiscard]] bool is_contradicted() const { return suspicion && suspicion->reason != SuspectReason::kUnbalance; }

@@ -20,6 +20,11 @@ constexpr double kZeroSequenceStray = 1e-8;
 // The zero-sequence impedance of a zigzag winding, relative to the short-circuit impedance.
 constexpr double kZigzagImpedanceRatio = 0.1;
 
+// The smallest impedance between a side and the star point, relative to that between two sides.
+constexpr double kSmallestLegShare = 1e-6;
+// A smaller entry of a winding's matrix is 0.
+constexpr double kGainRoundingError = 1e-12;
+
 [[noreturn]] void throw_missing_parameter(Component component, Id id, std::string_view names) {
   throw InputError("{} {}: {}: missing; a per-phase calculation needs the zero sequence", get_component_name(component),
                    id, names);
@@ -164,7 +169,7 @@ struct Coils {
   std::vector<double> voltages;  // by terminal, without the tap changer
   std::vector<Winding> windings;
   double sn = 0;
-  Matrix impedance;  // of the drops from terminal 0 to each other terminal
+  std::vector<Complex> impedances;  // of the drop between the two terminals, or of those from three to the star point
   Complex magnetizing_admittance;
 };
 
@@ -185,12 +190,9 @@ void add_coils(const Coils& coils, const TapChanger& tap, const Wiring& wiring, 
                       Complex(0, -0.5 * core_power * wiring.stray.value_or(kDefaultStray)));
   }
   builder.add_shunt(maps[1], core_power * coils.magnetizing_admittance);
-  for (std::size_t core = 0; core < core_count; ++core) {
-    Matrix incidence(maps.size() - 1, maps[0].cols());
-    for (std::size_t terminal = 1; terminal < maps.size(); ++terminal) {
-      incidence.row(terminal - 1) = maps[0].row(core) - maps[terminal].row(core);
-    }
-    builder.add_drops(incidence, coils.impedance / core_power);
+  const Matrix last = maps.size() == 2 ? maps[1] : builder.map_terminal(kStarTerminal);
+  for (std::size_t terminal = 0; const Complex impedance : coils.impedances) {
+    builder.add_drops(maps[terminal++] - last, Matrix::Identity(last.rows(), last.rows()) * (impedance / core_power));
   }
 }
 
@@ -204,7 +206,7 @@ Coils describe_coils(const Transformer& transformer, const TapChanger& tap) {
   return {{transformer.u1, transformer.u2},
           {transformer.winding_from, transformer.winding_to},
           transformer.sn,
-          Matrix::Constant(1, 1, compute_short_circuit_impedance(transformer, transformer.sn, tap)),
+          {compute_short_circuit_impedance(transformer, transformer.sn, tap)},
           make_complex(-transformer.i0, transformer.p0 / transformer.sn)};
 }
 
@@ -216,10 +218,13 @@ Coils describe_coils(const ThreeWindingTransformer& transformer, const TapChange
   const Complex z12 = compute_impedance(0, std::min(first.sn, second.sn));
   const Complex z13 = compute_impedance(1, std::min(first.sn, third.sn));
   const Complex common = 0.5 * (z12 + z13 - compute_impedance(2, std::min(second.sn, third.sn)));
+  const auto avoid_zero = [limit = kSmallestLegShare * std::abs(z12)](Complex leg) {
+    return std::abs(leg) > limit ? leg : Complex(0, limit);
+  };
   return {{first.u, second.u, third.u},
           {first.winding, second.winding, third.winding},
           first.sn,
-          Matrix{{z12, common}, {common, z13}},
+          {avoid_zero(common), avoid_zero(z12 - common), avoid_zero(z13 - common)},
           make_complex(-transformer.i0, transformer.p0 / first.sn)};
 }
 
@@ -247,38 +252,55 @@ Complex compute_grounding_admittance(const SequenceTransformer& transformer, std
                            : admittance / (1.0 + (admittance * grounding));
 }
 
+// Returns the matrix that multiplies the zero sequence by `zero`, the positive one by `positive`, and the negative one
+// by its conjugate.
+Matrix expand_gains(double zero, Complex positive) {
+  return Matrix::NullaryExpr(kPhaseCount, kPhaseCount, [&](Eigen::Index row, Eigen::Index column) {
+    const double entry = (zero + (2 * (positive * get_phase_rotation(kPhaseCount + row - column)).real())) / 3;
+    return Complex(std::abs(entry) > kGainRoundingError ? entry : 0);
+  });
+}
+
+bool has_zero_sequence_path(const SequenceTransformer& transformer, std::size_t end) {
+  return transformer.windings[end] == Winding::kGroundedZigzag ||
+         (transformer.windings[end] == Winding::kGroundedWye && transformer.windings[1 - end] == Winding::kDelta);
+}
+
+// Each of the three drops is one core: its coil is a phase to ground at a grounded end, and else between two phases.
 void add_sequences(const SequenceTransformer& transformer, ModelBuilder& builder) {
   const Complex ratio = transformer.positive.ratio;
   const Complex impedance = 1.0 / transformer.positive.series_admittance;
-  // Returns the sequence's voltages at both ends of the series impedance.
-  const auto map_sequence = [&](std::size_t sequence, Complex sequence_ratio) {
-    const Matrix row = Matrix::NullaryExpr(1, kPhaseCount, [sequence](Eigen::Index, Eigen::Index phase) {
-      return std::conj(get_phase_rotation(phase * sequence)) / sqrt3;
-    });
-    return std::array<Matrix, 2>{row * builder.map_terminal(transformer.terminals[0]) / sequence_ratio,
-                                 row * builder.map_terminal(transformer.terminals[1])};
-  };
-  const auto add_two_port = [&](const std::array<Matrix, 2>& ends, Complex series_impedance, Complex shunt) {
-    builder.add_drops(ends[0] - ends[1], Matrix::Constant(1, 1, series_impedance));
-    builder.add_shunt(ends[0], 0.5 * shunt);
-    builder.add_shunt(ends[1], 0.5 * shunt);
-  };
-  add_two_port(map_sequence(1, ratio), impedance, transformer.positive.shunt_admittance);
-  add_two_port(map_sequence(2, std::conj(ratio)), impedance, transformer.positive.shunt_admittance);
-
   const auto refer_grounding = [&](std::size_t end) {
     const double base_impedance = compute_base_impedance(builder.get_rated_voltage(transformer.terminals[end]));
     return 3.0 * transformer.grounding_impedances[end] / base_impedance / (end == 0 ? std::norm(ratio) : 1);
   };
-  const bool is_reversed = (transformer.clock + 12) % 4 == 2;
-  const std::array<Matrix, 2> ends = map_sequence(0, is_reversed ? -std::abs(ratio) : std::abs(ratio));
+  std::array<double, 2> zero_gains{};
+  std::array<Complex, 2> zero_shunts;
+  Complex zero_impedance = impedance;
+  Complex rotation = Complex(sqrt3, 1) / 2.0;  // from the to end's positive sequence to its coil
   if (std::ranges::count(transformer.windings, Winding::kGroundedWye) == 2) {
-    add_two_port(ends, impedance + refer_grounding(0) + refer_grounding(1), transformer.zero_shunt_admittance);
-    return;
+    zero_gains = {(transformer.clock + 12) % 4 == 2 ? -1.0 : 1.0, 1};
+    zero_shunts.fill(0.5 * transformer.zero_shunt_admittance);
+    zero_impedance += refer_grounding(0) + refer_grounding(1);
+    rotation = 1;
+  } else {
+    for (const std::size_t end : {0, 1})
+      zero_shunts[end] = compute_grounding_admittance(transformer, end, refer_grounding(end));
+    if (const std::size_t end = has_zero_sequence_path(transformer, 1) ? 1 : 0;
+        has_zero_sequence_path(transformer, end)) {
+      zero_gains[end] = 1;
+      zero_impedance = 1.0 / std::exchange(zero_shunts[end], 0);
+      rotation = end == 1 ? 1 : ratio / std::abs(ratio);
+    }
   }
-  for (const std::size_t end : {0, 1}) {
-    builder.add_shunt(ends[end], compute_grounding_admittance(transformer, end, refer_grounding(end)));
-  }
+  const std::array<Matrix, 2> ends{builder.map_terminal(transformer.terminals[0]) / std::abs(ratio),
+                                   builder.map_terminal(transformer.terminals[1])};
+  builder.add_drops((expand_gains(zero_gains[0], rotation * std::abs(ratio) / ratio) * ends[0]) -
+                        (expand_gains(zero_gains[1], rotation) * ends[1]),
+                    expand_sequences(zero_impedance, impedance, kPhaseCount));
+  for (const std::size_t end : {0, 1})
+    builder.add_shunt(ends[end],
+                      expand_sequences(zero_shunts[end], 0.5 * transformer.positive.shunt_admittance, kPhaseCount));
 }
 
 void add_sequences(const Transformer& transformer, ModelBuilder& builder) {
@@ -326,14 +348,18 @@ ConductorModel build_model(const Network& network, const ElementIndex& index, co
   const bool has_wiring = network.wirings.find_wiring(branch.id) != nullptr;
   const Wiring& wiring = get_wiring(network, branch.id, rated_voltages.size());
   std::vector<std::vector<Leg>> terminals = wiring.terminals;
-  if (terminals.size() == kStarTerminal && !has_wiring) {
-    terminals.push_back(wiring.terminals.front());
+  if (terminals.size() == kStarTerminal) {
+    std::vector<Leg>& cores = terminals.emplace_back();
+    while (cores.size() < wiring.terminals.front().size()) cores.push_back({static_cast<Conductor>(cores.size() + 1)});
     rated_voltages.push_back(rated_voltages.front());
   }
   ModelBuilder builder(std::move(terminals), std::move(rated_voltages));
   if constexpr (requires { branch.tap_pos; }) {
     const TapChanger tap(branch);
     has_wiring ? add_coils(describe_coils(branch, tap), tap, wiring, builder) : add_sequences(branch, builder);
+  } else if constexpr (std::is_same_v<Branch, Link>) {
+    const Matrix incidence = builder.map_terminal(0) - builder.map_terminal(1);
+    builder.add_drops(incidence, Matrix::Identity(incidence.rows(), incidence.rows()) / kLinkModel.series_admittance);
   } else if constexpr (std::is_same_v<Branch, GenericBranch>) {
     if (!has_wiring) {
       throw_missing_parameter(Component::kGenericBranch, branch.id, "gridse.wiring");
@@ -362,6 +388,8 @@ ConductorModel compute_conductor_model(const Network& network, const ElementInde
       return build_model(network, index, network.lines[location.index]);
     case Component::kAsymLine:
       return build_model(network, index, network.asym_lines[location.index]);
+    case Component::kLink:
+      return build_model(network, index, network.links[location.index]);
     case Component::kGenericBranch:
       return build_model(network, index, network.generic_branches[location.index]);
     case Component::kTransformer:

@@ -4,7 +4,7 @@
 //
 // Every branch has one form. With V the voltages of its pins, J its series currents and I the currents into the pins,
 //
-//   A V = Z J          one drop equation for each wire, core or sequence
+//   A V = Z J          one drop equation for each wire or core
 //   I   = A^H J + Y V
 //
 // If A = [T, -1], this is the hybrid two-port V_to = T V_from - Z J. Keeping both halves of A also covers delta coils,
@@ -18,7 +18,7 @@
 namespace gridse::grid {
 
 inline constexpr double kPhaseBasePower = kBasePower / kPhaseCount;
-// The terminal number of the star point of a three-winding transformer without a wiring.
+// The terminal number of the star point of a three-winding transformer. It has one conductor per core.
 inline constexpr std::uint8_t kStarTerminal = 3;
 
 struct Pin {
@@ -38,7 +38,7 @@ struct ConductorModel {
   [[nodiscard]] Eigen::MatrixXcd compute_admittance() const;
 };
 
-// `location` is that of a branch other than a link, in a validated network. Throws InputError if the branch lacks
+// `location` is that of a branch, in a validated network. Throws InputError if the branch lacks
 // zero-sequence parameters.
 ConductorModel compute_conductor_model(const Network& network, const ElementIndex& index, ElementLocation location);
 

@@ -154,6 +154,25 @@ void read_json_frame(std::string_view body, const SensorCatalog& catalog, Index 
   }
 }
 
+// Calls visit(sensor index, update, violations) for each valid target, and then throws the violations.
+void visit_updates(const SensorCatalog& catalog, std::span<const SensorUpdate> updates, const auto& visit) {
+  const std::span entries = catalog.get_entries();
+  ViolationList violations;
+  UpdateTargetValidator targets(violations);
+  Index expected_index = 0;
+  for (const SensorUpdate& update : updates) {
+    const bool is_expected = expected_index < entries.size() && entries[expected_index].sensor.id == update.id;
+    const std::optional<Index> index = is_expected ? expected_index : catalog.find_sensor(update.id);
+    if (!index) {
+      violations.add(update.component, update.id, "id", std::string(kUnknownSensorMessage));
+    } else if (targets.validate_target(update.component, update.id, {{entries[*index].sensor.component, *index}})) {
+      visit(*index, update, violations);
+      expected_index = *index + 1;
+    }
+  }
+  violations.throw_if_any();
+}
+
 }  // namespace
 
 std::string encode_json_frame(std::span<const SensorUpdate> updates) {
@@ -194,20 +213,26 @@ std::vector<Reading> compute_snapshot_readings(const SensorCatalog& catalog, std
       return compute_reading(entry.sensor, entry.u_rated);
     });
   }
-  ViolationList violations;
-  UpdateTargetValidator targets(violations);
-  Index expected_index = 0;
-  for (const SensorUpdate& update : updates) {
-    const bool is_expected = expected_index < entries.size() && entries[expected_index].sensor.id == update.id;
-    const std::optional<Index> index = is_expected ? expected_index : catalog.find_sensor(update.id);
-    if (!index) {
-      violations.add(update.component, update.id, "id", std::string(kUnknownSensorMessage));
-    } else if (targets.validate_target(update.component, update.id, {{entries[*index].sensor.component, *index}})) {
-      readings[*index] = convert_update(entries[*index], update, unlisted_values, violations);
-      expected_index = *index + 1;
-    }
-  }
-  violations.throw_if_any();
+  visit_updates(catalog, updates, [&](Index index, const SensorUpdate& update, ViolationList& violations) {
+    readings[index] = convert_update(entries[index], update, unlisted_values, violations);
+  });
+  return readings;
+}
+
+std::vector<Reading> compute_phase_readings(const SensorCatalog& catalog, std::span<const SensorUpdate> updates,
+                                            UnlistedValues unlisted_values) {
+  const std::span entries = catalog.get_entries();
+  std::vector<Reading> readings(kPhaseCount * entries.size());
+  const auto convert = [&](Index index, const SensorUpdate* update, ViolationList& violations) {
+    std::ranges::copy(convert_phase_update(entries[index], update, unlisted_values, violations),
+                      &readings[kPhaseCount * index]);
+  };
+  ViolationList validated;
+  for (Index index = 0; unlisted_values == UnlistedValues::kKeep && index < entries.size(); ++index)
+    convert(index, nullptr, validated);
+  visit_updates(catalog, updates, [&](Index index, const SensorUpdate& update, ViolationList& violations) {
+    convert(index, &update, violations);
+  });
   return readings;
 }
 

@@ -45,4 +45,8 @@ enum class UnlistedValues : std::uint8_t { kDrop, kKeep };
 std::vector<Reading> compute_snapshot_readings(const SensorCatalog& catalog, std::span<const SensorUpdate> updates,
                                                UnlistedValues unlisted_values);
 
+// The same with three readings per sensor index, for a per-phase calculation (convert_phase_update).
+std::vector<Reading> compute_phase_readings(const SensorCatalog& catalog, std::span<const SensorUpdate> updates,
+                                            UnlistedValues unlisted_values);
+
 }  // namespace gridse::grid

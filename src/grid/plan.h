@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -123,6 +124,8 @@ struct PlanSensor {
   bool operator==(const PlanSensor&) const = default;
 };
 
+struct ZoneCouplings;
+
 // All indices refer to this zone's vectors. A zone need not be connected, and may mix energized and de-energized buses.
 struct ZonePlan {
   Id id = 0;
@@ -140,6 +143,8 @@ struct ZonePlan {
   std::vector<PlanSensor> sensors;
   Id feeder_id = 0;
   std::vector<KeptCause> causes;  // ascending by key; set by a calibration
+  // Only in a per-phase plan, whose elements are single conductors (grid/couplings.h).
+  std::shared_ptr<const ZoneCouplings> couplings;
 
   [[nodiscard]] std::span<const PlanNode> get_owned_nodes() const {
     return {nodes.begin(), std::ranges::lower_bound(nodes, owned_bus_count, {}, &PlanNode::bus)};

@@ -15,6 +15,7 @@ namespace {
 // An absent value enters the formulas as NaN, so that all that depends on it comes out as not delivered.
 constexpr double kAbsent = std::numeric_limits<double>::quiet_NaN();
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
+constexpr double kLargestValue = std::numeric_limits<double>::max();
 
 // The phase count is a template parameter so that the loops vanish for a symmetric sensor.
 template <std::size_t Count>
@@ -209,6 +210,39 @@ double compute_default_variance(Sensor sensor, double u_rated) {
   });
   reading.origin = update.origin;
   return reading;
+}
+
+std::array<Reading, kPhaseCount> convert_phase_update(const SensorCatalog::Entry& entry, const SensorUpdate* update,
+                                                      UnlistedValues unlisted_values, ViolationList& violations) {
+  const Sensor& sensor = entry.sensor;
+  if (!is_asymmetric_sensor(sensor.component)) {
+    return {update == nullptr ? compute_reading(sensor, entry.u_rated)
+                              : convert_update(entry, *update, unlisted_values, violations)};
+  }
+  Phases<kPhaseCount> phases;
+  for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+    phases[phase] = update == nullptr
+                        ? sensor.phases.at(phase)
+                        : overlay_values(sensor.phases.at(phase), update->phases.at(phase), unlisted_values);
+  }
+  validate_values(sensor, phases, violations);
+  const Quantity quantity = get_quantity(sensor.component);
+  std::array<Reading, kPhaseCount> readings;
+  for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+    // A symmetric sensor with three times the power, or with the line-to-line voltage, has the same per-unit values.
+    SensorValues values;
+    for (std::size_t column = 0; column < kSensorColumnCount; ++column) {
+      std::optional<double>& value = get_column(values, column);
+      value = get_column(phases[get_column_width(sensor.component, column) == 1 ? 0 : phase], column);
+      if (value && quantity == Quantity::kPower)
+        *value = std::clamp(*value * kPhaseCount, -kLargestValue, kLargestValue);
+    }
+    readings[phase] =
+        convert_values(sensor, Phases<1>{values},
+                       quantity == Quantity::kVoltage ? entry.u_rated / std::numbers::sqrt3 : entry.u_rated);
+    readings[phase].origin = update == nullptr ? Origin::kMeasured : update->origin;
+  }
+  return readings;
 }
 
 }  // namespace gridse::grid

@@ -22,4 +22,9 @@ double compute_default_variance(Sensor sensor, double u_rated);
 Reading convert_update(const SensorCatalog::Entry& entry, const SensorUpdate& update, UnlistedValues unlisted_values,
                        ViolationList& violations);
 
+// The same for a per-phase calculation, in per unit of one phase. A symmetric sensor has only the first reading, which
+// is its balanced one. `update` may be null, for the sensor's own values.
+std::array<Reading, kPhaseCount> convert_phase_update(const SensorCatalog::Entry& entry, const SensorUpdate* update,
+                                                      UnlistedValues unlisted_values, ViolationList& violations);
+
 }  // namespace gridse::grid

@@ -167,11 +167,12 @@ void validate_wirings(const Network& network, const ElementIndex& index, Violati
   }
 }
 
-void require_balanced_network(const Network& network) {
+void require_balanced_network(const Network& network, std::string_view user) {
   if (network.is_three_phase) {
     throw InputError(
-        "gridse.three_phase: the network needs per-phase calculations, and the estimator is balanced; "
-        "`gridse power-flow` solves it per phase");
+        "gridse.three_phase: the network needs per-phase calculations, and {} is balanced; "
+        "`gridse estimate` and `gridse power-flow` solve it per phase",
+        user);
   }
 }
 

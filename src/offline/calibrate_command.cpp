@@ -9,6 +9,7 @@
 #include "estimation/pass_cost.h"
 #include "grid/network_json.h"
 #include "grid/scenario.h"
+#include "grid/wiring_validation.h"
 
 namespace gridse::offline {
 namespace {
@@ -56,6 +57,7 @@ std::string run_calibrate(const CalibrateOptions& options) {
   const unsigned thread_count = options.solver.thread_count;
   const grid::Network network =
       grid::load_network(options.network_path, grid::ViolationList::kDefaultLimit, thread_count);
+  grid::require_balanced_network(network, "a calibration");
   const std::vector<grid::Scenario> scenarios = grid::load_scenarios(options.updates_path, network, thread_count);
   if (const std::size_t minimum = 2UL * kCalibratorOptions.window_size; scenarios.size() < minimum) {
     throw InputError("{}: a calibration needs at least {} snapshots, got {}", options.updates_path.string(), minimum,

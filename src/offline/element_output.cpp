@@ -57,18 +57,6 @@ void write_attributes(const results::AppliancePower& appliance, JsonWriter& writ
   write_if_known("pf", appliance.flow.has_value(), appliance.flow.value_or(TerminalFlow{}).get_power_factor(), writer);
 }
 
-std::array<std::string_view, 2> get_residual_names(grid::SensorKind kind) {
-  switch (kind) {
-    case grid::SensorKind::kVoltage:
-      return {"u_residual", "u_angle_residual"};
-    case grid::SensorKind::kLocalCurrent:
-    case grid::SensorKind::kGlobalCurrent:
-      return {"i_residual", "i_angle_residual"};
-    default:
-      return {"p_residual", "q_residual"};
-  }
-}
-
 void write_attributes(const results::SensorResidual& sensor, JsonWriter& writer) {
   for (std::size_t index = 0; const std::string_view name : get_residual_names(sensor.kind)) {
     writer.write_member(name, sensor.residual[index++]);
@@ -99,6 +87,18 @@ results::SensorResidual make_excluded_sensor_output(Id id, grid::Component compo
       return {id, grid::SensorKind::kNodePower};
     default:
       return {id, grid::SensorKind::kLocalCurrent};
+  }
+}
+
+std::array<std::string_view, 2> get_residual_names(grid::SensorKind kind) {
+  switch (kind) {
+    case grid::SensorKind::kVoltage:
+      return {"u_residual", "u_angle_residual"};
+    case grid::SensorKind::kLocalCurrent:
+    case grid::SensorKind::kGlobalCurrent:
+      return {"i_residual", "i_angle_residual"};
+    default:
+      return {"p_residual", "q_residual"};
   }
 }
 

@@ -31,6 +31,8 @@ ZoneOutputs compute_zone_outputs(const ZoneEstimate& zone);
 // Returns an output without residuals, which is not energized, like that of an appliance with status 0.
 results::SensorResidual make_excluded_sensor_output(Id id, grid::Component component);
 
+std::array<std::string_view, 2> get_residual_names(grid::SensorKind kind);
+
 using ElementOutput = std::variant<const NodeOutput*, const results::BranchFlow*, const results::ThreeWindingFlow*,
                                    const results::AppliancePower*, const results::SensorResidual*>;
 

@@ -9,6 +9,8 @@
 #include "grid/json/dataset_writer.h"
 #include "grid/network_json.h"
 #include "grid/scenario.h"
+#include "grid/wiring_validation.h"
+#include "offline/phase_writer.h"
 #include "offline/scenario_writer.h"
 #include "offline/snapshot_report.h"
 
@@ -31,14 +33,15 @@ void check_output_path(const EstimateOptions& options) {
 }
 
 std::vector<grid::Reading> compute_readings(const grid::SensorCatalog& catalog, const grid::Scenario& scenario,
-                                            std::size_t scenario_index, const EstimateOptions& options) {
+                                            std::size_t scenario_index, bool is_three_phase,
+                                            const EstimateOptions& options) {
+  const auto compute = is_three_phase ? grid::compute_phase_readings : grid::compute_snapshot_readings;
   if (!options.updates_path) {
-    return grid::compute_snapshot_readings(catalog, {}, grid::UnlistedValues::kKeep);
+    return compute(catalog, {}, grid::UnlistedValues::kKeep);
   }
   const auto unlisted_values = options.keep_unlisted_values ? grid::UnlistedValues::kKeep : grid::UnlistedValues::kDrop;
-  return call_with_error_context(fmt::format("{}: scenario {}", options.updates_path->string(), scenario_index), [&] {
-    return grid::compute_snapshot_readings(catalog, scenario.sensors, unlisted_values);
-  });
+  return call_with_error_context(fmt::format("{}: scenario {}", options.updates_path->string(), scenario_index),
+                                 [&] { return compute(catalog, scenario.sensors, unlisted_values); });
 }
 
 void report_divergence(const SnapshotEstimate& estimate, std::size_t scenario_index) {
@@ -54,10 +57,10 @@ void report_divergence(const SnapshotEstimate& estimate, std::size_t scenario_in
   }
 }
 
-std::string format_header(bool is_batch) {
+std::string format_header(bool is_batch, bool is_three_phase) {
   JsonWriter writer;
   writer.begin_object();
-  grid::write_dataset_header("sym_output", is_batch, writer);
+  grid::write_dataset_header(is_three_phase ? "asym_output" : "sym_output", is_batch, writer);
   writer.write_raw(R"("attributes":{},"data":)");
   return writer.take_text() + (is_batch ? "[" : "");
 }
@@ -84,19 +87,19 @@ void write_estimates(const grid::Network& network, const std::vector<grid::Scena
   const ScenarioWriter scenario_writer(network, index, options.solver.thread_count);
   std::vector<double> solve_ms;
   JsonWriter reports;
-  sink(format_header(is_batch));
+  sink(format_header(is_batch, network.is_three_phase));
   for (std::size_t scenario_index = 0; scenario_index < scenarios.size(); ++scenario_index) {
     const grid::Scenario& scenario = scenarios[scenario_index];
     const Clock::time_point solve_start = Clock::now();
     estimator.set_topology(scenario.topology_change, index);
-    const SnapshotEstimate estimate =
-        estimator.estimate_snapshot(compute_readings(catalog, scenario, scenario_index, options), scenario.areas);
+    const SnapshotEstimate estimate = estimator.estimate_snapshot(
+        compute_readings(catalog, scenario, scenario_index, network.is_three_phase, options), scenario.areas);
     solve_ms.push_back(compute_elapsed_ms(solve_start));
     report_divergence(estimate, scenario_index);
 
-    const std::vector<ZoneEstimate> zones = estimate.list_zones();
     sink(scenario_index == 0 ? "\n" : ",\n");
-    scenario_writer.write_scenario(zones, sink);
+    network.is_three_phase ? sink(format_phase_scenario(estimate))
+                           : scenario_writer.write_scenario(estimate.list_zones(), sink);
     write_snapshot_report(estimate, options.solver.estimator, reports);
   }
   sink(is_batch ? "],\n" : ",\n");
@@ -109,8 +112,11 @@ void write_estimates(const grid::Network& network, const std::vector<grid::Scena
 
 void run_estimate(const EstimateOptions& options) {
   check_output_path(options);
-  const grid::Network network =
+  grid::Network network =
       grid::load_network(options.network_path, grid::ViolationList::kDefaultLimit, options.solver.thread_count);
+  network.is_three_phase = network.is_three_phase || options.is_three_phase;
+  if (options.calibration_path) grid::require_balanced_network(network, "--calibration");
+  if (options.solver.estimator.report_weights) grid::require_balanced_network(network, "--weights");
   const std::vector<grid::Scenario> scenarios =
       options.updates_path ? grid::load_scenarios(*options.updates_path, network, options.solver.thread_count)
                            : std::vector<grid::Scenario>(1);

@@ -14,10 +14,12 @@ struct EstimateOptions {
   std::filesystem::path output_path;
   // Reuses the network file's readings where a scenario gives none.
   bool keep_unlisted_values = false;
+  bool is_three_phase = false;  // as if the network set gridse.three_phase
   SolverOptions solver;
 };
 
-// Writes a PGM sym_output dataset (docs/file-formats.md). On any error it throws and leaves output_path unchanged.
+// Writes a PGM sym_output or asym_output dataset (docs/file-formats.md). On any error it throws and leaves output_path
+// unchanged.
 void run_estimate(const EstimateOptions& options);
 
 }  // namespace gridse::offline

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "common/parallel_for.h"
+#include "conductors/conductor_plan.h"
+
 namespace gridse::offline {
 namespace {
 
@@ -62,10 +65,10 @@ SnapshotEstimator::SnapshotEstimator(const grid::Network& network, const SolverO
     : loaded_network_(&network),
       options_(options),
       planner_(network, options.planner, options.thread_count),
-      plan_(planner_.get_plan()),
+      plan_(expand_plan(network)),
       estimator_(get_plan().get_feeder_plans(), options.estimator, options.thread_count),
       learner_(network.tolerances),
-      freeze_detector_(network.sensors.size(), /*stream_count=*/1),
+      freeze_detector_(network.sensors.size() * (network.is_three_phase ? grid::kPhaseCount : 1), /*stream_count=*/1),
       tolerances_(grid::apply_fixed_tolerances(network.tolerances)) {}
 
 void SnapshotEstimator::set_topology(const grid::TopologyChange& change, const grid::ElementIndex& index) {
@@ -92,8 +95,20 @@ void SnapshotEstimator::set_tolerances(const grid::Tolerances& tolerances) {
   tolerances_ = grid::apply_fixed_tolerances(loaded_network_->tolerances, tolerances);
 }
 
+// Returns the planner's plan for `network`, which has the present states.
+grid::NetworkPlan SnapshotEstimator::expand_plan(const grid::Network& network) {
+  grid::NetworkPlan plan = planner_.get_plan();
+  if (!network.is_three_phase) return plan;
+  conductor_network_ = std::make_shared<const conductors::ConductorNetwork>(network);
+  visit_in_parallel(plan.feeders.size(), options_.thread_count, [&](std::size_t index) {
+    plan.feeders[index] =
+        conductors::expand_feeder(*conductor_network_, plan.feeders[index], !options_.estimator.reject_bad_data);
+  });
+  return plan;
+}
+
 void SnapshotEstimator::update_plans() {
-  plan_ = planner_.get_plan();
+  plan_ = expand_plan(changed_network_ ? *changed_network_ : *loaded_network_);
   if (calibration_ != calibration::Calibration()) {
     const auto previous = std::exchange(calibrated_plans_, {});
     for (grid::PlannedFeeder& feeder : plan_.feeders) {
@@ -115,6 +130,9 @@ SnapshotEstimate SnapshotEstimator::estimate_snapshot(std::span<const grid::Read
     std::ranges::for_each(used_readings, &grid::Reading::drop_if_frozen);
   }
   SnapshotEstimate estimate{get_plan(), get_plan().split_readings(used_readings)};
+  estimate.conductor_network = conductor_network_;
+  for (std::size_t index = 0; conductor_network_ && index < estimate.readings.size(); ++index)
+    conductors::convert_channel_readings(*plan_.feeders[index].plan, estimate.readings[index]);
   for (int remaining_count = std::exchange(round_limit_, 1); remaining_count > 0; --remaining_count) {
     estimate.results = options_.converge ? estimator_.estimate_until_converged(estimate.readings, tolerances_)
                                          : estimator_.estimate(estimate.readings, tolerances_, layout);

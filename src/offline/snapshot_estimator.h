@@ -3,6 +3,7 @@
 // Estimates snapshots of one network in this process, with the cluster's planner and estimator.
 
 #include "calibration/calibration.h"
+#include "conductors/conductor_network.h"
 #include "estimation/network_estimator.h"
 #include "grid/freeze_detector.h"
 #include "grid/planning/planner.h"
@@ -33,6 +34,8 @@ struct SnapshotEstimate {
   std::vector<estimation::FeederResult> results;
   // Empty for plain weighted least squares.
   std::optional<grid::Tolerances> tolerances;
+  // Only of a per-phase estimate. It refers to the estimator's network, and is valid until the next topology change.
+  std::shared_ptr<const conductors::ConductorNetwork> conductor_network;
 
   // Returns views into this estimate, in ascending feeder ID and then zone ID.
   [[nodiscard]] std::vector<ZoneEstimate> list_zones() const;
@@ -50,15 +53,17 @@ class SnapshotEstimator {
   // Replaces the starting values of the tolerances that the network does not fix.
   void set_tolerances(const grid::Tolerances& tolerances);
 
-  // `readings` is by sensor index. Consecutive calls are consecutive snapshots, which reveal frozen values.
-  // The tolerances are learned from every call for the next one. The first call has no
-  // earlier one to learn from, so it repeats its pass until they have settled. `areas` has no effect with `converge`.
+  // `readings` is by sensor index, or for a per-phase network from grid::compute_phase_readings. Consecutive calls are
+  // consecutive snapshots, which reveal frozen values. The tolerances are learned from every call for the next one. The
+  // first call has no earlier one to learn from, so it repeats its pass until they have settled. `areas` has no effect
+  // with `converge`.
   [[nodiscard]] SnapshotEstimate estimate_snapshot(std::span<const grid::Reading> readings,
                                                    const grid::AreaSubstations& areas = {});
 
   [[nodiscard]] const grid::NetworkPlan& get_plan() const { return plan_; }
 
  private:
+  grid::NetworkPlan expand_plan(const grid::Network& network);
   void update_plans();
 
   const grid::Network* loaded_network_;
@@ -67,7 +72,8 @@ class SnapshotEstimator {
   calibration::Calibration calibration_;
   // By the planner's plan of each feeder.
   std::map<std::shared_ptr<const grid::FeederPlan>, std::shared_ptr<const grid::FeederPlan>> calibrated_plans_;
-  grid::NetworkPlan plan_;  // with calibration_
+  std::shared_ptr<const conductors::ConductorNetwork> conductor_network_;
+  grid::NetworkPlan plan_;  // with calibration_, or expanded to conductors
   estimation::NetworkEstimator estimator_;
   estimation::ToleranceLearner learner_;
   grid::FreezeDetector freeze_detector_;

@@ -10,6 +10,13 @@
 namespace gridse::offline {
 namespace {
 
+// The channels of a sensor share its ID.
+std::vector<Id> sort_unique_ids(std::vector<Id> ids) {
+  std::ranges::sort(ids);
+  ids.erase(std::ranges::unique(ids).begin(), ids.end());
+  return ids;
+}
+
 void write_zone(const ZoneEstimate& zone, JsonWriter& writer) {
   const estimation::ZoneResult& result = zone.result;
   writer.begin_object();
@@ -26,8 +33,8 @@ void write_zone(const ZoneEstimate& zone, JsonWriter& writer) {
   writer.write_member("degrees_of_freedom", result.degrees_of_freedom);
   writer.write_key("node_ids");
   writer.begin_array();
-  for (const grid::PlanNode& node : zone.plan.get_owned_nodes()) {
-    writer.write_value(node.id);
+  for (std::optional<Id> previous_id; const grid::PlanNode& node : zone.plan.get_owned_nodes()) {
+    if (std::exchange(previous_id, node.id) != node.id) writer.write_value(node.id);
   }
   writer.end_array();
   writer.end_object();
@@ -36,11 +43,14 @@ void write_zone(const ZoneEstimate& zone, JsonWriter& writer) {
 void write_rejected_values(std::span<const ZoneEstimate> zones, JsonWriter& writer) {
   writer.begin_array();
   for (const ZoneEstimate& zone : zones) {
+    auto rejected_value = zone.result.rejected_values.begin();
     for (const results::RejectedMeasurement& value : results::convert_rejected_values(zone.plan, zone.result)) {
       writer.begin_line();
       writer.begin_object();
       writer.write_member("id", value.sensor_id);
       writer.write_member("zone_id", zone.plan.id);
+      const Index sensor = rejected_value++->sensor;
+      if (zone.plan.couplings) writer.write_member("phase", zone.plan.couplings->channels[sensor].phase + 1);
       writer.write_member("quantity", value.quantity);
       writer.write_member("measured", value.measured);
       writer.write_member("expected", value.expected);
@@ -91,8 +101,7 @@ std::vector<Id> list_unchecked_sensors(std::span<const ZoneEstimate> zones) {
       sensor_ids.push_back(zone.plan.sensors[sensor].id);
     }
   }
-  std::ranges::sort(sensor_ids);
-  return sensor_ids;
+  return sort_unique_ids(std::move(sensor_ids));
 }
 
 std::vector<Id> list_frozen_sensors(std::span<const ZoneEstimate> zones) {
@@ -103,8 +112,7 @@ std::vector<Id> list_frozen_sensors(std::span<const ZoneEstimate> zones) {
         sensor_ids.push_back(zone.plan.sensors[sensor].id);
     }
   }
-  std::ranges::sort(sensor_ids);
-  return sensor_ids;
+  return sort_unique_ids(std::move(sensor_ids));
 }
 
 }  // namespace

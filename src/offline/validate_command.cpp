@@ -87,7 +87,7 @@ void run_validate(const ValidateOptions& options) {
   const grid::ElementIndex index(network);
   if (network.is_three_phase) {
     print_conductors(network, index);
-    fmt::print("{} is valid for `gridse power-flow`; the estimator is balanced, and refuses it\n",
+    fmt::print("{} is valid for `gridse estimate` and `gridse power-flow`; a cluster is balanced, and refuses it\n",
                options.network_path.string());
     return;
   }

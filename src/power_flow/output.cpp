@@ -25,22 +25,24 @@ double get_real_part(Complex value) { return value.real(); }
 double get_imaginary_part(Complex value) { return value.imag(); }
 double compute_absolute_value(Complex value) { return std::abs(value); }
 
+// Unlike std::max, it returns NaN if either is.
+double select_larger(double first, double second) { return std::isnan(second) ? second : std::max(first, second); }
+
 class OutputWriter {
  public:
   OutputWriter(const grid::Network& network, const grid::ElementIndex& index, const Circuit& circuit,
-               std::span<const Complex> voltages, std::vector<Complex> currents)
+               const CircuitState& state, JsonWriter& writer)
       : network_(network),
         index_(index),
         circuit_(circuit),
-        voltages_(voltages),
-        currents_(std::move(currents)),
-        injections_(sum_injections()) {}
+        voltages_(state.voltages),
+        currents_(state.currents),
+        hides_angle_(state.hides_angle),
+        injections_(sum_injections()),
+        writer_(writer) {}
 
-  std::string format_dataset() {
-    writer_.begin_object();
-    grid::write_dataset_header(network_.is_three_phase ? "asym_output" : "sym_output", /*is_batch=*/false, writer_);
-    writer_.write_raw(R"("attributes":{},"data":{)");
-    grid::visit_equipment(network_, [this](Component component, const auto& elements) {
+  void write_components(const std::function<void(grid::ElementLocation, Id)>& write_members) {
+    grid::visit_equipment(network_, [&](Component component, const auto& elements) {
       if (elements.empty()) return;
       writer_.write_key(grid::get_component_name(component));
       writer_.begin_array();
@@ -49,13 +51,11 @@ class OutputWriter {
         writer_.begin_object();
         writer_.write_member("id", elements[index].id);
         write_element({component, index}, elements[index]);
+        write_members({component, index}, elements[index].id);
         writer_.end_object();
       }
       writer_.end_array();
     });
-    writer_.end_object();
-    writer_.end_object();
-    return writer_.take_text() + '\n';
   }
 
  private:
@@ -86,12 +86,14 @@ class OutputWriter {
 
   void write_element(grid::ElementLocation location, const grid::Node& node) {
     PhaseValues voltages;
+    PhaseValues angles;
     PhaseValues powers;
     bool is_energized = false;
     for (Index phase = 0; phase < circuit_.phase_count; ++phase) {
       const Index conductor = (location.index * circuit_.phase_count) + phase;
       if (!circuit_.is_present[conductor]) continue;
       voltages[phase] = voltages_[conductor] + Complex();
+      if (hides_angle_.empty() || !hides_angle_[conductor]) angles[phase] = voltages[phase];
       powers[phase] = voltages_[conductor] * std::conj(injections_[conductor]) * circuit_.get_base_power();
       is_energized = is_energized || circuit_.is_energized[conductor];
     }
@@ -99,7 +101,7 @@ class OutputWriter {
     writer_.write_member("energized", static_cast<int>(is_energized));
     write_values("u_pu", voltages, compute_absolute_value);
     write_values("u", voltages, [base](Complex voltage) { return std::abs(voltage) * base; });
-    write_values("u_angle", voltages, [](Complex voltage) { return std::arg(voltage); });
+    write_values("u_angle", angles, [](Complex voltage) { return std::arg(voltage); });
     write_values("p", powers, get_real_part);
     write_values("q", powers, get_imaginary_part);
     if (!network_.is_three_phase) return;
@@ -124,7 +126,7 @@ class OutputWriter {
       const Complex power =
           compute_voltage(port.conductors, voltages_) * std::conj(current) * circuit_.get_base_power();
       flow.total_power += power;
-      flow.largest_current = std::max(flow.largest_current, std::abs(current) * base_current);
+      flow.largest_current = select_larger(flow.largest_current, std::abs(current) * base_current);
       flow.is_energized = flow.is_energized || (port.is_closed && port.conductors[0] != kGroundIndex &&
                                                 circuit_.is_energized[port.conductors[0]]);
       if (port.phase >= grid::kPhaseCount) continue;
@@ -165,13 +167,14 @@ class OutputWriter {
         const double side_loading = compute_apparent_power(element.id, flows[side]) / element.sides[side].sn;
         write_flow(flows[side], fmt::format("_{}", side + 1));
         writer_.write_member(fmt::format("loading_{}", side + 1), side_loading);
-        loading = std::max(loading, side_loading);
+        loading = select_larger(loading, side_loading);
       }
       writer_.write_member("loading", loading);
     } else if constexpr (requires { element.from_node; }) {
       write_flow(flows[0], "_from");
       write_flow(flows[1], "_to");
-      writer_.write_member("loading", std::max(compute_loading(element, flows[0]), compute_loading(element, flows[1])));
+      writer_.write_member("loading",
+                           select_larger(compute_loading(element, flows[0]), compute_loading(element, flows[1])));
     } else {
       write_flow(flows[0], "");
       write_values("pf", flows[0].powers,
@@ -180,9 +183,9 @@ class OutputWriter {
   }
 
   template <typename Branch>
-  [[nodiscard]] std::optional<double> compute_loading(const Branch& branch, const TerminalFlow& flow) const {
+  [[nodiscard]] double compute_loading(const Branch& branch, const TerminalFlow& flow) const {
     if constexpr (requires { branch.i_n; }) {
-      return branch.i_n ? std::optional(flow.largest_current / *branch.i_n) : std::nullopt;
+      return flow.largest_current / branch.i_n.value_or(NAN);
     } else if constexpr (requires { branch.sn; }) {
       const double rating = std::optional<double>(branch.sn).value_or(0);
       return rating > 0 ? compute_apparent_power(branch.id, flow) / rating : 0;
@@ -195,17 +198,32 @@ class OutputWriter {
   const grid::ElementIndex& index_;
   const Circuit& circuit_;
   std::span<const Complex> voltages_;
-  std::vector<Complex> currents_;    // by port
+  std::span<const Complex> currents_;
+  const std::vector<bool>& hides_angle_;
   std::vector<Complex> injections_;  // by conductor
-  JsonWriter writer_;
+  JsonWriter& writer_;
 };
 
 }  // namespace
 
+void write_equipment(const grid::Network& network, const grid::ElementIndex& index, const Circuit& circuit,
+                     const CircuitState& state, JsonWriter& writer,
+                     const std::function<void(grid::ElementLocation, Id)>& write_members) {
+  OutputWriter(network, index, circuit, state, writer).write_components(write_members);
+}
+
 std::string format_output(const grid::Network& network, const grid::ElementIndex& index, const Solver& solver,
                           const Inputs& inputs, std::span<const Complex> voltages) {
-  return OutputWriter(network, index, solver.get_circuit(), voltages, compute_port_currents(solver, inputs, voltages))
-      .format_dataset();
+  JsonWriter writer;
+  writer.begin_object();
+  grid::write_dataset_header(network.is_three_phase ? "asym_output" : "sym_output", /*is_batch=*/false, writer);
+  writer.write_raw(R"("attributes":{},"data":{)");
+  write_equipment(network, index, solver.get_circuit(),
+                  {{voltages.begin(), voltages.end()}, compute_port_currents(solver, inputs, voltages)}, writer,
+                  [](grid::ElementLocation /*location*/, Id /*id*/) {});
+  writer.end_object();
+  writer.end_object();
+  return writer.take_text() + '\n';
 }
 
 }  // namespace gridse::power_flow

@@ -1,10 +1,25 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
+#include "common/json_writer.h"
 #include "power_flow/solver.h"
 
 namespace gridse::power_flow {
+
+// A value that is not known is NaN, and all that depends on it is written as null.
+struct CircuitState {
+  std::vector<Complex> voltages;  // by conductor
+  std::vector<Complex> currents;  // by port
+  // Empty, or by conductor: its angle is in an arbitrary frame.
+  std::vector<bool> hides_angle;
+};
+
+// Writes the members of a scenario: one array per component of the equipment. `write_members` adds to each element.
+void write_equipment(const grid::Network& network, const grid::ElementIndex& index, const Circuit& circuit,
+                     const CircuitState& state, JsonWriter& writer,
+                     const std::function<void(grid::ElementLocation, Id)>& write_members);
 
 // Returns a PGM sym_output dataset of the equipment, or an asym_output dataset if the circuit is per phase.
 std::string format_output(const grid::Network& network, const grid::ElementIndex& index, const Solver& solver,

@@ -1,6 +1,7 @@
 #include "results/residuals.h"
 
 #include "common/input_error.h"
+#include "grid/couplings.h"
 #include "grid/planning/branch_model.h"
 #include "results/bus_values.h"
 #include "results/zone_state.h"
@@ -23,13 +24,17 @@ struct Quantity {
 // Returns the quantities of the two values of the sensor's grid::Reading.
 std::array<Quantity, 2> get_quantities(const grid::ZonePlan& plan, const grid::PlanSensor& sensor) {
   if (sensor.kind == SensorKind::kVoltage) {
-    return {{{"u", plan.nodes[sensor.object].u_rated}, {"u_angle"}}};
+    const double divisor =
+        plan.couplings ? std::numbers::sqrt3 * std::abs(plan.couplings->channels[&sensor - plan.sensors.data()].scale)
+                       : 1;
+    return {{{"u", plan.nodes[sensor.object].u_rated / divisor}, {"u_angle"}}};
   }
   if (is_current_sensor(sensor)) {
     const double base_current = grid::compute_base_current(plan.branches[sensor.object].ends[sensor.end].u_rated);
     return {{{"i_real", base_current}, {"i_imag", base_current}}};
   }
-  return {{{"p", kBasePower}, {"q", kBasePower}}};
+  const double base_power = kBasePower / (plan.couplings ? 3 : 1);
+  return {{{"p", base_power}, {"q", base_power}}};
 }
 
 bool is_terminal_energized(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
@@ -96,9 +101,9 @@ bool requires_missing_angle(const grid::ZonePlan& plan, const estimation::ZoneRe
   return !has_angle(result.buses[bus]);
 }
 
-ValuePair compute_residual(const grid::ZonePlan& plan, const estimation::ZoneResult& result, const ZoneState& state,
-                           const grid::PlanSensor& sensor, const grid::Reading& reading) {
-  const OptionalComplex estimated = get_estimated_phasor(plan, state, sensor);
+ValuePair compute_residual(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
+                           const OptionalComplex& estimated, const grid::PlanSensor& sensor,
+                           const grid::Reading& reading) {
   if (!estimated) {
     return {};
   }
@@ -117,7 +122,11 @@ double convert_reading_to_si(double value, double si_per_unit) {
 
 std::vector<SensorResidual> compute_residuals(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
                                               std::span<const grid::Reading> readings) {
-  const ZoneState state = compute_zone_state(plan, result, readings);
+  const ZoneState state = plan.couplings ? ZoneState() : compute_zone_state(plan, result, readings);
+  const auto get_estimate = [&](Index sensor) {
+    if (!plan.couplings) return get_estimated_phasor(plan, state, plan.sensors[sensor]);
+    return result.channel_estimates.empty() ? std::nullopt : result.channel_estimates[sensor];
+  };
   std::vector<SensorResidual> residuals;
   residuals.reserve(plan.sensors.size());
   for (Index index = 0; index < plan.sensors.size(); ++index) {
@@ -125,7 +134,7 @@ std::vector<SensorResidual> compute_residuals(const grid::ZonePlan& plan, const 
     SensorResidual entry{
         .id = sensor.id, .kind = sensor.kind, .is_energized = is_terminal_energized(plan, result, sensor)};
     if (entry.is_energized && !readings.empty()) {
-      entry.residual = compute_residual(plan, result, state, sensor, readings[index]);
+      entry.residual = compute_residual(plan, result, get_estimate(index), sensor, readings[index]);
     } else if (!entry.is_energized && result.status != estimation::ZoneStatus::kStale) {
       entry.residual = {0.0, 0.0};
     }

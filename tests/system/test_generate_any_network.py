@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 
 from imported_models import BASES, FEEDER, import_model, write_circuit
-from test_power_flow import make_network, write_network
+from pgm_networks import make_network
+from test_power_flow import write_network
 
 
 def read_scenarios(path):

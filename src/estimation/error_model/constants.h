@@ -41,6 +41,11 @@ inline constexpr double kArbitraryLoadRatio = 4;
 // How much the power of a shunt varies with its voltage.
 inline constexpr double kShuntPowerSpread = 0.1;
 
+// The standard deviation of a phase of a source about the balanced voltage, behind its impedance, in pu and rad.
+inline constexpr double kSourceUnbalance = 0.01;
+// A conductor's admittance to ground has this fraction of a line's tolerance.
+inline constexpr double kGroundAdmittanceShare = 1.0 / 3;
+
 // ---- Faults
 
 // A sensor's range, in standard deviations of its readings.
@@ -86,6 +91,9 @@ inline constexpr double kLargeRotation = 0.05;
 // No linearization holds for a larger change of a voltage.
 inline constexpr double kNonlinearStep = 0.25;
 
+// In plain least squares, this damps the step of a source's unbalance.
+inline constexpr double kFreeUnbalance = 10;
+
 // ---- Publication
 
 // With a larger standard deviation, the 95% interval is wider than the usual voltage band of ±10%.
@@ -102,6 +110,9 @@ inline constexpr double kSuspectChiSquare = 40;
 inline constexpr double kReadingFloor = 1e-6;
 inline constexpr double kBalanceFloor = 1e-5;
 inline constexpr double kDropFloor = 1e-4;
+// That of a conductor's zero injection must be far below the stray currents, which alone define the voltages to ground
+// behind a delta winding.
+inline constexpr double kConductorBalanceFloor = 1e-9;
 // The rounding error of a leverage.
 inline constexpr double kLeverageError = 1e-8;
 

@@ -182,7 +182,9 @@ void count_nonlinear_steps(const Problem& problem, const Partition& partition, c
   }
   for (const Index index : partition.trunk_rows) {
     const Row& row = problem.rows[index];
-    if (row.kind != RowKind::kDrop || std::ranges::none_of(problem.get_terms(row).first(2), is_nonlinear)) continue;
+    if (row.kind != RowKind::kDrop || row.is_neutral ||
+        std::ranges::none_of(problem.get_terms(row).first(2), is_nonlinear))
+      continue;
     variables[problem.get_terms(row)[2].variable].contradiction_count += kSwitchContradictionCount;
     is_nonlinear_fragment[problem.get_fragment(row)] = true;
   }

@@ -69,6 +69,12 @@ std::vector<double> compute_damping_sigmas(const Problem& problem, const Partiti
   return sigmas;
 }
 
+// Returns the standard deviation of the prior on the step of a conductor's voltage, or 0. A neutral may float.
+double get_conductor_sigma(const Problem& problem, const Partition& partition, Index variable) {
+  if (problem.variables[variable].kind == VariableKind::kNeutralVoltage) return kNonlinearStep;
+  return std::ranges::binary_search(partition.boundary_conductors, variable) ? kVoltageLevelSigma : 0;
+}
+
 void append_priors(const Problem& problem, const Partition& partition, std::span<const NodeState> junctions,
                    MatrixList<double>& blocks) {
   thread_local std::vector<const NodeState*> laterals;
@@ -83,6 +89,10 @@ void append_priors(const Problem& problem, const Partition& partition, std::span
     if (!damping_sigmas.empty() && damping_sigmas[variable] > 0) {
       append_prior_row(Vector2{1, 0} / damping_sigmas[variable], 0, blocks);
       append_prior_row(Vector2{0, 1} / damping_sigmas[variable], 0, blocks);
+    }
+    if (const double sigma = get_conductor_sigma(problem, partition, variable); sigma > 0) {
+      append_prior_row(Vector2{1, 0} / sigma, 0, blocks);
+      append_prior_row(Vector2{0, 1} / sigma, 0, blocks);
     }
     const Index fragment = problem.variables[variable].fragment;
     if (partition.roots.empty() || partition.roots[fragment] != variable) continue;
@@ -110,7 +120,7 @@ std::optional<RowCovariances> select_tested_rows(const Problem& problem, const P
 
 void LinearSystem::append_row(const Problem& problem, const Row& row, const NodeState* laterals,
                               MatrixList<double>& blocks) {
-  const auto terms = problem.get_terms(row);
+  const auto terms = problem.get_all_terms(row);
   Linearization linearization = problem.linearize(row);
   Matrix2 whitening{};
   if (row.is_observation()) {
@@ -209,7 +219,7 @@ void LinearSystem::solve(const Problem& problem, const LinearSolution& columns, 
   const std::size_t first_junction = partition.trunk_rows.size() - junctions.size();
   const auto solve_row = [&](std::size_t index) {
     const Row& row = problem.rows[partition.trunk_rows[index]];
-    const auto terms = problem.get_terms(row);
+    const auto terms = problem.get_all_terms(row);
     const MatrixView<const double> jacobian = jacobians_[index];
     const auto get_column = [&](std::size_t column) { return Vector2{jacobian[0][column], jacobian[1][column]}; };
     RowStatistics& statistics = posterior.rows[partition.trunk_rows[index]];

@@ -13,10 +13,24 @@ std::array<Residue, 2> draw_pair(const Variable& variable, Draw draw) {
 }
 
 bool is_measured(const Row& row, int component) {
+  // The angles between the phases of a source complete its angle reference.
+  if (row.kind == RowKind::kUnbalance) return component == 1 && row.total_variance[1] < square(kFreeUnbalance);
   if (row.kind >= RowKind::kBoundary) return row.kind == RowKind::kDrop;
   // A magnitude leaves the direction of a current open.
   return row.kind != RowKind::kCurrentMagnitude && row.is_delivered(component) && !row.is_rejected() &&
          !row.is_weightless();
+}
+
+Residue to_residue(int value) {
+  const Residue magnitude{static_cast<std::uint64_t>(std::abs(value))};
+  return value < 0 ? -magnitude : magnitude;
+}
+
+// Returns both parts of a term's coefficient, as in a Share.
+std::array<Residue, 2> get_coefficient(const Problem& problem, const Row& row, std::size_t index) {
+  const Term& term = problem.get_all_terms(row)[index];
+  if (row.kind == RowKind::kDrop && index == 2) return draw_pair(problem.variables[term.variable], Draw::kImpedance);
+  return {to_residue(term.share.real), to_residue(term.share.imaginary)};
 }
 
 std::vector<RankAnalysis::Entry>& get_empty_row() {
@@ -61,29 +75,30 @@ bool Observability::adds_information(const Row& row, Index voltage, int componen
 }
 
 void Observability::add_row(const Problem& problem, const Row& row) {
-  const auto terms = problem.get_terms(row);
+  const auto terms = problem.get_all_terms(row);
   for (int component = 0; component < 2; ++component) {
     if (!adds_information(row, terms[0].variable, component)) continue;
     std::vector<RankAnalysis::Entry>& entries = get_empty_row();
     const auto add_entry = [&](const Term& term, int part, Residue value) {
       const Index position = positions_[term.variable];
-      if (position != kNoIndex)
-        entries.push_back(
-            {static_cast<Index>((kUnknownsPerVariable * position) + part), term.sign < 0 ? -value : value});
+      if (position != kNoIndex && !value.is_zero())
+        entries.push_back({static_cast<Index>((kUnknownsPerVariable * position) + part), value});
     };
-    if (row.kind == RowKind::kVoltage || row.kind == RowKind::kDrop) add_entry(terms[0], component, {1});
-    if (row.kind == RowKind::kDrop) {
-      const auto [resistance, reactance] = draw_pair(problem.variables[terms[2].variable], Draw::kImpedance);
-      add_entry(terms[1], component, -Residue{1});
-      add_entry(terms[2], component, resistance);
-      add_entry(terms[2], 1 - component, component == 0 ? -reactance : reactance);
+    if (row.kind == RowKind::kVoltage || row.is_neutral) {
+      add_entry(terms[row.kind == RowKind::kDrop ? 2 : 0], component, {1});
     } else {
-      for (const Term& term : terms.subspan(1)) add_entry(term, component, {1});
+      for (std::size_t index = 0; index < terms.size(); ++index) {
+        const auto [real, imaginary] = get_coefficient(problem, row, index);
+        add_entry(terms[index], component, real);
+        add_entry(terms[index], 1 - component, component == 0 ? -(imaginary + imaginary + imaginary) : imaginary);
+      }
     }
     // A global current turns with the voltages.
     if (row.kind == RowKind::kGlobalCurrent) {
-      add_entry({terms[0].variable, terms.back().sign}, 1,
-                draw_pair(problem.variables[terms.back().variable], Draw::kCurrent)[component]);
+      const Term& current = problem.get_terms(row).back();
+      add_entry(
+          terms[0], 1,
+          to_residue(current.share.real) * draw_pair(problem.variables[current.variable], Draw::kCurrent)[component]);
     }
     analysis_.add_row(entries);
   }
@@ -117,7 +132,7 @@ Observability::Observability(const Problem& problem, const Partition& partition)
   const auto has_position = [&](const Term& term) { return positions_[term.variable] != kNoIndex; };
   for (const Row& row : problem.rows) {
     if (row.is_deferred) continue;
-    if (row.is_observation() ||
+    if (row.is_observation() || row.is_neutral ||
         std::ranges::any_of(problem.get_terms(row).subspan(row.kind == RowKind::kDrop ? 2 : 1), has_position))
       add_row(problem, row);
   }

@@ -3,7 +3,8 @@
 // Which variables the readings determine without any prior. That decides statuses, and no value.
 //
 // The observability model is the network without load or shunts, with a random impedance for each branch, in exact
-// arithmetic. The two unknowns of a voltage are then its magnitude and its angle.
+// arithmetic. The two unknowns of a voltage are then its magnitude and its angle. Mutual impedances are left out, or
+// one phase's sensor would determine the others. Neutrals carry no current and have no voltage.
 
 #include "estimation/level/partition.h"
 #include "estimation/linear/rank_analysis.h"

@@ -3,6 +3,7 @@
 #include <bit>
 #include <queue>
 #include <ranges>
+#include <set>
 
 #include "estimation/dense_mesh_error.h"
 #include "estimation/linear/incidence.h"
@@ -27,7 +28,12 @@ class PartitionBuilder {
       const auto terms = problem.get_terms(row);
       is_trunk_row_[index] = scope == Scope::kLocal || !row.is_deferred;
       const auto usage = is_trunk_row_[index] ? &Usage::is_used : &Usage::is_border;
-      for (const Term& term : terms) usages_[term.variable].*usage = true;
+      // A lateral has scalar equations.
+      const bool is_coupled = row.coupling_count > 0 || row.is_neutral || row.kind == RowKind::kUnbalance;
+      for (const Term& term : add_couplings(row, terms)) {
+        usages_[term.variable].*usage = true;
+        usages_[term.variable].is_pinned |= is_coupled;
+      }
       if (row.load_factor != kNoIndex) usages_[row.load_factor].*usage = usages_[terms[0].variable].is_pinned = true;
       usages_[terms.back().variable].is_disputed |= row.is_disputed;
       if (!is_trunk_row_[index]) continue;
@@ -38,6 +44,7 @@ class PartitionBuilder {
     }
     observations_ = Incidence<Index>(usages_.size(), observations);
     pin_variables(scope);
+    if (scope == Scope::kLocal) pin_boundary_conductors();
   }
 
   void peel_laterals() {
@@ -86,7 +93,7 @@ class PartitionBuilder {
     partition_.trunk_rows.insert(partition_.trunk_rows.end(), junction_rows_.begin(), junction_rows_.end());
     partition_.junction_count = junction_rows_.size();
     for (const Index row : partition_.trunk_rows) {
-      for (const Term& term : get_terms(row)) {
+      for (const Term& term : problem_.get_all_terms(problem_.rows[row])) {
         if (partition_.is_in_trunk(term)) pattern.block_variables.append_index(partition_.trunk_indices[term.variable]);
       }
       if (const Index factor = problem_.rows[row].load_factor; factor != kNoIndex)
@@ -141,6 +148,24 @@ class PartitionBuilder {
         (scope == Scope::kFactor ? usages_[index].is_border : usages_[index].is_pinned) = true;
       usages_[index].is_border |= scope == Scope::kFactor && problem_.variables[index].is_anchor;
     }
+  }
+
+  void pin_boundary_conductors() {
+    std::set<Index> currents;
+    for (const Row& row : problem_.rows) {
+      const Index current = problem_.get_terms(row).back().variable;
+      if (row.kind == RowKind::kBoundary && problem_.variables[current].conductor > 0) currents.insert(current);
+    }
+    if (currents.empty()) return;
+    std::set<Index> voltages;
+    for (const Row& row : problem_.rows) {
+      if (row.kind != RowKind::kDrop || !currents.contains(problem_.get_terms(row).back().variable)) continue;
+      for (const Term& term : problem_.get_all_terms(row)) {
+        usages_[term.variable].is_pinned = true;
+        if (problem_.variables[term.variable].is_voltage()) voltages.insert(term.variable);
+      }
+    }
+    partition_.boundary_conductors.assign(voltages.begin(), voltages.end());
   }
 
   // Returns the parent of `voltage`, or kNoIndex if it is no leaf.

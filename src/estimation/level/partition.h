@@ -82,6 +82,9 @@ struct Partition {
   std::vector<Index> border;
   // Under kLocal: one trunk voltage for each fragment.
   std::vector<Index> roots;
+  // Under kLocal, ascending: the voltages in the drops of a per-phase boundary. Only the rows beyond it relate their
+  // phases, so each step has a prior.
+  std::vector<Index> boundary_conductors;
   std::unique_ptr<const EliminationTree> tree;
 };
 

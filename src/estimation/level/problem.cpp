@@ -76,7 +76,8 @@ void merge_rows(Problem& problem) {
       copy.is_deferred = copy.is_disputed = false;
       copy.first_term = terms->size();
       if (row.load_factor != kNoIndex) copy.load_factor = child.variables[row.load_factor];
-      for (const Term& term : std::span(child.factor->terms).subspan(row.first_term, row.term_count)) {
+      for (const Term& term :
+           add_couplings(row, std::span(child.factor->terms).subspan(row.first_term, row.term_count))) {
         terms->emplace_back(term).variable = child.variables[term.variable];
       }
     }
@@ -237,7 +238,8 @@ BorderFactor extract_border(const Problem& problem, std::span<const Index> varia
     copy.is_stacked = false;
     if (row.load_factor != kNoIndex) copy.load_factor = positions[row.load_factor];
     if (row.is_observation() && row.is_rejected()) copy.fault_variance += row.suspected_error_squares;
-    for (const Term& term : problem.get_terms(row)) factor.terms.emplace_back(term).variable = positions[term.variable];
+    for (const Term& term : problem.get_all_terms(row))
+      factor.terms.emplace_back(term).variable = positions[term.variable];
   }
   for (Row& row : factor.rows) {
     if (row.is_disputed) detach_disputed_flow(row, factor);

@@ -3,6 +3,7 @@
 // What one level of the pass solves: its own rows, and the factors of the levels below it.
 
 #include "estimation/border_factor.h"
+#include "estimation/error_model/constants.h"
 
 namespace gridse::estimation {
 
@@ -49,6 +50,7 @@ struct Problem {
   [[nodiscard]] std::span<const Term> get_terms(const Row& row) const {
     return {terms->data() + row.first_term, row.term_count};
   }
+  [[nodiscard]] std::span<const Term> get_all_terms(const Row& row) const { return add_couplings(row, get_terms(row)); }
   // Returns the target of an injection row, less what the admittances at its bus consume at 1 pu.
   [[nodiscard]] Complex compute_nominal_injection(const Row& row) const {
     return to_complex(row.get_target()) - std::conj(get_terms(row)[0].coefficient);
@@ -56,24 +58,25 @@ struct Problem {
   [[nodiscard]] bool has_load_factor() const { return std::ranges::count(rows, RowKind::kLoadFactor, &Row::kind) > 0; }
   [[nodiscard]] Index get_fragment(const Row& row) const { return variables[get_terms(row)[0].variable].fragment; }
 
-  // For a drop row: what the error that all lines share adds to its impedance.
-  [[nodiscard]] double get_extra_resistance(const Row& row) const {
-    return get_line_resistance(row, get_terms(row)) * settings.tolerances[grid::Tolerance::kResistance];
-  }
-
   [[nodiscard]] Linearization linearize(const Row& row) const {
     Linearization result = linearize_row(row, get_terms(row), values);
-    if (row.kind == RowKind::kDrop) {
-      result.extra_resistance = get_extra_resistance(row);
-      result.residual -= result.by_sum * to_vector(values[get_terms(row)[2].variable] * result.extra_resistance);
+    if (row.kind == RowKind::kDrop && !row.is_transformer()) {
+      result.resistance_error = settings.tolerances[grid::Tolerance::kResistance];
+      result.impedance_end = row.term_count + row.mutual_count;
+      for (const Term& term : get_all_terms(row).first(result.impedance_end).subspan(2)) {
+        result.residual -=
+            result.by_sum * to_vector(values[term.variable] * (term.coefficient.real() * result.resistance_error));
+      }
     }
     if (row.load_factor != kNoIndex) result.residual += to_vector(Complex(row.base_power) * values[row.load_factor]);
     // The unweighted second component of a magnitude is the current across its present direction, for its fault test.
     if (row.kind == RowKind::kCurrentMagnitude)
-      result.by_sum = Matrix2::create_product(to_vector(std::conj(normalize(sum_terms(get_terms(row), values)))));
+      result.by_sum = Matrix2::create_product(to_vector(std::conj(normalize(sum_terms(get_all_terms(row), values)))));
     // In plain least squares a prior only damps the step.
     if (settings.is_plain && row.kind == RowKind::kInjection)
       result.residual = row.variance < kInfinity ? result.residual : Vector2{};
+    if (settings.is_plain && row.kind == RowKind::kUnbalance)
+      result.residual = row.total_variance < square(kFreeUnbalance) ? result.residual : Vector2{};
     return result;
   }
 

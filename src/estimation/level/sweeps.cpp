@@ -22,7 +22,9 @@ struct Boundaries {
 std::vector<Boundaries> count_boundaries(const Problem& problem) {
   std::vector<Boundaries> boundaries(problem.fragments.size());
   for (const Row& row : problem.rows) {
-    if (row.kind != RowKind::kBoundary) continue;
+    // The wires of one branch count once.
+    if (row.kind != RowKind::kBoundary || problem.variables[problem.get_terms(row).back().variable].conductor > 1)
+      continue;
     Boundaries& entry = boundaries[problem.get_fragment(row)];
     entry = {entry.count + 1, std::min<double>(entry.smallest_capacity, row.capacity)};
   }
@@ -220,6 +222,9 @@ std::vector<bool> defer_boundary_rows(Problem& problem) {
 void defer_phasors_without_frame(Problem& problem) {
   mark_frames(problem);
   for (Row& row : problem.rows) {
+    // Its weight depends on whether any level has a phasor.
+    if (row.kind == RowKind::kUnbalance && problem.settings.is_plain)
+      row.is_deferred |= !problem.fragments[problem.get_fragment(row)].has_phasor;
     if (row.kind == RowKind::kGlobalCurrent || row.is_phasor())
       row.is_deferred |= row.is_delivered(0) && !problem.fragments[problem.get_fragment(row)].has_frame;
   }
@@ -241,6 +246,11 @@ void prepare_sweeps(Problem& problem) {
       prepare_observation(problem, keeps_rejections, row);
     } else if (!problem.children.empty()) {
       reset_row(row);
+    }
+    // Plain least squares assumes only the angles between the phases, and only if no phasor measures an angle.
+    if (row.kind == RowKind::kUnbalance && problem.settings.is_plain) {
+      const bool has_phasor = problem.fragments[problem.get_fragment(row)].has_phasor;
+      row.total_variance = Vector2{square(kFreeUnbalance), square(has_phasor ? kFreeUnbalance : kReadingFloor)};
     }
     // Only a voltage phasor relates the frame of a current to the voltages.
     if (row.kind == RowKind::kGlobalCurrent && !problem.fragments[problem.get_fragment(row)].has_phasor)

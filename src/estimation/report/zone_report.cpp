@@ -77,7 +77,7 @@ void report_branches(const ZoneSolution& solution, bool rounds_values, ZoneResul
       drop_error += term.coefficient * solution.variables[term.variable].value *
                     changes[solution.circuit->variable_buses[term.variable]];
     }
-    const Complex correction = -drop_error / terms[2].coefficient;
+    const Complex correction = solution.plan->couplings ? 0 : -drop_error / terms[2].coefficient;
     result.branch_errors[source.branch] =
         rounds_values ? round_branch_error(correction, current.magnitude_sigma)
                       : BranchError{std::complex<float>(correction), static_cast<float>(current.magnitude_sigma)};
@@ -98,8 +98,7 @@ void report_shunts(const ZoneSolution& solution, ZoneResult& result) {
     const RowSource& source = solution.circuit->rows[row];
     if (source.appliance_kind != grid::ApplianceKind::kShunt) continue;
     const Verdict& verdict = solution.verdicts[row];
-    const Index index =
-        std::ranges::find(appliances, source.appliance_id, &grid::PlanAppliance::id) - appliances.begin();
+    const Index index = source.appliance;
     if (appliances[index].has_wrong_status != verdict.is_rejected) result.wrong_status_shunts.push_back(index);
     Complex power = -Complex(verdict.estimate[0], verdict.estimate[1]);
     if (verdict.is_rejected) power += source.specified_power * square(result.buses[source.bus].u_pu);
@@ -108,6 +107,35 @@ void report_shunts(const ZoneSolution& solution, ZoneResult& result) {
   }
   std::ranges::sort(result.wrong_status_shunts);
   std::ranges::sort(result.shunt_errors, {}, &ShuntError::appliance);
+}
+
+// Returns the phasor that the solution gives for an injection or an observation.
+Complex compute_phasor(const ZoneSolution& solution, const RowSource& source) {
+  const auto terms =
+      std::span(solution.circuit->terms).subspan(source.first_term, source.term_count + source.coupling_count);
+  const Complex voltage = solution.variables[terms[0].variable].value;
+  Complex current;
+  for (const Term& term : terms) current += term.coefficient * solution.variables[term.variable].value;
+  if (source.kind == RowKind::kVoltage) return voltage;
+  if (source.kind == RowKind::kGlobalCurrent) return current;
+  return (source.kind == RowKind::kLocalCurrent ? normalize(voltage) : voltage) * std::conj(current);
+}
+
+void report_conductors(const ZoneSolution& solution, ZoneResult& result) {
+  result.leg_powers.resize(solution.plan->appliances.size());
+  for (const grid::PlanSensor& sensor : solution.plan->sensors) {
+    // A node without appliances has no row for its sensor.
+    result.channel_estimates.push_back(sensor.kind == grid::SensorKind::kNodePower ? std::optional(Complex())
+                                                                                   : std::nullopt);
+  }
+  for (const RowSource& source : solution.circuit->rows) {
+    if (source.appliance_kind) result.leg_powers[source.appliance] = compute_phasor(solution, source);
+    if (source.sensor == kNoIndex) continue;
+    result.channel_estimates[source.sensor] = compute_phasor(solution, source) * static_cast<double>(source.sign);
+    if (result.buses[source.bus].status == BusStatus::kUnobservable) result.channel_estimates[source.sensor].reset();
+  }
+  for (const Index current : solution.circuit->branch_variables)
+    result.wire_currents.push_back(current == kNoIndex ? 0 : solution.variables[current].value);
 }
 
 void report_rejection(const RowSource& source, const grid::Reading& reading, const Verdict& verdict,
@@ -196,6 +224,7 @@ ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& s
   report_branches(solution, /*rounds_values=*/!settings.is_plain && !settings.is_repetition, result);
   report_ratio_errors(plan, result);
   report_shunts(solution, result);
+  if (plan.couplings) report_conductors(solution, result);
   report_readings(solution, result);
   return result;
 }

@@ -29,10 +29,16 @@ struct RowSource {
   float tap_range = 0;
   Index first_term = 0;
   Index term_count = 0;
+  // See Row.
+  std::uint16_t coupling_count = 0;
+  std::uint8_t mutual_count = 0;
+  bool is_neutral = false;
   Index bus = 0;
   Index sensor = kNoIndex;
   Index branch = kNoIndex;
-  Id appliance_id = 0;  // if it has an appliance_kind
+  // These two if it has an appliance_kind.
+  Index appliance = kNoIndex;
+  Id appliance_id = 0;
   // As an injection. For a shunt, the injection that stands for the opposite of its status.
   Complex specified_power;
 
@@ -53,7 +59,7 @@ struct Circuit {
   // kNoIndex for a bus that is not energized, and for a branch that joins no two energized buses.
   std::vector<Index> bus_variables;
   std::vector<Index> branch_variables;
-  // By variable: the bus of a voltage, or of a terminal's voltage.
+  // By variable: the bus of a voltage, a neutral's included, or of a terminal's voltage.
   std::vector<Index> variable_buses;
 };
 

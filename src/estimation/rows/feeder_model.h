@@ -6,6 +6,7 @@
 
 #include "estimation/level/partition.h"
 #include "estimation/rows/anchors.h"
+#include "estimation/rows/conductor_sweep.h"
 #include "estimation/rows/feeder_tree.h"
 #include "grid/reading.h"
 
@@ -40,7 +41,10 @@ struct FeederModel {
       add_borders(circuits.size() - 1);
     }
     mark_anchors(*plan, tree, circuits);
+    if (is_per_phase()) conductor_sweep.emplace(*plan, tree);
   }
+
+  [[nodiscard]] bool is_per_phase() const { return !plan->zones.empty() && plan->zones[0].couplings; }
 
   void add_borders(Index zone) {
     const std::vector<Index>& vertices = tree.bus_vertices[zone];
@@ -60,6 +64,7 @@ struct FeederModel {
 
   std::shared_ptr<const grid::FeederPlan> plan;
   FeederTree tree;
+  std::optional<ConductorSweep> conductor_sweep;
   std::vector<Circuit> circuits;
   std::vector<std::size_t> first_sensors{0};  // by zone, and then the number of sensors
   std::vector<CorrectedSensor> sensor_corrections;

@@ -5,13 +5,22 @@
 
 #include "estimation/error_model/constants.h"
 #include "estimation/linear/incidence.h"
+#include "grid/couplings.h"
 
 namespace gridse::estimation {
 namespace {
 
+// The ID, the kind and the number of the wire.
+using BranchKey = std::tuple<Id, grid::BranchKind, std::uint8_t>;
+
+BranchKey get_branch_key(const grid::ZonePlan& zone, const grid::PlanBranch& branch) {
+  return {branch.id, branch.kind, zone.couplings ? zone.couplings->wires[&branch - zone.branches.data()].number : 0};
+}
+
 struct Edge {
   Index neighbor = 0;
   const grid::PlanBranch* branch = nullptr;
+  std::uint8_t wire = 0;
   bool is_neighbor_at_to_end = false;
 };
 
@@ -33,13 +42,14 @@ struct Graph {
 
 Graph build_graph(const grid::FeederPlan& plan) {
   Graph graph;
-  boost::unordered_flat_map<Id, Index> indices;
-  boost::unordered_flat_set<std::pair<Id, grid::BranchKind>> branches;
+  boost::unordered_flat_map<std::pair<Id, std::uint8_t>, Index> indices;
+  boost::unordered_flat_set<BranchKey> branches;
   std::vector<std::pair<Index, Edge>> edges;
   for (const grid::ZonePlan& zone : plan.zones) {
     std::vector<Index>& buses = graph.zone_buses.emplace_back();
     for (const grid::PlanBus& bus : zone.buses) {
-      const auto [entry, is_new] = indices.try_emplace(bus.id, graph.buses.size());
+      const std::uint8_t conductor = zone.couplings ? zone.couplings->conductors[buses.size()].number : 0;
+      const auto [entry, is_new] = indices.try_emplace({bus.id, conductor}, graph.buses.size());
       if (is_new) graph.buses.push_back({bus.is_angle_reference});
       graph.buses[entry->second].is_foreign &= buses.size() >= zone.owned_bus_count;
       buses.push_back(entry->second);
@@ -47,11 +57,11 @@ Graph build_graph(const grid::FeederPlan& plan) {
     for (const grid::PlanNode& node : zone.nodes) graph.buses[buses[node.bus]].u_rated = node.u_rated;
     for (const grid::PlanBranch& branch : zone.branches) {
       // Two zones hold the branch between them.
-      if (!branch.is_closed() || branch.ends[0].bus == branch.ends[1].bus ||
-          !branches.emplace(branch.id, branch.kind).second)
-        continue;
+      const BranchKey key = get_branch_key(zone, branch);
+      if (!branch.is_closed() || branch.ends[0].bus == branch.ends[1].bus || !branches.insert(key).second) continue;
       for (std::size_t end = 0; end < 2; ++end) {
-        edges.emplace_back(buses[*branch.ends[end].bus], Edge{buses[*branch.ends[1 - end].bus], &branch, end == 0});
+        edges.emplace_back(buses[*branch.ends[end].bus],
+                           Edge{buses[*branch.ends[1 - end].bus], &branch, std::get<2>(key), end == 0});
         graph.buses[edges.back().first].is_head |= branch.id == plan.id;
       }
     }
@@ -70,14 +80,15 @@ FeederTree::Vertex create_child(const FeederTree& tree, Index parent, const Edge
           .root = tree.vertices[parent].root,
           .section =
               is_transformer(*edge.branch) ? static_cast<Index>(tree.vertices.size()) : tree.vertices[parent].section,
+          .wire = edge.wire,
           .branch = edge.branch,
           .ratio = edge.is_neighbor_at_to_end ? 1.0 / ratio : ratio,
           .impedance = edge.is_neighbor_at_to_end ? impedance : impedance * compute_squared_magnitude(ratio),
           .current_factor = edge.is_neighbor_at_to_end ? -1 : std::conj(ratio)};
 }
 
-bool is_same_branch(const grid::PlanBranch* left, const grid::PlanBranch& right) {
-  return left != nullptr && left->id == right.id && left->kind == right.kind;
+bool has_branch(const FeederTree::Vertex& vertex, const BranchKey& key) {
+  return vertex.branch != nullptr && BranchKey(vertex.branch->id, vertex.branch->kind, vertex.wire) == key;
 }
 
 // Returns the vertex of each of the graph's buses.
@@ -100,7 +111,7 @@ std::vector<Index> span_graph(const Graph& graph, FeederTree& tree) {
         if (bus_vertices[edge.neighbor] == kNoIndex) add_vertex(edge.neighbor, create_child(tree, next, edge));
         FeederTree::Vertex& vertex = tree.vertices[next];
         const Index lower = std::max(next, bus_vertices[edge.neighbor]);
-        if (!vertex.is_owned || !is_same_branch(tree.vertices[lower].branch, *edge.branch)) {
+        if (!vertex.is_owned || !has_branch(tree.vertices[lower], {edge.branch->id, edge.branch->kind, edge.wire})) {
           vertex.tie_variance += square(kTieFlowSigma * compute_capacity(*edge.branch));
         }
       }
@@ -160,7 +171,8 @@ FeederTree::FeederTree(const grid::FeederPlan& plan) {
       if (!branch.is_closed()) continue;
       Index lower = bus_vertices[zone][*branch.ends[0].bus];
       Index upper = bus_vertices[zone][*branch.ends[1].bus];
-      if (is_same_branch(vertices[std::max(lower, upper)].branch, branch)) vertex = std::max(lower, upper);
+      if (has_branch(vertices[std::max(lower, upper)], get_branch_key(plan.zones[zone], branch)))
+        vertex = std::max(lower, upper);
       for (; vertex == kNoIndex && lower != upper; lower = vertices[lower].parent) {
         if (lower < upper) std::swap(lower, upper);
         vertices[lower].is_in_loop = true;

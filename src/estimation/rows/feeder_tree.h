@@ -1,6 +1,7 @@
 #pragma once
 
-// A spanning forest of the buses that a feeder's zones hold, rooted where each part is most likely supplied.
+// A spanning forest of the buses that a feeder's zones hold, rooted where each part is most likely supplied. In a
+// per-phase plan, each phase has trees of its own.
 
 #include "estimation/rows/circuit.h"
 
@@ -13,6 +14,7 @@ struct FeederTree {
     Index section = 0;  // the first vertex that no transformer separates from it
     bool is_owned = false;
     bool is_in_loop = false;  // the branch to its parent is
+    std::uint8_t wire = 0;    // the number of that branch in a per-phase plan
     // The branch to the parent. With the current J into it: V = ratio * parent's V + impedance * J.
     const grid::PlanBranch* branch = nullptr;
     Complex ratio;

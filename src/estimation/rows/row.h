@@ -2,6 +2,8 @@
 
 // The equations. A variable is a complex number: the voltage of a bus, or the current through the series impedance of a
 // branch. A row is a complex equation with an uncertain error: a reading, the balance of a bus, or Ohm's law.
+// In a per-phase plan a bus is one conductor (grid/couplings.h), and a row may have couplings: further terms, in the
+// variables of other conductors.
 
 #include <array>
 #include <limits>
@@ -19,7 +21,15 @@ inline constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 // A terminal is a bus without an impedance to a real one. It gives an appliance, or all of a bus's, a balance of its
 // own. A load factor is the relative error that the priors of a feeder's loads or generators share (rows/load_prior.h).
-enum class VariableKind : std::uint8_t { kBusVoltage, kTerminalVoltage, kTerminalCurrent, kBranchCurrent, kLoadFactor };
+// A neutral's voltage is near 0. It has no angle or relative step, so it does not count as a voltage.
+enum class VariableKind : std::uint8_t {
+  kBusVoltage,
+  kTerminalVoltage,
+  kTerminalCurrent,
+  kBranchCurrent,
+  kLoadFactor,
+  kNeutralVoltage,
+};
 
 struct Variable {
   Id id = 0;  // of its bus, appliance, branch or feeder
@@ -33,9 +43,13 @@ struct Variable {
   Index fragment = 0;
   float systematic_sigma = 0;  // of the bus, from the zone that owns it
   BorderEvidence evidence;
+  // The number of its conductor, wire, leg or channel among those with its ID. It is 0 in a balanced plan.
+  std::uint8_t conductor = 0;
 
   [[nodiscard]] bool is_voltage() const { return kind <= VariableKind::kTerminalVoltage; }
-  [[nodiscard]] std::uint32_t get_kind_code() const { return (8U * branch_kind) + static_cast<std::uint32_t>(kind); }
+  [[nodiscard]] std::uint32_t get_kind_code() const {
+    return (64U * conductor) + (8U * branch_kind) + static_cast<std::uint32_t>(kind);
+  }
   // Equal in every zone that has the variable.
   [[nodiscard]] std::uint64_t get_key() const {
     return (std::uint64_t{get_kind_code()} << 32U) + static_cast<std::uint32_t>(id);
@@ -53,11 +67,23 @@ enum class RowKind : std::uint8_t {
   kBoundary,          // the same for one branch, at the end whose zone is not part of the problem
   kDrop,              // conj(V) I = 0, whose terms are the to voltage, the from voltage and the current
   kLoadFactor,        // I = 0, whose only term is the factor
+  kUnbalance,         // conj(V) I = 0, whose terms are the voltages of a source's first leg and of another
 };
+
+// A coefficient in the observability model (level/observability.h): (real + imaginary sqrt(-3)) / kWhole. The parts
+// that conductors at multiples of 30 degrees have in the voltage of a coil are such numbers.
+struct Share {
+  static constexpr std::int8_t kWhole = 12;
+  std::int8_t real = 0;
+  std::int8_t imaginary = 0;
+};
+
+inline constexpr Share kPositiveShare{Share::kWhole};
+inline constexpr Share kNegativeShare{-Share::kWhole};
 
 struct Term {
   Index variable = 0;
-  std::int8_t sign = 0;  // of a current, in the observability model
+  Share share;
   Complex coefficient;
 };
 
@@ -87,6 +113,11 @@ struct Row {
   float tap_range = 0;           // the largest relative error that the ratio of a tap changer can have
   Index first_term = 0;
   Index term_count = 0;
+  // The couplings follow the other terms. Those of a drop start with the currents of its mutual impedances.
+  std::uint16_t coupling_count = 0;
+  std::uint8_t mutual_count = 0;
+  // A balance or a drop of a neutral. It has 1 in place of V.
+  bool is_neutral = false;
   // Of an injection whose mean is a prior: its target is higher by `base_power` times the variable `load_factor`, if it
   // has one. For every soft prior, the magnitude of `base_power` is its usual size.
   Index load_factor = kNoIndex;
@@ -125,14 +156,31 @@ struct Row {
   }
 };
 
+// `terms` are the row's without its couplings, here and below.
+inline std::span<const Term> add_couplings(const Row& row, std::span<const Term> terms) {
+  return {terms.data(), terms.size() + row.coupling_count};
+}
+
+// For a drop row.
+inline std::span<const Term> get_mutual_terms(const Row& row, std::span<const Term> terms) {
+  return {terms.data() + terms.size(), row.mutual_count};
+}
+
+inline Complex get_row_voltage(const Row& row, std::span<const Term> terms, std::span<const Complex> values) {
+  return row.is_neutral ? 1 : values[terms[0].variable];
+}
+
 struct Linearization {
   Vector2 residual;  // target minus computed
   Matrix2 by_sum;
-  Matrix2 by_voltage;           // other than through the sum
-  double extra_resistance = 0;  // of a drop, beyond the coefficient of its current
+  Matrix2 by_voltage;  // other than through the sum
+  // Of a drop: the relative error of the resistances, which are in the terms from 2 to before `impedance_end`.
+  double resistance_error = 0;
+  std::size_t impedance_end = 0;
 
   [[nodiscard]] Matrix2 differentiate(std::span<const Term> terms, std::size_t index) const {
-    const Complex coefficient = terms[index].coefficient + (index == 2 ? extra_resistance : 0);
+    Complex coefficient = terms[index].coefficient;
+    if (index >= 2 && index < impedance_end) coefficient += coefficient.real() * resistance_error;
     const Matrix2 derivative = by_sum * Matrix2::create_product(to_vector(coefficient));
     return index == 0 ? derivative + by_voltage : derivative;
   }
@@ -157,14 +205,14 @@ LaneMatrix<Real> differentiate_polar_form(const LanePair<Real>& voltage, const R
 }
 
 inline Linearization linearize_row(const Row& row, std::span<const Term> terms, std::span<const Complex> values) {
-  const Complex voltage = values[terms[0].variable];
+  const Complex voltage = get_row_voltage(row, terms, values);
   const Vector2 target = row.get_target();
   if (row.kind == RowKind::kVoltage) {
     const double magnitude = compute_magnitude(voltage);
     return {Vector2{row.value[0] - magnitude, compute_angle_residual(row, voltage)}, Matrix2{},
             to_matrix(differentiate_polar_form({voltage.real(), voltage.imag()}, magnitude))};
   }
-  const Complex sum = sum_terms(terms, values);
+  const Complex sum = sum_terms(add_couplings(row, terms), values);
   switch (row.kind) {
     case RowKind::kLocalCurrent: {
       const Complex unit = normalize(voltage);
@@ -180,22 +228,25 @@ inline Linearization linearize_row(const Row& row, std::span<const Term> terms, 
       return {Vector2{target[0] - compute_magnitude(sum), 0},
               Matrix2::create_outer_product(Vector2{1, 0}, to_vector(normalize(sum))), Matrix2{}};
     case RowKind::kDrop:
+    case RowKind::kUnbalance:
       return {target - to_vector(std::conj(voltage) * sum), Matrix2::create_product(to_vector(std::conj(voltage))),
               Matrix2{}};
     default:
       return {target - to_vector(voltage * std::conj(sum)), Matrix2::create_conjugate_product(to_vector(voltage)),
-              Matrix2::create_product(to_vector(std::conj(sum)))};
+              row.is_neutral ? Matrix2{} : Matrix2::create_product(to_vector(std::conj(sum)))};
   }
-}
-
-// For a drop row. It is 0 for a transformer.
-inline double get_line_resistance(const Row& row, std::span<const Term> terms) {
-  return row.is_transformer() ? 0 : terms[2].coefficient.real();
 }
 
 // For a drop row: its derivative by the relative error of a line's resistance.
 inline Vector2 get_resistive_drop(const Row& row, std::span<const Term> terms, std::span<const Complex> values) {
-  return to_vector(std::conj(values[terms[0].variable]) * values[terms[2].variable]) * get_line_resistance(row, terms);
+  if (row.is_transformer()) return Vector2{};
+  const Complex factor = std::conj(get_row_voltage(row, terms, values));
+  const auto compute_drop = [&](const Term& term) {
+    return to_vector(factor * values[term.variable]) * term.coefficient.real();
+  };
+  Vector2 drop = compute_drop(terms[2]);
+  for (const Term& term : get_mutual_terms(row, terms)) drop += compute_drop(term);
+  return drop;
 }
 
 // These return the covariance that a tolerance adds to a drop row, per squared unit. `drop` is conj(V) Z I. An
@@ -216,9 +267,10 @@ inline Matrix2 get_error_shape(const Row& row, std::size_t index, std::span<cons
                                std::span<const Complex> values) {
   const double size = row.error_sizes[index];
   if (row.kind != RowKind::kDrop) return Matrix2::create_identity() * size;
-  const Complex voltage = values[terms[0].variable];
+  const Complex voltage = get_row_voltage(row, terms, values);
   if (index == 1) return Matrix2::create_symmetric(compute_ratio_shape({voltage.real(), voltage.imag()}, size), 0, 0);
-  const Complex drop = std::conj(voltage) * terms[2].coefficient * values[terms[2].variable];
+  Complex drop = std::conj(voltage) * terms[2].coefficient * values[terms[2].variable];
+  if (row.mutual_count > 0) drop += std::conj(voltage) * sum_terms(get_mutual_terms(row, terms), values);
   return to_matrix(compute_impedance_shape({drop.real(), drop.imag()}, size));
 }
 

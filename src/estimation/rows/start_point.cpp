@@ -1,10 +1,15 @@
 #include "estimation/rows/start_point.h"
 
+#include <map>
+
 #include "estimation/error_model/constants.h"
 #include "estimation/median.h"
 
 namespace gridse::estimation {
 namespace {
+
+// Before and after the readings of flows correct a per-phase start.
+constexpr int kStartSweepCount = 3;
 
 struct Gaussian {
   Complex mean;
@@ -44,11 +49,13 @@ double compute_squared_ambiguity(const Row& injection) {
   return sum_entries(distance * distance);
 }
 
+// In a per-phase feeder, each power is relative to that of the problems' values.
 void collect_powers(const FeederModel& model, std::span<Problem> problems, std::span<VertexState> states) {
+  const bool is_relative = model.is_per_phase();
   visit_rows(model, problems, [&](const Row& row, const RowSource& source, std::size_t zone) {
     if (source.kind == RowKind::kInjection) {
       VertexState& state = states[model.tree.bus_vertices[zone][source.bus]];
-      state.inner.mean += problems[zone].compute_nominal_injection(row);
+      if (!is_relative) state.inner.mean += problems[zone].compute_nominal_injection(row);
       state.inner.variance += sum_entries(row.total_variance) / 2;
       state.injection = state.inner;
       state.squared_ambiguity = std::max(state.squared_ambiguity, compute_squared_ambiguity(row));
@@ -57,8 +64,9 @@ void collect_powers(const FeederModel& model, std::span<Problem> problems, std::
       const Index vertex = model.tree.branch_vertices[zone][source.branch];
       const double variance = sum_entries(row.total_variance) / 2;
       if (vertex == kNoIndex || variance >= states[vertex].reading.variance) return;
-      states[vertex].reading = {
-          to_complex(vertex == model.tree.bus_vertices[zone][source.bus] ? row.value : -row.value), variance};
+      const Vector2 power = is_relative ? problems[zone].linearize(row).residual : row.value;
+      states[vertex].reading = {to_complex(vertex == model.tree.bus_vertices[zone][source.bus] ? power : -power),
+                                variance};
     }
   });
 }
@@ -191,15 +199,118 @@ void set_zone_values(const FeederModel& model, std::size_t zone, std::span<const
   }
 }
 
-}  // namespace
-
-void set_start_point(const FeederModel& model, std::span<Problem> problems) {
-  std::vector<VertexState> states(model.tree.vertices.size());
+void start_balanced_feeder(const FeederModel& model, std::span<Problem> problems, std::span<VertexState> states) {
   collect_powers(model, problems, states);
   smooth_powers(model.tree, states);
   fit_voltages(model, problems, states);
   sum_losses(model.tree, states);
   for (std::size_t zone = 0; zone < problems.size(); ++zone) set_zone_values(model, zone, states, problems[zone]);
+}
+
+// Scales and turns the root of each phase to the median of that phase's voltage readings, or else of all of them.
+void fit_roots(const FeederModel& model, std::span<Problem> problems, ConductorSweep::State& state) {
+  struct Samples {
+    std::vector<double> squared_scales;
+    std::vector<Complex> rotors;
+  };
+  Samples all;
+  std::map<Index, Samples> by_root;
+  visit_rows(model, problems, [&](const Row& row, const RowSource& source, Index zone) {
+    if (source.kind != RowKind::kVoltage || row.is_weightless()) return;
+    const Complex voltage = model.conductor_sweep->sum_voltages(
+        zone, model.plan->zones[zone].couplings->channels[source.sensor].voltage, state);
+    const Index root = model.tree.vertices[model.tree.bus_vertices[zone][source.bus]].root;
+    for (Samples* const samples : {&all, &by_root[root]}) {
+      samples->squared_scales.push_back(square(row.value[0]) / compute_squared_magnitude(voltage));
+      if (row.is_phasor()) samples->rotors.push_back(create_rotor(row.value[1]) * std::conj(normalize(voltage)));
+    }
+  });
+  const double common_scale = select_scale(all.squared_scales);
+  const Complex common_rotor = compute_median_rotor(all.rotors);
+  Complex factor;
+  for (Index vertex = 0; vertex < state.voltages.size(); ++vertex) {
+    if (model.tree.vertices[vertex].parent == kNoIndex) {
+      // A faulty sensor or a wrong phase label must not distort the phases.
+      Samples& own = by_root[vertex];
+      std::erase_if(own.squared_scales,
+                    [&](double value) { return std::abs(std::sqrt(value) - common_scale) > kVoltageLevelSigma; });
+      std::erase_if(own.rotors,
+                    [&](Complex rotor) { return compute_magnitude(rotor - common_rotor) > kVoltageLevelSigma; });
+      factor = (own.squared_scales.empty() ? common_scale : std::sqrt(compute_median(own.squared_scales))) *
+               (own.rotors.empty() ? common_rotor : compute_median_rotor(own.rotors));
+    }
+    state.voltages[vertex] *= factor;
+  }
+}
+
+void set_conductor_values(const FeederModel& model, const ConductorSweep::State& state, std::span<Problem> problems) {
+  for (Index zone = 0; Problem & problem : problems) {
+    const Circuit& circuit = model.circuits[zone];
+    problem.values.assign(circuit.variables.size(), 0);
+    for (Index bus = 0; const Index variable : circuit.bus_variables) {
+      if (variable != kNoIndex) problem.values[variable] = state.voltages[model.tree.bus_vertices[zone][bus]];
+      ++bus;
+    }
+    for (Index branch = 0; const Index variable : circuit.branch_variables) {
+      if (variable != kNoIndex) problem.values[variable] = model.conductor_sweep->get_current(zone, branch, state);
+      ++branch;
+    }
+    for (const Row& row : problem.rows) {
+      const auto terms = problem.get_all_terms(row);
+      if (row.kind == RowKind::kDrop && problem.variables[terms[0].variable].kind == VariableKind::kTerminalVoltage)
+        problem.values[terms[0].variable] = -sum_terms(terms.subspan(1), problem.values);
+    }
+    ++zone;
+  }
+}
+
+// A wire also carries the currents of the loads between phases that the trees of the other wires have.
+void share_wire_variances(const FeederTree& tree, std::span<VertexState> states) {
+  std::map<std::pair<Id, grid::BranchKind>, double> variances;
+  for (const bool is_summed : {false, true}) {
+    for (std::size_t index = 0; index < states.size(); ++index) {
+      const grid::PlanBranch* const branch = tree.vertices[index].branch;
+      if (branch == nullptr) continue;
+      double& variance = variances[{branch->id, branch->kind}];
+      variance = std::max(variance, states[index].injection.variance);
+      if (is_summed) states[index].injection.variance = variance;
+    }
+  }
+}
+
+// Sweeps of currents give the voltages. The smoother then divides what the readings of flows show beyond them.
+void start_conductors(const FeederModel& model, std::span<Problem> problems, std::span<VertexState> states) {
+  std::vector<ConductorSweep::Injection> injections;
+  visit_rows(model, problems, [&](const Row& row, const RowSource& source, Index zone) {
+    if (source.appliance_kind.value_or(grid::ApplianceKind::kShunt) != grid::ApplianceKind::kShunt)
+      injections.push_back({zone, source.appliance, to_complex(row.get_target())});
+  });
+  ConductorSweep::State state = model.conductor_sweep->create_state();
+  const auto run_sweeps = [&](std::span<const Complex> extra_powers) {
+    for (int count = 0; count < kStartSweepCount; ++count) {
+      if (count > 0) fit_roots(model, problems, state);
+      model.conductor_sweep->run_sweep(injections, extra_powers, state);
+    }
+    set_conductor_values(model, state, problems);
+  };
+  run_sweeps({});
+  collect_powers(model, problems, states);
+  smooth_powers(model.tree, states);
+  std::vector<Complex> extra_powers(states.size());
+  for (std::size_t index = 0; index < states.size(); ++index) {
+    extra_powers[index] += states[index].power.mean;
+    if (const Index parent = model.tree.vertices[index].parent; parent != kNoIndex)
+      extra_powers[parent] -= states[index].power.mean;
+  }
+  run_sweeps(extra_powers);
+  share_wire_variances(model.tree, states);
+}
+
+}  // namespace
+
+void set_start_point(const FeederModel& model, std::span<Problem> problems) {
+  std::vector<VertexState> states(model.tree.vertices.size());
+  model.is_per_phase() ? start_conductors(model, problems, states) : start_balanced_feeder(model, problems, states);
   visit_rows(model, problems, [&](Row& row, const RowSource& source, std::size_t zone) {
     if (source.kind < RowKind::kBoundary || source.branch == kNoIndex) return;
     const Index vertex = model.tree.branch_vertices[zone][source.branch];

@@ -171,11 +171,17 @@ class ProblemBuilder {
       row.capacity = source.capacity;
       row.first_term = source.first_term;
       row.term_count = source.term_count;
+      row.coupling_count = source.coupling_count;
+      row.mutual_count = source.mutual_count;
+      row.is_neutral = source.is_neutral;
       const Reading& reading = source.sensor == kNoIndex ? absent : readings[source.sensor];
       if (row.kind == RowKind::kDrop) {
         fill_drop(source, problem.get_terms(row)[2].coefficient, row);
       } else if (row.kind == RowKind::kInjection) {
         fill_injection(source, reading, model_.tree.bus_vertices[zone][source.bus], row);
+      } else if (row.kind == RowKind::kUnbalance) {
+        // It compares two phases.
+        row.total_variance = row.variance = Vector2{} + (2 * square(kSourceUnbalance));
       } else if (row.kind == RowKind::kVoltage && reading.is_usable(0)) {
         fill_voltage(source, reading, problem.fragments[problem.get_fragment(row)], row);
         if (reading.origin == Origin::kHeld)
@@ -415,11 +421,20 @@ class ProblemBuilder {
     }
   }
 
+  // For the zero injection of a conductor.
+  [[nodiscard]] double compute_leakage_variance(const Row& row) const {
+    return square(kConductorBalanceFloor * row.capacity) +
+           (row.is_neutral ? 0
+                           : square(kGroundAdmittanceShare * settings_.tolerances[Tolerance::kImpedance]) *
+                                 compute_squared_magnitude(problem_->get_terms(row)[0].coefficient));
+  }
+
   void fill_injection(const RowSource& source, const Reading& reading, Index vertex, Row& row) {
     if (source.appliance_kind.value_or(ApplianceKind::kShunt) != ApplianceKind::kShunt) {
       fill_appliance(source, reading, vertex, row);
     } else {
       row.variance = Vector2{} + square(floor_factor_ * kBalanceFloor * row.capacity);
+      if (zone_->couplings && !source.appliance_kind) row.variance = Vector2{} + compute_leakage_variance(row);
       row.fallback = to_vector(source.specified_power);
       row.fault_variance = square(kShuntPowerSpread) * row.fallback * row.fallback + row.variance;
       if (source.appliance_kind) set_fault_class(Tolerance::kShuntFault, row);

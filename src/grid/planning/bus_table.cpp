@@ -53,7 +53,7 @@ void BusTable::assign_linked_group(std::vector<Index> group) {
     return std::ranges::any_of(graph_.sensors_by_vertex[vertex],
                                [&](Index sensor) { return graph_.sensors[sensor].kind == SensorKind::kNodePower; });
   };
-  if (group.size() == 1 || std::ranges::any_of(group, has_injection_sensor)) {
+  if (group.size() == 1 || !graph_.merges_links || std::ranges::any_of(group, has_injection_sensor)) {
     return;
   }
   std::ranges::sort(group, {}, [&](Index vertex) { return graph_.vertices[vertex].id; });

@@ -2,7 +2,6 @@
 
 #include "grid/asym_line.h"
 #include "grid/sensor_reading.h"
-#include "grid/wiring_validation.h"
 
 namespace gridse::grid {
 namespace {
@@ -236,10 +235,10 @@ void index_sensors(NetworkGraph& graph) {
 NetworkGraph::NetworkGraph(const Network& network)
     : vertices(network.nodes),
       node_count(network.nodes.size()),
+      merges_links(!network.is_three_phase),
       nameplates{.generic_branches = network.generic_branches,
                  .transformers = network.transformers,
                  .three_winding_transformers = network.three_winding_transformers} {
-  require_balanced_network(network);
   const ElementIndex element_index(network);
   visit_equipment(network, [&]<typename Element>(Component component, const std::vector<Element>& elements) {
     if (component != Component::kAsymLine) {

@@ -78,6 +78,8 @@ struct NetworkGraph {
   // Network::nodes, then one star point per three-winding transformer, which has the transformer's ID.
   std::vector<Node> vertices;
   Index node_count = 0;
+  // A link of a per-phase network may join only some conductors, so it stays a branch.
+  bool merges_links = true;
   std::vector<Edge> edges;
   std::vector<LineModel> lines;
   // Holds only the generic branches and the transformers. Their statuses and taps are those of `edges`.

@@ -7,6 +7,7 @@
 #include "common/versioned_message.h"
 #include "grid/network_json.h"
 #include "grid/planning/planning_model.pb.h"
+#include "grid/wiring_validation.h"
 
 namespace gridse::grid {
 namespace {
@@ -108,6 +109,7 @@ void apply_header(const stored::ModelHeader& header, PlanningModel& model) {
 }  // namespace
 
 PlanningModel make_planning_model(const Network& network, Index target_zone_size) {
+  require_balanced_network(network);
   PlanningModel model{.graph = NetworkGraph(network)};
   model.layout = draw_base_layout(network, model.graph, target_zone_size);
   visit_equipment(network, [&](Component component, const auto& elements) {

@@ -14,7 +14,7 @@ TEST(Row, JacobianOfEveryKindMatchesFiniteDifferences) {
   const std::vector<Complex> values{std::polar(1.03, 2.5), std::polar(0.98, 2.4), std::polar(0.4, -1.0)};
   for (int kind = 0; kind <= static_cast<int>(RowKind::kDrop); ++kind) {
     const Row row{.value = {0.9, 2.3}, .variance = {1, 1}, .kind = static_cast<RowKind>(kind)};
-    std::vector<Term> terms{{0, 0, {0.1, 0.2}}, {1, 0, {-0.5, 0.3}}, {2, 1, {0.7, -0.1}}};
+    std::vector<Term> terms{{0, {}, {0.1, 0.2}}, {1, {}, {-0.5, 0.3}}, {2, {}, {0.7, -0.1}}};
     if (row.kind == RowKind::kVoltage) terms.resize(1);
     // The factor conj(V) of a drop is a constant, which is exact where the drop holds.
     if (row.kind == RowKind::kDrop) terms[2].coefficient -= sum_terms(terms, values) / values[2];
@@ -32,7 +32,7 @@ TEST(Row, JacobianOfEveryKindMatchesFiniteDifferences) {
 }
 
 TEST(Problem, JacobianOfADropIncludesTheSharedResistanceError) {
-  const std::vector<Term> terms{{0, 0, 1}, {1, 0, -1}, {2, 1, {0.03, 0.02}}};
+  const std::vector<Term> terms{{0, {}, 1}, {1, {}, -1}, {2, {}, {0.03, 0.02}}};
   Problem problem{.values = {{1, 0.1}, {1.01, 0.1}, {0.5, 0.2}}, .terms = std::make_shared<std::vector<Term>>(terms)};
   problem.settings.tolerances.values[static_cast<std::size_t>(grid::Tolerance::kResistance)] = 0.1;
   const Row row{.variance = {1, 1}, .kind = RowKind::kDrop, .term_count = 3};
@@ -74,7 +74,7 @@ class FrameAlignmentTest : public testing::TestWithParam<bool> {
                        .column_count = 3,
                        .matrix = {1, 2, -3, 4, 5, -6, 7},
                        .rows = {{.fallback = Vector2{0.2, 0.1}, .kind = RowKind::kBoundary, .term_count = 2}},
-                       .terms = {{0}, {2, -1, -1}}};
+                       .terms = {{0}, {2, {}, -1}}};
   std::vector<Complex> values_{std::polar(0.9, 2.9), std::polar(0.95, 2.8), std::polar(0.8, 2.0)};
 };
 

@@ -37,7 +37,7 @@ Problem create_random_problem(unsigned seed) {
   for (Index bus = 0; bus < kBusCount; ++bus) {
     problem.variables.push_back({static_cast<Id>(bus)});
     problem.values.push_back(std::polar(1.0, 0.7) + draw_complex(0.05));
-    balances.push_back({{bus, 0, draw_complex(0.1)}});
+    balances.push_back({{bus, {}, draw_complex(0.1)}});
     if (bus % 3 != 1) add_row(RowKind::kVoltage, {{bus}}, {1, 0.7}, Vector2{1e-4, bus % 5 == 0 ? 1e-4 : kInfinity});
   }
   for (Index branch = 1; branch <= kBusCount; ++branch) {
@@ -48,13 +48,13 @@ Problem create_random_problem(unsigned seed) {
     problem.variables.push_back({static_cast<Id>(current), VariableKind::kBranchCurrent});
     problem.values.push_back(draw_complex(0.5));
     const Complex ratio = branch % 4 == 0 ? 1.0 + draw_complex(0.05) : 1;
-    add_row(RowKind::kDrop, {{ends[1], 0, 1}, {ends[0], 0, -1.0 / ratio}, {current, 1, draw_complex(0.05)}}, 0,
+    add_row(RowKind::kDrop, {{ends[1], {}, 1}, {ends[0], {}, -1.0 / ratio}, {current, {}, draw_complex(0.05)}}, 0,
             Vector2{1e-6, 1e-6});
-    balances[ends[0]].push_back({current, 1, 1.0 / std::conj(ratio)});
-    balances[ends[1]].push_back({current, -1, -1});
+    balances[ends[0]].push_back({current, {}, 1.0 / std::conj(ratio)});
+    balances[ends[1]].push_back({current, {}, -1});
     for (const Index end : ends) {
       if (random() % 4 == 0)
-        add_row(RowKind::kPower, {{end, 0, draw_complex(0.1)}, balances[end].back()}, draw_complex(0.5),
+        add_row(RowKind::kPower, {{end, {}, draw_complex(0.1)}, balances[end].back()}, draw_complex(0.5),
                 Vector2{1e-2, 2e-2});
     }
   }

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "grid/network_json.h"
-#include "grid/planning/network_graph.h"
+#include "grid/planning/planning_model.h"
 #include "unit/grid/sample_network.h"
 
 namespace gridse::grid {
@@ -68,8 +68,9 @@ TEST(Wiring, NamesTheElementOfEachViolation) {
   }
 }
 
-TEST(Wiring, IsRefusedByTheBalancedPlanner) {
-  EXPECT_THAT([] { return NetworkGraph(parse_network(kWiredNetwork)); }, throws_input_error("gridse.three_phase"));
+TEST(Wiring, IsRefusedByThePlannerOfACluster) {
+  EXPECT_THAT([] { return make_planning_model(parse_network(kWiredNetwork), 60); },
+              throws_input_error("gridse.three_phase"));
 }
 
 }  // namespace

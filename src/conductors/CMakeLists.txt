@@ -1,0 +1,1 @@
+gridse_add_module(conductors gridse_power_flow)
