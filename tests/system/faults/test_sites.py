@@ -56,9 +56,7 @@ def start_sites(gridse_binary, workload_directory, tmp_path):
 
         def start(hosts, *options):
             deployment = stack.enter_context(
-                start_deployment(
-                    gridse_binary, workload_directory, tmp_path, hosts=hosts, init_options=options, period_ms=1000
-                )
+                start_deployment(gridse_binary, workload_directory, tmp_path, hosts=hosts, init_options=options)
             )
             stack.enter_context(deployment.start_replay())
             deployment.wait_for_recovery()
