@@ -28,6 +28,22 @@ Shedding now has one input, the work time of the snapshot itself.
 My first version starved the newest estimate twice, in virtual time. Alarms and the decoding of shard copies outranked its encoding; they now share one
 queue in order of arrival, and a gateway with a backlog ignores the copies. And a superseded read was encoded in the background, but still decoded its blobs with priority.
 
+## Measurement
+
+`benchmarks/reader_overload.py --snapshots 12 --duty-cycle 0.3`: 40,000 buses, both gateways on 30% of one core, and 20 readers that never pause. Alternating runs on a busy machine.
+
+| | Before, `b68aa0c1` | After, `aaa63d6e` |
+|---|---|---|
+| Hits; partly stale; skipped | 10; 1; 1, twice | 12; 0; 0, three times |
+| Estimates that the four readers of `latest` received, of 48 | 21, 22 | 42, 41, 40 |
+| Their age: median, ms | 1,303; 1,305 | 1,244; 1,386; 1,189 |
+| Maximum, ms | 18,751; 28,704 | 5,554; 3,839; 5,674 |
+| Responses to the other readers | 59, 65 | 47, 46, 46 |
+
+The goal of 2 s is met on one gateway and missed on the other, which stayed 3 to 5 s behind without falling further. The background threads had 43% of the
+gateways' CPU time, far more than their weight. I suspect the throttling by signals, which lets a thread run for 6 ms at a time, but did not isolate it.
+Without throttling, neither version skipped, and the maximum was 770 and 692 ms.
+
 ## Replaced tests
 
 | Removed | Replacement |
