@@ -85,8 +85,8 @@ std::unique_ptr<protocol::Role> make_gateway(net::EventLoop& loop, protocol::Env
     options.server.allowed_origins.insert(format_origin(gateway.url));
   }
   std::unique_ptr<Service> service = make_service(environment, cluster, options.tokens, options.cluster_id);
-  if (options.telemetry) {
-    service->start_telemetry(loop, *options.telemetry);
+  if (options.telemetry_path) {
+    service->add_telemetry({*options.telemetry_path, std::bind_front(&net::EventLoop::post, &loop)});
   }
   return std::make_unique<Gateway>(loop, environment, std::move(service), options);
 }

@@ -20,7 +20,7 @@ struct GatewayOptions {
   std::int64_t revocation_count = 0;
   std::string fingerprint_key;
   TokenReloader reload_tokens;  // called every second, on a disk thread
-  std::optional<telemetry::TelemetryOptions> telemetry;
+  std::optional<std::filesystem::path> telemetry_path;
 };
 
 // Returns the gateway role, which listens for HTTP requests at once. `loop` is the main thread of `environment`.

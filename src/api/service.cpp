@@ -42,6 +42,9 @@ class RoutedService final : public Service {
   void start() override {
     services_.ingest->start();
     services_.reader.start();
+    if (services_.telemetry) {
+      services_.telemetry->start();
+    }
     services_.alarm_monitor.schedule_poll();
     restore_frozen_readings(services_.reader, *services_.ingest);
   }
@@ -50,8 +53,8 @@ class RoutedService final : public Service {
     services_.reader.handle_message(sender, message);
     services_.backup_blobs.handle_message(sender, message);
     services_.ingest->handle_message(sender, message);
-    if (message.has_held_values() && services_.telemetry) {
-      services_.telemetry->handle_message(sender, message.held_values());
+    if (services_.telemetry) {
+      services_.telemetry->handle_message(sender, message);
     }
     if (message.has_commit_notice()) {
       const auto record = protocol::decode_record<protocol::CommitRecord>(message.commit_notice().record());
@@ -72,7 +75,7 @@ class RoutedService final : public Service {
     report.mutable_tokens()->set_digest(services_.access.get_token_set_digest());
     coverage_.fill_report(report);
     if (services_.telemetry) {
-      *report.mutable_telemetry() = services_.telemetry->get_report();
+      services_.telemetry->fill_report(report);
     }
   }
 
@@ -82,8 +85,8 @@ class RoutedService final : public Service {
     router_.handle_request(std::move(request), responder);
   }
 
-  void start_telemetry(net::EventLoop& loop, const telemetry::TelemetryOptions& options) override {
-    services_.telemetry.emplace(loop, options, services_.cluster, *services_.ingest, services_.reader);
+  void add_telemetry(telemetry::TelemetryOptions options) override {
+    services_.telemetry = make_telemetry(std::move(options), *services_.ingest, services_.reader);
   }
 
  private:

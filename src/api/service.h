@@ -17,8 +17,8 @@ class Service : public protocol::Role {
   // Returns the limits of a request, or the error response if it fails whatever its body is.
   virtual net::HttpAdmissionOrRefusal check_headers(const net::HttpRequest& request) = 0;
   virtual void handle_request(net::HttpRequest request, const std::shared_ptr<net::HttpResponder>& responder) = 0;
-  // Connects the gateway to phasor units and brokers. `loop` is the main thread.
-  virtual void start_telemetry(net::EventLoop& loop, const telemetry::TelemetryOptions& options) = 0;
+  // Connects the gateway to phasor units and brokers. It must precede start.
+  virtual void add_telemetry(telemetry::TelemetryOptions options) = 0;
 };
 
 std::unique_ptr<Service> make_service(protocol::Environment& environment, const protocol::ClusterDescription& cluster,

@@ -85,6 +85,18 @@ std::map<std::string, SourceHealth> combine_telemetry_reports(const protocol::Cl
   return sources;
 }
 
+nlohmann::ordered_json describe_switches(const google::protobuf::RepeatedPtrField<Switch>& switches) {
+  nlohmann::ordered_json list = nlohmann::ordered_json::array();
+  for (const Switch& entry : switches) {
+    list.push_back(
+        {{"id", entry.element_id()},
+         {"address", entry.address()},
+         {"cause", entry.cause()},
+         {"reported_value", entry.has_reported_value() ? nlohmann::ordered_json(entry.reported_value()) : nullptr}});
+  }
+  return list;
+}
+
 std::vector<std::string> list_telemetry_problems(const protocol::ClusterStatus& status) {
   std::vector<std::string> problems;
   for (const auto& [gateway, report] : status.reports) {

@@ -2,6 +2,8 @@
 
 // The state of the telemetry sources, combined from the reports of all gateways.
 
+#include <nlohmann/json.hpp>
+
 #include "reader/status_probe.h"
 
 namespace gridse::api {
@@ -18,6 +20,9 @@ struct SourceHealth {
 // By source name. A switch is unknown if its best informed gateway says so, or if any has a report that contradicts the
 // log.
 std::map<std::string, SourceHealth> combine_telemetry_reports(const protocol::ClusterStatus& status);
+
+nlohmann::ordered_json describe_switches(
+    const google::protobuf::RepeatedPtrField<protocol::TelemetryReport::Switch>& switches);
 
 // Returns one sentence per lost source, per broker that only one of several gateways reaches, and per gateway with an
 // invalid configuration.

@@ -52,9 +52,7 @@ api::GatewayOptions make_gateway_options(const ClusterConfig& config, const Node
                               .revocation_count = config.revocation_count,
                               .fingerprint_key = config.secret,
                               .reload_tokens = make_token_reloader(config.path)};
-  if (config.telemetry_path) {
-    options.telemetry = {*config.telemetry_path, node.name};
-  }
+  options.telemetry_path = config.telemetry_path;
   return options;
 }
 

@@ -17,7 +17,6 @@ namespace {
 
 using protocol::Future;
 using protocol::TopologyRecord;
-using ModelJson = std::shared_ptr<const std::string>;
 
 std::int64_t get_modification_time_ms(const std::filesystem::path& path) {
   return std::chrono::file_clock::to_sys(std::filesystem::last_write_time(path)).time_since_epoch() / Milliseconds(1);
@@ -32,47 +31,78 @@ void check_broker(const std::string& name, const mqtt::ClientOptions& options, s
   if (options.tls) net::TlsLoader(*options.tls, net::TlsSide::kClient).load_files();
 }
 
-// Tries the model of `record`, and then the earlier ones. `error` is that of the first one tried, once it has failed.
-Future<Binding> bind_to_newest_model(protocol::Reader& reader, const TelemetryInputPointer& input,
-                                     const TopologyRecord& record, const std::optional<InputError>& error) {
-  using Attempt = std::variant<Binding, InputError>;
+std::vector<std::string> select_gateways(const TelemetryConfig& config, const protocol::ClusterDescription& cluster) {
+  const std::vector<std::string> names = cluster.get_node_names(protocol::NodeRole::kGateway);
+  for (const std::string& name : config.gateways) {
+    if (std::ranges::count(names, name) == 0) throw InputError("gateways: the cluster has no gateway {:?}", name);
+  }
+  if (!config.gateways.empty()) return config.gateways;
+  return protocol::list_node_names(protocol::select_separate_nodes(
+      protocol::list_active_nodes(cluster.nodes, protocol::NodeRole::kGateway), cluster.get_quorums().twin_count));
+}
+
+// Returns `head` if a restore has lost the version.
+Future<TopologyRecord> read_version(protocol::Reader& reader, std::int64_t version, const TopologyRecord& head) {
+  return catch_lost_versions(reader.log.read_topology(version),
+                             [head](const protocol::LostVersionsError&) { return head; });
+}
+
+Future<TelemetryInputPointer> load_input(protocol::Reader& reader, const std::filesystem::path& path,
+                                         const TopologyRecord& head) {
+  if (!head.has_telemetry_files()) {
+    return reader.bulk_tasks.run_task(
+        [path] { return std::make_shared<const TelemetryInput>(read_local_files(path)); });
+  }
+  return read_version(reader, head.telemetry_version(), head).then([&reader, path](const TopologyRecord& activation) {
+    const auto decode_files = [path, time_ms = activation.recorded_time_ms()](const protocol::TelemetryFiles& files) {
+      TelemetryInput input = decode_activated_files(files, path);
+      input.modification_time_ms = time_ms;
+      return std::make_shared<const TelemetryInput>(std::move(input));
+    };
+    return load_activated_files(reader, activation)
+        .then([&reader, decode_files](const protocol::TelemetryFiles& files) {
+          return reader.bulk_tasks.run_task(std::bind_front(decode_files, files));
+        });
+  });
+}
+
+// Returns function(network) for the model of `record`, which it computes off the main thread.
+Future<Binding> run_with_network(protocol::Reader& reader, const TopologyRecord& record,
+                                 const std::function<Binding(grid::Network)>& function) {
+  return reader.networks.load_model(record).then([&reader, function](const std::shared_ptr<const std::string>& json) {
+    return reader.bulk_tasks.run_task([function, json] { return function(grid::parse_network(*json)); });
+  });
+}
+
+// Tries the model of `record`, and then the earlier ones. If all refuse the files, it fails with the first's error.
+Future<Binding> bind_to_newest_model(protocol::Reader& reader, const Binding& files, const TopologyRecord& record) {
   const std::int64_t version = record.model_version();
-  const auto try_model = [input, cluster = reader.cluster, version](const ModelJson& json) {
-    try {
-      auto model = std::make_shared<TelemetryModel>(build_valid_model(*input, grid::parse_network(*json), cluster));
-      return Attempt(Binding{std::move(model), version, version});
-    } catch (const InputError& model_error) {
-      return Attempt(model_error);
-    }
+  const auto bind_model = [binding = files, cluster = reader.cluster, version](grid::Network network) mutable {
+    binding.model = std::make_shared<TelemetryModel>(build_valid_model(*binding.input, std::move(network), cluster));
+    binding.model_version = binding.base_version = version;
+    return binding;
   };
-  return reader.networks.load_model(record)
-      .then([&reader, try_model](const ModelJson& json) {
-        return reader.bulk_tasks.run_task(std::bind_front(try_model, json));
-      })
-      .then([&reader, input, version, error](const Attempt& attempt) {
-        if (const auto* binding = std::get_if<Binding>(&attempt)) return Future(*binding);
-        const InputError first_error = error.value_or(std::get<InputError>(attempt));
-        if (version <= protocol::kInitialTopologyVersion) throw InputError(first_error);
-        const auto end_search = [first_error](const protocol::LostVersionsError&) -> TopologyRecord {
-          throw InputError(first_error);
-        };
-        return catch_lost_versions(reader.log.read_topology(version - 1), end_search)
-            .then([&reader, input, first_error](const TopologyRecord& previous) {
-              return bind_to_newest_model(reader, input, previous, first_error);
-            });
+  return protocol::catch_error<InputError>(
+      run_with_network(reader, record, bind_model), [=, &reader](const InputError& error) {
+        const auto throw_error = [error](const std::exception&) -> Binding { throw InputError(error); };
+        if (version <= protocol::kInitialTopologyVersion) throw_error(error);
+        const Future<Binding> earlier =
+            reader.log.read_topology(version - 1).then(std::bind_front(bind_to_newest_model, std::ref(reader), files));
+        return protocol::catch_error<InputError>(catch_lost_versions(earlier, throw_error), throw_error);
       });
 }
 
-Binding follow_active_model(Binding binding, const TelemetryInput& input, const protocol::ClusterDescription& cluster,
-                            const std::string& active_json, std::int64_t active_version) {
-  const IndexedNetwork network(grid::parse_network(active_json));
+Binding follow_active_model(Binding binding, const protocol::ClusterDescription& cluster, std::int64_t active_version,
+                            grid::Network active_network) {
+  const IndexedNetwork network(std::move(active_network));
   try {
     for (const Point& point : binding.model->map.points) {
       if (point.is_mapped_by_name || !is_element_renumbered(network, point)) continue;
       throw InputError("row {}: sensor: the ID {} now stands for another element", point.row_number, point.element_id);
     }
-    return {std::make_shared<TelemetryModel>(build_valid_model(input, network.network, cluster)), active_version,
-            binding.base_version};
+    binding.model = std::make_shared<TelemetryModel>(build_valid_model(*binding.input, network.network, cluster));
+    binding.model_version = active_version;
+    return binding;
   } catch (const InputError& error) {
     binding.active_model_error = error.what();
   }
@@ -85,17 +115,37 @@ Binding follow_active_model(Binding binding, const TelemetryInput& input, const 
   return binding;
 }
 
-}  // namespace
-
-std::vector<std::string> select_gateways(const TelemetryConfig& config, const protocol::ClusterDescription& cluster) {
-  const std::vector<std::string> names = cluster.get_node_names(protocol::NodeRole::kGateway);
-  for (const std::string& name : config.gateways) {
-    if (std::ranges::count(names, name) == 0) throw InputError("gateways: the cluster has no gateway {:?}", name);
-  }
-  if (!config.gateways.empty()) return config.gateways;
-  return protocol::list_node_names(protocol::select_separate_nodes(
-      protocol::list_active_nodes(cluster.nodes, protocol::NodeRole::kGateway), cluster.get_quorums().twin_count));
+// The rows' IDs refer to a model up to that of `last_version`.
+Future<Binding> bind_files(protocol::Reader& reader, const Binding& files, const TopologyRecord& head,
+                           std::int64_t last_version) {
+  return (last_version >= head.model_version() ? Future(head) : read_version(reader, last_version, head))
+      .then(std::bind_front(bind_to_newest_model, std::ref(reader), files))
+      .then([&reader, head](const Binding& binding) {
+        if (binding.model_version == head.model_version()) return Future(binding);
+        return run_with_network(reader, head,
+                                std::bind_front(follow_active_model, binding, reader.cluster, head.model_version()));
+      });
 }
+
+// A gateway's own files name no model. One that was activated after their last edit may have renumbered their IDs, so
+// the one before it is tried first.
+Future<Binding> bind_local_files(protocol::Reader& reader, const Binding& files, const TopologyRecord& head) {
+  const auto bind_to_head = [&reader, files, head](const auto&...) {
+    return bind_files(reader, files, head, head.version());
+  };
+  const std::int64_t time_ms = files.input->modification_time_ms;
+  return reader.networks.read_activations(std::numeric_limits<std::size_t>::max(), time_ms)
+      .then([=, &reader](const std::vector<TopologyRecord>& activations) {
+        // A model takes effect up to a period after it is recorded.
+        const auto base =
+            std::find_if(activations.begin(), activations.end() - 1,
+                         [time_ms](const TopologyRecord& record) { return record.recorded_time_ms() < time_ms; });
+        if (base->network_digest() == head.network_digest()) return bind_to_head();
+        return protocol::catch_error<InputError>(bind_files(reader, files, head, base->version()), bind_to_head);
+      });
+}
+
+}  // namespace
 
 Timing select_timing(const TelemetryConfig& config, const protocol::ClusterDescription& cluster) {
   const Timing timing{cluster.period, config.get_wait(cluster.cutoffs.inputs), cluster.cutoffs.inputs};
@@ -111,7 +161,7 @@ TelemetryModel build_valid_model(const TelemetryInput& input, grid::Network netw
   select_timing(input.config, cluster);
   const std::size_t gateway_count = select_gateways(input.config, cluster).size();
   for (const SourceConfig& source : input.config.sources) {
-    if (const auto* options = std::get_if<mqtt::ClientOptions>(&source.options)) {
+    if (const auto* options = source.find_broker_options()) {
       check_broker(source.name, *options, gateway_count);
     }
   }
@@ -148,36 +198,16 @@ Future<protocol::TelemetryFiles> load_activated_files(protocol::Reader& reader, 
   return read_and_decode_blobs(reader.blobs, reader.bulk_tasks, {record.telemetry_files()}, decode_files);
 }
 
-Future<Binding> bind_files(protocol::Reader& reader, const TelemetryInputPointer& input, const TopologyRecord& head,
-                           std::int64_t last_version) {
-  const auto use_head = [head](const protocol::LostVersionsError&) { return head; };
-  return (last_version >= head.model_version() ? Future(head)
-                                               : catch_lost_versions(reader.log.read_topology(last_version), use_head))
-      .then([&reader, input](const TopologyRecord& base) {
-        return bind_to_newest_model(reader, input, base, std::nullopt);
-      })
-      .then([&reader, input, head](const Binding& binding) {
-        if (binding.model_version == head.model_version()) return Future(binding);
-        return reader.networks.load_model(head).then([=, &reader](const ModelJson& json) {
-          return reader.bulk_tasks.run_task([=, cluster = reader.cluster, version = head.model_version()] {
-            return follow_active_model(binding, *input, cluster, *json, version);
-          });
-        });
-      });
-}
-
-Future<Binding> bind_local_files(protocol::Reader& reader, const TelemetryInputPointer& input,
-                                 const TopologyRecord& head) {
-  const auto bind_to_head = [&reader, input, head] { return bind_files(reader, input, head, head.version()); };
-  return reader.networks.read_activations(std::numeric_limits<std::size_t>::max(), input->modification_time_ms)
-      .then([&reader, input, head, bind_to_head](const std::vector<TopologyRecord>& activations) {
-        // A model takes effect up to a period after it is recorded.
-        const auto base = std::find_if(
-            activations.begin(), activations.end() - 1,
-            [&input](const TopologyRecord& record) { return record.recorded_time_ms() < input->modification_time_ms; });
-        if (base->network_digest() == head.network_digest()) return bind_to_head();
-        return protocol::catch_error<InputError>(bind_files(reader, input, head, base->version()),
-                                                 [bind_to_head](const InputError&) { return bind_to_head(); });
+Future<Binding> load_binding(protocol::Reader& reader, const std::filesystem::path& local_path,
+                             const TopologyRecord& head, const Binding& running) {
+  const bool is_running = running.input && head.telemetry_version() == running.files_version;
+  const std::int64_t base_version = is_running ? running.base_version : head.telemetry_version();
+  return (is_running ? Future(running.input) : load_input(reader, local_path, head))
+      .then([&reader, head, base_version](const TelemetryInputPointer& input) {
+        const Binding binding{head.telemetry_version(), input, select_gateways(input->config, reader.cluster)};
+        if (std::ranges::count(binding.gateways, reader.environment.get_node_name()) == 0) return Future(binding);
+        return base_version == 0 ? bind_local_files(reader, binding, head)
+                                 : bind_files(reader, binding, head, base_version);
       });
 }
 

@@ -20,17 +20,20 @@ struct TelemetryInput {
 };
 using TelemetryInputPointer = std::shared_ptr<const TelemetryInput>;
 
+// What a gateway runs.
 struct Binding {
-  std::shared_ptr<TelemetryModel> model;
-  std::int64_t model_version = 0;  // of the network in `model`
-  std::int64_t base_version = 0;   // of the model that the rows' IDs refer to
+  std::int64_t files_version = 0;  // 0 for its own files
+  TelemetryInputPointer input;
+  std::vector<std::string> gateways;      // those that connect to the sources
+  std::shared_ptr<TelemetryModel> model;  // null unless it is one of them
+  std::int64_t model_version = 0;         // of the network in `model`
+  std::int64_t base_version = 0;          // of the model that the rows' IDs refer to
   // Unless `model` has the active network: why not, and the rows whose element that lacks.
   std::string active_model_error;
   std::vector<std::string> skipped_row_errors;
 };
 
-// These throw InputError unless the configuration fits the cluster.
-std::vector<std::string> select_gateways(const TelemetryConfig& config, const protocol::ClusterDescription& cluster);
+// Throws InputError unless the configuration fits the cluster.
 Timing select_timing(const TelemetryConfig& config, const protocol::ClusterDescription& cluster);
 // Also if the point map does not fit the network, or the files are ambiguous.
 TelemetryModel build_valid_model(const TelemetryInput& input, grid::Network network,
@@ -47,15 +50,11 @@ bool has_ignored_point_map(const TelemetryInput& activated, const std::filesyste
 protocol::Future<protocol::TelemetryFiles> load_activated_files(protocol::Reader& reader,
                                                                 const protocol::TopologyRecord& record);
 
-// The rows' IDs refer to the newest model up to `last_version` that accepts the files whole. If none does, it fails
-// with the newest one's InputError. The files are bound to the model of `head` if that accepts them too and has
-// renumbered no such ID. Otherwise they keep the earlier one, so that the removal of a sensor, or a rollback, does not
-// stop them.
-protocol::Future<Binding> bind_files(protocol::Reader& reader, const TelemetryInputPointer& input,
-                                     const protocol::TopologyRecord& head, std::int64_t last_version);
-// For a gateway's own files, which name no model. A model that was activated after their last edit may have renumbered
-// their IDs, so the one before it is tried first.
-protocol::Future<Binding> bind_local_files(protocol::Reader& reader, const TelemetryInputPointer& input,
-                                           const protocol::TopologyRecord& head);
+// Binds the files of `head`, which may be those of `running`. The rows' IDs refer to the newest model up to the files'
+// activation or modification that accepts them whole. If none does, it fails with the newest one's InputError. The
+// files are bound to the model of `head` if that accepts them too and has renumbered no such ID. Otherwise they keep
+// the earlier one, so that the removal of a sensor, or a rollback, does not stop them.
+protocol::Future<Binding> load_binding(protocol::Reader& reader, const std::filesystem::path& local_path,
+                                       const protocol::TopologyRecord& head, const Binding& running);
 
 }  // namespace gridse::telemetry

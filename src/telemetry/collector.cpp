@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "telemetry/points/row_parser.h"
+
 namespace gridse::telemetry {
 namespace {
 
@@ -9,16 +11,18 @@ constexpr std::string_view kExpiryError = "a value had expired when it arrived; 
 
 }  // namespace
 
-Collector::Collector(const TelemetryModel& model, Timing timing, std::int64_t time_ms, Handlers handlers)
+Collector::Collector(TelemetryModel& model, Timing timing, std::int64_t time_ms, Handlers handlers,
+                     const std::vector<std::string>& peers, int page_size)
     : model_(model),
       timing_(timing),
       handlers_(std::move(handlers)),
       matcher_(model, statuses_, handlers_.observers),
       live_interruption_counts_(model.map.points.size()),
       tracker_(model, statuses_, timing.period),
-      monitor_(model, statuses_, tracker_, timing.period),
       substitutes_(model, statuses_, timing.period),
-      assembler_(model, substitutes_, statuses_, timing, time_ms, handlers_.on_frame) {
+      monitor_(model, statuses_, tracker_, substitutes_, timing.period),
+      assembler_(model, substitutes_, statuses_, timing, time_ms, handlers_.on_frame),
+      replicator_(model, statuses_, substitutes_, assembler_, peers, handlers_.send_to_peer, page_size) {
   for (const SourceConfig& source : model.config.sources) statuses_.emplace_back(source.name);
   if (model.max_hold.count() > 0) graph_.emplace(model.network, model.map);
 }
@@ -76,7 +80,9 @@ void Collector::handle_sample(Index source, const PointSample& sample, const Del
   // whatever its time.
   if (point.hold && (!is_early || !sample.value || point.hold->is_reported_on_change)) {
     substitutes_.record_sample(is_early ? PointSample{sample.point} : sample, delivery);
-    if (!monitor_held_value(sample.point, arrival_time_ms) && sample.value && !is_undated) {
+    const std::int64_t time_ms = substitutes_.get_confirmation_time_ms(sample.point);
+    if (time_ms != 0 && !monitor_.record_measurement(sample.point, time_ms, arrival_time_ms) && sample.value &&
+        !is_undated) {
       status.record_error("expired_values", kExpiryError);
     }
   }
@@ -104,7 +110,7 @@ void Collector::add_measurement(Index source, const PointSample& sample, const D
   const bool is_aligned = point.is_synchronized
                               ? sample.time_ms == snapshot_id
                               : std::max(time.latest_ms - snapshot_id, snapshot_id - time.earliest_ms) <=
-                                    model_.config.sources[source].get_tolerance().count();
+                                    model_.config.sources[source].tolerance.count();
   std::string_view refusal = "unaligned_values";
   if (is_aligned) {
     constexpr std::array<std::string_view, 3> kRefusals = {"", "duplicate_values", "late_values"};
@@ -124,17 +130,6 @@ void Collector::add_measurement(Index source, const PointSample& sample, const D
   }
 }
 
-bool Collector::monitor_held_value(Index point, std::int64_t time_ms) {
-  const std::optional<std::int64_t> confirmation_time_ms = substitutes_.find_confirmation_time_ms(point);
-  monitor_.record_invalid_value(point);
-  return !confirmation_time_ms || monitor_.record_measurement(point, *confirmation_time_ms, time_ms);
-}
-
-void Collector::merge_hold(Index point, const HoldRegister& state, std::int64_t time_ms) {
-  substitutes_.merge_register(point, state);
-  monitor_held_value(point, time_ms);
-}
-
 void Collector::handle_progress(Index source, std::int64_t progress_time_ms, std::int64_t time_ms) {
   statuses_[source].record_progress(progress_time_ms, time_ms);
   forward_reports(time_ms);
@@ -150,7 +145,27 @@ void Collector::handle_stream_message(Index source, const Message& message, std:
 std::int64_t Collector::release_due_frames(std::int64_t time_ms) {
   forward_reports(time_ms);
   end_switched_holds(time_ms);
-  return assembler_.release_due_frames(time_ms);
+  const std::int64_t request_time_ms = replicator_.send_due_requests(time_ms);
+  const std::int64_t release_time_ms = assembler_.release_due_frames(time_ms);
+  if (pending_model_ &&
+      Milliseconds(pending_model_->first_snapshot_id - time_ms) + timing_.get_last_release_delay() <= timing_.period) {
+    rebind_points(*pending_model_->network, model_.map);
+    unbound_row_number_ = find_unbound_row(*pending_model_->network, model_.map);
+    pending_model_.reset();
+  }
+  return std::min(request_time_ms, release_time_ms);
+}
+
+protocol::TelemetryReport Collector::make_report(std::int64_t time_ms, bool is_detailed) const {
+  protocol::TelemetryReport report = monitor_.describe_sources(time_ms, is_detailed);
+  report.set_is_active(true);
+  report.set_has_unbound_row(unbound_row_number_.has_value());
+  report.set_configuration_error(
+      unbound_row_number_
+          ? fmt::format("row {} is not followed, because the active model has changed its element or stream",
+                        *unbound_row_number_)
+          : matcher_.describe_configuration_error());
+  return report;
 }
 
 void Collector::forward_reports(std::int64_t time_ms) {
@@ -166,7 +181,7 @@ void Collector::forward_reports(std::int64_t time_ms) {
 }
 
 void Collector::record_transition(protocol::SwitchKey key, const protocol::ReportTime& time) {
-  if (graph_) graph_->record_transition(key.first, key.second, {time.earliest_time_ms(), time.latest_time_ms()});
+  if (graph_) graph_->record_transition(key, {time.earliest_time_ms(), time.latest_time_ms()});
 }
 
 void Collector::await_log() {
@@ -174,7 +189,15 @@ void Collector::await_log() {
   has_read_log_ = false;
 }
 
+void Collector::handle_log_update(const LogUpdate& update, std::int64_t time_ms) {
+  if (const auto* model = std::get_if<LoggedModel>(&update)) handle_model(*model);
+  if (const auto* changes = std::get_if<std::vector<protocol::LoggedChange>>(&update))
+    handle_changes(*changes, time_ms);
+  if (const auto* is_current = std::get_if<bool>(&update)) set_log_current(*is_current);
+}
+
 void Collector::handle_model(const LoggedModel& model) {
+  if (model.is_newest && model.network) pending_model_ = model;
   tracker_.set_model(model.network ? *model.network : model_.network, model.model_version, model.table);
   if (!graph_) return;
   if (model.network) {
@@ -213,7 +236,7 @@ void Collector::end_switched_holds(std::int64_t time_ms) {
   end_holds(graph_->take_affected_points(oldest_time_ms));
   if (substitutes_.are_holds_suspended() || fetched_report_times_ms_.empty()) return;
   const SwitchingGraph::AffectedPoints affected =
-      graph_->find_affected_points(std::exchange(fetched_report_times_ms_, {}), oldest_time_ms);
+      graph_->find_affected_points(std::exchange(fetched_report_times_ms_, {}), {oldest_time_ms});
   for (const Index point : affected.points) substitutes_.record_possible_switching(point, affected.time.latest_ms);
 }
 

@@ -3,7 +3,7 @@
 // Aligns the sources' samples to snapshots, and passes on frames and switch reports. It has no clock, does no I/O, and
 // knows no protocol. A device's time never moves the snapshots: a value that is early or late is only counted.
 
-#include "telemetry/frame_assembler.h"
+#include "telemetry/hold_replicator.h"
 #include "telemetry/point_matcher.h"
 #include "telemetry/source_monitor.h"
 #include "telemetry/switching_graph.h"
@@ -16,11 +16,14 @@ class Collector {
   struct Handlers {
     FrameAssembler::FrameHandler on_frame;
     std::function<void(protocol::SwitchReportBatch)> on_switch_reports;
+    HoldReplicator::MessageSender send_to_peer;
     PointMatcher::Observers observers;
   };
 
-  // `model` must outlive the collector.
-  Collector(const TelemetryModel& model, Timing timing, std::int64_t time_ms, Handlers handlers);
+  // `model` must outlive the collector, which binds its points to each activated network. `peers` are the other
+  // gateways that connect to the sources.
+  Collector(TelemetryModel& model, Timing timing, std::int64_t time_ms, Handlers handlers,
+            const std::vector<std::string>& peers = {}, int page_size = HoldReplicator::kDefaultPageSize);
   Collector(const Collector&) = delete;
   Collector& operator=(const Collector&) = delete;
 
@@ -29,35 +32,32 @@ class Collector {
   void handle_progress(Index source, std::int64_t progress_time_ms, std::int64_t time_ms);
   // For a source without probes, whose messages have ascending times and so are its progress.
   void handle_stream_message(Index source, const Message& message, std::int64_t arrival_time_ms);
-  // Call it first if a TopologyFollower calls the next three. Otherwise the states are those of the model's network.
+  // Call it first if a TopologyFollower calls the next function. Otherwise the states are those of the model's network.
   void await_log();
-  void handle_model(const LoggedModel& model);
-  void handle_changes(const std::vector<protocol::LoggedChange>& changes, std::int64_t time_ms);
-  void set_log_current(bool is_current);
-  // `state` is another gateway's.
-  void merge_hold(Index point, const HoldRegister& state, std::int64_t time_ms);
+  void handle_log_update(const LogUpdate& update, std::int64_t time_ms);
   // Returns the time at which to call it again.
   std::int64_t release_due_frames(std::int64_t time_ms);
 
   // By source index.
   [[nodiscard]] std::vector<SourceStatus>& get_statuses() { return statuses_; }
-  [[nodiscard]] const Substitutes& get_substitutes() const { return substitutes_; }
-  [[nodiscard]] FrameAssembler& get_assembler() { return assembler_; }
+  [[nodiscard]] Substitutes& get_substitutes() { return substitutes_; }
+  [[nodiscard]] HoldReplicator& get_replicator() { return replicator_; }
   [[nodiscard]] const SourceMonitor& get_monitor() const { return monitor_; }
-  [[nodiscard]] std::string describe_configuration_error() const { return matcher_.describe_configuration_error(); }
+  [[nodiscard]] protocol::TelemetryReport make_report(std::int64_t time_ms, bool is_detailed) const;
 
  private:
   void handle_sample(Index source, const PointSample& sample, const Delivery& delivery);
   void add_switch_state(Index source, const PointSample& sample, const Delivery& delivery);
   void add_measurement(Index source, const PointSample& sample, const Delivery& delivery);
-  // Returns false if the point's last value has expired.
-  bool monitor_held_value(Index point, std::int64_t time_ms);
+  void handle_model(const LoggedModel& model);
+  void handle_changes(const std::vector<protocol::LoggedChange>& changes, std::int64_t time_ms);
+  void set_log_current(bool is_current);
   void forward_reports(std::int64_t time_ms);
   void record_transition(protocol::SwitchKey key, const protocol::ReportTime& time);
   void end_switched_holds(std::int64_t time_ms);
   void end_holds(const SwitchingGraph::AffectedPoints& affected);
 
-  const TelemetryModel& model_;
+  TelemetryModel& model_;
   Timing timing_;
   Handlers handlers_;
   std::vector<SourceStatus> statuses_;
@@ -66,12 +66,15 @@ class Collector {
   std::vector<std::optional<std::uint32_t>> live_interruption_counts_;
   std::optional<SwitchingGraph> graph_;  // if a point has a hold
   // The fetched reports with a time, until the holds have been compared with them.
-  std::map<protocol::SwitchKey, std::int64_t> fetched_report_times_ms_;
+  SwitchingGraph::ChangeTimes fetched_report_times_ms_;
   bool has_read_log_ = true;
+  std::optional<LoggedModel> pending_model_;  // until the frames of the previous model have left
+  std::optional<std::size_t> unbound_row_number_;
   SwitchTracker tracker_;
-  SourceMonitor monitor_;
   Substitutes substitutes_;
+  SourceMonitor monitor_;
   FrameAssembler assembler_;
+  HoldReplicator replicator_;
 };
 
 }  // namespace gridse::telemetry

@@ -12,6 +12,7 @@ namespace fs = std::filesystem;
 
 constexpr std::int64_t kFormatVersion = 1;
 constexpr std::int64_t kMaxDurationMs = 3'600'000;
+constexpr std::int64_t kMaxStateTimeoutS = 604'800;
 constexpr int kMaxTopicsPerRequest = 100'000;
 constexpr double kMaxProfileFactor = 1e6;
 constexpr std::array<std::string_view, 3> kTlsKeys = {"authority", "certificate", "private_key"};
@@ -25,6 +26,15 @@ bool take_flag(toml::table& table, std::string_view key) {
 
 std::optional<std::string> take_optional_string(toml::table& table, std::string_view key) {
   return table.contains(key) ? std::optional(take_string(table, key)) : std::nullopt;
+}
+
+// Returns the position of the value in `names`, from 1, or 0 if the key is absent.
+template <typename Result>
+Result take_choice(toml::table& table, std::string_view key, std::initializer_list<std::string_view> names) {
+  const std::optional<std::string> name = take_optional_string(table, key);
+  const auto* choice = std::ranges::find(names, name.value_or(""));
+  if (name && choice == names.end()) throw InputError("{} is {:?}, expected {}", key, *name, fmt::join(names, " or "));
+  return static_cast<Result>(name ? choice - names.begin() + 1 : 0);
 }
 
 std::optional<Milliseconds> take_duration(toml::table& table, std::string_view key, std::int64_t minimum) {
@@ -89,9 +99,7 @@ std::vector<std::string> take_senders(toml::table& table, const c37118::ClientOp
 
 c37118::ClientOptions parse_c37118_source(toml::table& table) {
   c37118::ClientOptions options{.stream_id = take_integer<std::uint16_t>(table, "stream_id", 0)};
-  const std::string transport = take_optional_string(table, "transport").value_or("tcp");
-  if (transport != "tcp" && transport != "udp") throw InputError("transport is {:?}, expected tcp or udp", transport);
-  options.uses_udp = transport == "udp";
+  options.uses_udp = take_choice<int>(table, "transport", {"tcp", "udp"}) == 2;
   for (const std::string& text : take_list<std::string>(table, "listen", "a string")) {
     options.listen_addresses.push_back(parse_source_address("listen", text, /*is_udp=*/true));
   }
@@ -99,21 +107,11 @@ c37118::ClientOptions parse_c37118_source(toml::table& table) {
     options.address = parse_source_address("address", take_string(table, "address"), options.uses_udp);
   }
   options.senders = take_senders(table, options);
-  options.has_declared_configuration = table.contains("configuration");
-  options.prefers_configuration_3 =
-      options.has_declared_configuration && take_integer(table, "configuration", 2, 3) == 3;
+  if (table.contains("configuration")) options.configuration_type = take_integer(table, "configuration", 2, 3);
   options.timeout = take_duration(table, "timeout_ms", 1500).value_or(options.timeout);
   options.quality = {take_flag(table, "accept_arrival_time"), take_flag(table, "accept_modified_data"),
                      take_flag(table, "ignore_digital_masks")};
   return options;
-}
-
-StatusEncoding take_status_encoding(toml::table& table) {
-  const std::optional<std::string> name = take_optional_string(table, "status_encoding");
-  if (!name) return StatusEncoding::kUndeclared;
-  if (name == "single_point") return StatusEncoding::kSinglePoint;
-  if (name == "double_point") return StatusEncoding::kDoublePoint;
-  throw InputError("status_encoding is {:?}, expected single_point or double_point", *name);
 }
 
 mqtt::ClientOptions parse_mqtt_source(toml::table& table, const fs::path& directory) {
@@ -132,29 +130,13 @@ mqtt::ClientOptions parse_mqtt_source(toml::table& table, const fs::path& direct
     options.tls->certificate = directory / take_string(table, "certificate");
     options.tls->private_key = directory / take_string(table, "private_key");
   }
-  options.tolerance = take_duration(table, "tolerance_ms", 0).value_or(options.tolerance);
   options.time_zone = take_time_zone(table, "time_zone", "utc_offset_minutes");
-  options.status_encoding = take_status_encoding(table);
+  options.status_encoding = take_choice<StatusEncoding>(table, "status_encoding", {"single_point", "double_point"});
   options.client_id = take_optional_string(table, "client_id").value_or("");
   if (const std::string_view key = "topics_per_request"; table.contains(key)) {
     options.topics_per_request = take_integer(table, key, 1, kMaxTopicsPerRequest);
   }
   return options;
-}
-
-TimeSource take_time_source(toml::table& table) {
-  const std::optional<std::string> name = take_optional_string(table, "time");
-  if (!name) return TimeSource::kPerMessage;
-  if (name == "device") return TimeSource::kDevice;
-  if (name == "arrival") return TimeSource::kArrival;
-  throw InputError("time is {:?}, expected device or arrival", *name);
-}
-
-std::optional<Milliseconds> take_state_timeout(toml::table& table) {
-  constexpr std::string_view kKey = "state_timeout_s";
-  constexpr std::int64_t kWeekS = 604'800;
-  if (!table.contains(kKey)) return std::nullopt;
-  return std::chrono::seconds(take_integer<std::int64_t>(table, kKey, 1, kWeekS));
 }
 
 SourceConfig parse_source(const std::string& name, toml::table& table, const fs::path& directory) {
@@ -166,10 +148,14 @@ SourceConfig parse_source(const std::string& name, toml::table& table, const fs:
   }
   const std::string protocol = take_string(table, "protocol");
   if (protocol == "c37.118") return {name, parse_c37118_source(table)};
-  if (protocol == "mqtt") {
-    return {name, parse_mqtt_source(table, directory), take_time_source(table), take_state_timeout(table)};
+  if (protocol != "mqtt") throw InputError("protocol is {:?}, expected c37.118 or mqtt", protocol);
+  SourceConfig source{name, parse_mqtt_source(table, directory),
+                      take_choice<TimeSource>(table, "time", {"device", "arrival"})};
+  if (const std::string_view key = "state_timeout_s"; table.contains(key)) {
+    source.state_timeout = std::chrono::seconds(take_integer<std::int64_t>(table, key, 1, kMaxStateTimeoutS));
   }
-  throw InputError("protocol is {:?}, expected c37.118 or mqtt", protocol);
+  source.tolerance = take_duration(table, "tolerance_ms", 0).value_or(source.tolerance);
+  return source;
 }
 
 std::vector<SourceConfig> parse_sources(toml::table& tables, const fs::path& directory) {

@@ -12,6 +12,8 @@ namespace gridse::telemetry {
 inline constexpr std::string_view kTelemetryFileName = "telemetry.toml";
 inline constexpr std::string_view kPointMapFileName = "points.csv";
 inline constexpr std::chrono::minutes kMaxUtcOffset = std::chrono::hours(14);
+// A periodic value that has been missing this often is not current, and is not awaited.
+inline constexpr int kMissedSnapshotLimit = 3;
 
 // What dates a source's samples.
 enum class TimeSource : std::uint8_t {
@@ -25,16 +27,15 @@ struct SourceConfig {
   std::variant<c37118::ClientOptions, mqtt::ClientOptions> options;
   TimeSource time_source = TimeSource::kPerMessage;
   std::optional<Milliseconds> state_timeout;
-
   // A value counts as measured at a snapshot if their times differ by no more than this.
-  [[nodiscard]] Milliseconds get_tolerance() const {
-    const auto* broker_options = std::get_if<mqtt::ClientOptions>(&options);
-    return broker_options != nullptr ? broker_options->tolerance : Milliseconds(0);
+  Milliseconds tolerance{find_broker_options() != nullptr ? 100 : 0};
+
+  [[nodiscard]] const mqtt::ClientOptions* find_broker_options() const {
+    return std::get_if<mqtt::ClientOptions>(&options);
   }
   // Returns how long a switch state is known without a repetition; for ever if it is empty.
   [[nodiscard]] std::optional<Milliseconds> get_state_timeout(Milliseconds period) const {
-    constexpr int kMissedSnapshotLimit = 3;
-    return std::holds_alternative<c37118::ClientOptions>(options) ? kMissedSnapshotLimit * period : state_timeout;
+    return find_broker_options() != nullptr ? state_timeout : kMissedSnapshotLimit * period;
   }
 };
 

@@ -6,8 +6,6 @@
 namespace gridse::telemetry {
 namespace {
 
-constexpr int kMissedIntervalLimit = 3;
-
 void widen_sigma(std::optional<double>& sigma, double own_part, double clock_part) {
   sigma = std::max(sigma.value_or(0), clock_part == 0 ? own_part : std::hypot(own_part, clock_part));
 }
@@ -182,7 +180,7 @@ void FrameAssembler::record_outages(std::int64_t time_ms, bool was_paused) {
 }
 
 bool FrameAssembler::is_expected(Index point, std::int64_t snapshot_id) const {
-  const std::int64_t oldest_id = snapshot_id - kMissedIntervalLimit * entries_[point].interval_ms;
+  const std::int64_t oldest_id = snapshot_id - kMissedSnapshotLimit * entries_[point].interval_ms;
   if (entries_[point].last_snapshot_id >= oldest_id) return true;
   const std::optional<Index> source = model_.point_sources[point];
   return source && source_states_[*source].outage_snapshot_id >= oldest_id;

@@ -32,15 +32,21 @@ std::string compute_row_digest(const Point& point) {
 
 }  // namespace
 
-HoldReplicator::HoldReplicator(const TelemetryModel& model, Collector& collector, const std::vector<std::string>& peers,
-                               MessageSender send_message, int page_size)
-    : model_(model), collector_(collector), send_message_(std::move(send_message)), page_size_(page_size) {
+HoldReplicator::HoldReplicator(const TelemetryModel& model, const std::vector<SourceStatus>& statuses,
+                               Substitutes& substitutes, FrameAssembler& assembler,
+                               const std::vector<std::string>& peers, MessageSender send_message, int page_size)
+    : model_(model),
+      statuses_(statuses),
+      substitutes_(substitutes),
+      assembler_(assembler),
+      send_message_(std::move(send_message)),
+      page_size_(page_size) {
   std::map<Index, bool> has_holds_by_source;
   for (Index point = 0; point < model.map.points.size(); ++point) {
     const std::optional<Index> source = model.point_sources[point];
     if (!source || !model.map.points[point].is_measurement()) continue;
     const SourceConfig& config = model.config.sources[*source];
-    if (!std::holds_alternative<mqtt::ClientOptions>(config.options)) continue;
+    if (config.find_broker_options() == nullptr) continue;
     has_holds_by_source[*source] |= model.map.points[point].hold.has_value();
     auto& points = points_by_source_[config.name];
     points_by_digest_[points.emplace_back(point, compute_row_digest(model.map.points[point])).second] = point;
@@ -53,7 +59,17 @@ HoldReplicator::HoldReplicator(const TelemetryModel& model, Collector& collector
   }
 }
 
-void HoldReplicator::handle_tick(std::int64_t time_ms) {
+void HoldReplicator::send_message(const std::string& peer, HeldValuesMessage message) {
+  protocol::Envelope envelope;
+  *envelope.mutable_held_values() = std::move(message);
+  send_message_(peer, envelope);
+}
+
+std::int64_t HoldReplicator::send_due_requests(std::int64_t time_ms) {
+  if (transfers_.empty()) return std::numeric_limits<std::int64_t>::max();
+  // The absolute value applies after the clock has been set back.
+  if (std::abs(time_ms - tick_time_ms_) < kTickInterval.count()) return tick_time_ms_ + kTickInterval.count();
+  tick_time_ms_ = time_ms;
   std::set<Index> incomplete_sources;
   for (Transfer& transfer : transfers_) {
     update_recovery(transfer, time_ms);
@@ -64,11 +80,12 @@ void HoldReplicator::handle_tick(std::int64_t time_ms) {
       incomplete_sources.insert(transfer.source);
     }
   }
-  collector_.get_assembler().set_incomplete_sources(std::move(incomplete_sources));
+  assembler_.set_incomplete_sources(std::move(incomplete_sources));
+  return time_ms + kTickInterval.count();
 }
 
 void HoldReplicator::update_recovery(Transfer& transfer, std::int64_t time_ms) {
-  const SourceStatus& status = collector_.get_statuses()[transfer.source];
+  const SourceStatus& status = statuses_[transfer.source];
   std::optional<Recovery>& recovery = transfer.recovery;
   const std::optional<std::uint32_t> count =
       std::exchange(transfer.interruption_count, status.get_interruption_count());
@@ -102,21 +119,21 @@ void HoldReplicator::send_request(Transfer& transfer, std::int64_t time_ms) {
       transfer.request.mutable_request()->set_since_ms(recovery.is_last_pass ? 0 : recovery.since_ms);
     }
   }
-  if (*recovery.reply_delay % kResendInterval == Milliseconds(0)) send_message_(transfer.peer, transfer.request);
+  if (*recovery.reply_delay % kResendInterval == Milliseconds(0)) send_message(transfer.peer, transfer.request);
 }
 
-void HoldReplicator::handle_message(const std::string& sender, const HeldValuesMessage& message, std::int64_t time_ms) {
-  if (message.has_request()) send_message_(sender, make_reply(message));
+void HoldReplicator::handle_message(const std::string& sender, const HeldValuesMessage& message) {
+  if (message.has_request()) send_message(sender, make_reply(message));
   for (Transfer& transfer : transfers_) {
     if (message.has_reply() && transfer.recovery && transfer.recovery->reply_delay && transfer.peer == sender &&
         transfer.request.source() == message.source() && transfer.request.request_id() == message.request_id()) {
-      handle_reply(transfer, message.reply(), time_ms);
+      handle_reply(transfer, message.reply());
     }
   }
 }
 
-void HoldReplicator::handle_reply(Transfer& transfer, const protocol::HeldValuesReply& reply, std::int64_t time_ms) {
-  import_points(reply, time_ms);
+void HoldReplicator::handle_reply(Transfer& transfer, const protocol::HeldValuesReply& reply) {
+  import_points(reply);
   Recovery& recovery = *transfer.recovery;
   recovery.reply_delay.reset();
   if (transfer.request.request().cursor() == 0) recovery.since_ms = std::max<std::int64_t>(reply.progress_time_ms(), 1);
@@ -135,8 +152,7 @@ HeldValuesMessage HoldReplicator::make_reply(const HeldValuesMessage& message) c
     return answer;
   }
   const auto& points = entry->second;
-  reply.set_progress_time_ms(
-      collector_.get_statuses()[*model_.point_sources[points.front().first]].get_progress_time_ms());
+  reply.set_progress_time_ms(statuses_[*model_.point_sources[points.front().first]].get_progress_time_ms());
   std::size_t cursor = message.request().cursor();
   for (; cursor < points.size() && reply.points_size() < page_size_; ++cursor) {
     append_point(points[cursor].first, points[cursor].second, message.request().since_ms(), reply);
@@ -154,8 +170,8 @@ protocol::HeldValuesReply HoldReplicator::export_points() const {
 void HoldReplicator::append_point(Index point, const std::string& row_digest, std::int64_t since_ms,
                                   protocol::HeldValuesReply& reply) const {
   const bool has_hold = model_.map.points[point].hold.has_value();
-  const auto state = has_hold ? collector_.get_substitutes().find_register(point, since_ms) : std::nullopt;
-  const auto interval = has_hold ? std::nullopt : collector_.get_assembler().find_slow_interval(point, since_ms);
+  const auto state = has_hold ? substitutes_.find_register(point, since_ms) : std::nullopt;
+  const auto interval = has_hold ? std::nullopt : assembler_.find_slow_interval(point, since_ms);
   if (!state && !interval) return;
   HeldPoint& copy = *reply.add_points();
   copy.set_row_digest(row_digest);
@@ -177,13 +193,13 @@ void HoldReplicator::append_point(Index point, const std::string& row_digest, st
   copy.set_is_retained(state->is_fetched);
 }
 
-void HoldReplicator::import_points(const protocol::HeldValuesReply& reply, std::int64_t time_ms) {
+void HoldReplicator::import_points(const protocol::HeldValuesReply& reply) {
   for (const HeldPoint& copy : reply.points()) {
     const auto point = points_by_digest_.find(copy.row_digest());
     if (point == points_by_digest_.end()) continue;
     if (copy.has_interval()) {
-      collector_.get_assembler().merge_interval(
-          point->second, {copy.interval().previous_snapshot_id(), copy.interval().last_snapshot_id()});
+      assembler_.merge_interval(point->second,
+                                {copy.interval().previous_snapshot_id(), copy.interval().last_snapshot_id()});
     }
     HoldRegister state{{},
                        copy.device_time_ms(),
@@ -195,7 +211,7 @@ void HoldReplicator::import_points(const protocol::HeldValuesReply& reply, std::
       state.records.push_back({entry.has_value() ? std::optional(entry.value()) : std::nullopt, entry.time_ms(),
                                entry.confirmation_time_ms()});
     }
-    if (!state.records.empty()) collector_.merge_hold(point->second, state, time_ms);
+    if (!state.records.empty()) substitutes_.merge_register(point->second, state);
   }
 }
 

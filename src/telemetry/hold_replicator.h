@@ -11,30 +11,31 @@
 // A pass also copies the intervals of slow points without a hold. A source without holds does not affect the ranks,
 // because every point is expected in the three snapshots after an outage.
 
-#include "cluster/schema/held_values.pb.h"
-#include "telemetry/collector.h"
+#include "cluster/schema/messages.pb.h"
+#include "telemetry/frame_assembler.h"
 
 namespace gridse::telemetry {
 
 class HoldReplicator {
  public:
   // The message may be lost, delayed or duplicated.
-  using MessageSender = std::function<void(const std::string& peer, const protocol::HeldValuesMessage&)>;
+  using MessageSender = std::function<void(const std::string& peer, const protocol::Envelope&)>;
 
   static constexpr Milliseconds kTickInterval{50};
   // With one request per tick, it limits the share of a peer's time that a large transfer takes.
   static constexpr int kDefaultPageSize = 4000;
 
-  // `model` and `collector` must outlive this object.
-  HoldReplicator(const TelemetryModel& model, Collector& collector, const std::vector<std::string>& peers,
-                 MessageSender send_message, int page_size = kDefaultPageSize);
+  // The references must outlive this object.
+  HoldReplicator(const TelemetryModel& model, const std::vector<SourceStatus>& statuses, Substitutes& substitutes,
+                 FrameAssembler& assembler, const std::vector<std::string>& peers, MessageSender send_message,
+                 int page_size);
 
-  // Call it every kTickInterval.
-  void handle_tick(std::int64_t time_ms);
-  void handle_message(const std::string& sender, const protocol::HeldValuesMessage& message, std::int64_t time_ms);
+  // Returns the time at which to call it again.
+  std::int64_t send_due_requests(std::int64_t time_ms);
+  void handle_message(const std::string& sender, const protocol::HeldValuesMessage& message);
   // They carry the values of unchanged rows from one point map to the next.
   [[nodiscard]] protocol::HeldValuesReply export_points() const;
-  void import_points(const protocol::HeldValuesReply& reply, std::int64_t time_ms);
+  void import_points(const protocol::HeldValuesReply& reply);
 
  private:
   // What one outage of a source still needs from one peer.
@@ -55,20 +56,24 @@ class HoldReplicator {
     protocol::HeldValuesMessage request;
   };
 
+  void send_message(const std::string& peer, protocol::HeldValuesMessage message);
   void update_recovery(Transfer& transfer, std::int64_t time_ms);
   void send_request(Transfer& transfer, std::int64_t time_ms);
-  void handle_reply(Transfer& transfer, const protocol::HeldValuesReply& reply, std::int64_t time_ms);
+  void handle_reply(Transfer& transfer, const protocol::HeldValuesReply& reply);
   [[nodiscard]] protocol::HeldValuesMessage make_reply(const protocol::HeldValuesMessage& message) const;
   void append_point(Index point, const std::string& row_digest, std::int64_t since_ms,
                     protocol::HeldValuesReply& reply) const;
 
   const TelemetryModel& model_;
-  Collector& collector_;
+  const std::vector<SourceStatus>& statuses_;
+  Substitutes& substitutes_;
+  FrameAssembler& assembler_;
   MessageSender send_message_;
   int page_size_;
   std::map<std::string, std::vector<std::pair<Index, std::string>>> points_by_source_;  // with their rows' digests
   boost::unordered_flat_map<std::string, Index> points_by_digest_;
   std::vector<Transfer> transfers_;
+  std::int64_t tick_time_ms_ = 0;
 };
 
 }  // namespace gridse::telemetry

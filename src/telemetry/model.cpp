@@ -72,7 +72,7 @@ void bind_point(Index point_index, TelemetryModel& model) {
   if (!point.address) return;
   const Index source = get_source_index(*point.address, model.config);
   PointGroup& group = model.groups[source][point.address->group];
-  if (const auto* options = std::get_if<mqtt::ClientOptions>(&model.config.sources[source].options)) {
+  if (const auto* options = model.config.sources[source].find_broker_options()) {
     for (std::string key = point.address->key; !key.empty();) {
       key.resize(mqtt::get_container_key(key).size());
       group.points_by_container[key].push_back(point_index);
@@ -129,7 +129,7 @@ std::vector<Index> list_undeclared_sources(const TelemetryModel& model) {
     const std::optional<Index> source = model.point_sources[point];
     if (!source || model.map.points[point].kind == PointKind::kStatus) continue;
     const auto* options = std::get_if<c37118::ClientOptions>(&model.config.sources[*source].options);
-    if (options != nullptr && !options->address && !options->has_declared_configuration) sources.insert(*source);
+    if (options != nullptr && !options->address && !options->configuration_type) sources.insert(*source);
   }
   return {sources.begin(), sources.end()};
 }

@@ -1,152 +1,116 @@
 #include "telemetry/pipeline.h"
 
-#include <algorithm>
+#include <atomic>
+#include <boost/algorithm/string/replace.hpp>
+#include <deque>
+#include <thread>
 
-#include "gateway/ingest.h"
-#include "reader/reader.h"
-#include "telemetry/points/row_parser.h"
+#include "common/input_error.h"
+#include "telemetry/c37118/client.h"
+#include "telemetry/mqtt/subscriber.h"
 
 namespace gridse::telemetry {
 namespace {
 
-void count_frame(SourceStatus* status, const protocol::FrameResult& result) {
-  if (result.status == protocol::IngestStatus::kAccepted) {
-    status->increment_counter("accepted_frames");
-  } else if (result.status == protocol::IngestStatus::kLate) {
-    status->increment_counter("late_frames");
-  } else {
-    status->record_error("refused_frames", result.message);
+class ThreadPipeline final : public Pipeline {
+ public:
+  explicit ThreadPipeline(PipelineOptions options)
+      : options_(std::move(options)), thread_(std::bind_front(&ThreadPipeline::run_thread, this)) {}
+  ~ThreadPipeline() override { ThreadPipeline::stop(nullptr); }
+
+  void set_time(std::int64_t time_ms) override { clock_offset_ms_ = time_ms - convert_to_ms(Clock::now()); }
+
+  void post_task(Task task) override {
+    loop_.post([this, task = std::move(task)]() mutable {
+      tasks_.push_back(std::move(task));
+      if (tasks_.size() == 1) run_first_task();
+    });
   }
-}
+
+  void connect_sources() override {
+    post_task([this](Collector& collector, std::int64_t /*time_ms*/) {
+      for (Index source = 0; source < options_.model->config.sources.size(); ++source) {
+        try {
+          sources_.push_back(make_source(source));
+        } catch (const InputError& error) {
+          collector.get_statuses()[source].mark_disconnected(error.what());
+        }
+      }
+      release_due_frames();
+    });
+  }
+
+  void stop(Task last_task) override {
+    post_task([this, last_task = std::move(last_task)](Collector& collector, std::int64_t time_ms) {
+      loop_.stop();
+      sources_.clear();
+      if (last_task) last_task(collector, time_ms);
+    });
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  static std::int64_t convert_to_ms(Clock::time_point time) { return time.time_since_epoch() / Milliseconds(1); }
+  [[nodiscard]] std::int64_t get_time_ms(Clock::time_point time = Clock::now()) const {
+    return convert_to_ms(time) + clock_offset_ms_;
+  }
+
+  void run_thread() {
+    pthread_setname_np(pthread_self(), "telemetry");
+    collector_.emplace(*options_.model, options_.timing, get_time_ms(), options_.handlers, options_.list_peers());
+    loop_.run();
+  }
+
+  // A change of the topology log searches the whole network, so a long log must not delay the messages.
+  void run_first_task() {
+    tasks_.front()(*collector_, get_time_ms());
+    loop_.post([this] {
+      tasks_.pop_front();
+      if (!tasks_.empty()) run_first_task();
+    });
+  }
+
+  std::unique_ptr<Source> make_source(Index source) {
+    const SourceConfig& config = options_.model->config.sources[source];
+    SourceStatus& status = collector_->get_statuses()[source];
+    if (const auto* options = std::get_if<c37118::ClientOptions>(&config.options)) {
+      const auto gateway = std::ranges::find(options_.gateways, options_.gateway_name);
+      return c37118::make_source(loop_, *options, gateway - options_.gateways.begin(), options_.timing.period, status,
+                                 [this, source](const Message& message) {
+                                   collector_->handle_stream_message(source, message, get_time_ms());
+                                 });
+    }
+    mqtt::ClientOptions options = std::get<mqtt::ClientOptions>(config.options);
+    boost::replace_all(options.client_id, mqtt::kGatewayPlaceholder, options_.gateway_name);
+    return mqtt::make_source(
+        loop_, options, status,
+        [this, source](const Message& message) {
+          collector_->handle_message(source, message, get_time_ms(*message.read_time));
+        },
+        [this, source](Clock::time_point time) {
+          collector_->handle_progress(source, get_time_ms(time), get_time_ms());
+        });
+  }
+
+  void release_due_frames() {
+    const std::int64_t next_time_ms = collector_->release_due_frames(get_time_ms());
+    loop_.post_after(Milliseconds(next_time_ms - get_time_ms()), [this] { release_due_frames(); });
+  }
+
+  const PipelineOptions options_;
+  std::atomic<std::int64_t> clock_offset_ms_ = options_.time_ms - convert_to_ms(Clock::now());
+  net::EventLoop loop_;
+  std::optional<Collector> collector_;
+  std::vector<std::unique_ptr<Source>> sources_;
+  std::deque<Task> tasks_;  // the first has run
+  std::jthread thread_;     // last, so that it is joined first
+};
 
 }  // namespace
 
-Pipeline::Pipeline(net::EventLoop& main_loop, Options options, protocol::Ingest& ingest, protocol::Reader& reader)
-    : options_(std::move(options)),
-      model_(*options_.model),
-      main_loop_(main_loop),
-      ingest_(ingest),
-      reader_(reader),
-      follower_(std::in_place, ingest, reader, TopologyFollower::Options{model_.max_hold, options_.model_version},
-                TopologyFollower::Handlers{std::bind_front(&Pipeline::post_model, this),
-                                           std::bind_front(&Pipeline::post_changes, this),
-                                           std::bind_front(&Pipeline::post_log_state, this)}),
-      thread_([this] { run_thread(); }) {}
-
-void Pipeline::handle_message(const std::string& sender, const protocol::HeldValuesMessage& message) {
-  loop_.post([this, sender, message] { replicator_->handle_message(sender, message, get_time_ms()); });
-}
-
-void Pipeline::read_status(std::function<void(const Status&)> callback) {
-  loop_.post([this, callback = std::move(callback)] {
-    Collector& collector = receiver_->get_collector();
-    Status status{make_source_summaries(model_, collector, get_time_ms()), collector.describe_configuration_error(),
-                  unbound_row_number_.has_value()};
-    if (unbound_row_number_) {
-      status.configuration_error = fmt::format(
-          "row {} is not followed, because the active model has changed its element or stream", *unbound_row_number_);
-    }
-    main_loop_.post(std::bind_front(callback, std::move(status)));
-  });
-}
-
-void Pipeline::stop(std::function<void(HeldPoints)> callback) {
-  follower_.reset();
-  loop_.post([this, callback = std::move(callback)] {
-    on_stop_ = callback;
-    loop_.stop();
-  });
-}
-
-void Pipeline::run_thread() {
-  pthread_setname_np(pthread_self(), "telemetry");
-  start_receiver();
-  start_replicator();
-  loop_.run();
-  const HeldPoints points =
-      on_stop_ ? std::make_shared<const protocol::HeldValuesReply>(replicator_->export_points()) : nullptr;
-  replicator_.reset();
-  receiver_.reset();
-  if (!on_stop_) return;
-  main_loop_.post([this, callback = std::move(on_stop_), points] {
-    is_stopped_ = true;
-    callback(points);
-  });
-}
-
-void Pipeline::start_receiver() {
-  const auto post_reports = [this](protocol::SwitchReportBatch batch) {
-    main_loop_.post(std::bind_front(send_switch_reports, std::ref(reader_), std::move(batch)));
-  };
-  const auto gateway_index = std::ranges::find(options_.gateways, options_.gateway_name) - options_.gateways.begin();
-  receiver_.emplace(loop_, model_, options_.timing, gateway_index, options_.gateway_name, options_.get_time_ms,
-                    Collector::Handlers{std::bind_front(&Pipeline::post_frame, this), post_reports});
-  receiver_->get_collector().await_log();
-}
-
-void Pipeline::start_replicator() {
-  std::vector<std::string> peers = options_.gateways;
-  std::erase(peers, options_.gateway_name);
-  replicator_.emplace(model_, receiver_->get_collector(), peers, [this](const std::string& peer, const auto& message) {
-    protocol::Envelope envelope;
-    *envelope.mutable_held_values() = message;
-    main_loop_.post([this, peer, envelope = std::move(envelope)] { reader_.environment.send_message(peer, envelope); });
-  });
-  if (options_.held_points) replicator_->import_points(*options_.held_points, get_time_ms());
-  run_replicator_tick();
-}
-
-void Pipeline::run_replicator_tick() {
-  replicator_->handle_tick(get_time_ms());
-  loop_.post_after(HoldReplicator::kTickInterval, [this] { run_replicator_tick(); });
-}
-
-void Pipeline::post_frame(const StreamFrame& frame) {
-  main_loop_.post([this, snapshot_id = frame.snapshot_id, stream = frame.stream,
-                   body = grid::encode_binary_frame(frame.updates)]() mutable {
-    ingest_.submit_frame(snapshot_id, stream, std::move(body), std::bind_front(count_frame, options_.gateway_status));
-  });
-}
-
-// Each task may search the whole network, so messages and frames are handled between those of a long log.
-void Pipeline::post_log_task(std::function<void()> task) {
-  loop_.post([this, task = std::move(task)]() mutable {
-    log_tasks_.push_back(std::move(task));
-    if (log_tasks_.size() == 1) run_log_task();
-  });
-}
-
-void Pipeline::run_log_task() {
-  log_tasks_.front()();
-  loop_.post([this] {
-    log_tasks_.pop_front();
-    if (!log_tasks_.empty()) run_log_task();
-  });
-}
-
-void Pipeline::post_changes(std::vector<protocol::LoggedChange> changes) {
-  post_log_task(
-      [this, changes = std::move(changes)] { receiver_->get_collector().handle_changes(changes, get_time_ms()); });
-}
-
-void Pipeline::post_log_state(bool is_current) {
-  post_log_task([this, is_current] { receiver_->get_collector().set_log_current(is_current); });
-}
-
-void Pipeline::post_model(LoggedModel model) {
-  post_log_task([this, model = std::move(model)] {
-    receiver_->get_collector().handle_model(model);
-    if (!model.is_newest || !model.network) return;
-    // The frames of the previous snapshot belong to the previous model.
-    const Milliseconds delay = Milliseconds(model.first_snapshot_id - get_time_ms()) - options_.timing.period +
-                               options_.timing.get_last_release_delay();
-    loop_.post_after(std::max(delay, Milliseconds(0)), [this, network = model.network] { bind_network(*network); });
-  });
-}
-
-void Pipeline::bind_network(const IndexedNetwork& network) {
-  rebind_points(network, model_.map);
-  unbound_row_number_ = find_unbound_row(network, model_.map);
+std::unique_ptr<Pipeline> make_pipeline(PipelineOptions options) {
+  return std::make_unique<ThreadPipeline>(std::move(options));
 }
 
 }  // namespace gridse::telemetry

@@ -23,7 +23,7 @@ std::vector<PointSample> PointMatcher::match_message(Index source, const Message
   static const PointGroup unmapped_group;
   const auto entry = model_.groups[source].find(message.group);
   Arrival arrival{source, message, entry == model_.groups[source].end() ? unmapped_group : entry->second};
-  if (const auto* options = std::get_if<mqtt::ClientOptions>(&model_.config.sources[source].options)) {
+  if (const auto* options = model_.config.sources[source].find_broker_options()) {
     arrival.metadata.emplace(message, *options, arrival_time_ms);
   }
   const std::vector<Match> matches = match_samples(arrival);

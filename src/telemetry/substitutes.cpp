@@ -166,9 +166,11 @@ std::optional<HoldRegister> Substitutes::find_register(Index point, std::int64_t
   return state;
 }
 
-std::optional<std::int64_t> Substitutes::find_confirmation_time_ms(Index point) const {
-  const auto& records = entries_.at(point).state.records;
-  return !records.empty() && records.back().value ? std::optional(records.back().confirmation_time_ms) : std::nullopt;
+std::int64_t Substitutes::get_confirmation_time_ms(Index point) const {
+  const auto entry = entries_.find(point);
+  if (entry == entries_.end() || entry->second.state.records.empty()) return 0;
+  const HoldRecord& record = entry->second.state.records.back();
+  return record.value ? record.confirmation_time_ms : 0;
 }
 
 void Substitutes::record_switching(Index point, TimeRange time) {

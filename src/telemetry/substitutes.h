@@ -62,8 +62,8 @@ class Substitutes {
   [[nodiscard]] bool are_holds_suspended() const { return are_holds_suspended_; }
   // Empty unless the point has a record and, unless `since_ms` is 0, this gateway has had a sample of it since then.
   [[nodiscard]] std::optional<HoldRegister> find_register(Index point, std::int64_t since_ms) const;
-  // Returns the time from which the point's last value ages, unless that is withdrawn.
-  [[nodiscard]] std::optional<std::int64_t> find_confirmation_time_ms(Index point) const;
+  // Returns the time from which the point's last value ages, or 0 if it has none.
+  [[nodiscard]] std::int64_t get_confirmation_time_ms(Index point) const;
   [[nodiscard]] std::optional<LabelledValue> find_pseudo_value(Index point, std::int64_t snapshot_id) const;
   // Prefers a held value within its age limit to a pseudo-measurement.
   [[nodiscard]] std::optional<LabelledValue> find_substitute(Index point, std::int64_t snapshot_id) const;

@@ -229,24 +229,23 @@ bool SwitchTracker::has_reported(Index point) const {
   return is_valid(track.current) || is_valid(track.previous);
 }
 
-std::optional<DoubtfulSwitch> SwitchTracker::find_doubt(Index point, std::int64_t time_ms) const {
-  using enum SwitchDoubt;
+std::optional<SwitchDoubt> SwitchTracker::find_doubt(Index point, std::int64_t time_ms) const {
   const Track& track = tracks_.at(point);
   const SourceStatus& status = get_status(point);
   const std::optional<Milliseconds> timeout =
       model_.config.sources[*model_.point_sources[point]].get_state_timeout(Milliseconds(period_ms_));
-  if (track.is_replaced) return DoubtfulSwitch{point, kElementReplaced};
-  if (!is_log_current_) return DoubtfulSwitch{point, kLogUnreadable};
-  std::optional<DoubtfulSwitch> doubt;
+  if (track.is_replaced) return SwitchDoubt{"element_replaced"};
+  if (!is_log_current_) return SwitchDoubt{"log_unreadable"};
+  std::optional<SwitchDoubt> doubt;
   if (track.arrival_time_ms == 0 || track.interruption_count != status.get_interruption_count() ||
       !status.is_delivering()) {
-    doubt = {point, kNoReport};
+    doubt = {"no_report"};
   } else if (!track.current) {
-    doubt = {point, kInvalid};
+    doubt = {"invalid"};
   } else if (const ReportTime& last = track.current->last;
              timeout && Milliseconds(time_ms - (last.is_fetched() ? get_report_time_ms(last)
                                                                   : last.arrival_time_ms())) > *timeout) {
-    doubt = {point, kExpired};
+    doubt = {"expired"};
   }
   const bool has_current_report = !doubt;
   bool is_overridden = false;
@@ -258,14 +257,14 @@ std::optional<DoubtfulSwitch> SwitchTracker::find_doubt(Index point, std::int64_
     reported_value = track.current->value;
     if (state.is_override()) continue;
     if (!attribute.contains(*reported_value)) {
-      doubt = {point, kOutOfRange, reported_value};
+      doubt = {"out_of_range", reported_value};
     } else if (track.current->first.device_time_ms() > time_ms + period_ms_) {
-      doubt = {point, kTimeAhead, reported_value};
+      doubt = {"time_ahead", reported_value};
     } else {
-      doubt = {point, find_report(point, attribute, time_ms) ? kNotYetLogged : kUnordered, reported_value};
+      doubt = {find_report(point, attribute, time_ms) ? "not_yet_logged" : "unordered", reported_value};
     }
   }
-  if (is_overridden && !(doubt && doubt->reported_value)) return DoubtfulSwitch{point, kOverridden, reported_value};
+  if (is_overridden && !(doubt && doubt->reported_value)) return SwitchDoubt{kOverriddenCause, reported_value};
   return doubt;
 }
 

@@ -15,23 +15,12 @@
 
 namespace gridse::telemetry {
 
-// Why a source does not confirm the logged state.
-enum class SwitchDoubt : std::uint8_t {
-  kOverridden,  // by an operator's entry; with any other, the state is unknown
-  kNoReport,    // since the source last may have lost a message, or the source is stalled
-  kInvalid,
-  kExpired,
-  kElementReplaced,
-  kLogUnreadable,
-  kOutOfRange,
-  kTimeAhead,
-  kUnordered,
-  kNotYetLogged,
-};
+// With any other cause, the state is unknown. docs/telemetry-states.md lists them.
+inline constexpr std::string_view kOverriddenCause = "overridden";
 
-struct DoubtfulSwitch {
-  Index point = 0;
-  SwitchDoubt doubt = SwitchDoubt::kNoReport;
+// Why a source does not confirm the logged state.
+struct SwitchDoubt {
+  std::string_view cause;
   std::optional<int> reported_value;  // if a current report contradicts the log
 };
 
@@ -50,7 +39,7 @@ class SwitchTracker {
   std::optional<protocol::SwitchReportBatch> take_reports(std::int64_t time_ms);
 
   [[nodiscard]] bool has_reported(Index point) const;
-  [[nodiscard]] std::optional<DoubtfulSwitch> find_doubt(Index point, std::int64_t time_ms) const;
+  [[nodiscard]] std::optional<SwitchDoubt> find_doubt(Index point, std::int64_t time_ms) const;
 
  private:
   // Consecutive reports of one value, in the order of their times and without an interruption between them.

@@ -82,55 +82,38 @@ void SwitchingGraph::apply_change(const grid::TopologyChange& change, std::int64
       Edge& edge = edges_[vertex.edges[side]];
       if (edge.element != entry->second || element.statuses[side].value_or(edge.is_closed) == edge.is_closed) continue;
       edge.is_closed = !edge.is_closed;
-      record_change(changes_.switching_ms, element.id, time_ms);
+      record_change({element.id, 0}, time_ms);
     }
     if (vertex.tap && element.tap_pos && std::exchange(vertex.tap, element.tap_pos) != element.tap_pos) {
-      record_change(changes_.tap_ms, element.id, time_ms);
+      record_change({element.id, kTapAttribute}, time_ms);
     }
   }
 }
 
-void SwitchingGraph::record_transition(Id id, std::uint8_t attribute_index, TimeRange time) {
-  for (const std::int64_t time_ms : {time.earliest_ms, time.latest_ms}) {
-    record_change(attribute_index == kTapAttribute ? changes_.tap_ms : changes_.switching_ms, id, time_ms);
-  }
+void SwitchingGraph::record_transition(protocol::SwitchKey key, TimeRange time) {
+  for (const std::int64_t time_ms : {time.earliest_ms, time.latest_ms}) record_change(key, time_ms);
 }
 
-void SwitchingGraph::record_change(std::map<Id, std::int64_t>& times_ms, Id id, std::int64_t time_ms) {
-  times_ms[id] = std::max(times_ms[id], time_ms);
+void SwitchingGraph::record_change(protocol::SwitchKey key, std::int64_t time_ms) {
+  changes_[key] = std::max(changes_[key], time_ms);
   pending_times_ms_.insert(time_ms);
 }
 
+// The changes may include evaluated ones, because a late report is logged after changes that followed it.
 SwitchingGraph::AffectedPoints SwitchingGraph::take_affected_points(std::int64_t oldest_time_ms) {
   pending_times_ms_.erase(pending_times_ms_.begin(), pending_times_ms_.lower_bound(oldest_time_ms));
   if (pending_times_ms_.empty()) return {};
-  for (auto* times_ms : {&changes_.switching_ms, &changes_.tap_ms}) {
-    std::erase_if(*times_ms, [oldest_time_ms](const auto& entry) { return entry.second < oldest_time_ms; });
-  }
-  AffectedPoints affected{.time = {*std::exchange(pending_times_ms_, {}).begin()}};
-  affected.points = find_affected_points(changes_, affected.time);
-  return affected;
-}
-
-SwitchingGraph::AffectedPoints SwitchingGraph::find_affected_points(
-    const std::map<std::pair<Id, std::uint8_t>, std::int64_t>& times_ms, std::int64_t oldest_time_ms) const {
-  ChangeTimes changes;
-  for (const auto& [key, time_ms] : times_ms) {
-    std::int64_t& newest_ms = (key.second == kTapAttribute ? changes.tap_ms : changes.switching_ms)[key.first];
-    newest_ms = std::max(newest_ms, time_ms);
-  }
-  AffectedPoints affected{.time = {oldest_time_ms}};
-  affected.points = find_affected_points(changes, affected.time);
-  return affected;
+  std::erase_if(changes_, [oldest_time_ms](const auto& entry) { return entry.second < oldest_time_ms; });
+  return find_affected_points(changes_, {*std::exchange(pending_times_ms_, {}).begin()});
 }
 
 SwitchingGraph::AffectedPoints SwitchingGraph::replace_network(SwitchingGraph next, std::int64_t time_ms) {
   record_differences(*this, next, time_ms);
   record_differences(next, *this, time_ms);
   pending_times_ms_.insert(time_ms);
-  AffectedPoints affected{.time = {*pending_times_ms_.begin(), time_ms}};
-  affected.points = find_affected_points(changes_, affected.time);
-  std::ranges::copy(next.find_affected_points(changes_, affected.time), std::back_inserter(affected.points));
+  const AffectedPoints previous = find_affected_points(changes_, {*pending_times_ms_.begin(), time_ms});
+  AffectedPoints affected = next.find_affected_points(changes_, previous.time);
+  std::ranges::copy(previous.points, std::back_inserter(affected.points));
   for (std::size_t index = 0; index < held_points_.size(); ++index) {
     const HeldPoint& held = held_points_[index];
     if (held.sensor != next.held_points_[index].sensor) affected.points.push_back(held.point);
@@ -150,9 +133,9 @@ void SwitchingGraph::record_differences(const SwitchingGraph& first, const Switc
     const auto other = second.vertex_indices_.find(id);
     if (other == second.vertex_indices_.end() || second.vertices_[other->second].component != vertex.component ||
         second.list_terminals(other->second) != first.list_terminals(index)) {
-      record_change(changes_.switching_ms, id, time_ms);
+      record_change({id, 0}, time_ms);
     } else if (second.vertices_[other->second].tap != vertex.tap) {
-      record_change(changes_.tap_ms, id, time_ms);
+      record_change({id, kTapAttribute}, time_ms);
     }
   }
 }
@@ -166,22 +149,17 @@ std::vector<std::pair<Id, bool>> SwitchingGraph::list_terminals(Index element) c
   return terminals;
 }
 
-// Evaluates the changes from time.earliest_ms on, and extends `time` to the newest. They may include evaluated ones,
-// because a late report is logged after changes that followed it.
-std::vector<Index> SwitchingGraph::find_affected_points(const ChangeTimes& changes, TimeRange& time) const {
-  bool has_change = false;
-  const auto mark_vertices = [&](const std::map<Id, std::int64_t>& times_ms, std::vector<bool> is_marked) {
-    for (const auto& [id, time_ms] : times_ms) {
-      const auto entry = vertex_indices_.find(id);
-      if (time_ms < time.earliest_ms || entry == vertex_indices_.end()) continue;
-      is_marked[entry->second] = has_change = true;
-      time.latest_ms = std::max(time.latest_ms, time_ms);
-    }
-    return is_marked;
-  };
-  const std::vector<bool> is_switched = mark_vertices(changes.switching_ms, std::vector<bool>(vertices_.size()));
-  const std::vector<bool> is_changed = mark_vertices(changes.tap_ms, is_switched);
-  if (!has_change) return {};
+SwitchingGraph::AffectedPoints SwitchingGraph::find_affected_points(const ChangeTimes& changes, TimeRange time) const {
+  std::vector<bool> is_switched(vertices_.size());
+  std::vector<bool> is_changed(vertices_.size());
+  for (const auto& [key, time_ms] : changes) {
+    const auto entry = vertex_indices_.find(key.first);
+    if (time_ms < time.earliest_ms || entry == vertex_indices_.end()) continue;
+    is_changed[entry->second] = true;
+    if (key.second != kTapAttribute) is_switched[entry->second] = true;
+    time.latest_ms = std::max(time.latest_ms, time_ms);
+  }
+  if (std::ranges::count(is_changed, true) == 0) return {.time = time};
   const Regions regions = find_regions(search_tree(is_switched, /*is_switched_closed=*/true), is_changed);
   const Tree always_energized = search_tree(is_switched, /*is_switched_closed=*/false);
   const auto is_passive = [&](const Edge& edge) {
@@ -201,7 +179,7 @@ std::vector<Index> SwitchingGraph::find_affected_points(const ChangeTimes& chang
                                           : std::ranges::all_of(vertices_[held.node].edges, has_passive_injection));
     if (!is_unaffected) points.push_back(held.point);
   }
-  return points;
+  return {std::move(points), time};
 }
 
 SwitchingGraph::Tree SwitchingGraph::search_tree(const std::vector<bool>& is_switched, bool is_switched_closed) const {

@@ -11,6 +11,7 @@
 
 #include <set>
 
+#include "cluster/switch_table.h"
 #include "telemetry/model.h"
 #include "telemetry/point_sample.h"
 
@@ -18,6 +19,7 @@ namespace gridse::telemetry {
 
 class SwitchingGraph {
  public:
+  using ChangeTimes = std::map<protocol::SwitchKey, std::int64_t>;  // the newest of each attribute
   struct AffectedPoints {
     std::vector<Index> points;  // those with a hold, ascending
     TimeRange time;             // of the changes
@@ -29,13 +31,12 @@ class SwitchingGraph {
   // Ignores the elements that the network lacks.
   void apply_change(const grid::TopologyChange& change, std::int64_t time_ms);
   // States that the attribute has changed at some point of `time`, whatever its state is now.
-  void record_transition(Id id, std::uint8_t attribute_index, TimeRange time);
+  void record_transition(protocol::SwitchKey key, TimeRange time);
   // Evaluates the changes since the previous call, in linear time if there are any. Ignores those before
   // `oldest_time_ms`.
   AffectedPoints take_affected_points(std::int64_t oldest_time_ms);
-  // Evaluates changes that may have happened at these times, by element and attribute, and does not record them.
-  [[nodiscard]] AffectedPoints find_affected_points(const std::map<std::pair<Id, std::uint8_t>, std::int64_t>& times_ms,
-                                                    std::int64_t oldest_time_ms) const;
+  // Evaluates `changes` from time.earliest_ms on, without recording them, and extends `time` to the newest.
+  [[nodiscard]] AffectedPoints find_affected_points(const ChangeTimes& changes, TimeRange time) const;
   // Becomes `next`, and evaluates the differences in connections, states and sensors as a change at `time_ms`.
   AffectedPoints replace_network(SwitchingGraph next, std::int64_t time_ms);
 
@@ -61,11 +62,6 @@ class SwitchingGraph {
     Index node = 0;
     std::optional<Index> edge;  // unless it measures a node
   };
-  // The newest of each element, by its ID.
-  struct ChangeTimes {
-    std::map<Id, std::int64_t> switching_ms;
-    std::map<Id, std::int64_t> tap_ms;
-  };
   // A depth-first search from the root. The subtree of each child of the root is an island.
   struct Tree {
     std::vector<Index> order;
@@ -81,10 +77,9 @@ class SwitchingGraph {
   Index add_vertex(Id id, grid::Component component);
   void add_edge(Index element, Index node, bool is_closed);
   void add_held_points(const IndexedNetwork& network, const PointMap& map);
-  void record_change(std::map<Id, std::int64_t>& times_ms, Id id, std::int64_t time_ms);
+  void record_change(protocol::SwitchKey key, std::int64_t time_ms);
   void record_differences(const SwitchingGraph& first, const SwitchingGraph& second, std::int64_t time_ms);
   [[nodiscard]] std::vector<std::pair<Id, bool>> list_terminals(Index element) const;
-  [[nodiscard]] std::vector<Index> find_affected_points(const ChangeTimes& changes, TimeRange& time) const;
   [[nodiscard]] Tree search_tree(const std::vector<bool>& is_switched, bool is_switched_closed) const;
   [[nodiscard]] Regions find_regions(const Tree& tree, const std::vector<bool>& is_changed) const;
 

@@ -3,11 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <atomic>
 
 #include "gateway/ingest.h"
 #include "grid/network_json.h"
-#include "reader/lost_versions_error.h"
 #include "reader/reader.h"
 #include "telemetry/binding.h"
 #include "telemetry/pipeline.h"
@@ -17,8 +15,8 @@ namespace gridse::telemetry {
 namespace {
 
 using protocol::Future;
+using protocol::TelemetryReport;
 using protocol::TopologyRecord;
-using protocol::TopologyVersion;
 
 constexpr Milliseconds kStartRetryDelay{100};
 constexpr Milliseconds kClockSampleInterval{100};
@@ -29,15 +27,262 @@ constexpr int kRetryDelayFactor = 5;
 // For a gateway to reconnect and copy the held values, before the next one disconnects.
 constexpr Milliseconds kMinTurnDuration{2000};
 
-// What a gateway runs.
-struct Setup {
-  TopologyVersion files_version = 0;  // 0 for its own files
-  TelemetryInputPointer input;
-  std::vector<std::string> gateways;
-  Binding binding;  // empty unless it is one of `gateways`
-};
+class TelemetryRole final : public Telemetry {
+ public:
+  TelemetryRole(TelemetryOptions options, protocol::Ingest& ingest, protocol::Reader& reader)
+      : options_(std::move(options)), ingest_(ingest), reader_(reader) {}
 
-std::int64_t get_monotonic_time_ms() { return std::chrono::steady_clock::now().time_since_epoch() / Milliseconds(1); }
+  void start() override {
+    run_periodically(environment_, kClockSampleInterval, [this] {
+      if (running_.pipeline) running_.pipeline->set_time(get_time_ms());
+    });
+    run_periodically(environment_, kFilesPollInterval, [this] { update_report(); });
+    check_own_point_map();
+    schedule_poll({});
+  }
+
+  void handle_message(const std::string& sender, const protocol::Envelope& message) override {
+    if (!message.has_held_values() || !running_.pipeline || report_resume_time_ == Milliseconds::max()) return;
+    running_.pipeline->post_task([sender, message = message.held_values()](Collector& collector, std::int64_t) {
+      collector.get_replicator().handle_message(sender, message);
+    });
+  }
+
+  void fill_report(protocol::NodeReport& report) const override { *report.mutable_telemetry() = report_; }
+  [[nodiscard]] bool is_starting() const override { return is_starting_; }
+  [[nodiscard]] const std::filesystem::path& get_config_path() const override { return options_.config_path; }
+
+  Future<TelemetryReport> read_detailed_report() override {
+    return read_report(/*is_detailed=*/true).then([this](TelemetryReport report) {
+      *report.mutable_gateway() = describe_status(status_, /*is_detailed=*/true);
+      return report;
+    });
+  }
+
+ private:
+  struct Instance {
+    Binding binding;  // its model has moved into the pipeline
+    std::shared_ptr<Pipeline> pipeline;
+    std::shared_ptr<TopologyFollower> follower;
+  };
+
+  // No pipeline starts before the cluster time is known, because the gateway's own clock would misdate its messages.
+  [[nodiscard]] std::int64_t get_time_ms() const { return ingest_.get_cluster_time_ms().value(); }
+
+  // Returns a thread-safe function that passes its arguments to `handler` on the main thread.
+  auto bind_to_main_thread(auto handler) {
+    return [this, handler](auto... arguments) {
+      options_.post_to_main_thread(std::bind_front(handler, std::move(arguments)...));
+    };
+  }
+
+  Future<TelemetryReport> read_report(bool is_detailed) {
+    const Future<TelemetryReport> result;
+    const auto set_result = [result, version = running_.binding.files_version](TelemetryReport report) {
+      report.set_files_version(version);
+      result.set_result(std::move(report));
+    };
+    if (!running_.pipeline) {
+      set_result({});
+      return result;
+    }
+    running_.pipeline->post_task(
+        [is_detailed, post = bind_to_main_thread(set_result)](Collector& collector, std::int64_t time_ms) {
+          post(collector.make_report(time_ms, is_detailed));
+        });
+    return result;
+  }
+
+  void update_report() {
+    if (environment_.get_monotonic_time() < report_resume_time_) return;
+    read_report(/*is_detailed=*/false)
+        .on_ready([this, has_files = running_.binding.input != nullptr](const auto& report) {
+          report_ = report.get_value();
+          report_.set_has_ignored_point_map(ignoring_input_ && ignoring_input_ == running_.binding.input);
+          if (const std::string& cause = running_.binding.active_model_error;
+              report_.has_unbound_row() && !cause.empty()) {
+            *report_.mutable_configuration_error() +=
+                "; activate a point map that fits it: " + remove_invalid_utf8(cause);
+          }
+          if (!load_error_.empty()) report_.set_configuration_error(load_error_);
+          if (has_files) is_starting_ = false;
+        });
+  }
+
+  void check_own_point_map() {
+    environment_.set_timer(kOwnMapCheckInterval, [this] {
+      const TelemetryInputPointer input = running_.binding.files_version == 0 ? nullptr : running_.binding.input;
+      reader_.bulk_tasks
+          .run_task([input, path = options_.config_path] { return input && has_ignored_point_map(*input, path); })
+          .on_ready([this, input](const Future<bool>& is_ignored) {
+            ignoring_input_ = !is_ignored.get_error() && is_ignored.get_value() ? input : nullptr;
+            check_own_point_map();
+          });
+    });
+  }
+
+  // One poll, load or replacement is in progress at a time.
+  void schedule_poll(std::optional<Milliseconds> delay = std::nullopt) {
+    environment_.set_timer(delay.value_or(is_starting_ ? kStartRetryDelay : kFilesPollInterval), [this] {
+      reader_.log.read_topology(std::nullopt).on_ready([this](const Future<TopologyRecord>& head) {
+        if (head.get_error() || !ingest_.get_cluster_time_ms() || !needs_new_binding(head.get_value())) {
+          schedule_poll();
+          return;
+        }
+        const Milliseconds start_time = environment_.get_monotonic_time();
+        load_binding(reader_, options_.config_path, head.get_value(), running_.binding)
+            .on_ready(std::bind_front(&TelemetryRole::handle_binding, this, head.get_value(), start_time));
+      });
+    });
+  }
+
+  // Refused files are tried again, because their credentials may have been copied since.
+  [[nodiscard]] bool needs_new_binding(const TopologyRecord& head) const {
+    if (!running_.binding.input || head.telemetry_version() != running_.binding.files_version) return true;
+    return report_.has_unbound_row() && head.model_version() != tried_model_version_;
+  }
+
+  void handle_binding(const TopologyRecord& head, Milliseconds start_time, const Future<Binding>& result) {
+    try {
+      const Binding& binding = result.get_value();
+      tried_model_version_ = head.model_version();
+      if (binding.input == running_.binding.input && !binding.active_model_error.empty()) {
+        running_.binding.active_model_error = binding.active_model_error;
+        schedule_poll();
+        return;
+      }
+      next_ = make_instance(binding);
+      environment_.set_timer(running_.pipeline ? compute_turn_delay() : Milliseconds(0),
+                             [this] { replace_instance(); });
+    } catch (const InputError& error) {
+      tried_model_version_ = head.model_version();
+      handle_refusal(head.telemetry_version(), remove_invalid_utf8(error.what()));
+      schedule_poll(kFilesPollInterval + kRetryDelayFactor * (environment_.get_monotonic_time() - start_time));
+    } catch (const std::exception& error) {
+      status_.record_error("failed_reads", error.what());
+      schedule_poll();
+    }
+  }
+
+  // Activated files are corrected through a gateway, so they never stop one.
+  void handle_refusal(protocol::TopologyVersion files_version, const std::string& reason) {
+    if (files_version == 0 && is_starting_) {
+      // Not an InputError, on which a supervisor would stop the machine's other nodes too.
+      environment_.set_timer({}, [reason] { throw std::runtime_error("the telemetry files are invalid: " + reason); });
+      return;
+    }
+    load_error_ = fmt::format("the files of topology version {} are not in use: {}", files_version, reason);
+    status_.record_error("invalid_configurations", load_error_);
+    is_starting_ = false;
+  }
+
+  // The pipeline builds its collector and reads the topology log while its predecessor still runs.
+  Instance make_instance(Binding binding) {
+    const std::shared_ptr<TelemetryModel> model = std::move(binding.model);
+    if (!model) return {std::move(binding)};
+    const auto submit_frame = [this](std::int64_t snapshot_id, const std::string& stream, std::string& body) {
+      ingest_.submit_frame(snapshot_id, stream, std::move(body), std::bind_front(&TelemetryRole::count_frame, this));
+    };
+    const auto on_frame = [post = bind_to_main_thread(submit_frame)](const StreamFrame& frame) {
+      post(frame.snapshot_id, frame.stream, grid::encode_binary_frame(frame.updates));
+    };
+    const TopologyFollower::Options log_options{model->max_hold, binding.model_version};
+    PipelineOptions options{
+        model,
+        select_timing(model->config, reader_.cluster),
+        get_time_ms(),
+        binding.gateways,
+        environment_.get_node_name(),
+        {on_frame, bind_to_main_thread(std::bind_front(send_switch_reports, std::ref(reader_))),
+         bind_to_main_thread(std::bind_front(&protocol::Environment::send_message, &environment_))}};
+    const std::shared_ptr<Pipeline> pipeline =
+        options_.make_pipeline ? options_.make_pipeline(std::move(options)) : make_pipeline(std::move(options));
+    pipeline->post_task([](Collector& collector, std::int64_t) { collector.await_log(); });
+    const auto post_update = [&target = *pipeline](LogUpdate update) {
+      target.post_task([update = std::move(update)](Collector& collector, std::int64_t time_ms) {
+        collector.handle_log_update(update, time_ms);
+      });
+    };
+    return {std::move(binding), pipeline,
+            std::make_shared<TopologyFollower>(ingest_, reader_, log_options, post_update)};
+  }
+
+  void count_frame(const protocol::FrameResult& result) {
+    if (result.status == protocol::IngestStatus::kAccepted) {
+      status_.increment_counter("accepted_frames");
+    } else if (result.status == protocol::IngestStatus::kLate) {
+      status_.increment_counter("late_frames");
+    } else {
+      status_.record_error("refused_frames", result.message);
+    }
+  }
+
+  // A turn begins when a snapshot's frames have left, so even a lone gateway has the rest of the period to reconnect.
+  // The turns follow from the cluster time alone, so no two gateways disconnect together.
+  [[nodiscard]] Milliseconds compute_turn_delay() const {
+    const std::vector<std::string>& gateways = running_.binding.gateways;
+    const Timing timing = select_timing(running_.binding.input->config, reader_.cluster);
+    const Milliseconds turn = timing.period * ((kMinTurnDuration - Milliseconds(1)) / timing.period + 1);
+    const std::int64_t index = std::ranges::find(gateways, environment_.get_node_name()) - gateways.begin();
+    const Milliseconds cycle = turn * std::ssize(gateways);
+    const Milliseconds phase = (Milliseconds(get_time_ms()) - timing.get_last_release_delay() - turn * index) % cycle;
+    // A gateway that gives up the sources leaves its successor a cycle to connect.
+    return cycle - phase + (next_.pipeline ? Milliseconds(0) : cycle);
+  }
+
+  // Afterwards next_ has the previous instance, until that has stopped.
+  void replace_instance() {
+    std::swap(running_, next_);
+    next_.follower.reset();
+    if (!next_.pipeline) {
+      connect_instance(nullptr);
+      return;
+    }
+    report_resume_time_ = Milliseconds::max();
+    next_.pipeline->stop([post = bind_to_main_thread(std::bind_front(&TelemetryRole::connect_instance, this))](
+                             Collector& collector, std::int64_t) {
+      post(std::make_shared<const protocol::HeldValuesReply>(collector.get_replicator().export_points()));
+    });
+  }
+
+  void connect_instance(const std::shared_ptr<const protocol::HeldValuesReply>& held_points) {
+    if (running_.binding.files_version != 0) {
+      spdlog::info("telemetry: using the files of topology version {}, and of {} only the credentials",
+                   running_.binding.files_version, options_.config_path.string());
+    }
+    for (const std::string& error : running_.binding.skipped_row_errors) status_.record_error("skipped_rows", error);
+    if (running_.pipeline) {
+      running_.pipeline->set_time(get_time_ms());
+      running_.pipeline->post_task([held_points](Collector& collector, std::int64_t) {
+        if (held_points) collector.get_replicator().import_points(*held_points);
+      });
+      running_.pipeline->connect_sources();
+    }
+    // Freeing a large model would delay the main thread's frames.
+    reader_.bulk_tasks.run_task(
+        [previous = std::exchange(next_, {})]() mutable { return bool{std::exchange(previous, {}).pipeline}; });
+    load_error_.clear();
+    report_.clear_has_unbound_row();
+    // After a replacement, a report from before the sources have reconnected would be a false alarm.
+    report_resume_time_ = environment_.get_monotonic_time() + (held_points ? kFilesPollInterval : Milliseconds(0));
+    update_report();
+    schedule_poll(kFilesPollInterval);
+  }
+
+  const TelemetryOptions options_;
+  protocol::Ingest& ingest_;
+  protocol::Reader& reader_;
+  protocol::Environment& environment_ = reader_.environment;
+  SourceStatus status_{environment_.get_node_name()};
+  TelemetryReport report_;
+  Milliseconds report_resume_time_{};  // the maximum while the previous pipeline stops
+  bool is_starting_ = true;
+  protocol::TopologyVersion tried_model_version_ = 0;
+  std::string load_error_;
+  TelemetryInputPointer ignoring_input_;  // the activated files that the gateway's own point map was found to follow
+  Instance running_;
+  Instance next_;
+};
 
 }  // namespace
 
@@ -46,256 +291,9 @@ void check_telemetry(const std::filesystem::path& config_path, std::string_view 
   print_map_warnings(build_valid_model(read_local_files(config_path), grid::parse_network(network_json), cluster).map);
 }
 
-class Telemetry::Implementation {
- public:
-  Implementation(net::EventLoop& loop, TelemetryOptions options, protocol::ClusterDescription cluster,
-                 protocol::Ingest& ingest, protocol::Reader& reader)
-      : options_(std::move(options)),
-        cluster_(std::move(cluster)),
-        loop_(loop),
-        ingest_(ingest),
-        reader_(reader),
-        clock_timer_(loop),
-        poll_timer_(loop),
-        report_timer_(loop) {
-    sample_cluster_time();
-    schedule_poll({});
-    update_report();
-    check_own_point_map();
-  }
-
-  [[nodiscard]] bool is_starting() const { return is_starting_; }
-  [[nodiscard]] const std::filesystem::path& get_config_path() const { return options_.config_path; }
-  [[nodiscard]] const protocol::TelemetryReport& get_report() const { return report_; }
-
-  void handle_message(const std::string& sender, const protocol::HeldValuesMessage& message) {
-    if (pipeline_) pipeline_->handle_message(sender, message);
-  }
-
-  void read_status(std::function<void(std::string)> callback) {
-    read_pipeline_status([this, callback = std::move(callback), is_active = pipeline_ != nullptr,
-                          version = setup_.files_version](const Pipeline::Status& status) {
-      callback(format_telemetry_status(status_, is_active, version, status.sources));
-    });
-  }
-
- private:
-  // No pipeline starts before the cluster time is known, because the gateway's own clock would misdate its messages.
-  void sample_cluster_time() {
-    clock_offset_ms_ = ingest_.get_cluster_time_ms().value_or(0) - get_monotonic_time_ms();
-    clock_timer_.start(kClockSampleInterval, [this] { sample_cluster_time(); });
-  }
-
-  [[nodiscard]] std::int64_t get_time_ms() const { return get_monotonic_time_ms() + clock_offset_ms_; }
-
-  void read_pipeline_status(const std::function<void(const Pipeline::Status&)>& callback) {
-    pipeline_ ? pipeline_->read_status(callback) : callback({});
-  }
-
-  void update_report() {
-    report_timer_.start(kFilesPollInterval, [this] { update_report(); });
-    read_pipeline_status([this, version = setup_.files_version](const Pipeline::Status& status) {
-      has_unbound_row_ = status.has_unbound_row;
-      report_ = make_telemetry_report(status.sources);
-      report_.set_files_version(version);
-      report_.set_has_ignored_point_map(has_ignored_point_map_);
-      std::string error = status.configuration_error;
-      if (const std::string& cause = setup_.binding.active_model_error; has_unbound_row_ && !cause.empty()) {
-        error += "; activate a point map that fits it: " + remove_invalid_utf8(cause);
-      }
-      report_.set_configuration_error(load_error_.empty() ? error : load_error_);
-    });
-  }
-
-  void check_own_point_map() {
-    const auto has_ignored_edit = [setup_version = setup_.files_version, input = setup_.input,
-                                   path = options_.config_path] {
-      return setup_version != 0 && has_ignored_point_map(*input, path);
-    };
-    reader_.bulk_tasks.run_task(has_ignored_edit).on_ready([this, input = setup_.input](const Future<bool>& result) {
-      has_ignored_point_map_ = input == setup_.input && !result.get_error() && result.get_value();
-      check_timer_.start(kOwnMapCheckInterval, [this] { check_own_point_map(); });
-    });
-  }
-
-  void schedule_poll(Milliseconds delay) {
-    poll_timer_.start(delay, [this] {
-      std::erase_if(stopped_pipelines_, [](const auto& pipeline) { return pipeline->is_idle(); });
-      reader_.log.read_topology(std::nullopt).on_ready([this](const Future<TopologyRecord>& head) {
-        if (head.get_error() || !ingest_.get_cluster_time_ms() || !needs_new_setup(head.get_value())) {
-          schedule_poll(is_starting_ ? kStartRetryDelay : kFilesPollInterval);
-        } else {
-          sample_cluster_time();
-          const std::int64_t start_time_ms = get_monotonic_time_ms();
-          load_setup(head.get_value())
-              .on_ready(std::bind_front(&Implementation::handle_setup, this, head.get_value(), start_time_ms));
-        }
-      });
-    });
-  }
-
-  // Refused files are tried again, because their credentials may have been copied since.
-  [[nodiscard]] bool needs_new_setup(const TopologyRecord& head) const {
-    if (!setup_.input || head.telemetry_version() != setup_.files_version) return true;
-    return has_unbound_row_ && head.model_version() != tried_model_version_;
-  }
-
-  Future<TelemetryInputPointer> load_input(const TopologyRecord& head) {
-    const std::filesystem::path& path = options_.config_path;
-    if (setup_.input && head.telemetry_version() == setup_.files_version) return Future(setup_.input);
-    if (!head.has_telemetry_files()) {
-      return reader_.bulk_tasks.run_task(
-          [path] { return std::make_shared<const TelemetryInput>(read_local_files(path)); });
-    }
-    const auto use_head = [head](const protocol::LostVersionsError&) { return head; };
-    return catch_lost_versions(reader_.log.read_topology(head.telemetry_version()), use_head)
-        .then([this, path](const TopologyRecord& activation) {
-          return load_activated_files(reader_, activation).then([=, this](const protocol::TelemetryFiles& files) {
-            return reader_.bulk_tasks.run_task([path, files, time_ms = activation.recorded_time_ms()] {
-              auto input = std::make_shared<TelemetryInput>(decode_activated_files(files, path));
-              input->modification_time_ms = time_ms;
-              return TelemetryInputPointer(std::move(input));
-            });
-          });
-        });
-  }
-
-  Future<Setup> load_setup(const TopologyRecord& head) {
-    return load_input(head).then([this, head](const TelemetryInputPointer& input) {
-      const Setup setup{head.telemetry_version(), input, select_gateways(input->config, cluster_)};
-      if (std::ranges::count(setup.gateways, options_.gateway_name) == 0) return Future(setup);
-      const bool is_running = input == setup_.input;
-      const Future<Binding> result =
-          is_running || head.has_telemetry_files()
-              ? bind_files(reader_, input, head, is_running ? setup_.binding.base_version : head.telemetry_version())
-              : bind_local_files(reader_, input, head);
-      return result.then(
-          [setup](const Binding& binding) { return Setup{setup.files_version, setup.input, setup.gateways, binding}; });
-    });
-  }
-
-  void handle_setup(const TopologyRecord& head, std::int64_t start_time_ms, const Future<Setup>& result) {
-    try {
-      const Setup& setup = result.get_value();
-      tried_model_version_ = head.model_version();
-      if (setup.input == setup_.input && !setup.binding.active_model_error.empty()) {
-        setup_.binding.active_model_error = setup.binding.active_model_error;
-        schedule_poll(kFilesPollInterval);
-        return;
-      }
-      poll_timer_.start(pipeline_ ? compute_turn_delay(setup) : Milliseconds(0),
-                        [this, setup] { replace_pipeline(setup); });
-    } catch (const InputError& error) {
-      tried_model_version_ = head.model_version();
-      handle_refusal(head.telemetry_version(), remove_invalid_utf8(error.what()));
-      schedule_poll(kFilesPollInterval + kRetryDelayFactor * Milliseconds(get_monotonic_time_ms() - start_time_ms));
-    } catch (const std::exception& error) {
-      status_.record_error("failed_reads", error.what());
-      schedule_poll(is_starting_ ? kStartRetryDelay : kFilesPollInterval);
-    }
-  }
-
-  // Activated files are corrected through a gateway, so they never stop one.
-  void handle_refusal(TopologyVersion files_version, const std::string& reason) {
-    if (files_version == 0 && is_starting_) {
-      // Not an InputError, on which a supervisor would stop the machine's other nodes too.
-      loop_.post([reason] { throw std::runtime_error("the telemetry files are invalid: " + reason); });
-      return;
-    }
-    load_error_ = fmt::format("the files of topology version {} are not in use: {}", files_version, reason);
-    status_.record_error("invalid_configurations", load_error_);
-    is_starting_ = false;
-  }
-
-  // A turn begins when a snapshot's frames have left, so even a lone gateway has the rest of the period to reconnect.
-  // The turns follow from the cluster time alone, so no two gateways disconnect together.
-  [[nodiscard]] Milliseconds compute_turn_delay(const Setup& next) const {
-    const Timing timing = select_timing(setup_.input->config, cluster_);
-    const Milliseconds turn = timing.period * ((kMinTurnDuration - Milliseconds(1)) / timing.period + 1);
-    const std::int64_t index = std::ranges::find(setup_.gateways, options_.gateway_name) - setup_.gateways.begin();
-    const Milliseconds cycle = turn * std::ssize(setup_.gateways);
-    const Milliseconds phase = (Milliseconds(get_time_ms()) - timing.get_last_release_delay() - turn * index) % cycle;
-    // A gateway that gives up the sources leaves its successor a cycle to connect.
-    return cycle - phase + (next.binding.model ? Milliseconds(0) : cycle);
-  }
-
-  void replace_pipeline(const Setup& setup) {
-    if (!pipeline_) {
-      start_pipeline(setup, nullptr);
-      return;
-    }
-    pipeline_->stop(std::bind_front(&Implementation::start_pipeline, this, setup));
-    stopped_pipelines_.push_back(std::move(pipeline_));
-    report_timer_.cancel();
-  }
-
-  void start_pipeline(const Setup& setup, const Pipeline::HeldPoints& held_points) {
-    setup_ = setup;
-    if (setup.files_version != 0)
-      spdlog::info("telemetry: using the files of topology version {}, and of {} only the credentials",
-                   setup.files_version, options_.config_path.string());
-    for (const std::string& error : setup.binding.skipped_row_errors) status_.record_error("skipped_rows", error);
-    if (setup.binding.model) {
-      pipeline_ = std::make_unique<Pipeline>(
-          loop_,
-          Pipeline::Options{.model = setup.binding.model,
-                            .model_version = setup.binding.model_version,
-                            .timing = select_timing(setup.input->config, cluster_),
-                            .gateways = setup.gateways,
-                            .gateway_name = options_.gateway_name,
-                            .get_time_ms = std::bind_front(&Implementation::get_time_ms, this),
-                            .gateway_status = &status_,
-                            .held_points = held_points},
-          ingest_, reader_);
-    }
-    load_error_.clear();
-    has_unbound_row_ = has_ignored_point_map_ = false;
-    // After a replacement, a report from before the sources have reconnected would be a false alarm.
-    held_points ? report_timer_.start(kFilesPollInterval, [this] { update_report(); }) : update_report();
-    read_pipeline_status([this](const Pipeline::Status& /*status*/) { is_starting_ = false; });
-    schedule_poll(kFilesPollInterval);
-  }
-
-  const TelemetryOptions options_;
-  const protocol::ClusterDescription cluster_;
-  std::atomic<std::int64_t> clock_offset_ms_ = 0;
-  net::EventLoop& loop_;
-  protocol::Ingest& ingest_;
-  protocol::Reader& reader_;
-  net::Timer clock_timer_;
-  net::Timer poll_timer_;  // also waits for the gateway's turn, so that one setup is in progress at a time
-  net::Timer report_timer_;
-  net::Timer check_timer_{loop_};
-  SourceStatus status_{options_.gateway_name};
-  protocol::TelemetryReport report_;
-  bool is_starting_ = true;
-  Setup setup_;
-  TopologyVersion tried_model_version_ = 0;
-  bool has_unbound_row_ = false;
-  bool has_ignored_point_map_ = false;
-  std::string load_error_;
-  std::vector<std::unique_ptr<Pipeline>> stopped_pipelines_;  // until they are idle
-  std::unique_ptr<Pipeline> pipeline_;
-};
-
-Telemetry::Telemetry(net::EventLoop& loop, const TelemetryOptions& options, const protocol::ClusterDescription& cluster,
-                     protocol::Ingest& ingest, protocol::Reader& reader)
-    : implementation_(std::make_unique<Implementation>(loop, options, cluster, ingest, reader)) {}
-
-Telemetry::~Telemetry() = default;
-
-bool Telemetry::is_starting() const { return implementation_->is_starting(); }
-
-const std::filesystem::path& Telemetry::get_config_path() const { return implementation_->get_config_path(); }
-
-const protocol::TelemetryReport& Telemetry::get_report() const { return implementation_->get_report(); }
-
-void Telemetry::handle_message(const std::string& sender, const protocol::HeldValuesMessage& message) {
-  implementation_->handle_message(sender, message);
-}
-
-void Telemetry::read_status(std::function<void(std::string)> callback) {
-  implementation_->read_status(std::move(callback));
+std::unique_ptr<Telemetry> make_telemetry(TelemetryOptions options, protocol::Ingest& ingest,
+                                          protocol::Reader& reader) {
+  return std::make_unique<TelemetryRole>(std::move(options), ingest, reader);
 }
 
 }  // namespace gridse::telemetry

@@ -9,13 +9,12 @@
 // accepts the frames under every later model too, and the points take that model's sigmas and tap ranges.
 
 #include <filesystem>
-#include <memory>
 
 #include "cluster/cluster.h"
-#include "net/event_loop.h"
+#include "cluster/environment.h"
+#include "cluster/future.h"
 
 namespace gridse::protocol {
-class HeldValuesMessage;
 class Ingest;
 class TelemetryReport;
 struct Reader;
@@ -23,36 +22,30 @@ struct Reader;
 
 namespace gridse::telemetry {
 
-struct TelemetryOptions {
-  std::filesystem::path config_path;
-  std::string gateway_name;
-};
+class Pipeline;
+struct PipelineOptions;
 
 // Throws InputError unless the configuration and its point map fit the network and the cluster.
 void check_telemetry(const std::filesystem::path& config_path, std::string_view network_json,
                      const protocol::ClusterDescription& cluster);
 
-class Telemetry {
- public:
-  // All references must outlive this object, and `loop`, the gateway's main thread, must not run after its destruction.
-  // If the gateway's own files apply and are invalid, `loop` throws a std::runtime_error.
-  Telemetry(net::EventLoop& loop, const TelemetryOptions& options, const protocol::ClusterDescription& cluster,
-            protocol::Ingest& ingest, protocol::Reader& reader);
-  ~Telemetry();
-
-  void handle_message(const std::string& sender, const protocol::HeldValuesMessage& message);
-  // Whether it is still loading its configuration or the model.
-  [[nodiscard]] bool is_starting() const;
-  // The gateway's own telemetry.toml.
-  [[nodiscard]] const std::filesystem::path& get_config_path() const;
-  // It is at most a second old.
-  [[nodiscard]] const protocol::TelemetryReport& get_report() const;
-  // Passes the state and the counters of each source, as JSON, to `callback` on the main thread.
-  void read_status(std::function<void(std::string json)> callback);
-
- private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+struct TelemetryOptions {
+  std::filesystem::path config_path;                                        // the gateway's own telemetry.toml
+  std::function<void(protocol::Callback)> post_to_main_thread;              // thread-safe
+  std::function<std::unique_ptr<Pipeline>(PipelineOptions)> make_pipeline;  // empty for that of pipeline.h
 };
+
+// If the gateway's own files apply and are invalid, one of its timers throws a std::runtime_error.
+class Telemetry : public protocol::Role {
+ public:
+  // Whether it is still loading its configuration or the model.
+  [[nodiscard]] virtual bool is_starting() const = 0;
+  [[nodiscard]] virtual const std::filesystem::path& get_config_path() const = 0;
+  // Unlike the node's report, which is up to a second old, it has the counters and longer lists.
+  virtual protocol::Future<protocol::TelemetryReport> read_detailed_report() = 0;
+};
+
+// Both references must outlive the result.
+std::unique_ptr<Telemetry> make_telemetry(TelemetryOptions options, protocol::Ingest& ingest, protocol::Reader& reader);
 
 }  // namespace gridse::telemetry

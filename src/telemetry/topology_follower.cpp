@@ -18,26 +18,31 @@ constexpr Milliseconds kMaxUnreadableDuration{5000};
 }  // namespace
 
 TopologyFollower::TopologyFollower(const protocol::Ingest& ingest, protocol::Reader& reader, Options options,
-                                   Handlers handlers)
-    : ingest_(ingest), reader_(reader), options_(options), handlers_(std::move(handlers)), scope_(reader.environment) {
+                                   Handler on_update)
+    : ingest_(ingest),
+      reader_(reader),
+      options_(options),
+      on_update_(std::move(on_update)),
+      scope_(reader.environment) {
   schedule_poll({});
 }
 
-template <typename Value, typename Handler>
-void TopologyFollower::continue_with(const protocol::Future<Value>& future, Handler handler) {
-  future.on_ready(scope_.guard_callback([this, handler = std::move(handler)](const protocol::Future<Value>& ready) {
-    try {
-      handler(ready.get_value());
-      return;
-    } catch (const protocol::LostVersionsError&) {
-      has_lost_versions_ = true;
-      version_ = 0;
-    } catch (const std::exception& error) {
-      spdlog::debug("telemetry: cannot read the topology log: {}", error.what());
-    }
-    record_read_result(/*is_successful=*/false);
-    schedule_poll(kLogRetryDelay);
-  }));
+template <typename Value, typename Continuation>
+void TopologyFollower::continue_with(const protocol::Future<Value>& future, Continuation continuation) {
+  future.on_ready(
+      scope_.guard_callback([this, continuation = std::move(continuation)](const protocol::Future<Value>& ready) {
+        try {
+          continuation(ready.get_value());
+          return;
+        } catch (const protocol::LostVersionsError&) {
+          has_lost_versions_ = true;
+          version_ = 0;
+        } catch (const std::exception& error) {
+          spdlog::debug("telemetry: cannot read the topology log: {}", error.what());
+        }
+        record_read_result(/*is_successful=*/false);
+        schedule_poll(kLogRetryDelay);
+      }));
 }
 
 void TopologyFollower::schedule_poll(Milliseconds delay) {
@@ -71,14 +76,14 @@ void TopologyFollower::find_start(const Record& record) {
 void TopologyFollower::load_model(const Record& record, protocol::TopologyVersion version,
                                   const protocol::StateCheckpoint& states, std::int64_t time_ms) {
   const auto pass_model = [=, this](const std::shared_ptr<const IndexedNetwork>& network) {
-    handlers_.on_model({.network = network,
-                        .states = protocol::parse_logged_update(states.update_json()),
-                        .table = {states, version, record.recorded_time_ms()},
-                        .model_version = record.model_version(),
-                        .time_ms = time_ms,
-                        .first_snapshot_id = record.effective_snapshot_id(),
-                        .is_newest = record.model_version() == head_.model_version(),
-                        .follows_lost_versions = version_ == 0 && has_lost_versions_});
+    on_update_(LoggedModel{.network = network,
+                           .states = protocol::parse_logged_update(states.update_json()),
+                           .table = {states, version, record.recorded_time_ms()},
+                           .model_version = record.model_version(),
+                           .time_ms = time_ms,
+                           .first_snapshot_id = record.effective_snapshot_id(),
+                           .is_newest = record.model_version() == head_.model_version(),
+                           .follows_lost_versions = version_ == 0 && has_lost_versions_});
     version_ = version;
     read_next_page();
   };
@@ -114,7 +119,7 @@ void TopologyFollower::handle_page(const std::vector<Record>& records) {
       changes.push_back(protocol::parse_logged_change(*record));
     }
     version_ += std::ssize(changes);
-    handlers_.on_changes(std::move(changes));
+    on_update_(std::move(changes));
   }
   if (activation == records.end()) {
     read_next_page();
@@ -129,7 +134,7 @@ void TopologyFollower::record_read_result(bool is_successful) {
   const Milliseconds time = reader_.environment.get_monotonic_time();
   if (is_successful) head_time_ = time;
   const bool is_current = is_successful || (is_log_current_ && time - head_time_ < kMaxUnreadableDuration);
-  if (std::exchange(is_log_current_, is_current) != is_current) handlers_.on_log_state(is_current);
+  if (std::exchange(is_log_current_, is_current) != is_current) on_update_(is_current);
 }
 
 void send_switch_reports(protocol::Reader& reader, protocol::SwitchReportBatch batch) {

@@ -28,30 +28,27 @@ struct LoggedModel {
   bool follows_lost_versions = false;  // so anything may have changed up to time_ms
 };
 
+// A model; changes that were recorded in the same period; or whether the log is current. That is true once its head is
+// reached, which it is not at the start, and false once it has been unreadable for longer than an election takes.
+using LogUpdate = std::variant<LoggedModel, std::vector<protocol::LoggedChange>, bool>;
+
 class TopologyFollower {
  public:
   struct Options {
     Milliseconds max_hold{};
     protocol::TopologyVersion model_version = protocol::kInitialTopologyVersion;  // of the TelemetryModel
   };
-  struct Handlers {
-    std::function<void(LoggedModel)> on_model;
-    // Takes changes that were recorded in the same period.
-    std::function<void(std::vector<protocol::LoggedChange>)> on_changes;
-    // Takes true when the head of the log is reached, which it is not at the start, and false once the log has been
-    // unreadable for longer than an election takes.
-    std::function<void(bool is_current)> on_log_state;
-  };
+  using Handler = std::function<void(LogUpdate)>;
 
   // Both references must outlive this object, which may be destroyed at any time.
-  TopologyFollower(const protocol::Ingest& ingest, protocol::Reader& reader, Options options, Handlers handlers);
+  TopologyFollower(const protocol::Ingest& ingest, protocol::Reader& reader, Options options, Handler on_update);
 
  private:
   using Record = protocol::TopologyRecord;
 
-  // Passes the value of `future` to `handler`. If either fails, the log is read again later.
-  template <typename Value, typename Handler>
-  void continue_with(const protocol::Future<Value>& future, Handler handler);
+  // Passes the value of `future` to `continuation`. If either fails, the log is read again later.
+  template <typename Value, typename Continuation>
+  void continue_with(const protocol::Future<Value>& future, Continuation continuation);
   void schedule_poll(Milliseconds delay);
   // Starts at the checkpoint or the activation of `record`, or at an earlier one.
   void find_start(const Record& record);
@@ -65,7 +62,7 @@ class TopologyFollower {
   const protocol::Ingest& ingest_;
   protocol::Reader& reader_;
   Options options_;
-  Handlers handlers_;
+  Handler on_update_;
   protocol::CancellationScope scope_;
   Record head_;
   protocol::TopologyVersion version_ = 0;  // the last that was passed on; 0 before the start

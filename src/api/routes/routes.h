@@ -33,7 +33,7 @@ struct Services {
   alarms::AlarmStore alarm_store{reader.environment};
   alarms::Monitor alarm_monitor{reader, *ingest, alarm_store, cluster.period};
   AccessControl access;
-  std::optional<telemetry::Telemetry> telemetry;
+  std::unique_ptr<telemetry::Telemetry> telemetry;
 };
 
 // Encodes an estimate for a reader, which ends the delivery stage of the snapshot's wait.

@@ -13,7 +13,6 @@
 #include "cluster/role_names.h"
 #include "cluster/timeouts.h"
 #include "cluster/transaction.h"
-#include "telemetry/status_report.h"
 
 namespace gridse::api {
 namespace {
@@ -288,16 +287,6 @@ std::vector<std::string> list_warnings(const Services& services, const ClusterSt
                                    name, fmt::gmtime(expiry_time)));
   }
   return warnings;
-}
-
-Json describe_switches(const auto& switches) {
-  Json::array_t list;
-  for (const protocol::TelemetryReport::Switch& entry : switches) {
-    JsonWriter writer;
-    telemetry::write_switch(entry, writer);
-    list.push_back(Json::parse(writer.get_text()));
-  }
-  return list;
 }
 
 Json describe_source(const std::string& name, const SourceHealth& health) {

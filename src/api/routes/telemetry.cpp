@@ -1,6 +1,7 @@
 #include "telemetry/telemetry.h"
 
 #include "api/routes/activation.h"
+#include "api/telemetry_health.h"
 #include "cluster/placement/placement.h"
 #include "cluster/record_codec.h"
 #include "common/compression.h"
@@ -11,6 +12,7 @@
 namespace gridse::api {
 namespace {
 
+using protocol::TelemetryReport;
 using protocol::TopologyRecord;
 
 constexpr std::size_t kFilesSizeLimit = 64'000'000;
@@ -27,10 +29,30 @@ telemetry::Telemetry& get_telemetry(Services& services) {
   return *services.telemetry;
 }
 
+Json describe_counters(const TelemetryReport::Source& source) {
+  return {{"last_error", source.last_error().empty() ? Json() : Json(source.last_error())},
+          {"counters", std::map<std::string, std::uint64_t>(source.counters().begin(), source.counters().end())}};
+}
+
 Future<net::HttpResponse> get_telemetry_status(Services& services, const Request& /*request*/) {
-  const Future<net::SharedBytes> body;
-  get_telemetry(services).read_status([body](std::string json) { body.set_result(net::share_bytes(std::move(json))); });
-  return respond_with_body(body);
+  return get_telemetry(services).read_detailed_report().then([&services](const TelemetryReport& report) {
+    Json json = {{"gateway", services.reader.environment.get_node_name()},
+                 {"active", report.is_active()},
+                 {"telemetry_version", report.files_version() == 0 ? Json() : Json(report.files_version())}};
+    json.update(describe_counters(report.gateway()));
+    json["sources"] = Json::array();
+    for (const auto& [name, source] :
+         std::map<std::string, TelemetryReport::Source>(report.sources().begin(), report.sources().end())) {
+      Json entry = {{"name", name}, {"connected", source.is_connected()}};
+      entry.update(describe_counters(source));
+      entry.update({{"missing_point_count", source.missing_point_count()},
+                    {"missing_points", source.missing_points()},
+                    {"unknown_switches", describe_switches(source.unknown_switches())},
+                    {"overridden_switches", describe_switches(source.overridden_switches())}});
+      json["sources"].push_back(std::move(entry));
+    }
+    return make_json_response(json);
+  });
 }
 
 // Validates the files in the form that the gateways will read.

@@ -47,9 +47,8 @@ class Client final : public Source {
       schedule_reconnect(error.what());
       return;
     }
-    const bool has_configuration_3 = session_ && session_->has_configuration_3();
     session_.emplace(options_, period_, status_, std::bind_front(&Client::send_command, this), on_message_,
-                     has_configuration_3, session_ ? session_->get_stop_backoff() : StopBackoff());
+                     session_ ? session_->get_stop_backoff() : StopBackoff());
     schedule_tick();
   }
 

@@ -17,8 +17,8 @@ struct ClientOptions {
   std::vector<net::Address> listen_addresses;
   // The IP addresses whose datagrams to listen_addresses are used. Empty for those of the host name in `address`.
   std::vector<std::string> senders;
-  bool has_declared_configuration = false;  // required to measure with an unsolicited stream
-  bool prefers_configuration_3 = false;
+  // 2 or 3. Without it, CFG-2 is requested, and an unsolicited stream may send either but has no measurements.
+  std::optional<int> configuration_type;
   Milliseconds timeout{5000};  // without a decodable data frame, after which the client reconnects
   QualityOptions quality;
 };

@@ -10,8 +10,6 @@ namespace gridse::telemetry::c37118 {
 namespace {
 
 constexpr Milliseconds kRequestInterval{500};
-constexpr int kConfiguration3AttemptCount = 2;
-constexpr Milliseconds kFallbackDuration = kConfiguration3AttemptCount * kRequestInterval;
 // How long a device keeps the configuration change bit set.
 constexpr std::chrono::minutes kChangeBitDuration{1};
 // Covers the rounding of FRACSEC, and is well below the interval between frames at any rate.
@@ -36,25 +34,6 @@ bool has_same_change_counts(const Configuration& first, const Configuration& sec
   });
 }
 
-// Returns the channels whose scale or offset a CFG-2 cannot express.
-ChannelSet list_scaled_channels(const Configuration& configuration) {
-  ChannelSet channels;
-  for (const PmuConfiguration& pmu : configuration.pmus) {
-    std::size_t index = 0;
-    for (const PhasorChannel& phasor : pmu.phasors) {
-      if (phasor.angle_offset != 0 || (pmu.has_format(kFloatPhasors) && phasor.scale != 1)) {
-        channels.emplace(pmu.id, index);
-      }
-      ++index;
-    }
-    for (const AnalogChannel& analog : pmu.analogs) {
-      if (analog.scale != 1 || analog.offset != 0) channels.emplace(pmu.id, index);
-      ++index;
-    }
-  }
-  return channels;
-}
-
 std::vector<Sample> list_measurements(const PmuConfiguration& pmu, const PmuData& block, const BlockQuality& quality) {
   const double angle_sigma = 2 * std::numbers::pi * pmu.nominal_frequency_hz * quality.time_error_s;
   std::vector<Sample> samples;
@@ -75,13 +54,12 @@ std::vector<Sample> list_measurements(const PmuConfiguration& pmu, const PmuData
 }  // namespace
 
 Session::Session(const ClientOptions& options, Milliseconds period, SourceStatus& status, CommandSender send_command,
-                 MessageHandler on_message, bool has_configuration_3, StopBackoff stop_backoff)
+                 MessageHandler on_message, StopBackoff stop_backoff)
     : options_(options),
       period_(period),
       status_(status),
       send_command_(std::move(send_command)),
       on_message_(std::move(on_message)),
-      has_configuration_3_(has_configuration_3),
       stop_backoff_(stop_backoff) {
   request_configuration();
 }
@@ -114,7 +92,7 @@ std::optional<std::string> Session::handle_tick() {
   if (restart_delay_) *restart_delay_ -= kTickInterval;
   silence_ += kTickInterval;
   status_.set_stalled(silence_ > 2 * kTickInterval + get_frame_interval());
-  if (options_.address && unanswered_request_count_ * kRequestInterval > options_.timeout + kFallbackDuration) {
+  if (options_.address && unanswered_request_count_ * kRequestInterval > options_.timeout + 2 * kRequestInterval) {
     if (std::exchange(is_configuration_valid_, false) && status_.is_delivering()) {
       answers_while_streaming_ = false;
     }
@@ -127,17 +105,15 @@ std::optional<std::string> Session::handle_tick() {
   } else if (-request_delay_ >= options_.timeout &&
              std::ranges::any_of(pmu_states_, [](const auto& entry) { return entry.second.change_bit; })) {
     // A further change has no edge while the bit is set.
-    request_delay_ = kRequestInterval;
-    send_command_(has_configuration_3_ ? Command::kSendConfiguration3 : Command::kSendConfiguration2);
+    send_request();
   }
   if (restart_delay_ || silence_ <= options_.timeout + get_frame_interval()) return std::nullopt;
   const auto silence_ms = std::exchange(silence_, {}).count();
   if (is_configuration_valid_) return fmt::format("no data frame for {} ms", silence_ms);
-  if (has_configuration_3_) {
-    return fmt::format("no valid CFG-3 for {} ms; if the device no longer sends one, restart the gateway", silence_ms);
-  }
-  return fmt::format("no valid configuration for {} ms; a device ignores commands unless stream_id ({}) is its IDCODE",
-                     silence_ms, options_.stream_id);
+  return fmt::format(
+      "no valid CFG-{} for {} ms; set configuration to the type that the device sends, and stream_id ({}) to its "
+      "IDCODE",
+      options_.configuration_type.value_or(2), silence_ms, options_.stream_id);
 }
 
 // A stream to a listen address may have other receivers, so only a device that streams instead of answering is stopped.
@@ -167,67 +143,31 @@ Milliseconds Session::get_frame_interval() const {
 void Session::request_configuration() {
   needs_configuration_ = true;
   if (request_delay_ > Milliseconds(0)) return;
-  request_delay_ = kRequestInterval;
-  const bool requests_configuration_3 =
-      options_.prefers_configuration_3 &&
-      (has_configuration_3_ || (!is_fallback_current_ && unanswered_request_count_ < kConfiguration3AttemptCount));
   ++unanswered_request_count_;
   ++queued_request_count_;
-  send_command_(requests_configuration_3 ? Command::kSendConfiguration3 : Command::kSendConfiguration2);
+  send_request();
+}
+
+void Session::send_request() {
+  request_delay_ = kRequestInterval;
+  send_command_(options_.configuration_type == 3 ? Command::kSendConfiguration3 : Command::kSendConfiguration2);
 }
 
 void Session::handle_configuration(const Frame& frame, Configuration configuration) {
-  const bool is_configuration_3 = frame.type == FrameType::kConfiguration3;
-  status_.increment_counter(is_configuration_3 ? kConfiguration3Counter : kConfiguration2Counter);
-  if (options_.address && queued_request_count_ > 0 && (is_configuration_3 || !has_configuration_3_)) {
-    --queued_request_count_;
-    if (!has_invalid_frame_) silence_ = {};
-  }
-  if (is_configuration_3) {
-    // The point map's ratios may be those for CFG-2. A CFG-3 then answers another client, or is unsolicited.
-    if (options_.prefers_configuration_3) {
-      has_configuration_3_ = true;
-    } else if (options_.address ||
-               (configuration_ && has_expected_scales_ && has_same_change_counts(*configuration_, configuration))) {
-      return;
-    }
-  } else if (has_configuration_3_) {
+  const int type = frame.type == FrameType::kConfiguration3 ? 3 : 2;
+  status_.increment_counter(type == 3 ? kConfiguration3Counter : kConfiguration2Counter);
+  if (type != options_.configuration_type.value_or(options_.address ? 2 : type)) {
     if (configuration_ && has_same_change_counts(*configuration_, configuration)) return;
     is_configuration_valid_ = false;
     request_configuration();
     return;
-  } else if (options_.prefers_configuration_3 && !accept_fallback(configuration)) {
-    return;
   }
-  if (!options_.address) {
-    if (is_configuration_3) scaled_channels_ = list_scaled_channels(configuration);
-    has_expected_scales_ = is_configuration_3 == options_.prefers_configuration_3;
+  if (options_.address && queued_request_count_ > 0) {
+    --queued_request_count_;
+    if (!has_invalid_frame_) silence_ = {};
   }
   configuration_time_us_ = get_second_us(frame);
   apply_configuration(std::move(configuration));
-}
-
-bool Session::accept_fallback(const Configuration& configuration) {
-  if (is_fallback_current_ && configuration_ == configuration) return true;
-  const bool has_changed = std::exchange(is_fallback_current_, false);
-  if (has_changed) {
-    for (const PmuConfiguration& pmu : configuration_->pmus) {
-      if (std::ranges::count(configuration.pmus, pmu) == 0) pmu_states_.at(pmu.id).is_withheld = true;
-    }
-  }
-  // The requests for CFG-3 may have been lost, so they are repeated now that the device is known to answer. An
-  // unsolicited stream has until its next CFG-2 to send one.
-  if (!std::exchange(has_answered_, true) || has_changed) {
-    unanswered_request_count_ = 0;
-    request_delay_ = {};
-    if (restart_delay_) *restart_delay_ += kFallbackDuration + kRequestInterval;
-    request_configuration();
-    return false;
-  }
-  if (options_.address && unanswered_request_count_ <= kConfiguration3AttemptCount) return false;
-  status_.record_error("configuration_fallbacks", "configuration is 3, but the device sends no CFG-3");
-  is_fallback_current_ = options_.address.has_value();
-  return true;
 }
 
 void Session::apply_configuration(Configuration configuration) {
@@ -325,15 +265,6 @@ void Session::deliver_block(const PmuConfiguration& pmu, const PmuData& block, c
   }
   Message message{.group = std::to_string(pmu.id), .time_ms = time_ms, .is_unsynchronized = quality.is_unsynchronized};
   if (is_aligned) message.samples = list_measurements(pmu, block, quality);
-  if (!has_expected_scales_) {
-    for (std::size_t index = 0; index < message.samples.size(); ++index) {
-      // A preferred CFG-3 has not arrived yet, and may scale any channel.
-      if (!options_.prefers_configuration_3 && !scaled_channels_.contains({pmu.id, index})) continue;
-      message.samples[index].error =
-          "CFG-2 and CFG-3 may scale the channel differently; set configuration to the type that the device sends and "
-          "the row's ratio assumes";
-    }
-  }
   for (std::size_t bit = 0; bit < pmu.digitals.size(); ++bit) {
     const std::uint16_t word = block.digital_words[bit / kBitsPerDigitalWord];
     Sample& sample = message.samples.emplace_back(Sample{.key = pmu.digitals[bit].name, .kind = SampleKind::kBoolean});

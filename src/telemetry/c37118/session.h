@@ -10,19 +10,15 @@
 // If that configuration is unchanged, the last withheld block is delivered. If the device cannot be asked while it
 // streams, a slow PMU's filler blocks bridge up to the minute for which a device keeps the bit set.
 //
-// CFG-2 lacks scales that CFG-3 has, so it never replaces one if the options prefer CFG-3. An unsolicited stream is
-// read with the scales of the preferred type. While a frame of the other type is in use, the channels that CFG-3 may
-// scale are invalid.
+// The two types of configuration may scale a channel differently, so only the declared one is used. A frame of the
+// other type only shows a change.
 
 #include <map>
-#include <set>
 
 #include "telemetry/c37118/data.h"
 #include "telemetry/c37118/options.h"
 
 namespace gridse::telemetry::c37118 {
-
-using ChannelSet = std::set<std::pair<std::uint16_t, std::size_t>>;  // of PMU IDs and sample indices
 
 // Limits how often a stream with other receivers is stopped without an answer. It outlasts a session.
 struct StopBackoff {
@@ -36,16 +32,14 @@ class Session {
 
   static constexpr Milliseconds kTickInterval{250};
 
-  // `options` and `status` must outlive the session. Requests the configuration. The last two arguments are those of
-  // the device's previous session.
+  // `options` and `status` must outlive the session. Requests the configuration. `stop_backoff` is that of the
+  // device's previous session.
   Session(const ClientOptions& options, Milliseconds period, SourceStatus& status, CommandSender send_command,
-          MessageHandler on_message, bool has_configuration_3 = false, StopBackoff stop_backoff = {});
+          MessageHandler on_message, StopBackoff stop_backoff = {});
 
   void handle_frame(const Frame& frame);
   // Call it every kTickInterval. Returns the reason to reconnect, if there is one.
   [[nodiscard]] std::optional<std::string> handle_tick();
-  // Whether the device has ever sent a CFG-3, and the options prefer it.
-  [[nodiscard]] bool has_configuration_3() const { return has_configuration_3_; }
   [[nodiscard]] StopBackoff get_stop_backoff() const { return stop_backoff_; }
 
  private:
@@ -68,11 +62,10 @@ class Session {
   };
 
   void request_configuration();
+  void send_request();
   void stop_or_restart_stream();
   [[nodiscard]] Milliseconds get_frame_interval() const;
   void handle_configuration(const Frame& frame, Configuration configuration);
-  // Returns whether this CFG-2 is used although the options prefer CFG-3.
-  bool accept_fallback(const Configuration& configuration);
   void apply_configuration(Configuration configuration);
   void handle_data(const Frame& frame);
   // Returns false while the PMU's blocks are withheld.
@@ -91,12 +84,7 @@ class Session {
   bool is_configuration_valid_ = false;
   bool needs_configuration_ = true;
   bool has_invalid_frame_ = false;  // since the last valid data frame
-  bool has_configuration_3_;
-  bool is_fallback_current_ = false;  // the device has ignored the requests for the CFG-3 of configuration_
   bool answers_while_streaming_ = options_.address.has_value();
-  bool has_expected_scales_ = true;
-  ChannelSet scaled_channels_;  // of the last CFG-3
-  bool has_answered_ = false;   // with a CFG-2, since CFG-3 was requested
   // Both are the device's times, in whole seconds for a frame that cannot be decoded.
   std::int64_t configuration_time_us_ = 0;
   std::int64_t data_time_us_ = 0;

@@ -9,31 +9,10 @@
 #include "common/file_io.h"
 #include "grid/network_json.h"
 #include "telemetry/dry_run/diagnosis.h"
-#include "telemetry/dry_run/recording.h"
 #include "telemetry/text.h"
 
 namespace gridse::telemetry {
 namespace {
-
-// Returns the sensors that are suspect in most snapshots, each with its most frequent diagnosis. A mapping error
-// persists, and noise does not.
-std::map<Id, Diagnosis> find_persistent_errors(const TelemetryModel& model, const Recording& recording) {
-  SnapshotDiagnoser diagnoser(model.network);
-  std::map<Id, std::vector<Diagnosis>> diagnoses;
-  for (const auto& [snapshot_id, snapshot] : recording.snapshots) {
-    for (auto& [sensor_id, diagnosis] : diagnoser.diagnose_snapshot(snapshot.topology, snapshot.updates)) {
-      diagnoses[sensor_id].push_back(std::move(diagnosis));
-    }
-  }
-  std::map<Id, Diagnosis> errors;
-  for (const auto& [sensor_id, list] : diagnoses) {
-    if (2 * list.size() <= recording.snapshots.size()) continue;
-    errors[sensor_id] = *std::ranges::max_element(list, {}, [&list](const Diagnosis& diagnosis) {
-      return std::ranges::count(list, diagnosis.cause, &Diagnosis::cause);
-    });
-  }
-  return errors;
-}
 
 void print_source(const SourceStatus& status) {
   fmt::print("source {}: {}", status.get_name(), status.is_connected() ? "connected" : "not connected");
@@ -89,7 +68,7 @@ void print_time_proposals(const TelemetryModel& model, const Recording& recordin
   for (const auto& [index, presences] : time_presences) {
     const SourceConfig& source = model.config.sources[index];
     if (presences.size() > 1 || source.time_source != TimeSource::kPerMessage ||
-        !std::holds_alternative<mqtt::ClientOptions>(source.options)) {
+        source.find_broker_options() == nullptr) {
       continue;
     }
     fmt::print("proposal: sources: {}: add {}\n", source.name,
@@ -145,14 +124,16 @@ void print_point_map(const std::filesystem::path& network_path, const std::files
 }
 
 bool run_dry_run(const DryRunOptions& options) {
-  const TelemetryModel model = load_telemetry_model(options.config_path, grid::load_network(options.network_path));
+  const auto shared_model = std::make_shared<TelemetryModel>(
+      load_telemetry_model(options.config_path, grid::load_network(options.network_path)));
+  const TelemetryModel& model = *shared_model;
   print_map_warnings(model.map);
   Recording recording;
   if (options.snapshot_count > 0) {
     fmt::print(stderr, "Listening to {} sources for {} snapshots\n", model.config.sources.size(),
                options.snapshot_count);
     const Milliseconds period(options.period_ms);
-    recording = record_sources(model, {period, model.config.get_wait(protocol::scale_cutoffs(period).inputs)},
+    recording = record_sources(shared_model, {period, model.config.get_wait(protocol::scale_cutoffs(period).inputs)},
                                options.snapshot_count);
   }
   std::ranges::for_each(recording.statuses, print_source);
@@ -165,7 +146,7 @@ bool run_dry_run(const DryRunOptions& options) {
   }
   print_differing_states(model.map, recording);
   print_time_proposals(model, recording);
-  const std::map<Id, Diagnosis> errors = find_persistent_errors(model, recording);
+  const std::map<Id, Diagnosis> errors = find_persistent_errors(model.network, recording.snapshots);
   for (const auto& [sensor_id, diagnosis] : errors) print_suspect_sensor(model.map, sensor_id, diagnosis);
   const std::size_t edit_count = print_required_edits(model, recording);
   fmt::print("{} points, {} silent; {} unmapped addresses; {} sensors without a row; {} suspect sensors\n",

@@ -91,21 +91,13 @@ Diagnosis diagnose_rejection(const std::vector<results::RejectedMeasurement>& va
   return {hypothesis ? hypothesis->cause : kUnknownCause, fmt::to_string(fmt::join(evidence, "; "))};
 }
 
-}  // namespace
-
-SnapshotDiagnoser::SnapshotDiagnoser(const IndexedNetwork& network)
-    : network_(network),
-      estimator_(std::make_unique<offline::SnapshotEstimator>(network.network, offline::SolverOptions())) {}
-
-SnapshotDiagnoser::~SnapshotDiagnoser() = default;
-
-std::map<Id, Diagnosis> SnapshotDiagnoser::diagnose_snapshot(const grid::TopologyChange& topology,
-                                                             std::span<const grid::SensorUpdate> updates) {
+std::map<Id, Diagnosis> diagnose_snapshot(const IndexedNetwork& network, const RecordedSnapshot& snapshot,
+                                          offline::SnapshotEstimator& estimator) {
   std::vector<grid::Reading> readings =
-      grid::compute_snapshot_readings(network_.catalog, updates, grid::UnlistedValues::kDrop);
-  std::map<Id, Diagnosis> diagnoses = diagnose_voltages(network_.catalog, readings);
-  estimator_->set_topology(topology, network_.index);
-  const offline::SnapshotEstimate estimate = estimator_->estimate_snapshot(readings);
+      grid::compute_snapshot_readings(network.catalog, snapshot.updates, grid::UnlistedValues::kDrop);
+  std::map<Id, Diagnosis> diagnoses = diagnose_voltages(network.catalog, readings);
+  estimator.set_topology(snapshot.topology, network.index);
+  const offline::SnapshotEstimate estimate = estimator.estimate_snapshot(readings);
   std::map<Id, std::vector<results::RejectedMeasurement>> rejections;
   for (const offline::ZoneEstimate& zone : estimate.list_zones()) {
     for (const results::RejectedMeasurement& value : results::convert_rejected_values(zone.plan, zone.result)) {
@@ -114,6 +106,27 @@ std::map<Id, Diagnosis> SnapshotDiagnoser::diagnose_snapshot(const grid::Topolog
   }
   for (const auto& [sensor_id, values] : rejections) diagnoses.try_emplace(sensor_id, diagnose_rejection(values));
   return diagnoses;
+}
+
+}  // namespace
+
+std::map<Id, Diagnosis> find_persistent_errors(const IndexedNetwork& network,
+                                               const std::map<std::int64_t, RecordedSnapshot>& snapshots) {
+  offline::SnapshotEstimator estimator(network.network, offline::SolverOptions());
+  std::map<Id, std::vector<Diagnosis>> diagnoses;
+  for (const auto& [snapshot_id, snapshot] : snapshots) {
+    for (auto& [sensor_id, diagnosis] : diagnose_snapshot(network, snapshot, estimator)) {
+      diagnoses[sensor_id].push_back(std::move(diagnosis));
+    }
+  }
+  std::map<Id, Diagnosis> errors;
+  for (const auto& [sensor_id, list] : diagnoses) {
+    if (2 * list.size() <= snapshots.size()) continue;
+    errors[sensor_id] = *std::ranges::max_element(list, {}, [&list](const Diagnosis& diagnosis) {
+      return std::ranges::count(list, diagnosis.cause, &Diagnosis::cause);
+    });
+  }
+  return errors;
 }
 
 }  // namespace gridse::telemetry

@@ -1,17 +1,11 @@
 #pragma once
 
-// Looks for the typical errors of a point map in one snapshot.
+// Looks for the typical errors of a point map in the recorded snapshots.
 //
 // Voltages are first compared with their rated values, which needs no estimate and so finds an error that all of them
 // share. Then the snapshot is estimated, and each rejected reading is compared with what the others imply.
 
-#include "grid/frame.h"
-#include "grid/topology_change.h"
-#include "telemetry/points/point_map.h"
-
-namespace gridse::offline {
-class SnapshotEstimator;
-}
+#include "telemetry/dry_run/recording.h"
 
 namespace gridse::telemetry {
 
@@ -20,19 +14,9 @@ struct Diagnosis {
   std::string evidence;
 };
 
-class SnapshotDiagnoser {
- public:
-  // `network` must outlive this object.
-  explicit SnapshotDiagnoser(const IndexedNetwork& network);
-  ~SnapshotDiagnoser();
-
-  // `topology` is relative to the network. Returns the suspect sensors by ID.
-  std::map<Id, Diagnosis> diagnose_snapshot(const grid::TopologyChange& topology,
-                                            std::span<const grid::SensorUpdate> updates);
-
- private:
-  const IndexedNetwork& network_;
-  std::unique_ptr<offline::SnapshotEstimator> estimator_;
-};
+// Returns the sensors that are suspect in most snapshots, each with its most frequent diagnosis. A mapping error
+// persists, and noise does not.
+std::map<Id, Diagnosis> find_persistent_errors(const IndexedNetwork& network,
+                                               const std::map<std::int64_t, RecordedSnapshot>& snapshots);
 
 }  // namespace gridse::telemetry

@@ -1,9 +1,11 @@
 #include "telemetry/dry_run/recording.h"
 
 #include <algorithm>
+#include <future>
 #include <ranges>
+#include <thread>
 
-#include "telemetry/receiver.h"
+#include "telemetry/pipeline.h"
 
 namespace gridse::telemetry {
 namespace {
@@ -12,9 +14,13 @@ constexpr Milliseconds kConnectTimeout{6000};
 constexpr Milliseconds kConnectPollInterval{20};
 constexpr std::size_t kUnmappedAddressLimit = 1'000'000;
 
-void run_loop_for(net::EventLoop& loop, Milliseconds duration) {
-  loop.post_after(duration, [&loop] { loop.stop(); });
-  loop.run();
+bool are_sources_connected(Pipeline& pipeline) {
+  const auto result = std::make_shared<std::promise<bool>>();
+  std::future<bool> future = result->get_future();
+  pipeline.post_task([result](Collector& collector, std::int64_t /*time_ms*/) {
+    result->set_value(std::ranges::all_of(collector.get_statuses(), &SourceStatus::is_connected));
+  });
+  return future.get();
 }
 
 // `groups` are in the order of their arrival.
@@ -34,9 +40,9 @@ grid::TopologyChange compute_topology(const std::vector<protocol::SwitchReportBa
 
 }  // namespace
 
-Recording record_sources(const TelemetryModel& model, Timing timing, int snapshot_count) {
+Recording record_sources(const std::shared_ptr<TelemetryModel>& model, Timing timing, int snapshot_count) {
   Recording recording;
-  recording.observations.resize(model.map.points.size());
+  recording.observations.resize(model->map.points.size());
   std::vector<protocol::SwitchReportBatch::Group> reports;
   const auto on_frame = [&](StreamFrame frame) {
     std::ranges::move(frame.updates, std::back_inserter(recording.snapshots[frame.snapshot_id].updates));
@@ -47,7 +53,7 @@ Recording record_sources(const TelemetryModel& model, Timing timing, int snapsho
   const auto on_unmapped_sample = [&](Index source, const std::string& group, const Sample& sample) {
     if (recording.unmapped_samples.size() >= kUnmappedAddressLimit) return;
     const std::string& key = sample.named_key.empty() ? sample.key : sample.named_key;
-    recording.unmapped_samples[format_point_address({model.config.sources[source].name, group, key})] = sample;
+    recording.unmapped_samples[format_point_address({model->config.sources[source].name, group, key})] = sample;
   };
   const auto on_value = [&](const PointSample& sample, std::int64_t arrival_time_ms) {
     recording.observations[sample.point] = {
@@ -55,26 +61,32 @@ Recording record_sources(const TelemetryModel& model, Timing timing, int snapsho
         sample.time_ms ? std::optional(Milliseconds(arrival_time_ms - *sample.time_ms)) : std::nullopt};
   };
   const auto on_error = [&](Index point, std::string_view error) { recording.observations[point].error = error; };
-  net::EventLoop loop;
-  Receiver receiver(loop, model, timing, /*gateway_index=*/0, /*gateway_name=*/"check", get_wall_time_ms,
-                    {on_frame, on_reports, {on_unmapped_sample, on_value, on_error}});
-  Collector& collector = receiver.get_collector();
-  for (Milliseconds elapsed{0}; elapsed < kConnectTimeout; elapsed += kConnectPollInterval) {
-    if (std::ranges::all_of(collector.get_statuses(), &SourceStatus::is_connected)) break;
-    run_loop_for(loop, kConnectPollInterval);
+  std::unique_ptr<Pipeline> pipeline =
+      make_pipeline({model,
+                     timing,
+                     get_wall_time_ms(),
+                     {"check"},
+                     "check",
+                     {on_frame, on_reports, nullptr, {on_unmapped_sample, on_value, on_error}}});
+  pipeline->connect_sources();
+  for (Milliseconds elapsed{0}; elapsed < kConnectTimeout && !are_sources_connected(*pipeline);
+       elapsed += kConnectPollInterval) {
+    std::this_thread::sleep_for(kConnectPollInterval);
   }
-
   const std::int64_t first_id = timing.get_next_snapshot_id(get_wall_time_ms() + timing.wait.count());
   const std::int64_t last_id = first_id + (snapshot_count - 1) * timing.period.count();
-  run_loop_for(loop, Milliseconds(last_id - get_wall_time_ms()) + 2 * timing.wait);
+  std::this_thread::sleep_for(Milliseconds(last_id - get_wall_time_ms()) + 2 * timing.wait);
+  pipeline->stop([&](Collector& collector, std::int64_t /*time_ms*/) {
+    for (Index point = 0; point < model->map.points.size(); ++point) {
+      if (model->point_sources[point] && !collector.get_monitor().has_delivered(point))
+        recording.silent_points.push_back(point);
+    }
+    recording.statuses = collector.get_statuses();
+  });
+  pipeline.reset();
   std::erase_if(recording.snapshots,
                 [&](const auto& entry) { return entry.first < first_id || entry.first > last_id; });
   for (auto& [snapshot_id, snapshot] : recording.snapshots) snapshot.topology = compute_topology(reports, snapshot_id);
-  for (Index point = 0; point < model.map.points.size(); ++point) {
-    if (model.point_sources[point] && !collector.get_monitor().has_delivered(point))
-      recording.silent_points.push_back(point);
-  }
-  recording.statuses = collector.get_statuses();
   return recording;
 }
 

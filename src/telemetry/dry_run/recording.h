@@ -27,6 +27,6 @@ struct Recording {
   std::vector<SourceStatus> statuses;
 };
 
-Recording record_sources(const TelemetryModel& model, Timing timing, int snapshot_count);
+Recording record_sources(const std::shared_ptr<TelemetryModel>& model, Timing timing, int snapshot_count);
 
 }  // namespace gridse::telemetry

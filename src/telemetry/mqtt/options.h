@@ -16,8 +16,6 @@ struct ClientOptions {
   std::optional<std::string> password;
   std::optional<net::TlsFiles> tls;
   std::vector<std::string> topic_filters;
-  // A value counts as measured at a snapshot if their times differ by no more than this.
-  Milliseconds tolerance{100};
   std::optional<TimeZone> time_zone;  // of timestamps that name none
   std::string client_id;              // empty for one that the broker assigns
   StatusEncoding status_encoding = StatusEncoding::kUndeclared;

@@ -1,14 +1,12 @@
 #include "telemetry/mqtt/timestamp.h"
 
+#include <cctz/time_zone.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <cmath>
-#include <ctime>
 #include <regex>
-
-#include "common/parse_number.h"
 
 namespace gridse::telemetry::mqtt {
 namespace {
@@ -36,23 +34,14 @@ std::optional<Timestamp> parse_iso_time(std::string text) {
   if (text.ends_with("UTC") || text.ends_with("GMT")) text.replace(text.size() - 3, 3, "Z");
   if (text.size() > kDateSize && text[kDateSize] == ' ') text[kDateSize] = 'T';
   std::ranges::replace(text, ',', '.');
-  std::tm fields{};
-  const char* end = nullptr;
-  for (const char* format : {"%Y-%m-%dT%H:%M:%S", "%Y-%m-%dT%H:%M", "%Y%m%dT%H%M%S"}) {
-    if (end == nullptr) end = strptime(text.c_str(), format, &fields);
+  for (const std::string format : {"%E4Y-%m-%dT%H:%M:%E*S", "%E4Y-%m-%dT%H:%M", "%E4Y%m%dT%H%M%E*S"}) {
+    for (const bool has_zone : {true, false}) {
+      cctz::time_point<std::chrono::microseconds> time;
+      if (!cctz::parse(has_zone ? format + " %Ez" : format, text, cctz::utc_time_zone(), &time)) continue;
+      return Timestamp{std::chrono::round<Milliseconds>(time.time_since_epoch()).count(), has_zone};
+    }
   }
-  if (end == nullptr) return std::nullopt;
-  const std::string rest = end;
-  const std::size_t fraction_size =
-      std::min(rest.size(), rest.starts_with('.') ? rest.find_first_not_of("0123456789", 1) : 0);
-  const double fraction = parse_number<double>(rest.substr(0, fraction_size)).value_or(0);
-  const std::string zone = rest.substr(fraction_size);
-  std::tm zone_fields{};
-  if (!zone.empty()) {
-    end = strptime(zone.c_str(), "%z", &zone_fields);
-    if (end == nullptr || *end != '\0') return std::nullopt;
-  }
-  return Timestamp{(timegm(&fields) - zone_fields.tm_gmtoff) * 1000 + std::llround(fraction * 1000), !zone.empty()};
+  return std::nullopt;
 }
 
 }  // namespace

@@ -19,91 +19,58 @@ constexpr std::size_t kHeaderSearchSize = 65'536;
 constexpr auto kSpreadsheetErrors =
     std::to_array<std::string_view>({"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "#SPILL!"});
 
-struct ParsedRows {
-  std::vector<CsvRow> rows;  // those with a non-empty cell
-  CsvRow current_row{1};
-  int previous_terminator = 0;
-  bool is_between_rows = true;
-};
-
-void handle_cell(void* bytes, std::size_t size, void* context) {
-  static_cast<ParsedRows*>(context)->current_row.cells.emplace_back(trim_text({static_cast<const char*>(bytes), size}));
-}
-
-void handle_row_end(int terminator, void* context) {
-  ParsedRows& parsed = *static_cast<ParsedRows*>(context);
-  parsed.is_between_rows = true;
-  const bool completes_crlf = std::exchange(parsed.previous_terminator, terminator) == '\r' && terminator == '\n';
-  if (completes_crlf && parsed.current_row.cells.empty()) return;
-  CsvRow row = std::exchange(parsed.current_row, {parsed.current_row.number + 1});
-  row.cell_count = row.cells.size();
-  while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
-  if (!row.cells.empty()) parsed.rows.push_back(std::move(row));
-}
-
+// Returns the offset after the line ending that follows `offset`, or the size of the text.
 std::size_t find_line_end(std::string_view text, std::size_t offset) {
-  return std::min(text.find_first_of("\r\n", offset), text.size() - 1) + 1;
+  const std::size_t index = std::min(text.find_first_of("\r\n", offset), text.size() - 1);
+  return index + (text.substr(index).starts_with("\r\n") ? 2 : 1);
 }
 
-// Returns the size of the first row of `text`, or nothing if that row is not quoted correctly.
-std::optional<std::size_t> measure_quoted_row(std::string_view text, char delimiter) {
+// Reads the first row of `text`, and returns its size. Returns 0 if it has no end, or is not quoted as `options`
+// demand.
+std::size_t parse_row(std::string_view text, char delimiter, char quote, unsigned char options, CsvRow& row) {
+  const auto on_cell = [](void* bytes, std::size_t size, void* target) {
+    static_cast<CsvRow*>(target)->cells.emplace_back(trim_text({static_cast<const char*>(bytes), size}));
+  };
+  const auto on_row_end = [](int /*terminator*/, void* target) { static_cast<CsvRow*>(target)->cell_count = 1; };
+  row = {row.number};
   csv_parser parser{};
-  csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI);
+  csv_init(&parser, options | CSV_REPALL_NL);
   csv_set_delim(&parser, delimiter);
-  const auto on_row_end = [](int /*terminator*/, void* is_complete) { *static_cast<bool*>(is_complete) = true; };
-  bool is_complete = false;
-  bool is_valid = true;
+  csv_set_quote(&parser, quote);
   std::size_t size = 0;
-  while (is_valid && !is_complete && size < text.size()) {
+  for (bool is_valid = true; is_valid && row.cell_count == 0 && size < text.size();) {
     const std::string_view line = text.substr(size, find_line_end(text, size) - size);
-    is_valid = csv_parse(&parser, line.data(), line.size(), nullptr, on_row_end, &is_complete) == line.size();
+    is_valid = csv_parse(&parser, line.data(), line.size(), on_cell, on_row_end, &row) == line.size();
     size += line.size();
   }
-  is_valid = is_valid && csv_fini(&parser, nullptr, nullptr, nullptr) == 0;
+  csv_fini(&parser, on_cell, nullptr, &row);
   csv_free(&parser);
-  return is_valid ? std::optional(size) : std::nullopt;
-}
-
-// Ends a row at the end of the text, or inside a quoted cell, which is an error.
-void finish_row(csv_parser& parser, char last_character, ParsedRows& parsed) {
-  csv_set_opts(&parser, CSV_STRICT | CSV_STRICT_FINI);
-  const bool is_closed = csv_fini(&parser, handle_cell, handle_row_end, &parsed) == 0;
-  csv_set_opts(&parser, CSV_REPALL_NL);
-  if (is_closed) return;
-  parsed.current_row.error = "a quoted cell has no closing quote at its end";
-  csv_fini(&parser, handle_cell, handle_row_end, &parsed);
-  parsed.previous_terminator = static_cast<unsigned char>(last_character);
+  return std::exchange(row.cell_count, row.cells.size()) == 0 ? 0 : size;
 }
 
 bool starts_with_hash(std::string_view cell) { return cell.starts_with('#'); }
 
 // libcsv stays inside a quoted cell if text follows the closing quote, and so would swallow the next lines. Hence a
 // comment ends with its first line, and so does a row that is not quoted correctly.
-// `is_comment` receives a row's first cell.
-ParsedRows parse_rows(std::string_view text, char delimiter, const std::function<bool(std::string_view)>& is_comment) {
-  csv_parser parser{};
-  csv_init(&parser, CSV_REPALL_NL);
-  csv_set_delim(&parser, delimiter);
-  ParsedRows parsed;
-  while (!text.empty()) {
-    const std::size_t line_size = find_line_end(text, 0);
-    const std::string_view line = text.substr(0, line_size);
-    const bool ignores_quotes =
-        is_comment(trim_text(line.substr(0, line.find(delimiter)))) && !measure_quoted_row(line, delimiter);
-    csv_set_quote(&parser, ignores_quotes ? '\0' : '"');
-    parsed.is_between_rows = false;
-    csv_parse(&parser, text.data(), line_size, handle_cell, handle_row_end, &parsed);
-    std::size_t size = line_size;
-    if (!parsed.is_between_rows) {
-      const std::optional<std::size_t> row_size = measure_quoted_row(text, delimiter);
-      size = row_size.value_or(line_size);
-      csv_parse(&parser, text.data() + line_size, size - line_size, handle_cell, handle_row_end, &parsed);
-      if (!parsed.is_between_rows) finish_row(parser, text[size - 1], parsed);
+// `is_comment` receives a row's first cell. Returns the rows with a non-empty cell.
+std::vector<CsvRow> parse_rows(std::string_view input, char delimiter,
+                               const std::function<bool(std::string_view)>& is_comment) {
+  const std::string terminated_input = std::string(input) + '\n';
+  std::vector<CsvRow> rows;
+  CsvRow row;
+  for (std::string_view text = terminated_input; !text.empty();) {
+    ++row.number;
+    const std::string_view line = text.substr(0, find_line_end(text, 0));
+    const bool is_comment_line = is_comment(trim_text(line.substr(0, line.find(delimiter))));
+    const std::size_t size = parse_row(is_comment_line ? line : text, delimiter, '"', CSV_STRICT, row);
+    if (size == 0 && parse_row(line, delimiter, is_comment_line ? '\0' : '"', 0, row) == 0) {
+      row.error = "a quoted cell has no closing quote at its end";
     }
-    text.remove_prefix(size);
+    text.remove_prefix(std::max(size, line.size()));
+    while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
+    if (!row.cells.empty()) rows.push_back(std::exchange(row, {row.number}));
   }
-  csv_free(&parser);
-  return parsed;
+  return rows;
 }
 
 bool is_header(const CsvRow& row, std::span<const std::string_view> required_names) {
@@ -119,8 +86,7 @@ std::pair<char, CsvRow> find_header(std::string_view text, std::span<const CsvCo
     if (column.is_required) required_names.push_back(column.name);
   }
   for (const char delimiter : kDelimiters) {
-    for (const ParsedRows parsed = parse_rows(text.substr(0, kHeaderSearchSize), delimiter, starts_with_hash);
-         const CsvRow& row : parsed.rows) {
+    for (const CsvRow& row : parse_rows(text.substr(0, kHeaderSearchSize), delimiter, starts_with_hash)) {
       if (is_header(row, required_names)) return {delimiter, row};
     }
   }
@@ -144,7 +110,7 @@ CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns, co
   const auto may_start_comment = [&](std::string_view cell) {
     return starts_with_hash(cell) && is_comment({.cells = {std::string(cell)}});
   };
-  for (CsvRow& row : parse_rows(text, delimiter_, may_start_comment).rows) {
+  for (CsvRow& row : parse_rows(text, delimiter_, may_start_comment)) {
     if (row.cells == header.cells) continue;
     std::vector<CsvRow>& rows = is_comment(row) ? comments_ : rows_;
     rows.push_back(std::move(row));

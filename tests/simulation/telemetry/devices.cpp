@@ -73,6 +73,7 @@ Devices::Devices(protocol::Simulation& simulation, const Scenario& scenario, Ran
       meters.back().has_whole_seconds = false;
     }
   }
+  brokers[kPhasorSource].has_probes = false;
   switches.push_back({{kPhasorSource, "1"}, {14, 0}});
   for (Switch& device : switches) device.history = {{0, 1}};
 }

@@ -8,7 +8,7 @@
 #include "cluster/switch_table.h"
 #include "simulation/random.h"
 #include "simulation/run_log.h"
-#include "telemetry/frame_assembler.h"
+#include "support/simulated_link.h"
 
 namespace gridse::simulation::telemetry {
 
@@ -24,21 +24,6 @@ struct Scenario {
   // Messages are also lost unnoticed, replayed, restored from an old disk, or only sometimes retained. The switches
   // then repeat their states, which expire after kStateTimeout.
   bool is_lossy = false;
-};
-
-struct Publication {
-  gridse::telemetry::Message message;
-  std::optional<std::size_t> meter_index;
-  std::size_t sample_index = 0;  // into Meter::samples
-  std::uint64_t sequence_number = 0;
-};
-
-// Passes on a source's messages. A phasor unit's retains nothing.
-struct Broker {
-  bool is_up = true;
-  std::map<std::string, Publication> retained;
-  std::map<std::string, Publication> saved;                                    // on its disk
-  std::map<std::string, std::function<void(const Publication&)>> subscribers;  // by gateway
 };
 
 struct Device {

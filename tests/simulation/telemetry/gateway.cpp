@@ -15,49 +15,39 @@ void Gateway::start_when_time_is_known() {
     node_.set_timer(protocol::kPollInterval, [this] { start_when_time_is_known(); });
     return;
   }
-  collector_ = std::make_unique<gridse::telemetry::Collector>(
-      context_.model, context_.timing, get_time_ms(),
-      gridse::telemetry::Collector::Handlers{
-          [this](const gridse::telemetry::StreamFrame& frame) { context_.on_frame(*this, frame); },
-          std::bind_front(gridse::telemetry::send_switch_reports, std::ref(reader_))});
-  collector_->await_log();
-  const auto handle_changes = [this](const std::vector<protocol::LoggedChange>& changes) {
-    receipts_.recorded_time_ms = changes.back().recorded_time_ms;
-    collector_->handle_changes(changes, get_time_ms());
-  };
-  follower_.emplace(ingest_, reader_, gridse::telemetry::TopologyFollower::Options{context_.model.max_hold},
-                    gridse::telemetry::TopologyFollower::Handlers{
-                        std::bind_front(&gridse::telemetry::Collector::handle_model, collector_.get()), handle_changes,
-                        std::bind_front(&gridse::telemetry::Collector::set_log_current, collector_.get())});
   std::vector<std::string> peers = context_.cluster.get_node_names(protocol::NodeRole::kGateway);
   std::erase(peers, get_name());
-  const auto send_message = [this](const std::string& peer, const protocol::HeldValuesMessage& message) {
-    protocol::Envelope envelope;
-    *envelope.mutable_held_values() = message;
-    node_.send_message(peer, envelope);
+  const gridse::telemetry::Collector::Handlers handlers{
+      [this](const gridse::telemetry::StreamFrame& frame) { context_.on_frame(*this, frame); },
+      std::bind_front(gridse::telemetry::send_switch_reports, std::ref(reader_)),
+      std::bind_front(&protocol::SimulatedNode::send_message, &node_)};
+  collector_ = std::make_unique<gridse::telemetry::Collector>(context_.model, context_.timing, get_time_ms(), handlers,
+                                                              peers, /*page_size=*/2);
+  collector_->await_log();
+  const auto handle_update = [this](const gridse::telemetry::LogUpdate& update) {
+    if (const auto* changes = std::get_if<std::vector<protocol::LoggedChange>>(&update)) {
+      receipts_.recorded_time_ms = changes->back().recorded_time_ms;
+    }
+    collector_->handle_log_update(update, get_time_ms());
   };
-  replicator_.emplace(context_.model, *collector_, peers, send_message, /*page_size=*/2);
+  follower_.emplace(ingest_, reader_, gridse::telemetry::TopologyFollower::Options{context_.model.max_hold},
+                    handle_update);
   for (Index source = 0; source < kSourceCount; ++source) {
     links_.emplace_back(context_.simulation, node_, source, context_.devices.brokers.at(source),
                         faults_.links.at(source), *collector_, std::bind_front(&Gateway::get_time_ms, this),
                         std::bind_front(&Gateway::record_publication, this));
   }
-  protocol::run_periodically(node_, gridse::telemetry::HoldReplicator::kTickInterval,
-                             [this] { replicator_->handle_tick(get_time_ms()); });
   release_due_frames();
 }
 
 void Gateway::handle_message(const std::string& sender, const protocol::Envelope& message) {
   reader_.blobs.handle_message(sender, message);
-  if (replicator_ && message.has_held_values()) {
-    replicator_->handle_message(sender, message.held_values(), get_time_ms());
-  }
+  if (collector_ && message.has_held_values())
+    collector_->get_replicator().handle_message(sender, message.held_values());
 }
 
 void Gateway::fill_report(protocol::NodeReport& report) const {
-  if (!collector_) return;
-  *report.mutable_telemetry() = gridse::telemetry::make_telemetry_report(
-      gridse::telemetry::make_source_summaries(context_.model, *collector_, get_time_ms()));
+  if (collector_) *report.mutable_telemetry() = collector_->make_report(get_time_ms(), /*is_detailed=*/false);
 }
 
 std::int64_t Gateway::get_time_ms() const {

@@ -1,12 +1,10 @@
 #pragma once
 
-// One run of a gateway's telemetry: the production state machines, connected as in gridse::telemetry::Pipeline.
+// One run of a gateway's telemetry: the production state machines, connected as in telemetry/telemetry.cpp.
 
 #include "gateway/ingest.h"
 #include "reader/reader.h"
-#include "simulation/telemetry/link.h"
-#include "telemetry/hold_replicator.h"
-#include "telemetry/status_report.h"
+#include "simulation/telemetry/devices.h"
 
 namespace gridse::simulation::telemetry {
 
@@ -36,7 +34,7 @@ class Gateway final : public protocol::Role {
   struct Context {
     protocol::Simulation& simulation;
     const protocol::ClusterDescription& cluster;
-    const gridse::telemetry::TelemetryModel& model;
+    gridse::telemetry::TelemetryModel& model;
     gridse::telemetry::Timing timing;
     Devices& devices;
     FrameHandler on_frame;
@@ -66,7 +64,6 @@ class Gateway final : public protocol::Role {
   protocol::Reader reader_;
   Receipts receipts_;
   std::unique_ptr<gridse::telemetry::Collector> collector_;
-  std::optional<gridse::telemetry::HoldReplicator> replicator_;
   std::optional<gridse::telemetry::TopologyFollower> follower_;
   std::list<Link> links_;
 };

@@ -2,10 +2,8 @@
 
 import contextlib
 import itertools
-import json
 import math
 import select
-import signal
 import socket
 import threading
 import time
@@ -74,17 +72,13 @@ class TcpServer:
 class Link(TcpServer):
     """A TCP proxy. It holds the bytes back while `is_passing` is clear, and drops its connections unless `is_up`.
 
-    `bytes_per_s` limits the rate from the server to the client. In that direction, the next
-    occurrence of the short packet `packet_to_drop` is removed, and the attribute is then reset to None.
-    `packet_delay`, a packet and a duration in seconds, likewise stalls the link once before that packet.
+    `bytes_per_s` limits the rate from the server to the client.
     """
 
     def __init__(self, server_port):
         self.server_port = server_port
         self.is_up = True
         self.bytes_per_s = math.inf
-        self.packet_to_drop = None
-        self.packet_delay = None
         self.is_passing = threading.Event()
         self.is_passing.set()
         super().__init__()
@@ -104,11 +98,6 @@ class Link(TcpServer):
                     self.is_passing.wait()
                     if not self.is_up or not (data := sender.recv(1 << 14)):
                         return
-                    if sender is server and (packet := self.packet_to_drop) and packet in data:
-                        data, self.packet_to_drop = data.replace(packet, b"", 1), None
-                    if sender is server and (delay := self.packet_delay) and delay[0] in data:
-                        time.sleep(delay[1])
-                        self.packet_delay = None
                     receiver.sendall(data)
                     if sender is server and math.isfinite(self.bytes_per_s):
                         time.sleep(len(data) / self.bytes_per_s)
@@ -132,15 +121,12 @@ class TelemetrySite(Feeder):
         self.exit_stack = contextlib.ExitStack()
         self.request_numbers = itertools.count()
 
-    def start_gateways(self, rows, *settings, has_voltage=True, streams=None, last_column="pseudo"):
+    def start_gateways(self, rows, *settings, last_column="pseudo"):
         """Start the cluster. `rows` have the columns of `header`. The source's voltage is reported every period."""
         header = f"address,sensor,unit,hold_s,on_change,{last_column}"
-        voltage_rows = [f"meters/source#u,{self.voltage_sensor},V,3600"] * has_voltage
-        (self.directory / "points.csv").write_text("\n".join([header, *voltage_rows, *rows]))
+        voltage_row = f"meters/source#u,{self.voltage_sensor},V,3600"
+        (self.directory / "points.csv").write_text("\n".join([header, voltage_row, *rows]))
         write_dataset(self.directory / "network.json", self.dataset)
-        if streams:
-            document = json.loads((self.directory / "network.json").read_text())
-            (self.directory / "network.json").write_text(json.dumps(document | {"gridse": {"streams": streams}}))
         config_file = write_broker_config(self.directory, self.broker.port, *settings)
         arguments = ("--telemetry", config_file, "--period-ms", PERIOD_MS, "--workers", 2)
         self.cluster = self.start_cluster(*arguments, network=self.directory / "network.json")
@@ -148,8 +134,7 @@ class TelemetrySite(Feeder):
         def publish_voltage(time_ms):
             self.broker.publish_json("source", {"time_ms": time_ms, "u": 20e3})
 
-        if has_voltage:
-            self.exit_stack.enter_context(run_periodically(PERIOD_MS, publish_voltage))
+        self.exit_stack.enter_context(run_periodically(PERIOD_MS, publish_voltage))
         self.wait_until_connected()
 
     def insert_link(self, gateway_index):
@@ -164,18 +149,6 @@ class TelemetrySite(Feeder):
 
     def restart_gateway(self, gateway_index):
         self.cluster.kill_node(f"gateway-{gateway_index}")
-        self.cluster.wait_until_ready()
-        self.wait_until_connected()
-
-    @contextlib.contextmanager
-    def stop_gateways(self):
-        """No gateway receives what is published in the body, and both restart afterwards."""
-        names = [f"gateway-{index}" for index in GATEWAY_INDICES]
-        for name in names:
-            self.cluster.signal_node(name, signal.SIGSTOP)
-        yield
-        for name in names:
-            self.cluster.kill_node(name)
         self.cluster.wait_until_ready()
         self.wait_until_connected()
 

@@ -152,7 +152,7 @@ def test_invalid_requests_cost_no_snapshot(cluster, open_connection):
             for body, detail in [('{"a":' * 200, "deep"), ('{"data": {"line": [', "invalid")]:
                 prefix = f"{len(body)} {stream}\n" if endpoint.path.endswith("/streams") else ""
                 response = cluster.send_request(endpoint.method, target, data=prefix + body)
-                # This cluster has no telemetry. test_telemetry_activation.py sends these bodies to one that has.
+                # This cluster has no telemetry. telemetry_activation_test.cpp sends these bodies to one that has.
                 status, text = (404, "no telemetry") if endpoint.path == "/v1/telemetry" else (400, detail)
                 assert (response.status_code, text in response.text) == (status, True), (endpoint, response.text)
 

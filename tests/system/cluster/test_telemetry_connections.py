@@ -5,6 +5,7 @@ import os
 import re
 import socket
 import ssl
+import struct
 import subprocess
 import time
 
@@ -14,8 +15,8 @@ from gridse_check.reference.dataset import write_dataset
 from small_networks import Feeder
 
 from .broker import write_broker_config
-from .phasor_unit import START_COMMAND, STOP_COMMAND
-from .telemetry_site import TcpServer, get_time_ms
+from .phasor_unit import FRAME_INTERVAL_MS, START_COMMAND, STOP_COMMAND, PhasorUnit
+from .telemetry_site import TcpServer, get_time_ms, run_periodically
 from .test_unsolicited_stream import DATA_FRAME, encode_configuration, encode_frame
 
 CHECK_ARGUMENTS = ("points", "check", "network.json", "--telemetry", "telemetry.toml", "--period-ms", "500")
@@ -76,6 +77,37 @@ def test_ending_client_leaves_a_stream_to_listen_addresses_running(gridse_binary
         device.sendto(bytes(18), device.getsockname())
         commands = list(iter(lambda: device.recv(18)[15], 0))
     assert [command for command in commands if command in (STOP_COMMAND, START_COMMAND)][-1] == START_COMMAND
+
+
+@pytest.mark.parametrize(
+    ("setting", "findings"),
+    [
+        ("configuration = 2", ["1 points, 0 silent"]),
+        ("configuration = 3", ["1 points, 1 silent", "set configuration to the type that the device sends"]),
+        ("", ["edit: sources: pdc: add `configuration = 2`, because the device sends CFG-2"]),
+    ],
+)
+def test_unsolicited_stream_needs_its_configuration_type(gridse_binary, base_port, tmp_path, setting, findings):
+    feeder = Feeder(node_count=2)
+    sensor_id = feeder.add_voltage_sensor(feeder.nodes[0])
+    write_dataset(tmp_path / "network.json", feeder.dataset)
+    (tmp_path / "points.csv").write_text(f"address,sensor,unit\npdc/1#V,{sensor_id},V")
+    (tmp_path / "telemetry.toml").write_text(
+        'format_version = 1\npoints = "points.csv"\n[sources.pdc]\nprotocol = "c37.118"\nstream_id = 9\n'
+        f'listen = ["127.0.0.1:{base_port}"]\n{setting}'
+    )
+    command = [gridse_binary, "points", "check", "network.json", "--telemetry=telemetry.toml", "--period-ms=1000"]
+    with socket.socket(type=socket.SOCK_DGRAM) as sender, contextlib.closing(PhasorUnit()) as unit:
+
+        def send_frames(time_ms):
+            data_frame = encode_frame(DATA_FRAME, struct.pack(">HH6xH", 0, 20_000, 1), time_ms)
+            for frame in (unit.encode_configuration(), data_frame):
+                sender.sendto(frame, ("127.0.0.1", base_port))
+
+        with run_periodically(FRAME_INTERVAL_MS, send_frames):
+            process = subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True)
+    assert all(finding in process.stdout for finding in findings), process.stdout
+    assert (process.returncode == 0) == (setting == "configuration = 2")
 
 
 def write_voltage_files(directory, broker, voltage_pu):

@@ -63,48 +63,15 @@ def test_lost_source_shows_in_status_and_metrics(start_cluster, run_gridse, brok
     next(cluster.directory.rglob("points.csv")).write_text("")
     cluster.kill_node("gateway-1")
     log_file = cluster.directory / "logs/gateway-1.log"
-    wait_until(lambda: "points.csv" in log_file.read_text(), "the gateway logs the invalid file")
+    wait_until(
+        lambda: re.search("files are invalid: .*points.csv", log_file.read_text()), "the gateway logs the invalid file"
+    )
 
     def is_gateway_reported():
         status = cluster.send_request("GET", "/v1/status").json()
         return not status["nodes_healthy"] and any("gateway-1" in problem for problem in status["problems"])
 
     wait_until(is_gateway_reported, "the status reports the gateway that does not start")
-
-
-@pytest.fixture
-def start_breaker_cluster(start_cluster, broker, tmp_path):
-    """A function that starts a cluster whose only point, `meters/bay#s`, is the status of its only line."""
-
-    def run_up(*source_settings):
-        feeder = Feeder(node_count=2)
-        write_dataset(tmp_path / "network.json", feeder.dataset)
-        (tmp_path / "points.csv").write_text(f"address,sensor,unit\nmeters/bay#s,{feeder.lines[0]},from_status")
-        config_file = write_broker_config(tmp_path, broker.port, *source_settings)
-        return start_cluster("--telemetry", config_file, "--workers", 2, network=tmp_path / "network.json")
-
-    return run_up
-
-
-def read_logged_statuses(cluster):
-    changes = cluster.send_request("GET", "/v1/topology/changes").json()["changes"]
-    return [line["from_status"] for change in changes for line in change["update"].get("line", [])]
-
-
-def test_numeric_status_is_refused_until_its_encoding_is_declared(start_breaker_cluster, broker):
-    broker.publish_json("bay", {"s": 1}, retain=True)
-    cluster = start_breaker_cluster()
-
-    def count_problems():
-        problems = cluster.send_request("GET", "/v1/status").json()["problems"]
-        return sum('row 2, "meters/bay#s"' in problem and "status_encoding" in problem for problem in problems)
-
-    wait_until(lambda: count_problems() == 2, "both gateways report the undeclared encoding")
-    assert read_logged_statuses(cluster) == []
-    directory = next(cluster.directory.rglob("points.csv")).parent
-    write_broker_config(directory, broker.port, 'status_encoding = "double_point"')
-    cluster.kill_node("gateway-1")
-    wait_until(lambda: read_logged_statuses(cluster) == [0], "the line is open")
 
 
 def relay_slowly(listener, broker_port):

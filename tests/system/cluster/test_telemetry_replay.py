@@ -147,11 +147,12 @@ def test_simulated_grid_follows_an_operators_switching(start_cluster, config_fil
     assert max(float(error), float(next_error)) < 1e-3
 
 
-def test_point_map_of_the_previous_model_costs_no_snapshot(start_cluster, config_file, network_file, run_gridse):
+def test_activation_of_a_point_map_and_a_model_costs_no_snapshot(start_cluster, config_file, network_file, run_gridse):
     cluster = start_cluster("--telemetry", config_file)
     revision_file = config_file.with_name("revision.json")
     write_revision(network_file, revision_file)
     with cluster.expect_only_hits("--telemetry", config_file, "--switch-every", 1):
+        run_gridse("points", "activate", config_file, "--cluster", cluster.cluster_file)
         run_gridse("model", "activate", revision_file, "--cluster", cluster.cluster_file)
         cluster.wait_for_next_estimate()
         cluster.kill_node("gateway-0")
@@ -162,9 +163,3 @@ def test_point_map_of_the_previous_model_costs_no_snapshot(start_cluster, config
     assert "refused_frames" not in unchanged
     topology = cluster.send_request("GET", "/v1/topology/latest").json()
     assert topology["topology_version"] > topology["model_version"] > 1
-
-
-def test_activation_of_a_point_map_costs_no_snapshot(start_cluster, config_file, run_gridse):
-    cluster = start_cluster("--telemetry", config_file)
-    with cluster.expect_only_hits("--telemetry", config_file, "--switch-every", 1):
-        run_gridse("points", "activate", config_file, "--cluster", cluster.cluster_file)

@@ -70,10 +70,12 @@ void ServiceCluster::start_gateway(int gateway) {
   using enum AccessRole;
   protocol::SimulatedNode& node = simulation.start_node(fmt::format("gateway-{}", gateway));
   node.add_role(protocol::make_membership_follower(node, cluster, protocol::NodeRole::kGateway));
-  services_[gateway] = &node.add_role(make_service(
+  std::unique_ptr<Service> service = make_service(
       node, cluster,
       {{"viewer", kViewer}, {"ingest", kIngest}, {"operator", kOperator, "desk-1"}, {"admin", kAdmin, "admin"}},
-      /*cluster_id=*/"", [this] { return available_memory_bytes; }));
+      /*cluster_id=*/"", [this] { return available_memory_bytes; });
+  configure_service(*service, node);
+  services_[gateway] = &node.add_role(std::move(service));
   if (do_all_nodes_answer_pings) answer_pings(node, *services_[gateway]);
 }
 

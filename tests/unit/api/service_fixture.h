@@ -56,6 +56,8 @@ class ServiceCluster : public protocol::SimulatedCluster {
   ThreeFeederNetwork network;
   std::uint64_t available_memory_bytes = std::numeric_limits<std::uint64_t>::max();
   std::function<void(std::vector<grid::SensorUpdate>&)> edit_frame = [](auto&) {};
+  // Called before a gateway's service starts.
+  std::function<void(Service&, protocol::SimulatedNode&)> configure_service = [](auto&, auto&) {};
 
  private:
   std::map<int, Service*> services_;

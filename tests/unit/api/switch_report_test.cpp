@@ -63,11 +63,12 @@ class SwitchReportTest : public ServiceTest {
     protocol::Reader& reader = node.add_role(std::make_unique<protocol::Reader>(node, cluster));
     int change_count = 0;
     bool is_log_current = false;
-    const telemetry::TopologyFollower follower(
-        gateway, reader, {max_hold},
-        {.on_model = [](const auto&) {},
-         .on_changes = [&](const auto& changes) { change_count += static_cast<int>(changes.size()); },
-         .on_log_state = [&](bool is_current) { is_log_current = is_current; }});
+    const telemetry::TopologyFollower follower(gateway, reader, {max_hold}, [&](const telemetry::LogUpdate& update) {
+      if (const auto* changes = std::get_if<std::vector<protocol::LoggedChange>>(&update)) {
+        change_count += static_cast<int>(changes->size());
+      }
+      if (const auto* is_current = std::get_if<bool>(&update)) is_log_current = *is_current;
+    });
     EXPECT_TRUE(simulation.run_until([&] { return is_log_current; }, Duration(10'000)));
     return change_count;
   }

@@ -23,7 +23,7 @@ Configuration make_unscaled_configuration(std::uint16_t change_count = 3) {
 std::string make_integer_body() { return decode_hex("0000 0006 0008 0000 0000 0005"); }
 
 TEST_F(SessionTest, LateConfiguration2DoesNotReplaceConfiguration3) {
-  options_.prefers_configuration_3 = true;
+  options_.configuration_type = 3;
   start_session();
   run_ticks(6);
   session_->handle_frame(make_configuration_3());
@@ -37,7 +37,7 @@ TEST_F(SessionTest, LateConfiguration2DoesNotReplaceConfiguration3) {
 class UnsolicitedStreamTest : public SessionTest {
  protected:
   // In `schedule`, 2 and 3 are configuration frames, c is a CFG-2 with another change count, and a space is 10 s.
-  // Returns the type whose scale the analog has before each space and at the end, or ? if it is invalid.
+  // Returns the type whose scale the analog has before each space and at the end, or ? if it is not delivered.
   std::string run_schedule(const std::string& schedule) {
     options_.address.reset();
     options_.timeout = std::chrono::minutes(1);
@@ -46,10 +46,8 @@ class UnsolicitedStreamTest : public SessionTest {
     for (const char step : schedule + " ") {
       if (step == ' ') {
         send_data(make_integer_body());
-        const std::vector<Sample>& samples = messages_.at(0).samples;
-        EXPECT_EQ(samples.at(0).error, "") << "both types scale the phasor alike";
         const std::map<double, char> types_by_value = {{5, '2'}, {11, '3'}};
-        types += samples.at(1).error.empty() ? types_by_value.at(samples.at(1).value.value()) : '?';
+        types += messages_.empty() ? '?' : types_by_value.at(messages_[0].samples.at(1).value.value());
         elapsed_seconds_ += 10;
         continue;
       }
@@ -63,6 +61,7 @@ class UnsolicitedStreamTest : public SessionTest {
 };
 
 TEST_F(UnsolicitedStreamTest, Configuration2NeverUsesTheScalesOfConfiguration3) {
+  options_.configuration_type = 2;
   EXPECT_EQ(run_schedule("23 23 23"), "222");
   EXPECT_EQ(run_schedule("3 2 3 23 32"), "?2222");
   EXPECT_EQ(run_schedule("3 3 2 3"), "??22") << "with a lost CFG-2";
@@ -75,7 +74,7 @@ TEST(UnsolicitedSourceTest, NeedsConfigurationUnlessOnlyItsDigitalBitsAreMapped)
   };
   for (const char* row : {"pdc/7#P,1022,kW", "pdc/7#V,20,V", "pdc/7#TAP,11,tap"}) {
     EXPECT_EQ(count_undeclared_sources(row, {}), 1) << row;
-    EXPECT_EQ(count_undeclared_sources(row, {.has_declared_configuration = true}), 0) << row;
+    EXPECT_EQ(count_undeclared_sources(row, {.configuration_type = 2}), 0) << row;
     EXPECT_EQ(count_undeclared_sources(row, {.address = net::Address()}), 0) << row;
   }
   EXPECT_EQ(count_undeclared_sources("pdc/7#CB,10,status", {}), 0);
@@ -83,37 +82,31 @@ TEST(UnsolicitedSourceTest, NeedsConfigurationUnlessOnlyItsDigitalBitsAreMapped)
 
 TEST_F(UnsolicitedStreamTest, ExplicitConfiguration3NeverUsesTheScalesOfConfiguration2) {
   options_.address.reset();
-  options_.prefers_configuration_3 = true;
+  options_.configuration_type = 3;
   send_configuration(make_unscaled_configuration());
   send_configuration(make_unscaled_configuration());
-  send_data(make_integer_body());
-  EXPECT_THAT(messages_.at(0).samples.at(1).error, testing::HasSubstr("set configuration"));
+  EXPECT_THAT(send_data(make_integer_body()), IsEmpty());
+  EXPECT_THAT(run_ticks(21),
+              testing::Optional(testing::HasSubstr("set configuration to the type that the device sends")));
   EXPECT_EQ(run_schedule("3 "), "33");
   EXPECT_EQ(run_schedule("223 2 3"), "333");
 }
 
-TEST_F(UnsolicitedStreamTest, Configuration3ReplacesAConfiguration2WithOtherContents) {
+TEST_F(UnsolicitedStreamTest, Configuration3WithOtherContentsEndsAConfiguration2) {
+  options_.configuration_type = 2;
   EXPECT_EQ(run_schedule("2 3 c 3 2"), "222?2");
 }
 
-TEST_F(SessionTest, UnsolicitedStreamWaitsForThePreferredConfiguration3UntilItsSecondConfiguration2) {
-  options_.address.reset();
-  options_.prefers_configuration_3 = true;
-  send_configuration(make_unscaled_configuration());
-  run_ticks(10);
-  EXPECT_THAT(send_data(make_integer_body()), IsEmpty());
-  send_configuration(make_unscaled_configuration());
-  EXPECT_THAT(send_data(make_integer_body()), ElementsAre("7"));
-  EXPECT_EQ(status_.get_counters().at("configuration_fallbacks"), 1);
-}
+TEST_F(UnsolicitedStreamTest, UndeclaredStreamUsesEitherTypeForItsDigitalBits) { EXPECT_EQ(run_schedule("3 2"), "32"); }
 
-TEST_F(SessionTest, RequestsConfiguration3AgainOnceTheDeviceAnswers) {
-  options_.prefers_configuration_3 = true;
+TEST_F(SessionTest, DeclaredConfiguration3NeverFallsBackToConfiguration2) {
+  options_.configuration_type = 3;
   start_session();
   run_ticks(6);
   send_configuration(make_unscaled_configuration());
   send_configuration(make_unscaled_configuration());
-  EXPECT_EQ(commands_.back(), kSendConfiguration3);
+  EXPECT_THAT(run_ticks(20), testing::Optional(testing::HasSubstr("no valid CFG-3")));
+  EXPECT_THAT(commands_, testing::Each(testing::AnyOf(kSendConfiguration3, kStop)));
   EXPECT_THAT(send_data(make_integer_body()), IsEmpty());
 }
 
@@ -208,35 +201,6 @@ TEST_F(SlowPmuTest, DeviceThatAnswersOnlyWhileStoppedIsStoppedOnce) {
   EXPECT_THAT(commands_, IsEmpty());
 }
 
-class FallbackTest : public SlowPmuTest {
- protected:
-  FallbackTest() {
-    options_.prefers_configuration_3 = true;
-    send_configuration();
-    run_ticks(4);
-    send_configuration();
-    commands_.clear();
-  }
-};
-
-TEST_F(FallbackTest, SlowPmuIsVerifiedWithOneRequestForConfiguration2) {
-  EXPECT_FALSE(send_block_after(8));
-  EXPECT_THAT(commands_, ElementsAre(kSendConfiguration2));
-  EXPECT_EQ(answer_request().size(), 1);
-}
-
-TEST_F(FallbackTest, ChangedConfiguration2WithholdsItsPmuWhileConfiguration3IsRequested) {
-  Configuration configuration = make_configuration();
-  configuration.pmus[0].phasors[0].name = "V2";
-  answer_request(configuration);
-  EXPECT_THAT(send_data(make_data_body()), ElementsAre("2"));
-  run_ticks(4);
-  EXPECT_THAT(commands_, ElementsAre(kSendConfiguration3, kSendConfiguration3, kSendConfiguration2));
-  answer_request(configuration);
-  send_data(make_data_body());
-  EXPECT_EQ(messages_.at(0).samples.at(0).key, "V2");
-}
-
 TEST_F(SlowPmuTest, UnsolicitedStreamDeliversUnlessAnEdgeMayHaveBeenMissed) {
   options_.address.reset();
   send_configuration();
@@ -281,20 +245,6 @@ TEST_F(SessionTest, RestartsASharedStreamIfStoppingItBringsNoAnswer) {
   EXPECT_EQ(std::ranges::count(commands_, kStart), std::ranges::count(commands_, kStop));
 }
 
-TEST_F(SessionTest, SharedStreamStaysStoppedUntilTheFallbackToConfiguration2) {
-  options_.listen_addresses = {net::Address()};
-  options_.prefers_configuration_3 = true;
-  start_session();
-  send_data(make_data_body());
-  while (commands_.back() != kStop) ASSERT_FALSE(run_ticks(1));
-  run_ticks(1);
-  send_configuration();
-  run_ticks(4);
-  EXPECT_THAT(commands_, testing::Not(Contains(kStart)));
-  send_configuration();
-  EXPECT_EQ(commands_.back(), kStart);
-}
-
 TEST_F(SessionTest, StopsOfASharedStreamBackOffAcrossSessions) {
   options_.listen_addresses = {net::Address()};
   start_session();
@@ -304,7 +254,7 @@ TEST_F(SessionTest, StopsOfASharedStreamBackOffAcrossSessions) {
     ASSERT_EQ(std::ranges::count(commands_, kStart), std::ranges::count(commands_, kStop));
     session_.emplace(
         options_, Milliseconds(2000), status_, [this](Command command) { commands_.push_back(command); },
-        MessageHandler(), /*has_configuration_3=*/false, session_->get_stop_backoff());
+        MessageHandler(), session_->get_stop_backoff());
   }
   EXPECT_EQ(std::ranges::count(commands_, kStop), 4);
 }

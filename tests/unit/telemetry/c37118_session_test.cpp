@@ -86,14 +86,11 @@ TEST_F(SessionTest, SizeMismatchWithholdsTheStreamUntilTheNextConfiguration) {
   EXPECT_THAT(send_data(make_data_body()), ElementsAre("1", "2"));
 }
 
-TEST_F(SessionTest, FallsBackToConfiguration2AndNamesTheCauseOfATimeout) {
-  options_.prefers_configuration_3 = true;
+TEST_F(SessionTest, NamesTheCauseOfATimeout) {
   start_session();
   EXPECT_FALSE(run_ticks(4));
-  EXPECT_THAT(commands_, ElementsAre(kSendConfiguration3, kStop, kSendConfiguration3, kStop, kSendConfiguration2));
+  EXPECT_THAT(commands_, ElementsAre(kSendConfiguration2, kStop, kSendConfiguration2, kStop, kSendConfiguration2));
   EXPECT_THAT(run_ticks(20), Optional(HasSubstr("stream_id (60)")));
-  send_configuration();
-  EXPECT_FALSE(run_ticks(4));
   send_configuration();
   EXPECT_THAT(run_ticks(21), Optional(HasSubstr("no data frame")));
 }

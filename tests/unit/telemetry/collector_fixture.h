@@ -29,7 +29,7 @@ class CollectorTest : public testing::Test {
     };
     const auto on_reports = [this](const protocol::SwitchReportBatch& batch) { reports_.add_batch("gateway", batch); };
     collector_.emplace(*model_, timing_, kSnapshotId + time_ms_, Collector::Handlers{on_frame, on_reports});
-    collector_->handle_changes(changes_, kSnapshotId + time_ms_);
+    collector_->handle_log_update(changes_, kSnapshotId + time_ms_);
     for (SourceStatus& status : collector_->get_statuses()) status.mark_connected();
   }
 
@@ -63,13 +63,25 @@ class CollectorTest : public testing::Test {
   }
   grid::Origin get_origin(std::int64_t time_ms) { return frames_.at(time_ms).at(0).origin; }
 
-  SourceDelivery get_delivery(Index source = kBroker) {
-    return collector_->get_monitor().summarize_sources(kSnapshotId + time_ms_)[source];
+  protocol::TelemetryReport make_report() {
+    return collector_->make_report(kSnapshotId + time_ms_, /*is_detailed=*/true);
+  }
+  protocol::TelemetryReport::Source describe_source(Index source = kBroker) {
+    return make_report().sources().at(model_->config.sources[source].name);
+  }
+  std::vector<Index> list_missing_points(Index source = kBroker) {
+    const auto addresses = describe_source(source).missing_points();
+    std::vector<Index> points;
+    for (Index point = 0; point < model_->map.points.size(); ++point) {
+      const std::optional<PointAddress>& address = model_->map.points[point].address;
+      if (address && std::ranges::count(addresses, format_point_address(*address)) > 0) points.push_back(point);
+    }
+    return points;
   }
 
   void apply_record(const protocol::TopologyRecord& record) {
     table_.apply_change(changes_.emplace_back(protocol::parse_logged_change(records_.emplace_back(record))));
-    collector_->handle_changes({changes_.back()}, kSnapshotId + time_ms_);
+    collector_->handle_log_update(std::vector{changes_.back()}, kSnapshotId + time_ms_);
   }
 
   void append_version(const protocol::TopologyRequest& request) {
@@ -94,7 +106,7 @@ class CollectorTest : public testing::Test {
     publish_payload(time_ms_ + 1, payload);
     run_cluster(Milliseconds(100));
     const Index index = payload.starts_with('{') ? model_->map.points.size() - 1 : 0;
-    if (std::ranges::count(get_delivery().missing_points, index) > 0) return std::nullopt;
+    if (std::ranges::count(list_missing_points(), index) > 0) return std::nullopt;
     const Point& point = model_->map.points[index];
     const protocol::SwitchState state = table_.get_state({point.element_id, point.attributes[0].index});
     return state.has_value() ? state.value() : point.attributes[0].initial_value;

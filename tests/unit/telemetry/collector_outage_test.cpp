@@ -56,7 +56,9 @@ TEST_F(CollectorTest, FrameOfAStalledSourceKeepsTheLastRank) {
 TEST_F(CollectorTest, SwitchingEndsAHoldFromItsTimeUntilTheNextValue) {
   start_collector("hold_s", "mq/t,23,A,60");
   publish_payload(-1000, "1");
-  collector_->handle_changes({{kSnapshotId + 500, 0, {{.id = 13, .statuses = {false}}}}}, kSnapshotId - 900);
+  collector_->handle_log_update(
+      std::vector<protocol::LoggedChange>{{kSnapshotId + 500, 0, {{.id = 13, .statuses = {false}}}}},
+      kSnapshotId - 900);
   publish_payload(3000, "2");
   advance_time(5000);
   EXPECT_THAT(frames_, ElementsAre(Key(0), Key(4000)));
@@ -137,7 +139,9 @@ TEST_P(RestartedHoldTest, RetainedStateDoesNotMergeItsChangeWithLaterOnes) {
   start_collector("hold_s", "mq/t#p,1022,W,60\nmq/t#s,10,from_status");
   collector_->await_log();
   const auto log_change = [this](std::int64_t time_ms, const grid::ElementChange& change) {
-    collector_->handle_changes({{kSnapshotId + time_ms, kSnapshotId + time_ms + 20, {change}}}, kSnapshotId + time_ms_);
+    collector_->handle_log_update(
+        std::vector<protocol::LoggedChange>{{kSnapshotId + time_ms, kSnapshotId + time_ms + 20, {change}}},
+        kSnapshotId + time_ms_);
   };
   const std::optional<std::int64_t> state_time_ms = has_device_time ? std::optional(-8100) : std::nullopt;
   publish_payload(-1000, R"({"p": 1})", -6100, /*is_retained=*/true);
@@ -145,7 +149,7 @@ TEST_P(RestartedHoldTest, RetainedStateDoesNotMergeItsChangeWithLaterOnes) {
   if (!is_log_first) publish_payload(-1000, R"({"s": 1})", state_time_ms, /*is_retained=*/true);
   log_change(-8100, {.id = 10, .statuses = {true}});
   log_change(-4100, {.id = 11, .tap_pos = 1});
-  collector_->set_log_current(true);
+  collector_->handle_log_update(true, kSnapshotId + time_ms_);
   if (is_log_first) publish_payload(-1000, R"({"s": 1})", state_time_ms, /*is_retained=*/true);
   advance_time(1000);
   EXPECT_THAT(frames_, ElementsAre(Key(0)));
@@ -159,7 +163,9 @@ TEST_F(CollectorTest, LaterChangesDoNotReviveAnEndedHold) {
   bool status = true;
   for (const std::int64_t time_ms : {-500, 100, 250}) {
     status = !status;
-    collector_->handle_changes({{kSnapshotId + time_ms, 0, {{.id = 13, .statuses = {status}}}}}, kSnapshotId - 400);
+    collector_->handle_log_update(
+        std::vector<protocol::LoggedChange>{{kSnapshotId + time_ms, 0, {{.id = 13, .statuses = {status}}}}},
+        kSnapshotId - 400);
   }
   advance_time(3000);
   EXPECT_TRUE(frames_.empty());
@@ -167,10 +173,10 @@ TEST_F(CollectorTest, LaterChangesDoNotReviveAnEndedHold) {
 
 TEST_F(CollectorTest, NoValueIsHeldWhileChangesMayBeMissing) {
   start_collector("hold_s", "mq/t,23,A,60");
-  collector_->set_log_current(false);
+  collector_->handle_log_update(false, kSnapshotId + time_ms_);
   publish_payload(-1000, "1");
   advance_time(1000);
-  collector_->set_log_current(true);
+  collector_->handle_log_update(true, kSnapshotId + time_ms_);
   advance_time(3000);
   EXPECT_THAT(frames_, ElementsAre(Key(2000)));
 }

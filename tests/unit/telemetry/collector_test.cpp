@@ -171,9 +171,9 @@ TEST_F(CollectorTest, ReadsStatusWordsAndReportsUnknownOnes) {
   for (const char* payload : {"on", "Closed\r\n", "true", "1", R"({"POWER":"ON"})"})
     EXPECT_EQ(publish_status(payload), 1) << payload;
   for (const char* payload : {"OFF", R"("open")", "False", "0.0"}) EXPECT_EQ(publish_status(payload), 0) << payload;
-  EXPECT_EQ(get_delivery().unknown_switches.size(), 0);
+  EXPECT_EQ(describe_source().unknown_switch_count(), 0);
   EXPECT_EQ(publish_status("overpower"), std::nullopt);
-  EXPECT_EQ(get_delivery().unknown_switches.size(), 1);
+  EXPECT_EQ(describe_source().unknown_switch_count(), 1);
   EXPECT_THAT(collector_->get_statuses()[kBroker].get_last_error(), testing::HasSubstr(R"("overpower" is unknown)"));
 }
 
@@ -193,10 +193,10 @@ TEST_F(CollectorTest, DoublePointStatusWithoutAMappingIsNotReadAsSinglePoint) {
 TEST_F(CollectorTest, NumericStatusWithoutADeclaredEncodingIsAConfigurationError) {
   start_collector("", "mq/t,10,status", StatusEncoding::kUndeclared);
   for (const char* payload : {"1", "0", R"("1")", "2"}) EXPECT_EQ(publish_status(payload), std::nullopt) << payload;
-  EXPECT_EQ(get_delivery().unknown_switches.size(), 1);
-  EXPECT_THAT(collector_->describe_configuration_error(), testing::ContainsRegex("row 2, .*status_encoding"));
+  EXPECT_EQ(describe_source().unknown_switch_count(), 1);
+  EXPECT_THAT(make_report().configuration_error(), testing::ContainsRegex("row 2, .*status_encoding"));
   EXPECT_THAT(std::vector({publish_status("true"), publish_status("OFF")}), ElementsAre(1, 0));
-  EXPECT_EQ(collector_->describe_configuration_error(), "");
+  EXPECT_EQ(make_report().configuration_error(), "");
 }
 
 TEST_F(CollectorTest, SourcesStatusEncodingAppliesOnlyToNumbersOfRowsWithoutValues) {
@@ -209,7 +209,7 @@ TEST_F(CollectorTest, SourcesStatusEncodingAppliesOnlyToNumbersOfRowsWithoutValu
 TEST_F(CollectorTest, AnalogChannelIsNoStatusWithoutValuesButADigitalBitIs) {
   start_collector("", "pdc/1#A,10,status\npdc/1#D,13,status");
   send_phasors(0, {{"A", 1}, {.key = "D", .value = 1, .kind = SampleKind::kBoolean}});
-  EXPECT_THAT(get_delivery(kPhasorSource).missing_points, ElementsAre(0));
+  EXPECT_THAT(list_missing_points(kPhasorSource), ElementsAre(0));
 }
 
 TEST_F(CollectorTest, RetainedMessageDoesNotUndoALiveOneOfTheSameConnection) {
@@ -217,7 +217,7 @@ TEST_F(CollectorTest, RetainedMessageDoesNotUndoALiveOneOfTheSameConnection) {
   publish_payload(0, R"({"s": "moving", "p": 2})");
   publish_payload(10, R"({"s": 1, "p": 1})", std::nullopt, /*is_retained=*/true);
   advance_time(2500);
-  EXPECT_EQ(get_delivery().unknown_switches.size(), 1);
+  EXPECT_EQ(describe_source().unknown_switch_count(), 1);
   EXPECT_EQ(get_values(2000).measured[0], 2000);
 }
 
@@ -229,7 +229,7 @@ TEST_F(CollectorTest, MeterThatIsLaterThanTheWaitIsHeldOrReportedAsMissing) {
   EXPECT_EQ(get_values(2000).measured[0], 7);
   EXPECT_EQ(get_origin(2000), kHeld);
   EXPECT_EQ(get_counter("late_values"), 1);
-  EXPECT_THAT(get_delivery().missing_points, ElementsAre(1));
+  EXPECT_THAT(list_missing_points(), ElementsAre(1));
 }
 
 TEST_F(CollectorTest, HonorsConventionalQualityAndTimeKeys) {
@@ -284,17 +284,17 @@ TEST_F(CollectorTest, AddsTheRowsOfOnePowerAndDeliversEachPowerSeparately) {
 
 TEST_F(CollectorTest, SourceIsSilentOnceItsMeasurementsHaveExpired) {
   start_collector("hold_s", "mq/t#u,20,V\nmq/t#p,1022,W,20\nmq/t#s,10,status");
-  EXPECT_TRUE(get_delivery().is_silent);
+  EXPECT_TRUE(describe_source().is_silent());
   publish_payload(0, R"({"u": 1, "p": 1, "s": 1})");
   advance_time(7000);
-  EXPECT_THAT(get_delivery().missing_points, ElementsAre(1));
-  EXPECT_FALSE(get_delivery().is_silent);
+  EXPECT_THAT(list_missing_points(), ElementsAre(1));
+  EXPECT_FALSE(describe_source().is_silent());
   advance_time(21'000);
-  EXPECT_TRUE(get_delivery().is_silent);
-  EXPECT_EQ(get_delivery().unknown_switches.size(), 0);
+  EXPECT_TRUE(describe_source().is_silent());
+  EXPECT_EQ(describe_source().unknown_switch_count(), 0);
   collector_->get_statuses()[kBroker].mark_disconnected("test");
   collector_->get_statuses()[kBroker].mark_connected();
-  EXPECT_EQ(get_delivery().unknown_switches.size(), 1);
+  EXPECT_EQ(describe_source().unknown_switch_count(), 1);
 }
 
 TEST_F(CollectorTest, DoesNotWaitForAPointThatHasMissedThreeOfItsIntervals) {
@@ -367,14 +367,14 @@ TEST_F(CollectorTest, RejectsATimeThatIsNotInMilliseconds) {
   start_collector("hold_s,on_change", "mq/t#u,20,V\nmq/t#s,10,status\nmq/t#a.p,1022,kW,900,yes");
   for (const char* time : {"1800000000", R"("noon")"}) {
     EXPECT_TRUE(is_payload_used(R"({"u": 230, "s": 1, "a": {"p": 1}})"));
-    EXPECT_THAT(get_delivery().missing_points, testing::IsEmpty());
+    EXPECT_THAT(list_missing_points(), testing::IsEmpty());
     const std::size_t frame_count = frames_.size();
     publish_payload(time_ms_ + 1500, fmt::format(R"({{"time_ms": {}, "u": 231, "s": 0, "a": {{"p": 2}}}})", time));
     advance_time(time_ms_ + 500);
     EXPECT_EQ(frames_.size(), frame_count) << time;
     run_cluster(Milliseconds(10));
     EXPECT_THAT(changes_, testing::IsEmpty()) << time;
-    EXPECT_EQ(get_delivery().missing_points.size(), 3) << time;
+    EXPECT_EQ(list_missing_points().size(), 3) << time;
     EXPECT_THAT(collector_->get_statuses()[kBroker].get_last_error(), testing::HasSubstr("milliseconds"));
   }
   for (const char* payload : {R"({"u": 1,5})", R"({"u": 23)"}) {

@@ -60,7 +60,7 @@ class FuzzTest : public testing::Test {
   }
 
   std::mt19937 random_{GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1U};
-  const TelemetryModel model_ = make_sample_model(
+  TelemetryModel model_ = make_sample_model(
       "address,sensor,unit,hold_s\npdc/1#V1,20,kV\npdc/7#IA,23,A\npdc/1#Breaker,10,status\npdc/2#P,11,tap\n"
       "mq/t#s.p,1022,MW,9\nmq/t#q.0,1022,var");
   int frame_count_ = 0;

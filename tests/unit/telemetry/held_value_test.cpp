@@ -139,8 +139,9 @@ TEST_F(CollectorTest, SampleFromBeforeAWithdrawnValueIsNotHeld) {
 TEST_F(CollectorTest, CopiedWithdrawalReplacesAFetchedValueWithItsTime) {
   start_collector("hold_s", "mq/t,20,V,60");
   publish_payload(-1400, "1", -5000, /*is_retained=*/true);
-  collector_->merge_hold(0, {{{std::nullopt, kSnapshotId - 5000}}, 0, kSnapshotId - 700, kSnapshotId - 600},
-                         kSnapshotId - 500);
+  collector_->get_substitutes().merge_register(0, {.records = {{std::nullopt, kSnapshotId - 5000}},
+                                                   .arrival_time_ms = kSnapshotId - 700,
+                                                   .known_until_ms = kSnapshotId - 600});
   advance_time(1000);
   EXPECT_TRUE(frames_.empty());
 }
@@ -151,11 +152,10 @@ TEST_F(CollectorTest, MergeDoesNotReviveAValueForAnOpenSnapshot) {
   publish_payload(-1000, "1");
   publish_payload(-500, "2");
   advance_time(200);
-  const HoldRegister other{{{1, kSnapshotId - 1000, kSnapshotId - 1000}, {2, kSnapshotId + 150, kSnapshotId - 900}},
-                           0,
-                           kSnapshotId + 150,
-                           kSnapshotId + 190};
-  collector_->merge_hold(0, other, kSnapshotId + time_ms_);
+  collector_->get_substitutes().merge_register(
+      0, {.records = {{1, kSnapshotId - 1000, kSnapshotId - 1000}, {2, kSnapshotId + 150, kSnapshotId - 900}},
+          .arrival_time_ms = kSnapshotId + 150,
+          .known_until_ms = kSnapshotId + 190});
   advance_time(1000);
   EXPECT_EQ(get_values(0).measured[0], 2);
 }
@@ -168,7 +168,7 @@ TEST_F(CollectorTest, RetainedValueDoesNotUndoItsSuccessorAfterAGap) {
   publish_payload(-800, "1", -1000, /*is_retained=*/true);
   advance_time(1000);
   EXPECT_TRUE(frames_.empty());
-  EXPECT_EQ(get_delivery().missing_points.size(), 1);
+  EXPECT_EQ(list_missing_points().size(), 1);
 }
 
 // The meter's clock is 200 ms slow.
@@ -223,9 +223,7 @@ TEST_F(CollectorTest, FetchedOlderValueDoesNotEndAConfirmation) {
 
 TEST_F(CollectorTest, PhasorUnitsSwitchStateExpiresWithItsChannel) {
   start_collector("", "pdc/1#D,13,status");
-  const auto count_unknown = [this] {
-    return collector_->get_monitor().summarize_sources(kSnapshotId + time_ms_)[kPhasorSource].unknown_switches.size();
-  };
+  const auto count_unknown = [this] { return describe_source(kPhasorSource).unknown_switch_count(); };
   send_phasors(0, {{.key = "D", .value = 1, .kind = SampleKind::kBoolean}});
   EXPECT_EQ(count_unknown(), 0);
   send_phasors(8000, {{.key = "Renamed", .value = 0, .kind = SampleKind::kBoolean}});

@@ -23,7 +23,6 @@ using Values = std::map<Id, double>;
 struct Gateway {
   TelemetryModel model = make_sample_model(kPointMap);
   std::optional<Collector> collector;
-  std::optional<HoldReplicator> replicator;
   Fault fault = Fault::kNone;
   std::int64_t latency_ms = 0;
   std::int64_t progress_time_ms = 0;
@@ -67,25 +66,24 @@ class HoldSimulation {
         gateway.frames[frame.snapshot_id][update.id] = *update.phases[0].measured[0];
       gateway.release_delay = Milliseconds(release_time_ms_ - frame.snapshot_id);
     };
-    gateway.collector.emplace(gateway.model, kTiming, time_ms, Collector::Handlers{on_frame, [](const auto&) {}});
-    const auto send_message = [this, &peer](const std::string&, const auto& message) {
-      peer.inbox.push_back(message);
+    const auto send_message = [this, &peer](const std::string&, const protocol::Envelope& message) {
+      peer.inbox.push_back(message.held_values());
       ++message_count;
     };
-    gateway.replicator.emplace(gateway.model, *gateway.collector, std::vector<std::string>{"peer"}, send_message,
-                               /*page_size=*/2);
+    gateway.collector.emplace(gateway.model, kTiming, time_ms,
+                              Collector::Handlers{on_frame, [](const auto&) {}, send_message},
+                              std::vector<std::string>{"peer"}, /*page_size=*/2);
   }
 
   void run_tick(Gateway& gateway, Gateway& peer) {
     const auto messages = std::exchange(gateway.inbox, {});
     if (gateway.fault == Fault::kCrash) {
-      gateway.replicator.reset();
+      gateway.collector.reset();
       return;
     }
-    if (!gateway.replicator) start_gateway(gateway, peer);
+    if (!gateway.collector) start_gateway(gateway, peer);
     deliver_messages(gateway);
-    for (const auto& message : messages) gateway.replicator->handle_message("peer", message, time_ms);
-    gateway.replicator->handle_tick(time_ms);
+    for (const auto& message : messages) gateway.collector->get_replicator().handle_message("peer", message);
     for (release_time_ms_ = time_ms; release_time_ms_ < time_ms + kTickMs;) {
       release_time_ms_ = gateway.collector->release_due_frames(release_time_ms_);
     }
@@ -542,7 +540,7 @@ class SlowPointTest : public testing::Test {
       for (Gateway& gateway : simulation_.gateways) gateway.backlog.back().second.time_ms = simulation_.time_ms - 300;
     }
     simulation_.advance_time(900);
-    if (restarted_index) simulation_.gateways.at(*restarted_index).replicator.reset();
+    if (restarted_index) simulation_.gateways.at(*restarted_index).collector.reset();
     simulation_.advance_time(800);
   }
 

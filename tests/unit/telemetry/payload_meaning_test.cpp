@@ -11,7 +11,7 @@ TEST_F(CollectorTest, OtherStructureInPlaceOfAValueEndsItsHold) {
                               R"({"u": {"v": []}})", "null", "offline", ""}) {
     ASSERT_TRUE(is_payload_used(R"({"u": {"v": 1}})"));
     EXPECT_FALSE(is_payload_used(payload)) << payload;
-    EXPECT_EQ(get_delivery().missing_points.size(), 1) << payload;
+    EXPECT_EQ(list_missing_points().size(), 1) << payload;
   }
   ASSERT_TRUE(is_payload_used(R"({"u": {"v": 1}})"));
   for (const char* heartbeat : {R"({"u": {}})", R"({"x": null})", "1"}) EXPECT_TRUE(is_payload_used(heartbeat));
@@ -64,7 +64,7 @@ TEST_F(CollectorTest, InvalidTimeMakesOnlyTheRowsThatUseItUnknown) {
   start_collector("time_key", "mq/t#a,10,status\nmq/t#b,13,status,none");
   publish_status(R"({"a": 1, "b": 1})");
   EXPECT_EQ(publish_status(R"({"time_ms": 5000, "a": 0, "b": 0})"), 0);
-  EXPECT_THAT(get_delivery().missing_points, testing::ElementsAre(0));
+  EXPECT_THAT(list_missing_points(), testing::ElementsAre(0));
 }
 
 TEST_F(CollectorTest, KeyThatDiffersInCaseHidesNoQualityOrTime) {

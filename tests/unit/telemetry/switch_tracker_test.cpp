@@ -5,7 +5,6 @@
 namespace gridse::telemetry {
 namespace {
 
-using enum SwitchDoubt;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
@@ -47,15 +46,15 @@ class SwitchTrackerTest : public CollectorTest {
     return values;
   }
 
-  std::optional<SwitchDoubt> find_doubt(Index source = kBroker) {
-    const SourceDelivery delivery = get_delivery(source);
-    if (!delivery.overridden_switches.empty()) return kOverridden;
-    return delivery.unknown_switches.empty() ? std::nullopt : std::optional(delivery.unknown_switches[0].doubt);
+  std::optional<std::string> find_doubt(Index source = kBroker) {
+    const protocol::TelemetryReport::Source report = describe_source(source);
+    if (report.overridden_switch_count() > 0) return report.overridden_switches(0).cause();
+    return report.unknown_switch_count() == 0 ? std::nullopt : std::optional(report.unknown_switches(0).cause());
   }
 };
 
 TEST_F(SwitchTrackerTest, LogsEachChangeAtItsTimeAndNoRepetition) {
-  EXPECT_EQ(find_doubt(), kNoReport);
+  EXPECT_EQ(find_doubt(), "no_report");
   for (const int value : {1, 0, 0, 1, 1}) report_state(value, -20);
   EXPECT_THAT(list_logged_values(), ElementsAre(0, 1));
   EXPECT_EQ(changes_.at(0).effective_time_ms, kSnapshotId - 1220);
@@ -81,7 +80,7 @@ TEST_F(SwitchTrackerTest, FollowsARecloserWithinOneTickOfItsClock) {
 TEST_F(SwitchTrackerTest, OlderReportMakesTheStateUnknownUntilTheNewerOneReturns) {
   report_state(0, 0);
   report_state(1, -60'000);
-  EXPECT_EQ(find_doubt(), kUnordered);
+  EXPECT_EQ(find_doubt(), "unordered");
   report_state(0, -600);
   EXPECT_EQ(find_doubt(), std::nullopt);
   EXPECT_THAT(list_logged_values(), ElementsAre(0));
@@ -90,7 +89,7 @@ TEST_F(SwitchTrackerTest, OlderReportMakesTheStateUnknownUntilTheNewerOneReturns
 TEST_F(SwitchTrackerTest, ReportThatIsOlderThanAnUnloggedRepetitionIsNotLogged) {
   report_state(1, 0);
   report_state(0, -10'000);
-  EXPECT_EQ(find_doubt(), kUnordered);
+  EXPECT_EQ(find_doubt(), "unordered");
   EXPECT_THAT(changes_, IsEmpty());
 }
 
@@ -101,7 +100,7 @@ TEST_F(SwitchTrackerTest, DeviceWhoseClockWasSetBackIsFollowedAfterAnEntryOrARel
   report_state(0, -60'000);
   EXPECT_THAT(list_logged_values(), ElementsAre(0, 1, 1, 0));
   report_state(1, -120'000);
-  EXPECT_EQ(find_doubt(), kUnordered);
+  EXPECT_EQ(find_doubt(), "unordered");
   release_switch();
   EXPECT_THAT(list_logged_values(), ElementsAre(0, 1, 1, 0, 1));
   EXPECT_EQ(find_doubt(), std::nullopt);
@@ -112,7 +111,7 @@ TEST_F(SwitchTrackerTest, EntryStandsAgainstEveryReportUntilTheDeviceAgrees) {
   report_state(1, 0);
   report_state(1, std::nullopt);
   fetch_state(1, 1500);
-  EXPECT_EQ(find_doubt(), kOverridden);
+  EXPECT_EQ(find_doubt(), "overridden");
   // Another switching has been announced for a later snapshot.
   records_.back().set_effective_snapshot_id(kSnapshotId + 4000);
   report_state(0, 0);
@@ -140,7 +139,7 @@ TEST_F(SwitchTrackerTest, RetainedStateWithoutATimeReplacesOnlyThatOfTheModelsFi
   fetch_state(0, std::nullopt);
   EXPECT_EQ(find_doubt(), std::nullopt);
   fetch_state(1, std::nullopt);
-  EXPECT_EQ(find_doubt(), kUnordered);
+  EXPECT_EQ(find_doubt(), "unordered");
   EXPECT_THAT(list_logged_values(), ElementsAre(0));
   report_state(1, std::nullopt);
   EXPECT_THAT(list_logged_values(), ElementsAre(0, 1));
@@ -153,7 +152,7 @@ TEST_F(SwitchTrackerTest, ReleaseAcceptsOnlyTheRetainedStateThatWasFetchedBefore
   EXPECT_THAT(list_logged_values(), ElementsAre(1, 0));
   release_switch();
   fetch_state(1, std::nullopt);
-  EXPECT_EQ(find_doubt(), kUnordered);
+  EXPECT_EQ(find_doubt(), "unordered");
 }
 
 TEST_F(SwitchTrackerTest, ReportAfterAStepOfTheGatewaysClockIsLoggedOnce) {
@@ -167,14 +166,14 @@ TEST_F(SwitchTrackerTest, RetainedStateDoesNotRevertAnEventOfTheSameSecond) {
   publish_payload(time_ms_, "0", -2000);
   run_cluster(Milliseconds(300));
   fetch_state(1, -2000 - time_ms_);
-  EXPECT_EQ(find_doubt(), kUnordered);
+  EXPECT_EQ(find_doubt(), "unordered");
   fetch_state(1, 0);
   EXPECT_THAT(list_logged_values(), ElementsAre(0, 1));
 }
 
 TEST_F(SwitchTrackerTest, EarlyReportIsLoggedOnceItsTimeHasComeUnlessAnotherFollows) {
   report_state(0, 5000);
-  EXPECT_EQ(find_doubt(), kTimeAhead);
+  EXPECT_EQ(find_doubt(), "time_ahead");
   run_cluster(Milliseconds(6000));
   EXPECT_THAT(list_logged_values(), ElementsAre(0));
   report_state(1, 5000);
@@ -189,13 +188,13 @@ TEST_F(SwitchTrackerTest, StateExpiresWithoutARepetition) {
   report_state(1, 0);
   EXPECT_EQ(find_doubt(), std::nullopt);
   run_cluster(Milliseconds(1000));
-  EXPECT_EQ(find_doubt(), kExpired);
+  EXPECT_EQ(find_doubt(), "expired");
 }
 
 TEST_F(SwitchTrackerTest, DeclaredTimeDecidesWhatDatesAReport) {
   model_->config.sources[kBroker].time_source = TimeSource::kDevice;
   report_state(0, std::nullopt);
-  EXPECT_EQ(find_doubt(), kInvalid);
+  EXPECT_EQ(find_doubt(), "invalid");
   model_->config.sources[kBroker].time_source = TimeSource::kArrival;
   report_state(0, 0);
   report_state(1, -60'000);
@@ -205,10 +204,11 @@ TEST_F(SwitchTrackerTest, DeclaredTimeDecidesWhatDatesAReport) {
 TEST_F(SwitchTrackerTest, TapOutsideItsRangeIsLoggedOnceAModelAcceptsIt) {
   start_collector("", "mq/t,11,tap");
   report_state(4, std::nullopt);
-  EXPECT_EQ(find_doubt(), kOutOfRange);
+  EXPECT_EQ(find_doubt(), "out_of_range");
   grid::Network network = model_->network.network;
   network.transformers[0].tap_max = 5;
-  collector_->handle_model({.network = std::make_shared<IndexedNetwork>(network), .model_version = 1});
+  collector_->handle_log_update(LoggedModel{.network = std::make_shared<IndexedNetwork>(network), .model_version = 1},
+                                kSnapshotId + time_ms_);
   run_cluster(Milliseconds(300));
   EXPECT_THAT(list_logged_values(), ElementsAre(4));
 }
@@ -241,16 +241,16 @@ TEST_F(SwitchTrackerTest, EntryOfAnOlderReleaseYieldsOnlyToALaterReport) {
   record.mutable_switching()->set_version(4);
   apply_record(record);
   fetch_state(1, -1);
-  EXPECT_EQ(find_doubt(), kUnordered);
+  EXPECT_EQ(find_doubt(), "unordered");
   report_state(1, 0);
   EXPECT_THAT(list_logged_values(), ElementsAre(0, 1));
 }
 
 TEST_F(SwitchTrackerTest, CheckpointOfAnOlderReleaseYieldsOnlyToALaterReport) {
   table_ = protocol::SwitchTable({}, /*version=*/300, kSnapshotId + time_ms_);
-  collector_->handle_model({.table = table_, .model_version = 1});
+  collector_->handle_log_update(LoggedModel{.table = table_, .model_version = 1}, kSnapshotId + time_ms_);
   fetch_state(0, -1);
-  EXPECT_EQ(find_doubt(), kUnordered);
+  EXPECT_EQ(find_doubt(), "unordered");
   report_state(0, 0);
   EXPECT_THAT(list_logged_values(), ElementsAre(0));
 }

@@ -1,21 +1,104 @@
-#include "simulation/telemetry/link.h"
+#pragma once
+
+// One gateway's connection to one source. It stands for the socket and for mqtt::Connection, and uses the production
+// LinkMonitor.
+
+#include "cluster/scheduling.h"
+#include "support/simulation.h"
+#include "telemetry/collector.h"
+#include "telemetry/mqtt/link_monitor.h"
 
 namespace gridse::simulation::telemetry {
-namespace {
 
-using gridse::telemetry::mqtt::LinkMonitor;
+using protocol::Duration;
 
-constexpr Duration kReconnectDelay{250};
-// A small queue is full once its oldest packet has waited this long.
-constexpr std::int64_t kQueueDurationMs = 700;
-constexpr std::size_t kMessageSize = 50;
-constexpr std::size_t kLargeMessageSize = 20'000;
+struct Publication {
+  gridse::telemetry::Message message;
+  std::optional<std::size_t> meter_index;
+  std::size_t sample_index = 0;  // into Meter::samples
+  std::uint64_t sequence_number = 0;
+};
 
-}  // namespace
+// Passes on a source's messages. A phasor unit's retains nothing.
+struct Broker {
+  bool is_up = true;
+  bool has_probes = true;  // false for a phasor unit
+  std::map<std::string, Publication> retained;
+  std::map<std::string, Publication> saved;                                    // on its disk
+  std::map<std::string, std::function<void(const Publication&)>> subscribers;  // by gateway
+};
 
-Link::Link(protocol::Simulation& simulation, protocol::SimulatedNode& node, Index source, Broker& broker,
-           const LinkFaults& faults, gridse::telemetry::Collector& collector, Clock get_time_ms,
-           Observer on_publication)
+// They outlast a restart of the gateway. A count is that of the faults in progress.
+struct LinkFaults {
+  Duration latency{1};
+  int stall_count = 0;
+  int cut_count = 0;
+  int silent_loss_count = 0;     // of messages, but not of acknowledgements
+  bool has_small_queue = false;  // the broker drops what follows a backlog
+};
+
+class Link {
+ public:
+  using Clock = std::function<std::int64_t()>;
+  // Receives each publication just before the collector does.
+  using Observer = std::function<void(const Publication&)>;
+
+  // The references must outlive the link.
+  Link(protocol::Simulation& simulation, protocol::SimulatedNode& node, Index source, Broker& broker,
+       const LinkFaults& faults, gridse::telemetry::Collector& collector, Clock get_time_ms, Observer on_publication);
+  Link(const Link&) = delete;
+  Link& operator=(const Link&) = delete;
+  ~Link() { broker_.subscribers.erase(node_.get_node_name()); }
+
+ private:
+  using LinkMonitor = gridse::telemetry::mqtt::LinkMonitor;
+  static constexpr Duration kReconnectDelay{250};
+  // A small queue is full once its oldest packet has waited this long.
+  static constexpr std::int64_t kQueueDurationMs = 700;
+  static constexpr std::size_t kMessageSize = 50;
+  static constexpr std::size_t kLargeMessageSize = 20'000;
+
+  using Time = gridse::telemetry::mqtt::LinkMonitor::Time;
+  struct Packet {
+    enum class Kind : std::uint8_t { kMessage, kAcknowledgement, kFetchEnd, kLargeMessage };
+
+    Kind kind = Kind::kMessage;
+    Publication publication;
+    int request_id = 0;
+    std::int64_t arrival_time_ms = 0;
+  };
+
+  [[nodiscard]] Time get_time() const { return Time(node_.get_monotonic_time()); }
+  [[nodiscard]] gridse::telemetry::SourceStatus& get_status() const { return collector_.get_statuses()[source_]; }
+  void run_tick();
+  void connect_source();
+  void start_fetch();
+  void send_packet(Packet packet);
+  void read_packets();
+  void handle_acknowledgement(int request_id);
+  void report_gap();
+
+  protocol::Simulation& simulation_;
+  protocol::SimulatedNode& node_;
+  protocol::CancellationScope scope_{node_};
+  Index source_;
+  Broker& broker_;
+  const LinkFaults& faults_;
+  gridse::telemetry::Collector& collector_;
+  Clock get_time_ms_;
+  Observer on_publication_;
+  std::deque<Packet> packets_;
+  std::optional<gridse::telemetry::mqtt::LinkMonitor> monitor_;  // while it is connected to a broker
+  int request_id_ = 0;
+  Time connect_time_;
+  bool is_open_ = false;
+  bool is_fetching_ = false;
+  bool is_gap_reported_ = false;
+};
+
+inline Link::Link(protocol::Simulation& simulation, protocol::SimulatedNode& node, Index source, Broker& broker,
+                  const LinkFaults& faults, gridse::telemetry::Collector& collector, Clock get_time_ms,
+                  Observer on_publication)
     : simulation_(simulation),
       node_(node),
       source_(source),
@@ -27,8 +110,8 @@ Link::Link(protocol::Simulation& simulation, protocol::SimulatedNode& node, Inde
   run_tick();
 }
 
-void Link::run_tick() {
-  node_.set_timer(LinkMonitor::kProbeInterval, [this] { run_tick(); });
+inline void Link::run_tick() {
+  scope_.set_timer(LinkMonitor::kProbeInterval, [this] { run_tick(); });
   read_packets();
   // A broker that restarts forgets its subscribers.
   if (is_open_ && (faults_.cut_count > 0 || !broker_.subscribers.contains(node_.get_node_name()) ||
@@ -48,12 +131,12 @@ void Link::run_tick() {
   }
 }
 
-void Link::connect_source() {
+inline void Link::connect_source() {
   is_open_ = true;
   broker_.subscribers[node_.get_node_name()] = [this](const Publication& publication) {
     if (faults_.silent_loss_count == 0) send_packet({.publication = publication});
   };
-  if (source_ == kPhasorSource) {
+  if (!broker_.has_probes) {
     get_status().mark_connected();
   } else {
     monitor_.emplace(get_time());
@@ -61,7 +144,7 @@ void Link::connect_source() {
   }
 }
 
-void Link::start_fetch() {
+inline void Link::start_fetch() {
   monitor_->begin_fetch();
   is_gap_reported_ = false;
   is_fetching_ = true;
@@ -73,7 +156,7 @@ void Link::start_fetch() {
   send_packet({.kind = Packet::Kind::kFetchEnd});
 }
 
-void Link::send_packet(Packet packet) {
+inline void Link::send_packet(Packet packet) {
   packet.arrival_time_ms = simulation_.get_time_ms() + faults_.latency.count();
   if (monitor_ && faults_.has_small_queue && packet.kind != Packet::Kind::kFetchEnd && !packets_.empty() &&
       packet.arrival_time_ms - packets_.front().arrival_time_ms > kQueueDurationMs) {
@@ -82,10 +165,10 @@ void Link::send_packet(Packet packet) {
     packet.kind = Packet::Kind::kLargeMessage;
   }
   packets_.push_back(std::move(packet));
-  node_.set_timer(faults_.latency, [this] { read_packets(); });
+  scope_.set_timer(faults_.latency, [this] { read_packets(); });
 }
 
-void Link::read_packets() {
+inline void Link::read_packets() {
   const auto has_input = [this] {
     return faults_.stall_count == 0 && !packets_.empty() &&
            packets_.front().arrival_time_ms <= simulation_.get_time_ms();
@@ -119,7 +202,7 @@ void Link::read_packets() {
   }
 }
 
-void Link::handle_acknowledgement(int request_id) {
+inline void Link::handle_acknowledgement(int request_id) {
   const std::optional<Time> probe_time = monitor_->record_acknowledgement(request_id, get_time());
   report_gap();
   if (!probe_time) return;
@@ -133,7 +216,7 @@ void Link::handle_acknowledgement(int request_id) {
   collector_.handle_progress(source_, time_ms - (get_time() - *probe_time) / Duration(1), time_ms);
 }
 
-void Link::report_gap() {
+inline void Link::report_gap() {
   if (!monitor_->has_gap() || std::exchange(is_gap_reported_, true)) return;
   get_status().mark_interrupted();
   get_status().set_stalled(true);
