@@ -30,6 +30,21 @@ the other stores and delivers it like any other. So every deletion follows the s
 With a paused store and 1 ms per message, a permanent write takes 33 ms instead of 3. Not waiting for a store that has stayed silent
 reduces the later ones to 5 ms. A snapshot's writes still take 3 ms.
 
+## Why hints have no limit
+
+"etcd grows while one of three stores is down" was a known issue, with a disabled test that demanded a constant number of hints. That test contradicts `ArchivedRecordsSurvive`, which reads every
+record of the outage after one more disk has gone back: the records must be on three disks, and with two stores the third is a consensus node's.
+
+| Option | Verdict (reasoned) |
+|---|---|
+| No hints beyond a size | Acknowledged changes would silently drop to two copies |
+| Stop archiving | The records stay in etcd instead, uncompressed |
+| Refuse changes beyond a size | Wrong estimates, to save some megabytes |
+| Pause the calibration | Removes most of the growth, at most 60 MB a day at 40,000 buses, but a site can be down for months, and no sensor fault would be learned meanwhile |
+| Files on the consensus nodes in place of keys | The same bytes on the same disks, and a second replication protocol |
+
+So it is a stated limit. The test's replacement checks the bound that holds: exactly the missing permanent blobs, and nothing once the store is back.
+
 ## The last fresh snapshot
 
 After the same history, 598 stale zones had no `last_fresh_snapshot_id`, because it came from the previous estimate's manifests and layout.

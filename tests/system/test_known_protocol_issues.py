@@ -7,7 +7,6 @@ import pytest
 REASONS = {
     "FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream": "the cutoffs adapt only to earlier attempts",
     "SilentStreamThatReturnsBeforeTheInputCutoffIsUsed": "a silent stream is not awaited",
-    "HintsStopGrowingWhileAStoreIsDown": "hints have no size limit",
     "OverloadedCoordinatorsShedFeeders": "shedding does not relieve a coordinator's main thread",
     "ElectionAfterASwitchingStormKeepsTheLimitOfOneFault": "the freeze cutoff and an election exceed 750 ms",
 }

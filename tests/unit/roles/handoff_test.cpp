@@ -34,6 +34,28 @@ TEST_F(HandoffTest, OnlyAMissingCopyOfAPermanentBlobHasAHint) {
   EXPECT_EQ(count_keys(get_hint_prefix("store-2")), 1);
 }
 
+TEST_F(HandoffTest, OutageAddsOnlyTheMissingPermanentBlobsToEtcdUntilTheStoreReturns) {
+  coordinator_options.archive_record_count = 2;
+  start_cluster();
+  simulation.run_for(2s);
+  simulation.get_node("store-2").kill();
+  for (int count = 0; count < 20; ++count) {
+    run_snapshot();
+  }
+  simulation.run_for(1s);
+  std::size_t missing_part_count = 0;
+  for (const BlobReference& reference : disks.at("store-0")->list_blobs(std::nullopt, 10'000)) {
+    if (reference.snapshot_id() == kPermanentSnapshotId && !disks.at("store-2")->contains_blob(reference)) {
+      missing_part_count += count_hint_parts(make_blob(read_blob(reference), kPermanentSnapshotId, {}));
+    }
+  }
+  EXPECT_GT(missing_part_count, 0);
+  EXPECT_EQ(count_keys(kHintKeyPrefix), missing_part_count);
+  restart_store("store-2");
+  simulation.run_for(5s);
+  EXPECT_EQ(count_keys(kHintKeyPrefix), 0);
+}
+
 TEST_F(HandoffTest, EqualBlobsInOneWriteShareTheirHint) {
   simulation.get_node("store-2").kill();
   const Blob blob = make_test_blob(20'000);

@@ -1,7 +1,6 @@
 // Each test shows an open bug of docs/known-issues.md, and so is disabled.
 // tests/system/test_known_protocol_issues.py expects them to fail.
 
-#include "blob_store/handoff.h"
 #include "unit/roles/cluster_fixture.h"
 
 namespace gridse::protocol {
@@ -51,20 +50,6 @@ TEST_F(KnownIssuesTest, DISABLED_ElectionAfterASwitchingStormKeepsTheLimitOfOneF
     simulation.run_for(1ms);
   }
   expect_complete_estimate(wait_for_outcome(snapshot_id), kWaitLimit);
-}
-
-TEST_F(KnownIssuesTest, DISABLED_HintsStopGrowingWhileAStoreIsDown) {
-  coordinator_options.archive_record_count = 2;
-  start_cluster();
-  simulation.get_node("store-2").kill();
-  const auto count_hints_after_snapshots = [this] {
-    for (int count = 0; count < 50; ++count) {
-      run_snapshot();
-    }
-    return count_keys(kHintKeyPrefix);
-  };
-  const std::ptrdiff_t earlier_count = count_hints_after_snapshots();
-  EXPECT_LT(count_hints_after_snapshots(), earlier_count * 3 / 2);
 }
 
 }  // namespace
