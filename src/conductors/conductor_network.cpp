@@ -7,7 +7,15 @@ namespace {
 
 using Conductor = ConductorNetwork::Conductor;
 
-std::vector<Complex> compute_no_load_voltages(power_flow::Circuit circuit) {
+// Capacitors and regulators would raise the voltages of a long feeder by a third. Other shunts may ground a winding.
+std::vector<Complex> compute_no_load_voltages(grid::Network network, const grid::ElementIndex& index) {
+  for (grid::Transformer& transformer : network.transformers) transformer.tap_pos.reset();
+  for (grid::ThreeWindingTransformer& transformer : network.three_winding_transformers) transformer.tap_pos.reset();
+  for (grid::Shunt& shunt : network.shunts) {
+    const std::vector<Complex>& admittance = grid::get_wiring(network, shunt.id, 1).admittance;
+    shunt.status = shunt.status && (admittance.empty() ? shunt.b1 : admittance[0].imag()) <= 0;
+  }
+  power_flow::Circuit circuit = power_flow::build_circuit(network, index);
   const power_flow::Inputs inputs{std::vector<Complex>(circuit.loads.size())};
   for (power_flow::Load& load : circuit.loads) load.specified_power = 0;
   return power_flow::Solver(std::move(circuit)).compute_first_step(inputs)[0];
@@ -33,7 +41,7 @@ void classify_neutrals(const std::vector<bool>& is_connected, std::vector<Conduc
 
 ConductorNetwork::ConductorNetwork(const grid::Network& network)
     : network_(&network), index_(network), circuit_(power_flow::build_circuit(network, index_)) {
-  const std::vector<Complex> voltages = compute_no_load_voltages(circuit_);
+  const std::vector<Complex> voltages = compute_no_load_voltages(network, index_);
   const auto add_conductor = [&](Id id, std::size_t number, Index index) {
     conductors_[id].push_back({index,
                                circuit_.is_energized[index],

@@ -1,7 +1,7 @@
 #pragma once
 
 // The conductors of a per-phase network in one switching state: which of them have a supply, and their voltages
-// without load.
+// without load, without capacitors and at the nominal taps.
 
 #include <vector>
 

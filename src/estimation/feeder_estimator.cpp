@@ -91,7 +91,7 @@ bool is_representable(const BorderFactor& factor) {
 // Plain least squares has no priors, and the calibration fixes values that a table would not know. A table is larger
 // than all else in a pass, so the way down builds it again.
 std::optional<HypothesisTable> build_table(const FeederModel& model, const FeederPass& pass) {
-  if (pass.zones.empty() || model.is_per_phase()) return std::nullopt;
+  if (pass.zones.empty()) return std::nullopt;
   const PassSettings& settings = pass.zones[0].get_problem().settings;
   if (settings.is_plain || settings.trusts_pseudo_values) return std::nullopt;
   std::vector<const Problem*> problems(model.circuits.size());

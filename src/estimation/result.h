@@ -75,6 +75,7 @@ struct Cause {
   float probability = 0;
   // In steps for a tap, 1 or -1 for a shunt that is on or off, and the extra resistance in pu for a joint. Else 0.
   float estimated_offset = 0;
+  std::uint8_t conductor = 0;  // in a per-phase plan, the number of the one at which it acts
 
   bool operator==(const Cause&) const = default;
 };

@@ -87,6 +87,7 @@ void write_causes(std::span<const ZoneEstimate> zones, JsonWriter& writer) {
       writer.write_member("id", cause.element_id);
       writer.write_member("zone_id", zone.plan.id);
       writer.write_member("kind", results::get_cause_name(cause.kind));
+      if (cause.conductor > 0) writer.write_member("phase", cause.conductor);
       writer.write_member("probability", double{cause.probability});
       writer.end_object();
     }

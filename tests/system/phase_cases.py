@@ -63,6 +63,9 @@ class PhaseEstimate:
     def get_rejected_channels(self):
         return {(value["id"], value["phase"]) for value in self.report["rejected_sensors"]}
 
+    def get_named_ids(self):
+        return {entry["id"] for entry in self.report["causes"] + self.report["rejected_states"]}
+
     def count_misleading_values(self):
         """Counts the magnitudes that are not suspect, and wrong by both 0.005 pu and 5 sigma."""
         return np.sum(self.has_value & ~self.is_suspect & (self.errors > np.maximum(0.005, 5 * self.sigmas)))
@@ -131,3 +134,18 @@ def set_exact_readings(network, truth, has_phasors=True):
         element = elements[sensor["measured_object"]]
         suffix = SUFFIX_BY_TERMINAL.get(sensor["measured_terminal_type"], "")
         sensor |= {"p_measured": list(element[f"p{suffix}"]), "q_measured": list(element[f"q{suffix}"])}
+
+
+def add_noise(network, random):
+    """Adds its stated error to each magnitude and power."""
+
+    def perturb(values, sigmas):
+        noise = random.normal(size=3) * np.array(sigmas, dtype=float)
+        return [None if value is None else value + error for value, error in zip(values, noise, strict=True)]
+
+    for sensor in network["data"]["asym_voltage_sensor"]:
+        sensor["u_measured"] = [value and abs(value) for value in perturb(sensor["u_measured"], sensor["u_sigma"])]
+    for sensor in network["data"]["asym_power_sensor"]:
+        for part in "pq":
+            sigmas = sensor["power_sigma"] / 2**0.5 if sensor.get("power_sigma") else sensor[f"{part}_sigma"]
+            sensor[f"{part}_measured"] = perturb(sensor[f"{part}_measured"], sigmas)

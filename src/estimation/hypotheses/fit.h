@@ -43,7 +43,8 @@ struct Hypothesis {
 
   // Two hypotheses about one element exclude each other.
   [[nodiscard]] bool excludes(const Hypothesis& other) const {
-    return cause && other.cause && cause->element_id == other.cause->element_id;
+    return cause && other.cause && cause->element_id == other.cause->element_id &&
+           cause->conductor == other.cause->conductor;
   }
 };
 

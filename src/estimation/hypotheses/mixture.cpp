@@ -267,7 +267,7 @@ class MixtureBuilder {
   }
 
   void weigh_anomalies(const Competition& competition, double reported_probability) {
-    std::map<std::pair<Id, CauseKind>, double> probabilities;
+    std::map<std::tuple<Id, CauseKind, std::uint8_t>, double> probabilities;
     std::optional<std::vector<double>> rest;
     for (std::size_t rank = 0; const ScoredCandidate& score : competition.candidates) {
       const double probability =
@@ -275,7 +275,7 @@ class MixtureBuilder {
       if (probability < kNegligibleProbability) break;
       if (!score.candidate->cause) continue;
       Cause cause = *score.candidate->cause;
-      double& sum = probabilities[{cause.element_id, cause.kind}];
+      double& sum = probabilities[{cause.element_id, cause.kind, cause.conductor}];
       const double threshold = cause.kind == CauseKind::kTapPosition ? kRejectedTapProbability : kRejectedProbability;
       const bool was_rejected = sum >= threshold;
       sum += probability;
@@ -293,8 +293,9 @@ class MixtureBuilder {
 
   void add_cause(Index zone, Cause cause, double probability) {
     std::vector<Cause>& causes = mixture_.causes[zone];
-    auto entry = std::ranges::find_if(
-        causes, [&](const Cause& other) { return other.kind == cause.kind && other.element_id == cause.element_id; });
+    auto entry = std::ranges::find_if(causes, [&](const Cause& other) {
+      return other.kind == cause.kind && other.element_id == cause.element_id && other.conductor == cause.conductor;
+    });
     if (entry == causes.end()) entry = causes.insert(entry, cause);
     entry->probability = static_cast<float>(std::min(entry->probability + probability, 1.0));
   }

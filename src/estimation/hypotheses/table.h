@@ -21,6 +21,7 @@ struct TableNode {
   double squared_magnitude = 1;
   Complex export_power;
   bool is_energized = false;
+  std::uint8_t conductor = 0;  // its number in a per-phase plan
 };
 
 // An open branch between energized buses, or a closed one that ends a loop or leads to another feeder.

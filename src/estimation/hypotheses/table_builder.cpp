@@ -4,6 +4,7 @@
 
 #include "estimation/error_model/constants.h"
 #include "estimation/hypotheses/priors.h"
+#include "estimation/rows/scalar_equivalent.h"
 
 namespace gridse::estimation {
 namespace {
@@ -18,6 +19,10 @@ constexpr std::size_t kTieLimit = 16;
 constexpr double kSmallestJointDrop = 1e-4;
 // The linearization is no more exact than this share of a drop.
 constexpr double kSmallestImpedanceTolerance = 0.02;
+
+// The share of a coupling between phases that is uncertain, and the error that it leaves in a voltage between them.
+constexpr double kCouplingShare = 0.2;
+constexpr double kPhaseDifferenceSigma = 0.004;
 
 Direction create_direction(Index node, Quantity quantity, Complex weights) {
   Direction direction;
@@ -59,6 +64,7 @@ class TableBuilder {
     for (Index node = 0; node < nodes_.size(); ++node) {
       if (!has_balance_[node]) add_injection(node, {}, Vector2{} + square(nodes_[node].capacity));
     }
+    for (Hypothesis& anomaly : anomalies_) anomaly.cause->conductor = nodes_[anomaly.node].conductor;
     HypothesisTable table{std::move(nodes_), TreeModel(std::move(blocks_)), std::move(ties_), {}, std::move(anomalies_),
                           nullptr,           std::move(supplies_)};
     add_load_factors(table);
@@ -80,12 +86,17 @@ class TableBuilder {
     return problems_[zone]->values[model_.circuits[zone].bus_variables[bus]];
   }
 
+  [[nodiscard]] ScalarEquivalent get_equivalent(Index zone) const {
+    return {model_.plan->zones[zone], model_.circuits[zone], *problems_[zone]};
+  }
+
   void add_buses(Index zone) {
     const grid::ZonePlan& plan = model_.plan->zones[zone];
     for (Index bus = 0; bus < plan.buses.size(); ++bus) {
       TableNode& node = nodes_[model_.tree.bus_vertices[zone][bus]];
       if (!plan.buses[bus].is_energized || (node.is_energized && bus >= plan.owned_bus_count)) continue;
-      node.is_energized = true;
+      node.is_energized = !get_equivalent(zone).is_neutral(bus);
+      node.conductor = get_equivalent(zone).get_conductor_number(bus);
       node.zone = zone;
       node.bus_id = plan.buses[bus].id;
       node.squared_magnitude = std::clamp(compute_squared_magnitude(get_voltage(zone, bus)), 0.25, 2.25);
@@ -99,8 +110,10 @@ class TableBuilder {
       const grid::PlanBranch& branch = plan.branches[index];
       if (!branch.is_closed()) add_open_branch(zone, branch);
       const Index variable = model_.circuits[zone].branch_variables[index];
-      if (variable == kNoIndex) continue;
       const auto& [from, to] = branch.ends;
+      if (variable == kNoIndex || get_equivalent(zone).is_neutral(*from.bus) ||
+          get_equivalent(zone).is_neutral(*to.bus))
+        continue;
       Index& node = branch_nodes_[zone][index];
       if (node == kNoIndex) node = add_leaf(zone, branch, 0, vertices[*from.bus], vertices[*to.bus]);
       const Complex current = std::conj(problems_[zone]->values[variable]);
@@ -114,14 +127,15 @@ class TableBuilder {
     const grid::ZonePlan& plan = model_.plan->zones[zone];
     for (Index end = 0; end < 2 && !is_transformer(branch); ++end) {
       const std::optional<Index> bus = branch.ends[end].bus;
-      if (bus && *bus < plan.owned_bus_count && plan.buses[*bus].is_energized)
+      if (bus && *bus < plan.owned_bus_count && plan.buses[*bus].is_energized && !get_equivalent(zone).is_neutral(*bus))
         add_leaf(zone, branch, end, model_.tree.bus_vertices[zone][*bus], kNoIndex);
     }
   }
 
   // Two zones can hold a branch, and the second end of an open one completes its tie.
   Index add_leaf(Index zone, const grid::PlanBranch& branch, Index end, Index parent, Index other_node) {
-    const auto [entry, is_new] = tie_indices_.try_emplace({branch.id, branch.kind}, ties_.size());
+    const std::uint8_t wire = get_equivalent(zone).get_wire_number(&branch - model_.plan->zones[zone].branches.data());
+    const auto [entry, is_new] = tie_indices_.try_emplace({branch.id, branch.kind, wire}, ties_.size());
     if (!is_new) {
       if (!branch.is_closed()) ties_[entry->second].other_node = parent;
       return ties_[entry->second].leaf;
@@ -156,6 +170,8 @@ class TableBuilder {
           nodes_[border.foreign_vertex].branch->id == model_.circuits[border.zone].variables[border.current].id)
         ties_.push_back({border.foreign_vertex, kNoIndex, border.own_end});
     }
+    // The sides that go to a coordinator have no phase.
+    if (model_.is_per_phase()) std::erase_if(ties_, [](const TableTie& tie) { return tie.other_node == kNoIndex; });
     ties_.resize(std::min(ties_.size(), kTieLimit));
   }
 
@@ -232,8 +248,13 @@ class TableBuilder {
 
   void add_rows(Index zone, std::span<const grid::Reading> readings) {
     const Problem& problem = *problems_[zone];
+    const ScalarEquivalent equivalent = get_equivalent(zone);
+    for (Index bus = 0; const Complex offset : equivalent.compute_balance_offsets())
+      add_injection(model_.tree.bus_vertices[zone][bus++], offset,
+                    Vector2{} + compute_squared_magnitude(kCouplingShare * offset));
     for (const Row* next = problem.rows.data(); const RowSource& source : model_.circuits[zone].rows) {
       const Row& row = *next++;
+      if (row.is_neutral) continue;
       const Index node = model_.tree.bus_vertices[zone][source.bus];
       const Id sensor_id = source.sensor == kNoIndex ? 0 : model_.plan->zones[zone].sensors[source.sensor].id;
       const bool is_reading = source.sensor != kNoIndex && (row.is_delivered(0) || row.is_delivered(1)) &&
@@ -242,12 +263,13 @@ class TableBuilder {
       if (row.kind == RowKind::kInjection) {
         add_balance(node, source, row, problem.get_terms(row)[0].coefficient, is_reading, is_measured, sensor_id);
       } else if (row.kind == RowKind::kDrop && source.branch != kNoIndex) {
-        if (source.bus < model_.plan->zones[zone].owned_bus_count || !model_.tree.vertices[node].is_owned)
-          add_branch_anomalies(branch_nodes_[zone][source.branch], node, row);
+        if (source.bus >= model_.plan->zones[zone].owned_bus_count && model_.tree.vertices[node].is_owned) continue;
+        add_branch_anomalies(branch_nodes_[zone][source.branch], node, row);
+        if (row.coupling_count > 0) add_drop_offset(zone, source, row);
       } else if (!is_reading || source.is_faulty) {
         continue;
       } else if (row.kind == RowKind::kVoltage) {
-        add_voltage(node, row, is_measured, sensor_id);
+        add_voltage(node, row, equivalent.compute_magnitude_offset(source, row), is_measured, sensor_id);
       } else if (row.is_flow() && source.branch != kNoIndex && branch_nodes_[zone][source.branch] != kNoIndex &&
                  !row.is_weightless()) {
         add_flow(zone, source, row, sensor_id);
@@ -255,15 +277,31 @@ class TableBuilder {
     }
   }
 
-  void add_voltage(Index node, const Row& row, bool is_measured, Id sensor_id) {
-    const double magnitude = row.value[0];
+  void add_drop_offset(Index zone, const RowSource& source, const Row& row) {
+    const Index index = branch_nodes_[zone][source.branch];
+    const grid::PlanBranch& branch = model_.plan->zones[zone].branches[source.branch];
+    const bool is_at_to_end = is_child_at_to_end(index, model_.tree.bus_vertices[zone][source.bus]);
+    const Complex rise = std::conj(get_voltage(zone, *branch.ends[is_at_to_end ? 1 : 0].bus)) *
+                         get_equivalent(zone).compute_drop_offset(source, row) * (is_at_to_end ? 1 : -branch.ratio);
+    const bool is_between_phases = row.coupling_count > row.mutual_count && row.is_transformer();
+    blocks_[index].branch_right_side.top += Vector2{rise.real(), rise.imag() / nodes_[index].squared_magnitude};
+    blocks_[index].branch.top_left +=
+        Matrix2::create_identity() *
+        -(compute_squared_magnitude(kCouplingShare * rise) + (is_between_phases ? square(kPhaseDifferenceSigma) : 0));
+  }
+
+  void add_voltage(Index node, const Row& row, double offset, bool is_measured, Id sensor_id) {
+    const double magnitude = row.value[0] < kDeadVoltage ? row.value[0] : row.value[0] + offset;
     const double odds = limit_odds(tolerances_[Tolerance::kSensorFault]);
     if (is_measured) {
+      // The other phases feed an open conductor through the loads between them.
+      const double dead_limit = model_.is_per_phase() ? 1 - kLargestModelError : kDeadVoltage;
       supplies_[node].log_ratio +=
-          magnitude < kDeadVoltage ? -compute_logarithm(kZeroFaultShare * odds) : compute_logarithm(odds);
+          row.value[0] < dead_limit ? -compute_logarithm(kZeroFaultShare * odds) : compute_logarithm(odds);
     }
     if (std::abs(magnitude - 1) > kLargestModelError + kVoltageLevelSigma) return;
-    const double variance = square(magnitude) * (row.variance[0] + square(kFaultResolution));
+    const double variance =
+        square(magnitude) * (row.variance[0] + square(offset == 0 ? kFaultResolution : kPhaseDifferenceSigma));
     const double potential = square(magnitude) / 2;
     blocks_[node].bus.top_left += Matrix2::create_symmetric(1 / variance, 0, 0);
     blocks_[node].bus_right_side.top[0] += potential / variance;
@@ -278,8 +316,7 @@ class TableBuilder {
     const TableNode& node = nodes_[index];
     const bool is_at_parent = model_.tree.bus_vertices[zone][source.bus] == node.parent;
     const Complex voltage = get_voltage(zone, source.bus);
-    const Complex charging =
-        std::conj(problems_[zone]->get_terms(row)[0].coefficient) * compute_squared_magnitude(voltage);
+    const Complex charging = get_equivalent(zone).compute_flow_offset(source, row);
     const Complex expected = charging + (is_at_parent ? -node.export_power : node.export_power);
     Complex power = to_complex(row.variance < kInfinity ? row.value : to_vector(expected));
     if (row.kind == RowKind::kLocalCurrent) power *= compute_magnitude(voltage);
@@ -380,9 +417,11 @@ class TableBuilder {
     if (!is_measured || !row.is_delivered(0)) return;
     // The density of its active power with supply, over that without.
     const double spread = variance[0] + row.fault_variance[0];
-    const double ratio =
+    double ratio =
         std::sqrt(variance[0] / spread) *
         compute_exponential(std::min((square(value[0]) / variance[0]) - (square(distance[0]) / spread), 1e3) / 2);
+    // An open conductor's backfeed leaves a load up to half of its power.
+    if (model_.is_per_phase() && std::abs(value[0]) < std::abs(row.fallback[0]) / 2) ratio = std::min(ratio, 1.0);
     const bool expects_power = to_complex(row.fallback) != Complex();
     supplies_[node].log_ratio -= compute_logarithm(
         std::clamp(std::lerp(ratio, 1.0, kIdleLoadProbability), expects_power ? 0.0 : 1.0, 1 / kLowestFaultOdds));
@@ -465,7 +504,7 @@ class TableBuilder {
   std::span<const Problem* const> problems_;
   const grid::Tolerances& tolerances_;
   std::vector<std::vector<Index>> branch_nodes_;  // by zone and branch
-  std::map<std::pair<Id, grid::BranchKind>, std::size_t> tie_indices_;
+  std::map<std::tuple<Id, grid::BranchKind, std::uint8_t>, std::size_t> tie_indices_;
   std::vector<TableTie> ties_;
   std::vector<Index> unknown_flow_nodes_;
   std::vector<Hypothesis> anomalies_;

@@ -126,6 +126,27 @@ bool has_open_parallel_branch(const Problem& problem, const Child& child, std::s
   });
 }
 
+// A child defers the most doubtful of its readings, so one that it has rejected stands for all that were good.
+std::size_t count_tested_rows(const BorderFactor& factor) {
+  double count = 0;
+  for (const Row& row : factor.rows) {
+    if (row.is_observation() && row.prior_odds > 0) count += row.is_rejected() ? 1 / std::min(row.prior_odds, 1.0) : 1;
+  }
+  return static_cast<std::size_t>(count);
+}
+
+// is_border_cluster assumes a few readings. With three phases there are so many that several of them are usually
+// faulty.
+Index discount_usual_faults(const Problem& problem, std::size_t count, std::size_t reading_count) {
+  if (problem.variables.empty() || problem.variables[0].conductor == 0) return count;
+  const double expected_count =
+      problem.settings.tolerances[grid::Tolerance::kSensorFault] * static_cast<double>(reading_count);
+  std::size_t usual_count = 0;
+  for (double odds = expected_count; odds > kNegligibleFaultOdds && usual_count < count;)
+    odds *= expected_count / static_cast<double>(++usual_count + 1);
+  return count - usual_count;
+}
+
 void count_contradictions(const Problem& problem, std::span<const Index> border, LevelSolution& solution) {
   const auto is_contradicted = [&](Index index) {
     if (index == kNoIndex || problem.rows[index].is_deferred || problem.rows[index].is_balance()) return false;
@@ -137,7 +158,8 @@ void count_contradictions(const Problem& problem, std::span<const Index> border,
   };
   for (const Child& child : problem.children) {
     const auto own_count =
-        std::ranges::count_if(child.rows, is_contradicted) +
+        discount_usual_faults(problem, std::ranges::count_if(child.rows, is_contradicted),
+                              count_tested_rows(*child.factor)) +
         (has_open_parallel_branch(problem, child, solution.verdicts) ? kSwitchContradictionCount : 0);
     for (const Index variable : child.variables) {
       Index& count = solution.variables[variable].contradiction_count;
@@ -259,11 +281,16 @@ Level::Level(Problem problem, std::shared_ptr<const Partition> partition)
   factor_.generic_matrix = observability_.get_border_rows(*partition);
   system_.eliminate(problem_, std::move(partition));
   factor_.matrix = system_.get_border_rows();
+  std::size_t reading_count = 0;
+  std::size_t rejected_count = 0;
+  for (const Row& row : problem_.rows) {
+    if (row.is_deferred || row.is_stacked || !(problem_.children.empty() ? row.is_flow() : row.is_observation()))
+      continue;
+    ++reading_count;
+    rejected_count += row.is_rejected() ? 1 : 0;
+  }
   factor_.contradiction_count = (kDropContradictionCount * problem_.contradicted_drop_count) +
-                                std::ranges::count_if(problem_.rows, [&](const Row& row) {
-                                  return row.is_rejected() && !row.is_deferred && !row.is_stacked &&
-                                         (problem_.children.empty() ? row.is_flow() : row.is_observation());
-                                });
+                                discount_usual_faults(problem_, rejected_count, reading_count);
 }
 
 LevelSolution Level::solve(const Correction& correction) const {

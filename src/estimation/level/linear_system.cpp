@@ -13,6 +13,8 @@ constexpr double kNegligibleInformation = 1e-13;
 // Of a root's angle, in rad. Without a phasor it only selects the frame.
 constexpr double kFreeAngleSigma = 3;
 constexpr double kFixedAngleSigma = 1e-6;
+// Of the step of the angle of a root's other phases.
+constexpr double kPhaseAngleSigma = 0.005;
 // Of the step of a damped current, as a fraction of its branch's capacity.
 constexpr double kDampedCurrentSigma = 0.5;
 
@@ -95,6 +97,10 @@ void append_priors(const Problem& problem, const Partition& partition, std::span
       append_prior_row(Vector2{0, 1} / sigma, 0, blocks);
     }
     const Index fragment = problem.variables[variable].fragment;
+    // Magnitudes hardly show the angles between the phases, so their noise would move them far from the start.
+    if (!problem.is_root && !problem.fragments[fragment].has_phasor &&
+        std::ranges::binary_search(partition.root_conductors, variable))
+      append_prior_row(to_vector(normalize(problem.values[variable]) * Complex(0, 1)) / kPhaseAngleSigma, 0, blocks);
     if (partition.roots.empty() || partition.roots[fragment] != variable) continue;
     const Complex unit = normalize(problem.values[variable]);
     append_prior_row(to_vector(unit) / problem.level_sigmas[fragment], 0, blocks);

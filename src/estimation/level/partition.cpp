@@ -1,6 +1,7 @@
 #include "estimation/level/partition.h"
 
 #include <bit>
+#include <map>
 #include <queue>
 #include <ranges>
 #include <set>
@@ -82,6 +83,7 @@ class PartitionBuilder {
           (root == kNoIndex && variable.is_voltage() && usages_[index].node >= partition_.nodes.size()))
         root = index;
     }
+    if (!partition_.boundary_conductors.empty()) select_root_conductors();
     for (const Index root : partition_.roots) usages_[root].is_used = true;
   }
 
@@ -166,6 +168,23 @@ class PartitionBuilder {
       }
     }
     partition_.boundary_conductors.assign(voltages.begin(), voltages.end());
+  }
+
+  // Moves each root to the node at a boundary that has the most phases.
+  void select_root_conductors() {
+    std::map<std::pair<Index, Id>, std::vector<Index>> nodes;  // by fragment and ID
+    for (const Index index : partition_.boundary_conductors)
+      nodes[{problem_.variables[index].fragment, problem_.variables[index].id}].push_back(index);
+    std::vector<std::span<const Index>> selected(problem_.fragments.size());
+    for (const auto& [key, voltages] : nodes) {
+      if (voltages.size() > selected[key.first].size()) selected[key.first] = voltages;
+    }
+    for (Index fragment = 0; fragment < selected.size(); ++fragment) {
+      if (selected[fragment].empty() || problem_.variables[partition_.roots[fragment]].is_angle_reference) continue;
+      partition_.roots[fragment] = selected[fragment].front();
+      std::ranges::copy(selected[fragment], std::back_inserter(partition_.root_conductors));
+    }
+    std::ranges::sort(partition_.root_conductors);
   }
 
   // Returns the parent of `voltage`, or kNoIndex if it is no leaf.

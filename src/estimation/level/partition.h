@@ -85,6 +85,8 @@ struct Partition {
   // Under kLocal, ascending: the voltages in the drops of a per-phase boundary. Only the rows beyond it relate their
   // phases, so each step has a prior.
   std::vector<Index> boundary_conductors;
+  // Likewise: the conductors of the node of a per-phase root that is no angle reference.
+  std::vector<Index> root_conductors;
   std::unique_ptr<const EliminationTree> tree;
 };
 

@@ -1,0 +1,105 @@
+"""The per-phase estimate under noise, field conditions and unreported events."""
+
+import copy
+
+import numpy as np
+import pytest
+
+from phase_cases import PhaseCase, add_noise, index_elements, read_document, set_exact_readings
+
+SMALL_SCALE = "--scale=0.015"
+
+
+@pytest.fixture
+def phase_case(run_gridse, tmp_path):
+    return PhaseCase(run_gridse, tmp_path)
+
+
+def generate_preset(phase_case, *options):
+    phase_case.run_gridse("generate", "--preset=cuvara", "--three-phase", "--output", phase_case.directory, *options)
+
+
+def collect_values(estimates, name):
+    return np.concatenate([getattr(estimate, name)[estimate.has_value] for estimate in estimates])
+
+
+def compute_rms_error(estimates):
+    return np.sqrt(np.mean(collect_values(estimates, "errors") ** 2))
+
+
+@pytest.fixture
+def network(phase_case):
+    """A small unbalanced grid, at half of its specified powers."""
+    generate_preset(phase_case, SMALL_SCALE, "--snapshots=0")
+    document = read_document(phase_case.directory / "input.json")
+    del document["gridse"]["streams"]
+    for appliance in document["data"]["sym_load"] + document["data"]["sym_gen"]:
+        appliance |= {name: appliance[name] / 2 for name in ("p_specified", "q_specified")}
+    return document
+
+
+def estimate_event(phase_case, network, true_network, seed):
+    truth = phase_case.solve_power_flow(true_network)
+    set_exact_readings(network, truth)
+    add_noise(network, np.random.default_rng(seed))
+    return phase_case.estimate_network(network, truth)
+
+
+def select_loaded_line(phase_case, network, seed):
+    """Returns a copy of the network, and one of its lines that carries load on three phases."""
+    flows = index_elements(phase_case.solve_power_flow(network))
+    changed = copy.deepcopy(network)
+    lines = [line for line in changed["data"]["line"] if min(power or 0 for power in flows[line["id"]]["s_from"]) > 5e3]
+    return changed, lines[np.random.default_rng(seed).integers(len(lines))]
+
+
+def test_error_is_close_to_that_of_centralized_least_squares(phase_case):
+    generate_preset(phase_case, "--scale=0.1", "--snapshots=3", "--snapshot-step=200")
+    centralized = phase_case.estimate_generated("--converge", "--keep-bad-data")
+    assert compute_rms_error(phase_case.estimate_generated()) < 1.1 * compute_rms_error(centralized)
+
+
+@pytest.mark.parametrize("seed", [11, 12])
+def test_field_conditions(phase_case, seed):
+    options = ("--scale=0.1", "--snapshots=3", "--snapshot-step=200", "--conditions=field", f"--seed={seed}")
+    generate_preset(phase_case, *options)
+    estimates = phase_case.estimate_generated()
+    errors, sigmas, values, truths = (
+        collect_values(estimates, name) for name in ("errors", "sigmas", "magnitudes", "true_magnitudes")
+    )
+    assert 0.9 < np.mean(errors < 1.96 * sigmas) < 0.99
+    assert collect_values(estimates, "is_suspect").mean() <= 0.02
+    assert np.mean(abs(values - 1)[abs(truths - 1) > 0.055] > 0.05) >= 0.98
+
+
+def test_gross_error_is_rejected_on_its_own_phase(phase_case, network):
+    truth = phase_case.solve_power_flow(network)
+    set_exact_readings(network, truth)
+    sensor = [sensor for sensor in network["data"]["asym_voltage_sensor"] if None not in sensor["u_measured"]][20]
+    sensor["u_measured"][1] *= 1.08
+    estimate = phase_case.estimate_network(network, truth)
+    assert estimate.get_rejected_channels() == {(sensor["id"], 2)}
+    assert estimate.errors[estimate.has_value].max() < 1e-4
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("open_conductors", [[2], [1, 2, 3]], ids=["one_phase", "all_phases"])
+def test_unreported_opening_misleads_nobody(phase_case, network, open_conductors, seed):
+    true_network, line = select_loaded_line(phase_case, network, seed)
+    wiring = {"terminals": [[1, 2, 3], [1, 2, 3]], "open": [open_conductors, []]}
+    true_network["gridse"]["wiring"][str(line["id"])] = wiring
+    estimate = estimate_event(phase_case, network, true_network, seed)
+    assert estimate.is_suspect[estimate.node_ids == line["to_node"]].all()
+    assert estimate.count_misleading_values() == 0
+
+
+def test_wrong_tap_is_named(phase_case, network):
+    true_network = copy.deepcopy(network)
+    transformer = max(
+        (element for element in true_network["data"]["transformer"] if element["u2"] < 1000),
+        key=lambda element: element["sn"],
+    )
+    transformer["tap_pos"] += 1 if transformer["tap_pos"] < max(transformer["tap_min"], transformer["tap_max"]) else -1
+    estimate = estimate_event(phase_case, network, true_network, seed=1)
+    assert transformer["id"] in estimate.get_named_ids()
+    assert estimate.count_misleading_values() == 0
