@@ -214,6 +214,8 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
       leaving_count += is_leaving ? 1 : 0;
       Observation narrowed = *observation;
       narrowed.sigma = has_causes(alarm) ? std::min(narrowed.sigma, sigma) : narrowed.sigma;
+      // The sigma of a voltage may cover the fault of a lone voltmeter, which an examination omits.
+      narrowed.sigma = alarm.kind() == OVERLOAD ? narrowed.sigma : 0;
       if (observation->is_energized &&
           (is_leaving || (ignores_growth && has_recovered(alarm, narrowed, narrowed.sigma, settings_)))) {
         candidate_ids.push_back(element_id);
@@ -276,12 +278,14 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
 
   Future<std::size_t> examine_recovery(Alarm& alarm) {
     const std::set<std::int64_t> earlier_ids = list_reference_ids(alarm, *context_.kept_causes);
-    Recovery recovery{.alarm = alarm, .has_kept_causes = has_causes(alarm)};
+    Recovery recovery{.alarm = alarm, .needs_new_values = has_causes(alarm)};
     for (const Id element_id : alarm.element_ids()) {
       if (const auto element = unverified_elements_.find({alarm.kind(), element_id});
           element != unverified_elements_.end()) {
         element->second = earlier_ids.size();
         recovery.candidate_ids.insert(element_id);
+        recovery.needs_new_values |= !has_recovered(alarm, observations_.values.at(element->first),
+                                                    get_violation_sigma(alarm, element_id), settings_);
       }
     }
     if (alarm.has_examined_bound() || !alarm.is_unconfirmed()) {
@@ -317,7 +321,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
         use_effect(std::nullopt);
       }
     };
-    const bool may_be_local = archive == nullptr && !recovery.has_kept_causes && !recovery.candidate_ids.empty();
+    const bool may_be_local = archive == nullptr && !recovery.needs_new_values && !recovery.candidate_ids.empty();
     return {archive == nullptr ? earlier_id : snapshot_id_, list_node_ids(alarm),
             may_be_local ? Reach::kOwners : Reach::kAll, examine_scope, handle_absence};
   }
@@ -338,7 +342,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
         is_hidden = true;
       } else if (--element->second == 0) {
         unverified_elements_.erase(element);
-        observation.is_recovery_shown = effect && has_causes(alarm);
+        observation.is_recovery_shown = effect.has_value();
       }
     }
     return is_hidden;

@@ -244,11 +244,12 @@ LossEffect find_loss(const PublishedFeeders& earlier, const PublishedFeeders& la
 }
 
 // Like has_recovered. The published value has passed the deadband and the test for a suspect zone already.
-bool is_inside_limit(const Alarm& alarm, Observation value, Settings settings) {
+bool is_inside_limit(const Alarm& alarm, Observation value, Settings settings, bool counts_growth = true) {
   value.is_suspect = false;
   settings.set_voltage_deadband_pu(0);
   settings.set_loading_deadband(0);
-  return has_recovered(alarm, value, get_violation_sigma(alarm, value.element_id), settings);
+  return has_recovered(alarm, value, counts_growth ? get_violation_sigma(alarm, value.element_id) : value.sigma,
+                       settings);
 }
 
 bool has_voltmeter(const Case& feeders) {
@@ -313,15 +314,16 @@ LossEffect compute_loss_effect(const PublishedFeeders& earlier, const PublishedF
   const Alarm& alarm = recovery.alarm;
   const Case inputs = collect_inputs(later);
   ElementSolver solver(later, alarm, settings);
-  Values values = recovery.has_kept_causes ? solver.compute_values(inputs) : solver.published_values;
+  Values values = recovery.needs_new_values ? solver.compute_values(inputs) : solver.published_values;
   LossEffect effect = find_loss(earlier, later, alarm, values, settings);
   if (!effect.causes.empty()) {
     values = solver.compute_values(calibration::apply_causes(inputs, effect.causes));
-  } else if (!effect.has_shift && !recovery.has_kept_causes) {
+  } else if (!effect.has_shift && !recovery.needs_new_values) {
     return effect;
   }
+  const bool counts_growth = effect.has_cost_precision || alarm.data_missing();
   for (const Id id : alarm.element_ids()) {
-    if (!values.contains(id) || !is_inside_limit(alarm, values.at(id), settings)) {
+    if (!values.contains(id) || !is_inside_limit(alarm, values.at(id), settings, counts_growth)) {
       effect.hidden_element_ids.insert(id);
     }
   }

@@ -13,7 +13,7 @@ using calibration::PublishedFeeders;
 // An alarm whose elements may have recovered.
 struct Recovery {
   Alarm alarm;
-  bool has_kept_causes = false;
+  bool needs_new_values = false;  // the published sigmas may hide it, as with kept causes
   // The elements that wait for the result.
   std::set<Id> candidate_ids;
 };

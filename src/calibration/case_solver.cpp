@@ -21,7 +21,8 @@ CaseResults CaseSolver::solve_case(const Case& feeders, const std::vector<Id>& r
   for (const auto& [feeder_id, feeder] : feeders) {
     Pass& pass = passes_[feeder_id];
     if (pass.inputs.plan != feeder.plan)
-      pass.estimator.emplace(feeder.plan, estimation::EstimatorOptions{.report_weights = true});
+      pass.estimator.emplace(feeder.plan,
+                             estimation::EstimatorOptions{.report_weights = true, .cover_voltage_faults = false});
     if (std::exchange(pass.inputs, feeder) != feeder)
       pass.result = pass.estimator.value().estimate_zones(*feeder.readings, tolerances_, feeder.stale_zone_ids);
     factors.push_back(&estimation::get_border_factor(*pass.result));

@@ -17,6 +17,7 @@ struct PassSettings {
   // The pass starts from the result of an earlier one, so no level moves its linearization point.
   bool is_repetition = false;
   bool trusts_pseudo_values = false;  // see EstimatorOptions. It only shapes the rows, and is not encoded
+  bool covers_voltage_faults = true;  // see EstimatorOptions. It is not encoded
 };
 
 // The variables that closed branches connect.
@@ -25,7 +26,11 @@ struct Fragment {
   bool has_phasor = false;
   // On the way up: the eliminated rows include a phasor. On the way down: a phasor or a reference bus fixes the angles.
   bool has_frame = false;
-  bool has_level = false;  // the eliminated rows include a voltage reading
+  bool has_level = false;         // the eliminated rows include a voltage reading
+  std::uint8_t source_count = 0;  // at most 2
+  bool is_nonlinear = false;  // only on the way down: the linearization of this level or of a higher one does not hold
+
+  void add_sources(int count) { source_count = static_cast<std::uint8_t>(std::min(source_count + count, 2)); }
 };
 
 // All that a level's rows say about its border variables.
@@ -98,6 +103,7 @@ struct Verdict {
   // These are only for report/row_weights.h, and are not encoded.
   std::array<float, 2> residual{};
   std::array<float, 3> covariance{};
+  float tie_sigma = 0;  // of a drop: see Problem::tie_sigmas
 };
 
 // The solution of the linearized problem on a factor's columns.

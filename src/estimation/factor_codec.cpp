@@ -74,14 +74,15 @@ void visit_members(Record& record, const Visitor& visit) {
     visit_all(record.tolerances.values, record.is_plain, record.is_repetition);
   } else if constexpr (std::is_same_v<Record, Variable>) {
     visit_all(record.id, record.kind, record.branch_kind, record.is_angle_reference, record.has_live_owner,
-              record.fragment, record.systematic_sigma, record.evidence, record.conductor);
+              record.tie_side_count, record.fragment, record.systematic_sigma, record.evidence, record.conductor);
   } else if constexpr (std::is_same_v<Record, SideEvidence>) {
     visit_all(record.outage_odds, record.outage_log_ratio, record.is_dependent, record.has_voltage_reading);
   } else if constexpr (std::is_same_v<Record, BorderEvidence>) {
     visit_all(record.sides, record.has_contradicted_side, record.has_confirmed_voltage, record.rejected_voltage,
               record.metered_power.sigma, record.metered_power.magnitude);
   } else if constexpr (std::is_same_v<Record, Fragment>) {
-    visit_all(record.has_voltage_reading, record.has_phasor, record.has_frame, record.has_level);
+    visit_all(record.has_voltage_reading, record.has_phasor, record.has_frame, record.has_level, record.source_count,
+              record.is_nonlinear);
   } else if constexpr (std::is_same_v<Record, Term>) {
     visit_all(record.variable, record.share.real, record.share.imaginary, record.coefficient);
   } else if constexpr (std::is_same_v<Record, Row>) {

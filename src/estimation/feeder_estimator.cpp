@@ -162,7 +162,7 @@ std::vector<ZoneSolution> solve_zones(const FeederModel& model, const FeederPass
     solutions.push_back({zone, &model.plan->zones[zone], &model.circuits[zone],
                          model.select_readings(pass.readings, zone), std::move(solution.variables),
                          std::move(solution.verdicts), disagreement, linearization_distance, rows.first(row_count),
-                         solution.is_oscillating, rows.subspan(row_count), std::move(factor_verdicts)});
+                         rows.subspan(row_count), std::move(factor_verdicts)});
   }
   return solutions;
 }
@@ -173,7 +173,8 @@ FeederEstimator::FeederEstimator(std::shared_ptr<const grid::FeederPlan> plan, c
     : model_(std::make_shared<FeederModel>(std::move(plan))),
       is_plain_(!options.reject_bad_data),
       reports_weights_(options.report_weights),
-      trusts_pseudo_values_(options.trust_pseudo_values) {}
+      trusts_pseudo_values_(options.trust_pseudo_values),
+      covers_voltage_faults_(options.cover_voltage_faults) {}
 
 const grid::FeederPlan& FeederEstimator::get_plan() const { return *model_->plan; }
 
@@ -193,7 +194,10 @@ std::shared_ptr<const FeederPass> FeederEstimator::estimate_zones(std::span<cons
                   grid::Reading());
     }
   }
-  PassSettings settings{.tolerances = tolerances, .is_plain = is_plain_, .trusts_pseudo_values = trusts_pseudo_values_};
+  PassSettings settings{.tolerances = tolerances,
+                        .is_plain = is_plain_,
+                        .trusts_pseudo_values = trusts_pseudo_values_,
+                        .covers_voltage_faults = covers_voltage_faults_};
   if (settings.is_plain) settings.tolerances.values.fill(0);
   std::vector<Problem> problems = build_zone_problems(model_, pass->readings, settings);
   add_border_evidence(*model_, pass->readings, problems);

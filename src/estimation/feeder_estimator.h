@@ -51,6 +51,7 @@ class FeederEstimator {
   bool is_plain_;
   bool reports_weights_;
   bool trusts_pseudo_values_;
+  bool covers_voltage_faults_;
 };
 
 const BorderFactor& get_border_factor(const FeederPass& pass);

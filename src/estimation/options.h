@@ -19,6 +19,9 @@ struct EstimatorOptions {
   bool report_weights = false;
   // A pseudo voltage or flow keeps its weight against any reading. The calibration fixes values that way.
   bool trust_pseudo_values = false;
+  // When false, the error bars omit the fault of a voltage reading that nothing contradicts. Alarms need that, since
+  // one voltmeter may show a recovery. The factors must stay in the same process, without encoding.
+  bool cover_voltage_faults = true;
 };
 
 }  // namespace gridse::estimation

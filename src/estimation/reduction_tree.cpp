@@ -118,9 +118,6 @@ Problem Reduction::sweep_factors(std::span<const BorderFactor* const> factors, P
   local_partition_ = partitions.get_partition(problem, Scope::kLocal);
   run_sweeps(problem, local_partition_);
   select_anchors(problem, local_partition_);
-  // A higher level cannot damp a flow that this one eliminates, so a large step must be prevented before it occurs.
-  problem.has_damped_currents |=
-      !problem.settings.is_repetition && problem.largest_angle_variance > square(kLinearStep);
   return problem;
 }
 

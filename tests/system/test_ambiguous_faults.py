@@ -42,7 +42,8 @@ def test_undervoltage_of_a_lone_meter_behind_an_unreported_tap_lists_both_causes
     bus = estimate.elements[low_node]
     assert bus["u_pu"] == pytest.approx(find_element(readings, sensor)["u_measured"] / 400, abs=0.004)
     magnitude_at_reported_tap = abs(PowerFlow(feeder.dataset).node_voltages[-1])
-    assert 4 < (magnitude_at_reported_tap - bus["u_pu"]) / bus["u_sigma_pu"] < 6
+    # The error bar covers that state at 4.5 sigma, together with the uncertainty of its load.
+    assert 2.5 < (magnitude_at_reported_tap - bus["u_pu"]) / bus["u_sigma_pu"] < 4.5
     causes = {(cause["id"], cause["kind"]) for cause in estimate.report["causes"]}
     assert causes >= {(transformer, "tap_position"), (sensor, "sensor_fault")}
 

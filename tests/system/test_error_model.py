@@ -70,7 +70,8 @@ def test_unmetered_loads_give_inferred_voltages_whose_error_bars_hold(case):
 
 def test_rejected_load_falls_back_to_its_prior(case, zone_option):
     feeder = Feeder(12)
-    feeder.add_voltage_sensor(feeder.nodes[0])
+    for _ in range(2):
+        feeder.add_voltage_sensor(feeder.nodes[0])
     *_, leaf_sensor = (feeder.add_power_sensor(load) for load in feeder.loads.values())
     network = feeder.simulate_network()
     find_element(network, leaf_sensor)["p_measured"] *= 1000

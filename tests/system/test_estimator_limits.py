@@ -83,15 +83,7 @@ def test_outage_behind_frozen_meters_is_suspect(case):
     assert scenario.estimate_and_compare(case).list_wrong_nodes(village.nodes) == []
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        10516,
-        20537,
-        21860,
-        pytest.param(11230, marks=mark_known_failure("a lone meter over 0.3 pu from the model counts as faulty")),
-    ],
-)
+@pytest.mark.parametrize("seed", [10516, 11230, 20537, 21860])
 def test_combined_events_leave_no_misleading_value(case, seed):
     assert EventScenario.draw(seed).estimate_and_compare(case).misleading == {}
 
@@ -143,7 +135,6 @@ def test_sigmas_of_a_dense_mesh_are_no_wider_than_those_of_the_reference(case):
     assert np.nanmax(comparison.sigma_ratios) < 1.1
 
 
-@mark_known_failure("with one phasor reversed and one too high, the sweeps diverge")
 def test_two_faulty_phasors_of_one_substation_leave_most_zones_trusted(case):
     case.generate_files("--seed=501", "--scale=0.1", "--snapshots=1", "--conditions=field", "--metering=sparse")
     case.tolerances = STARTING_TOLERANCES._asdict()

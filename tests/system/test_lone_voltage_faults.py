@@ -1,4 +1,4 @@
-"""A lone voltage sensor behind a transformer does not prove a wrong tap."""
+"""A voltage sensor that no other confirms proves neither a voltage nor a wrong tap."""
 
 import numpy as np
 import pytest
@@ -6,6 +6,7 @@ import pytest
 from gridse_check.estimate import get_node_column
 from gridse_check.network_builder import NetworkBuilder
 from gridse_check.simulation import PowerFlow
+from small_networks import Feeder, find_element
 
 SNAPSHOT_COUNT = 60
 
@@ -70,3 +71,45 @@ def test_faulty_busbar_sensor_names_no_tap(case, gain):
 
     assert not any(estimate.report["rejected_states"] for estimate in estimates)
     assert max(errors) < 6
+
+
+def estimate_faulty_feeder(case, feeder, sensor, gain):
+    """Returns the errors in standard deviations after eight good snapshots, and the last of those."""
+    flow, rng = PowerFlow(feeder.dataset), np.random.default_rng(1)
+    updates = [flow.simulate_readings(rng) for _ in range(9)]
+    find_element(updates[-1], sensor)["u_measured"] *= gain
+    case.write_files(feeder.dataset, updates)
+    *_, good, faulty = case.estimate_files()
+    return faulty.compute_normalized_errors(abs(flow.node_voltages)), good.elements
+
+
+@pytest.mark.parametrize("gain", [0.6, 0.88, 0.95, 1.03, 1.08, 1.2])
+def test_error_bars_cover_the_fault_of_the_only_voltage_sensor(case, gain):
+    """A supply voltage that has changed by `gain` gives the same readings."""
+    feeder = Feeder(6)
+    sensor = feeder.add_voltage_sensor(feeder.nodes[0], 0.002)
+    for load in feeder.loads.values():
+        feeder.add_power_sensor(load)
+
+    errors, good = estimate_faulty_feeder(case, feeder, sensor, gain)
+
+    assert len(errors) == len(feeder.nodes)
+    assert errors.max() < 5
+    assert good[feeder.nodes[0]]["u_sigma_pu"] < 0.013
+
+
+@pytest.mark.parametrize("gain", [0.88, 0.94, 0.97, 1.03, 1.06])
+def test_error_bars_cover_the_fault_of_a_lone_sensor_beside_unmetered_loads(case, gain):
+    """Other loads give the same readings. The value of a good sensor stays."""
+    feeder = Feeder(8)
+    for line in feeder.lines:
+        feeder.elements[line]["r1"] = 3
+    for _ in range(2):
+        feeder.add_voltage_sensor(feeder.nodes[0], 0.002)
+    sensor = feeder.add_voltage_sensor(feeder.nodes[-1], 0.002)
+
+    errors, good = estimate_faulty_feeder(case, feeder, sensor, gain)
+
+    assert len(errors) == len(feeder.nodes)
+    assert errors.max() < 6
+    assert abs(good[sensor]["u_residual"]) < 0.001 * 20e3

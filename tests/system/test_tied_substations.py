@@ -71,36 +71,25 @@ def test_silent_substations_leave_magnitudes_accurate(case, silent_indices, area
 
 @pytest.mark.parametrize(("ampacity", "area_size"), [(30000, SUBSTATION_COUNT), (30000, 3), (1000, 3)])
 def test_unconverged_magnitudes_are_suspect(case, ampacity, area_size):
-    """The damping is relative to the ratings, so it is too weak for these."""
+    """A tie's prior is relative to its rating, so it is too weak for these."""
     estimates, true_magnitudes = TiedSubstations(ampacity).estimate_snapshots(case, (0, 4), area_size)
 
     for estimate in estimates:
         assert find_wrong_node_ids(estimate, true_magnitudes) <= estimate.suspect_node_ids
 
 
-def mark_known_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@pytest.mark.parametrize(
-    "silent_indices",
-    [
-        (0, 1),
-        (0, 1, 4),
-        pytest.param((0, 4), marks=mark_known_failure("plain least squares leaves the flow between sources free")),
-    ],
-    ids=str,
-)
-def test_wrong_magnitudes_of_a_single_zone_are_suspect(case, silent_indices):
-    options = "--zone-size=1000", "--keep-bad-data"
-    estimates, true_magnitudes = TiedSubstations().estimate_snapshots(case, silent_indices, SUBSTATION_COUNT, *options)
+@pytest.mark.parametrize(("area_size", "options"), [(1, ()), (5, ()), (5, ("--zone-size=1000",))], ids=str)
+@pytest.mark.parametrize("silent_indices", [(0, 1), (0, 1, 4), (0, 4)], ids=str)
+def test_wrong_magnitudes_of_plain_least_squares_are_suspect(case, silent_indices, area_size, options):
+    options = "--keep-bad-data", *options
+    estimates, true_magnitudes = TiedSubstations().estimate_snapshots(case, silent_indices, area_size, *options)
 
     for estimate in estimates:
         assert find_wrong_node_ids(estimate, true_magnitudes) <= estimate.suspect_node_ids
 
 
 @pytest.mark.parametrize("area_size", [1, SUBSTATION_COUNT])
-def test_damped_error_bars_cover_the_truth(case, area_size):
+def test_error_bars_cover_the_truth(case, area_size):
     estimates, true_magnitudes = TiedSubstations().estimate_snapshots(case, (0, 2, 4), area_size)
 
     errors = np.array([estimate.compute_normalized_errors(true_magnitudes) for estimate in estimates])
@@ -109,8 +98,7 @@ def test_damped_error_bars_cover_the_truth(case, area_size):
     assert errors.max() < 4.5
 
 
-@mark_known_failure("the damping is a prior that the listed weights and the reference lack")
-def test_damped_sigmas_agree_with_the_reference(case):
+def test_sigmas_agree_with_the_reference(case):
     grid = TiedSubstations()
     estimates, _ = grid.estimate_snapshots(case, (0, 2), SUBSTATION_COUNT, "--weights")
     network = apply_update(grid.dataset, read_scenarios(case.directory / "updates.json")[0])
@@ -119,7 +107,7 @@ def test_damped_sigmas_agree_with_the_reference(case):
 
 
 def test_area_size_moves_no_magnitude_by_its_sigma(case):
-    """Each level linearizes, weights and damps by itself, so the results are not equal."""
+    """Each level linearizes and weights by itself, so the results are not equal."""
     estimates, other_estimates = (
         TiedSubstations().estimate_snapshots(case, (0, 1), size)[0] for size in (1, SUBSTATION_COUNT)
     )

@@ -47,6 +47,8 @@ SUSPECT_CHI_SQUARE = 40
 IGNORED_PROBABILITY = 0.05
 SHIFT_SIGMA_COUNT = 4.5
 MIN_FACTOR_VARIANCE = 1e-6
+# Of the variance that covers a voltage's fault. The shift is 1 / 4.5 of that times the chi-square of a used reading.
+MAX_COVERING_SHIFT_SIGMAS = 4
 
 
 class _Expectation(NamedTuple):
@@ -138,6 +140,7 @@ class WeightComparison:
             self._network.select_buses(node_ids) & self._listed.is_live & self._listed.has_voltage_reading
         )
         self._is_trusted = self._is_checked & ~self._network.select_buses(suspect_node_ids)
+        self._covering_variances = reference.compute_covering_variances()
         self._factors, self._own_errors = self._split_bus_errors()
         self._faulty_ids = {item["id"] for item in iterate_elements(self._dataset, *SENSORS) if item.get("faulty")}
         expectations = (*self._iterate_sensor_expectations(), *self._iterate_injection_expectations())
@@ -170,7 +173,7 @@ class WeightComparison:
 
     def _iterate_sensor_expectations(self) -> Iterator[_Expectation]:
         """A disputed flow that stays rejected has none, because its feeder chooses the mean."""
-        disputed_ids = self._find_disputed_sensors()
+        disputed_ids, covering_variances = self._find_disputed_sensors(), self._covering_variances
         rows_by_sensor, chi_squares = defaultdict(list), defaultdict[int, float](float)
         residuals = self._documented.compute_residuals(self._state).tolist()
         for row, residual in zip(self._documented.rows, residuals, strict=True):
@@ -186,7 +189,9 @@ class WeightComparison:
                     value = listed_angle + math.remainder(value - listed_angle, math.tau)
                 parts[row.is_imaginary or row.quantity == Quantity.ANGLE] = Scalar(value, row.variance)
             reading = ComplexReading(*parts)
-            yield _Expectation(sensor_id, rows[0].bus, reading, reading, chi_squares[sensor_id])
+            variance = max(reading.real.variance, covering_variances.get(sensor_id, 0))
+            undoubted = reading._replace(real=Scalar(reading.real.value, variance))
+            yield _Expectation(sensor_id, rows[0].bus, reading, undoubted, chi_squares[sensor_id])
 
     def _iterate_injection_expectations(self) -> Iterator[_Expectation]:
         readings = self._builder.collect_appliance_readings()
@@ -233,12 +238,23 @@ class WeightComparison:
                     ComplexReading(*(own if math.isfinite(own.variance) else other for own, other in parts)),
                 )
 
+    def _remove_covering_shift(self, key: int, listed: ComplexReading, row: ComplexReading) -> ComplexReading:
+        """The variance that covers a voltage's fault comes with a shift of its mean, which is bounded."""
+        growth = listed.real.variance - row.real.variance
+        if not 0 < growth < math.inf or self._weights[key, 0].fault_probability > 0.5:
+            return listed
+        limit = MAX_COVERING_SHIFT_SIGMAS * math.sqrt(growth)
+        shift = min(max(listed.real.value - row.real.value, -limit), limit)
+        return listed._replace(real=Scalar(listed.real.value - shift, listed.real.variance))
+
     def _compare_rows(self) -> Iterator[Deviation]:
         mean_margins, variance_margins = {}, {}
         rows = ((item.id, item.row) for item in self._expectations)
         for key, row in (*rows, *self._iterate_shunt_rows(), *self._iterate_node_sensor_rows()):
             listed = self._weights.get((key, 0), NO_WEIGHT).reading
             mean_error, variance_ratio = 0 if (key, 0) in self._weights else math.inf, 0.0
+            if key in self._covering_variances:
+                listed = self._remove_covering_shift(key, listed, row)
             for (value, variance), expected in zip(listed, row, strict=True):
                 if math.isfinite(variance):
                     mean_error = max(mean_error, abs(value - expected.value) / math.sqrt(variance))

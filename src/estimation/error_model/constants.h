@@ -18,6 +18,8 @@ inline constexpr double kLowestAmpacity = 10;
 inline constexpr double kTransformerImpedanceShare = 0.5;
 // The standard deviation of P and Q in a closed tie, as a fraction of its capacity.
 inline constexpr double kTypicalTieFlow = 0.1;
+// That of its prior, which must also cover an overload.
+inline constexpr double kTiePriorSigma = 0.4;
 // The power of an appliance as a fraction of its specified power, and the standard deviation of that fraction, where no
 // neighbor is metered. However alike the neighbors are, the deviation is at least kSmallestLoadSpread.
 inline constexpr double kDefaultLoadLevel = 0.7;
@@ -54,6 +56,8 @@ inline constexpr double kSensorRange = 50;
 inline constexpr double kVoltageFaultSize = 0.05;
 // An error of this fraction of a reading is no fault, however precise the sensor claims to be.
 inline constexpr double kFaultResolution = 1e-3;
+// The lowest fault probability that is learned.
+inline constexpr double kRarestFault = 1e-5;
 // The probability that the state of a switch is wrong.
 inline constexpr double kSwitchFaultProbability = 1e-4;
 // The smallest change of a flow that a sensor can show, as a fraction of the capacity of its branch.

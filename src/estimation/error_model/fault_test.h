@@ -51,6 +51,7 @@ struct alignas(64) TestOutcome {
   LanePair<Real> total_variance;
   LanePair<Real> suspected_error_squares;
   Real check_margin;  // positive if the other rows would reveal a fault
+  Real prediction_error;
 };
 
 template <typename Real>
@@ -117,11 +118,13 @@ class FaultTest {
     const Real visibility = (suspected.first / covariance_(0, 0)) + (suspected.second / covariance_(1, 1));
     const Real doubt = probability > 0.5 ? Real{} : approximate_exponential<Real>(-visibility / kVisibleSigmaCount);
     const Real suspicion = probability > (kind_ == RowKind::kDrop ? kNegligibleFaultOdds : 0.5) ? probability : Real{};
-    return {probability, predicted_covariance_(0, 0),
+    return {probability,
+            predicted_covariance_(0, 0),
             map_components([&](int part) { return get_maximum<Real>(variance[part], doubt * suspected[part]); }),
             map_components(
                 [&](int part) { return get_maximum<Real>(suspected[part], suspicion * compute_fault_square(part)); }),
-            check_margin};
+            check_margin,
+            error_[0]};
   }
 
   // The second moment, about its target, of an injection that is its reading if that is good and else its fallback.

@@ -45,6 +45,7 @@ bool apply_outcome(const TestOutcome<double>& outcome, Row& row) {
   row.fault_probability = outcome.fault_probability;
   row.suspected_error_squares = to_vector(outcome.suspected_error_squares);
   row.predicted_variance = static_cast<float>(outcome.predicted_variance);
+  row.prediction_error = static_cast<float>(outcome.prediction_error);
   row.is_checked = outcome.check_margin > 0;
   const auto has_new_weight = old_variance > 2 * row.total_variance || row.total_variance > 100 * old_variance;
   return row.is_rejected() != was_rejected || (row.is_observation() && (has_new_weight[0] | has_new_weight[1]) != 0);
@@ -373,7 +374,21 @@ Vector2 compute_injection_variance(const Row& row, double fault_probability) {
                  FaultTest<double>::compute_injection_variance(get_tested_row(row), fault_probability, 1)};
 }
 
+void cover_voltage_fault(Row& row) {
+  const double variance = std::abs(row.predicted_variance) + row.total_variance[0];
+  const double gain = std::min(row.fault_variance[0] / variance, 1.0);
+  // Only a declared probability is below kRarestFault.
+  const double covering_variance = (square(gain * row.prediction_error) + (gain * std::abs(row.predicted_variance))) *
+                                   std::min(row.prior_odds / kRarestFault, 1.0) / square(kAlternativeSigmaCount);
+  if (!(covering_variance > row.total_variance[0])) return;
+  row.fallback[0] += (covering_variance - row.total_variance[0]) / variance * row.prediction_error;
+  row.total_variance[0] = covering_variance;
+  row.predicted_variance = row.prediction_error = 0;
+}
+
 void reset_row(Row& row, Vector2 start_residual) {
+  if (row.kind == RowKind::kVoltage) row.fallback = row.value;
+  row.predicted_variance = row.prediction_error = 0;
   row.fault_probability = 1 - (1 / (1 + row.prior_odds));
   row.suspected_error_squares = Vector2{};
   row.is_checked = row.prior_odds == kInfinity;

@@ -24,6 +24,11 @@ double compute_fault_odds(const Problem& problem, const Row& row, const Predicti
 
 Vector2 compute_injection_variance(const Row& row, double fault_probability);
 
+// For a voltage reading that is used, before its last elimination. If no other confirms it, it may be faulty, however
+// improbable that is. So it gets the variance with which the error bars cover its error in that case, and the mean
+// with which the estimate stays the same.
+void cover_voltage_fault(Row& row);
+
 // Gives a row the state that it has before any test. An observation is `start_residual` from the start point.
 void reset_row(Row& row, Vector2 start_residual = Vector2{});
 

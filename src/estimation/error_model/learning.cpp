@@ -30,8 +30,6 @@ constexpr double kLargestChange = 16;
 constexpr double kImpedanceSigmaCount = 3;
 // The prior standard deviation of the shared resistance error, which is that of 12 K. It also bounds a step.
 constexpr double kResistanceSigma = 0.05;
-// The smallest learned probability.
-constexpr double kRarestFault = 1e-5;
 // Wrong switch states do not explain that the suspect feeders outnumber the others by this many.
 constexpr double kSuspectMajority = 4;
 // The systematic sigmas then settle at the other half of the variance of the voltage level.

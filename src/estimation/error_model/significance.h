@@ -44,6 +44,8 @@ class OpenLoopEvidence {
   bool has_other_flow_ = false;
 };
 
+inline bool is_possible_voltage(double magnitude) { return magnitude >= kDeadVoltage && magnitude <= kHighestVoltage; }
+
 // Whether a voltage reading that is used rules out a gross error of the model at its bus.
 inline bool can_confirm_voltage(const Row& row) {
   return !row.is_pseudo_observation() && row.variance[0] < square(kConfirmingVoltageSigma);

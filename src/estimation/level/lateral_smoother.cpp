@@ -227,7 +227,8 @@ class Smoother {
     for (VoltageInput<Vector2>* input = voltages_; const auto [index, variable, node] : partition_.voltage_rows) {
       const Row& row = problem_.rows[index];
       const Complex voltage = problem_.values[variable];
-      *input++ = {to_vector(voltage), Vector2{row.value[0], compute_angle_residual(row, voltage)}, row.total_variance};
+      *input++ = {to_vector(voltage), Vector2{row.fallback[0], compute_angle_residual(row, voltage)},
+                  row.total_variance};
     }
     for (std::size_t first = 0; first < partition_.voltage_rows.size(); first += kLaneCount) {
       const auto input = load_records<VoltageInput<Pair>>(voltages_ + first);

@@ -44,6 +44,8 @@ void judge_row(const Problem& problem, const Row& row, const RowStatistics& stat
   verdict.is_used = (row.is_delivered(0) || row.is_delivered(1)) && !row.is_weightless() && !row.is_rejected();
   verdict.is_rejected = row.is_rejected();
   verdict.is_checked = row.is_checked;
+  if (row.kind == RowKind::kDrop && !problem.tie_sigmas.empty())
+    verdict.tie_sigma = static_cast<float>(problem.tie_sigmas[problem.get_terms(row).back().variable]);
   // A disputed flow has its own side's value as the fallback. The other side may be nearer to the reading.
   const auto get_distance = [&](Vector2 value) {
     return sum_entries((value - estimate) * (value - estimate) / row.variance);
@@ -185,53 +187,59 @@ void count_lost_disputes(const Problem& problem, LevelSolution& solution) {
   }
 }
 
+// Whether the linearization of a voltage does not hold, in a way that no residual shows.
+bool is_nonlinear_voltage(const Problem& problem, const Posterior& posterior, Index index,
+                          const VariableSolution& voltage, bool is_isolated_zone) {
+  const Complex unit = normalize(problem.values[index]);
+  const double visible_error = kVisibleSigmaCount * voltage.magnitude_sigma;
+  // No coordinator checks such a zone. If its sweeps oscillate between two sources, the last step is still large.
+  const Complex step = to_complex(posterior.steps[index]) * std::conj(unit);
+  if (is_isolated_zone && std::abs(step.imag()) > kLargeRotation && std::abs(step.real()) > visible_error) return true;
+  // Plain least squares has no prior that keeps a flow near the ratings. If the readings barely determine an angle, its
+  // error has a second-order effect on the magnitudes, and the cost can have several minima.
+  if (!problem.settings.is_plain || voltage.null_entries != std::array<Residue, 2>{}) return false;
+  const double angle_variance = posterior.covariances[index].compute_quadratic_form(to_vector(unit * Complex(0, 1)));
+  return square(kVisibleSigmaCount) * angle_variance / 2 > std::max(kNonlinearMagnitudeError, visible_error);
+}
+
 // If the sweeps have not converged, the last step still rotates voltages. That adds a second-order error to their
 // magnitudes, which neither the linear residuals nor the children see: to those it is a common factor.
-void count_nonlinear_steps(const Problem& problem, const Partition& partition, const Posterior& posterior,
-                           std::span<const std::pair<double, Complex>> scales, std::span<VariableSolution> variables) {
-  if (problem.children.empty()) return;
-  const auto is_nonlinear = [&](const Term& term) {
+void mark_nonlinear_steps(const Problem& problem, const Partition& partition, const Posterior& posterior,
+                          std::span<const std::pair<double, Complex>> scales, std::span<VariableSolution> variables) {
+  const auto has_nonlinear_step = [&](const Term& term) {
     const Complex voltage = problem.values[term.variable];
     const Complex result = (voltage + to_complex(posterior.steps[term.variable])) * std::conj(normalize(voltage));
     const double variance = posterior.covariances[term.variable].compute_quadratic_form(to_vector(normalize(voltage)));
     return square(compute_magnitude(result) - result.real()) > std::max(square(kNonlinearMagnitudeError), variance);
   };
-  std::vector<bool> is_nonlinear_fragment;
+  // In a group or an area, that error shifts the voltage level of the whole fragment.
+  const bool shifts_level = problem.is_above_feeders && !problem.is_root;
+  boost::container::small_vector<bool, 4> is_nonlinear;
   // The scale of a fragment that measures its level is a pure rotation, apart from that error of the higher levels.
   for (const auto& [origin_scale, scale] : scales) {
-    is_nonlinear_fragment.push_back(problem.fragments[is_nonlinear_fragment.size()].has_level &&
-                                    std::abs(compute_magnitude(scale) - 1) > kNonlinearMagnitudeError);
+    is_nonlinear.push_back(shifts_level && problem.fragments[is_nonlinear.size()].has_level &&
+                           std::abs(compute_magnitude(scale) - 1) > kNonlinearMagnitudeError);
   }
-  for (const Index index : partition.trunk_rows) {
+  for (const Index index : problem.children.empty() ? std::span<const Index>() : partition.trunk_rows) {
     const Row& row = problem.rows[index];
     if (row.kind != RowKind::kDrop || row.is_neutral ||
-        std::ranges::none_of(problem.get_terms(row).first(2), is_nonlinear))
+        std::ranges::none_of(problem.get_terms(row).first(2), has_nonlinear_step))
       continue;
     variables[problem.get_terms(row)[2].variable].contradiction_count += kSwitchContradictionCount;
-    is_nonlinear_fragment[problem.get_fragment(row)] = true;
+    is_nonlinear[problem.get_fragment(row)] |= shifts_level || problem.settings.is_plain;
   }
-  if (!problem.is_above_feeders || problem.is_root) return;
-  // In a group or an area, either error shifts the voltage level of the whole fragment.
-  for (std::size_t index = 0; index < variables.size(); ++index) {
+  const bool is_isolated_zone =
+      problem.children.empty() && std::ranges::count(problem.rows, RowKind::kBoundary, &Row::kind) == 0;
+  for (Index index = 0; index < variables.size() && (is_isolated_zone || problem.settings.is_plain); ++index) {
     const Variable& variable = problem.variables[index];
-    if (variable.kind == VariableKind::kBranchCurrent && is_nonlinear_fragment[variable.fragment])
-      variables[index].contradiction_count += kSwitchContradictionCount;
+    if (variable.is_voltage() && variable.kind != VariableKind::kNeutralVoltage &&
+        std::ranges::count(partition.border, index) == 0)
+      is_nonlinear[variable.fragment] |=
+          is_nonlinear_voltage(problem, posterior, index, variables[index], is_isolated_zone);
   }
-}
-
-// No coordinator checks a zone without borders. If its sweeps oscillate between two sources, the last step is still far
-// from linear, and moves a magnitude out of its error bar.
-bool has_oscillating_step(const Problem& problem, const Posterior& posterior,
-                          std::span<const VariableSolution> variables) {
-  if (!problem.children.empty() || std::ranges::count(problem.rows, RowKind::kBoundary, &Row::kind) > 0) return false;
-  for (std::size_t index = 0; index < variables.size(); ++index) {
-    if (!problem.variables[index].is_voltage()) continue;
-    const Complex step = to_complex(posterior.steps[index]) * std::conj(normalize(problem.values[index]));
-    if (std::abs(step.imag()) > kLargeRotation &&
-        std::abs(step.real()) > kVisibleSigmaCount * variables[index].magnitude_sigma)
-      return true;
-  }
-  return false;
+  if (std::ranges::count(is_nonlinear, true) == 0) return;
+  for (std::size_t index = 0; index < variables.size(); ++index)
+    variables[index].fragment.is_nonlinear |= is_nonlinear[problem.variables[index].fragment];
 }
 
 // The neighbors of a child with a cluster of contradictions at one border may rest on its wrong values at another.
@@ -247,14 +255,15 @@ void mark_contradicted_children(const Problem& problem, std::span<VariableSoluti
   }
 }
 
-// Records the verdicts on the voltage readings that this level eliminates.
+// Records the verdicts on the voltage readings that this level eliminates, and covers their faults.
 Problem add_voltage_evidence(Problem problem) {
-  for (const Row& row : problem.rows) {
+  for (Row& row : problem.rows) {
     if (row.kind != RowKind::kVoltage || row.is_deferred || !row.is_delivered(0)) continue;
     BorderEvidence& evidence = problem.variables[problem.get_terms(row)[0].variable].evidence;
     if (!row.is_rejected()) {
       evidence.has_confirmed_voltage |= can_confirm_voltage(row);
-    } else if (std::abs(row.value[0] - 1) < kLargestModelError) {
+      if (problem.settings.covers_voltage_faults) cover_voltage_fault(row);
+    } else if (is_possible_voltage(row.value[0])) {
       evidence.rejected_voltage = std::max(evidence.rejected_voltage, static_cast<float>(row.value[0]));
     }
   }
@@ -367,8 +376,7 @@ LevelSolution Level::solve(const Correction& correction) const {
   });
   count_contradictions(problem_, partition.border, solution);
   count_lost_disputes(problem_, solution);
-  count_nonlinear_steps(problem_, partition, posterior, {scales.data(), scales.size()}, solution.variables);
-  solution.is_oscillating = has_oscillating_step(problem_, posterior, solution.variables);
+  mark_nonlinear_steps(problem_, partition, posterior, {scales.data(), scales.size()}, solution.variables);
   mark_contradicted_children(problem_, solution.variables);
   reject_overruled_injection(problem_, posterior, solution.verdicts);
   return solution;

@@ -35,7 +35,6 @@ struct LevelSolution {
   std::vector<Verdict> verdicts;
   std::vector<LinearSolution> child_columns;
   std::vector<Id> loaded_open_branch_ids;
-  bool is_oscillating = false;  // only of a zone without borders
 
   // Can be called once for each child.
   Correction take_correction(const Problem& problem, std::size_t child);

@@ -15,8 +15,6 @@ constexpr double kFreeAngleSigma = 3;
 constexpr double kFixedAngleSigma = 1e-6;
 // Of the step of the angle of a root's other phases.
 constexpr double kPhaseAngleSigma = 0.005;
-// Of the step of a damped current, as a fraction of its branch's capacity.
-constexpr double kDampedCurrentSigma = 0.5;
 
 void append_prior_row(Vector2 coefficients, double right_side, MatrixList<double>& blocks) {
   std::ranges::copy(std::array{coefficients[0], coefficients[1], right_side}, blocks.append_zero_rows(1).data);
@@ -44,33 +42,6 @@ Matrix2 compute_whitening(const Matrix2& covariance) {
   return {Matrix2::Entries{1 / std::sqrt(covariance(0, 0)), -share * second, 0, second}};
 }
 
-// Returns by variable the standard deviation of the prior on its step, or 0. It is empty if no current is damped.
-std::vector<double> compute_damping_sigmas(const Problem& problem, const Partition& partition) {
-  if (!problem.has_damped_currents) return {};
-  std::vector<int> child_counts(problem.variables.size());
-  for (const Child& child : problem.children) {
-    // The priors of its loads determine the flow into a radial feeder.
-    const auto count_rows = [&](RowKind kind) { return std::ranges::count(child.factor->rows, kind, &Row::kind); };
-    if (count_rows(RowKind::kLoadFactor) > 0 && count_rows(RowKind::kBoundary) == 1) continue;
-    for (const Index variable : child.variables) ++child_counts[variable];
-  }
-  std::vector<double> sigmas(problem.variables.size());
-  for (const Index index : partition.trunk_rows) {
-    const Row& row = problem.rows[index];
-    const Index current = problem.get_terms(row).back().variable;
-    if (row.kind == RowKind::kDrop && child_counts[current] > 1) sigmas[current] = kDampedCurrentSigma * row.capacity;
-  }
-  // The damping would vote against the reading of a large flow.
-  for (const Row& row : problem.rows) {
-    if (row.kind == RowKind::kPower || row.kind == RowKind::kLocalCurrent) {
-      const Index current = problem.get_terms(row).back().variable;
-      if (std::max(row.total_variance[0], row.total_variance[1]) < square(sigmas[current] / kVisibleSigmaCount))
-        sigmas[current] = 0;
-    }
-  }
-  return sigmas;
-}
-
 // Returns the standard deviation of the prior on the step of a conductor's voltage, or 0. A neutral may float.
 double get_conductor_sigma(const Problem& problem, const Partition& partition, Index variable) {
   if (problem.variables[variable].kind == VariableKind::kNeutralVoltage) return kNonlinearStep;
@@ -84,13 +55,12 @@ void append_priors(const Problem& problem, const Partition& partition, std::span
   for (const NodeState* state = junctions.data(); const Index row : partition.get_junction_rows()) {
     laterals[partition.trunk_indices[problem.get_terms(problem.rows[row])[0].variable]] = state++;
   }
-  const std::vector<double> damping_sigmas = compute_damping_sigmas(problem, partition);
   for (auto state = laterals.begin(); const Index variable : partition.trunk_variables) {
     blocks.append_matrix(0, kUnknownsPerVariable + 1);
     if (const NodeState* const sums = *state++) append_information(sums->matrix.top_left, sums->vector.top, blocks);
-    if (!damping_sigmas.empty() && damping_sigmas[variable] > 0) {
-      append_prior_row(Vector2{1, 0} / damping_sigmas[variable], 0, blocks);
-      append_prior_row(Vector2{0, 1} / damping_sigmas[variable], 0, blocks);
+    if (const double sigma = problem.tie_sigmas.empty() ? 0 : problem.tie_sigmas[variable]; sigma > 0) {
+      append_prior_row(Vector2{1, 0} / sigma, -problem.values[variable].real() / sigma, blocks);
+      append_prior_row(Vector2{0, 1} / sigma, -problem.values[variable].imag() / sigma, blocks);
     }
     if (const double sigma = get_conductor_sigma(problem, partition, variable); sigma > 0) {
       append_prior_row(Vector2{1, 0} / sigma, 0, blocks);

@@ -16,6 +16,7 @@ void merge_variables(Problem& problem) {
       const auto [entry, is_new] = indices.try_emplace(variable.get_key(), problem.variables.size());
       if (is_new) problem.variables.emplace_back(variable).fragment = kNoIndex;
       Variable& merged = problem.variables[entry->second];
+      if (!is_new) merged.tie_side_count += variable.tie_side_count;
       merged.has_live_owner |= variable.has_live_owner;
       merged.is_anchor |= variable.is_anchor;
       merged.systematic_sigma = std::max(merged.systematic_sigma, variable.systematic_sigma);
@@ -144,7 +145,8 @@ class FragmentTracer {
     const Fragment& source = child.factor->fragments[fragment];
     Fragment& target = problem_.fragments.back();
     target = {target.has_voltage_reading || source.has_voltage_reading, target.has_phasor || source.has_phasor,
-              target.has_frame || source.has_frame, target.has_level || source.has_level};
+              target.has_frame || source.has_frame, target.has_level || source.has_level, target.source_count};
+    target.add_sources(source.source_count);
     for (std::size_t position = 0; position < child.variables.size(); ++position) {
       Variable& variable = problem_.variables[child.variables[position]];
       if (child.factor->variables[position].fragment != fragment || variable.fragment != kNoIndex) continue;
@@ -169,7 +171,8 @@ void join_fragments(Problem& problem) {
   }
   if (problem.settings.is_repetition) return;
   for (const Row& row : problem.rows) {
-    if (!row.is_phasor() || row.is_rejected()) continue;
+    // This level can reject a phasor, but not the frame of a child. So the start must agree with such a frame.
+    if (!row.is_phasor() || row.is_rejected() || problem.fragments[problem.get_fragment(row)].has_frame) continue;
     const Complex voltage = problem.values[problem.get_terms(row)[0].variable];
     frames[problem.get_fragment(row)].rotors.push_back(create_rotor(row.value[1]) * std::conj(normalize(voltage)));
   }

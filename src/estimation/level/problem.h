@@ -31,21 +31,20 @@ struct Problem {
   std::vector<Fragment> fragments;
   // By fragment, without a border: the prior of its root's magnitude around its present value. It only damps a step.
   std::vector<double> level_sigmas;
+  // Empty, or by variable: the standard deviation of the prior of a tie's current around 0, or 0 if it has none.
+  std::vector<double> tie_sigmas;
   std::vector<Row> rows;
   std::shared_ptr<const std::vector<Term>> terms;
   std::vector<Child> children;
   std::vector<PriorInjection> prior_injections;
   std::vector<Id> loaded_open_branch_ids;  // see BorderFactor
   Index contradicted_drop_count = 0;       // in the last sweep of a coordinator
-  double largest_angle_variance = 0;       // of a voltage, in that sweep
   // No level lies above it. Only then `references` has, for each fragment, the voltage whose angle is 0, or kNoIndex.
   bool is_root = false;
   std::vector<Index> references;
   // An inner node of the reduction tree. Its cost is cubic in its border, so it defers no unchecked row but a voltage.
   bool is_tree_node = false;
   bool is_above_feeders = false;  // a group, a node of that tree, or the root
-  // The step of each current between two children has a prior with the mean 0.
-  bool has_damped_currents = false;
 
   [[nodiscard]] std::span<const Term> get_terms(const Row& row) const {
     return {terms->data() + row.first_term, row.term_count};

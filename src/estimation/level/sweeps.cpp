@@ -31,10 +31,30 @@ std::vector<Boundaries> count_boundaries(const Problem& problem) {
   return boundaries;
 }
 
+// Gauss-Newton steps oscillate along a flow that the readings barely determine. Aitken's relaxation shortens a step
+// that reverses the previous one.
+struct Relaxation {
+  std::vector<Vector2> previous_steps;  // empty if that sweep had other weights
+  double factor = 1;
+
+  void update_factor(const Problem& problem, std::span<const Vector2> steps) {
+    constexpr double kSmallestFactor = 0.1;
+    double product = 0;
+    double square_sum = 0;
+    for (std::size_t index = 0; index < previous_steps.size(); ++index) {
+      if (!problem.variables[index].is_voltage()) continue;
+      const Vector2 difference = previous_steps[index] - steps[index];
+      product += sum_entries(previous_steps[index] * difference);
+      square_sum += sum_entries(difference * difference);
+    }
+    factor = product > 0 ? std::clamp(factor * product / square_sum, kSmallestFactor, 1.0) : 1;
+  }
+};
+
 // Takes as much of the step as a linearization can be trusted for. Returns the largest relative change of a voltage.
 // A common rotation is applied exactly, and does not count. A fragment without a voltage reading keeps its voltage
 // level and takes only the new powers, because its measured losses give a worse level than the start point.
-double apply_step(Problem& problem, std::span<const Index> roots, Posterior& posterior) {
+double apply_step(Problem& problem, std::span<const Index> roots, Posterior& posterior, Relaxation& relaxation) {
   boost::container::small_vector<std::pair<Complex, Complex>, 4> common_steps;  // each with its rotor
   for (const Index root : roots) {
     Complex common_step = to_complex(posterior.steps[root]) / problem.values[root];
@@ -56,37 +76,14 @@ double apply_step(Problem& problem, std::span<const Index> roots, Posterior& pos
   }
   if (!std::isfinite(square_sum)) return 0;
   const double distance = std::sqrt(largest_square);
-  const double scale = std::min(1.0, 2 * kNonlinearStep / distance);
+  relaxation.update_factor(problem, posterior.steps);
+  const double scale = relaxation.factor = std::min(relaxation.factor, 2 * kNonlinearStep / distance);
   for (std::size_t index = 0; index < problem.values.size(); ++index) {
     problem.values[index] += to_complex(posterior.steps[index] * scale);
     if (problem.variables[index].kind != VariableKind::kLoadFactor)
       problem.values[index] *= common_steps[problem.variables[index].fragment].second;
   }
   return distance;
-}
-
-// Whether the step rotates a voltage against its fragment's root by more than kLargeRotation.
-bool has_large_rotation(const Problem& problem, std::span<const Index> roots, const Posterior& posterior) {
-  const auto get_rotation = [&](Index index) {
-    return (to_complex(posterior.steps[index]) / problem.values[index]).imag();
-  };
-  for (Index index = 0; index < problem.variables.size(); ++index) {
-    const Variable& variable = problem.variables[index];
-    if (variable.is_voltage() &&
-        std::abs(get_rotation(index) - get_rotation(roots[variable.fragment])) > kLargeRotation)
-      return true;
-  }
-  return false;
-}
-
-double compute_largest_angle_variance(const Problem& problem, const Partition& partition, const Posterior& posterior) {
-  double largest_variance = 0;
-  for (const Index index : partition.trunk_variables) {
-    if (!problem.variables[index].is_voltage()) continue;
-    const Vector2 gradient = to_vector(Complex(0, 1) / std::conj(problem.values[index]));
-    largest_variance = std::max(largest_variance, posterior.covariances[index].compute_quadratic_form(gradient));
-  }
-  return largest_variance;
 }
 
 Index count_contradicted_drops(const Problem& problem, const Partition& partition, const Posterior& posterior) {
@@ -98,12 +95,18 @@ Index count_contradicted_drops(const Problem& problem, const Partition& partitio
   });
 }
 
+bool is_voltage_reading(const Row& row) { return row.kind == RowKind::kVoltage && row.prior_odds > 0; }
+
+bool is_revocable_rejection(const Row& row) { return row.is_rejected() && row.prior_odds < kInfinity; }
+
 bool is_refutable(const Row& row) { return row.prior_odds > 0 || row.is_pseudo_observation(); }
 
 // On the trunk, such a verdict may rest on the priors of the boundaries.
 bool is_contradicted_injection(const Row& row) {
   return row.kind == RowKind::kInjection && row.is_rejected() && row.prior_odds < 1;
 }
+
+bool is_undecided(const Row& row) { return (!row.is_checked || is_contradicted_injection(row)) && is_refutable(row); }
 
 // Whether a higher level has more to say about a row that this level has left unchecked.
 bool is_checkable_above(const Problem& problem, const Row& row, const Partition& partition,
@@ -139,7 +142,7 @@ void defer_voltages_at_taps(Problem& problem) {
       voltages.insert(voltages.end(), {problem.get_terms(row)[0].variable, problem.get_terms(row)[1].variable});
   }
   for (Row& row : problem.rows) {
-    if (row.kind == RowKind::kVoltage && row.is_rejected() && row.prior_odds < kInfinity && !row.is_stacked)
+    if (row.kind == RowKind::kVoltage && is_revocable_rejection(row) && !row.is_stacked)
       row.is_deferred |= std::ranges::count(voltages, problem.get_terms(row)[0].variable) > 0;
   }
 }
@@ -163,8 +166,7 @@ void limit_deferred_pseudo_voltages(const Problem& problem, std::vector<Row*> ro
   std::vector<bool> is_measured;
   std::ranges::transform(problem.fragments, std::back_inserter(is_measured), &Fragment::has_level);
   for (const Row& row : problem.rows) {
-    if (row.kind == RowKind::kVoltage && row.prior_odds > 0 && !row.is_rejected())
-      is_measured[problem.get_fragment(row)] = true;
+    if (is_voltage_reading(row) && !row.is_rejected()) is_measured[problem.get_fragment(row)] = true;
   }
   const std::size_t stride = (rows.size() + kDeferredPseudoLimit - 1) / kDeferredPseudoLimit;
   std::vector<std::size_t> counts(problem.fragments.size());
@@ -207,6 +209,39 @@ void restart_flows(const Child& child, Problem& problem) {
     if (row.is_rejected() && !has_factor) prepare_observation(problem, /*keeps_rejection=*/false, problem.rows[index]);
     if (!row.is_rejected() && has_widened_factor) problem.rows[index].total_variance = row.total_variance;
   }
+}
+
+// Between two sources, magnitudes hardly determine the flow that only rotates the voltages. So a closed tie has a prior
+// (journal/tie-prior.md), unless it has a reading: the prior would vote against that of an overload.
+void add_tie_priors(Problem& problem) {
+  for (const Row& row : problem.rows) {
+    const Index current = problem.get_terms(row).back().variable;
+    if (row.kind != RowKind::kDrop || problem.variables[current].tie_side_count < 2 ||
+        problem.fragments[problem.get_fragment(row)].source_count < 2)
+      continue;
+    problem.tie_sigmas.resize(problem.variables.size());
+    problem.tie_sigmas[current] = kTiePriorSigma * row.capacity;
+  }
+  if (problem.tie_sigmas.empty()) return;
+  for (const Row& row : problem.rows) {
+    if (row.kind != RowKind::kPower && row.kind != RowKind::kLocalCurrent) continue;
+    double& sigma = problem.tie_sigmas[problem.get_terms(row).back().variable];
+    if (std::max(row.total_variance[0], row.total_variance[1]) < square(sigma / kVisibleSigmaCount)) sigma = 0;
+  }
+}
+
+// The same holds for readings elsewhere that determine its flow. Returns whether a prior has been removed.
+bool remove_needless_tie_priors(const LinearSystem& system, Posterior& posterior, Problem& problem) {
+  if (problem.tie_sigmas.empty()) return false;
+  system.complete_row_covariances(posterior);
+  bool has_removed = false;
+  for (std::size_t index = 0; double& sigma : problem.tie_sigmas) {
+    const Matrix2& covariance = posterior.covariances[index++];
+    if (sigma == 0 || sum_entries(covariance.get_diagonal()) / 2 > square(sigma / kVisibleSigmaCount)) continue;
+    sigma = 0;
+    has_removed = true;
+  }
+  return has_removed;
 }
 
 // Defers no other row. Returns by variable whether it is the current of such a row.
@@ -256,8 +291,11 @@ void prepare_sweeps(Problem& problem) {
     if (row.kind == RowKind::kGlobalCurrent && !problem.fragments[problem.get_fragment(row)].has_phasor)
       row.total_variance = Vector2{kInfinity, kInfinity};
   }
-  if (!problem.is_above_feeders || !problem.has_load_factor()) return;
-  for (const Child& child : problem.children) restart_flows(child, problem);
+  if (!problem.is_above_feeders || problem.settings.is_plain) return;
+  if (problem.has_load_factor()) {
+    for (const Child& child : problem.children) restart_flows(child, problem);
+  }
+  add_tie_priors(problem);
 }
 
 void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partition, const std::stop_token& stop) {
@@ -266,22 +304,21 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
   const std::vector<Complex> start_values = problem.settings.is_repetition ? problem.values : std::vector<Complex>();
   const bool counts_drops = !problem.is_root && !problem.children.empty();
   std::vector<Complex> linearization_point;
-  prepare_sweeps(problem);
-  for (int sweep = 0; sweep < kSweepLimit && !stop.stop_requested(); ++sweep) {
+  Relaxation relaxation;
+  const auto solve_sweep = [&] {
     system.eliminate(problem, partition);
     system.solve(problem, {}, Detail::kFaultTests, posterior);
-    // Between two sources, magnitudes hardly determine the flow that only rotates the voltages. Its Gauss-Newton step
-    // can be several times the capacity, and oscillates (journal/bugs/tied-substations-diverge.md).
-    if (problem.is_above_feeders && !problem.settings.is_repetition && !problem.has_damped_currents &&
-        has_large_rotation(problem, partition->roots, posterior)) {
-      problem.has_damped_currents = true;
-      system.eliminate(problem, partition);
-      system.solve(problem, {}, Detail::kFaultTests, posterior);
-    }
+  };
+  prepare_sweeps(problem);
+  for (int sweep = 0; sweep < kSweepLimit && !stop.stop_requested(); ++sweep) {
+    solve_sweep();
+    if (sweep == 0 && remove_needless_tie_priors(system, posterior, problem)) solve_sweep();
     const bool has_changed = reweight_rows(problem, posterior);
     if (counts_drops) linearization_point = problem.values;
-    const bool is_linear = apply_step(problem, partition->roots, posterior) < kLinearStep;
+    const bool is_linear = apply_step(problem, partition->roots, posterior, relaxation) < kLinearStep;
     if (is_linear && !has_changed) break;
+    relaxation.previous_steps.clear();
+    if (!has_changed) relaxation.previous_steps.assign(posterior.steps.begin(), posterior.steps.end());
     // The children's frames did not fit together yet, so what seemed a contradiction may be a linearization error.
     if (sweep == 0 && !is_linear && !problem.children.empty()) {
       for (Row& row : problem.rows) row.suspected_error_squares = Vector2{};
@@ -290,7 +327,6 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
   if (problem.is_root || stop.stop_requested()) return;
   if (counts_drops) {
     system.complete_row_covariances(posterior);
-    problem.largest_angle_variance = compute_largest_angle_variance(problem, *partition, posterior);
     // A drop's weight depends on its current, and must be the one that `posterior` was computed with.
     problem.values.swap(linearization_point);
     problem.contradicted_drop_count = count_contradicted_drops(problem, *partition, posterior);
@@ -339,20 +375,20 @@ void mark_frames(Problem& problem) {
 void defer_rows(Problem& problem, PartitionCache& cache, std::size_t flow_limit) {
   const std::vector<bool> is_boundary_current = defer_boundary_rows(problem);
   const std::vector<Boundaries> boundaries = count_boundaries(problem);
-  const bool defers_rejections = problem.children.empty() && problem.has_load_factor();
+  const bool defers_factor = !problem.is_above_feeders && problem.has_load_factor();
+  const bool defers_rejections = problem.children.empty() && defers_factor;
   std::vector<Row*> candidates;
   for (Row& row : problem.rows) {
     // The readings that can show the error of a feeder's load factor include those of its substation.
-    if (row.kind == RowKind::kLoadFactor) row.is_deferred = !problem.is_above_feeders;
-    if (defers_rejections && row.is_flow() && row.is_rejected() && row.prior_odds < kInfinity)
+    if (row.kind == RowKind::kLoadFactor) row.is_deferred = defers_factor;
+    if (defers_rejections && row.is_flow() && is_revocable_rejection(row))
       row.is_deferred = boundaries[problem.get_fragment(row)].count > 0;
     if (row.kind == RowKind::kDrop) row.is_deferred = is_boundary_current[problem.get_terms(row).back().variable];
     if (row.is_observation() && is_boundary_current[problem.get_terms(row).back().variable]) {
       row.is_deferred = is_refutable(row);
-      row.is_disputed = row.is_rejected() && row.is_checked && row.prior_odds < kInfinity && !problem.children.empty();
+      row.is_disputed = is_revocable_rejection(row) && row.is_checked && !problem.children.empty();
     }
-    if (!row.is_deferred && (!row.is_checked || is_contradicted_injection(row)) && is_refutable(row))
-      candidates.push_back(&row);
+    if (!row.is_deferred && is_undecided(row)) candidates.push_back(&row);
   }
   const auto partition = cache.get_partition(problem, Scope::kFactor);
   const std::size_t column_count = partition->get_columns().size();
@@ -361,7 +397,9 @@ void defer_rows(Problem& problem, PartitionCache& cache, std::size_t flow_limit)
     return;
   }
   for (Row* const row : candidates) {
-    row->is_deferred = is_checkable_above(problem, *row, *partition, boundaries[problem.get_fragment(*row)]);
+    // A voltage that has contradicted a load factor must have its whole weight where that is judged again.
+    row->is_deferred = (defers_factor && is_voltage_reading(*row)) ||
+                       is_checkable_above(problem, *row, *partition, boundaries[problem.get_fragment(*row)]);
   }
   limit_deferred_pseudo_voltages(problem, candidates);
   limit_deferred_flows(std::move(candidates), flow_limit);

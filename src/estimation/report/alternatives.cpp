@@ -86,7 +86,7 @@ class AlternativeFinder {
       Rejection rejection{zone.plan->sensors[source.sensor].id, vertices[source.bus],
                           std::abs(row.value[0] - verdict.estimate[0]), source.is_faulty};
       if (row.kind == RowKind::kVoltage) {
-        if (rejection.error < kLargestModelError) voltages_.push_back(rejection);
+        if (is_possible_voltage(row.value[0])) voltages_.push_back(rejection);
       } else if (source.branch != kNoIndex &&
                  compute_magnitude(to_complex(row.value)) < kHighestLoading * row.capacity) {
         rejection.vertex = tree_.branch_vertices[zone.zone][source.branch];
@@ -237,15 +237,18 @@ bool cover_alternatives(const FeederTree& tree, const Alternatives& alternatives
   for (Index bus = 0; bus < zone.plan->buses.size(); ++bus) {
     const double shift = alternatives.voltage_shifts[tree.bus_vertices[zone.zone][bus]];
     if (shift == 0) continue;
-    double& sigma = zone.variables[zone.circuit->bus_variables[bus]].magnitude_sigma;
+    VariableSolution& voltage = zone.variables[zone.circuit->bus_variables[bus]];
+    double& sigma = voltage.magnitude_sigma;
     const bool is_owned = bus < zone.plan->owned_bus_count;
-    if (zone.plan->buses[bus].scope == grid::BusScope::kSubstation) {
-      is_covered &= !is_owned || shift < std::max((kAlternativeSigmaCount + 1) * sigma, kNegligibleShift);
-    } else if (const double floor = std::min(shift / kAlternativeSigmaCount, kSigmaLimit); floor > sigma) {
+    // An inferred magnitude would be withheld above kSigmaLimit, so its zone becomes suspect instead.
+    const double floor =
+        std::min(shift / kAlternativeSigmaCount, voltage.null_entries[0].is_zero() ? kInfinity : kSigmaLimit);
+    if (zone.plan->buses[bus].scope != grid::BusScope::kSubstation && floor > sigma) {
       sigma = floor;
       if (weights != nullptr && is_owned)
         weights->push_back({zone.plan->buses[bus].id, RowWeight::kBusLeg, {}, {static_cast<float>(square(floor))}});
     }
+    is_covered &= !is_owned || shift < std::max((kAlternativeSigmaCount + 1) * sigma, kNegligibleShift);
   }
   for (std::size_t branch = 0; branch < zone.plan->branches.size(); ++branch) {
     const Index vertex = tree.branch_vertices[zone.zone][branch];

@@ -75,7 +75,8 @@ std::optional<Suspicion> find_contradiction(std::span<const ZoneSolution> zones,
       std::ranges::any_of(zones, has_unconfirmed_extreme_flow))
     suspicion = {SuspectReason::kResiduals};
   for (const ZoneSolution& zone : zones) {
-    if (!(zone.linearization_distance < kNonlinearStep) || zone.is_oscillating)
+    if (!(zone.linearization_distance < kNonlinearStep) ||
+        std::ranges::any_of(zone.variables, [](const auto& variable) { return variable.fragment.is_nonlinear; }))
       return Suspicion{SuspectReason::kLinearization};
     for (const Verdict& verdict : zone.verdicts) {
       if (verdict.is_overruled) return Suspicion{SuspectReason::kBorderDisagreement};

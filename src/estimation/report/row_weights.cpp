@@ -8,6 +8,8 @@ namespace {
 // These mark a further entry of an injection, with its base as the mean and the covariance of its load factor.
 constexpr std::uint8_t kLoadFactorLeg = 4;
 constexpr std::uint8_t kGenerationFactorLeg = 5;
+// This marks a further entry of a branch, with the prior of its current.
+constexpr std::uint8_t kTieLeg = 6;
 
 }  // namespace
 
@@ -27,6 +29,8 @@ void append_row_weights(const ZoneSolution& solution, std::vector<RowWeight>& we
                        .covariance = verdict.covariance,
                        .fault_probability = verdict.fault_probability,
                        .estimate = {source.sign * verdict.estimate[0], source.sign * verdict.estimate[1]}});
+    if (const float variance = verdict.tie_sigma * verdict.tie_sigma; variance > 0)
+      weights.push_back({.id = key->id, .leg = kTieLeg, .covariance = {variance, 0, variance}});
     if (base_power == Complex()) continue;
     const std::array base{source.sign * base_power.real(), source.sign * base_power.imag()};
     weights.push_back(

@@ -19,7 +19,6 @@ struct ZoneSolution {
   // The RMS relative change of the border voltages from the zone's linearization point.
   double linearization_distance = 0;
   std::span<const Row> rows;
-  bool is_oscillating = false;
   // The rows of its load factors (rows/load_prior.h), which the circuit lacks, and their verdicts.
   std::span<const Row> factor_rows;
   std::vector<Verdict> factor_verdicts;

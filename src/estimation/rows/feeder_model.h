@@ -54,6 +54,8 @@ struct FeederModel {
       const Index own_end = ends[0].bus == source.bus ? 1 : 0;
       borders.push_back({zone, circuits[zone].branch_variables[source.branch], own_end, vertices[*ends[own_end].bus],
                          vertices[source.bus]});
+      if (tree.vertices[vertices[source.bus]].parent != kNoIndex)
+        circuits[zone].variables[borders.back().current].tie_side_count = 1;
     }
   }
 

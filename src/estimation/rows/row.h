@@ -40,6 +40,8 @@ struct Variable {
   bool has_live_owner = false;
   // The first column of its zone's factor and of its feeder's (rows/anchors.h). Each higher level selects its own.
   bool is_anchor = false;
+  // Of a current between two feeders: how many of them it does not supply. If neither, its branch is a tie.
+  std::uint8_t tie_side_count = 0;
   Index fragment = 0;
   float systematic_sigma = 0;  // of the bus, from the zone that owns it
   BorderEvidence evidence;
@@ -93,7 +95,8 @@ struct Row {
   // If the row is good, with the tolerances of a reading. Infinite for a component that was not delivered.
   Vector2 variance{kInfinity, kInfinity};
   // The mean and the variance that replace those if the row is faulty, or if it is an injection without a reading.
-  // The boundary at a feeder's head has the feeder's losses here (level/frame_alignment.h).
+  // The boundary at a feeder's head has the feeder's losses here (level/frame_alignment.h), and a voltage the
+  // magnitude that the solution should give (cover_voltage_fault).
   Vector2 fallback{};
   Vector2 fault_variance{};
   double prior_odds = 0;  // of a fault
@@ -109,6 +112,7 @@ struct Row {
   grid::Tolerance fault_class = grid::Tolerance::kSensorFault;
   RowKind kind = RowKind::kVoltage;
   float predicted_variance = 0;  // of its first component, by the other rows
+  float prediction_error = 0;    // of a voltage: its magnitude minus that prediction
   float capacity = 0;            // the power that its branch or bus can carry
   float tap_range = 0;           // the largest relative error that the ratio of a tap changer can have
   Index first_term = 0;
@@ -152,7 +156,7 @@ struct Row {
   [[nodiscard]] bool is_phasor() const { return kind == RowKind::kVoltage && total_variance[1] < kInfinity; }
   // The value that the solution should give.
   [[nodiscard]] Vector2 get_target() const {
-    return is_rejected() ? fallback : Vector2{variance < kInfinity ? value : fallback};
+    return is_rejected() || kind == RowKind::kVoltage ? fallback : Vector2{variance < kInfinity ? value : fallback};
   }
 };
 
@@ -209,7 +213,7 @@ inline Linearization linearize_row(const Row& row, std::span<const Term> terms, 
   const Vector2 target = row.get_target();
   if (row.kind == RowKind::kVoltage) {
     const double magnitude = compute_magnitude(voltage);
-    return {Vector2{row.value[0] - magnitude, compute_angle_residual(row, voltage)}, Matrix2{},
+    return {Vector2{target[0] - magnitude, compute_angle_residual(row, voltage)}, Matrix2{},
             to_matrix(differentiate_polar_form({voltage.real(), voltage.imag()}, magnitude))};
   }
   const Complex sum = sum_terms(add_couplings(row, terms), values);

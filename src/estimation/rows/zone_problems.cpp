@@ -103,7 +103,8 @@ void average_phasors(Problem& problem) {
       sum += create_rotor(row->value[1]) * (row->value[0] / row->variance[0]);
       precision += 1 / row->variance[0];
     }
-    for (Row* const row : rows) row->value = Vector2{compute_magnitude(sum) / precision, compute_angle(sum)};
+    for (Row* const row : rows)
+      row->fallback = row->value = Vector2{compute_magnitude(sum) / precision, compute_angle(sum)};
   }
 }
 
@@ -179,6 +180,9 @@ class ProblemBuilder {
         fill_drop(source, problem.get_terms(row)[2].coefficient, row);
       } else if (row.kind == RowKind::kInjection) {
         fill_injection(source, reading, model_.tree.bus_vertices[zone][source.bus], row);
+        if (source.appliance_kind == ApplianceKind::kSource &&
+            problem.variables[problem.get_terms(row)[0].variable].conductor <= 1)
+          problem.fragments[problem.get_fragment(row)].add_sources(1);
       } else if (row.kind == RowKind::kUnbalance) {
         // It compares two phases.
         row.total_variance = row.variance = Vector2{} + (2 * square(kSourceUnbalance));

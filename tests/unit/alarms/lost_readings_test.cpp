@@ -758,6 +758,8 @@ TEST_P(SeededLostReadingTest, AlarmFollowsThePowerFlow) {
     if (!scenario.evaluate_snapshot(kind)) {
       continue;
     }
+    // Only an examination finds the violations that rest on a lone voltmeter.
+    scenario.state_without_causes = scenario.state;
     scenario.apply_remedy();
     const bool is_loss_negligible = scenario.lose_readings();
     const bool is_active = scenario.evaluate_snapshot(kind);

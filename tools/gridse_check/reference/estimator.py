@@ -38,10 +38,24 @@ class ReferenceEstimate:
         self.voltages: ComplexArray = self.solution.state[self._buses] * network.is_energized[self._buses]
 
     @cached_property
+    def _system(self) -> AugmentedSystem:
+        return AugmentedSystem(self.problem, self.solution)
+
+    @cached_property
     def polar_sigmas(self) -> FloatArray:
         """The standard deviations of the magnitudes (first row) and of the angles (second row)."""
         columns = np.concatenate([self._buses, self.problem.network.state_size + self._buses])
-        return AugmentedSystem(self.problem, self.solution).compute_sigmas(columns).reshape(2, -1)
+        problem, system = self.problem, self._system
+        if problem.sensor_fault_probability > 0 and not problem.has_listed_weights:
+            stated_variances = [problem.rows[index].variance for index in problem.voltage_rows]
+            if (variances := np.maximum(system.compute_covering_variances() - stated_variances, 0)).any():
+                system = AugmentedSystem(problem, self.solution._replace(voltage_variances=variances))
+        return system.compute_sigmas(columns).reshape(2, -1)
+
+    def compute_covering_variances(self) -> dict[int | None, float]:
+        """Returns, by the ID of a voltage sensor, the variance with which the error bars cover its fault."""
+        sensor_ids = (self.problem.rows[index].sensor_id for index in self.problem.voltage_rows)
+        return dict(zip(sensor_ids, self._system.compute_covering_variances().tolist(), strict=True))
 
     @cached_property
     def sigmas(self) -> FloatArray:

@@ -54,6 +54,7 @@ class Problem:
     is_live: Whether each bus is energized and not stale.
     has_voltage_reading: Whether each bus's subnetwork has one.
     has_angle_reference: Whether it has a phasor or, in an island without phasors, the source.
+    voltage_rows: The indices of the magnitudes that a sensor has measured.
     """
 
     def __init__(self, dataset: Dataset, network: Network, model: ErrorModel = PLAIN_WLS) -> None:
@@ -85,6 +86,9 @@ class Problem:
         self._values = np.array([row.value for row in rows], dtype=np.float64)
         self._quantities = np.array([row.quantity for row in rows], dtype=np.int64)
         self._buses = np.array([row.bus for row in rows], dtype=np.int64)
+        is_measured = [row.sensor_id is not None and model.origins.get(row.sensor_id) != "pseudo" for row in rows]
+        self.voltage_rows = np.flatnonzero((self._quantities == Quantity.MAGNITUDE) & np.array(is_measured, dtype=bool))
+        self.sensor_fault_probability = model.tolerances.sensor_fault
         self._selectors = np.array([-1j if row.is_imaginary else 1 for row in rows], dtype=np.complex128)
         self._terms = stack_terms([row.terms for row in rows], network.state_size)
 
@@ -119,11 +123,17 @@ class Problem:
         terms = own_terms + row_factors @ self._terms @ sparse.diags_array(self.get_directions(state))
         return sparse.csr_array(sparse.hstack([terms.real, -terms.imag]))
 
-    def compute_covariance_root(self, state: ComplexArray, fault_variances: FloatArray) -> sparse.csr_array[np.float64]:
+    def compute_covariance_root(
+        self, state: ComplexArray, fault_variances: FloatArray, voltage_variances: FloatArray | float = 0
+    ) -> sparse.csr_array[np.float64]:
         """Returns L such that L L' is the covariance of the rows.
 
         `fault_variances` has one entry per possible equipment fault, in units of its squared size.
+        `voltage_variances` are the further ones of `voltage_rows`.
         """
         tolerances = self.equipment_errors.compute_tolerance_effects(state)
         faults = self.equipment_errors.compute_fault_effects(state) @ sparse.diags_array(np.sqrt(fault_variances))
-        return sparse.csr_array(sparse.hstack([self._noise_root, tolerances, faults]))
+        sigmas = np.zeros(len(self.rows))
+        sigmas[self.voltage_rows] = np.sqrt(voltage_variances)
+        voltages = sparse.diags_array(sigmas).tocsc()[:, np.flatnonzero(sigmas)]
+        return sparse.csr_array(sparse.hstack([self._noise_root, tolerances, faults, voltages]))

@@ -3,7 +3,7 @@
 import cmath
 import functools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Container, Hashable, Iterator
 from enum import Enum, IntEnum, auto
 from typing import NamedTuple
@@ -24,7 +24,7 @@ from gridse_check.reference.load_factors import FactorTerm, compute_factor_terms
 from gridse_check.reference.network import NODE_TERMINAL, SHUNT_TERMINAL, Network, Terms, find_feeder_end
 from gridse_check.reference.priors import ReadingsBySensor, compute_appliance_powers, compute_priors, limit_variances
 from gridse_check.reference.readings import ComplexReading, Scalar
-from gridse_check.reference.weights import NO_WEIGHT, Weight, Weights
+from gridse_check.reference.weights import NO_WEIGHT, TIE_LEG, Weight, Weights
 
 MAX_DIRECT_VOLTAGE = 1e3
 FIXED_VOLTAGE_SIGMA_PU = 1e-10
@@ -32,6 +32,7 @@ FIXED_VOLTAGE_SIGMA_PU = 1e-10
 MIN_BUS_SIGMA = 1e-5
 MIN_BRANCH_SIGMA = 1e-4
 STALE_FLOW_SIGMA = 0.25
+TIE_FLOW_SIGMA = 0.4
 
 _SignedPower = tuple[int, int, ComplexReading]
 """The bus, the sign and the power of an appliance."""
@@ -53,6 +54,7 @@ class Origin(Enum):
     BUS = auto()
     BRANCH = auto()
     STALE_ZONE = auto()
+    TIE = auto()
     ANGLE_REFERENCE = auto()
 
 
@@ -344,6 +346,24 @@ class RowBuilder:
                     prior = _create_zero(STALE_FLOW_SIGMA * branch.capacity)
                     yield from _split_reading(Origin.STALE_ZONE, Quantity.POWER, bus, current, prior)
 
+    def _iterate_tie_rows(self) -> Iterator[Row]:
+        """Without listed weights, a tie is an unmeasured branch between two feeders that has the ID of neither."""
+        network = self._network
+        source_counts = Counter(network.source_buses[item.bus] for item in network.appliances if item.is_source)
+        model, sensors = self._model, iterate_elements(self._dataset, *POWER_SENSORS, *CURRENT_SENSORS)
+        measured_ids = {
+            sensor["measured_object"] for sensor in sensors if sensor["id"] not in model.rejected_sensor_ids
+        }
+        for branch, buses, state_index, _ in self.branches:
+            feeder_ids = {model.feeder_by_node.get(node) for node in branch.nodes} - {None}
+            is_tie = len(feeder_ids) > 1 and branch.id not in feeder_ids and branch.id not in measured_ids
+            is_tie &= source_counts[network.source_buses.get(buses[0], -1)] > 1
+            if model.weights is not None:
+                is_tie = (branch.id, TIE_LEG) in model.weights
+            if is_tie and model.has_priors and all(self.is_live[bus] for bus in buses):
+                prior = _create_zero(TIE_FLOW_SIGMA * branch.capacity)
+                yield from _split_reading(Origin.TIE, Quantity.LINEAR, buses[1], [(state_index, 1)], prior)
+
     def list_sensor_rows(self) -> list[Row]:
         """Returns the rows of the voltage, flow and current readings."""
         return [*self._iterate_voltage_rows(), *self._iterate_terminal_rows()]
@@ -355,4 +375,5 @@ class RowBuilder:
             *self._iterate_fixed_rows(),
             *self.iterate_bus_rows(),
             *self._iterate_branch_rows(),
+            *self._iterate_tie_rows(),
         ]

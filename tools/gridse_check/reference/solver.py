@@ -33,6 +33,9 @@ MAX_DAMPED_STEP_PU = 0.01
 FAULT_SWEEP_COUNT = 3
 CHECKED_TAP_SIGMAS = 4
 IGNORED_PROBABILITY = 0.05
+VOLTAGE_FAULT_SIGMA_PU = 0.05
+COVERED_SIGMA_COUNT = 4.5
+MIN_LEARNED_PROBABILITY = 1e-5
 BATCH_SIZE = 32
 MAX_SHARING_ROW_COUNT = 8
 # A typical variance. In this unit, R has the size of H, without which pivoting costs the sigmas up to 8 digits.
@@ -48,6 +51,7 @@ class Solution(NamedTuple):
 
     state: ComplexArray
     fault_variances: FloatArray
+    voltage_variances: FloatArray | float = 0
 
 
 class AugmentedSystem:
@@ -107,6 +111,19 @@ class AugmentedSystem:
         is_checked_tap = errors.is_tap & (information >= CHECKED_TAP_SIGMAS**2)
         probabilities = np.maximum(special.expit(log_odds) - IGNORED_PROBABILITY * is_checked_tap, 0)
         return np.asarray(probabilities * np.where(errors.is_tap, means**2 + variances, 1 + 1 / precisions))
+
+    def compute_covering_variances(self) -> FloatArray:
+        """Returns the variance with which the error bars cover a fault of each of the problem's `voltage_rows`."""
+        problem, indices = self._problem, self._problem.voltage_rows
+        # These are 1 / s and e / s, for the error e of a reading against all other rows, which has the variance s.
+        precisions = abs(compute_inverse_entries(self._factorization, indices, indices)) / VARIANCE_UNIT
+        multipliers = self._solve_residuals()[indices] / VARIANCE_UNIT
+        fault_variances = VOLTAGE_FAULT_SIGMA_PU**2 + np.array(
+            [(problem.rows[index].value - 1) ** 2 for index in indices]
+        )
+        variances = fault_variances / np.maximum(fault_variances * precisions, 1)
+        share = min(problem.sensor_fault_probability / MIN_LEARNED_PROBABILITY, 1) / COVERED_SIGMA_COUNT**2
+        return np.asarray(share * ((multipliers * variances) ** 2 + variances))
 
     def predict_rows(self, rows: list[int]) -> tuple[FloatArray, FloatArray]:
         """Returns the residuals of `rows` against what all other rows predict, and their covariance."""

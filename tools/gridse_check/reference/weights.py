@@ -13,6 +13,8 @@ MIN_DISPUTED_MEAN_PU = 1e-7
 BUS_LEG = 3
 # The further entry of a load, and of a generator, whose feeder has a load factor.
 LOAD_FACTOR_LEGS = 4, 5
+# The further entry of a closed tie between two feeders, with the prior of its current.
+TIE_LEG = 6
 
 
 class Weight(NamedTuple):
