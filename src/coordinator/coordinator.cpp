@@ -3,7 +3,6 @@
 #include "cluster/membership/membership.h"
 #include "cluster/timeouts.h"
 #include "coordinator/commit/committer.h"
-#include "coordinator/commit/progress_relay.h"
 #include "coordinator/maintenance/calibration_scheduler.h"
 #include "coordinator/maintenance/estimate_scrubber.h"
 #include "coordinator/maintenance/hint_delivery.h"
@@ -26,7 +25,6 @@ class Coordinator final : public Role {
         archive_record_count_(options.archive_record_count),
         topology_writer_(context_, std::move(options)),
         committer_(context_, topology_writer_, model_upgrader_),
-        progress_relay_(context_),
         worker_pool_(context_) {}
 
   void start() override {
@@ -76,7 +74,6 @@ class Coordinator final : public Role {
       calibration_scheduler_.add_report(message.calibration_report());
     } else if (has_started_) {
       committer_.record_message(sender, message);
-      progress_relay_.relay_reports(sender, message);
     }
   }
 
@@ -201,7 +198,6 @@ class Coordinator final : public Role {
   ModelUpgrader model_upgrader_{context_, topology_writer_};
   CalibrationScheduler calibration_scheduler_{context_, topology_writer_};
   Committer committer_;
-  ProgressRelay progress_relay_;
   WorkerPool worker_pool_;
   ReportRelay report_relay_{context_.environment, context_.cluster};
   // As of the last heartbeat interval in which it was loaded.

@@ -18,6 +18,7 @@
 #include "coordinator/maintenance/retention_tracker.h"
 #include "coordinator/placement/store_monitor.h"
 #include "records/cluster_view.h"
+#include "reduction/hedge_delay.h"
 
 namespace gridse::protocol {
 
@@ -47,6 +48,7 @@ struct CoordinatorContext {
   Broadcaster broadcaster{environment, cluster};
   // Monotonic, by sender.
   std::unordered_map<std::string, Duration> last_message_times;
+  HedgeDelay hedge_delay{cluster, kHedgeDelay};
   Trigger trigger;
   BlobClient blobs;
   StoreMonitor store_monitor{environment, cluster, blobs, broadcaster};

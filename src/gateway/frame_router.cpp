@@ -38,7 +38,7 @@ void add_slices(const SlicingJob& job, TopologyVersion model_version, SliceMessa
       SliceBatch::Entry& entry = *batch.add_entries();
       *entry.mutable_feeder() = feeder;
       *entry.mutable_slice() = slice;
-      entry.set_is_backup(worker != delivery.primary_worker);
+      entry.mutable_workers()->Add(delivery.twins.begin(), delivery.twins.end());
     }
   }
 }
@@ -186,6 +186,15 @@ void FrameRouter::route_frame(FrameState& state) {
   if (receivers == nullptr) {
     return;
   }
+  const TopologyRecord& record = *view_.find_topology_record(state.frame->snapshot_id);
+  check_invariant(record.model_version() == model_version_, "a frame of model {} is routed under model {}",
+                  model_version_, record.model_version());
+  const ToleranceRecord& tolerances = record.tolerances();
+  // Workers learn of new tolerances from the slices.
+  if (std::exchange(state.tolerance_version, tolerances.version()) != tolerances.version()) {
+    state.sent_slices.clear();
+    state.routed_basis = {};
+  }
   const std::tuple basis(receivers->layout_digest, view_.get_placement_revision(),
                          view_.get_load_shedding().shed_fraction());
   if (std::exchange(state.routed_basis, basis) == basis) {
@@ -209,16 +218,12 @@ void FrameRouter::route_frame(FrameState& state) {
       }
     }
     if (!workers.empty()) {
-      deliveries.push_back({&feeder, routes, twins.front(), std::move(workers)});
+      deliveries.push_back({&feeder, routes, twins, std::move(workers)});
     }
   }
   if (deliveries.empty()) {
     return;
   }
-  const TopologyRecord& record = *view_.find_topology_record(state.frame->snapshot_id);
-  check_invariant(record.model_version() == model_version_, "a frame of model {} is routed under model {}",
-                  model_version_, record.model_version());
-  const ToleranceRecord& tolerances = record.tolerances();
   auto job =
       std::make_shared<const SlicingJob>(SlicingJob{state.frame, receivers->areas, std::move(deliveries), tolerances});
   state.newest_job = job;

@@ -29,7 +29,8 @@ struct SlicingJob {
     // Points into `areas`.
     const FeederLayout* feeder = nullptr;
     std::shared_ptr<const FeederRoutes> routes;
-    std::string primary_worker;
+    std::vector<std::string> twins;
+    // Those of them that lack the slice.
     std::vector<std::string> workers;
   };
 
@@ -65,7 +66,8 @@ class FrameRouter {
     std::shared_ptr<const Frame> frame;
     // The layout, placement revision and shed fraction under which every slice has been sent.
     std::tuple<Digest, std::int64_t, double> routed_basis;
-    // The worker and the plan digest of each.
+    TopologyVersion tolerance_version = 0;
+    // The worker and the plan digest of each that has been sent with those tolerances.
     std::vector<std::pair<std::string, Digest>> sent_slices;
     // Expires when its slices have been sent.
     std::weak_ptr<const SlicingJob> newest_job;

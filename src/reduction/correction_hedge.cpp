@@ -8,39 +8,55 @@ constexpr std::size_t kCorrectionBytesPerMillisecond = 64'000;
 
 }  // namespace
 
-CorrectionHedge::CorrectionHedge(Environment& environment, const MessageTimes& last_message_times,
-                                 std::map<Id, std::string> first_workers, std::size_t byte_count, Duration round_trip,
-                                 HedgeRule rule, HedgeHandler on_hedge)
+CorrectionHedge::CorrectionHedge(Environment& environment, const MessageTimes& last_message_times, HedgeDelay& delay,
+                                 SnapshotId snapshot_id, std::map<Id, std::string> first_workers,
+                                 std::size_t byte_count, Duration round_trip, HedgeRule rule, HedgeHandler on_hedge)
     : environment_(environment),
       last_message_times_(last_message_times),
+      delay_(delay),
+      snapshot_id_(snapshot_id),
       first_workers_(std::move(first_workers)),
       on_hedge_(std::move(on_hedge)),
       rule_(rule),
-      shards_until_median_(std::ssize(first_workers_) / 2),
       start_time_(environment.get_monotonic_time()) {
+  for (const auto& [feeder_id, worker] : first_workers_) {
+    ++pending_counts_[worker];
+  }
+  workers_until_median_ = std::ssize(pending_counts_) / 2;
   const Duration transfer_duration(byte_count / kCorrectionBytesPerMillisecond);
-  trigger_.schedule_run(round_trip + std::max(kHedgeDelay, transfer_duration + kKeepaliveInterval));
+  trigger_.schedule_run(round_trip + std::max(delay.get_delay(snapshot_id), transfer_duration + kKeepaliveInterval));
 }
 
 void CorrectionHedge::record_shard(Id feeder_id) {
-  first_workers_.erase(feeder_id);
-  if (rule_ == HedgeRule::kSilentOrSlow && --shards_until_median_ == 0) {
-    const Duration median_duration = environment_.get_monotonic_time() - start_time_;
-    straggler_time_ = start_time_ + (2 * median_duration) + kHedgeDelay;
-    trigger_.schedule_run(median_duration + kHedgeDelay);
+  if (const auto silent = silent_workers_.extract(feeder_id)) {
+    const auto message = last_message_times_.find(silent.mapped().first);
+    if (message != last_message_times_.end() && message->second >= silent.mapped().second) {
+      delay_.record_needless_hedge(snapshot_id_);
+    }
+  }
+  const auto worker = first_workers_.extract(feeder_id);
+  if (rule_ == HedgeRule::kSilentOrSlow && worker && --pending_counts_[worker.mapped()] == 0 &&
+      --workers_until_median_ == 0) {
+    const Duration time = environment_.get_monotonic_time();
+    straggler_time_ = time + (time - start_time_) + delay_.get_delay(snapshot_id_);
+    trigger_.schedule_run(straggler_time_ - time);
   }
 }
 
 void CorrectionHedge::hedge_overdue_feeders() {
   const Duration time = environment_.get_monotonic_time();
+  const Duration delay = delay_.get_delay(snapshot_id_);
   std::vector<Id> feeder_ids;
   Duration next_time = Duration::max();
   for (const auto& [feeder_id, worker] : first_workers_) {
     const auto message = last_message_times_.find(worker);
     const Duration silence_start_time = message == last_message_times_.end() ? start_time_ : message->second;
-    const Duration due_time = std::min(straggler_time_, silence_start_time + kHedgeDelay);
+    const Duration due_time = std::min(straggler_time_, silence_start_time + delay);
     if (time >= due_time) {
       feeder_ids.push_back(feeder_id);
+      if (time < straggler_time_) {
+        silent_workers_[feeder_id] = {worker, time};
+      }
     } else {
       next_time = std::min(next_time, due_time);
     }

@@ -5,8 +5,8 @@
 namespace gridse::protocol {
 
 CorrectionSender::CorrectionSender(Environment& environment, const MessageTimes& last_message_times,
-                                   const ReductionNode& node, CorrectionBatch corrections, Duration round_trip,
-                                   HedgeRule hedge_rule, WorkerLookup list_workers)
+                                   HedgeDelay& hedge_delay, const ReductionNode& node, CorrectionBatch corrections,
+                                   Duration round_trip, HedgeRule hedge_rule, WorkerLookup list_workers)
     : environment_(environment), corrections_(std::move(corrections)), list_workers_(std::move(list_workers)) {
   std::map<std::string, std::set<int>> children;
   std::map<Id, std::string> first_workers;
@@ -28,8 +28,8 @@ CorrectionSender::CorrectionSender(Environment& environment, const MessageTimes&
   }
   send_batches(children);
   if (!first_workers.empty()) {
-    hedge_ = std::make_unique<CorrectionHedge>(environment, last_message_times, std::move(first_workers), byte_count,
-                                               round_trip, hedge_rule,
+    hedge_ = std::make_unique<CorrectionHedge>(environment, last_message_times, hedge_delay, corrections_.snapshot_id(),
+                                               std::move(first_workers), byte_count, round_trip, hedge_rule,
                                                std::bind_front(&CorrectionSender::send_to_all_workers, this));
   }
 }

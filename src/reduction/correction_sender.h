@@ -15,8 +15,9 @@ class CorrectionSender {
   using WorkerLookup = std::function<std::vector<std::string>(std::size_t child)>;
 
   // Sends `corrections`, which has one entry per child of `node`.
-  CorrectionSender(Environment& environment, const MessageTimes& last_message_times, const ReductionNode& node,
-                   CorrectionBatch corrections, Duration round_trip, HedgeRule hedge_rule, WorkerLookup list_workers);
+  CorrectionSender(Environment& environment, const MessageTimes& last_message_times, HedgeDelay& hedge_delay,
+                   const ReductionNode& node, CorrectionBatch corrections, Duration round_trip, HedgeRule hedge_rule,
+                   WorkerLookup list_workers);
 
   // Sends the corrections of the children that lack a shard to all their workers.
   void resend_corrections();

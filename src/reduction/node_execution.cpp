@@ -5,11 +5,12 @@
 namespace gridse::protocol {
 
 NodeExecution::NodeExecution(Environment& environment, const ClusterDescription& cluster, DensityMonitor& density,
-                             const MessageTimes& last_message_times, SnapshotId snapshot_id, ReductionNode node,
-                             FactorHandler on_factor)
+                             const MessageTimes& last_message_times, HedgeDelay& hedge_delay, SnapshotId snapshot_id,
+                             ReductionNode node, FactorHandler on_factor)
     : environment_(environment),
       density_(density),
       last_message_times_(last_message_times),
+      hedge_delay_(hedge_delay),
       report_linger_(cluster.cutoffs.get_resend_interval() / 6),
       on_factor_(std::move(on_factor)),
       collector_(environment, cluster, snapshot_id, std::move(node)) {
@@ -72,9 +73,10 @@ void NodeExecution::start_expansion(const Digest& solve_digest) {
       [this, solve_digest](std::vector<std::string> corrections) {
         CorrectionBatch batch = collector_.address_corrections(std::move(corrections));
         batch.set_solve_digest(solve_digest);
-        solves_.at(solve_digest).sender = std::make_unique<CorrectionSender>(
-            environment_, last_message_times_, collector_.get_node(), std::move(batch), collector_.get_round_trip(),
-            HedgeRule::kOnlySilent, std::bind_front(&FactorCollector::list_workers, &collector_));
+        solves_.at(solve_digest).sender =
+            std::make_unique<CorrectionSender>(environment_, last_message_times_, hedge_delay_, collector_.get_node(),
+                                               std::move(batch), collector_.get_round_trip(), HedgeRule::kOnlySilent,
+                                               std::bind_front(&FactorCollector::list_workers, &collector_));
       });
 }
 

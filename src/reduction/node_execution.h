@@ -17,8 +17,8 @@ class NodeExecution {
 
   // Requests the factors of the children of `node`.
   NodeExecution(Environment& environment, const ClusterDescription& cluster, DensityMonitor& density,
-                const MessageTimes& last_message_times, SnapshotId snapshot_id, ReductionNode node,
-                FactorHandler on_factor);
+                const MessageTimes& last_message_times, HedgeDelay& hedge_delay, SnapshotId snapshot_id,
+                ReductionNode node, FactorHandler on_factor);
 
   void add_factors(const std::string& worker, const SubtreeFactorBatch& batch);
   // `parent` receives the shard reports. If it repeats a correction, they and the children's corrections are resent.
@@ -48,6 +48,7 @@ class NodeExecution {
   Environment& environment_;
   DensityMonitor& density_;
   const MessageTimes& last_message_times_;
+  HedgeDelay& hedge_delay_;
   // Reports wait this long for the remaining ones. All levels together take less than a resend interval.
   Duration report_linger_;
   FactorHandler on_factor_;

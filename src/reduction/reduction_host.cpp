@@ -60,8 +60,8 @@ void ReductionHost::handle_request(const std::string& sender, const SubtreeReque
     }
     snapshot->requesters[node.digest()].insert(sender);
     if (!is_leaf(node)) {
-      snapshot->nodes.try_emplace(node.digest(), environment_, cluster_, density_, last_message_times_, snapshot_id,
-                                  node, std::bind_front(&ReductionHost::add_factor, this, snapshot_id));
+      snapshot->nodes.try_emplace(node.digest(), environment_, cluster_, density_, last_message_times_, hedge_delay_,
+                                  snapshot_id, node, std::bind_front(&ReductionHost::add_factor, this, snapshot_id));
     }
   }
   if (reply.has_subtree_factor_batch()) {

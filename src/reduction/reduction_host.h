@@ -39,6 +39,7 @@ class ReductionHost {
   const ClusterDescription& cluster_;
   DensityMonitor& density_;
   MessageTimes last_message_times_;
+  HedgeDelay hedge_delay_{cluster_, kHedgeDelay};
   SnapshotId expired_snapshot_id_ = 0;
   std::map<SnapshotId, SnapshotState> snapshots_;
 };

@@ -6,19 +6,15 @@
 #include "common/invariant.h"
 
 namespace gridse::protocol {
-namespace {
 
-// Covers a primary's pass and the lingering of its report and of the ProgressNotice. A failed primary costs this much.
-constexpr Duration kStandbyDelay{20};
-
-}  // namespace
-
-void FeederTask::add_slice(const std::string& gateway, const Slice& slice, bool is_backup) {
+void FeederTask::add_slice(const std::string& gateway, const SliceBatch::Entry& entry) {
   gateways_.insert(gateway);
-  is_backup_ = is_backup;
-  if (is_backup) {
+  is_backup_ = entry.workers(0) != context_.environment.get_node_name();
+  backups_.assign(is_backup_ ? entry.workers().end() : entry.workers().begin() + 1, entry.workers().end());
+  if (is_backup_) {
     queue_.unawaited_tasks.insert(this);
   }
+  const Slice& slice = entry.slice();
   const auto existing = slices_.find(slice.stream());
   if (existing == slices_.end() || slice.frame_digest() < existing->second.frame_digest()) {
     slices_[slice.stream()] = slice;
@@ -28,7 +24,7 @@ void FeederTask::add_slice(const std::string& gateway, const Slice& slice, bool 
 
 void FeederTask::request_factor(const google::protobuf::RepeatedField<Index>& optional_streams) {
   optional_streams_.insert(optional_streams.begin(), optional_streams.end());
-  is_pass_requested_ |= has_primary_reported();
+  is_pass_requested_ |= queue_.standby.has_primary_reported(feeder_.feeder_id());
   const auto passes = std::views::reverse(passes_);
   if (const auto pass = std::ranges::find_if(passes, &PassExecution::has_factor); pass != passes.end()) {
     pass->report_factor();
@@ -85,32 +81,29 @@ void FeederTask::enqueue_pass_if_due() {
       std::exchange(stalled_zone_ids_, context_.stalls.list_stalled_zones(estimator_->get_plan(), is_urgent_));
   if (!std::ranges::includes(previous_zone_ids, stalled_zone_ids_)) {
     have_inputs_changed_ = true;
-    release_running_pass();
+    release_running_pass(/*is_reported=*/false);
   }
   const bool is_due =
       std::ranges::all_of(feeder_.streams(), [&](Index stream) { return has_slice(stream) || is_optional(stream); });
   if (is_due && have_inputs_changed_ && !is_pass_pending_ &&
-      stalled_zone_ids_.size() < estimator_->get_plan().zones.size() &&
-      (!is_on_standby() || (!has_primary_reported() && check_standby_delay_ended()))) {
+      stalled_zone_ids_.size() < estimator_->get_plan().zones.size() && check_pass_needed()) {
     is_pass_pending_ = true;
+    if (!is_backup_) {
+      queue_.standby.begin_own_pass(feeder_.feeder_id(), backups_);
+    }
     queue_.waiting_tasks.emplace(std::pair(get_priority(), context_.environment.generate_random_number()), this);
     queue_.trigger.schedule_run();
   }
 }
 
-bool FeederTask::check_standby_delay_ended() {
-  const Duration time = context_.environment.get_monotonic_time();
-  standby_end_time_ = standby_end_time_.value_or(std::min(time + kStandbyDelay, queue_.last_standby_time));
-  if (time < standby_end_time_) {
-    standby_trigger_.schedule_run(*standby_end_time_ - time);
-  }
-  return time >= standby_end_time_;
-}
-
 bool FeederTask::start_pass() {
-  if (!estimator_ || (is_on_standby() && has_primary_reported())) {
+  if (!estimator_ || !check_pass_needed()) {
     is_pass_pending_ = false;
+    queue_.standby.end_own_pass(feeder_.feeder_id(), /*is_reported=*/false);
     return false;
+  }
+  if (is_on_standby()) {
+    queue_.standby.record_hedge_start(feeder_.feeder_id());
   }
   check_invariant(is_pass_pending_ && running_pass_ == nullptr, "feeder {} starts a pass out of turn",
                   feeder_.feeder_id());
@@ -140,16 +133,18 @@ void FeederTask::finish_pass(PassExecution& pass) {
   }
   if (&pass == running_pass_) {
     have_inputs_changed_ |= !pass.has_factor() && !pass.is_refused();
-    release_running_pass();
+    release_running_pass(pass.has_factor());
   }
   advance_task();
 }
 
-void FeederTask::release_running_pass() {
+void FeederTask::release_running_pass(bool is_reported) {
   if (std::exchange(running_pass_, nullptr) != nullptr) {
     is_pass_pending_ = false;
     check_invariant(queue_.running_count > 0, "feeder {} finished a pass that was not running", feeder_.feeder_id());
     --queue_.running_count;
+    queue_.standby.record_hedge_end(feeder_.feeder_id());
+    queue_.standby.end_own_pass(feeder_.feeder_id(), is_reported);
     queue_.trigger.schedule_run();
   }
 }

@@ -3,13 +3,14 @@
 // Collects the slices of one feeder plan for one snapshot, and runs a pass as soon as every stream has delivered,
 // except those that a coordinator has declared optional. A slice that arrives later starts another pass.
 //
-// A backup is on standby: it waits for a moment, and omits the pass if a coordinator has the primary's factor by then.
-// A correction, or a request for the factor, starts it nevertheless (journal/twins-or-hedging.md).
+// A backup omits the pass unless its Standby finds it due. A correction, or a request for a factor that the primary has
+// reported, starts it nevertheless.
 
 #include <list>
 
 #include "worker/estimator_cache.h"
 #include "worker/pass_execution.h"
+#include "worker/standby.h"
 
 namespace gridse::protocol {
 
@@ -22,12 +23,9 @@ enum class TaskPriority : std::uint8_t { kPrimary, kBackup };
 struct PassQueue {
   // Runs the worker's scheduler.
   Trigger& trigger;
-  // Monotonic. A later pass has no time to spare, so a backup no longer delays it.
-  Duration last_standby_time;
+  Standby standby;
   // The random number lets an overloaded worker serve other feeders in each snapshot.
   std::multimap<std::pair<TaskPriority, std::uint64_t>, FeederTask*> waiting_tasks;
-  // A coordinator has the factors of their primaries.
-  std::set<Id> reported_feeder_ids;
   std::size_t running_count = 0;
   // They have started a pass or are backups, so no batch of reports waits for them.
   std::set<const FeederTask*> unawaited_tasks;
@@ -46,7 +44,7 @@ class FeederTask {
         feeder_(std::move(feeder)) {}
 
   // Of different frames of one stream, the one with the smallest digest stands, so that all workers converge on it.
-  void add_slice(const std::string& gateway, const Slice& slice, bool is_backup);
+  void add_slice(const std::string& gateway, const SliceBatch::Entry& entry);
   // Called after a change of `common_inputs`.
   void invalidate_inputs() {
     have_inputs_changed_ = true;
@@ -73,13 +71,11 @@ class FeederTask {
 
  private:
   [[nodiscard]] bool is_on_standby() const { return is_backup_ && !is_pass_requested_ && pending_corrections_.empty(); }
-  [[nodiscard]] bool has_primary_reported() const { return queue_.reported_feeder_ids.contains(feeder_.feeder_id()); }
-  // Starts the delay at the first call, and schedules advance_task() for its end.
-  bool check_standby_delay_ended();
+  [[nodiscard]] bool check_pass_needed() { return !is_on_standby() || queue_.standby.check_pass_due(feeder_); }
   void enqueue_pass_if_due();
   void finish_pass(PassExecution& pass);
   // Frees the running pass's share of the worker's limit, and allows another pass.
-  void release_running_pass();
+  void release_running_pass(bool is_reported);
 
   WorkerContext& context_;
   EstimatorCache& estimators_;
@@ -93,15 +89,14 @@ class FeederTask {
   std::set<Index> optional_streams_;
   std::set<std::string> gateways_;
   bool is_backup_ = false;
+  // Empty if is_backup_.
+  std::vector<std::string> backups_;
   // A pass is waiting or running.
   bool is_pass_pending_ = false;
   bool have_inputs_changed_ = true;
   bool is_pass_requested_ = false;
   // The input cutoff has passed, and the worker has had the capacity for a further pass.
   bool is_urgent_ = false;
-  // Monotonic.
-  std::optional<Duration> standby_end_time_;
-  Trigger standby_trigger_{context_.environment, [this] { advance_task(); }};
   std::list<PassExecution> passes_;
   // The newest pass, until it ends or stalls.
   const PassExecution* running_pass_ = nullptr;

@@ -75,6 +75,11 @@ class Worker final : public Role {
 
  private:
   struct SnapshotState {
+    SnapshotState(Worker& worker, SnapshotId snapshot_id)
+        : queue{worker.pass_trigger_,
+                {worker.context_.environment, worker.context_.cluster, worker.standby_delay_, snapshot_id,
+                 [this](const Digest& plan_digest) { tasks.at(plan_digest).advance_task(); }}} {}
+
     PassQueue queue;
     // The fields that all feeders share.
     FeederInputs common_inputs;
@@ -86,9 +91,7 @@ class Worker final : public Role {
   // Returns false for an expired snapshot. Without a coordinator to expire them, the oldest snapshots are dropped.
   bool admit_snapshot(SnapshotId snapshot_id) {
     if (snapshot_id > expired_snapshot_id_) {
-      const Duration time = context_.environment.get_monotonic_time();
-      snapshots_.try_emplace(snapshot_id,
-                             PassQueue{pass_trigger_, time + context_.cluster.cutoffs.get_freeze_cutoff()});
+      snapshots_.try_emplace(snapshot_id, *this, snapshot_id);
     }
     if (snapshots_.size() > context_.cluster.get_snapshot_window()) {
       snapshots_.erase(snapshots_.begin());
@@ -130,7 +133,7 @@ class Worker final : public Role {
     if (admit_snapshot(batch.snapshot_id(), batch.model_version(), batch.tolerances())) {
       for (const SliceBatch::Entry& entry : batch.entries()) {
         FeederTask& task = get_task(batch.snapshot_id(), entry.feeder());
-        task.add_slice(sender, entry.slice(), entry.is_backup());
+        task.add_slice(sender, entry);
         task.advance_task();
       }
     }
@@ -193,8 +196,7 @@ class Worker final : public Role {
 
   void handle_progress_notice(const ProgressNotice& notice) {
     if (admit_snapshot(notice.snapshot_id())) {
-      const auto& feeder_ids = notice.feeder_ids_with_factor();
-      snapshots_.at(notice.snapshot_id()).queue.reported_feeder_ids.insert(feeder_ids.begin(), feeder_ids.end());
+      snapshots_.at(notice.snapshot_id()).queue.standby.add_notice(notice);
     }
   }
 
@@ -277,6 +279,7 @@ class Worker final : public Role {
   }
 
   WorkerContext context_;
+  HedgeDelay standby_delay_{context_.cluster, kMinimumStandbyDelay};
   Trigger pass_trigger_;
   Trigger plan_trigger_;
   EstimatorCache estimators_;

@@ -106,7 +106,7 @@ void Attempt::start_solve() {
         CorrectionBatch batch = root_.address_corrections(std::move(solution.second));
         batch.set_solve_digest(solve_digest_);
         corrections_ = std::make_unique<CorrectionSender>(
-            context_.environment, context_.last_message_times, root_.get_node(), std::move(batch),
+            context_.environment, context_.last_message_times, context_.hedge_delay, root_.get_node(), std::move(batch),
             context_.cluster.round_trip, HedgeRule::kSilentOrSlow, std::bind_front(&Attempt::list_child_workers, this));
         on_solved_(get_descent_duration());
         context_.trigger.schedule_run();

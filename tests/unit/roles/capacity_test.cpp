@@ -132,6 +132,40 @@ TEST_F(CapacityTest, BackupsOmitTheirPassesUntilThePrimaryFailsAfterItsFactors) 
   EXPECT_LT(outcome.wait, normal_wait + Duration(50));
 }
 
+// Passes take far longer than the standby delay, and one worker's messages pause as on a busy machine.
+TEST_F(CapacityTest, BusyWorkersRepeatNoPassOnceTheHedgeDelaysHaveAdapted) {
+  worker_task_ms = 20;
+  start_cluster();
+  std::size_t pass_count = 0;
+  auto& get_delays = simulation.get_fault_model().get_message_delays;
+  get_delays = [&, get_normal_delays = get_delays](const auto& sender, const auto& receiver, const Envelope& message) {
+    pass_count += receiver == "coordinator-0" ? message.factor_batch().reports_size() : 0;
+    const Duration pause(sender == "worker-0" ? 60 - (simulation.get_time_ms() % 60) : 0);
+    return std::vector{get_normal_delays(sender, receiver, message).front() + pause};
+  };
+  const std::size_t feeder_count = run_generated_snapshot().feeders.size();
+  EXPECT_GT(pass_count, feeder_count);
+  run_generated_snapshot();
+  run_generated_snapshot();
+  pass_count = 0;
+  for (int count = 0; count < 5; ++count) {
+    EXPECT_TRUE(is_complete(run_generated_snapshot()));
+  }
+  EXPECT_EQ(pass_count, 5 * feeder_count);
+}
+
+TEST_F(CapacityTest, BackupsTakeOverFromAPrimaryThatIsAliveButSlow) {
+  start_cluster();
+  const Duration normal_wait = run_generated_snapshot().wait;
+  auto& get_duration = simulation.get_fault_model().get_compute_duration;
+  get_duration = [get_normal_duration = get_duration](const std::string& name) {
+    return name == "worker-0" ? Duration(1000) : get_normal_duration(name);
+  };
+  const SnapshotOutcome outcome = run_generated_snapshot();
+  EXPECT_TRUE(is_complete(outcome));
+  EXPECT_LT(outcome.wait, 2 * normal_wait);
+}
+
 // In the following tests a complete snapshot would take about 7 s, which is five times the commit cutoff.
 TEST_F(CapacityTest, OverloadedStoresShedFeeders) {
   start_cluster();

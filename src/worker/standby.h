@@ -1,0 +1,78 @@
+#pragma once
+
+// Decides for one snapshot which passes a worker runs as their backup (journal/twins-or-hedging.md). A primary tells
+// its backups in every keepalive interval which passes it owes, and then that it has reported them. A backup runs a
+// pass if the primary has not mentioned it for the hedge delay, or takes over twice as long as the backup's own passes.
+
+#include <map>
+
+#include "cluster/scheduling.h"
+#include "cluster/schema/messages.pb.h"
+#include "common/digest.h"
+#include "grid/types.h"
+#include "reduction/hedge_delay.h"
+
+namespace gridse::protocol {
+
+// Covers the skew between the twins' slices, and a primary's first notice. A failed primary costs this much.
+inline constexpr Duration kMinimumStandbyDelay{20};
+
+class Standby {
+ public:
+  // `on_due` receives the plan digest of a feeder for which check_pass_due would now return true.
+  Standby(Environment& environment, const ClusterDescription& cluster, HedgeDelay& delay, SnapshotId snapshot_id,
+          std::function<void(const Digest&)> on_due);
+
+  // As a primary: from the time at which a pass is queued until it has ended or is abandoned.
+  void begin_own_pass(Id feeder_id, const std::vector<std::string>& backups);
+  void end_own_pass(Id feeder_id, bool is_reported);
+
+  void add_notice(const ProgressNotice& notice);
+  [[nodiscard]] bool has_primary_reported(Id feeder_id) const {
+    return feeders_.contains(feeder_id) && feeders_.at(feeder_id).is_reported;
+  }
+  // For a pass whose inputs are complete. The first call starts the wait.
+  bool check_pass_due(const FeederLayout& feeder);
+  // For a pass that starts because it is due.
+  void record_hedge_start(Id feeder_id) { feeders_[feeder_id].needless_time = Duration::max(); }
+  // Has no effect for another pass.
+  void record_hedge_end(Id feeder_id);
+
+ private:
+  // All times are monotonic.
+  struct BackupFeeder {
+    // They wait for `on_due`. A switch can give a feeder several plans.
+    std::set<Digest> waiting_plan_digests;
+    std::optional<Duration> ready_time;
+    std::optional<Duration> notice_time;
+    // A report of the primary before this time shows that the hedge was needless.
+    Duration needless_time = Duration::min();
+    bool is_reported = false;
+  };
+
+  [[nodiscard]] Duration compute_due_time(const BackupFeeder& feeder) const;
+  [[nodiscard]] Duration get_own_duration() const;
+  void send_notices();
+  void release_due_feeders();
+
+  Environment& environment_;
+  HedgeDelay& delay_;
+  SnapshotId snapshot_id_;
+  std::function<void(const Digest&)> on_due_;
+  // A later pass has no time to spare, so the minimum delay no longer applies.
+  Duration late_time_;
+
+  // The backups of each unfinished pass.
+  std::map<Id, std::vector<std::string>> own_passes_;
+  // By backup.
+  std::map<std::string, std::vector<Id>> unsent_reported_ids_;
+  // The time during which `own_passes_` was not empty, until it last became so, and the start of the current interval.
+  Duration own_duration_{0};
+  Duration own_start_time_{0};
+  Trigger notice_trigger_{environment_, [this] { send_notices(); }};
+
+  std::map<Id, BackupFeeder> feeders_;
+  Trigger due_trigger_{environment_, [this] { release_due_feeders(); }};
+};
+
+}  // namespace gridse::protocol
