@@ -115,7 +115,6 @@ But a reader gains nothing from losing the value. The limit of a determined magn
 
 ## Left
 
-- The flow between substations is still damped, and has no listed prior.
 - Held values share `common_load` with pseudo values, and outnumber the factors in its evidence. Under `harsh` it is learned as 0 to 0.02 where the forecasts share 0.12, so the heavy tail does the work.
 - The trunk is slower than the smoother. On one network of 4,000 buses, all passes of three snapshots take 1% more instructions than in 0.3.0 under `field`, and **twice as many under `harsh`**,
   where every feeder has a factor. Extra columns in the smoother would recover most of that.

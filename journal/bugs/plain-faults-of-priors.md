@@ -27,7 +27,10 @@ The bus was not traced further. The set of buses includes those of deferred rows
 
 The benchmark uses the starting tolerances, and the 95% intervals of its buses cover 83%, before and after. It was not run with learned ones.
 
-## Open: two faulty phasors in one substation
+## Two faulty phasors in one substation
 
 Seed 501 of `generate --scale 0.1 --conditions field --metering sparse` has a reversed phasor and one with a ratio of √3 among the three of its source substation.
 The whole network then diverges by up to 0.3 pu, in release 0.3.0 too. All of its zones are suspect.
+
+The feeder could not tell which of its two phasors was reversed, and sent both up. The root started at the median of two angles: the reversed phasor, and the frame that the other substation had fixed.
+It can reject a phasor, but not a frame, so a start that was half a turn from that frame diverged. A level now starts from its children's frames if any has one. The largest error is then 0.013 pu, and no zone is suspect.

@@ -195,6 +195,16 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     return examiner_.run_examination({snapshot_id_, {doubt.node_id}, Reach::kNeighbors, examine_scope});
   }
 
+  // Returns `observation` with the lowest sigma that an examination may find.
+  [[nodiscard]] Observation narrow_sigma(const Alarm& alarm, Observation observation, double violation_sigma) const {
+    if (has_causes(alarm)) {
+      observation.sigma = std::min(observation.sigma, violation_sigma);
+    }
+    // That of a voltage may cover the fault of a lone voltmeter, which an examination omits.
+    observation.sigma = alarm.kind() == OVERLOAD ? observation.sigma : 0;
+    return observation;
+  }
+
   // Holds back the elements that would leave `alarm`, if lost readings may be the reason. Returns how urgent their
   // examination is, if there are any.
   std::optional<Urgency> hold_back_recoveries(const Alarm& alarm) {
@@ -212,10 +222,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
       const double sigma = get_violation_sigma(alarm, element_id);
       const bool is_leaving = has_recovered(alarm, *observation, sigma, settings_);
       leaving_count += is_leaving ? 1 : 0;
-      Observation narrowed = *observation;
-      narrowed.sigma = has_causes(alarm) ? std::min(narrowed.sigma, sigma) : narrowed.sigma;
-      // The sigma of a voltage may cover the fault of a lone voltmeter, which an examination omits.
-      narrowed.sigma = alarm.kind() == OVERLOAD ? narrowed.sigma : 0;
+      const Observation narrowed = narrow_sigma(alarm, *observation, sigma);
       if (observation->is_energized &&
           (is_leaving || (ignores_growth && has_recovered(alarm, narrowed, narrowed.sigma, settings_)))) {
         candidate_ids.push_back(element_id);

@@ -257,3 +257,11 @@ def test_high_reading_that_the_flow_of_another_feeder_contradicts_is_no_signific
     loading, sigma = grid.estimate_loading(case, snapshot)
 
     assert loading is None or loading - SIGNIFICANCE_SIGMAS * sigma < 1
+
+
+def test_prior_of_a_tie_between_two_sources_does_not_hide_its_metered_overload(case):
+    grid = TiedFeeders("tie", has_two_substations=True)
+
+    loading, _ = grid.estimate_loading(case, grid.simulate_snapshot())
+
+    assert loading == pytest.approx(1.25, abs=0.07)

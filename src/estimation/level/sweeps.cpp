@@ -212,36 +212,43 @@ void restart_flows(const Child& child, Problem& problem) {
 }
 
 // Between two sources, magnitudes hardly determine the flow that only rotates the voltages. So a closed tie has a prior
-// (journal/tie-prior.md), unless it has a reading: the prior would vote against that of an overload.
+// (journal/tie-prior.md).
 void add_tie_priors(Problem& problem) {
   for (const Row& row : problem.rows) {
+    if (row.kind != RowKind::kDrop || problem.fragments[problem.get_fragment(row)].source_count < 2) continue;
     const Index current = problem.get_terms(row).back().variable;
-    if (row.kind != RowKind::kDrop || problem.variables[current].tie_side_count < 2 ||
-        problem.fragments[problem.get_fragment(row)].source_count < 2)
-      continue;
+    if (problem.variables[current].tie_side_count < 2) continue;
     problem.tie_sigmas.resize(problem.variables.size());
     problem.tie_sigmas[current] = kTiePriorSigma * row.capacity;
   }
-  if (problem.tie_sigmas.empty()) return;
-  for (const Row& row : problem.rows) {
-    if (row.kind != RowKind::kPower && row.kind != RowKind::kLocalCurrent) continue;
-    double& sigma = problem.tie_sigmas[problem.get_terms(row).back().variable];
-    if (std::max(row.total_variance[0], row.total_variance[1]) < square(sigma / kVisibleSigmaCount)) sigma = 0;
-  }
 }
 
-// The same holds for readings elsewhere that determine its flow. Returns whether a prior has been removed.
-bool remove_needless_tie_priors(const LinearSystem& system, Posterior& posterior, Problem& problem) {
-  if (problem.tie_sigmas.empty()) return false;
-  system.complete_row_covariances(posterior);
-  bool has_removed = false;
-  for (std::size_t index = 0; double& sigma : problem.tie_sigmas) {
-    const Matrix2& covariance = posterior.covariances[index++];
-    if (sigma == 0 || sum_entries(covariance.get_diagonal()) / 2 > square(sigma / kVisibleSigmaCount)) continue;
-    sigma = 0;
-    has_removed = true;
+// For a feeder: a border needs no prior if it has a reading, or if all others of a fragment without a source do. That
+// prior would vote against an overload that the readings show.
+void exempt_determined_ties(Problem& problem) {
+  std::vector<bool> is_measured(problem.variables.size());
+  for (const Row& row : problem.rows) {
+    if ((row.kind == RowKind::kPower || row.kind == RowKind::kLocalCurrent) && !row.is_rejected() &&
+        row.is_delivered(0))
+      is_measured[problem.get_terms(row).back().variable] = true;
   }
-  return has_removed;
+  // By fragment. The wires of one branch have its ID.
+  std::vector<std::vector<Variable*>> unmeasured(problem.fragments.size());
+  for (const Row& row : problem.rows) {
+    if (row.kind != RowKind::kBoundary) continue;
+    const Index current = problem.get_terms(row).back().variable;
+    if (is_measured[current]) {
+      problem.variables[current].tie_side_count = 0;
+    } else {
+      unmeasured[problem.get_fragment(row)].push_back(&problem.variables[current]);
+    }
+  }
+  for (std::size_t fragment = 0; const auto& currents : unmeasured) {
+    if (problem.fragments[fragment++].source_count > 0) continue;
+    if (!std::ranges::all_of(currents, [&](const Variable* current) { return current->id == currents[0]->id; }))
+      continue;
+    for (Variable* const current : currents) current->tie_side_count = 0;
+  }
 }
 
 // Defers no other row. Returns by variable whether it is the current of such a row.
@@ -291,11 +298,9 @@ void prepare_sweeps(Problem& problem) {
     if (row.kind == RowKind::kGlobalCurrent && !problem.fragments[problem.get_fragment(row)].has_phasor)
       row.total_variance = Vector2{kInfinity, kInfinity};
   }
-  if (!problem.is_above_feeders || problem.settings.is_plain) return;
-  if (problem.has_load_factor()) {
-    for (const Child& child : problem.children) restart_flows(child, problem);
-  }
-  add_tie_priors(problem);
+  if (problem.is_above_feeders && !problem.settings.is_plain) add_tie_priors(problem);
+  if (!problem.is_above_feeders || !problem.has_load_factor()) return;
+  for (const Child& child : problem.children) restart_flows(child, problem);
 }
 
 void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partition, const std::stop_token& stop) {
@@ -305,14 +310,10 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
   const bool counts_drops = !problem.is_root && !problem.children.empty();
   std::vector<Complex> linearization_point;
   Relaxation relaxation;
-  const auto solve_sweep = [&] {
-    system.eliminate(problem, partition);
-    system.solve(problem, {}, Detail::kFaultTests, posterior);
-  };
   prepare_sweeps(problem);
   for (int sweep = 0; sweep < kSweepLimit && !stop.stop_requested(); ++sweep) {
-    solve_sweep();
-    if (sweep == 0 && remove_needless_tie_priors(system, posterior, problem)) solve_sweep();
+    system.eliminate(problem, partition);
+    system.solve(problem, {}, Detail::kFaultTests, posterior);
     const bool has_changed = reweight_rows(problem, posterior);
     if (counts_drops) linearization_point = problem.values;
     const bool is_linear = apply_step(problem, partition->roots, posterior, relaxation) < kLinearStep;
@@ -326,6 +327,7 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
   }
   if (problem.is_root || stop.stop_requested()) return;
   if (counts_drops) {
+    if (!problem.is_above_feeders) exempt_determined_ties(problem);
     system.complete_row_covariances(posterior);
     // A drop's weight depends on its current, and must be the one that `posterior` was computed with.
     problem.values.swap(linearization_point);

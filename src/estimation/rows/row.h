@@ -40,7 +40,7 @@ struct Variable {
   bool has_live_owner = false;
   // The first column of its zone's factor and of its feeder's (rows/anchors.h). Each higher level selects its own.
   bool is_anchor = false;
-  // Of a current between two feeders: how many of them it does not supply. If neither, its branch is a tie.
+  // Of a current between two feeders: how many of them it neither supplies nor is determined by. At 2 it is a free tie.
   std::uint8_t tie_side_count = 0;
   Index fragment = 0;
   float systematic_sigma = 0;  // of the bus, from the zone that owns it
