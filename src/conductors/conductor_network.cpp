@@ -21,13 +21,18 @@ std::vector<Complex> compute_no_load_voltages(grid::Network network, const grid:
   return power_flow::Solver(std::move(circuit)).compute_first_step(inputs)[0];
 }
 
+// The loads are impedances, so that any specified powers have a solution.
+std::vector<Complex> compute_loaded_voltages(const power_flow::Circuit& circuit) {
+  return power_flow::Solver(circuit).compute_first_step({std::vector<Complex>(circuit.loads.size())})[0];
+}
+
 // A neutral has a supply exactly if its node has one: it may continue into a de-energized section, and no source
 // reaches the star point of a load. A node without any phase, such as that of a grounding reactor, keeps its own.
 void classify_neutrals(const std::vector<bool>& is_connected, std::vector<Conductor>& conductors) {
   bool has_live_phase = false;
   bool has_dead_phase = false;
   for (Conductor& conductor : conductors) {
-    auto& [number, is_neutral, voltage] = conductor.description;
+    auto& [number, is_neutral, voltage, angle] = conductor.description;
     is_neutral = conductor.is_energized ? std::abs(voltage) < kNeutralVoltageLimit : number > grid::kPhaseCount;
     has_live_phase |= !is_neutral && conductor.is_energized;
     has_dead_phase |= !is_neutral && !conductor.is_energized && is_connected[conductor.index];
@@ -42,10 +47,13 @@ void classify_neutrals(const std::vector<bool>& is_connected, std::vector<Conduc
 ConductorNetwork::ConductorNetwork(const grid::Network& network)
     : network_(&network), index_(network), circuit_(power_flow::build_circuit(network, index_)) {
   const std::vector<Complex> voltages = compute_no_load_voltages(network, index_);
+  const std::vector<Complex> loaded_voltages = compute_loaded_voltages(circuit_);
   const auto add_conductor = [&](Id id, std::size_t number, Index index) {
     conductors_[id].push_back({index,
                                circuit_.is_energized[index],
-                               {.number = static_cast<grid::Conductor>(number), .no_load_voltage = voltages[index]}});
+                               {.number = static_cast<grid::Conductor>(number),
+                                .no_load_voltage = voltages[index],
+                                .load_angle = std::arg(loaded_voltages[index] * std::conj(voltages[index]))}});
   };
   for (Index index = 0; index < grid::kPhaseCount * network.nodes.size(); ++index) {
     if (circuit_.is_present[index])

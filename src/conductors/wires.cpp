@@ -58,13 +58,13 @@ class BranchExpander {
     grid::PlanBranch& branch = draft_.plan.branches.emplace_back(branch_);
     branch.ratio = wire.ratio;
     branch.admittance = grid::compute_admittance_matrix(
-        {.series_admittance = 1.0 / wire.impedances[0].coefficient, .ratio = wire.ratio}, wire.has_current,
-        wire.has_current);
+        {.series_admittance = 1.0 / wire.impedances[0].coefficient, .ratio = wire.ratio}, is_closed(wire),
+        is_closed(wire));
     for (const std::size_t end : {0, 1}) {
       const Index pin = wire.coils[end][0].index;
       branch.ends[end].bus = buses_[pin];
       branch.ends[end].is_closed = wire.is_closed[end];
-      if (!wire.has_current) branch.admittance[end][end] = model_.shunt(pin, pin);
+      if (!is_closed(wire)) branch.admittance[end][end] = model_.shunt(pin, pin);
     }
     if (branch.ends[0].node_id == branch.ends[1].node_id) branch.ends[1].bus = branch.ends[0].bus;
     if (branch.rating && branch.kind != grid::BranchKind::kLine)

@@ -74,7 +74,8 @@ void visit_members(Record& record, const Visitor& visit) {
     visit_all(record.tolerances.values, record.is_plain, record.is_repetition);
   } else if constexpr (std::is_same_v<Record, Variable>) {
     visit_all(record.id, record.kind, record.branch_kind, record.is_angle_reference, record.has_live_owner,
-              record.tie_side_count, record.fragment, record.systematic_sigma, record.evidence, record.conductor);
+              record.tie_side_count, record.fragment, record.systematic_sigma, record.evidence, record.conductor,
+              record.phase);
   } else if constexpr (std::is_same_v<Record, SideEvidence>) {
     visit_all(record.outage_odds, record.outage_log_ratio, record.is_dependent, record.has_voltage_reading);
   } else if constexpr (std::is_same_v<Record, BorderEvidence>) {

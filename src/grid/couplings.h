@@ -31,6 +31,8 @@ struct PlanConductor {
   // Its voltage without load is near 0, so no power or relative change refers to it.
   bool is_neutral = false;
   Complex no_load_voltage;
+  // In rad: how far the specified powers turn it. It only shapes the start point.
+  double load_angle = 0;
 };
 
 // The voltage of coils[0] minus that of coils[1] is the sum of the impedances times their branches' currents.

@@ -53,11 +53,11 @@ def measure_exactly(phase_case, network_path, has_phasors=True):
     return network, truth
 
 
-def assert_exact(estimate):
+def assert_exact(estimate, limit=MAX_ERROR_PU):
     assert estimate.get_statuses() <= {"estimated", "magnitude_only", "inferred", "deenergized"}
     assert np.array_equal(np.isnan(estimate.magnitudes), np.isnan(estimate.true_magnitudes))
     assert not estimate.is_suspect.any() and not estimate.get_rejected_channels()
-    assert estimate.errors[estimate.has_value].max() < MAX_ERROR_PU
+    assert estimate.errors[estimate.has_value].max() < limit
 
 
 def write_pgm_network(phase_case, data):
@@ -93,7 +93,9 @@ def test_public_feeder_is_exact(phase_case, gridse_binary, reference_data, tmp_p
     assert_exact(estimate)
     assert abs(estimate.phasors - estimate.true_phasors)[estimate.has_value].max() < MAX_ERROR_PU
 
+    # A feeder must then guess the angles between the phases at its head, which one pass corrects to first order.
     set_exact_readings(network, truth, has_phasors=False)
+    assert_exact(phase_case.estimate_network(network, truth), 4 * MAX_ERROR_PU)
     assert_exact(phase_case.estimate_network(network, truth, "--converge"))
 
 

@@ -12,6 +12,14 @@ boost::container::small_vector<Index, 4> find_anchors(std::span<const Variable> 
   return anchors;
 }
 
+Index find_phase_anchor(const BorderFactor& factor, const Variable& variable) {
+  for (Index position = 0; variable.phase > 0 && position < factor.column_count; ++position) {
+    const Variable& other = factor.variables[position];
+    if (other.is_voltage() && other.phase == variable.phase && other.fragment == variable.fragment) return position;
+  }
+  return kNoIndex;
+}
+
 FrameAlignment::FrameAlignment(const Child& child, std::span<const Complex> values) : factor_(child.factor) {
   const auto anchors = find_anchors(std::span(factor_->variables).first(factor_->column_count), factor_->fragments);
   for (std::size_t position = 0; position < factor_->column_count; ++position) {
@@ -59,11 +67,36 @@ FrameAlignment::FrameAlignment(const Child& child, std::span<const Complex> valu
         Matrix2::create_outer_product(to_vector(loss_current) * (2 * ((1 / ratio) - ratio)),
                                       to_vector(1.0 / std::conj(values[child.variables[column.anchor]])));
   }
+  if (!factor_->variables.empty() && factor_->variables[0].conductor > 0) align_phases();
 }
 
-void FrameAlignment::transform_directions(MatrixView<double> directions) const {
+void FrameAlignment::align_phases() {
+  const auto get_value = [&](std::size_t position) {
+    return factor_->values[position] + to_complex(columns_[position].offset);
+  };
+  for (std::size_t position = 0; position < columns_.size(); ++position) {
+    const Index anchor = find_phase_anchor(*factor_, factor_->variables[position]);
+    if (anchor == kNoIndex) {
+      phase_columns_.push_back({.offset = columns_[position].offset});
+      continue;
+    }
+    // d step = exp(-j t) d v + j (u0 - exp(-j t) v) Im(d v[a] / v[a]).
+    const Complex rotor = std::conj(normalize(get_value(anchor) / factor_->values[anchor]));
+    const Complex origin = factor_->values[position];
+    const Complex rest = (rotor * get_value(position)) - origin;
+    phase_columns_.push_back(
+        {.offset = to_vector(rest - (Complex(0, compute_angle(rotor)) * origin)),
+         .by_value = Matrix2::create_product(to_vector(rotor)),
+         .by_anchor = Matrix2::create_outer_product(to_vector(rest * Complex(0, -1)),
+                                                    to_vector(Complex(0, 1) / std::conj(get_value(anchor)))),
+         .anchor = anchor});
+  }
+  for (Column& column : columns_) column.offset = Vector2{};
+}
+
+void FrameAlignment::transform_directions(const Columns& columns, MatrixView<double> directions) {
   const auto transform_column = [&](std::size_t position) {
-    const Column& column = columns_[position];
+    const Column& column = columns[position];
     double* const own = directions[kUnknownsPerVariable * position];
     const double* const anchor = directions[kUnknownsPerVariable * column.anchor];
     for (std::size_t real = 0, imaginary = directions.column_count; real < directions.column_count;
@@ -75,8 +108,8 @@ void FrameAlignment::transform_directions(MatrixView<double> directions) const {
     }
   };
   for (const bool is_anchor : {false, true}) {
-    for (std::size_t position = 0; position < columns_.size(); ++position) {
-      if (columns_[position].anchor != kNoIndex && (columns_[position].anchor == position) == is_anchor)
+    for (std::size_t position = 0; position < columns.size(); ++position) {
+      if (columns[position].anchor != kNoIndex && (columns[position].anchor == position) == is_anchor)
         transform_column(position);
     }
   }
@@ -84,17 +117,25 @@ void FrameAlignment::transform_directions(MatrixView<double> directions) const {
 
 void FrameAlignment::transform_solution(LinearSolution& solution) const {
   const std::size_t size = solution.steps.size();
-  transform_directions({solution.covariance_root.data(), size, size});
-  transform_directions({solution.steps.data(), size, 1});
-  for (std::size_t column = 0; column < columns_.size(); ++column) {
-    solution.steps[kUnknownsPerVariable * column] += columns_[column].offset[0];
-    solution.steps[(kUnknownsPerVariable * column) + 1] += columns_[column].offset[1];
+  for (const Columns* const columns : {&columns_, &phase_columns_}) {
+    transform_directions(*columns, {solution.covariance_root.data(), size, size});
+    transform_directions(*columns, {solution.steps.data(), size, 1});
+    for (std::size_t column = 0; column < columns->size(); ++column) {
+      solution.steps[kUnknownsPerVariable * column] += (*columns)[column].offset[0];
+      solution.steps[(kUnknownsPerVariable * column) + 1] += (*columns)[column].offset[1];
+    }
   }
 }
 
-// The transpose of transform_directions.
 void FrameAlignment::linearize_factor(MatrixView<double> rows) const {
-  const MatrixView<const double> source = factor_->get_matrix();
+  if (phase_columns_.empty()) return multiply_rows(columns_, factor_->get_matrix(), rows);
+  std::vector<double> entries(rows.get_entries().size());
+  multiply_rows(phase_columns_, factor_->get_matrix(), {entries.data(), rows.row_count, rows.column_count});
+  multiply_rows(columns_, {entries.data(), rows.row_count, rows.column_count}, rows);
+}
+
+// The transpose of transform_directions.
+void FrameAlignment::multiply_rows(const Columns& columns, MatrixView<const double> source, MatrixView<double> rows) {
   const std::size_t right_side = source.column_count - 1;
   const auto multiply_row = [](const double* entries, const Matrix2& matrix) {
     return (Vector2{matrix(0, 0), matrix(0, 1)} * entries[0]) + (Vector2{matrix(1, 0), matrix(1, 1)} * entries[1]);
@@ -109,14 +150,14 @@ void FrameAlignment::linearize_factor(MatrixView<double> rows) const {
         std::find_if(source[row], source[row] + right_side, [](double entry) { return entry != 0; });
     Vector2 offset_sums{};
     Vector2 anchor_sums{};
-    for (std::size_t position = (first - source[row]) / kUnknownsPerVariable; position < columns_.size(); ++position) {
-      const Column& column = columns_[position];
+    for (std::size_t position = (first - source[row]) / kUnknownsPerVariable; position < columns.size(); ++position) {
+      const Column& column = columns[position];
       const double* const entries = source[row] + (kUnknownsPerVariable * position);
       offset_sums += Vector2{entries[0], entries[1]} * column.offset;
       add_entries(multiply_row(entries, column.by_value), rows[row] + (kUnknownsPerVariable * position));
       if (column.anchor == kNoIndex) continue;
       anchor_sums += multiply_row(entries, column.by_anchor);
-      if (position + 1 == columns_.size() || columns_[position + 1].anchor != column.anchor)
+      if (position + 1 == columns.size() || columns[position + 1].anchor != column.anchor)
         add_entries(std::exchange(anchor_sums, Vector2{}), rows[row] + (kUnknownsPerVariable * column.anchor));
     }
     rows[row][right_side] = source[row][right_side] - sum_entries(offset_sums);

@@ -14,6 +14,11 @@
 // The losses L of constant-power loads become L / w, and not L (2 - w) as the factor has it. So the current that
 // carries L (w - 1)^2 / w is subtracted from the step at a feeder's head.
 //
+// The phases of a fragment also turn against each other, by angles that a feeder without phasors cannot know. So a
+// second map puts the rotation of each phase in polar form. With v = u0 + step, and t the angle by which the phase's
+// first voltage has turned, the step becomes exp(-j t) v - u0 + j t u0. Only the couplings between the phases then have
+// an error of second order in t.
+//
 // Values, residuals and covariances all come from this one map.
 
 #include <boost/container/small_vector.hpp>
@@ -25,6 +30,10 @@ namespace gridse::estimation {
 // Returns the position in `variables` of each fragment's first voltage, or kNoIndex if it has none or has a frame.
 boost::container::small_vector<Index, 4> find_anchors(std::span<const Variable> variables,
                                                       std::span<const Fragment> fragments);
+
+// Returns the position among the factor's columns of the first voltage with the fragment and the phase of `variable`,
+// or kNoIndex.
+Index find_phase_anchor(const BorderFactor& factor, const Variable& variable);
 
 class FrameAlignment {
  public:
@@ -45,10 +54,15 @@ class FrameAlignment {
     Index anchor = kNoIndex;
   };
 
-  void transform_directions(MatrixView<double> directions) const;
+  using Columns = boost::container::small_vector<Column, 16>;
+
+  void align_phases();
+  static void transform_directions(const Columns& columns, MatrixView<double> directions);
+  static void multiply_rows(const Columns& columns, MatrixView<const double> source, MatrixView<double> rows);
 
   const BorderFactor* factor_;
-  boost::container::small_vector<Column, 16> columns_;
+  Columns columns_;
+  Columns phase_columns_;  // the second map, which then has the offsets; empty in a balanced factor
 };
 
 inline Complex get_step(std::span<const double> steps, std::size_t variable) {

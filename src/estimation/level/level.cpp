@@ -255,6 +255,31 @@ void mark_contradicted_children(const Problem& problem, std::span<VariableSoluti
   }
 }
 
+// Inverts the second map of level/frame_alignment.h: takes each phase's rotation out of the steps, and returns it by
+// variable. The result is empty for a balanced level.
+std::vector<Complex> extract_phase_rotors(const Problem& problem, const BorderFactor& factor,
+                                          const LinearSolution& columns, Posterior& posterior) {
+  if (factor.column_count == 0 || factor.variables[0].conductor == 0) return {};
+  boost::container::small_flat_map<std::pair<Index, std::uint8_t>, std::pair<double, Complex>, 4> rotations;
+  std::vector<Complex> rotors;
+  rotors.reserve(problem.variables.size());
+  for (const Variable& variable : problem.variables) {
+    const auto [entry, is_new] = rotations.try_emplace({variable.fragment, variable.phase}, 0.0, 1.0);
+    auto& [angle, rotor] = entry->second;
+    if (const Index anchor = is_new ? find_phase_anchor(factor, variable) : kNoIndex; anchor != kNoIndex) {
+      angle = (get_step(columns.steps, anchor) / factor.values[anchor]).imag();
+      rotor = create_rotor(angle);
+    }
+    posterior.steps[rotors.size()] -= to_vector(Complex(0, angle) * problem.values[rotors.size()]);
+    rotors.push_back(rotor);
+  }
+  return rotors;
+}
+
+void turn_variables(std::span<const Complex> rotors, std::span<VariableSolution> variables) {
+  for (std::size_t index = 0; index < rotors.size(); ++index) variables[index].value *= rotors[index];
+}
+
 // Records the verdicts on the voltage readings that this level eliminates, and covers their faults.
 Problem add_voltage_evidence(Problem problem) {
   for (Row& row : problem.rows) {
@@ -320,6 +345,7 @@ LevelSolution Level::solve(const Correction& correction) const {
     if (!has_level) origin_scale += (step / factor_.values[anchor]).real();
     scale = correction.variables[anchor].value / ((origin_scale * factor_.values[anchor]) + step);
   }
+  const std::vector<Complex> rotors = extract_phase_rotors(problem_, factor_, correction.columns, posterior);
   std::vector<Fragment> fragments = problem_.fragments;
   for (std::size_t position = 0; const Variable& variable : factor_.variables)
     fragments[variable.fragment] = correction.variables[position++].fragment;
@@ -353,6 +379,7 @@ LevelSolution Level::solve(const Correction& correction) const {
       solve_variable(node.current);
     }
   });
+  turn_variables(rotors, solution.variables);
   for (std::size_t position = 0; const Index variable : partition.border)
     solution.variables[variable] = correction.variables[position++];
   observability_.extend_null_vector(problem_, partition, solution.variables);

@@ -1,5 +1,7 @@
 #include "estimation/rows/anchors.h"
 
+#include "grid/couplings.h"
+
 namespace gridse::estimation {
 namespace {
 
@@ -63,6 +65,27 @@ std::vector<Index> find_centers(const FeederTree& tree, std::vector<VertexSums> 
   return centers;
 }
 
+// Whether most coils and legs at the voltage level of the feeder's roots are between a phase and ground or a neutral.
+bool is_loaded_to_ground(const grid::FeederPlan& plan, const FeederTree& tree) {
+  int majority = 0;
+  for (auto vertices = tree.bus_vertices.begin(); const grid::ZonePlan& zone : plan.zones) {
+    const auto add_vote = [&](const grid::PlanTerms& terms) {
+      if (terms.empty()) return;
+      const FeederTree::Vertex& vertex = tree.vertices[(*vertices)[terms[0].index]];
+      const auto is_phase = [&](const grid::PlanTerm& term) {
+        return !zone.couplings->conductors[term.index].is_neutral;
+      };
+      if (vertex.section == vertex.root) majority += std::ranges::count_if(terms, is_phase) > 1 ? -1 : 1;
+    };
+    for (const grid::PlanLeg& leg : zone.couplings->legs) add_vote(leg.voltage);
+    for (std::size_t index = 0; index < zone.branches.size(); ++index) {
+      if (is_transformer(zone.branches[index])) std::ranges::for_each(zone.couplings->wires[index].coils, add_vote);
+    }
+    ++vertices;
+  }
+  return majority >= 0;
+}
+
 }  // namespace
 
 void mark_anchors(const grid::FeederPlan& plan, const FeederTree& tree, std::span<Circuit> circuits) {
@@ -73,6 +96,29 @@ void mark_anchors(const grid::FeederPlan& plan, const FeederTree& tree, std::spa
       if (const Index variable = circuits[zone].bus_variables[bus]; variable != kNoIndex)
         circuits[zone].variables[variable].is_anchor = centers[tree.vertices[vertex].root] == vertex;
     }
+  }
+}
+
+void mark_phases(const grid::FeederPlan& plan, const FeederTree& tree, std::span<Circuit> circuits) {
+  if (!is_loaded_to_ground(plan, tree)) return;
+  std::vector<std::uint8_t> numbers(tree.vertices.size());
+  for (std::size_t zone = 0; zone < circuits.size(); ++zone) {
+    for (auto vertex = tree.bus_vertices[zone].begin();
+         const grid::PlanConductor& conductor : plan.zones[zone].couplings->conductors)
+      numbers[*vertex++] = conductor.is_neutral ? 0 : conductor.number;
+  }
+  for (std::size_t zone = 0; Circuit & circuit : circuits) {
+    for (std::size_t index = 0; index < circuit.variables.size(); ++index) {
+      if (circuit.variables[index].is_voltage())
+        circuit.variables[index].phase =
+            numbers[tree.vertices[tree.bus_vertices[zone][circuit.variable_buses[index]]].root];
+    }
+    for (const RowSource& row : circuit.rows) {
+      const Term* const terms = &circuit.terms[row.first_term];
+      if (row.kind == RowKind::kDrop)
+        circuit.variables[terms[2].variable].phase = circuit.variables[terms[0].variable].phase;
+    }
+    ++zone;
   }
 }
 

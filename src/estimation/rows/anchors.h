@@ -11,4 +11,8 @@ namespace gridse::estimation {
 // Sets Variable::is_anchor in `circuits`, which are by zone.
 void mark_anchors(const grid::FeederPlan& plan, const FeederTree& tree, std::span<Circuit> circuits);
 
+// Sets Variable::phase in the circuits of a per-phase plan. It stays 0 in a three-wire feeder, whose conductors shift
+// together instead of turning, which is linear.
+void mark_phases(const grid::FeederPlan& plan, const FeederTree& tree, std::span<Circuit> circuits);
+
 }  // namespace gridse::estimation

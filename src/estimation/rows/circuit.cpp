@@ -457,6 +457,8 @@ class CircuitBuilder {
       }
     }
     balance.insert(balance.end(), leg_currents.begin(), leg_currents.end());
+    // As a coupling, this keeps a terminal with such currents out of the laterals.
+    if (!leg_currents.empty()) add_term({circuit_.bus_variables[bus]}, balance);
     Injection own{.source = zero_injection};
     for (const Injection& injection : injections) {
       const std::span sensors(injection.sensors.data(), injection.sensors.size());

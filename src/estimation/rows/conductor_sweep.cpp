@@ -22,7 +22,7 @@ Complex compute_leg_current(Complex power, Complex voltage) {
 }  // namespace
 
 ConductorSweep::ConductorSweep(const grid::FeederPlan& plan, const FeederTree& tree)
-    : plan_(&plan), tree_(&tree), no_load_voltages_(tree.vertices.size()) {
+    : plan_(&plan), tree_(&tree), no_load_voltages_(tree.vertices.size()), load_angles_(tree.vertices.size()) {
   const std::vector<Index> vertex_nodes = collect_nodes();
   collect_wires();
   span_nodes(vertex_nodes);
@@ -37,6 +37,7 @@ std::vector<Index> ConductorSweep::collect_nodes() {
       if (!zone_plan.buses[bus].is_energized || conductor.is_neutral) continue;
       ids[tree_->bus_vertices[zone][bus]] = zone_plan.buses[bus].id;
       no_load_voltages_[tree_->bus_vertices[zone][bus]] = conductor.no_load_voltage;
+      load_angles_[tree_->bus_vertices[zone][bus]] = conductor.load_angle;
     }
     ++zone;
   }
@@ -116,6 +117,17 @@ void ConductorSweep::invert_coils(Node& node) const {
                                        .pseudoInverse();
   const auto entries = inverse.reshaped<Eigen::RowMajor>();
   node.inverse.assign(entries.begin(), entries.end());
+}
+
+ConductorSweep::State ConductorSweep::create_state(double load_level) const {
+  State state{no_load_voltages_, std::vector<Complex>(wires_.size())};
+  for (const Node& node : nodes_) {
+    for (const Index vertex : node.vertices) {
+      const double angle = load_level * (load_angles_[vertex] - load_angles_[node.vertices[0]]);
+      if (node.wires.empty() && std::abs(angle) < kNonlinearStep) state.voltages[vertex] *= create_rotor(angle);
+    }
+  }
+  return state;
 }
 
 Complex ConductorSweep::sum_voltages(Index zone, const grid::PlanTerms& terms, const State& state) const {

@@ -30,7 +30,9 @@ class ConductorSweep {
   // Both arguments must outlive the sweep.
   ConductorSweep(const grid::FeederPlan& plan, const FeederTree& tree);
 
-  [[nodiscard]] State create_state() const { return {no_load_voltages_, std::vector<Complex>(wires_.size())}; }
+  // The loads beyond a root have turned its phases against each other. `load_level` is their fraction of the specified
+  // powers.
+  [[nodiscard]] State create_state(double load_level) const;
   // Computes the currents at the voltages of `state`, and from them the voltages of all nodes but the roots.
   // `extra_powers` is empty, or has a further injection to ground for each vertex.
   void run_sweep(std::span<const Injection> injections, std::span<const Complex> extra_powers, State& state) const;
@@ -70,6 +72,7 @@ class ConductorSweep {
   const grid::FeederPlan* plan_;
   const FeederTree* tree_;
   std::vector<Complex> no_load_voltages_;  // by vertex; 0 for a neutral
+  std::vector<double> load_angles_;        // by vertex
   std::vector<Wire> wires_;
   std::vector<std::vector<Index>> wire_indices_;  // by zone and branch
   std::vector<Node> nodes_;                       // parents before children

@@ -41,7 +41,9 @@ struct FeederModel {
       add_borders(circuits.size() - 1);
     }
     mark_anchors(*plan, tree, circuits);
-    if (is_per_phase()) conductor_sweep.emplace(*plan, tree);
+    if (!is_per_phase()) return;
+    mark_phases(*plan, tree, circuits);
+    conductor_sweep.emplace(*plan, tree);
   }
 
   [[nodiscard]] bool is_per_phase() const { return !plan->zones.empty() && plan->zones[0].couplings; }

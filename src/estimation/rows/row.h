@@ -47,6 +47,8 @@ struct Variable {
   BorderEvidence evidence;
   // The number of its conductor, wire, leg or channel among those with its ID. It is 0 in a balanced plan.
   std::uint8_t conductor = 0;
+  // The number of the conductor at its feeder's root with which it mostly turns (level/frame_alignment.h), or 0.
+  std::uint8_t phase = 0;
 
   [[nodiscard]] bool is_voltage() const { return kind <= VariableKind::kTerminalVoltage; }
   [[nodiscard]] std::uint32_t get_kind_code() const {

@@ -281,11 +281,17 @@ void share_wire_variances(const FeederTree& tree, std::span<VertexState> states)
 // Sweeps of currents give the voltages. The smoother then divides what the readings of flows show beyond them.
 void start_conductors(const FeederModel& model, std::span<Problem> problems, std::span<VertexState> states) {
   std::vector<ConductorSweep::Injection> injections;
+  double load = 0;
+  double specified_load = 0;
   visit_rows(model, problems, [&](const Row& row, const RowSource& source, Index zone) {
     if (source.appliance_kind.value_or(grid::ApplianceKind::kShunt) != grid::ApplianceKind::kShunt)
       injections.push_back({zone, source.appliance, to_complex(row.get_target())});
+    if (source.appliance_kind != grid::ApplianceKind::kLoad || !source.has_specified_power) return;
+    load += row.get_target()[0];
+    specified_load += source.specified_power.real();
   });
-  ConductorSweep::State state = model.conductor_sweep->create_state();
+  ConductorSweep::State state =
+      model.conductor_sweep->create_state(specified_load == 0 ? kDefaultLoadLevel : load / specified_load);
   const auto run_sweeps = [&](std::span<const Complex> extra_powers) {
     for (int count = 0; count < kStartSweepCount; ++count) {
       if (count > 0) fit_roots(model, problems, state);

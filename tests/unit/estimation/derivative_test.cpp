@@ -43,6 +43,28 @@ TEST(Problem, JacobianOfADropIncludesTheSharedResistanceError) {
   EXPECT_LT(std::abs(to_complex(linearization.differentiate(terms, 2) * Vector2{1, 0}) - expected), 1e-12);
 }
 
+TEST(Problem, JacobianOfACoupledDropMatchesFiniteDifferences) {
+  const std::vector<Term> terms{{0, {}, 1}, {1, {}, -1}, {2, {}, {0.03, 0.02}}, {3, {}, {0.01, 0.01}}, {4, {}, 0.5}};
+  Problem problem{.values = {{1, 0.1}, {1.01, 0.1}, {0.5, 0.2}, {-0.3, 0.1}, {-0.5, 0.8}},
+                  .terms = std::make_shared<std::vector<Term>>(terms)};
+  problem.settings.tolerances.values[static_cast<std::size_t>(grid::Tolerance::kResistance)] = 0.1;
+  for (const bool is_neutral : {false, true}) {
+    const Row row{.variance = {1, 1},
+                  .kind = RowKind::kDrop,
+                  .term_count = 3,
+                  .coupling_count = 2,
+                  .mutual_count = 1,
+                  .is_neutral = is_neutral};
+    for (std::size_t index = 1; index < terms.size(); ++index) {
+      const Linearization linearization = problem.linearize(row);
+      problem.values[index] += 1;
+      const Vector2 expected = linearization.residual - problem.linearize(row).residual;
+      EXPECT_LT(std::abs(to_complex((linearization.differentiate(terms, index) * Vector2{1, 0}) - expected)), 1e-12)
+          << index;
+    }
+  }
+}
+
 TEST(ComplexMath, AngleMatchesTheStandardLibrary) {
   for (int step = -31415; step <= 31415; ++step) {
     const Complex value = std::polar(1.05, 1e-4 * step);
