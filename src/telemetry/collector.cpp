@@ -44,6 +44,7 @@ void Collector::handle_message(Index source, const Message& message, std::int64_
   for (const PointSample& sample : samples) {
     __builtin_prefetch(&live_interruption_counts_[sample.point]);
     monitor_.prefetch_point(sample.point);
+    substitutes_.prefetch_point(sample.point);
     assembler_.prefetch_point(sample.point);
   }
   for (const PointSample& sample : samples) handle_sample(source, sample, delivery);

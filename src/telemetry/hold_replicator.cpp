@@ -211,7 +211,8 @@ void HoldReplicator::import_points(const protocol::HeldValuesReply& reply) {
       state.records.push_back({entry.has_value() ? std::optional(entry.value()) : std::nullopt, entry.time_ms(),
                                entry.confirmation_time_ms()});
     }
-    if (!state.records.empty()) substitutes_.merge_register(point->second, state);
+    if (!state.records.empty() && model_.map.points[point->second].hold)
+      substitutes_.merge_register(point->second, state);
   }
 }
 

@@ -73,9 +73,8 @@ void bind_point(Index point_index, TelemetryModel& model) {
   const Index source = get_source_index(*point.address, model.config);
   PointGroup& group = model.groups[source][point.address->group];
   if (const auto* options = model.config.sources[source].find_broker_options()) {
-    for (std::string key = point.address->key; !key.empty();) {
-      key.resize(mqtt::get_container_key(key).size());
-      group.points_by_container[key].push_back(point_index);
+    for (std::string_view key = point.address->key; !(key = mqtt::get_container_key(key)).empty();) {
+      group.points_by_container[std::string(key)].push_back(point_index);
     }
     point.status_encoding = options->status_encoding;
   }
@@ -85,7 +84,7 @@ void bind_point(Index point_index, TelemetryModel& model) {
   if (point.hold && point.hold->is_reported_on_change) group.on_change_points.push_back(point_index);
 }
 
-void set_topics(const std::map<std::string, PointGroup>& groups, mqtt::ClientOptions& options) {
+void set_topics(const PointGroups& groups, mqtt::ClientOptions& options) {
   const std::set filters(options.topic_filters.begin(), options.topic_filters.end());
   for (const auto& [topic, group] : groups) {
     if (filters.empty() || filters.contains(topic) ||
@@ -93,6 +92,7 @@ void set_topics(const std::map<std::string, PointGroup>& groups, mqtt::ClientOpt
       options.expected_topics.push_back(topic);
     }
   }
+  std::ranges::sort(options.expected_topics);
   if (filters.empty()) options.topic_filters = options.expected_topics;
 }
 

@@ -11,10 +11,12 @@ namespace gridse::telemetry {
 // The points of one PMU or one topic.
 struct PointGroup {
   boost::unordered_flat_map<std::string, Index> points_by_key;
-  // By the key of each object or array that encloses a point's value. That of the payload itself is empty.
+  // By the key of each object or array that encloses a point's value, except the payload itself.
   boost::unordered_flat_map<std::string, std::vector<Index>> points_by_container;
   std::vector<Index> on_change_points;
 };
+
+using PointGroups = boost::unordered_flat_map<std::string, PointGroup>;  // by name
 
 // A point index is an index into map.points, and a source index one into config.sources.
 struct TelemetryModel {
@@ -24,8 +26,8 @@ struct TelemetryModel {
   TelemetryConfig config;
   IndexedNetwork network;
   PointMap map;
-  std::vector<std::map<std::string, PointGroup>> groups;  // by source index, then by name
-  std::vector<std::optional<Index>> point_sources;        // by point index
+  std::vector<PointGroups> groups;                  // by source index
+  std::vector<std::optional<Index>> point_sources;  // by point index
   Milliseconds max_hold{};
 };
 

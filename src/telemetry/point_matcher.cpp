@@ -77,14 +77,15 @@ std::vector<PointMatcher::Match> PointMatcher::match_samples(Arrival& arrival) {
   std::optional<mqtt::MessageMetadata>& metadata = arrival.metadata;
   std::vector<Match> matches;
   matches.reserve(message.samples.size());
-  std::vector<const Sample*> odd_samples;
+  boost::container::small_vector<const Sample*, 8> odd_samples;
+  boost::container::small_vector<const Sample*, 8> unmapped_samples;
   for (const Sample& sample : message.samples) {
     const auto entry = group.points_by_key.find(sample.key);
     if (metadata && (entry == group.points_by_key.end() || (!sample.value && sample.text.empty()))) {
       odd_samples.push_back(&sample);
     }
     if (entry == group.points_by_key.end()) {
-      if (metadata) metadata->add_unmapped_sample(sample);
+      unmapped_samples.push_back(&sample);
       if (observers_.on_unmapped_sample) observers_.on_unmapped_sample(source, message.group, sample);
       continue;
     }
@@ -96,8 +97,9 @@ std::vector<PointMatcher::Match> PointMatcher::match_samples(Arrival& arrival) {
     matches.push_back({{entry->second}, &sample});
     // A message's points are scattered over the map, and each would otherwise stall on its own cache miss.
     __builtin_prefetch(&model_.map.points[entry->second].kind);
-    __builtin_prefetch(&model_.map.points[entry->second].pseudo);
+    __builtin_prefetch(&model_.map.points[entry->second].address);
   }
+  if (metadata) metadata->set_unmapped_samples({unmapped_samples.data(), unmapped_samples.size()});
   for (Match& match : matches) {
     ++point_states_[match.point].match_count;
     try {
@@ -130,6 +132,11 @@ void PointMatcher::match_displaced_points(const Arrival& arrival, const Sample& 
       record_error(point, error.what());
     }
   };
+  if (sample.key.empty() && !mqtt::is_heartbeat(sample)) {
+    for (const auto& [key, point] : group.points_by_key) {
+      if (!key.empty()) add_match(point);
+    }
+  }
   if (const auto entry = group.points_by_container.find(sample.key);
       entry != group.points_by_container.end() && !mqtt::is_heartbeat(sample)) {
     std::ranges::for_each(entry->second, add_match);

@@ -157,20 +157,16 @@ void Substitutes::merge_register(Index point, const HoldRegister& other) {
 }
 
 std::optional<HoldRegister> Substitutes::find_register(Index point, std::int64_t since_ms) const {
-  const auto entry = entries_.find(point);
-  if (entry == entries_.end() || entry->second.state.records.empty() || entry->second.update_time_ms < since_ms) {
-    return std::nullopt;
-  }
-  HoldRegister state = entry->second.state;
-  state.known_until_ms = get_known_until_ms(point, entry->second);
+  const Entry& entry = entries_[point];
+  if (entry.state.records.empty() || entry.update_time_ms < since_ms) return std::nullopt;
+  HoldRegister state = entry.state;
+  state.known_until_ms = get_known_until_ms(point, entry);
   return state;
 }
 
 std::int64_t Substitutes::get_confirmation_time_ms(Index point) const {
-  const auto entry = entries_.find(point);
-  if (entry == entries_.end() || entry->second.state.records.empty()) return 0;
-  const HoldRecord& record = entry->second.state.records.back();
-  return record.value ? record.confirmation_time_ms : 0;
+  const auto& records = entries_[point].state.records;
+  return !records.empty() && records.back().value ? records.back().confirmation_time_ms : 0;
 }
 
 void Substitutes::record_switching(Index point, TimeRange time) {
@@ -203,9 +199,9 @@ std::optional<LabelledValue> Substitutes::find_pseudo_value(Index point, std::in
 }
 
 std::optional<LabelledValue> Substitutes::find_held_value(Index point_index, std::int64_t snapshot_id) const {
-  const auto position = entries_.find(point_index);
-  if (position == entries_.end() || are_holds_suspended_) return std::nullopt;
-  const Entry& entry = position->second;
+  const Point& point = model_.map.points[point_index];
+  if (!point.hold || are_holds_suspended_) return std::nullopt;
+  const Entry& entry = entries_[point_index];
   if (entry.required_progress_ms > std::max(get_known_until_ms(point_index, entry), entry.state.arrival_time_ms))
     return std::nullopt;
   const auto later_record = std::ranges::upper_bound(entry.state.records, snapshot_id, {}, &HoldRecord::time_ms);
@@ -217,7 +213,6 @@ std::optional<LabelledValue> Substitutes::find_held_value(Index point_index, std
       (record.confirmation_time_ms < entry.possible_switching_time_ms && entry.state.is_fetched)) {
     return std::nullopt;
   }
-  const Point& point = model_.map.points[point_index];
   const std::int64_t age_ms = snapshot_id - record.confirmation_time_ms;
   if (!record.value || age_ms > point.hold->age_limit.count()) return std::nullopt;
   // Rounded up to whole periods, so that gateways that stamped a message at slightly different times agree.

@@ -46,9 +46,15 @@ class Substitutes {
  public:
   // The first two arguments must outlive this object.
   Substitutes(const TelemetryModel& model, const std::vector<SourceStatus>& statuses, Milliseconds period)
-      : model_(model), statuses_(statuses), period_ms_(period.count()) {}
+      : model_(model),
+        statuses_(statuses),
+        period_ms_(period.count()),
+        entries_(model.max_hold.count() > 0 ? model.map.points.size() : 0) {}
 
-  // The sample's point must have a hold.
+  void prefetch_point(Index point) const {
+    if (!entries_.empty()) __builtin_prefetch(&entries_[point]);
+  }
+  // Except in the last two functions, the point must have a hold.
   void record_sample(const PointSample& sample, const Delivery& delivery);
   // `other` is from find_register of another gateway, and has a record.
   void merge_register(Index point, const HoldRegister& other);
@@ -96,7 +102,7 @@ class Substitutes {
   const TelemetryModel& model_;
   const std::vector<SourceStatus>& statuses_;
   std::int64_t period_ms_;
-  boost::unordered_flat_map<Index, Entry> entries_;
+  std::vector<Entry> entries_;  // by point index; empty if no point has a hold
   bool are_holds_suspended_ = false;
 };
 

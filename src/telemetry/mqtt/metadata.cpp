@@ -11,7 +11,21 @@ namespace gridse::telemetry::mqtt {
 namespace {
 
 constexpr int kMaxExponent = 20;
-const std::initializer_list<std::string_view> kTimeNames = {kTimeKey, "timestamp", "time", "datetime", "ts", "t"};
+using enum KeyRole;
+// In the order of their priority.
+constexpr auto kConventionalNames = std::to_array<ConventionalName>({{kTimeKey, kTime},
+                                                                     {"timestamp", kTime},
+                                                                     {"time", kTime},
+                                                                     {"datetime", kTime},
+                                                                     {"ts", kTime},
+                                                                     {"t", kTime},
+                                                                     {"quality", kQuality},
+                                                                     {"validity", kQuality},
+                                                                     {"quality.validity", kQuality},
+                                                                     {"q.validity", kQuality},
+                                                                     {"q", kShortQuality},
+                                                                     {"valid", kValid},
+                                                                     {"invalid", kInvalid}});
 
 // Whether the sample says that the quality is not good. Under another name, such as `error`, false may be good.
 bool is_negated_quality(const Sample& sample) {
@@ -42,31 +56,46 @@ std::optional<std::int64_t> MessageMetadata::find_unix_time_ms(const Timestamp& 
 }
 
 std::int64_t MessageMetadata::require_unix_time_ms(const Sample& sample) const {
-  const std::optional<Timestamp> timestamp = parse_timestamp(sample);
+  const std::optional<Timestamp> timestamp = read_timestamp(sample);
   if (!timestamp) throw InputError("{}: expected ISO 8601 or Unix time, got {}", sample.key, describe_value(sample));
   if (const std::optional<std::int64_t> time_ms = find_unix_time_ms(*timestamp)) return *time_ms;
   throw InputError("{} is {}, without a time zone; set time_zone", sample.key, describe_value(sample));
 }
 
-void MessageMetadata::add_unmapped_sample(const Sample& sample) {
-  if (sample.kind == SampleKind::kEmptyContainer) return;
-  const std::string key = normalize_keyword(sample.key);
-  unmapped_samples_[key].push_back(&sample);
-  if (key.find("quality.") != std::string::npos || key.find("validity.") != std::string::npos) {
-    quality_members_.push_back(&sample);
+const std::optional<Timestamp>& MessageMetadata::read_timestamp(const Sample& sample) const {
+  if (last_timestamp_.first != &sample) last_timestamp_ = {&sample, parse_timestamp(sample)};
+  return last_timestamp_.second;
+}
+
+void MessageMetadata::set_unmapped_samples(std::span<const Sample* const> samples) {
+  for (const Sample* sample : samples) {
+    if (sample->kind == SampleKind::kEmptyContainer) continue;
+    unmapped_samples_.push_back(sample);
+    const std::string key = normalize_keyword(sample->key);
+    for (const ConventionalName& entry : kConventionalNames) {
+      if (!key.ends_with(entry.name)) continue;
+      const std::string_view prefix = std::string_view(sample->key).substr(0, key.size() - entry.name.size());
+      if (prefix.empty() || (prefix.size() > 1 && prefix.ends_with('.'))) {
+        conventional_samples_.emplace_back(prefix.substr(0, prefix.size() - 1), &entry, sample);
+      }
+    }
+    if (key.find("quality.") != std::string::npos || key.find("validity.") != std::string::npos) {
+      quality_members_.push_back(sample);
+    }
   }
+  std::ranges::sort(conventional_samples_);
 }
 
 std::optional<std::int64_t> MessageMetadata::find_time_ms(const Point& point) const {
-  if (unmapped_samples_.empty() && !point.encoding && message_.time_error.empty()) return message_.time_ms;
+  if (conventional_samples_.empty() && !point.encoding && message_.time_error.empty()) return message_.time_ms;
   const std::string key = normalize_keyword(point.get_encoding().time_key);
   if (!message_.time_error.empty() && (key.empty() || key == kTimeKey)) throw InputError("{}", message_.time_error);
   if (key == kNoKey) return std::nullopt;
   if (key == kTimeKey && message_.time_ms) return message_.time_ms;
   if (!key.empty()) return require_unix_time_ms(get_sample(point.get_encoding().time_key));
-  for (const Sample* sample : find_enclosing_samples(point.address->key, kTimeNames)) {
+  for (const Sample* sample : find_enclosing_samples(point.address->key, kTime)) {
     if (message_.time_ms && sample->key.find('.') == std::string::npos) break;
-    const std::optional<Timestamp> timestamp = parse_timestamp(*sample);
+    const std::optional<Timestamp> timestamp = read_timestamp(*sample);
     if (!timestamp && is_date_and_time(*sample)) return require_unix_time_ms(*sample);
     if (!timestamp) continue;  // It may be an uptime or a temperature.
     if (const std::optional<std::int64_t> time_ms = find_unix_time_ms(*timestamp)) return time_ms;
@@ -79,8 +108,8 @@ std::optional<std::int64_t> MessageMetadata::find_time_ms(const Point& point) co
 
 std::optional<std::int64_t> MessageMetadata::find_message_time_ms() const try {
   if (message_.time_ms) return message_.time_ms;
-  for (const Sample* sample : find_enclosing_samples("", kTimeNames)) {
-    if (const std::optional<Timestamp> timestamp = parse_timestamp(*sample)) {
+  for (const Sample* sample : find_enclosing_samples("", kTime)) {
+    if (const std::optional<Timestamp> timestamp = read_timestamp(*sample)) {
       return find_unix_time_ms(*timestamp);
     }
   }
@@ -91,6 +120,7 @@ std::optional<std::int64_t> MessageMetadata::find_message_time_ms() const try {
 
 // A list of flags is good if each is. An object has no conventional meaning without a member `validity`.
 void MessageMetadata::check_quality_members(const Point& point, const ValueSet& good_values) const {
+  if (quality_members_.empty()) return;
   const std::string point_key = normalize_keyword(point.address->key);
   for (const Sample* sample : quality_members_) {
     const std::string key = normalize_keyword(sample->key);
@@ -99,8 +129,7 @@ void MessageMetadata::check_quality_members(const Point& point, const ValueSet& 
       const std::string parent(get_container_key(container));
       const std::string_view name = container.substr(parent.empty() ? 0 : parent.size() + 1);
       if ((name != "quality" && name != "validity") || (!parent.empty() && !point_key.starts_with(parent + '.')) ||
-          point_key.starts_with(join_key(container, "")) ||
-          unmapped_samples_.contains(join_key(container, "validity"))) {
+          point_key.starts_with(join_key(container, "")) || !find_samples(join_key(container, "validity")).empty()) {
         continue;
       }
       if (!parse_number<int>(key.substr(container.size() + 1))) {
@@ -112,7 +141,7 @@ void MessageMetadata::check_quality_members(const Point& point, const ValueSet& 
 }
 
 void MessageMetadata::check_quality(const Point& point) const {
-  if (unmapped_samples_.empty() && !point.encoding) return;
+  if (conventional_samples_.empty() && quality_members_.empty() && !point.encoding) return;
   static const ValueSet good_words{.words = {"good", "ok", "valid", "true"}};
   static const ValueSet true_values{{1}, {"true", "yes"}};
   static const ValueSet false_values{{0}, {"false", "no"}};
@@ -124,9 +153,8 @@ void MessageMetadata::check_quality(const Point& point) const {
     return;
   }
   check_quality_members(point, good_values);
-  std::vector<const Sample*> qualities =
-      find_enclosing_samples(point.address->key, {"quality", "validity", "quality.validity", "q.validity"});
-  const std::vector<const Sample*> short_keys = find_enclosing_samples(point.address->key, {"q"});
+  Samples qualities = find_enclosing_samples(point.address->key, kQuality);
+  const Samples short_keys = find_enclosing_samples(point.address->key, kShortQuality);
   std::ranges::copy_if(short_keys, std::back_inserter(qualities),
                        [](const Sample* sample) { return !sample->text.empty(); });
   // A number may also be a reactive power. If it is a good code, the value is valid either way.
@@ -141,9 +169,9 @@ void MessageMetadata::check_quality(const Point& point) const {
     }
   }
   for (const Sample* sample : qualities) require_good_value(*sample, good_values);
-  for (const Sample* sample : find_enclosing_samples(point.address->key, {"valid"}))
+  for (const Sample* sample : find_enclosing_samples(point.address->key, kValid))
     require_good_value(*sample, true_values);
-  for (const Sample* sample : find_enclosing_samples(point.address->key, {"invalid"}))
+  for (const Sample* sample : find_enclosing_samples(point.address->key, kInvalid))
     require_good_value(*sample, false_values);
 }
 
@@ -159,11 +187,17 @@ std::optional<PointValue> MessageMetadata::read_value(const Point& point, const 
   return convert_sample(point, sample, static_cast<int>(number));
 }
 
+const MessageMetadata::Samples& MessageMetadata::find_samples(const std::string& normalized_key) const {
+  if (samples_by_normalized_key_.empty()) {
+    for (const Sample* sample : unmapped_samples_)
+      samples_by_normalized_key_[normalize_keyword(sample->key)].push_back(sample);
+  }
+  return samples_by_normalized_key_[normalized_key];
+}
+
 const Sample& MessageMetadata::get_sample(const std::string& key) const {
-  const auto entry = unmapped_samples_.find(normalize_keyword(key));
-  if (entry == unmapped_samples_.end())
-    throw InputError("the message lacks the key {:?}, or a row maps it as a value", key);
-  const auto& samples = entry->second;
+  const Samples& samples = find_samples(normalize_keyword(key));
+  if (samples.empty()) throw InputError("the message lacks the key {:?}, or a row maps it as a value", key);
   if (samples.size() > 1 && std::ranges::count(samples, key, &Sample::key) != 1) {
     throw InputError("the message has {} keys like {:?}, and not exactly one with that spelling", samples.size(), key);
   }
@@ -174,21 +208,16 @@ const Sample& MessageMetadata::get_sample(const std::string& key) const {
   return sample;
 }
 
-std::vector<const Sample*> MessageMetadata::find_enclosing_samples(
-    const std::string& key, std::initializer_list<std::string_view> names) const {
-  std::vector<const Sample*> samples;
-  std::string_view container = key;
+MessageMetadata::Samples MessageMetadata::find_enclosing_samples(std::string_view key, KeyRole role) const {
+  Samples samples;
   do {
-    container = get_container_key(container);
-    const std::string prefix = container.empty() ? "" : normalize_keyword(container) + '.';
-    for (const std::string_view name : names) {
-      const auto entry = unmapped_samples_.find(std::string(prefix).append(name));
-      if (entry == unmapped_samples_.end()) continue;
-      // The names of two array elements may differ only in case.
-      std::ranges::copy_if(entry->second, std::back_inserter(samples),
-                           [container](const Sample* sample) { return sample->key.starts_with(container); });
+    key = get_container_key(key);
+    const auto get_container = [](const auto& entry) { return std::get<0>(entry); };
+    for (const auto& [container, name, sample] :
+         std::ranges::equal_range(conventional_samples_, key, {}, get_container)) {
+      if (name->role == role) samples.push_back(sample);
     }
-  } while (!container.empty());
+  } while (!key.empty());
   return samples;
 }
 

@@ -26,7 +26,7 @@ std::optional<Timestamp> parse_iso_time(std::string text) {
   constexpr std::size_t kDateSize = 10;
   if (text.empty() || std::isdigit(static_cast<unsigned char>(text.front())) == 0) return std::nullopt;
   // RFC 3339 permits lower case, and RFC 9557 a zone's name in brackets after the offset.
-  boost::to_upper(text, std::locale::classic());
+  std::ranges::transform(text, text.begin(), [](unsigned char character) { return std::toupper(character); });
   boost::replace_all(text, "\u2212", "-");
   if (const std::size_t bracket = text.find('['); bracket != std::string::npos && text.ends_with(']')) {
     text.resize(bracket);
@@ -34,7 +34,8 @@ std::optional<Timestamp> parse_iso_time(std::string text) {
   if (text.ends_with("UTC") || text.ends_with("GMT")) text.replace(text.size() - 3, 3, "Z");
   if (text.size() > kDateSize && text[kDateSize] == ' ') text[kDateSize] = 'T';
   std::ranges::replace(text, ',', '.');
-  for (const std::string format : {"%E4Y-%m-%dT%H:%M:%E*S", "%E4Y-%m-%dT%H:%M", "%E4Y%m%dT%H%M%E*S"}) {
+  static const std::array<std::string, 3> formats = {"%E4Y-%m-%dT%H:%M:%E*S", "%E4Y-%m-%dT%H:%M", "%E4Y%m%dT%H%M%E*S"};
+  for (const std::string& format : formats) {
     for (const bool has_zone : {true, false}) {
       cctz::time_point<std::chrono::microseconds> time;
       if (!cctz::parse(has_zone ? format + " %Ez" : format, text, cctz::utc_time_zone(), &time)) continue;

@@ -77,11 +77,6 @@ double convert_status(const Point& point, const Sample& sample) {
 
 }  // namespace
 
-const PointEncoding& Point::get_encoding() const {
-  static const PointEncoding default_encoding;
-  return encoding ? *encoding : default_encoding;
-}
-
 PointAddress parse_point_address(std::string_view text) {
   const std::string_view path = text.substr(0, text.find('#'));
   const std::size_t slash = path.find('/');

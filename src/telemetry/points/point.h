@@ -58,10 +58,11 @@ struct PointEncoding {
   ValueSet no_data_values;   // raw numbers that stand for an absent value
 };
 
-// Values and sigmas are in the SI units of the sensor.
+inline const PointEncoding kDefaultEncoding;
+
+// Values and sigmas are in the SI units of the sensor. The members that each sample needs come first, so that they
+// share two cache lines.
 struct Point {
-  std::size_t row_number = 0;
-  std::optional<PointAddress> address;  // empty for a pure pseudo-measurement
   Id element_id = 0;
   grid::Component component = grid::Component::kSymVoltageSensor;
   PointKind kind = PointKind::kVoltage;
@@ -69,28 +70,31 @@ struct Point {
   bool is_inverted = false;
   // Whether it is an angle in the phasor units' frame, which is valid at one instant only.
   bool is_synchronized = false;
+  bool is_replaced = false;                       // see is_element_replaced
+  std::shared_ptr<const PointEncoding> encoding;  // null for the default, which nearly all rows have
+  double scale = 1;                               // positive
+  double sigma = 0;                               // 0 for a status, a tap and a voltage angle
+  std::optional<HoldRule> hold;
+  std::optional<PointAddress> address;  // empty for a pure pseudo-measurement
+
+  std::size_t row_number = 0;
   StatusEncoding status_encoding = StatusEncoding::kUndeclared;  // of its source
-  std::shared_ptr<const PointEncoding> encoding;                 // null for the default, which nearly all rows have
-  double scale = 1;                                              // positive
   double angle_offset = 0;
   std::string_view unit_name;  // static storage
-  double sigma = 0;            // 0 for a status, a tap and a voltage angle
   double angle_sigma = 0;      // the network's, for a current phasor
   double relative_sigma = 0;   // if the row gives the accuracy as a share of the rated voltage
   bool has_network_sigma = false;
-  bool is_replaced = false;  // see is_element_replaced
   bool is_mapped_by_name = false;
   // Those of its element when the row was read, or null.
   std::shared_ptr<const std::string> element_name;
   std::shared_ptr<const std::string> external_id;
-  std::optional<HoldRule> hold;
   std::optional<PseudoRule> pseudo;
   std::vector<SwitchAttribute> attributes;  // those that a status or a tap sets
   // Both are those of its sensor, when the row was read.
   std::string stream;
   grid::AngleType angle_type = grid::AngleType::kLocal;
 
-  [[nodiscard]] const PointEncoding& get_encoding() const;
+  [[nodiscard]] const PointEncoding& get_encoding() const { return encoding ? *encoding : kDefaultEncoding; }
   [[nodiscard]] bool has_status_values() const { return !get_encoding().open_values.is_empty(); }
   [[nodiscard]] bool is_power() const { return kind == PointKind::kActivePower || kind == PointKind::kReactivePower; }
   [[nodiscard]] bool is_measurement() const { return kind < PointKind::kStatus; }
