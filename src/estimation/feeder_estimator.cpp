@@ -4,6 +4,7 @@
 
 #include "common/input_error.h"
 #include "estimation/error_model/constants.h"
+#include "estimation/hypotheses/border_observations.h"
 #include "estimation/hypotheses/mixture.h"
 #include "estimation/hypotheses/table_builder.h"
 #include "estimation/hypotheses/tie_modes.h"
@@ -239,8 +240,10 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
   const auto suspicions =
       diagnose_feeder(solutions, settings, check_energization(*model_, solutions, correction.loaded_open_branch_ids));
   const Alternatives alternatives = settings.is_plain ? Alternatives() : find_alternatives(*model_, solutions);
-  const std::optional<HypothesisTable> table = build_table(*model_, pass);
-  const Mixture mixture = table ? compute_mixture(*model_, *table, solutions, correction) : Mixture();
+  Mixture mixture;
+  if (std::optional<HypothesisTable> table = build_table(*model_, pass))
+    mixture = compute_mixture(*model_, weigh_with_borders(*model_, std::move(*table), solutions, correction), solutions,
+                              correction);
   if (!settings.is_plain && !model_->is_per_phase()) {
     limit_current_sigmas(model_->tree, alternatives, settings.tolerances[grid::Tolerance::kSensorFault], solutions);
     limit_overload_sigmas({model_.get(), pass.zone_indices, pass.zones}, alternatives, solutions);

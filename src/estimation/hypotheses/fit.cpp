@@ -149,13 +149,15 @@ double Fit::compute_first_amplitude(std::size_t member_index) const {
   return compute_amplitudes()[pivot - pivots_.begin()];
 }
 
-std::vector<double> Fit::compute_unknowns() const {
+std::vector<double> Fit::compute_potentials() const {
   std::vector<double> unknowns(model_->get_means().size());
   for (std::size_t row = 0; const double amplitude : compute_amplitudes())
     add_direction(pivots_[row++].equation->direction, amplitude, unknowns);
   model_->solve_system(unknowns);
-  std::ranges::transform(unknowns, model_->get_means(), unknowns.begin(), std::plus());
-  return unknowns;
+  std::vector<double> potentials(unknowns.size() / kUnknownsPerNode);
+  for (Index node = 0; node < potentials.size(); ++node)
+    potentials[node] = model_->get_means()[get_unknown(node, kPotential)] + unknowns[get_unknown(node, kPotential)];
+  return potentials;
 }
 
 }  // namespace gridse::estimation

@@ -69,7 +69,8 @@ class Fit {
   // Includes the members' prior odds, and is 0 without members.
   [[nodiscard]] double get_log_evidence() const { return log_evidence_; }
   [[nodiscard]] double compute_first_amplitude(std::size_t member_index) const;
-  [[nodiscard]] std::vector<double> compute_unknowns() const;
+  // Returns the first component of the potential of each node.
+  [[nodiscard]] std::vector<double> compute_potentials() const;
 
  private:
   // One step of the LDL' factorization of the bordered system.

@@ -1,9 +1,8 @@
 #pragma once
 
-// Weighs all hypotheses of one feeder, with what the coordinators have found about its borders.
+// Turns the weighed hypotheses of one feeder, and those of its ties, into error bars, flags and causes.
 
-#include "estimation/hypotheses/table.h"
-#include "estimation/report/zone_report.h"
+#include "estimation/hypotheses/weighing.h"
 
 namespace gridse::estimation {
 
@@ -16,7 +15,7 @@ struct Mixture {
   std::vector<std::vector<RejectedState>> rejected_states;
 };
 
-Mixture compute_mixture(const FeederModel& model, const HypothesisTable& table, std::span<const ZoneSolution> zones,
+Mixture compute_mixture(const FeederModel& model, const Weighing& weighing, std::span<const ZoneSolution> zones,
                         const Correction& correction);
 
 // Widens the standard deviations of `zone`, and appends the widened ones of its own buses to `weights` unless that is

@@ -26,62 +26,13 @@ Explanation remove_anomaly(Explanation explanation, std::size_t index) {
   return explanation;
 }
 
-}  // namespace
-
-Fit Explanation::create_fit(const TreeModel& model) const {
-  Fit fit(model, fixed);
-  for (const Member& member : anomalies) fit.add_member(member);
-  return fit;
-}
-
-Fit ScoredCandidate::create_fit(const TreeModel& model) const {
-  Fit fit = rest->create_fit(model);
-  fit.add_member(std::make_shared<const Hypothesis>(*candidate));
-  return fit;
-}
-
-std::vector<ScoredCandidate> rank_candidates(const TreeModel& model, const Explanation& explanation,
-                                             std::span<const Hypothesis> candidates, double min_gain) {
-  const auto rest = std::make_shared<const Explanation>(explanation);
-  Fit fit = explanation.create_fit(model);
-  std::vector<ScoredCandidate> ranking;
-  for (const Hypothesis& candidate : candidates) {
-    const double gain = fit.compute_gain(candidate);
-    if (gain > min_gain && !is_excluded(explanation, candidate))
-      ranking.push_back({&candidate, fit.get_log_evidence() + gain, rest});
-  }
-  sort_by_evidence(ranking);
-  return ranking;
-}
-
+// Returns those of `candidates` that the readings support beside `explanation`. The searches need no others.
 std::vector<Hypothesis> screen_candidates(const TreeModel& model, const Explanation& explanation,
                                           std::span<const Hypothesis> candidates) {
   std::vector<Hypothesis> supported;
   for (const ScoredCandidate& score : rank_candidates(model, explanation, candidates, kAdditionLogOdds))
     supported.push_back(*score.candidate);
   return supported;
-}
-
-double refine_anomalies(const TreeModel& model, std::span<const Member> pool, Explanation& explanation) {
-  const Fit start(model, explanation.fixed);
-  std::vector<Member>& anomalies = explanation.anomalies;
-  for (std::size_t step = 0;; ++step) {
-    // The evidence after the best change, and the anomaly that it adds or removes.
-    std::pair<double, Member> best{-kInfinity, nullptr};
-    Fit fit = start;
-    for (std::size_t index = 0; index < anomalies.size(); fit.add_member(anomalies[index++])) {
-      Fit reduced = fit;
-      for (const Member& member : std::span(anomalies).subspan(index + 1)) reduced.add_member(member);
-      if (reduced.get_log_evidence() > best.first) best = {reduced.get_log_evidence(), anomalies[index]};
-    }
-    for (const Member& member : pool) {
-      if (is_excluded(explanation, *member)) continue;
-      const double log_evidence = fit.get_log_evidence() + fit.compute_gain(*member);
-      if (log_evidence > best.first) best = {log_evidence, member};
-    }
-    if (!(best.first > fit.get_log_evidence() + kSmallestGain) || step > kAnomalyLimit) return fit.get_log_evidence();
-    if (std::erase(anomalies, best.second) == 0) anomalies.push_back(best.second);
-  }
 }
 
 std::vector<Competition> select_anomalies(const TreeModel& model, std::span<const Hypothesis> candidates,
@@ -129,6 +80,67 @@ Explanation merge_competitors(Explanation explanation, std::span<const Competiti
     ++competition;
   }
   return explanation;
+}
+
+}  // namespace
+
+Fit Explanation::create_fit(const TreeModel& model) const {
+  Fit fit(model, fixed);
+  for (const Member& member : anomalies) fit.add_member(member);
+  return fit;
+}
+
+Fit ScoredCandidate::create_fit(const TreeModel& model) const {
+  Fit fit = rest->create_fit(model);
+  fit.add_member(std::make_shared<const Hypothesis>(*candidate));
+  return fit;
+}
+
+std::vector<ScoredCandidate> rank_candidates(const TreeModel& model, const Explanation& explanation,
+                                             std::span<const Hypothesis> candidates, double min_gain) {
+  const auto rest = std::make_shared<const Explanation>(explanation);
+  Fit fit = explanation.create_fit(model);
+  std::vector<ScoredCandidate> ranking;
+  for (const Hypothesis& candidate : candidates) {
+    const double gain = fit.compute_gain(candidate);
+    if (gain > min_gain && !is_excluded(explanation, candidate))
+      ranking.push_back({&candidate, fit.get_log_evidence() + gain, rest});
+  }
+  sort_by_evidence(ranking);
+  return ranking;
+}
+
+double refine_anomalies(const TreeModel& model, std::span<const Member> pool, Explanation& explanation) {
+  const Fit start(model, explanation.fixed);
+  std::vector<Member>& anomalies = explanation.anomalies;
+  for (std::size_t step = 0;; ++step) {
+    // The evidence after the best change, and the anomaly that it adds or removes.
+    std::pair<double, Member> best{-kInfinity, nullptr};
+    Fit fit = start;
+    for (std::size_t index = 0; index < anomalies.size(); fit.add_member(anomalies[index++])) {
+      Fit reduced = fit;
+      for (const Member& member : std::span(anomalies).subspan(index + 1)) reduced.add_member(member);
+      if (reduced.get_log_evidence() > best.first) best = {reduced.get_log_evidence(), anomalies[index]};
+    }
+    for (const Member& member : pool) {
+      if (is_excluded(explanation, *member)) continue;
+      const double log_evidence = fit.get_log_evidence() + fit.compute_gain(*member);
+      if (log_evidence > best.first) best = {log_evidence, member};
+    }
+    if (!(best.first > fit.get_log_evidence() + kSmallestGain) || step > kAnomalyLimit) return fit.get_log_evidence();
+    if (std::erase(anomalies, best.second) == 0) anomalies.push_back(best.second);
+  }
+}
+
+Selection explain_readings(const TreeModel& model, std::span<const Hypothesis> anomalies, Explanation start) {
+  Selection selection{.candidates = screen_candidates(model, start, anomalies), .explanation = start};
+  selection.competitions = select_anomalies(model, selection.candidates, selection.explanation);
+  std::erase_if(start.anomalies,
+                [&](const Member& member) { return std::ranges::count(selection.explanation.anomalies, member) > 0; });
+  selection.explanation = merge_competitors(std::move(selection.explanation), selection.competitions);
+  selection.pool = selection.explanation.anomalies;
+  std::ranges::move(start.anomalies, std::back_inserter(selection.pool));
+  return selection;
 }
 
 std::vector<ScoredCandidate> score_changes(const TreeModel& model, std::span<const Member> pool,

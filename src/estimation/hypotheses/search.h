@@ -27,23 +27,25 @@ struct ScoredCandidate {
 std::vector<ScoredCandidate> rank_candidates(const TreeModel& model, const Explanation& explanation,
                                              std::span<const Hypothesis> candidates, double min_gain);
 
-// Returns those of `candidates` that the readings support beside `explanation`. The searches need no others.
-std::vector<Hypothesis> screen_candidates(const TreeModel& model, const Explanation& explanation,
-                                          std::span<const Hypothesis> candidates);
-
 // The candidates that could stand in place of one anomaly, itself included, the best first.
 struct Competition {
   std::vector<ScoredCandidate> candidates;
   double log_evidence = 0;  // of any or none of them
 };
 
-// Adds, removes and replaces anomalies while that raises the evidence. Returns the competition of each, and then that
-// of the additions.
-std::vector<Competition> select_anomalies(const TreeModel& model, std::span<const Hypothesis> candidates,
-                                          Explanation& explanation);
+// The anomalies of the reported topology.
+struct Selection {
+  std::vector<Hypothesis> candidates;  // those that the readings support, which `competitions` refer to
+  // One for each anomaly, and then that of the additions.
+  std::vector<Competition> competitions;
+  // Each anomaly has the evidence of its competitors too.
+  Explanation explanation;
+  // Those anomalies, and the ones of the start that were removed.
+  std::vector<Member> pool;
+};
 
-// Returns `explanation` with the evidence of each anomaly's competitors added to its own.
-Explanation merge_competitors(Explanation explanation, std::span<const Competition> competitions);
+// Adds, removes and replaces the anomalies of `start` while that raises the evidence.
+Selection explain_readings(const TreeModel& model, std::span<const Hypothesis> anomalies, Explanation start);
 
 // Removes anomalies, and adds those of `pool`, while that raises the evidence. Returns the log evidence.
 double refine_anomalies(const TreeModel& model, std::span<const Member> pool, Explanation& explanation);

@@ -9,6 +9,13 @@ Hypothesis create_hypothesis(CauseKind kind, Id element_id, Index node, double o
   return {Cause{kind, element_id, 0, static_cast<float>(offset)}, node, compute_logarithm(odds)};
 }
 
+const TableTie* find_tie(std::span<const TableNode> nodes, std::span<const TableTie> ties, Id branch_id) {
+  const auto tie = std::ranges::find_if(ties, [&](const TableTie& entry) {
+    return nodes[entry.leaf].branch->id == branch_id && entry.other_node == kNoIndex;
+  });
+  return tie == ties.end() ? nullptr : &*tie;
+}
+
 Index HypothesisTable::find_root(Index node) const {
   while (nodes[node].parent != kNoIndex) node = nodes[node].parent;
   return node;

@@ -65,6 +65,9 @@ struct HypothesisTable {
   [[nodiscard]] Hypothesis create_closure(const TableTie& tie, double odds) const;
 };
 
+// Returns the tie to another feeder through the branch `branch_id`, or null.
+const TableTie* find_tie(std::span<const TableNode> nodes, std::span<const TableTie> ties, Id branch_id);
+
 // Returns one without equations. `offset` is that of its cause per unit of amplitude.
 Hypothesis create_hypothesis(CauseKind kind, Id element_id, Index node, double odds, double offset = 0);
 

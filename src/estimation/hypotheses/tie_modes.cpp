@@ -118,10 +118,7 @@ Hypothesis create_port_probe(const HypothesisTable& table, const TableTie& tie) 
 
 std::vector<TieSide> describe_borders(const FeederModel& model, const HypothesisTable& table, Problem& feeder_problem) {
   if (model.borders.empty() && table.ties.empty()) return {};
-  Explanation explanation{table.fixed};
-  const std::vector<Hypothesis> candidates = screen_candidates(table.model, explanation, table.anomalies);
-  const std::vector<Competition> competitions = select_anomalies(table.model, candidates, explanation);
-  explanation = merge_competitors(std::move(explanation), competitions);
+  const Explanation explanation = explain_readings(table.model, table.anomalies, {table.fixed}).explanation;
   describe_supply(model, table, explanation, feeder_problem);
   std::vector<TieSide> sides;
   for (const TableTie& tie : table.ties) {

@@ -1,0 +1,111 @@
+#include "estimation/hypotheses/border_observations.h"
+
+#include <numbers>
+#include <ranges>
+#include <set>
+
+#include "estimation/error_model/constants.h"
+#include "estimation/hypotheses/priors.h"
+#include "estimation/hypotheses/tie_modes.h"
+
+namespace gridse::estimation {
+namespace {
+
+constexpr std::ptrdiff_t kObservedBorderLimit = 4;
+
+// The estimate of a border's potential.
+struct PotentialObservation {
+  double value = 0;
+  double sigma = 0;
+};
+
+// `volume` is the range of the values of `observation` if it is wrong.
+Member create_border_member(const HypothesisTable& table, Hypothesis observation, double volume) {
+  observation.log_weight += compute_logarithm(volume / kWrongBorderOdds);
+  return solve_columns(table.model, std::move(observation));
+}
+
+// Returns nothing if no voltage reading determines `vertex`.
+std::optional<PotentialObservation> observe_potential(const FeederModel& model, std::span<const ZoneSolution> zones,
+                                                      Index vertex) {
+  for (const ZoneSolution& zone : zones) {
+    const std::vector<Index>& vertices = model.tree.bus_vertices[zone.zone];
+    const auto bus = std::ranges::find(vertices, vertex);
+    const Index variable = bus == vertices.end() ? kNoIndex : zone.circuit->bus_variables[bus - vertices.begin()];
+    if (variable == kNoIndex) continue;
+    const VariableSolution& estimate = zone.variables[variable];
+    if (!estimate.fragment.has_voltage_reading) break;
+    return PotentialObservation{compute_squared_magnitude(estimate.value) / 2,
+                                std::fmax(estimate.magnitude_sigma, kHeadMagnitudeSigma)};
+  }
+  return std::nullopt;
+}
+
+// Each variable is observed less its regression on the earlier ones, so that the errors are independent.
+Member observe_other_side(const HypothesisTable& table, const TableTie& tie, const PackedGaussian<4>& other) {
+  const Hypothesis probe = create_port_probe(table, tie);
+  std::array<Direction, 4> directions;
+  std::array<double, 4> values{};
+  std::array<std::array<double, 4>, 4> covariance{};
+  for (std::size_t row = 0, entry = 0; row < 4; ++row) {
+    directions[row] = {probe.equations[row + 1].direction[0]};
+    values[row] = other.mean[row];
+    for (std::size_t column = 0; column <= row; ++column) covariance[row][column] = other.covariance[entry++];
+  }
+  const double angle = table.model.get_means()[directions[1][0].unknown];
+  values[1] = angle + wrap_angle(values[1] - angle);
+  const double capacity = table.nodes[tie.leaf].capacity;
+  Hypothesis observation;
+  for (std::size_t pivot = 0; pivot < 4; ++pivot) {
+    const double variance =
+        std::abs(covariance[pivot][pivot]) + square(pivot < 2 ? kPotentialFloor : kVisibleFlow * capacity / 4);
+    observation.add_observation(directions[pivot], values[pivot], variance);
+    for (std::size_t row = pivot + 1; row < 4; ++row) {
+      const double slope = covariance[row][pivot] / variance;
+      for (const auto& [unknown, value] : directions[pivot]) directions[row].push_back({unknown, -slope * value});
+      values[row] -= slope * values[pivot];
+      for (std::size_t column = pivot + 1; column <= row; ++column)
+        covariance[row][column] -= slope * covariance[column][pivot];
+    }
+  }
+  return create_border_member(table, std::move(observation),
+                              square(2 * std::numbers::pi * kWrongPotentialSigma * kTieFlowSigma * capacity));
+}
+
+}  // namespace
+
+Weighing weigh_with_borders(const FeederModel& model, HypothesisTable table, std::span<const ZoneSolution> zones,
+                            const Correction& correction) {
+  std::vector<Member> observations;
+  std::set<Index> tie_leaves;
+  for (const TieFinding& finding : correction.tie_findings) {
+    const TableTie* const tie = find_tie(table.nodes, table.ties, finding.branch_id);
+    if (tie == nullptr) continue;
+    tie_leaves.insert(tie->leaf);
+    if (table.nodes[tie->leaf].branch->is_closed() && (finding.outcomes.empty() || finding.outcomes[0].log_odds < 0))
+      observations.push_back(observe_other_side(table, *tie, finding.other_side));
+  }
+  // The estimate of a head, or of a busbar whose feeders have voltage readings, stands for the readings beyond it.
+  const std::vector<BorderEntry> borders = list_border_evidence(model, zones);
+  std::set<Index> nodes;
+  for (const auto& [border, evidence] : borders) {
+    if (table.nodes[border->foreign_vertex].parent == kNoIndex) {
+      nodes.insert(border->foreign_vertex);
+    } else if (evidence.sides[1 - border->own_end].has_voltage_reading &&
+               !tie_leaves.contains(border->foreign_vertex)) {
+      nodes.insert(border->own_vertex);
+    }
+  }
+  for (const Index node : nodes | std::views::take(kObservedBorderLimit)) {
+    const std::optional<PotentialObservation> potential = observe_potential(model, zones, node);
+    if (!potential) continue;
+    Hypothesis observation;
+    observation.add_observation({{get_unknown(node, kPotential), 1}}, potential->value, square(potential->sigma));
+    observations.push_back(
+        create_border_member(table, std::move(observation), std::sqrt(2 * std::numbers::pi) * kWrongPotentialSigma));
+  }
+  const Selection selection = explain_readings(table.model, table.anomalies, {table.fixed, std::move(observations)});
+  return weigh_hypotheses(model, std::move(table), selection, borders);
+}
+
+}  // namespace gridse::estimation

@@ -1,0 +1,160 @@
+#include "estimation/hypotheses/weighing.h"
+
+#include <deque>
+
+#include "estimation/hypotheses/outages.h"
+#include "estimation/hypotheses/priors.h"
+
+namespace gridse::estimation {
+namespace {
+
+// Of the hypotheses that compete, only so many are solved for their voltages.
+constexpr std::size_t kSolvedLimit = 4;
+
+class HypothesisScorer {
+ public:
+  HypothesisScorer(const FeederModel& model, const HypothesisTable& table, const Selection& selection)
+      : model_(model), table_(table), selection_(selection) {}
+
+  [[nodiscard]] std::vector<WeighedAnomaly> weigh_anomalies(const Competition& competition) const {
+    std::vector<WeighedAnomaly> anomalies;
+    std::vector<double> rest;
+    for (const ScoredCandidate& score : competition.candidates) {
+      const double probability = compute_exponential(score.log_evidence - competition.log_evidence);
+      if (probability < kNegligibleProbability) break;
+      if (!score.candidate->cause) continue;
+      WeighedAnomaly anomaly{*score.candidate->cause, table_.nodes[score.candidate->node].zone, probability};
+      const bool is_model_error = anomaly.cause.kind < CauseKind::kSensorFault;
+      if (is_model_error) anomaly.state = describe_state(score);
+      if (is_model_error || anomalies.size() < kSolvedLimit) {
+        const Fit fit = score.create_fit(table_.model);
+        if (anomaly.cause.kind != CauseKind::kShuntStatus)
+          anomaly.cause.estimated_offset *=
+              static_cast<float>(fit.compute_first_amplitude(fit.get_members().size() - 1));
+        if (rest.empty()) rest = score.rest->create_fit(table_.model).compute_potentials();
+        if (anomalies.size() < kSolvedLimit) anomaly.magnitudes = compute_magnitudes(fit, rest);
+      }
+      anomalies.push_back(std::move(anomaly));
+    }
+    return anomalies;
+  }
+
+  std::vector<TopologyChange> weigh_changes(std::span<const BorderEntry> borders) && {
+    const Explanation& reported = selection_.explanation;
+    origin_ = reported.create_fit(table_.model).get_log_evidence();
+    const Outages outages = list_outages(model_, table_, borders);
+    for (const ScoredCandidate& score : score_changes(table_.model, selection_.pool, reported, outages.hypotheses)) {
+      const Hypothesis& outage = *score.candidate;
+      add_change(score, {.open_id = outage.cause ? std::optional(outage.cause->element_id) : std::nullopt,
+                         .outage_node = outage.node,
+                         .has_zero_reading = outages.has_zero_reading[outage.node]});
+    }
+    std::vector<bool> is_tested(table_.nodes.size());
+    for (const TableTie& tie : table_.ties) {
+      if (tie.other_node != kNoIndex) add_loop_changes(tie, is_tested);
+    }
+    std::ranges::stable_sort(scores_, std::greater(), [](const auto& entry) { return entry.second.log_odds; });
+    std::vector<TopologyChange> changes;
+    for (auto& [score, change] : scores_) {
+      if (changes.size() < kSolvedLimit && change.log_odds > compute_logarithm(kNegligibleProbability))
+        change.magnitudes = compute_magnitudes(score.create_fit(table_.model), {}, change.outage_node);
+      changes.push_back(std::move(change));
+    }
+    return changes;
+  }
+
+ private:
+  void add_change(const ScoredCandidate& score, TopologyChange change) {
+    change.log_odds = score.log_evidence - origin_;
+    scores_.emplace_back(score, std::move(change));
+  }
+
+  void add_openings(const Explanation& explanation, std::vector<Hypothesis> openings, std::optional<Id> closed_id) {
+    for (const ScoredCandidate& score :
+         score_changes(table_.model, selection_.pool, explanation, candidates_.emplace_back(std::move(openings))))
+      add_change(score, {.open_id = score.candidate->cause->element_id, .closed_id = closed_id});
+  }
+
+  // `is_tested` is by node, and marks the openings of earlier closed ties.
+  void add_loop_changes(const TableTie& tie, std::vector<bool>& is_tested) {
+    const grid::PlanBranch& branch = *table_.nodes[tie.leaf].branch;
+    const double determinant = table_.compute_loop_determinant(tie);
+    std::vector<Hypothesis> openings;
+    for (const Index node : table_.list_path(tie)) {
+      if (branch.is_closed() ? is_tested[node] : node == tie.leaf) continue;
+      is_tested[node] = is_tested[node] || branch.is_closed();
+      openings.push_back(table_.create_opening(node, branch.is_closed() ? kOpeningOdds : kTransferOdds, determinant));
+    }
+    if (branch.is_closed()) return add_openings(selection_.explanation, std::move(openings), std::nullopt);
+    const Member closure = solve_columns(table_.model, table_.create_closure(tie, kClosureOdds));
+    for (const ScoredCandidate& score :
+         score_changes(table_.model, selection_.pool, selection_.explanation, candidates_.emplace_back(1, *closure))) {
+      add_change(score, {.closed_id = branch.id});
+      Explanation closed = *score.rest;
+      closed.fixed.push_back(closure);
+      add_openings(closed, openings, branch.id);
+    }
+  }
+
+  [[nodiscard]] std::optional<RejectedState> describe_state(const ScoredCandidate& score) const {
+    const Cause& cause = *score.candidate->cause;
+    const TableNode& node = table_.nodes[score.candidate->node];
+    const auto [gradient, curvature] = score.rest->create_fit(table_.model).predict_values(*score.candidate);
+    const double amplitude = -gradient[0] / curvature[0];
+    RejectedState state{cause.element_id, StateAttribute::kStatus, cause.estimated_offset,
+                        std::abs(gradient[0]) / std::sqrt(-curvature[0])};
+    if (cause.kind == CauseKind::kTapPosition) {
+      state.attribute = StateAttribute::kTapPosition;
+      state.estimated_offset = amplitude + (node.branch->correction ? node.branch->correction->tap_offset : 0);
+      if (std::abs(state.estimated_offset) < 0.5) return std::nullopt;
+    } else if (cause.kind == CauseKind::kBadJoint) {
+      state.attribute = StateAttribute::kResistance;
+      state.estimated_offset *= amplitude * square(node.branch->ends[1].u_rated) / kBasePower;
+    } else if (std::ranges::find(model_.plan->zones[node.zone].appliances, cause.element_id, &grid::PlanAppliance::id)
+                   ->has_wrong_status) {
+      return std::nullopt;
+    }
+    return std::isfinite(state.estimated_offset + state.normalized_residual) ? std::optional(state) : std::nullopt;
+  }
+
+  // `rest` has the potentials without the hypothesis, or is empty.
+  [[nodiscard]] std::vector<AlternativeMagnitude> compute_magnitudes(const Fit& fit, std::span<const double> rest,
+                                                                     Index outage_node = kNoIndex) const {
+    const std::vector<double> potentials = fit.compute_potentials();
+    std::vector<AlternativeMagnitude> magnitudes(model_.tree.vertices.size());
+    for (Index vertex = 0; vertex < magnitudes.size(); ++vertex) {
+      const float magnitude = std::sqrt(2 * static_cast<float>(std::max(potentials[vertex], 0.0)));
+      const double change = rest.empty() ? kInfinity : std::abs(potentials[vertex] - rest[vertex]);
+      magnitudes[vertex] = {magnitude, static_cast<float>(change) / magnitude};
+    }
+    for (Index vertex = outage_node; vertex < magnitudes.size(); ++vertex) {
+      const Index parent = table_.nodes[vertex].parent;
+      if (vertex == outage_node || (parent != kNoIndex && std::isnan(magnitudes[parent].value)))
+        magnitudes[vertex].value = std::numeric_limits<float>::quiet_NaN();
+    }
+    return magnitudes;
+  }
+
+  const FeederModel& model_;
+  const HypothesisTable& table_;
+  const Selection& selection_;
+  double origin_ = 0;                               // the log evidence of the reported topology
+  std::deque<std::vector<Hypothesis>> candidates_;  // which scores_ refer to
+  std::vector<std::pair<ScoredCandidate, TopologyChange>> scores_;
+};
+
+}  // namespace
+
+Weighing weigh_hypotheses(const FeederModel& model, HypothesisTable table, const Selection& selection,
+                          std::span<const BorderEntry> borders) {
+  HypothesisScorer scorer(model, table, selection);
+  Weighing weighing;
+  for (const Competition& competition : selection.competitions)
+    weighing.competitions.push_back(scorer.weigh_anomalies(competition));
+  weighing.changes = std::move(scorer).weigh_changes(borders);
+  weighing.nodes = std::move(table.nodes);
+  weighing.ties = std::move(table.ties);
+  return weighing;
+}
+
+}  // namespace gridse::estimation

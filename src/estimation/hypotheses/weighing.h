@@ -1,0 +1,50 @@
+#pragma once
+
+// Scores the hypotheses of one feeder. The result is small, and needs neither the table nor the final estimate.
+
+#include "estimation/hypotheses/table.h"
+#include "estimation/report/zone_report.h"
+
+namespace gridse::estimation {
+
+// The magnitude of one vertex under a hypothesis.
+struct AlternativeMagnitude {
+  float value = 0;  // NaN without supply
+  // Its distance from that without the hypothesis. The table is less exact than the estimate, so this limits a shift.
+  float shift_limit = 0;
+};
+
+// Another topology.
+struct TopologyChange {
+  double log_odds = 0;
+  // Either may be missing. A branch of another feeder has no node.
+  std::optional<Id> open_id;
+  std::optional<Id> closed_id;
+  Index outage_node = kNoIndex;
+  bool has_zero_reading = false;  // see Outages
+  // By vertex, for the most probable changes that this feeder has scored.
+  std::vector<AlternativeMagnitude> magnitudes;
+  std::optional<double> port_shift;  // for one that a coordinator has scored
+};
+
+struct WeighedAnomaly {
+  Cause cause;
+  Index zone = 0;
+  double probability = 0;  // under the reported topology
+  // By vertex, for the most probable ones of a competition.
+  std::vector<AlternativeMagnitude> magnitudes;
+  std::optional<RejectedState> state;
+};
+
+struct Weighing {
+  std::vector<TableNode> nodes;
+  std::vector<TableTie> ties;
+  std::vector<TopologyChange> changes;
+  // Each by descending probability.
+  std::vector<std::vector<WeighedAnomaly>> competitions;
+};
+
+Weighing weigh_hypotheses(const FeederModel& model, HypothesisTable table, const Selection& selection,
+                          std::span<const BorderEntry> borders);
+
+}  // namespace gridse::estimation
