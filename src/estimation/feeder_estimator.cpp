@@ -6,6 +6,7 @@
 #include "estimation/error_model/constants.h"
 #include "estimation/hypotheses/border_observations.h"
 #include "estimation/hypotheses/mixture.h"
+#include "estimation/hypotheses/outages.h"
 #include "estimation/hypotheses/table_builder.h"
 #include "estimation/hypotheses/tie_modes.h"
 #include "estimation/level/frame_alignment.h"
@@ -37,6 +38,7 @@ struct FeederPass {
   std::vector<BorderFactor> stacked_zones;
   std::optional<Level> level;
   double largest_step = 0;
+  std::optional<Weighing> weighing;  // unless the way down must observe the borders
 };
 
 namespace {
@@ -90,7 +92,7 @@ bool is_representable(const BorderFactor& factor) {
 }
 
 // Plain least squares has no priors, and the calibration fixes values that a table would not know. A table is larger
-// than all else in a pass, so the way down builds it again.
+// than all else in a pass, so the way down builds it again if it needs one.
 std::optional<HypothesisTable> build_table(const FeederModel& model, const FeederPass& pass) {
   if (pass.zones.empty()) return std::nullopt;
   const PassSettings& settings = pass.zones[0].get_problem().settings;
@@ -112,11 +114,17 @@ void combine_zones(const FeederModel& model, FeederPass& pass, bool must_stack_r
   if (!problem.settings.is_plain && !model.is_per_phase())
     add_metered_head_power({&model, pass.zone_indices, pass.zones}, problem);
   std::vector<TieSide> tie_sides;
-  if (const auto table = build_table(model, pass)) tie_sides = describe_borders(model, *table, problem);
+  if (std::optional<HypothesisTable> table = build_table(model, pass)) {
+    const Selection selection = explain_readings(table->model, table->anomalies, {table->fixed});
+    describe_supply(model, *table, selection.explanation, problem);
+    tie_sides = describe_ties(model, *table, selection.explanation);
+    pass.weighing = weigh_without_borders(model, std::move(*table), selection);
+  }
   pass.level = reduce_problem(std::move(problem), model.feeder_partitions, kDeferredFlowLimit);
   pass.level->set_tie_sides(std::move(tie_sides));
   if (is_representable(pass.level->get_factor())) return;
   std::ranges::copy(std::exchange(pass.zone_indices, {}), std::back_inserter(pass.diverged_zone_indices));
+  pass.weighing.reset();
   pass.zones.clear();
   pass.stacked_zones.clear();
   pass.level = reduce_problem(solve_borders(pass, model.feeder_partitions), model.feeder_partitions);
@@ -166,6 +174,15 @@ std::vector<ZoneSolution> solve_zones(const FeederModel& model, const FeederPass
                          rows.subspan(row_count), std::move(factor_verdicts)});
   }
   return solutions;
+}
+
+Mixture mix_hypotheses(const FeederModel& model, const FeederPass& pass, std::span<const ZoneSolution> zones,
+                       const Correction& correction) {
+  if (pass.weighing && is_confirmed_by_head(model, *pass.weighing, zones))
+    return compute_mixture(model, *pass.weighing, zones, correction);
+  std::optional<HypothesisTable> table = build_table(model, pass);
+  if (!table) return {};
+  return compute_mixture(model, weigh_with_borders(model, std::move(*table), zones, correction), zones, correction);
 }
 
 }  // namespace
@@ -240,10 +257,7 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
   const auto suspicions =
       diagnose_feeder(solutions, settings, check_energization(*model_, solutions, correction.loaded_open_branch_ids));
   const Alternatives alternatives = settings.is_plain ? Alternatives() : find_alternatives(*model_, solutions);
-  Mixture mixture;
-  if (std::optional<HypothesisTable> table = build_table(*model_, pass))
-    mixture = compute_mixture(*model_, weigh_with_borders(*model_, std::move(*table), solutions, correction), solutions,
-                              correction);
+  const Mixture mixture = mix_hypotheses(*model_, pass, solutions, correction);
   if (!settings.is_plain && !model_->is_per_phase()) {
     limit_current_sigmas(model_->tree, alternatives, settings.tolerances[grid::Tolerance::kSensorFault], solutions);
     limit_overload_sigmas({model_.get(), pass.zone_indices, pass.zones}, alternatives, solutions);

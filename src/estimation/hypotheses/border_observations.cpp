@@ -72,7 +72,54 @@ Member observe_other_side(const HypothesisTable& table, const TableTie& tie, con
                               square(2 * std::numbers::pi * kWrongPotentialSigma * kTieFlowSigma * capacity));
 }
 
+// Whether the alternatives of `competition`, or the absence of all, give `head` another magnitude than `magnitude`.
+bool shifts_head(std::span<const WeighedAnomaly> competition, Index head, double magnitude) {
+  double remaining_probability = 1;
+  double largest_change = 0;
+  for (const WeighedAnomaly& anomaly : competition) {
+    remaining_probability -= anomaly.probability;
+    if (anomaly.magnitudes.empty()) continue;
+    if (!(std::abs(anomaly.magnitudes[head].value - magnitude) < kHeadMagnitudeSigma)) return true;
+    largest_change = std::max<double>(largest_change, anomaly.magnitudes[head].shift_limit);
+  }
+  return remaining_probability > kCoveredProbability && largest_change > kHeadMagnitudeSigma;
+}
+
 }  // namespace
+
+std::optional<Weighing> weigh_without_borders(const FeederModel& model, HypothesisTable table,
+                                              const Selection& selection) {
+  if (model.borders.empty()) return weigh_hypotheses(model, std::move(table), selection, {});
+  const Index head = model.borders[0].foreign_vertex;
+  const auto is_at_head = [&](const FeederBorder& border) { return border.foreign_vertex == head; };
+  if (table.nodes[head].parent != kNoIndex || !std::ranges::all_of(model.borders, is_at_head)) return std::nullopt;
+  Hypothesis probe;
+  probe.add_observation({{get_unknown(head, kPotential), 1}}, 0, 1);
+  const auto [means, variances] = selection.explanation.create_fit(table.model).predict_values(probe);
+  if (!(variances[0] < square(kHeadMagnitudeSigma))) return std::nullopt;
+  Weighing weighing = weigh_hypotheses(model, std::move(table), selection, {});
+  weighing.head_potential = means[0];
+  weighing.head_variance = variances[0];
+  const double magnitude = std::sqrt(2 * means[0]);
+  const auto is_head_shifted = [&](const auto& competition) { return shifts_head(competition, head, magnitude); };
+  const auto is_probable = [](const TopologyChange& change) {
+    return change.log_odds > compute_logarithm(kCoveredProbability);
+  };
+  if (std::ranges::any_of(weighing.competitions, is_head_shifted) || std::ranges::any_of(weighing.changes, is_probable))
+    return std::nullopt;
+  return weighing;
+}
+
+bool is_confirmed_by_head(const FeederModel& model, const Weighing& weighing, std::span<const ZoneSolution> zones) {
+  constexpr double kAgreementSigmaCount = 2;
+  for (const auto& [border, evidence] : list_border_evidence(model, zones)) {
+    if (evidence.sides[1 - border->own_end].outage_odds > 0) return false;
+  }
+  const std::optional<PotentialObservation> head =
+      model.borders.empty() ? std::nullopt : observe_potential(model, zones, model.borders[0].foreign_vertex);
+  return !head || square((head->value - weighing.head_potential) / kAgreementSigmaCount) <
+                      weighing.head_variance + square(head->sigma);
+}
 
 Weighing weigh_with_borders(const FeederModel& model, HypothesisTable table, std::span<const ZoneSolution> zones,
                             const Correction& correction) {

@@ -1,7 +1,6 @@
 #include "estimation/hypotheses/tie_modes.h"
 
 #include "estimation/error_model/constants.h"
-#include "estimation/hypotheses/outages.h"
 #include "estimation/hypotheses/priors.h"
 
 namespace gridse::estimation {
@@ -116,10 +115,7 @@ Hypothesis create_port_probe(const HypothesisTable& table, const TableTie& tie) 
   return probe;
 }
 
-std::vector<TieSide> describe_borders(const FeederModel& model, const HypothesisTable& table, Problem& feeder_problem) {
-  if (model.borders.empty() && table.ties.empty()) return {};
-  const Explanation explanation = explain_readings(table.model, table.anomalies, {table.fixed}).explanation;
-  describe_supply(model, table, explanation, feeder_problem);
+std::vector<TieSide> describe_ties(const FeederModel& model, const HypothesisTable& table, const Explanation& explanation) {
   std::vector<TieSide> sides;
   for (const TableTie& tie : table.ties) {
     if (tie.other_node != kNoIndex) continue;

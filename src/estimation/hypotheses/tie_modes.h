@@ -10,7 +10,7 @@ namespace gridse::estimation {
 // Returns one equation for each PortVariable.
 Hypothesis create_port_probe(const HypothesisTable& table, const TableTie& tie);
 
-// Returns a side for each tie to another feeder, and adds the evidence of outages to `feeder_problem`.
-std::vector<TieSide> describe_borders(const FeederModel& model, const HypothesisTable& table, Problem& feeder_problem);
+// Returns a side for each tie to another feeder.
+std::vector<TieSide> describe_ties(const FeederModel& model, const HypothesisTable& table, const Explanation& explanation);
 
 }  // namespace gridse::estimation

@@ -42,6 +42,9 @@ struct Weighing {
   std::vector<TopologyChange> changes;
   // Each by descending probability.
   std::vector<std::vector<WeighedAnomaly>> competitions;
+  // The posterior of the potential at the head, if no border has been observed.
+  double head_potential = 0;
+  double head_variance = 0;
 };
 
 Weighing weigh_hypotheses(const FeederModel& model, HypothesisTable table, const Selection& selection,
