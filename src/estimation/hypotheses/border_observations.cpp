@@ -151,7 +151,7 @@ Weighing weigh_with_borders(const FeederModel& model, HypothesisTable table, std
     observations.push_back(
         create_border_member(table, std::move(observation), std::sqrt(2 * std::numbers::pi) * kWrongPotentialSigma));
   }
-  const Selection selection = explain_readings(table.model, table.anomalies, {table.fixed, std::move(observations)});
+  const Selection selection = explain_readings(table.model, table.anomalies, table.level_changes, {table.fixed, std::move(observations)});
   return weigh_hypotheses(model, std::move(table), selection, borders);
 }
 

@@ -1,11 +1,9 @@
 #include "estimation/hypotheses/fit.h"
 
-#include <numbers>
-
 namespace gridse::estimation {
 namespace {
 
-constexpr double kTwoPi = 2 * std::numbers::pi;
+constexpr double kLogRootOfTwoPi = 0.9189385332046727;
 
 double project_values(const Direction& direction, const std::vector<double>& values) {
   double sum = 0;
@@ -29,19 +27,13 @@ Hypothesis& Hypothesis::add_error(Direction direction, double mean, double varia
 
 Hypothesis& Hypothesis::add_free_term(Direction direction, double range) {
   equations.push_back({std::move(direction), -1 / square(range)});
-  log_weight += compute_logarithm(kTwoPi) / 2;
+  log_weight += kLogRootOfTwoPi;
   return *this;
 }
 
 Hypothesis& Hypothesis::add_observation(Direction direction, double value, double variance) {
   equations.push_back({std::move(direction), variance, value});
-  log_weight -= compute_logarithm(kTwoPi) / 2;
-  return *this;
-}
-
-Hypothesis& Hypothesis::add_fault(Direction direction, double value, double variance, double fault_variance) {
-  equations.push_back({std::move(direction), -variance - (square(variance) / fault_variance), value});
-  log_weight -= compute_logarithm(fault_variance / square(variance)) / 2;
+  log_weight -= kLogRootOfTwoPi;
   return *this;
 }
 
@@ -147,6 +139,21 @@ std::vector<double> Fit::compute_amplitudes() const {
 double Fit::compute_first_amplitude(std::size_t member_index) const {
   const auto pivot = std::ranges::find(pivots_, members_[member_index]->equations.data(), &Pivot::equation);
   return compute_amplitudes()[pivot - pivots_.begin()];
+}
+
+std::vector<RankOneCorrection> Fit::compute_corrections() const {
+  std::vector<RankOneCorrection> corrections;
+  corrections.reserve(pivots_.size());
+  for (const Pivot& pivot : pivots_) {
+    std::vector<double> column = *pivot.equation->column;
+    for (const double* entry = lower_.data() + get_row_start(corrections.size());
+         const RankOneCorrection& earlier : corrections) {
+      const double factor = *entry++ * earlier.inverse_diagonal;
+      for (std::size_t index = 0; index < column.size(); ++index) column[index] -= factor * earlier.column[index];
+    }
+    corrections.push_back({std::move(column), pivot.inverse_diagonal, pivot.residual * pivot.inverse_diagonal});
+  }
+  return corrections;
 }
 
 std::vector<double> Fit::compute_potentials() const {

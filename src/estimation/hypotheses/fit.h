@@ -38,8 +38,6 @@ struct Hypothesis {
   // The same with a flat prior of density 1, for amplitudes that are small against `range`.
   Hypothesis& add_free_term(Direction direction, double range);
   Hypothesis& add_observation(Direction direction, double value, double variance);
-  // An observation of the model, with `value` and `variance`, has a further error with `fault_variance`.
-  Hypothesis& add_fault(Direction direction, double value, double variance, double fault_variance);
 
   // Two hypotheses about one element exclude each other.
   [[nodiscard]] bool excludes(const Hypothesis& other) const {
@@ -52,6 +50,14 @@ using Member = std::shared_ptr<const Hypothesis>;
 
 // Returns `hypothesis` with all its columns.
 Member solve_columns(const TreeModel& model, Hypothesis hypothesis);
+
+// A fit adds `amplitude` times `column` to the model's means, and subtracts the product of `column`, `inverse_diagonal`
+// and its transpose from the inverse of K.
+struct RankOneCorrection {
+  std::vector<double> column;
+  double inverse_diagonal = 0;
+  double amplitude = 0;
+};
 
 // The equations without a column, of all members and of the arguments of one call, must be at one node.
 class Fit {
@@ -69,6 +75,8 @@ class Fit {
   // Includes the members' prior odds, and is 0 without members.
   [[nodiscard]] double get_log_evidence() const { return log_evidence_; }
   [[nodiscard]] double compute_first_amplitude(std::size_t member_index) const;
+  // Returns one for each equation. All must have their columns.
+  [[nodiscard]] std::vector<RankOneCorrection> compute_corrections() const;
   // Returns the first component of the potential of each node.
   [[nodiscard]] std::vector<double> compute_potentials() const;
 

@@ -26,15 +26,6 @@ Explanation remove_anomaly(Explanation explanation, std::size_t index) {
   return explanation;
 }
 
-// Returns those of `candidates` that the readings support beside `explanation`. The searches need no others.
-std::vector<Hypothesis> screen_candidates(const TreeModel& model, const Explanation& explanation,
-                                          std::span<const Hypothesis> candidates) {
-  std::vector<Hypothesis> supported;
-  for (const ScoredCandidate& score : rank_candidates(model, explanation, candidates, kAdditionLogOdds))
-    supported.push_back(*score.candidate);
-  return supported;
-}
-
 std::vector<Competition> select_anomalies(const TreeModel& model, std::span<const Hypothesis> candidates,
                                           Explanation& explanation) {
   std::vector<Competition> competitions;
@@ -132,8 +123,11 @@ double refine_anomalies(const TreeModel& model, std::span<const Member> pool, Ex
   }
 }
 
-Selection explain_readings(const TreeModel& model, std::span<const Hypothesis> anomalies, Explanation start) {
-  Selection selection{.candidates = screen_candidates(model, start, anomalies), .explanation = start};
+Selection explain_readings(const TreeModel& model, std::span<const Anomaly> anomalies, std::span<const Hypothesis> levels, Explanation start) {
+  Fit fit = start.create_fit(model);
+  Selection selection{.candidates = screen_anomalies(fit, anomalies, kAdditionLogOdds), .explanation = start};
+  std::ranges::copy_if(levels, std::back_inserter(selection.candidates),
+                       [&](const Hypothesis& level) { return fit.compute_gain(level) > kAdditionLogOdds; });
   selection.competitions = select_anomalies(model, selection.candidates, selection.explanation);
   std::erase_if(start.anomalies,
                 [&](const Member& member) { return std::ranges::count(selection.explanation.anomalies, member) > 0; });

@@ -2,7 +2,7 @@
 
 // Finds the most probable sets of hypotheses. Every loop has a fixed limit.
 
-#include "estimation/hypotheses/fit.h"
+#include "estimation/hypotheses/anomaly.h"
 
 namespace gridse::estimation {
 
@@ -44,8 +44,8 @@ struct Selection {
   std::vector<Member> pool;
 };
 
-// Adds, removes and replaces the anomalies of `start` while that raises the evidence.
-Selection explain_readings(const TreeModel& model, std::span<const Hypothesis> anomalies, Explanation start);
+// Adds, removes and replaces the anomalies of `start` while that raises the evidence. `levels` are further candidates.
+Selection explain_readings(const TreeModel& model, std::span<const Anomaly> anomalies, std::span<const Hypothesis> levels, Explanation start);
 
 // Removes anomalies, and adds those of `pool`, while that raises the evidence. Returns the log evidence.
 double refine_anomalies(const TreeModel& model, std::span<const Member> pool, Explanation& explanation);

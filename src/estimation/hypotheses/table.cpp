@@ -5,8 +5,8 @@
 
 namespace gridse::estimation {
 
-Hypothesis create_hypothesis(CauseKind kind, Id element_id, Index node, double odds, double offset) {
-  return {Cause{kind, element_id, 0, static_cast<float>(offset)}, node, compute_logarithm(odds)};
+Hypothesis create_hypothesis(CauseKind kind, Id element_id, Index node, double odds) {
+  return {Cause{kind, element_id}, node, compute_logarithm(odds)};
 }
 
 const TableTie* find_tie(std::span<const TableNode> nodes, std::span<const TableTie> ties, Id branch_id) {

@@ -48,7 +48,8 @@ struct HypothesisTable {
   std::vector<TableTie> ties;
   // The common load factors, and the loops of the reported topology.
   std::vector<Member> fixed;
-  std::vector<Hypothesis> anomalies;
+  std::vector<Anomaly> anomalies;
+  std::vector<Hypothesis> level_changes;  // the heavy tail of each load factor
   Member load_factor;                    // one of `fixed`, or null if no load has a prior
   std::vector<SupplyReadings> supplies;  // by node
 
@@ -68,7 +69,7 @@ struct HypothesisTable {
 // Returns the tie to another feeder through the branch `branch_id`, or null.
 const TableTie* find_tie(std::span<const TableNode> nodes, std::span<const TableTie> ties, Id branch_id);
 
-// Returns one without equations. `offset` is that of its cause per unit of amplitude.
-Hypothesis create_hypothesis(CauseKind kind, Id element_id, Index node, double odds, double offset = 0);
+// Returns one without equations.
+Hypothesis create_hypothesis(CauseKind kind, Id element_id, Index node, double odds);
 
 }  // namespace gridse::estimation

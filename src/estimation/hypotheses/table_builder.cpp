@@ -55,6 +55,7 @@ class TableBuilder {
     blocks_.resize(nodes_.size());
     supplies_.resize(nodes_.size());
     has_balance_.resize(nodes_.size());
+    anomalies_.reserve((2 * nodes_.size()) + (2 * model.first_sensors.back()));
   }
 
   HypothesisTable build_table(std::span<const grid::Reading> readings) && {
@@ -64,9 +65,8 @@ class TableBuilder {
     for (Index node = 0; node < nodes_.size(); ++node) {
       if (!has_balance_[node]) add_injection(node, {}, Vector2{} + square(nodes_[node].capacity));
     }
-    for (Hypothesis& anomaly : anomalies_) anomaly.cause->conductor = nodes_[anomaly.node].conductor;
-    HypothesisTable table{std::move(nodes_), TreeModel(std::move(blocks_)), std::move(ties_), {}, std::move(anomalies_),
-                          nullptr,           std::move(supplies_)};
+    HypothesisTable table{.nodes = std::move(nodes_), .model = TreeModel(std::move(blocks_)), .ties = std::move(ties_),
+                          .anomalies = std::move(anomalies_), .supplies = std::move(supplies_)};
     add_load_factors(table);
     for (const TableTie& tie : table.ties) {
       if (tie.other_node != kNoIndex && table.nodes[tie.leaf].branch->is_closed())
@@ -191,6 +191,13 @@ class TableBuilder {
     for (const Index node : unknown_flow_nodes_) add_injection(node, {}, Vector2{} + square(nodes_[node].capacity));
   }
 
+  // `offset` is that of its cause per unit of amplitude.
+  Anomaly& add_anomaly(CauseKind kind, Id element_id, Index node, Quantity quantity, double odds, double offset = 0) {
+    const Cause cause{.kind = kind, .element_id = element_id, .estimated_offset = static_cast<float>(offset),
+                      .conductor = nodes_[node].conductor};
+    return anomalies_.emplace_back(cause, node, quantity, odds);
+  }
+
   void add_injection(Index node, Complex mean, Vector2 variance) {
     blocks_[node].bus_right_side.bottom += to_vector(mean);
     blocks_[node].bus.bottom_right += Matrix2::create_diagonal(-variance);
@@ -305,9 +312,8 @@ class TableBuilder {
     const double potential = square(magnitude) / 2;
     blocks_[node].bus.top_left += Matrix2::create_symmetric(1 / variance, 0, 0);
     blocks_[node].bus_right_side.top[0] += potential / variance;
-    anomalies_.push_back(create_hypothesis(CauseKind::kSensorFault, sensor_id, node, odds));
-    anomalies_.back().add_fault(create_direction(node, kPotential, 1), potential, variance,
-                                square(magnitude) * row.fault_variance[0]);
+    add_anomaly(CauseKind::kSensorFault, sensor_id, node, kPotential, odds)
+        .add_fault(1, potential, variance, square(magnitude) * row.fault_variance[0]);
   }
 
   // Returns the power that the child of the row's branch exports, by the reading alone.
@@ -345,8 +351,7 @@ class TableBuilder {
       if (is_zero) variances = Vector2{} + (variances[0] + squared_power);
       if (!is_zero && !row.is_rejected()) variances[0] = std::max(variances[0], row.total_variance[0]);
     }
-    Hypothesis fault = create_hypothesis(CauseKind::kSensorFault, sensor_id, node, get_fault_odds(row) / 2);
-    Hypothesis gain = fault;
+    Anomaly& fault = add_anomaly(CauseKind::kSensorFault, sensor_id, node, kExport, get_fault_odds(row) / 2);
     const double fault_variance = row.fault_variance[0] + compute_squared_magnitude(nodes_[node].export_power);
     double zero_ratio = 2 * kZeroFaultShare * compute_exponential(-zero_chi_square / 2);
     double model_chi_square = 0;  // without any export
@@ -356,12 +361,11 @@ class TableBuilder {
       const Vector2 weights = to_vector(axis) / variances[component];
       blocks_[node].branch.bottom_right += Matrix2::create_outer_product(weights, to_vector(axis));
       blocks_[node].branch_right_side.bottom += weights * value;
-      fault.add_fault(create_direction(node, kExport, axis), value, variances[component], fault_variance);
+      fault.add_fault(axis, value, variances[component], fault_variance);
       model_chi_square += square(value) / variances[component];
       zero_ratio *= std::sqrt(fault_variance / variances[component]);
     }
-    fault.log_weight += compute_logarithm(1 + zero_ratio);
-    anomalies_.push_back(std::move(fault));
+    fault.scale_odds(1 + zero_ratio);
     supplies_[node].has_zero_flow |= is_zero;
     // The model widens a current without a direction. It also keeps the branch's charging, which an opening may end.
     const double excess = model_chi_square - zero_chi_square;
@@ -372,9 +376,8 @@ class TableBuilder {
     // A wrong ratio or polarity leaves the power factor right.
     const Vector2 along = to_vector(normalize(power)) / variances;
     const double variance = 1 / sum_entries(along * to_vector(normalize(power)));
-    gain.add_fault(create_direction(node, kExport, to_complex(along * variance)), std::sqrt(squared_power), variance,
-                   fault_variance);
-    anomalies_.push_back(std::move(gain));
+    add_anomaly(CauseKind::kSensorFault, sensor_id, node, kExport, get_fault_odds(row) / 2)
+        .add_fault(to_complex(along * variance), std::sqrt(squared_power), variance, fault_variance);
   }
 
   void add_balance(Index node, const RowSource& source, const Row& row, Complex admittance, bool is_reading,
@@ -388,11 +391,8 @@ class TableBuilder {
       add_injection(node, {}, row.variance + compute_squared_magnitude(kSmallestImpedanceTolerance * admittance));
       if (!source.appliance_kind || source.specified_power == Complex()) return;
       const double sign = admittance == Complex() ? 1 : -1;
-      anomalies_.push_back(
-          create_hypothesis(CauseKind::kShuntStatus, source.appliance_id, node, get_fault_odds(row), sign));
-      anomalies_.back().add_error(
-          create_direction(node, kBalanceMultiplier, source.specified_power * nodes_[node].squared_magnitude), 1,
-          square(kShuntPowerSpread / 2));
+      add_anomaly(CauseKind::kShuntStatus, source.appliance_id, node, kBalanceMultiplier, get_fault_odds(row), sign)
+          .add_error(source.specified_power * nodes_[node].squared_magnitude, 1, square(kShuntPowerSpread / 2));
     } else if (is_reading && row.prior_odds < 1) {
       supplies_[node].has_load |= source.has_specified_power;
       add_meter(node, row, is_measured, sensor_id);
@@ -408,12 +408,9 @@ class TableBuilder {
         is_delivered ? row.variance + (square(kFaultResolution) * sum_entries(value * value)) : row.fault_variance;
     add_injection(node, to_complex(value), variance);
     const Vector2 distance = row.fallback - value;
-    Hypothesis fault = create_hypothesis(CauseKind::kSensorFault, sensor_id, node, get_fault_odds(row));
-    for (Index component = 0; component < 2; ++component) {
-      fault.add_error({{get_unknown(node, kBalanceMultiplier, component), 1}}, distance[component],
-                      row.fault_variance[component]);
-    }
-    anomalies_.push_back(std::move(fault));
+    add_anomaly(CauseKind::kSensorFault, sensor_id, node, kBalanceMultiplier, get_fault_odds(row))
+        .add_error(1, distance[0], row.fault_variance[0])
+        .add_error({0, 1}, distance[1], row.fault_variance[1]);
     if (!is_measured || !row.is_delivered(0)) return;
     // The density of its active power with supply, over that without.
     const double spread = variance[0] + row.fault_variance[0];
@@ -441,22 +438,20 @@ class TableBuilder {
     const std::size_t group = source.appliance_kind == ApplianceKind::kGenerator ? 1 : 0;
     for (const Coefficient& entry : create_direction(node, kBalanceMultiplier, base)) levels_[group].push_back(entry);
     levels_[2].push_back({get_unknown(node, kBalanceMultiplier, 1), std::sqrt(squared_size)});
-    Hypothesis change = create_hypothesis(CauseKind::kLoadChange, source.appliance_id, node, kLoadChangeOdds);
-    change.add_error(create_direction(node, kBalanceMultiplier, base), 0, square(2));
-    change.add_error({{get_unknown(node, kBalanceMultiplier, 1), 1}}, 0, square(0.5) * squared_size);
-    anomalies_.push_back(std::move(change));
+    add_anomaly(CauseKind::kLoadChange, source.appliance_id, node, kBalanceMultiplier, kLoadChangeOdds)
+        .add_error(base, 0, square(2))
+        .add_error({0, 1}, 0, square(0.5) * squared_size);
     // Any power that its bus can carry. A rejected reading tells which.
     const bool has_value = is_rejected && row.prior_odds < kInfinity;
-    Hypothesis large = create_hypothesis(CauseKind::kLoadChange, source.appliance_id, node,
+    Anomaly& large = add_anomaly(CauseKind::kLoadChange, source.appliance_id, node, kBalanceMultiplier,
                                          has_value ? 1 / row.prior_odds : kLargeLoadOdds);
     for (Index component = 0; component < 2; ++component) {
       const bool is_known = has_value && row.is_delivered(static_cast<int>(component));
-      large.add_error({{get_unknown(node, kBalanceMultiplier, component), 1}},
+      large.add_error(component == 0 ? Complex(1) : Complex(0, 1),
                       is_known ? row.value[component] - row.fallback[component] : 0,
                       is_known ? square(kFaultResolution * row.capacity) + row.variance[component]
                                : square(row.capacity / (1 + component)));
     }
-    anomalies_.push_back(std::move(large));
   }
 
   void add_load_factors(HypothesisTable& table) const {
@@ -471,7 +466,7 @@ class TableBuilder {
       Hypothesis level{.log_weight = compute_logarithm(kLoadLevelOdds)};
       level.add_error(levels_[group], 0, square(4 * sigma));
       level.equations[0].column = table.fixed.back()->equations[0].column;
-      table.anomalies.push_back(std::move(level));
+      table.level_changes.push_back(std::move(level));
     }
   }
 
@@ -481,9 +476,8 @@ class TableBuilder {
     if (branch.tap_step != 0) {
       const double rise = (is_child_at_to_end(index, to_vertex) ? -1 : 1) * branch.tap_step * node.squared_magnitude;
       const auto add_tap = [&](double share, double mean, double sigma) {
-        anomalies_.push_back(
-            create_hypothesis(CauseKind::kTapPosition, branch.id, index, share * get_fault_odds(row), 1));
-        anomalies_.back().add_error(create_direction(index, kDropMultiplier, rise), mean, square(sigma));
+        add_anomaly(CauseKind::kTapPosition, branch.id, index, kDropMultiplier, share * get_fault_odds(row), 1)
+            .add_error(rise, mean, square(sigma));
       };
       for (const double sign : {-1, 1}) add_tap(0.3, sign, 0.1);
       add_tap(0.4, 0, std::max(row.tap_range / std::abs(branch.tap_step) / 2, 2.0));
@@ -491,12 +485,11 @@ class TableBuilder {
     const double size = compute_magnitude(node.impedance);
     const Complex rise = size * std::conj(node.export_power);
     if (branch.kind != grid::BranchKind::kLine || compute_magnitude(rise) < kSmallestJointDrop) return;
-    Direction direction = create_direction(index, kDropMultiplier, rise);
-    direction.push_back({get_unknown(index, kBalanceMultiplier), -compute_squared_magnitude(rise) / size});
     // In multiples of the line's impedance.
     for (const double mean : {5, 20}) {
-      anomalies_.push_back(create_hypothesis(CauseKind::kBadJoint, branch.id, index, kJointOdds / 2, size));
-      anomalies_.back().add_error(direction, mean, square(mean / 2));
+      add_anomaly(CauseKind::kBadJoint, branch.id, index, kDropMultiplier, kJointOdds / 2, size)
+          .add_error(rise, mean, square(mean / 2))
+          .set_injection(-compute_squared_magnitude(rise) / size);
     }
   }
 
@@ -507,7 +500,7 @@ class TableBuilder {
   std::map<std::tuple<Id, grid::BranchKind, std::uint8_t>, std::size_t> tie_indices_;
   std::vector<TableTie> ties_;
   std::vector<Index> unknown_flow_nodes_;
-  std::vector<Hypothesis> anomalies_;
+  std::vector<Anomaly> anomalies_;
   std::array<Direction, 3> levels_;
   Direction losses_;
   // By node.

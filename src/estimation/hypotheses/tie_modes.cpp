@@ -55,12 +55,12 @@ class ModeFinder {
  private:
   // The free power of a closed tie hides these anomalies, and only the other side can reveal them.
   void add_anomaly_modes(const Explanation& loaded, std::span<const Index> path) {
-    std::vector<Hypothesis> candidates;
-    std::ranges::copy_if(table_.anomalies, std::back_inserter(candidates), [&](const Hypothesis& anomaly) {
-      if (!anomaly.cause || anomaly.cause->kind == CauseKind::kShuntStatus) return true;
-      return anomaly.equations[0].direction[0].unknown % kUnknownsPerNode >= kExport &&
-             std::ranges::count(path, anomaly.node) > 0;
-    });
+    std::vector<Hypothesis> candidates = table_.level_changes;
+    for (const Anomaly& anomaly : table_.anomalies) {
+      if (anomaly.get_kind() == CauseKind::kShuntStatus ||
+          (anomaly.get_quantity() == kExport && std::ranges::count(path, anomaly.get_node()) > 0))
+        candidates.push_back(anomaly.create_hypothesis());
+    }
     add_modes(TieState::kLoaded, rank_candidates(table_.model, loaded, candidates, -kModeLogRatio), kAnomalyModeLimit);
   }
 

@@ -48,14 +48,17 @@ class TreeModel {
   explicit TreeModel(std::vector<Node> nodes);
 
   [[nodiscard]] const std::vector<double>& get_means() const { return means_; }
-  // Returns an entry of the inverse of K. Both unknowns must be of one node.
+  // Returns a block of the inverse of K. `row` must not exceed `column`.
+  [[nodiscard]] const Matrix2& get_covariance(Index node, Index row, Index column) const {
+    static constexpr std::array kCorners{&Block::top_left, &Block::top_right, &Block::bottom_left,
+                                         &Block::bottom_right};
+    return covariances_[node][(row / 4) + (column / 4)].*kCorners[(row & 2U) + (column % 4 / 2)];
+  }
+  // Returns one entry. Both unknowns must be of one node.
   [[nodiscard]] double get_covariance(Index first, Index second) const {
     const Index row = std::min(first, second) % kUnknownsPerNode;
     const Index column = std::max(first, second) % kUnknownsPerNode;
-    const Block& block = covariances_[first / kUnknownsPerNode][(row / 4) + (column / 4)];
-    static constexpr std::array kCorners{&Block::top_left, &Block::top_right, &Block::bottom_left,
-                                         &Block::bottom_right};
-    return (block.*kCorners[(row & 2U) + (column % 4 / 2)])(static_cast<int>(row % 2), static_cast<int>(column % 2));
+    return get_covariance(first / kUnknownsPerNode, row, column)(static_cast<int>(row % 2), static_cast<int>(column % 2));
   }
   // Replaces `values` by its product with the inverse of K.
   void solve_system(std::span<double> values) const;

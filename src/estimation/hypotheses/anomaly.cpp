@@ -1,0 +1,68 @@
+#include "estimation/hypotheses/anomaly.h"
+
+#include <bit>
+#include <numbers>
+
+namespace gridse::estimation {
+namespace {
+
+// Returns at most log(abs(value)), and at most 0.06 less: the bits of a double interpolate it between powers of 2.
+double bound_logarithm(double value) {
+  const auto bits = std::bit_cast<std::int64_t>(std::abs(value)) - std::bit_cast<std::int64_t>(1.0);
+  return static_cast<double>(bits) * (std::numbers::ln2 * std::numeric_limits<double>::epsilon());
+}
+
+}  // namespace
+
+Hypothesis Anomaly::create_hypothesis() const {
+  Hypothesis hypothesis{cause_, node_, -(compute_logarithm(inverse_squared_weight_) + exponent_) / 2};
+  for (std::size_t index = 0; index < equation_count_; ++index) {
+    Direction direction;
+    for (Index component = 0; component < 2; ++component) {
+      if (const double weight = directions_[index][component]; weight != 0)
+        direction.push_back({get_unknown(node_, quantity_, component), weight});
+    }
+    if (index == 0 && injection_ != 0) direction.push_back({get_unknown(node_, kBalanceMultiplier), injection_});
+    hypothesis.equations.push_back({std::move(direction), curvatures_[index], targets_[index]});
+  }
+  return hypothesis;
+}
+
+double Anomaly::bound_gain(const TreeModel& model, std::span<const RankOneCorrection> corrections) const {
+  const Matrix2 rows = Matrix2::create_from_columns(directions_[0], directions_[1]).transpose();
+  const auto project = [&, pair = get_unknown(node_, quantity_),
+                        balance = get_unknown(node_, kBalanceMultiplier)](const std::vector<double>& values) {
+    return (rows * Vector2{values[pair], values[pair + 1]}) + Vector2{injection_ * values[balance], 0};
+  };
+  Vector2 diagonal{curvatures_[0], curvatures_[1]};
+  if (injection_ != 0) {
+    const Vector2 cross = model.get_covariance(node_, kBalanceMultiplier, quantity_) * directions_[0];
+    diagonal[0] += injection_ * ((2 * cross[0]) +
+                                 (injection_ * model.get_covariance(node_, kBalanceMultiplier, kBalanceMultiplier)(0, 0)));
+  }
+  Matrix2 system = rows.transform_covariance(model.get_covariance(node_, quantity_, quantity_)).add_diagonal(diagonal);
+  Vector2 residual = Vector2{targets_[0], targets_[1]} - project(model.get_means());
+  for (const RankOneCorrection& correction : corrections) {
+    const Vector2 projection = project(correction.column);
+    system = system - Matrix2::create_outer_product(projection, projection * correction.inverse_diagonal);
+    residual -= projection * correction.amplitude;
+  }
+  const double chi_square = system.invert().compute_quadratic_form(residual);
+  return -(bound_logarithm(inverse_squared_weight_ * system.compute_determinant()) + exponent_ + chi_square) / 2;
+}
+
+std::vector<Hypothesis> screen_anomalies(const Fit& fit, std::span<const Anomaly> anomalies, double min_gain) {
+  std::vector<const Anomaly*> supported;
+  run_vectorized<4>([&]<std::size_t>() {
+    const std::vector<RankOneCorrection> corrections = fit.compute_corrections();
+    for (const Anomaly& anomaly : anomalies) {
+      if (anomaly.bound_gain(fit.get_model(), corrections) > min_gain) supported.push_back(&anomaly);
+    }
+  });
+  std::vector<Hypothesis> hypotheses;
+  hypotheses.reserve(supported.size());
+  for (const Anomaly* const anomaly : supported) hypotheses.push_back(anomaly->create_hypothesis());
+  return hypotheses;
+}
+
+}  // namespace gridse::estimation

@@ -1,0 +1,68 @@
+#pragma once
+
+// A table has about three anomalies for each bus, and the readings support few. So they have a compact form, which is
+// screened without logarithms and allocations.
+
+#include "estimation/hypotheses/fit.h"
+
+namespace gridse::estimation {
+
+// A Hypothesis of one or two equations on one pair of a node's unknowns.
+class Anomaly {
+ public:
+  Anomaly(const Cause& cause, Index node, Quantity quantity, double odds)
+      : inverse_squared_weight_(1 / square(odds)), cause_(cause), node_(node), quantity_(quantity) {}
+
+  // As in Hypothesis. `weights` is the direction in the pair.
+  Anomaly& add_error(Complex weights, double mean, double variance) {
+    const double precision = 1 / variance;
+    inverse_squared_weight_ *= variance;
+    exponent_ += square(mean) * precision;
+    return add_equation(weights, -precision, -mean * precision);
+  }
+
+  // An observation of the model, with `value` and `variance`, has a further error with `fault_variance`.
+  Anomaly& add_fault(Complex weights, double value, double variance, double fault_variance) {
+    const double ratio = square(variance) / fault_variance;
+    inverse_squared_weight_ /= ratio;
+    return add_equation(weights, -variance - ratio, value);
+  }
+
+  // The first amplitude also injects this active power.
+  void set_injection(double power) { injection_ = power; }
+  void scale_odds(double factor) { inverse_squared_weight_ /= square(factor); }
+
+  [[nodiscard]] CauseKind get_kind() const { return cause_.kind; }
+  [[nodiscard]] Index get_node() const { return node_; }
+  [[nodiscard]] Quantity get_quantity() const { return quantity_; }
+  [[nodiscard]] Hypothesis create_hypothesis() const;
+
+  // Returns at least Fit::compute_gain, and at most 0.04 more. `corrections` are those of the fit.
+  [[nodiscard]] double bound_gain(const TreeModel& model, std::span<const RankOneCorrection> corrections) const;
+
+ private:
+  Anomaly& add_equation(Complex weights, double curvature, double target) {
+    directions_[equation_count_] = to_vector(weights);
+    curvatures_[equation_count_] = curvature;
+    targets_[equation_count_++] = target;
+    return *this;
+  }
+
+  // By equation. The initial values have no effect.
+  std::array<Vector2, 2> directions_{};
+  std::array<double, 2> curvatures_{1, 1};
+  std::array<double, 2> targets_{};
+  double injection_ = 0;
+  // Hypothesis::log_weight is -(log(inverse_squared_weight_) + exponent_) / 2.
+  double inverse_squared_weight_;
+  double exponent_ = 0;
+  Cause cause_;
+  Index node_;
+  Quantity quantity_;
+  std::uint8_t equation_count_ = 0;
+};
+
+// Returns those of `anomalies` whose gain beside `fit` may exceed `min_gain`.
+std::vector<Hypothesis> screen_anomalies(const Fit& fit, std::span<const Anomaly> anomalies, double min_gain);
+
+}  // namespace gridse::estimation
