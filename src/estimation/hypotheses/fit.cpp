@@ -5,14 +5,27 @@ namespace {
 
 constexpr double kLogRootOfTwoPi = 0.9189385332046727;
 
-double project_values(const Direction& direction, const std::vector<double>& values) {
+double project_values(const Direction& direction, const auto& values) {
   double sum = 0;
   for (const auto& [unknown, coefficient] : direction) sum += coefficient * values[unknown];
   return sum;
 }
 
-void add_direction(const Direction& direction, double amplitude, std::vector<double>& values) {
+void add_direction(const Direction& direction, double amplitude, auto& values) {
   for (const auto& [unknown, coefficient] : direction) values[unknown] += amplitude * coefficient;
+}
+
+Column solve_column(const TreeModel& model, const Direction& direction, std::span<const Index> path) {
+  constexpr std::size_t kUsualSumCount = 4;
+  Column column{path.empty() ? Column::kNodes : Column::kPath};
+  column.values.reserve((kUnknownsPerNode * model.get_node_count()) + kUsualSumCount);
+  column.values.resize(kUnknownsPerNode * model.get_node_count(), boost::container::default_init);
+  const std::span values(column.values.data(), column.values.size());
+  if (path.empty()) std::ranges::fill(values, 0);
+  for (const Index node : path) std::fill_n(&values[get_unknown(node, kPotential)], kUnknownsPerNode, 0);
+  add_direction(direction, 1, values);
+  path.empty() ? model.solve_system(values) : model.solve_path(values, path);
+  return column;
 }
 
 constexpr std::size_t get_row_start(std::size_t row) { return row * (row - 1) / 2; }
@@ -37,25 +50,33 @@ Hypothesis& Hypothesis::add_observation(Direction direction, double value, doubl
   return *this;
 }
 
-Member solve_columns(const TreeModel& model, Hypothesis hypothesis) {
+Member solve_columns(const TreeModel& model, Hypothesis hypothesis, std::span<const Index> path) {
   for (Equation& equation : hypothesis.equations) {
-    if (equation.column) continue;
-    std::vector<double> column(model.get_means().size());
-    add_direction(equation.direction, 1, column);
-    model.solve_system(column);
-    equation.column = std::make_shared<const std::vector<double>>(std::move(column));
+    if (!equation.column) equation.column = std::make_shared<const Column>(solve_column(model, equation.direction, path));
   }
   return std::make_shared<const Hypothesis>(std::move(hypothesis));
+}
+
+std::vector<Equation> add_sums(TreeModel& model, std::span<const Direction> directions) {
+  std::vector<Equation> equations;
+  for (const Direction& direction : directions) {
+    Column column = solve_column(model, direction, {});
+    column.extent = Column::kSums;
+    for (const Direction& other : directions) column.values.push_back(project_values(other, column.values));
+    equations.push_back({.direction = {{model.add_sum(project_values(direction, model.get_means())), 1}},
+                         .column = std::make_shared<const Column>(std::move(column))});
+  }
+  return equations;
 }
 
 Fit::Fit(const TreeModel& model, std::span<const Member> members) : model_(&model) {
   for (const Member& member : members) add_member(member);
 }
 
-double Fit::compute_covariance(const Equation& first, const Equation& second) const {
-  if (first.column && (!second.column || first.direction.size() >= second.direction.size()))
-    return project_values(second.direction, *first.column);
-  if (second.column) return project_values(first.direction, *second.column);
+inline double Fit::compute_covariance(const Equation& first, const Equation& second) const {
+  if (first.column && (!second.column || first.column->extent >= second.column->extent))
+    return project_values(second.direction, first.column->values);
+  if (second.column) return project_values(first.direction, second.column->values);
   double sum = 0;
   for (const Coefficient& row : first.direction) {
     for (const Coefficient& column : second.direction)
@@ -67,19 +88,22 @@ double Fit::compute_covariance(const Equation& first, const Equation& second) co
 double Fit::append_pivots(const Hypothesis& hypothesis) {
   double determinant = 1;
   double chi_square = 0;
-  thread_local std::vector<double> factors;  // the new row of L
+  const std::size_t size = pivots_.size() + hypothesis.equations.size();
+  // The new row of L.
+  boost::container::small_vector<double, kUsualSize> factors(size, boost::container::default_init);
+  lower_.resize(get_row_start(size), boost::container::default_init);
   for (const Equation& equation : hypothesis.equations) {
     double diagonal = compute_covariance(equation, equation) + equation.curvature;
     double residual = equation.target - project_values(equation.direction, model_->get_means());
-    factors.resize(pivots_.size());
-    for (std::size_t row = 0; row < pivots_.size(); ++row) {
+    double* const entries = lower_.data() + get_row_start(pivots_.size());
+    const double* earlier = lower_.data();
+    for (std::size_t row = 0; row < pivots_.size(); earlier += row++) {
       double entry = compute_covariance(*pivots_[row].equation, equation);
-      const double* const earlier = lower_.data() + get_row_start(row);
       for (std::size_t column = 0; column < row; ++column) entry -= earlier[column] * factors[column];
       factors[row] = entry * pivots_[row].inverse_diagonal;
       diagonal -= entry * factors[row];
       residual -= pivots_[row].residual * factors[row];
-      lower_.push_back(entry);
+      entries[row] = entry;
     }
     pivots_.push_back({&equation, 1 / diagonal, residual});
     // A pivot has the sign of its curvature, unless rounding errors dominate it.
@@ -91,8 +115,8 @@ double Fit::append_pivots(const Hypothesis& hypothesis) {
 }
 
 void Fit::truncate_pivots(std::size_t count) {
-  pivots_.resize(count);
-  lower_.resize(get_row_start(count));
+  pivots_.resize(count, boost::container::default_init);
+  lower_.resize(get_row_start(count), boost::container::default_init);
 }
 
 void Fit::add_member(Member member) { log_evidence_ += append_pivots(*members_.emplace_back(std::move(member))); }
@@ -145,7 +169,8 @@ std::vector<RankOneCorrection> Fit::compute_corrections() const {
   std::vector<RankOneCorrection> corrections;
   corrections.reserve(pivots_.size());
   for (const Pivot& pivot : pivots_) {
-    std::vector<double> column = *pivot.equation->column;
+    std::vector<double> column(pivot.equation->column->values.data(),
+ pivot.equation->column->values.data() + get_unknown(model_->get_node_count(), kPotential));
     for (const double* entry = lower_.data() + get_row_start(corrections.size());
          const RankOneCorrection& earlier : corrections) {
       const double factor = *entry++ * earlier.inverse_diagonal;
@@ -157,13 +182,22 @@ std::vector<RankOneCorrection> Fit::compute_corrections() const {
 }
 
 std::vector<double> Fit::compute_potentials() const {
-  std::vector<double> unknowns(model_->get_means().size());
-  for (std::size_t row = 0; const double amplitude : compute_amplitudes())
-    add_direction(pivots_[row++].equation->direction, amplitude, unknowns);
-  model_->solve_system(unknowns);
-  std::vector<double> potentials(unknowns.size() / kUnknownsPerNode);
-  for (Index node = 0; node < potentials.size(); ++node)
-    potentials[node] = model_->get_means()[get_unknown(node, kPotential)] + unknowns[get_unknown(node, kPotential)];
+  std::vector<double> potentials(model_->get_node_count());
+  const auto add_potentials = [&](double amplitude, const auto& values) {
+    for (Index node = 0; node < potentials.size(); ++node)
+      potentials[node] += amplitude * values[get_unknown(node, kPotential)];
+  };
+  add_potentials(1, model_->get_means());
+  Direction unsolved;
+  for (const Pivot* pivot = pivots_.data(); const double amplitude : compute_amplitudes()) {
+    const Equation& equation = *pivot++->equation;
+    if (equation.column && equation.column->extent != Column::kPath) {
+      add_potentials(amplitude, equation.column->values);
+    } else {
+      for (const auto& [unknown, value] : equation.direction) unsolved.push_back({unknown, amplitude * value});
+    }
+  }
+  if (!unsolved.empty()) add_potentials(1, solve_column(*model_, unsolved, {}).values);
   return potentials;
 }
 

@@ -17,12 +17,21 @@ struct Coefficient {
 };
 using Direction = boost::container::small_vector<Coefficient, 2>;
 
+// K^-1 g for a direction g.
+struct Column {
+  // Which entries are set: those of one path's nodes, those of all nodes, or those of the model's sums too.
+  enum Extent : std::uint8_t { kPath, kNodes, kSums };
+
+  Extent extent = kNodes;
+  boost::container::vector<double> values;
+};
+
 // Borders the model's system by one unknown, the amplitude t, and the row g'x + curvature t = target.
 struct Equation {
   Direction direction;  // g
   double curvature = 0;
   double target = 0;
-  std::shared_ptr<const std::vector<double>> column;  // K^-1 g, once it is solved
+  std::shared_ptr<const Column> column;  // once it is solved
 };
 
 struct Hypothesis {
@@ -48,8 +57,13 @@ struct Hypothesis {
 
 using Member = std::shared_ptr<const Hypothesis>;
 
-// Returns `hypothesis` with all its columns.
-Member solve_columns(const TreeModel& model, Hypothesis hypothesis);
+// Returns `hypothesis` with all its columns. With a `path` from a node to its root, it must be on that path, and so
+// must each equation of its fits that has no larger column.
+Member solve_columns(const TreeModel& model, Hypothesis hypothesis, std::span<const Index> path = {});
+
+// Adds a sum to `model` for each of the long `directions`. Returns equations with the short directions of those sums,
+// and with their columns.
+std::vector<Equation> add_sums(TreeModel& model, std::span<const Direction> directions);
 
 // A fit adds `amplitude` times `column` to the model's means, and subtracts the product of `column`, `inverse_diagonal`
 // and its transpose from the inverse of K.
@@ -71,7 +85,7 @@ class Fit {
   [[nodiscard]] std::pair<std::vector<double>, std::vector<double>> predict_values(const Hypothesis& probe);
 
   [[nodiscard]] const TreeModel& get_model() const { return *model_; }
-  [[nodiscard]] const std::vector<Member>& get_members() const { return members_; }
+  [[nodiscard]] std::size_t get_member_count() const { return members_.size(); }
   // Includes the members' prior odds, and is 0 without members.
   [[nodiscard]] double get_log_evidence() const { return log_evidence_; }
   [[nodiscard]] double compute_first_amplitude(std::size_t member_index) const;
@@ -95,9 +109,13 @@ class Fit {
   [[nodiscard]] std::vector<double> compute_amplitudes() const;
 
   const TreeModel* model_;
-  std::vector<Member> members_;
-  std::vector<Pivot> pivots_;
-  std::vector<double> lower_;  // the rows of L D, without the diagonal
+  // Few fits have more equations.
+  static constexpr std::size_t kUsualSize = 20;
+
+  boost::container::small_vector<Member, kUsualSize> members_;
+  boost::container::small_vector<Pivot, kUsualSize> pivots_;
+  // The rows of L D, without the diagonal.
+  boost::container::small_vector<double, kUsualSize * kUsualSize / 2> lower_;
   double log_evidence_ = 0;
 };
 

@@ -24,12 +24,7 @@ constexpr double kSmallestImpedanceTolerance = 0.02;
 constexpr double kCouplingShare = 0.2;
 constexpr double kPhaseDifferenceSigma = 0.004;
 
-Direction create_direction(Index node, Quantity quantity, Complex weights) {
-  Direction direction;
-  if (weights.real() != 0) direction.push_back({get_unknown(node, quantity), weights.real()});
-  if (weights.imag() != 0) direction.push_back({get_unknown(node, quantity, 1), weights.imag()});
-  return direction;
-}
+enum CommonFactor : std::uint8_t { kLoads, kGenerators, kReactivePowers, kLosses, kFactorCount };
 
 // Odds below the range of the learning are declared, and stand.
 double limit_odds(double odds) {
@@ -198,6 +193,11 @@ class TableBuilder {
     return anomalies_.emplace_back(cause, node, quantity, odds);
   }
 
+  void add_to_factor(CommonFactor factor, Index node, Complex power) {
+    if (power.real() != 0) factors_[factor].push_back({get_unknown(node, kBalanceMultiplier), power.real()});
+    if (power.imag() != 0) factors_[factor].push_back({get_unknown(node, kBalanceMultiplier, 1), power.imag()});
+  }
+
   void add_injection(Index node, Complex mean, Vector2 variance) {
     blocks_[node].bus_right_side.bottom += to_vector(mean);
     blocks_[node].bus.bottom_right += Matrix2::create_diagonal(-variance);
@@ -233,7 +233,7 @@ class TableBuilder {
                         Matrix2::create_outer_product(to_vector(node.impedance), power * (2 / node.squared_magnitude));
     block.branch.top_right = -impedance;
     block.branch.bottom_left = -impedance.transpose();
-    block.branch_right_side.top = Vector2{second_order * sum_entries(power * power) / 2, compute_angle(node.ratio)};
+    block.branch_right_side.top = Vector2{second_order * sum_entries(power * power) / 2, is_line ? 0 : compute_angle(node.ratio)};
 
     const bool is_calibrated = node.branch->correction.has_value();
     const double tolerance =
@@ -250,7 +250,7 @@ class TableBuilder {
                                  .add_diagonal(Vector2{is_line ? 0 : square(ratio_tolerance), 0} + variance);
     const Complex losses = node.impedance * squared_current;
     add_injection(node.parent, losses, Vector2{} + compute_squared_magnitude(2 * tolerance * losses));
-    std::ranges::copy(create_direction(node.parent, kBalanceMultiplier, losses), std::back_inserter(losses_));
+    add_to_factor(kLosses, node.parent, losses);
   }
 
   void add_rows(Index zone, std::span<const grid::Reading> readings) {
@@ -303,8 +303,7 @@ class TableBuilder {
     if (is_measured) {
       // The other phases feed an open conductor through the loads between them.
       const double dead_limit = model_.is_per_phase() ? 1 - kLargestModelError : kDeadVoltage;
-      supplies_[node].log_ratio +=
-          row.value[0] < dead_limit ? -compute_logarithm(kZeroFaultShare * odds) : compute_logarithm(odds);
+      supplies_[node].log_ratio += row.value[0] < dead_limit ? -compute_logarithm(kZeroFaultShare * odds) : log_fault_odds_;
     }
     if (std::abs(magnitude - 1) > kLargestModelError + kVoltageLevelSigma) return;
     const double variance =
@@ -414,11 +413,17 @@ class TableBuilder {
     if (!is_measured || !row.is_delivered(0)) return;
     // The density of its active power with supply, over that without.
     const double spread = variance[0] + row.fault_variance[0];
-    double ratio =
-        std::sqrt(variance[0] / spread) *
-        compute_exponential(std::min((square(value[0]) / variance[0]) - (square(distance[0]) / spread), 1e3) / 2);
+    const double exponent = ((square(value[0]) / variance[0]) - (square(distance[0]) / spread)) / 2;
     // An open conductor's backfeed leaves a load up to half of its power.
-    if (model_.is_per_phase() && std::abs(value[0]) < std::abs(row.fallback[0]) / 2) ratio = std::min(ratio, 1.0);
+    const bool may_be_backfed = model_.is_per_phase() && std::abs(value[0]) < std::abs(row.fallback[0]) / 2;
+    // Most readings are far from zero, and then only a fault explains them without supply.
+    constexpr double kCertainExponent = 20;
+    if (exponent > kCertainExponent) {
+      supplies_[node].log_ratio += may_be_backfed ? 0 : log_lowest_fault_odds_;
+      return;
+    }
+    const double ratio =
+        std::min(std::sqrt(variance[0] / spread) * compute_exponential(exponent), may_be_backfed ? 1 : kInfinity);
     const bool expects_power = to_complex(row.fallback) != Complex();
     supplies_[node].log_ratio -= compute_logarithm(
         std::clamp(std::lerp(ratio, 1.0, kIdleLoadProbability), expects_power ? 0.0 : 1.0, 1 / kLowestFaultOdds));
@@ -435,9 +440,8 @@ class TableBuilder {
     const Vector2 excess = (is_pseudo ? row.variance : row.fault_variance) - squared_size;
     add_injection(node, mean, (Vector2{square(0.05), square(0.12)} * squared_size) + (excess > 0 ? excess : Vector2{}));
     blocks_[node].bus.bottom_right += -Matrix2::create_outer_product(to_vector(base), to_vector(base) * square(0.3));
-    const std::size_t group = source.appliance_kind == ApplianceKind::kGenerator ? 1 : 0;
-    for (const Coefficient& entry : create_direction(node, kBalanceMultiplier, base)) levels_[group].push_back(entry);
-    levels_[2].push_back({get_unknown(node, kBalanceMultiplier, 1), std::sqrt(squared_size)});
+    add_to_factor(source.appliance_kind == ApplianceKind::kGenerator ? kGenerators : kLoads, node, base);
+    add_to_factor(kReactivePowers, node, {0, std::sqrt(squared_size)});
     add_anomaly(CauseKind::kLoadChange, source.appliance_id, node, kBalanceMultiplier, kLoadChangeOdds)
         .add_error(base, 0, square(2))
         .add_error({0, 1}, 0, square(0.5) * squared_size);
@@ -457,16 +461,22 @@ class TableBuilder {
   void add_load_factors(HypothesisTable& table) const {
     // A zone may have been linearized at another voltage level, and all lines share their temperature.
     constexpr double kLossLevelSigma = 0.2;
-    table.fixed.push_back(solve_columns(table.model, Hypothesis().add_error(losses_, 0, square(kLossLevelSigma))));
-    for (std::size_t group = 0; group < levels_.size(); ++group) {
-      if (levels_[group].empty()) continue;
-      const double sigma = std::array{kLoadLevelSigma, 0.5, 0.08}[group];
-      table.fixed.push_back(solve_columns(table.model, Hypothesis().add_error(levels_[group], 0, square(sigma))));
-      if (group == 0) table.load_factor = table.fixed.back();
-      Hypothesis level{.log_weight = compute_logarithm(kLoadLevelOdds)};
-      level.add_error(levels_[group], 0, square(4 * sigma));
-      level.equations[0].column = table.fixed.back()->equations[0].column;
-      table.level_changes.push_back(std::move(level));
+    constexpr std::array kSigmas{kLoadLevelSigma, 0.5, 0.08, kLossLevelSigma};
+    std::vector<Direction> directions;
+    std::ranges::copy_if(factors_, std::back_inserter(directions), [](const Direction& sum) { return !sum.empty(); });
+    const std::vector<Equation> sums = add_sums(table.model, directions);
+    for (std::size_t factor = 0, index = 0; factor < kFactorCount; ++factor) {
+      if (factors_[factor].empty()) continue;
+      const auto create_factor = [&](double log_odds, double sigma) {
+        Hypothesis hypothesis{.log_weight = log_odds};
+        hypothesis.add_error(sums[index].direction, 0, square(sigma)).equations[0].column = sums[index].column;
+        return hypothesis;
+      };
+      table.fixed.push_back(std::make_shared<const Hypothesis>(create_factor(0, kSigmas[factor])));
+      if (factor == kLoads) table.load_factor = table.fixed.back();
+      if (factor != kLosses)
+        table.level_changes.push_back(create_factor(compute_logarithm(kLoadLevelOdds), 4 * kSigmas[factor]));
+      ++index;
     }
   }
 
@@ -496,13 +506,14 @@ class TableBuilder {
   const FeederModel& model_;
   std::span<const Problem* const> problems_;
   const grid::Tolerances& tolerances_;
+  double log_fault_odds_ = compute_logarithm(limit_odds(tolerances_[Tolerance::kSensorFault]));
+  double log_lowest_fault_odds_ = compute_logarithm(kLowestFaultOdds);
   std::vector<std::vector<Index>> branch_nodes_;  // by zone and branch
   std::map<std::tuple<Id, grid::BranchKind, std::uint8_t>, std::size_t> tie_indices_;
   std::vector<TableTie> ties_;
   std::vector<Index> unknown_flow_nodes_;
   std::vector<Anomaly> anomalies_;
-  std::array<Direction, 3> levels_;
-  Direction losses_;
+  std::array<Direction, kFactorCount> factors_;
   // By node.
   std::vector<TableNode> nodes_;
   std::vector<TreeModel::Node> blocks_;

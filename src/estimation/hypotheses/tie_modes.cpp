@@ -11,13 +11,22 @@ constexpr std::size_t kAnomalyModeLimit = 4;
 // A mode is left out if its own feeder's readings favor another by this log ratio.
 constexpr double kModeLogRatio = 12;
 
+// The modes of an open tie differ only on its path. Returns nothing for a closed one, whose modes include shunts.
+std::vector<Index> list_solved_path(const HypothesisTable& table, const TableTie& tie) {
+  if (table.nodes[tie.leaf].branch->is_closed()) return {};
+  std::vector<Index> path = table.list_path(tie);
+  path.push_back(table.find_root(tie.leaf));
+  return path;
+}
+
 class ModeFinder {
  public:
   ModeFinder(const HypothesisTable& table, const TableTie& tie, const Explanation& reported)
       : table_(table),
         tie_(tie),
         pool_(reported.anomalies),
-        probe_(solve_columns(table.model, create_port_probe(table, tie))),
+        solved_path_(list_solved_path(table, tie)),
+        probe_(solve_columns(table.model, create_port_probe(table, tie), solved_path_)),
         origin_(reported.create_fit(table.model).get_log_evidence()) {}
 
   std::vector<TieMode> find_modes(Explanation loaded) && {
@@ -34,7 +43,7 @@ class ModeFinder {
       }
     }
     Explanation& changed = leaf.branch->is_closed() ? idle : loaded;
-    changed.fixed.push_back(solve_columns(table_.model, std::move(change)));
+    changed.fixed.push_back(solve_columns(table_.model, std::move(change), solved_path_));
     refine_anomalies(table_.model, pool_, changed);
     add_mode(TieState::kIdle, idle.create_fit(table_.model));
     add_mode(TieState::kLoaded, loaded.create_fit(table_.model));
@@ -93,6 +102,7 @@ class ModeFinder {
   const HypothesisTable& table_;
   const TableTie& tie_;
   std::span<const Member> pool_;
+  std::vector<Index> solved_path_;
   Member probe_;
   double origin_;
   std::vector<TieMode> modes_;

@@ -1,5 +1,8 @@
 #include "estimation/hypotheses/tree_model.h"
 
+#include <bit>
+#include <ranges>
+
 namespace gridse::estimation {
 namespace {
 
@@ -22,7 +25,7 @@ Block transform_block(const Matrix2& top, const Matrix2& bottom, const Block& bl
 }  // namespace
 
 TreeModel::TreeModel(std::vector<Node> nodes)
-    : factors_(nodes.size()), covariances_(nodes.size()), means_(kUnknownsPerNode * nodes.size()) {
+    : factors_(nodes.size(), boost::container::default_init), covariances_(nodes.size(), boost::container::default_init), means_(kUnknownsPerNode * nodes.size()) {
   run_vectorized<4>([&]<std::size_t>() {
     for (std::size_t index = nodes.size(); index-- > 0;) {
       const Node& node = nodes[index];
@@ -48,29 +51,44 @@ TreeModel::TreeModel(std::vector<Node> nodes)
   solve_system(means_);
 }
 
+void TreeModel::eliminate_node(std::size_t node, std::span<double> values) const {
+  const Factor& factor = factors_[node];
+  double* const bus = &values[get_unknown(node, kPotential)];
+  const Pair branch =
+      factor.inverse * load_pair(bus) - factor.message * load_pair(&values[get_unknown(node, kDropMultiplier)]);
+  store_pair(branch, bus);
+  if (factor.parent == kNoIndex) return;
+  double* const parent = &values[get_unknown(factor.parent, kPotential)];
+  store_pair(load_pair(parent) + Pair{factor.potential_gain * branch.top, factor.export_gain * branch.bottom}, parent);
+}
+
+void TreeModel::substitute_node(std::size_t node, std::span<double> values) const {
+  const Factor& factor = factors_[node];
+  double* const bus = &values[get_unknown(node, kPotential)];
+  double* const branch_values = &values[get_unknown(node, kDropMultiplier)];
+  const Pair parent = factor.parent == kNoIndex ? Pair{} : load_pair(&values[get_unknown(factor.parent, kPotential)]);
+  const Pair term{factor.potential_gain * parent.top, factor.export_gain.transpose() * parent.bottom};
+  const Pair branch = load_pair(bus) - factor.message * term;
+  store_pair(load_pair(branch_values) + term - factor.branch * branch, bus);
+  store_pair(branch, branch_values);
+}
+
 void TreeModel::solve_system(std::span<double> values) const {
-  const auto get_bus = [&](std::size_t node) { return &values[get_unknown(node, kPotential)]; };
-  const auto get_branch = [&](std::size_t node) { return &values[get_unknown(node, kDropMultiplier)]; };
   run_vectorized<4>([&]<std::size_t>() {
-    // Leaves at each bus the unknowns of its branch for a parent whose unknowns are 0.
-    for (std::size_t index = factors_.size(); index-- > 0;) {
-      const Factor& factor = factors_[index];
-      if (std::all_of(get_bus(index), get_bus(index) + kUnknownsPerNode, [](double value) { return value == 0; }))
-        continue;
-      const Pair branch = factor.inverse * load_pair(get_bus(index)) - factor.message * load_pair(get_branch(index));
-      store_pair(branch, get_bus(index));
-      if (factor.parent == kNoIndex) continue;
-      const Pair term{factor.potential_gain * branch.top, factor.export_gain * branch.bottom};
-      store_pair(load_pair(get_bus(factor.parent)) + term, get_bus(factor.parent));
+    for (std::size_t node = factors_.size(); node-- > 0;) {
+      std::uint64_t bits = 0;
+      for (const double value : values.subspan(get_unknown(node, kPotential)).first<kUnknownsPerNode>())
+        bits |= std::bit_cast<std::uint64_t>(value);
+      if (bits != 0) eliminate_node(node, values);
     }
-    for (std::size_t index = 0; index < factors_.size(); ++index) {
-      const Factor& factor = factors_[index];
-      const Pair parent = factor.parent == kNoIndex ? Pair{} : load_pair(get_bus(factor.parent));
-      const Pair term{factor.potential_gain * parent.top, factor.export_gain.transpose() * parent.bottom};
-      const Pair branch = load_pair(get_bus(index)) - factor.message * term;
-      store_pair(load_pair(get_branch(index)) + term - factor.branch * branch, get_bus(index));
-      store_pair(branch, get_branch(index));
-    }
+    for (std::size_t node = 0; node < factors_.size(); ++node) substitute_node(node, values);
+  });
+}
+
+void TreeModel::solve_path(std::span<double> values, std::span<const Index> path) const {
+  run_vectorized<4>([&]<std::size_t>() {
+    for (const Index node : path) eliminate_node(node, values);
+    for (const Index node : path | std::views::reverse) substitute_node(node, values);
   });
 }
 

@@ -11,6 +11,7 @@
 // t g'x + t^2 g' K^-1 g / 2. At a multiplier, t is an extra injection or an extra rise of the potential.
 
 #include <array>
+#include <boost/container/vector.hpp>
 #include <span>
 #include <vector>
 
@@ -47,7 +48,14 @@ class TreeModel {
 
   explicit TreeModel(std::vector<Node> nodes);
 
+  [[nodiscard]] std::size_t get_node_count() const { return factors_.size(); }
+  // Those of the nodes' unknowns, and then those of add_sum.
   [[nodiscard]] const std::vector<double>& get_means() const { return means_; }
+  // Returns the index of a further unknown with `mean`, which stands for a weighted sum of others.
+  Index add_sum(double mean) {
+    means_.push_back(mean);
+    return means_.size() - 1;
+  }
   // Returns a block of the inverse of K. `row` must not exceed `column`.
   [[nodiscard]] const Matrix2& get_covariance(Index node, Index row, Index column) const {
     static constexpr std::array kCorners{&Block::top_left, &Block::top_right, &Block::bottom_left,
@@ -62,6 +70,8 @@ class TreeModel {
   }
   // Replaces `values` by its product with the inverse of K.
   void solve_system(std::span<double> values) const;
+  // The same for values that are 0 outside `path`, which leads from a node to its root. No others are read or written.
+  void solve_path(std::span<double> values, std::span<const Index> path) const;
 
  private:
   // With M and E as the blocks of a bus and its branch after the elimination of its children:
@@ -74,9 +84,13 @@ class TreeModel {
     Matrix2 export_gain;
   };
 
-  std::vector<Factor> factors_;
+  // The steps of the two sweeps. The first leaves at a bus the unknowns of its branch if its parent's are 0.
+  void eliminate_node(std::size_t node, std::span<double> values) const;
+  void substitute_node(std::size_t node, std::span<double> values) const;
+
+  boost::container::vector<Factor> factors_;
   // Of the bus, of the bus with the branch, and of the branch.
-  std::vector<std::array<Block, 3>> covariances_;
+  boost::container::vector<std::array<Block, 3>> covariances_;
   std::vector<double> means_;
 };
 

@@ -30,7 +30,7 @@ class HypothesisScorer {
         const Fit fit = score.create_fit(table_.model);
         if (anomaly.cause.kind != CauseKind::kShuntStatus)
           anomaly.cause.estimated_offset *=
-              static_cast<float>(fit.compute_first_amplitude(fit.get_members().size() - 1));
+              static_cast<float>(fit.compute_first_amplitude(fit.get_member_count() - 1));
         if (rest.empty()) rest = score.rest->create_fit(table_.model).compute_potentials();
         if (anomalies.size() < kSolvedLimit) anomaly.magnitudes = compute_magnitudes(fit, rest);
       }
