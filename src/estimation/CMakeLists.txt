@@ -10,6 +10,8 @@ if(CMAKE_CXX_FLAGS MATCHES "sanitize=address")
   set_property(SOURCE level/lateral_smoother.cpp APPEND PROPERTY COMPILE_OPTIONS -fno-sanitize-address-use-after-scope
                -fno-sanitize=null,alignment,pointer-overflow,object-size)
 endif()
+# A vector load would wait for the scalar stores of the previous iteration.
+set_source_files_properties(hypotheses/fit.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-loop-vectorize)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   # The default tuning clears small structs with `rep stos`, which takes longer than computing their contents.
   target_compile_options(gridse_estimation PRIVATE -mtune=skylake)

@@ -115,7 +115,7 @@ void combine_zones(const FeederModel& model, FeederPass& pass, bool must_stack_r
     add_metered_head_power({&model, pass.zone_indices, pass.zones}, problem);
   std::vector<TieSide> tie_sides;
   if (std::optional<HypothesisTable> table = build_table(model, pass)) {
-    const Selection selection = explain_readings(table->model, table->anomalies, table->level_changes, {table->fixed});
+    const Selection selection = table->explain_readings();
     describe_supply(model, *table, selection.explanation, problem);
     tie_sides = describe_ties(model, *table, selection.explanation);
     pass.weighing = weigh_without_borders(model, std::move(*table), selection);

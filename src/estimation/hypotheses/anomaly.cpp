@@ -15,7 +15,7 @@ double bound_logarithm(double value) {
 }  // namespace
 
 Hypothesis Anomaly::create_hypothesis() const {
-  Hypothesis hypothesis{cause_, node_, -(compute_logarithm(inverse_squared_weight_) + exponent_) / 2};
+  Hypothesis hypothesis{cause_, node_, -(compute_logarithm(inverse_squared_weight_) + exponent_) / 2, {}, this};
   for (std::size_t index = 0; index < equation_count_; ++index) {
     Direction direction;
     for (Index component = 0; component < 2; ++component) {
@@ -28,35 +28,57 @@ Hypothesis Anomaly::create_hypothesis() const {
   return hypothesis;
 }
 
-double Anomaly::bound_gain(const TreeModel& model, std::span<const RankOneCorrection> corrections) const {
+double Anomaly::bound_gain(const TreeModel& model, const PivotColumns& pivots) const {
   const Matrix2 rows = Matrix2::create_from_columns(directions_[0], directions_[1]).transpose();
   const auto project = [&, pair = get_unknown(node_, quantity_),
-                        balance = get_unknown(node_, kBalanceMultiplier)](const std::vector<double>& values) {
+                        balance = get_unknown(node_, kBalanceMultiplier)](const double* values) {
     return (rows * Vector2{values[pair], values[pair + 1]}) + Vector2{injection_ * values[balance], 0};
   };
   Vector2 diagonal{curvatures_[0], curvatures_[1]};
   if (injection_ != 0) {
     const Vector2 cross = model.get_covariance(node_, kBalanceMultiplier, quantity_) * directions_[0];
-    diagonal[0] += injection_ * ((2 * cross[0]) +
-                                 (injection_ * model.get_covariance(node_, kBalanceMultiplier, kBalanceMultiplier)(0, 0)));
+    diagonal[0] +=
+        injection_ *
+        ((2 * cross[0]) + (injection_ * model.get_covariance(node_, kBalanceMultiplier, kBalanceMultiplier)(0, 0)));
   }
   Matrix2 system = rows.transform_covariance(model.get_covariance(node_, quantity_, quantity_)).add_diagonal(diagonal);
-  Vector2 residual = Vector2{targets_[0], targets_[1]} - project(model.get_means());
-  for (const RankOneCorrection& correction : corrections) {
-    const Vector2 projection = project(correction.column);
-    system = system - Matrix2::create_outer_product(projection, projection * correction.inverse_diagonal);
-    residual -= projection * correction.amplitude;
+  Vector2 residual = Vector2{targets_[0], targets_[1]} - project(model.get_means().data());
+  // Its rows of L D.
+  boost::container::small_vector<Vector2, kUsualPivotCount> entries(pivots.entries.size(),
+                                                                    boost::container::default_init);
+  const double* factor = pivots.lower.data();
+  for (std::size_t row = 0; const PivotColumns::Entry& pivot : pivots.entries) {
+    Vector2 entry = project(pivot.column);
+    for (std::size_t column = 0; column < row; ++column) entry -= entries[column] * *factor++;
+    entries[row++] = entry;
+    system = system - Matrix2::create_outer_product(entry, entry * pivot.inverse_diagonal);
+    residual -= entry * pivot.amplitude;
   }
   const double chi_square = system.invert().compute_quadratic_form(residual);
   return -(bound_logarithm(inverse_squared_weight_ * system.compute_determinant()) + exponent_ + chi_square) / 2;
 }
 
+std::vector<const Hypothesis*> screen_candidates(const Fit& fit, std::span<const Hypothesis> candidates,
+                                                 double min_gain) {
+  std::vector<const Hypothesis*> supported;
+  supported.reserve(candidates.size());
+  run_vectorized<4>([&]<std::size_t>() {
+    std::optional<PivotColumns> pivots;
+    for (const Hypothesis& candidate : candidates) {
+      if (candidate.compact_form != nullptr && !pivots) pivots = fit.list_pivot_columns();
+      if (candidate.compact_form == nullptr || candidate.compact_form->bound_gain(fit.get_model(), *pivots) > min_gain)
+        supported.push_back(&candidate);
+    }
+  });
+  return supported;
+}
+
 std::vector<Hypothesis> screen_anomalies(const Fit& fit, std::span<const Anomaly> anomalies, double min_gain) {
   std::vector<const Anomaly*> supported;
   run_vectorized<4>([&]<std::size_t>() {
-    const std::vector<RankOneCorrection> corrections = fit.compute_corrections();
+    const PivotColumns pivots = fit.list_pivot_columns();
     for (const Anomaly& anomaly : anomalies) {
-      if (anomaly.bound_gain(fit.get_model(), corrections) > min_gain) supported.push_back(&anomaly);
+      if (anomaly.bound_gain(fit.get_model(), pivots) > min_gain) supported.push_back(&anomaly);
     }
   });
   std::vector<Hypothesis> hypotheses;

@@ -37,8 +37,8 @@ class Anomaly {
   [[nodiscard]] Quantity get_quantity() const { return quantity_; }
   [[nodiscard]] Hypothesis create_hypothesis() const;
 
-  // Returns at least Fit::compute_gain, and at most 0.04 more. `corrections` are those of the fit.
-  [[nodiscard]] double bound_gain(const TreeModel& model, std::span<const RankOneCorrection> corrections) const;
+  // Returns at least Fit::compute_gain, and at most 0.04 more. `pivots` are those of the fit.
+  [[nodiscard]] double bound_gain(const TreeModel& model, const PivotColumns& pivots) const;
 
  private:
   Anomaly& add_equation(Complex weights, double curvature, double target) {
@@ -61,6 +61,10 @@ class Anomaly {
   Quantity quantity_;
   std::uint8_t equation_count_ = 0;
 };
+
+// Returns those of `candidates` whose gain beside `fit` may exceed `min_gain`, or that have no compact form.
+std::vector<const Hypothesis*> screen_candidates(const Fit& fit, std::span<const Hypothesis> candidates,
+                                                 double min_gain);
 
 // Returns those of `anomalies` whose gain beside `fit` may exceed `min_gain`.
 std::vector<Hypothesis> screen_anomalies(const Fit& fit, std::span<const Anomaly> anomalies, double min_gain);

@@ -87,7 +87,7 @@ bool shifts_head(std::span<const WeighedAnomaly> competition, Index head, double
 
 }  // namespace
 
-std::optional<Weighing> weigh_without_borders(const FeederModel& model, HypothesisTable table,
+std::optional<Weighing> weigh_without_borders(const FeederModel& model, HypothesisTable&& table,
                                               const Selection& selection) {
   if (model.borders.empty()) return weigh_hypotheses(model, std::move(table), selection, {});
   const Index head = model.borders[0].foreign_vertex;
@@ -95,7 +95,7 @@ std::optional<Weighing> weigh_without_borders(const FeederModel& model, Hypothes
   if (table.nodes[head].parent != kNoIndex || !std::ranges::all_of(model.borders, is_at_head)) return std::nullopt;
   Hypothesis probe;
   probe.add_observation({{get_unknown(head, kPotential), 1}}, 0, 1);
-  const auto [means, variances] = selection.explanation.create_fit(table.model).predict_values(probe);
+  const auto [means, variances] = selection.explanation.create_fit().predict_values(probe);
   if (!(variances[0] < square(kHeadMagnitudeSigma))) return std::nullopt;
   Weighing weighing = weigh_hypotheses(model, std::move(table), selection, {});
   weighing.head_potential = means[0];
@@ -121,7 +121,7 @@ bool is_confirmed_by_head(const FeederModel& model, const Weighing& weighing, st
                       weighing.head_variance + square(head->sigma);
 }
 
-Weighing weigh_with_borders(const FeederModel& model, HypothesisTable table, std::span<const ZoneSolution> zones,
+Weighing weigh_with_borders(const FeederModel& model, HypothesisTable&& table, std::span<const ZoneSolution> zones,
                             const Correction& correction) {
   std::vector<Member> observations;
   std::set<Index> tie_leaves;
@@ -151,7 +151,7 @@ Weighing weigh_with_borders(const FeederModel& model, HypothesisTable table, std
     observations.push_back(
         create_border_member(table, std::move(observation), std::sqrt(2 * std::numbers::pi) * kWrongPotentialSigma));
   }
-  const Selection selection = explain_readings(table.model, table.anomalies, table.level_changes, {table.fixed, std::move(observations)});
+  const Selection selection = table.explain_readings(std::move(observations));
   return weigh_hypotheses(model, std::move(table), selection, borders);
 }
 

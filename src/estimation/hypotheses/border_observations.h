@@ -8,14 +8,14 @@ namespace gridse::estimation {
 
 // On the way up. Returns nothing if the feeder has another border than its head, or if an observation of the head
 // could change the result.
-std::optional<Weighing> weigh_without_borders(const FeederModel& model, HypothesisTable table,
+std::optional<Weighing> weigh_without_borders(const FeederModel& model, HypothesisTable&& table,
                                               const Selection& selection);
 
 // On the way down: whether the head agrees with such a `weighing`, which then needs no second table.
 bool is_confirmed_by_head(const FeederModel& model, const Weighing& weighing, std::span<const ZoneSolution> zones);
 
 // Weighs the hypotheses of `table` with those observations. Like an anomaly, each of them may be removed.
-Weighing weigh_with_borders(const FeederModel& model, HypothesisTable table, std::span<const ZoneSolution> zones,
+Weighing weigh_with_borders(const FeederModel& model, HypothesisTable&& table, std::span<const ZoneSolution> zones,
                             const Correction& correction);
 
 }  // namespace gridse::estimation

@@ -52,7 +52,8 @@ Hypothesis& Hypothesis::add_observation(Direction direction, double value, doubl
 
 Member solve_columns(const TreeModel& model, Hypothesis hypothesis, std::span<const Index> path) {
   for (Equation& equation : hypothesis.equations) {
-    if (!equation.column) equation.column = std::make_shared<const Column>(solve_column(model, equation.direction, path));
+    if (!equation.column)
+      equation.column = std::make_shared<const Column>(solve_column(model, equation.direction, path));
   }
   return std::make_shared<const Hypothesis>(std::move(hypothesis));
 }
@@ -90,7 +91,7 @@ double Fit::append_pivots(const Hypothesis& hypothesis) {
   double chi_square = 0;
   const std::size_t size = pivots_.size() + hypothesis.equations.size();
   // The new row of L.
-  boost::container::small_vector<double, kUsualSize> factors(size, boost::container::default_init);
+  boost::container::small_vector<double, kUsualPivotCount> factors(size, boost::container::default_init);
   lower_.resize(get_row_start(size), boost::container::default_init);
   for (const Equation& equation : hypothesis.equations) {
     double diagonal = compute_covariance(equation, equation) + equation.curvature;
@@ -165,20 +166,15 @@ double Fit::compute_first_amplitude(std::size_t member_index) const {
   return compute_amplitudes()[pivot - pivots_.begin()];
 }
 
-std::vector<RankOneCorrection> Fit::compute_corrections() const {
-  std::vector<RankOneCorrection> corrections;
-  corrections.reserve(pivots_.size());
-  for (const Pivot& pivot : pivots_) {
-    std::vector<double> column(pivot.equation->column->values.data(),
- pivot.equation->column->values.data() + get_unknown(model_->get_node_count(), kPotential));
-    for (const double* entry = lower_.data() + get_row_start(corrections.size());
-         const RankOneCorrection& earlier : corrections) {
-      const double factor = *entry++ * earlier.inverse_diagonal;
-      for (std::size_t index = 0; index < column.size(); ++index) column[index] -= factor * earlier.column[index];
-    }
-    corrections.push_back({std::move(column), pivot.inverse_diagonal, pivot.residual * pivot.inverse_diagonal});
+PivotColumns Fit::list_pivot_columns() const {
+  PivotColumns columns;
+  for (const double* entry = lower_.data(); const Pivot& pivot : pivots_) {
+    for (const PivotColumns::Entry& earlier : columns.entries)
+      columns.lower.push_back(*entry++ * earlier.inverse_diagonal);
+    columns.entries.push_back(
+        {pivot.equation->column->values.data(), pivot.inverse_diagonal, pivot.residual * pivot.inverse_diagonal});
   }
-  return corrections;
+  return columns;
 }
 
 std::vector<double> Fit::compute_potentials() const {

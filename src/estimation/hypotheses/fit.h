@@ -11,6 +11,11 @@
 
 namespace gridse::estimation {
 
+class Anomaly;
+
+// Few fits have more equations.
+inline constexpr std::size_t kUsualPivotCount = 20;
+
 struct Coefficient {
   Index unknown = 0;
   double value = 0;
@@ -41,6 +46,7 @@ struct Hypothesis {
   // The log of its prior odds, plus the normalization of its equations.
   double log_weight = 0;
   boost::container::small_vector<Equation, 2> equations;
+  const Anomaly* compact_form = nullptr;  // in its table, if it has one
 
   // An extra term with the prior `mean` and `variance`, in a direction of multipliers.
   Hypothesis& add_error(Direction direction, double mean, double variance);
@@ -65,12 +71,17 @@ Member solve_columns(const TreeModel& model, Hypothesis hypothesis, std::span<co
 // and with their columns.
 std::vector<Equation> add_sums(TreeModel& model, std::span<const Direction> directions);
 
-// A fit adds `amplitude` times `column` to the model's means, and subtracts the product of `column`, `inverse_diagonal`
-// and its transpose from the inverse of K.
-struct RankOneCorrection {
-  std::vector<double> column;
-  double inverse_diagonal = 0;
-  double amplitude = 0;
+// The factorization of a fit, in the form that the screening of many small hypotheses reads.
+struct PivotColumns {
+  struct Entry {
+    const double* column = nullptr;
+    double inverse_diagonal = 0;
+    double amplitude = 0;  // if no later pivot existed
+  };
+
+  boost::container::small_vector<Entry, kUsualPivotCount> entries;
+  // The rows of L, without the diagonal.
+  boost::container::small_vector<double, kUsualPivotCount * kUsualPivotCount / 2> lower;
 };
 
 // The equations without a column, of all members and of the arguments of one call, must be at one node.
@@ -89,8 +100,8 @@ class Fit {
   // Includes the members' prior odds, and is 0 without members.
   [[nodiscard]] double get_log_evidence() const { return log_evidence_; }
   [[nodiscard]] double compute_first_amplitude(std::size_t member_index) const;
-  // Returns one for each equation. All must have their columns.
-  [[nodiscard]] std::vector<RankOneCorrection> compute_corrections() const;
+  // Each equation must have a column for all nodes.
+  [[nodiscard]] PivotColumns list_pivot_columns() const;
   // Returns the first component of the potential of each node.
   [[nodiscard]] std::vector<double> compute_potentials() const;
 
@@ -109,13 +120,10 @@ class Fit {
   [[nodiscard]] std::vector<double> compute_amplitudes() const;
 
   const TreeModel* model_;
-  // Few fits have more equations.
-  static constexpr std::size_t kUsualSize = 20;
-
-  boost::container::small_vector<Member, kUsualSize> members_;
-  boost::container::small_vector<Pivot, kUsualSize> pivots_;
+  boost::container::small_vector<Member, kUsualPivotCount> members_;
+  boost::container::small_vector<Pivot, kUsualPivotCount> pivots_;
   // The rows of L D, without the diagonal.
-  boost::container::small_vector<double, kUsualSize * kUsualSize / 2> lower_;
+  boost::container::small_vector<double, kUsualPivotCount * kUsualPivotCount / 2> lower_;
   double log_evidence_ = 0;
 };
 

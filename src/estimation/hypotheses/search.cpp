@@ -26,31 +26,31 @@ Explanation remove_anomaly(Explanation explanation, std::size_t index) {
   return explanation;
 }
 
-std::vector<Competition> select_anomalies(const TreeModel& model, std::span<const Hypothesis> candidates,
-                                          Explanation& explanation) {
+std::vector<Competition> select_anomalies(std::span<const Hypothesis> candidates, Explanation& explanation) {
   std::vector<Competition> competitions;
   bool has_changed = true;
   for (int round = 0; round < kRoundLimit && std::exchange(has_changed, false); ++round) {
     std::vector<ScoredCandidate> additions;
     while (explanation.anomalies.size() < kAnomalyLimit) {
-      additions = rank_candidates(model, explanation, candidates, kAdditionLogOdds);
-      if (additions.empty() || additions[0].log_evidence < explanation.create_fit(model).get_log_evidence()) break;
-      explanation.anomalies.push_back(solve_columns(model, *std::exchange(additions, {})[0].candidate));
+      additions = rank_candidates(explanation, candidates, kAdditionLogOdds);
+      if (additions.empty() || additions[0].log_evidence < explanation.create_fit().get_log_evidence()) break;
+      explanation.anomalies.push_back(
+          solve_columns(explanation.fixed->get_model(), *std::exchange(additions, {})[0].candidate));
     }
     const std::size_t count = explanation.anomalies.size();
-    double log_evidence = refine_anomalies(model, {}, explanation);
+    double log_evidence = refine_anomalies({}, explanation);
     has_changed = explanation.anomalies.size() != count;
     competitions.assign(explanation.anomalies.size(), {});
     for (std::size_t index = 0; index < competitions.size(); ++index) {
       if (!explanation.anomalies[index]->cause) continue;
       auto& [ranking, log_total] = competitions[index];
       Explanation reduced = remove_anomaly(explanation, index);
-      const double own_gain = log_evidence - reduced.create_fit(model).get_log_evidence();
-      ranking = rank_candidates(model, reduced, candidates, std::max(own_gain, 0.0) + kCompetitorLogOdds);
-      log_total = refine_anomalies(model, {}, reduced);
+      const double own_gain = log_evidence - reduced.create_fit().get_log_evidence();
+      ranking = rank_candidates(reduced, candidates, std::max(own_gain, 0.0) + kCompetitorLogOdds);
+      log_total = refine_anomalies({}, reduced);
       for (const ScoredCandidate& score : ranking) log_total = add_logarithms(log_total, score.log_evidence);
       if (ranking.empty() || ranking[0].log_evidence < log_evidence + kSmallestGain) continue;
-      explanation.anomalies[index] = solve_columns(model, *ranking[0].candidate);
+      explanation.anomalies[index] = solve_columns(explanation.fixed->get_model(), *ranking[0].candidate);
       log_evidence = ranking[0].log_evidence;
       has_changed = true;
     }
@@ -75,39 +75,45 @@ Explanation merge_competitors(Explanation explanation, std::span<const Competiti
 
 }  // namespace
 
-Fit Explanation::create_fit(const TreeModel& model) const {
-  Fit fit(model, fixed);
+void Explanation::add_fixed(Member member) {
+  const auto fit = std::make_shared<Fit>(*fixed);
+  fit->add_member(std::move(member));
+  fixed = fit;
+}
+
+Fit Explanation::create_fit() const {
+  Fit fit = *fixed;
   for (const Member& member : anomalies) fit.add_member(member);
   return fit;
 }
 
-Fit ScoredCandidate::create_fit(const TreeModel& model) const {
-  Fit fit = rest->create_fit(model);
+Fit ScoredCandidate::create_fit() const {
+  Fit fit = rest->create_fit();
   fit.add_member(std::make_shared<const Hypothesis>(*candidate));
   return fit;
 }
 
-std::vector<ScoredCandidate> rank_candidates(const TreeModel& model, const Explanation& explanation,
-                                             std::span<const Hypothesis> candidates, double min_gain) {
-  const auto rest = std::make_shared<const Explanation>(explanation);
-  Fit fit = explanation.create_fit(model);
+std::vector<ScoredCandidate> rank_candidates(const Explanation& explanation, std::span<const Hypothesis> candidates,
+                                             double min_gain) {
+  std::shared_ptr<const Explanation> rest;
+  Fit fit = explanation.create_fit();
   std::vector<ScoredCandidate> ranking;
-  for (const Hypothesis& candidate : candidates) {
-    const double gain = fit.compute_gain(candidate);
-    if (gain > min_gain && !is_excluded(explanation, candidate))
-      ranking.push_back({&candidate, fit.get_log_evidence() + gain, rest});
+  for (const Hypothesis* const candidate : screen_candidates(fit, candidates, min_gain)) {
+    const double gain = fit.compute_gain(*candidate);
+    if (!(gain > min_gain) || is_excluded(explanation, *candidate)) continue;
+    if (!rest) rest = std::make_shared<const Explanation>(explanation);
+    ranking.push_back({candidate, fit.get_log_evidence() + gain, rest});
   }
   sort_by_evidence(ranking);
   return ranking;
 }
 
-double refine_anomalies(const TreeModel& model, std::span<const Member> pool, Explanation& explanation) {
-  const Fit start(model, explanation.fixed);
+double refine_anomalies(std::span<const Member> pool, Explanation& explanation) {
   std::vector<Member>& anomalies = explanation.anomalies;
   for (std::size_t step = 0;; ++step) {
     // The evidence after the best change, and the anomaly that it adds or removes.
     std::pair<double, Member> best{-kInfinity, nullptr};
-    Fit fit = start;
+    Fit fit = *explanation.fixed;
     for (std::size_t index = 0; index < anomalies.size(); fit.add_member(anomalies[index++])) {
       Fit reduced = fit;
       for (const Member& member : std::span(anomalies).subspan(index + 1)) reduced.add_member(member);
@@ -123,12 +129,13 @@ double refine_anomalies(const TreeModel& model, std::span<const Member> pool, Ex
   }
 }
 
-Selection explain_readings(const TreeModel& model, std::span<const Anomaly> anomalies, std::span<const Hypothesis> levels, Explanation start) {
-  Fit fit = start.create_fit(model);
+Selection select_explanation(std::span<const Anomaly> anomalies, std::span<const Hypothesis> levels,
+                             Explanation start) {
+  Fit fit = start.create_fit();
   Selection selection{.candidates = screen_anomalies(fit, anomalies, kAdditionLogOdds), .explanation = start};
   std::ranges::copy_if(levels, std::back_inserter(selection.candidates),
                        [&](const Hypothesis& level) { return fit.compute_gain(level) > kAdditionLogOdds; });
-  selection.competitions = select_anomalies(model, selection.candidates, selection.explanation);
+  selection.competitions = select_anomalies(selection.candidates, selection.explanation);
   std::erase_if(start.anomalies,
                 [&](const Member& member) { return std::ranges::count(selection.explanation.anomalies, member) > 0; });
   selection.explanation = merge_competitors(std::move(selection.explanation), selection.competitions);
@@ -137,8 +144,9 @@ Selection explain_readings(const TreeModel& model, std::span<const Anomaly> anom
   return selection;
 }
 
-std::vector<ScoredCandidate> score_changes(const TreeModel& model, std::span<const Member> pool,
-                                           const Explanation& explanation, std::span<const Hypothesis> changes) {
+std::vector<ScoredCandidate> score_changes(std::span<const Member> pool, const Explanation& explanation,
+                                           std::span<const Hypothesis> changes) {
+  if (changes.empty()) return {};
   std::vector<ScoredCandidate> scores(changes.size(), {nullptr, -kInfinity});
   std::vector<std::vector<Member>> tested_sets;
   // Anomalies hide where a change acts, and without them an unrelated fault dominates. So both sets are starts.
@@ -147,15 +155,15 @@ std::vector<ScoredCandidate> score_changes(const TreeModel& model, std::span<con
       const auto is_current = [&](const auto& set) { return std::ranges::is_permutation(set, current.anomalies); };
       if (std::ranges::any_of(tested_sets, is_current)) break;
       tested_sets.push_back(current.anomalies);
-      const auto ranking = rank_candidates(model, current, changes, -kInfinity);
+      const auto ranking = rank_candidates(current, changes, -kInfinity);
       for (const ScoredCandidate& entry : ranking) {
         ScoredCandidate& score = scores[entry.candidate - changes.data()];
         if (entry.log_evidence > score.log_evidence) score = entry;
       }
       if (ranking.empty() || pool.empty()) break;
-      current.fixed.push_back(std::make_shared<const Hypothesis>(*ranking[0].candidate));
-      refine_anomalies(model, pool, current);
-      current.fixed.pop_back();
+      current.add_fixed(std::make_shared<const Hypothesis>(*ranking[0].candidate));
+      refine_anomalies(pool, current);
+      current.fixed = explanation.fixed;
     }
   }
   std::erase_if(scores, [](const ScoredCandidate& score) { return score.candidate == nullptr; });

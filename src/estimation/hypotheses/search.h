@@ -7,10 +7,11 @@
 namespace gridse::estimation {
 
 struct Explanation {
-  std::vector<Member> fixed;      // what the topology and the prior require
-  std::vector<Member> anomalies;  // each may be removed
+  std::shared_ptr<const Fit> fixed;  // of what the topology and the prior require
+  std::vector<Member> anomalies;     // each may be removed
 
-  [[nodiscard]] Fit create_fit(const TreeModel& model) const;
+  void add_fixed(Member member);
+  [[nodiscard]] Fit create_fit() const;
 };
 
 // One of a list of candidates, with the anomalies that remain probable beside it.
@@ -20,12 +21,12 @@ struct ScoredCandidate {
   std::shared_ptr<const Explanation> rest;
 
   // The candidate is its last member.
-  [[nodiscard]] Fit create_fit(const TreeModel& model) const;
+  [[nodiscard]] Fit create_fit() const;
 };
 
 // Returns those of `candidates` that no anomaly excludes and whose gain exceeds `min_gain`, the best first.
-std::vector<ScoredCandidate> rank_candidates(const TreeModel& model, const Explanation& explanation,
-                                             std::span<const Hypothesis> candidates, double min_gain);
+std::vector<ScoredCandidate> rank_candidates(const Explanation& explanation, std::span<const Hypothesis> candidates,
+                                             double min_gain);
 
 // The candidates that could stand in place of one anomaly, itself included, the best first.
 struct Competition {
@@ -45,13 +46,13 @@ struct Selection {
 };
 
 // Adds, removes and replaces the anomalies of `start` while that raises the evidence. `levels` are further candidates.
-Selection explain_readings(const TreeModel& model, std::span<const Anomaly> anomalies, std::span<const Hypothesis> levels, Explanation start);
+Selection select_explanation(std::span<const Anomaly> anomalies, std::span<const Hypothesis> levels, Explanation start);
 
 // Removes anomalies, and adds those of `pool`, while that raises the evidence. Returns the log evidence.
-double refine_anomalies(const TreeModel& model, std::span<const Member> pool, Explanation& explanation);
+double refine_anomalies(std::span<const Member> pool, Explanation& explanation);
 
 // Scores each of the topology `changes` without the anomalies that it explains. The best is first.
-std::vector<ScoredCandidate> score_changes(const TreeModel& model, std::span<const Member> pool,
-                                           const Explanation& explanation, std::span<const Hypothesis> changes);
+std::vector<ScoredCandidate> score_changes(std::span<const Member> pool, const Explanation& explanation,
+                                           std::span<const Hypothesis> changes);
 
 }  // namespace gridse::estimation

@@ -45,6 +45,7 @@ double HypothesisTable::compute_loop_determinant(const TableTie& tie) const {
 
 Hypothesis HypothesisTable::create_opening(Index node, double odds, double path_determinant) const {
   Hypothesis opening = create_hypothesis(CauseKind::kOpenBranch, nodes[node].branch->id, node, odds / path_determinant);
+  opening.equations.reserve(4);
   for (Index component = 0; component < 2; ++component) {
     opening.add_free_term({{get_unknown(node, kDropMultiplier, component), 1}}, kPotentialRange);
     opening.add_observation({{get_unknown(node, kExport, component), 1}}, 0,

@@ -50,8 +50,14 @@ struct HypothesisTable {
   std::vector<Member> fixed;
   std::vector<Anomaly> anomalies;
   std::vector<Hypothesis> level_changes;  // the heavy tail of each load factor
-  Member load_factor;                    // one of `fixed`, or null if no load has a prior
-  std::vector<SupplyReadings> supplies;  // by node
+  Member load_factor;                     // one of `fixed`, or null if no load has a prior
+  std::vector<SupplyReadings> supplies;   // by node
+
+  // Starts from the anomalies `observations`.
+  [[nodiscard]] Selection explain_readings(std::vector<Member> observations = {}) const {
+    return select_explanation(anomalies, level_changes,
+                              {std::make_shared<const Fit>(model, fixed), std::move(observations)});
+  }
 
   [[nodiscard]] Index find_root(Index node) const;
   // Returns the nodes whose branches lead from the leaf of `tie` to its other node, or else to the root.

@@ -37,16 +37,23 @@ class TableBuilder {
  public:
   TableBuilder(const FeederModel& model, std::span<const Problem* const> problems, const grid::Tolerances& tolerances)
       : model_(model), problems_(problems), tolerances_(tolerances), branch_nodes_(model.tree.branch_vertices) {
+    nodes_.reserve(model.tree.vertices.size() + kTieLimit);
     for (const FeederTree::Vertex& vertex : model.tree.vertices) {
       TableNode& node = nodes_.emplace_back(TableNode{.parent = vertex.parent, .branch = vertex.branch});
       if (vertex.branch == nullptr) continue;
       node.ratio = vertex.ratio;
       node.impedance = vertex.impedance;
-      node.capacity = compute_capacity(*vertex.branch);
+    }
+    for (Index zone = 0; zone < branch_nodes_.size(); ++zone) {
+      for (const float* capacity = model.tree.branch_capacities[zone].data(); const Index node : branch_nodes_[zone]) {
+        if (node != kNoIndex) nodes_[node].capacity = *capacity;
+        ++capacity;
+      }
     }
     visit_zones([&](Index zone) { add_buses(zone); });
     visit_zones([&](Index zone) { add_branches(zone); });
     select_ties();
+    factors_[kLosses].reserve(2 * nodes_.size());
     blocks_.resize(nodes_.size());
     supplies_.resize(nodes_.size());
     has_balance_.resize(nodes_.size());
@@ -60,8 +67,11 @@ class TableBuilder {
     for (Index node = 0; node < nodes_.size(); ++node) {
       if (!has_balance_[node]) add_injection(node, {}, Vector2{} + square(nodes_[node].capacity));
     }
-    HypothesisTable table{.nodes = std::move(nodes_), .model = TreeModel(std::move(blocks_)), .ties = std::move(ties_),
-                          .anomalies = std::move(anomalies_), .supplies = std::move(supplies_)};
+    HypothesisTable table{.nodes = std::move(nodes_),
+                          .model = TreeModel(std::move(blocks_)),
+                          .ties = std::move(ties_),
+                          .anomalies = std::move(anomalies_),
+                          .supplies = std::move(supplies_)};
     add_load_factors(table);
     for (const TableTie& tie : table.ties) {
       if (tie.other_node != kNoIndex && table.nodes[tie.leaf].branch->is_closed())
@@ -188,7 +198,9 @@ class TableBuilder {
 
   // `offset` is that of its cause per unit of amplitude.
   Anomaly& add_anomaly(CauseKind kind, Id element_id, Index node, Quantity quantity, double odds, double offset = 0) {
-    const Cause cause{.kind = kind, .element_id = element_id, .estimated_offset = static_cast<float>(offset),
+    const Cause cause{.kind = kind,
+                      .element_id = element_id,
+                      .estimated_offset = static_cast<float>(offset),
                       .conductor = nodes_[node].conductor};
     return anomalies_.emplace_back(cause, node, quantity, odds);
   }
@@ -233,7 +245,8 @@ class TableBuilder {
                         Matrix2::create_outer_product(to_vector(node.impedance), power * (2 / node.squared_magnitude));
     block.branch.top_right = -impedance;
     block.branch.bottom_left = -impedance.transpose();
-    block.branch_right_side.top = Vector2{second_order * sum_entries(power * power) / 2, is_line ? 0 : compute_angle(node.ratio)};
+    block.branch_right_side.top =
+        Vector2{second_order * sum_entries(power * power) / 2, is_line ? 0 : compute_angle(node.ratio)};
 
     const bool is_calibrated = node.branch->correction.has_value();
     const double tolerance =
@@ -303,7 +316,8 @@ class TableBuilder {
     if (is_measured) {
       // The other phases feed an open conductor through the loads between them.
       const double dead_limit = model_.is_per_phase() ? 1 - kLargestModelError : kDeadVoltage;
-      supplies_[node].log_ratio += row.value[0] < dead_limit ? -compute_logarithm(kZeroFaultShare * odds) : log_fault_odds_;
+      supplies_[node].log_ratio +=
+          row.value[0] < dead_limit ? -compute_logarithm(kZeroFaultShare * odds) : log_fault_odds_;
     }
     if (std::abs(magnitude - 1) > kLargestModelError + kVoltageLevelSigma) return;
     const double variance =
@@ -448,7 +462,7 @@ class TableBuilder {
     // Any power that its bus can carry. A rejected reading tells which.
     const bool has_value = is_rejected && row.prior_odds < kInfinity;
     Anomaly& large = add_anomaly(CauseKind::kLoadChange, source.appliance_id, node, kBalanceMultiplier,
-                                         has_value ? 1 / row.prior_odds : kLargeLoadOdds);
+                                 has_value ? 1 / row.prior_odds : kLargeLoadOdds);
     for (Index component = 0; component < 2; ++component) {
       const bool is_known = has_value && row.is_delivered(static_cast<int>(component));
       large.add_error(component == 0 ? Complex(1) : Complex(0, 1),

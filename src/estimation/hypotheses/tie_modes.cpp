@@ -11,9 +11,8 @@ constexpr std::size_t kAnomalyModeLimit = 4;
 // A mode is left out if its own feeder's readings favor another by this log ratio.
 constexpr double kModeLogRatio = 12;
 
-// The modes of an open tie differ only on its path. Returns nothing for a closed one, whose modes include shunts.
+// Only a shunt makes the modes of a tie differ outside these nodes.
 std::vector<Index> list_solved_path(const HypothesisTable& table, const TableTie& tie) {
-  if (table.nodes[tie.leaf].branch->is_closed()) return {};
   std::vector<Index> path = table.list_path(tie);
   path.push_back(table.find_root(tie.leaf));
   return path;
@@ -27,7 +26,7 @@ class ModeFinder {
         pool_(reported.anomalies),
         solved_path_(list_solved_path(table, tie)),
         probe_(solve_columns(table.model, create_port_probe(table, tie), solved_path_)),
-        origin_(reported.create_fit(table.model).get_log_evidence()) {}
+        origin_(reported.create_fit().get_log_evidence()) {}
 
   std::vector<TieMode> find_modes(Explanation loaded) && {
     const TableNode& leaf = table_.nodes[tie_.leaf];
@@ -43,10 +42,10 @@ class ModeFinder {
       }
     }
     Explanation& changed = leaf.branch->is_closed() ? idle : loaded;
-    changed.fixed.push_back(solve_columns(table_.model, std::move(change), solved_path_));
-    refine_anomalies(table_.model, pool_, changed);
-    add_mode(TieState::kIdle, idle.create_fit(table_.model));
-    add_mode(TieState::kLoaded, loaded.create_fit(table_.model));
+    changed.add_fixed(solve_columns(table_.model, std::move(change), solved_path_));
+    refine_anomalies(pool_, changed);
+    add_mode(TieState::kIdle, idle.create_fit());
+    add_mode(TieState::kLoaded, loaded.create_fit());
     std::vector<Index> path = table_.list_path(tie_);
     if (leaf.branch->is_closed()) add_anomaly_modes(loaded, path);
     // An opening above another closed tie leaves this one's power undetermined, so only the path below that counts.
@@ -57,7 +56,7 @@ class ModeFinder {
     }
     std::vector<Hypothesis> openings;
     for (const Index node : std::span(path).subspan(1)) openings.push_back(table_.create_opening(node, 1));
-    add_modes(TieState::kSupplied, score_changes(table_.model, pool_, loaded, openings), kOpeningModeLimit);
+    add_modes(TieState::kSupplied, score_changes(pool_, loaded, openings), kOpeningModeLimit);
     return std::move(modes_);
   }
 
@@ -70,14 +69,18 @@ class ModeFinder {
           (anomaly.get_quantity() == kExport && std::ranges::count(path, anomaly.get_node()) > 0))
         candidates.push_back(anomaly.create_hypothesis());
     }
-    add_modes(TieState::kLoaded, rank_candidates(table_.model, loaded, candidates, -kModeLogRatio), kAnomalyModeLimit);
+    add_modes(TieState::kLoaded, rank_candidates(loaded, candidates, -kModeLogRatio), kAnomalyModeLimit);
   }
 
   void add_modes(TieState state, std::span<const ScoredCandidate> ranking, std::size_t limit) {
     for (const ScoredCandidate& entry : ranking.first(std::min(limit, ranking.size()))) {
       if (entry.log_evidence < std::max(origin_, ranking[0].log_evidence) - kModeLogRatio) return;
-      add_mode(state, entry.create_fit(table_.model),
-               state == TieState::kSupplied ? entry.candidate->cause->element_id : 0);
+      const Hypothesis& candidate = *entry.candidate;
+      Fit fit = entry.rest->create_fit();
+      fit.add_member(candidate.cause && candidate.cause->kind == CauseKind::kShuntStatus
+                         ? solve_columns(table_.model, candidate)
+                         : std::make_shared<const Hypothesis>(candidate));
+      add_mode(state, std::move(fit), state == TieState::kSupplied ? candidate.cause->element_id : 0);
     }
   }
 
@@ -125,7 +128,8 @@ Hypothesis create_port_probe(const HypothesisTable& table, const TableTie& tie) 
   return probe;
 }
 
-std::vector<TieSide> describe_ties(const FeederModel& model, const HypothesisTable& table, const Explanation& explanation) {
+std::vector<TieSide> describe_ties(const FeederModel& model, const HypothesisTable& table,
+                                   const Explanation& explanation) {
   std::vector<TieSide> sides;
   for (const TableTie& tie : table.ties) {
     if (tie.other_node != kNoIndex) continue;

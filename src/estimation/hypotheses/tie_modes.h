@@ -11,6 +11,7 @@ namespace gridse::estimation {
 Hypothesis create_port_probe(const HypothesisTable& table, const TableTie& tie);
 
 // Returns a side for each tie to another feeder.
-std::vector<TieSide> describe_ties(const FeederModel& model, const HypothesisTable& table, const Explanation& explanation);
+std::vector<TieSide> describe_ties(const FeederModel& model, const HypothesisTable& table,
+                                   const Explanation& explanation);
 
 }  // namespace gridse::estimation

@@ -1,6 +1,7 @@
 #include "estimation/hypotheses/tree_model.h"
 
 #include <bit>
+#include <cstring>
 #include <ranges>
 
 namespace gridse::estimation {
@@ -12,7 +13,19 @@ using Pair = TreeModel::Pair;
 Pair load_pair(const double* values) { return {Vector2{values[0], values[1]}, Vector2{values[2], values[3]}}; }
 
 void store_pair(const Pair& pair, double* values) {
-  std::ranges::copy(std::array{pair.top[0], pair.top[1], pair.bottom[0], pair.bottom[1]}, values);
+  std::memcpy(values, &pair.top, sizeof(pair.top));
+  std::memcpy(values + 2, &pair.bottom, sizeof(pair.bottom));
+}
+
+// Returns block * pair, in registers of four lanes.
+Pair multiply_pair(const Block& block, const Pair& pair) {
+  const Matrix2::Entries top = __builtin_shufflevector(pair.top, pair.top, 0, 0, 1, 1);
+  const Matrix2::Entries bottom = __builtin_shufflevector(pair.bottom, pair.bottom, 0, 0, 1, 1);
+  const auto sum_columns = [](Matrix2::Entries columns) {
+    return __builtin_shufflevector(columns, columns, 0, 1) + __builtin_shufflevector(columns, columns, 2, 3);
+  };
+  return {sum_columns((block.top_left.entries * top) + (block.top_right.entries * bottom)),
+          sum_columns((block.bottom_left.entries * top) + (block.bottom_right.entries * bottom))};
 }
 
 // Returns D block D' for D = diag(top, bottom).
@@ -25,7 +38,9 @@ Block transform_block(const Matrix2& top, const Matrix2& bottom, const Block& bl
 }  // namespace
 
 TreeModel::TreeModel(std::vector<Node> nodes)
-    : factors_(nodes.size(), boost::container::default_init), covariances_(nodes.size(), boost::container::default_init), means_(kUnknownsPerNode * nodes.size()) {
+    : factors_(nodes.size(), boost::container::default_init),
+      covariances_(nodes.size(), boost::container::default_init),
+      means_(kUnknownsPerNode * nodes.size()) {
   run_vectorized<4>([&]<std::size_t>() {
     for (std::size_t index = nodes.size(); index-- > 0;) {
       const Node& node = nodes[index];
@@ -54,8 +69,8 @@ TreeModel::TreeModel(std::vector<Node> nodes)
 void TreeModel::eliminate_node(std::size_t node, std::span<double> values) const {
   const Factor& factor = factors_[node];
   double* const bus = &values[get_unknown(node, kPotential)];
-  const Pair branch =
-      factor.inverse * load_pair(bus) - factor.message * load_pair(&values[get_unknown(node, kDropMultiplier)]);
+  const Pair branch = multiply_pair(factor.inverse, load_pair(bus)) -
+                      multiply_pair(factor.message, load_pair(&values[get_unknown(node, kDropMultiplier)]));
   store_pair(branch, bus);
   if (factor.parent == kNoIndex) return;
   double* const parent = &values[get_unknown(factor.parent, kPotential)];
@@ -68,8 +83,8 @@ void TreeModel::substitute_node(std::size_t node, std::span<double> values) cons
   double* const branch_values = &values[get_unknown(node, kDropMultiplier)];
   const Pair parent = factor.parent == kNoIndex ? Pair{} : load_pair(&values[get_unknown(factor.parent, kPotential)]);
   const Pair term{factor.potential_gain * parent.top, factor.export_gain.transpose() * parent.bottom};
-  const Pair branch = load_pair(bus) - factor.message * term;
-  store_pair(load_pair(branch_values) + term - factor.branch * branch, bus);
+  const Pair branch = load_pair(bus) - multiply_pair(factor.message, term);
+  store_pair(load_pair(branch_values) + term - multiply_pair(factor.branch, branch), bus);
   store_pair(branch, branch_values);
 }
 

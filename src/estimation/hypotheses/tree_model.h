@@ -66,7 +66,8 @@ class TreeModel {
   [[nodiscard]] double get_covariance(Index first, Index second) const {
     const Index row = std::min(first, second) % kUnknownsPerNode;
     const Index column = std::max(first, second) % kUnknownsPerNode;
-    return get_covariance(first / kUnknownsPerNode, row, column)(static_cast<int>(row % 2), static_cast<int>(column % 2));
+    return get_covariance(first / kUnknownsPerNode, row, column)(static_cast<int>(row % 2),
+                                                                 static_cast<int>(column % 2));
   }
   // Replaces `values` by its product with the inverse of K.
   void solve_system(std::span<double> values) const;

@@ -27,11 +27,10 @@ class HypothesisScorer {
       const bool is_model_error = anomaly.cause.kind < CauseKind::kSensorFault;
       if (is_model_error) anomaly.state = describe_state(score);
       if (is_model_error || anomalies.size() < kSolvedLimit) {
-        const Fit fit = score.create_fit(table_.model);
+        const Fit fit = create_fit(score);
         if (anomaly.cause.kind != CauseKind::kShuntStatus)
-          anomaly.cause.estimated_offset *=
-              static_cast<float>(fit.compute_first_amplitude(fit.get_member_count() - 1));
-        if (rest.empty()) rest = score.rest->create_fit(table_.model).compute_potentials();
+          anomaly.cause.estimated_offset *= static_cast<float>(fit.compute_first_amplitude(fit.get_member_count() - 1));
+        if (rest.empty()) rest = score.rest->create_fit().compute_potentials();
         if (anomalies.size() < kSolvedLimit) anomaly.magnitudes = compute_magnitudes(fit, rest);
       }
       anomalies.push_back(std::move(anomaly));
@@ -41,9 +40,9 @@ class HypothesisScorer {
 
   std::vector<TopologyChange> weigh_changes(std::span<const BorderEntry> borders) && {
     const Explanation& reported = selection_.explanation;
-    origin_ = reported.create_fit(table_.model).get_log_evidence();
+    origin_ = reported.create_fit().get_log_evidence();
     const Outages outages = list_outages(model_, table_, borders);
-    for (const ScoredCandidate& score : score_changes(table_.model, selection_.pool, reported, outages.hypotheses)) {
+    for (const ScoredCandidate& score : score_changes(selection_.pool, reported, outages.hypotheses)) {
       const Hypothesis& outage = *score.candidate;
       add_change(score, {.open_id = outage.cause ? std::optional(outage.cause->element_id) : std::nullopt,
                          .outage_node = outage.node,
@@ -57,13 +56,23 @@ class HypothesisScorer {
     std::vector<TopologyChange> changes;
     for (auto& [score, change] : scores_) {
       if (changes.size() < kSolvedLimit && change.log_odds > compute_logarithm(kNegligibleProbability))
-        change.magnitudes = compute_magnitudes(score.create_fit(table_.model), {}, change.outage_node);
+        change.magnitudes = compute_magnitudes(score.create_fit(), {}, change.outage_node);
       changes.push_back(std::move(change));
     }
     return changes;
   }
 
  private:
+  // A selected anomaly already has its columns.
+  [[nodiscard]] Fit create_fit(const ScoredCandidate& score) const {
+    const std::vector<Member>& members = selection_.explanation.anomalies;
+    const auto member = std::ranges::find(members, score.candidate->compact_form, &Hypothesis::compact_form);
+    if (member == members.end()) return score.create_fit();
+    Fit fit = score.rest->create_fit();
+    fit.add_member(*member);
+    return fit;
+  }
+
   void add_change(const ScoredCandidate& score, TopologyChange change) {
     change.log_odds = score.log_evidence - origin_;
     scores_.emplace_back(score, std::move(change));
@@ -71,7 +80,7 @@ class HypothesisScorer {
 
   void add_openings(const Explanation& explanation, std::vector<Hypothesis> openings, std::optional<Id> closed_id) {
     for (const ScoredCandidate& score :
-         score_changes(table_.model, selection_.pool, explanation, candidates_.emplace_back(std::move(openings))))
+         score_changes(selection_.pool, explanation, candidates_.emplace_back(std::move(openings))))
       add_change(score, {.open_id = score.candidate->cause->element_id, .closed_id = closed_id});
   }
 
@@ -88,10 +97,10 @@ class HypothesisScorer {
     if (branch.is_closed()) return add_openings(selection_.explanation, std::move(openings), std::nullopt);
     const Member closure = solve_columns(table_.model, table_.create_closure(tie, kClosureOdds));
     for (const ScoredCandidate& score :
-         score_changes(table_.model, selection_.pool, selection_.explanation, candidates_.emplace_back(1, *closure))) {
+         score_changes(selection_.pool, selection_.explanation, candidates_.emplace_back(1, *closure))) {
       add_change(score, {.closed_id = branch.id});
       Explanation closed = *score.rest;
-      closed.fixed.push_back(closure);
+      closed.add_fixed(closure);
       add_openings(closed, openings, branch.id);
     }
   }
@@ -99,7 +108,7 @@ class HypothesisScorer {
   [[nodiscard]] std::optional<RejectedState> describe_state(const ScoredCandidate& score) const {
     const Cause& cause = *score.candidate->cause;
     const TableNode& node = table_.nodes[score.candidate->node];
-    const auto [gradient, curvature] = score.rest->create_fit(table_.model).predict_values(*score.candidate);
+    const auto [gradient, curvature] = score.rest->create_fit().predict_values(*score.candidate);
     const double amplitude = -gradient[0] / curvature[0];
     RejectedState state{cause.element_id, StateAttribute::kStatus, cause.estimated_offset,
                         std::abs(gradient[0]) / std::sqrt(-curvature[0])};
@@ -145,7 +154,7 @@ class HypothesisScorer {
 
 }  // namespace
 
-Weighing weigh_hypotheses(const FeederModel& model, HypothesisTable table, const Selection& selection,
+Weighing weigh_hypotheses(const FeederModel& model, HypothesisTable&& table, const Selection& selection,
                           std::span<const BorderEntry> borders) {
   HypothesisScorer scorer(model, table, selection);
   Weighing weighing;

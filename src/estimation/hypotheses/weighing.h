@@ -47,7 +47,7 @@ struct Weighing {
   double head_variance = 0;
 };
 
-Weighing weigh_hypotheses(const FeederModel& model, HypothesisTable table, const Selection& selection,
+Weighing weigh_hypotheses(const FeederModel& model, HypothesisTable&& table, const Selection& selection,
                           std::span<const BorderEntry> borders);
 
 }  // namespace gridse::estimation
