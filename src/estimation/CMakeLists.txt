@@ -11,7 +11,7 @@ if(CMAKE_CXX_FLAGS MATCHES "sanitize=address")
                -fno-sanitize=null,alignment,pointer-overflow,object-size)
 endif()
 # A vector load would wait for the scalar stores of the previous iteration.
-set_source_files_properties(hypotheses/fit.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-loop-vectorize)
+set_source_files_properties(hypotheses/fit.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-vectorize)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   # The default tuning clears small structs with `rep stos`, which takes longer than computing their contents.
   target_compile_options(gridse_estimation PRIVATE -mtune=skylake)

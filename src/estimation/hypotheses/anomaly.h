@@ -37,8 +37,17 @@ class Anomaly {
   [[nodiscard]] Quantity get_quantity() const { return quantity_; }
   [[nodiscard]] Hypothesis create_hypothesis() const;
 
-  // Returns at least Fit::compute_gain, and at most 0.04 more. `pivots` are those of the fit.
-  [[nodiscard]] double bound_gain(const TreeModel& model, const PivotColumns& pivots) const;
+  // The posterior of the values of its directions.
+  struct Projection {
+    Matrix2 covariance;
+    Vector2 mean;
+  };
+
+  // `pivots` are those of a fit of `model`.
+  [[nodiscard]] Projection project_fit(const TreeModel& model, const PivotColumns& pivots) const;
+  [[nodiscard]] bool has_directions_of(const Anomaly& other) const;
+  // Returns at least Fit::compute_gain, and at most 0.04 more.
+  [[nodiscard]] double bound_gain(const Projection& projection) const;
 
  private:
   Anomaly& add_equation(Complex weights, double curvature, double target) {

@@ -15,8 +15,13 @@ void add_direction(const Direction& direction, double amplitude, auto& values) {
   for (const auto& [unknown, coefficient] : direction) values[unknown] += amplitude * coefficient;
 }
 
+std::vector<double> extract_potentials(const TreeModel& model, std::span<const double> values) {
+  std::vector<double> potentials(model.get_node_count());
+  for (Index node = 0; node < potentials.size(); ++node) potentials[node] = values[get_unknown(node, kPotential)];
+  return potentials;
+}
+
 Column solve_column(const TreeModel& model, const Direction& direction, std::span<const Index> path) {
-  constexpr std::size_t kUsualSumCount = 4;
   Column column{path.empty() ? Column::kNodes : Column::kPath};
   column.values.reserve((kUnknownsPerNode * model.get_node_count()) + kUsualSumCount);
   column.values.resize(kUnknownsPerNode * model.get_node_count(), boost::container::default_init);
@@ -24,7 +29,12 @@ Column solve_column(const TreeModel& model, const Direction& direction, std::spa
   if (path.empty()) std::ranges::fill(values, 0);
   for (const Index node : path) std::fill_n(&values[get_unknown(node, kPotential)], kUnknownsPerNode, 0);
   add_direction(direction, 1, values);
-  path.empty() ? model.solve_system(values) : model.solve_path(values, path);
+  if (path.empty()) {
+    model.solve_system(values);
+    column.potentials = extract_potentials(model, values);
+  } else {
+    model.solve_path(values, path);
+  }
   return column;
 }
 
@@ -178,22 +188,21 @@ PivotColumns Fit::list_pivot_columns() const {
 }
 
 std::vector<double> Fit::compute_potentials() const {
-  std::vector<double> potentials(model_->get_node_count());
-  const auto add_potentials = [&](double amplitude, const auto& values) {
-    for (Index node = 0; node < potentials.size(); ++node)
-      potentials[node] += amplitude * values[get_unknown(node, kPotential)];
+  std::vector<double> potentials = extract_potentials(*model_, model_->get_means());
+  const auto add_potentials = [&](double amplitude, const Column& column) {
+    for (std::size_t node = 0; node < potentials.size(); ++node)
+      potentials[node] += amplitude * column.potentials[node];
   };
-  add_potentials(1, model_->get_means());
   Direction unsolved;
   for (const Pivot* pivot = pivots_.data(); const double amplitude : compute_amplitudes()) {
     const Equation& equation = *pivot++->equation;
     if (equation.column && equation.column->extent != Column::kPath) {
-      add_potentials(amplitude, equation.column->values);
+      add_potentials(amplitude, *equation.column);
     } else {
       for (const auto& [unknown, value] : equation.direction) unsolved.push_back({unknown, amplitude * value});
     }
   }
-  if (!unsolved.empty()) add_potentials(1, solve_column(*model_, unsolved, {}).values);
+  if (!unsolved.empty()) add_potentials(1, solve_column(*model_, unsolved, {}));
   return potentials;
 }
 

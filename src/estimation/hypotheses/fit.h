@@ -29,6 +29,7 @@ struct Column {
 
   Extent extent = kNodes;
   boost::container::vector<double> values;
+  std::vector<double> potentials;  // a copy of each node's first value, except for a path
 };
 
 // Borders the model's system by one unknown, the amplitude t, and the row g'x + curvature t = target.

@@ -39,8 +39,9 @@ Block transform_block(const Matrix2& top, const Matrix2& bottom, const Block& bl
 
 TreeModel::TreeModel(std::vector<Node> nodes)
     : factors_(nodes.size(), boost::container::default_init),
-      covariances_(nodes.size(), boost::container::default_init),
-      means_(kUnknownsPerNode * nodes.size()) {
+      covariances_(nodes.size(), boost::container::default_init) {
+  means_.reserve((kUnknownsPerNode * nodes.size()) + kUsualSumCount);
+  means_.resize(kUnknownsPerNode * nodes.size());
   run_vectorized<4>([&]<std::size_t>() {
     for (std::size_t index = nodes.size(); index-- > 0;) {
       const Node& node = nodes[index];

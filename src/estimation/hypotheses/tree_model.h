@@ -24,6 +24,7 @@ namespace gridse::estimation {
 // The first of the two components of each pair of a node's unknowns.
 enum Quantity : std::uint8_t { kPotential = 0, kBalanceMultiplier = 2, kDropMultiplier = 4, kExport = 6 };
 inline constexpr Index kUnknownsPerNode = 8;
+inline constexpr std::size_t kUsualSumCount = 4;
 
 constexpr Index get_unknown(Index node, Quantity quantity, Index component = 0) {
   return (kUnknownsPerNode * node) + quantity + component;
