@@ -48,6 +48,7 @@ bool prepare_child(const ChildProcessOptions& options, pid_t parent_pid) {
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent_pid) {
     return false;
   }
+  prctl(PR_SET_TIMERSLACK, options.timer_slack.count());
   if (options.new_process_group && setpgid(0, 0) != 0) {
     return false;
   }

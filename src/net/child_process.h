@@ -5,6 +5,7 @@
 // The child never outlives its parent: the kernel sends it SIGKILL when the thread that started it ends, even by
 // SIGKILL. It inherits no file descriptor except standard output, standard error and `inherited_descriptors`.
 
+#include <chrono>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -25,6 +26,7 @@ struct ChildProcessOptions {
   bool new_process_group = false;                  // The child leads a group, and signals go to the whole group.
   bool inherits_environment = true;                // If false, the child has only the variables in `environment`.
   std::set<int> inherited_descriptors;
+  std::chrono::nanoseconds timer_slack{0};  // How late the kernel may end the child's sleeps. 0 keeps the default.
 };
 
 // The kernel forgets a child's SIGKILL when it executes a file with capabilities. Such a child calls this to restore

@@ -33,6 +33,8 @@
 namespace gridse::node {
 namespace {
 
+constexpr std::size_t kNodesPerEtcdThread = 50;
+
 api::TokenReloader make_token_reloader(const std::filesystem::path& config_path) {
   return [watcher = ConfigWatcher(config_path)]() mutable {
     const std::optional<ClusterConfig> config = watcher.reload_config();
@@ -119,7 +121,8 @@ storage::ConsensusOptions make_consensus_options(const ClusterConfig& config, co
       .etcd_path = config.etcd_path,
       .tls = tls,
       .period = config.period,
-      .round_trip = config.get_round_trip()};
+      .round_trip = config.get_round_trip(),
+      .etcd_thread_count = 1 + (config.nodes.size() / kNodesPerEtcdThread)};
   for (const NodeConfig& node : config.nodes) {
     if (node.role == NodeRole::kConsensus) {
       const auto is_near_coordinator = [&node](const NodeConfig& other) {

@@ -24,6 +24,7 @@ namespace gridse::storage {
 namespace {
 
 constexpr int kWaitReportTicks = 100;
+constexpr int kTlsReloadTicks = 10;
 constexpr auto kStoreReplyTicks = protocol::kFailureTimeout.count() / MemberSupervisor::kTickIntervalMs;
 // By StartOrder::Kind.
 constexpr std::array kStartDescriptions = {"on its current log", "to rejoin the quorum", "as a voter of a recovery",
@@ -90,7 +91,7 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     }
     if (report.has_tls()) {
       report.mutable_tls()->set_authority_digest(is_voting() ? run_authority_digest_ : Digest());
-      report.mutable_tls()->set_certificate_digest(certificate_digest_);
+      report.mutable_tls()->set_certificate_digest(tls_files_.certificate_digest);
     }
   }
 
@@ -144,9 +145,10 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
   void handle_tick() {
     tick_timer_.start(protocol::Duration(MemberSupervisor::kTickIntervalMs), [this] { handle_tick(); });
     // etcd reads its certificate for each connection, but its authorities only when it starts.
-    const net::LoadedTlsFiles tls_files = load_tls_files();
-    certificate_digest_ = tls_files.certificate_digest;
-    supervisor_->handle_tick(/*needs_restart=*/tls_files.authority_digest != run_authority_digest_);
+    if (tick_count_++ % kTlsReloadTicks == 0) {
+      load_tls_files();
+    }
+    supervisor_->handle_tick(/*needs_restart=*/tls_files_.authority_digest != run_authority_digest_);
     publish_exclusion_effect();
     if (is_voting()) {
       wait_tick_count_ = 0;
@@ -241,7 +243,7 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     }
   }
 
-  net::LoadedTlsFiles load_tls_files() { return tls_ ? tls_->load_files() : net::LoadedTlsFiles(); }
+  void load_tls_files() { tls_files_ = tls_ ? tls_->load_files() : net::LoadedTlsFiles(); }
 
   std::uint64_t generate_random_number() override { return environment_.generate_random_number(); }
 
@@ -295,7 +297,8 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
 
   void start_etcd(const StartOrder& order) override {
     spdlog::info("starting etcd {}", kStartDescriptions.at(static_cast<std::size_t>(order.kind)));
-    run_authority_digest_ = load_tls_files().authority_digest;
+    load_tls_files();
+    run_authority_digest_ = tls_files_.authority_digest;
     run_.emplace(loop_, options_, continuity_, *supervisor_, order);
   }
 
@@ -339,7 +342,8 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
   AppliedPositions store_positions_;  // The replies since the member last voted.
   std::uint64_t announced_index_ = 0;
   Digest run_authority_digest_;
-  Digest certificate_digest_;         // Of etcd's copy, which follows the machine's file with a delay.
+  net::LoadedTlsFiles tls_files_;  // etcd's copies, which follow the machine's files with a delay.
+  std::int64_t tick_count_ = 0;
   bool has_exclusion_effect_ = true;  // An earlier process may have left the file.
   std::int64_t wait_tick_count_ = 0;  // Since the member last voted.
   std::int64_t next_log_read_tick_ = 0;

@@ -15,6 +15,10 @@ namespace gridse::storage {
 namespace {
 
 constexpr std::uintmax_t kMaxOutputBytes = std::uintmax_t{8} << 20;
+// An idle etcd spends its time on wakeups (journal/idle-cost.md). It refuses fewer heartbeats than this.
+constexpr int kHeartbeatsPerElectionTimeout = 5;
+// After each wakeup, Go's monitor thread polls every 20 microseconds unless the kernel may defer its timers.
+constexpr std::chrono::nanoseconds kTimerSlack = std::chrono::milliseconds(1);
 constexpr std::string_view kRemovalMessage = "permanently removed from the cluster";
 constexpr std::array kResourceErrors = {
     "no space left on device", "disk quota exceeded",    "read-only file system", "bind: ",
@@ -39,6 +43,7 @@ std::string format_listen_url(const ConsensusOptions& options, net::Address addr
 
 std::vector<std::string> make_arguments(const ConsensusOptions& options, std::optional<std::uint64_t> bootstrap_id) {
   const ConsensusMember& member = options.get_member(options.name);
+  const protocol::Duration election_timeout = protocol::compute_election_timeout(options.round_trip);
   std::vector<std::string> arguments = {
       options.etcd_path.value(),
       "--name=" + member.name,
@@ -50,8 +55,8 @@ std::vector<std::string> make_arguments(const ConsensusOptions& options, std::op
       "--initial-cluster=" + format_initial_cluster(options),
       std::string("--initial-cluster-state=") + (bootstrap_id ? "new" : "existing"),
       fmt::format("--initial-cluster-token={}-{:x}", options.cluster_id, bootstrap_id.value_or(0)),
-      "--heartbeat-interval=10",
-      fmt::format("--election-timeout={}", protocol::compute_election_timeout(options.round_trip).count()),
+      fmt::format("--heartbeat-interval={}", election_timeout.count() / kHeartbeatsPerElectionTimeout),
+      fmt::format("--election-timeout={}", election_timeout.count()),
       "--pre-vote",
       // At the quota, etcd would refuse the very writes with which archiving frees space.
       "--quota-backend-bytes=-1",
@@ -124,10 +129,12 @@ EtcdProcess::EtcdProcess(net::EventLoop& loop, const ConsensusOptions& options,
       process_(
           loop,
           {.arguments = make_arguments(options, bootstrap_id),
+           .environment = {{"GOMAXPROCS", std::to_string(options.etcd_thread_count)}},
            .log_path = output_path_,
            // ETCD_* variables would conflict with the flags, and proxy variables would divert the peer connections.
            .inherits_environment = false,
-           .inherited_descriptors = list_tls_descriptors(options)},
+           .inherited_descriptors = list_tls_descriptors(options),
+           .timer_slack = kTimerSlack},
           [output_path = output_path_, on_exit = std::move(on_exit)](const net::ExitStatus& status) {
             spdlog::warn("etcd ended with {}; see {}", net::format_exit_status(status), output_path.string());
             on_exit(find_exit_cause(status, output_path));
