@@ -15,6 +15,9 @@ namespace {
 // One such transaction is in flight at a time, so a commit waits behind at most 256 KiB of a model.
 constexpr std::size_t kHintPartsPerTransaction = 16;
 
+// A request is in a store's memory several times, so a model is written in parts of this size, one after another.
+constexpr std::size_t kBytesPerOperation = std::size_t{8} << 20;
+
 class PutBlobsOperation final : public StoreOperation {
  public:
   PutBlobsOperation(StoreChannel& channel, std::optional<std::string> recipient, std::vector<Blob> blobs,
@@ -241,6 +244,23 @@ void BlobClient::put_independent_blobs(std::vector<Blob> blobs, Duration timeout
 
 void start_put_operation(StoreChannel& channel, std::optional<std::string> recipient, std::vector<Blob> blobs,
                          Duration timeout, BlobClient::PutCallback callback) {
+  auto end = blobs.begin();
+  for (std::size_t byte_count = 0; end != blobs.end() && byte_count < kBytesPerOperation; ++end) {
+    byte_count += end->content().size();
+  }
+  if (end != blobs.end()) {
+    const auto rest = std::make_shared<std::vector<Blob>>(std::move_iterator(end), std::move_iterator(blobs.end()));
+    blobs.erase(end, blobs.end());
+    callback = [&channel, recipient, rest, deadline = channel.get_environment().get_monotonic_time() + timeout,
+                on_finished = std::move(callback)](bool is_durable) {
+      const Duration remaining = deadline - channel.get_environment().get_monotonic_time();
+      if (is_durable && remaining > Duration(0)) {
+        start_put_operation(channel, recipient, std::move(*rest), remaining, on_finished);
+      } else {
+        on_finished(false);
+      }
+    };
+  }
   std::make_shared<PutBlobsOperation>(channel, std::move(recipient), std::move(blobs), timeout, std::move(callback))
       ->start(timeout);
 }

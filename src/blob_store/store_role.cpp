@@ -26,8 +26,8 @@ constexpr std::size_t kMaxActiveRequests = 4096;
 // select_stores puts the copies of a blob on consecutive stores, unless those share a machine or a site.
 constexpr std::ptrdiff_t kNeighborDistance = 4;
 
-// Maintenance runs in the idle phase, once writes have paused for kMaintenanceIdleTime. The intervals apply without
-// writes, and without a pause.
+// Maintenance runs in the idle phase, once writes have paused for kMaintenanceIdleTime. The interval applies without a
+// pause.
 constexpr Duration kMaintenanceIdleTime{50};
 constexpr Duration kMaxMaintenanceInterval{3000};
 
@@ -42,7 +42,7 @@ class StoreRole final : public Role {
         disk_(std::move(disk)),
         inventory_(environment, *disk_, std::bind_front(&StoreRole::add_peer, this)),
         writer_(environment, *disk_, [this](const BlobReference& reference) { inventory_.record_write(reference); }),
-        repairer_(environment, period, *disk_, writer_),
+        repairer_(environment, period, *disk_, writer_, inventory_),
         reader_(environment, period, *disk_, std::bind_front(&Repairer::restore_blobs, &repairer_)) {}
 
   void start() override {
@@ -219,20 +219,21 @@ class StoreRole final : public Role {
           }
           log_synchronization();
           dismiss_unacknowledged_blobs();
-          schedule_maintenance(Duration(0));
+          schedule_maintenance();
         });
   }
 
-  void schedule_maintenance(Duration elapsed_time) {
-    const Duration idle_time = writer_.get_idle_time();
-    const bool is_due = idle_time < elapsed_time || elapsed_time >= kPollInterval;
-    const bool is_idle =
-        idle_time >= kMaintenanceIdleTime && is_in_idle_phase(environment_, period_, WorkLength::kShort);
-    if ((is_due && is_idle) || elapsed_time >= kMaxMaintenanceInterval) {
+  void schedule_maintenance() {
+    const Duration deadline = environment_.get_monotonic_time() + kMaxMaintenanceInterval;
+    set_idle_phase_timer(environment_, period_, kPollInterval, [this, deadline] { wait_for_idle_writer(deadline); });
+  }
+
+  void wait_for_idle_writer(Duration deadline) {
+    if (writer_.get_idle_time() >= kMaintenanceIdleTime || environment_.get_monotonic_time() >= deadline) {
       run_maintenance();
     } else {
-      environment_.set_timer(kMaintenanceIdleTime,
-                             [this, elapsed_time] { schedule_maintenance(elapsed_time + kMaintenanceIdleTime); });
+      set_idle_phase_timer(environment_, period_, kMaintenanceIdleTime,
+                           [this, deadline] { wait_for_idle_writer(deadline); });
     }
   }
 

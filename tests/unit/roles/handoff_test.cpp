@@ -66,6 +66,27 @@ TEST_F(HandoffTest, EqualBlobsInOneWriteShareTheirHint) {
   EXPECT_TRUE(disks.at("store-2")->read_blob(blob.reference()) == blob.content());
 }
 
+TEST_F(HandoffTest, LargeWriteIsSentInPartsAndFailsWithAnyOfThem) {
+  constexpr std::size_t kBlobBytes = std::size_t{5} << 20;
+  std::vector<Blob> blobs;
+  for (const char byte : {'a', 'b', 'c', 'd', 'e'}) {
+    blobs.push_back(
+        make_blob(std::string(kBlobBytes, byte), begin_snapshot(), cluster.get_node_names(NodeRole::kStore)));
+  }
+  bool drops_last_blob = true;
+  drop_messages([&](auto&&, auto&&, const Envelope& message) {
+    const auto& sent = message.store().put_request().blobs();
+    EXPECT_LE(sent.size(), 2);
+    return drops_last_blob && !sent.empty() && sent[0].reference().digest() == blobs.back().reference().digest();
+  });
+  EXPECT_FALSE(write_blobs(blobs));
+  drops_last_blob = false;
+  ASSERT_TRUE(write_blobs(blobs));
+  for (const Blob& blob : blobs) {
+    EXPECT_TRUE(disks.at("store-0")->contains_blob(blob.reference()));
+  }
+}
+
 TEST_F(HandoffTest, WriteFailsWithoutTheThirdStoreAndEtcd) {
   simulation.get_node("store-2").kill();
   simulation.get_fault_model().get_transaction_delays = [](auto&&...) {
