@@ -450,12 +450,19 @@ class TableBuilder {
     if (mean == Complex()) return add_injection(node, {}, row.fault_variance);
     const Complex base = is_pseudo ? mean : source.specified_power;
     const double squared_size = compute_squared_magnitude(base);
-    // The estimate's own variance includes the common errors, so only its excess over the whole power is the load's.
-    const Vector2 excess = (is_pseudo ? row.variance : row.fault_variance) - squared_size;
-    add_injection(node, mean, (Vector2{square(0.05), square(0.12)} * squared_size) + (excess > 0 ? excess : Vector2{}));
-    blocks_[node].bus.bottom_right += -Matrix2::create_outer_product(to_vector(base), to_vector(base) * square(0.3));
-    add_to_factor(source.appliance_kind == ApplianceKind::kGenerator ? kGenerators : kLoads, node, base);
-    add_to_factor(kReactivePowers, node, {0, std::sqrt(squared_size)});
+    const Vector2 variance = is_pseudo ? row.variance : row.fault_variance;
+    if (row.load_factor == kNoIndex) {
+      // The feeder has so few priors that the estimate has no factor either, and their variances include its error.
+      add_injection(node, mean, variance);
+    } else {
+      // The estimate's own variance includes the common errors, so only its excess over the whole power is the load's.
+      const Vector2 excess = variance - squared_size;
+      add_injection(node, mean,
+                    (Vector2{square(0.05), square(0.12)} * squared_size) + (excess > 0 ? excess : Vector2{}));
+      blocks_[node].bus.bottom_right += -Matrix2::create_outer_product(to_vector(base), to_vector(base) * square(0.3));
+      add_to_factor(source.appliance_kind == ApplianceKind::kGenerator ? kGenerators : kLoads, node, base);
+      add_to_factor(kReactivePowers, node, {0, std::sqrt(squared_size)});
+    }
     add_anomaly(CauseKind::kLoadChange, source.appliance_id, node, kBalanceMultiplier, kLoadChangeOdds)
         .add_error(base, 0, square(2))
         .add_error({0, 1}, 0, square(0.5) * squared_size);
