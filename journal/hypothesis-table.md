@@ -124,7 +124,8 @@ Each was switched off in turn, against 866 estimator tests, `events.py` (1,500 s
 | Rule | Without it | Decision |
 |---|---|---|
 | Outages of energized sections | See [outage-hypotheses.md](outage-hypotheses.md) | Deleted |
-| Majorities of rejected voltages, in a zone or a subtree | No test fails, and neither benchmark changes. False flags for dense joints 16 → 8%, and 36 → 44% are named | Deleted |
+| A majority of rejected voltages in a zone | No test fails, and neither benchmark changes | Deleted |
+| The same in a subtree | Neither benchmark changes, and false flags for dense joints fall from 16 to 8%. It was deleted, and restored after a test outside those 866 failed: five agreeing meters were rejected without a flag. The joint was named and its 0.022 pu were covered at 4.4 σ, but a value that is known to be wrong deserves the flag | Kept |
 | Clusters of rejected flows in a feeder | No test fails. `switch_states.py` marks 80 of 84 | Kept, as the one fallback |
 | Clusters at borders | 4 tests fail. The coordinators' scores also use them for loops that the estimate has bent | Kept |
 | `rejected_states` | 4 tests of the calibration fail, whose fits skip the table. Named taps fall from 86 / 24 to 56 / 0% (dense / sparse) | Kept |

@@ -254,8 +254,8 @@ std::shared_ptr<const FeederPass> FeederEstimator::repeat_pass(const FeederPass&
 FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Correction& correction) const {
   std::vector<ZoneSolution> solutions = solve_zones(*model_, pass, correction);
   const PassSettings& settings = pass.level->get_problem().settings;
-  const auto suspicions =
-      diagnose_feeder(solutions, settings, check_energization(*model_, solutions, correction.loaded_open_branch_ids));
+  const auto suspicions = diagnose_feeder(model_->tree, solutions, settings,
+                                          check_energization(*model_, solutions, correction.loaded_open_branch_ids));
   const Alternatives alternatives = settings.is_plain ? Alternatives() : find_alternatives(*model_, solutions);
   const Mixture mixture = mix_hypotheses(*model_, pass, solutions, correction);
   if (!settings.is_plain && !model_->is_per_phase()) {

@@ -28,6 +28,27 @@ bool has_rejection_cluster(std::span<const ZoneSolution> zones, double fault_pro
          is_border_cluster(border_count, fault_probability);
 }
 
+// A majority of rejected voltages beyond one branch has one cause, such as a bad joint. The table can name that and
+// widen the error bars, but the values then contradict all of these sensors.
+bool has_rejected_subtree(const FeederTree& tree, std::span<const ZoneSolution> zones, double fault_probability) {
+  std::vector<int> majorities(tree.vertices.size());
+  for (const ZoneSolution& zone : zones) {
+    for (std::size_t index = 0; const RowSource& source : zone.circuit->rows) {
+      if (source.kind != RowKind::kVoltage) break;
+      const Verdict& verdict = zone.verdicts[index];
+      majorities[tree.bus_vertices[zone.zone][source.bus]] +=
+          static_cast<int>(verdict.is_rejected && !source.is_faulty) -
+          static_cast<int>(verdict.is_used && !zone.rows[index].is_pseudo_observation());
+      ++index;
+    }
+  }
+  for (std::size_t index = majorities.size(); index-- > 0;) {
+    if (exceeds_chance(majorities[index] - 1, fault_probability)) return true;
+    if (const Index parent = tree.vertices[index].parent; parent != kNoIndex) majorities[parent] += majorities[index];
+  }
+  return false;
+}
+
 // A tap absorbs an error of any size, but no position explains one beyond its range.
 bool has_impossible_tap(const ZoneSolution& zone) {
   for (const Verdict* next = zone.verdicts.data(); const RowSource& source : zone.circuit->rows) {
@@ -69,10 +90,11 @@ int count_undecided_shunts(const ZoneSolution& zone) {
   return count;
 }
 
-std::optional<Suspicion> find_contradiction(std::span<const ZoneSolution> zones, double fault_probability) {
+std::optional<Suspicion> find_contradiction(const FeederTree& tree, std::span<const ZoneSolution> zones,
+                                            double fault_probability) {
   std::optional<Suspicion> suspicion;
-  if (has_rejection_cluster(zones, fault_probability) || std::ranges::any_of(zones, has_impossible_tap) ||
-      std::ranges::any_of(zones, has_unconfirmed_extreme_flow))
+  if (has_rejection_cluster(zones, fault_probability) || has_rejected_subtree(tree, zones, fault_probability) ||
+      std::ranges::any_of(zones, has_impossible_tap) || std::ranges::any_of(zones, has_unconfirmed_extreme_flow))
     suspicion = {SuspectReason::kResiduals};
   for (const ZoneSolution& zone : zones) {
     if (!(zone.linearization_distance < kNonlinearStep) ||
@@ -88,9 +110,10 @@ std::optional<Suspicion> find_contradiction(std::span<const ZoneSolution> zones,
 
 }  // namespace
 
-std::vector<std::optional<Suspicion>> diagnose_feeder(std::span<const ZoneSolution> zones, const PassSettings& settings,
+std::vector<std::optional<Suspicion>> diagnose_feeder(const FeederTree& tree, std::span<const ZoneSolution> zones,
+                                                      const PassSettings& settings,
                                                       std::vector<std::optional<Suspicion>> suspicions) {
-  const auto contradiction = find_contradiction(zones, settings.tolerances[grid::Tolerance::kSensorFault]);
+  const auto contradiction = find_contradiction(tree, zones, settings.tolerances[grid::Tolerance::kSensorFault]);
   // Several such shunts share an error that the readings cannot assign. Their powers have no error bars.
   std::vector<int> shunt_counts;
   std::ranges::transform(zones, std::back_inserter(shunt_counts), count_undecided_shunts);
