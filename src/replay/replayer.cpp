@@ -37,6 +37,11 @@ struct PreparedSnapshot {
   SnapshotTruth truth;
 };
 
+struct SensorLocation {
+  Index stream = 0;
+  Index node = 0;
+};
+
 struct Reception {
   std::optional<ReceivedEstimate> estimate;
   double wait_ms = 0;
@@ -59,6 +64,9 @@ class Replayer {
         control_client_(loop_, cluster, kAttemptTimeout),
         topology_sender_(control_client_, source.get_network(), index_,
                          scope_ ? std::optional(scope_->switched_ids) : std::nullopt) {
+    for (const grid::SensorCatalog::Entry& entry : catalog_.get_entries()) {
+      sensor_locations_.push_back({entry.stream, grid::find_terminal_node(source.get_network(), index_, entry.sensor)});
+    }
     // With --part, a pattern may match only the streams of another part.
     if (!scope_) validate_stream_patterns(options.stream_timing, catalog_.get_stream_names());
     if (options.telemetry_path) devices_.emplace(loop_, *options.telemetry_path, source.get_network(), period_);
@@ -175,11 +183,14 @@ class Replayer {
     for (const std::string& stream : catalog_.get_stream_names()) {
       if (const auto delay = draw_frame_delay(options_.stream_timing, stream, index)) delays[stream] = *delay;
     }
-    const std::vector<bool> has_reading = find_sensors_with_readings(scenario.sensors, delays);
+    std::vector<Index> sensors(scenario.sensors.size());
+    std::ranges::transform(scenario.sensors, sensors.begin(),
+                           [this](const auto& update) { return catalog_.find_sensor(update.id).value(); });
+    const std::vector<bool> has_reading = find_sensors_with_readings(sensors, delays);
     PreparedSnapshot snapshot{
         .topology = scenario.topology_change,
         .truth = {std::move(true_voltages), find_nodes_without_readings(has_reading),
-                  has_all_readings(scenario.sensors, delays), find_timely_streams(scenario.sensors, delays),
+                  has_all_readings(scenario.sensors, delays), find_timely_streams(sensors, delays),
                   [this, change = scenario.topology_change, has_reading] {
                     return find_undetermined_nodes(source_.get_network(), index_, change, has_reading);
                   }}};
@@ -187,8 +198,8 @@ class Replayer {
       snapshot.device_messages = devices_->get_encoder().encode_measurements(scenario.sensors);
     } else {
       snapshot.requests =
-          make_frame_requests(synthetic::encode_frames(catalog_, std::move(scenario.sensors), options_.frame_format),
-                              delays, options_.frames_per_request, *routed_client_);
+          make_frame_requests(synthetic::encode_frames(catalog_, scenario.sensors, options_.frame_format), delays,
+                              options_.frames_per_request, *routed_client_);
     }
     return snapshot;
   }
@@ -198,16 +209,17 @@ class Replayer {
            std::ranges::all_of(delays, [](const auto& entry) { return entry.second == milliseconds(0); });
   }
 
-  [[nodiscard]] std::set<std::string> find_timely_streams(std::span<const grid::SensorUpdate> updates,
+  [[nodiscard]] std::set<std::string> find_timely_streams(std::span<const Index> sensors,
                                                           const FrameDelays& delays) const {
-    std::set<Index> streams;
-    for (const grid::SensorUpdate& update : updates) {
-      if (devices_ && !devices_->is_mapped(update.id)) continue;
-      streams.insert(catalog_.get_entries()[catalog_.find_sensor(update.id).value()].stream);
+    std::vector<bool> has_frame(catalog_.get_stream_names().size());
+    for (const Index sensor : sensors) {
+      if (devices_ && !devices_->is_mapped(catalog_.get_entries()[sensor].sensor.id)) continue;
+      has_frame[sensor_locations_[sensor].stream] = true;
     }
     const milliseconds input_cutoff = protocol::scale_cutoffs(period_).inputs;
     std::set<std::string> names;
-    for (const Index stream : streams) {
+    for (Index stream = 0; stream < has_frame.size(); ++stream) {
+      if (!has_frame[stream]) continue;
       const auto delay = delays.find(catalog_.get_stream_names()[stream]);
       if (delay != delays.end() && delay->second < input_cutoff) names.insert(delay->first);
     }
@@ -225,7 +237,7 @@ class Replayer {
   }
 
   // By sensor index: whether its reading is sent before the deadline.
-  [[nodiscard]] std::vector<bool> find_sensors_with_readings(std::span<const grid::SensorUpdate> updates,
+  [[nodiscard]] std::vector<bool> find_sensors_with_readings(std::span<const Index> sensors,
                                                              const FrameDelays& delays) const {
     std::vector<bool> is_stream_in_time;
     for (const std::string& stream : catalog_.get_stream_names()) {
@@ -233,10 +245,7 @@ class Replayer {
                                   static_cast<double>(delays.at(stream).count()) < options_.hit_criteria.deadline_ms);
     }
     std::vector<bool> has_reading(catalog_.get_entries().size());
-    for (const grid::SensorUpdate& update : updates) {
-      const Index sensor = catalog_.find_sensor(update.id).value();
-      has_reading[sensor] = is_stream_in_time[catalog_.get_entries()[sensor].stream];
-    }
+    for (const Index sensor : sensors) has_reading[sensor] = is_stream_in_time[sensor_locations_[sensor].stream];
     return has_reading;
   }
 
@@ -244,8 +253,7 @@ class Replayer {
     const grid::Network& network = source_.get_network();
     std::vector<bool> lacks_reading(network.nodes.size(), true);
     for (Index sensor = 0; sensor < has_reading.size(); ++sensor) {
-      if (has_reading[sensor])
-        lacks_reading[grid::find_terminal_node(network, index_, network.sensors[sensor])] = false;
+      if (has_reading[sensor]) lacks_reading[sensor_locations_[sensor].node] = false;
     }
     return lacks_reading;
   }
@@ -400,6 +408,7 @@ class Replayer {
   const std::optional<synthetic::PartScope> scope_;
   const grid::ElementIndex index_;
   const grid::SensorCatalog catalog_;
+  std::vector<SensorLocation> sensor_locations_;  // by sensor index
 
   net::EventLoop loop_;
   HedgedClient control_client_;

@@ -13,7 +13,7 @@ struct EncodedFrame {
 };
 
 // Returns one frame per stream with a sensor in `updates`, all of which must be in `catalog`.
-std::vector<EncodedFrame> encode_frames(const grid::SensorCatalog& catalog, std::vector<grid::SensorUpdate> updates,
+std::vector<EncodedFrame> encode_frames(const grid::SensorCatalog& catalog, std::span<const grid::SensorUpdate> updates,
                                         WireFormat format);
 
 }  // namespace gridse::synthetic
