@@ -32,7 +32,7 @@ class Standby {
     return feeders_.contains(feeder_id) && feeders_.at(feeder_id).is_reported;
   }
   // For a pass whose inputs are complete. The first call starts the wait.
-  bool check_pass_due(const FeederLayout& feeder);
+  bool check_pass_due(const FeederLayout& layout);
   // For a pass that starts because it is due.
   void record_hedge_start(Id feeder_id) { feeders_[feeder_id].needless_time = Duration::max(); }
   // Has no effect for another pass.
