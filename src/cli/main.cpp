@@ -1,4 +1,6 @@
+#include <fmt/compile.h>
 #include <fmt/format.h>
+#include <sched.h>
 
 #include <regex>
 #include <string_view>
@@ -16,10 +18,20 @@ namespace gridse::cli {
 namespace {
 
 // Huge pages speed up `gridse estimate` by a tenth. Nodes go without, because each allocator arena would hold
-// megabytes.
+// megabytes. They share an arena among four cores, so that a thread reuses the pages that another has freed, and keep
+// large blocks for the next snapshot too (journal/data-path.md).
 void configure_allocator(int argument_count, char** arguments, char** /*environment*/) {
-  if (argument_count > 1 && std::string_view(arguments[1]) == "estimate")
+  constexpr int kCoresPerArena = 4;
+  static std::array<char, 64> options{};
+  const std::string_view command = argument_count > 1 ? arguments[1] : "";
+  if (command == "estimate") {
     malloc_conf = "thp:always,metadata_thp:always";
+  } else if (cpu_set_t cores{};
+             (command == "node" || command == "replay") && sched_getaffinity(0, sizeof(cores), &cores) == 0) {
+    fmt::format_to(options.data(), FMT_COMPILE("oversize_threshold:0,narenas:{}"),
+                   std::max(CPU_COUNT(&cores) / kCoresPerArena, 1));
+    malloc_conf = options.data();
+  }
 }
 
 // Runs before the constructors of the shared libraries, which allocate.
