@@ -17,6 +17,7 @@
 #include "estimation/report/energization.h"
 #include "estimation/report/metered_currents.h"
 #include "estimation/report/metered_overloads.h"
+#include "estimation/report/phase_labels.h"
 #include "estimation/report/rejected_states.h"
 #include "estimation/report/row_weights.h"
 #include "estimation/report/unbalance.h"
@@ -279,6 +280,7 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
     if (!zone.suspicion && !is_covered) zone.suspicion = {SuspectReason::kResiduals};
     if (!zone.suspicion) zone.rejected_states = find_rejected_states(model_->tree, solutions, solution);
     report_causes(mixture, solution.zone, zone);
+    if (model_->is_per_phase()) report_phase_labels(solution, zone);
     add_evidence(solution, problem.settings, zone.suspicion.has_value(), result.evidence);
     if (!zone.suspicion && is_unbalanced) zone.suspicion = {SuspectReason::kUnbalance};
     if (reports_weights_) append_row_weights(solution, result.row_weights);

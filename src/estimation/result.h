@@ -66,6 +66,7 @@ enum class CauseKind : std::uint8_t {
   kBadJoint,
   kSensorFault,
   kLoadChange,  // an appliance without a usable reading is far from its prior
+  kPhaseLabel,  // the channels of a sensor are on other phases
 };
 
 // One explanation of the readings (docs/hypotheses.md). Causes that explain the same readings share the probability.

@@ -132,7 +132,7 @@ estimation::ZoneResult decode_zone(stored::ZoneResult& message) {
     check_stored_enumerator("state_attribute", state.attribute, estimation::StateAttribute::kResistance);
   }
   for (const Cause& cause : zone.causes) {
-    check_stored_enumerator("cause_kind", cause.kind, estimation::CauseKind::kLoadChange);
+    check_stored_enumerator("cause_kind", cause.kind, estimation::CauseKind::kPhaseLabel);
   }
   return zone;
 }

@@ -113,6 +113,8 @@ std::string_view get_cause_name(estimation::CauseKind kind) {
       return "sensor_fault";
     case kLoadChange:
       return "load_change";
+    case kPhaseLabel:
+      return "phase_label";
   }
   return kUnknownName;
 }

@@ -93,6 +93,27 @@ def test_unreported_opening_misleads_nobody(phase_case, network, open_conductors
     assert estimate.count_misleading_values() == 0
 
 
+@pytest.mark.parametrize("order", [[1, 2, 0], [1, 0, 2], [2, None, None]], ids=["rotated", "swapped", "single"])
+def test_wrong_phase_label_is_named(phase_case, network, order):
+    truth = phase_case.solve_power_flow(network)
+    set_exact_readings(network, truth)
+    add_noise(network, np.random.default_rng(1))
+    sensor = max(
+        (sensor for sensor in network["data"]["asym_voltage_sensor"] if None not in sensor["u_measured"]),
+        key=lambda sensor: (
+            min(abs(sensor["u_measured"][0] - value) for value in sensor["u_measured"][1:]) / sensor["u_sigma"]
+        ),
+    )
+    sensor["u_measured"] = [None if phase is None else sensor["u_measured"][phase] for phase in order]
+    estimate = phase_case.estimate_network(network, truth)
+    labels = {
+        cause["id"]: cause["probability"] for cause in estimate.report["causes"] if cause["kind"] == "phase_label"
+    }
+    assert labels.keys() == {sensor["id"]}
+    assert labels[sensor["id"]] > (0.2 if None in order else 0.5)  # a single value may also be a sensor fault
+    assert estimate.count_misleading_values() == 0
+
+
 def test_wrong_tap_is_named(phase_case, network):
     true_network = copy.deepcopy(network)
     transformer = max(
