@@ -90,9 +90,13 @@ class TreeModel {
   void eliminate_node(std::size_t node, std::span<double> values) const;
   void substitute_node(std::size_t node, std::span<double> values) const;
 
-  boost::container::vector<Factor> factors_;
+  // It can leave its elements uninitialized. Boost's own allocator would ignore their alignment.
+  template <typename Element>
+  using Storage = boost::container::vector<Element, std::allocator<Element>>;
+
+  Storage<Factor> factors_;
   // Of the bus, of the bus with the branch, and of the branch.
-  boost::container::vector<std::array<Block, 3>> covariances_;
+  Storage<std::array<Block, 3>> covariances_;
   std::vector<double> means_;
 };
 

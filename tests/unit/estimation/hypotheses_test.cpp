@@ -1,0 +1,105 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "estimation/hypotheses/anomaly.h"
+
+namespace gridse::estimation {
+namespace {
+
+constexpr Index kTreeNodeCount = 40;
+
+// A random tree whose buses all have a voltage reading and an uncertain injection.
+class HypothesisFitTest : public testing::Test {
+ protected:
+  double draw_number() { return std::uniform_real_distribution(-1.0, 1.0)(random_); }
+  Complex draw_complex() { return {draw_number(), draw_number()}; }
+  Index draw_node() { return random_() % kTreeNodeCount; }
+
+  TreeModel create_model() {
+    std::vector<TreeModel::Node> nodes(kTreeNodeCount);
+    for (Index index = 0; TreeModel::Node & node : nodes) {
+      node.parent = index == 0 ? kNoIndex : random_() % index;
+      parents_.push_back(node.parent);
+      node.bus.top_left = Matrix2::create_symmetric(1e4, 0, 0);
+      node.bus.bottom_right = Matrix2::create_identity() * -1e-2;
+      node.bus_right_side = {Vector2{1e2 * draw_number(), 0}, to_vector(0.1 * draw_complex())};
+      node.branch.top_left = Matrix2::create_identity() * (index++ == 0 ? -1 : -1e-5);
+      node.branch.top_right = node.branch.bottom_left = -Matrix2::create_conjugate_product(Vector2{0.02, 0.01});
+      node.potential_gain = node.export_gain = Matrix2::create_identity();
+    }
+    return TreeModel(std::move(nodes));
+  }
+
+  Anomaly draw_anomaly(Index node) {
+    constexpr std::array kQuantities{kBalanceMultiplier, kDropMultiplier, kPotential};
+    const Quantity quantity = kQuantities[random_() % kQuantities.size()];
+    Anomaly anomaly({}, node, quantity, 0.01);
+    if (quantity == kPotential) return anomaly.add_fault(1, 0.02 * draw_number(), 1e-4, 1e-2);
+    if (quantity == kBalanceMultiplier) return anomaly.add_error(draw_complex(), 1, 0.5).add_error({0, 1}, 0, 0.1);
+    anomaly.add_error(0.01 * draw_complex(), 2, 1).set_injection(0.1 * draw_number());
+    return anomaly;
+  }
+
+  std::vector<Member> draw_members() {
+    std::vector<Member> members;
+    for (Index node = 3; node < kTreeNodeCount; node += 9)
+      members.push_back(solve_columns(model_, draw_anomaly(node).create_hypothesis()));
+    return members;
+  }
+
+  std::mt19937 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test must be reproducible
+  std::vector<Index> parents_;
+  TreeModel model_ = create_model();
+};
+
+TEST_F(HypothesisFitTest, BoundIsSlightlyAboveTheGain) {
+  Fit fit(model_, draw_members());
+  for (Index node = 0; node < kTreeNodeCount; node += 3) {
+    const Anomaly anomaly = draw_anomaly(node + 1 < kTreeNodeCount ? node + 1 : 0);
+    const double excess = anomaly.bound_gain(anomaly.project_fit(model_, fit.list_pivot_columns())) -
+                          fit.compute_gain(anomaly.create_hypothesis());
+    EXPECT_GT(excess, -1e-6) << node;
+    EXPECT_LT(excess, 0.04) << node;
+  }
+}
+
+TEST_F(HypothesisFitTest, ColumnsOnAPathGiveTheSameGains) {
+  std::vector<Index> path;
+  for (Index node = kTreeNodeCount - 2; node != kNoIndex; node = parents_[node]) path.push_back(node);
+  Hypothesis injection;
+  injection.add_error({{get_unknown(path[0], kBalanceMultiplier), 1}}, 0.3, 1);
+  Fit full_fit(model_, draw_members());
+  Fit path_fit = full_fit;
+  full_fit.add_member(solve_columns(model_, injection));
+  path_fit.add_member(solve_columns(model_, injection, path));
+
+  for (const Index node : path) {
+    Hypothesis flow;
+    flow.add_observation({{get_unknown(node, kExport), 1}}, 0, 1e-4);
+    EXPECT_NEAR(path_fit.compute_gain(flow), full_fit.compute_gain(flow), 1e-7) << node;
+  }
+  EXPECT_NEAR(path_fit.compute_potentials()[7], full_fit.compute_potentials()[7], 1e-12);
+}
+
+TEST_F(HypothesisFitTest, SumsStandForTheirDirections) {
+  std::array<Direction, 2> directions;
+  for (Direction& direction : directions) {
+    for (int count = 0; count < 20; ++count)
+      direction.push_back({get_unknown(draw_node(), kBalanceMultiplier), draw_number()});
+  }
+  Fit long_fit(model_, draw_members());
+  Fit short_fit = long_fit;
+  for (const Direction* direction = directions.data(); const Equation& sum : add_sums(model_, directions)) {
+    long_fit.add_member(solve_columns(model_, Hypothesis().add_error(*direction++, 0.1, 0.04)));
+    Hypothesis factor;
+    factor.add_error(sum.direction, 0.1, 0.04).equations[0].column = sum.column;
+    short_fit.add_member(std::make_shared<const Hypothesis>(factor));
+  }
+
+  EXPECT_NEAR(short_fit.get_log_evidence(), long_fit.get_log_evidence(), 1e-7);
+  EXPECT_NEAR(short_fit.compute_potentials()[7], long_fit.compute_potentials()[7], 1e-12);
+}
+
+}  // namespace
+}  // namespace gridse::estimation
