@@ -40,6 +40,6 @@ because a change now rebuilds the whole circuit and its elimination order.
 
 ## What remains
 
-- The estimator. `NetworkGraph` refuses a per-phase network; it would give each center tap a star point and a loop of two legs.
+- The cluster. The [estimator](per-phase-estimator.md) runs per phase only offline.
 - No controls, and no change of single poles at run time.
 - The unbalanced preset draws phases at random, which gives one LV street 0.77 pu. A utility would rotate them.
