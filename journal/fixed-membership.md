@@ -133,7 +133,23 @@ quorum, and a panic of etcd and a fork without a command are violations. The 300
   presumably in attempts that chose the learner. If such a log alone is the newest, every attempt chooses it: stop that node, and run the
   command that the status then prints. No run reached that state.
 
-On separate machines with real power loss, the [times](../docs/consensus.md#measured-times) were at most 3.4 s. The run of 1.0 s
+## Times on separate machines
+
+The Cuvara preset under `gridse replay`, on four-core VMs with TLS and a one-core witness. A power loss drops unsynced writes.
+Times run from `gridse start`, or from the kill or the command, until a reader has a new estimate. VM speeds vary by up to a
+factor of 2. None of the 894 outcomes that a reader received changed.
+
+| Consensus nodes | Fault | Runs | Seconds |
+|---|---|---|---|
+| 4, with a witness | All lose power, one stays down, and another has an old disk. etcd's log is near its largest size | 5 | 2.0 to 3.4 |
+| 5 | The same with a small log, and only one survivor has the last records | 4 | 1.0 to 3.3 |
+| 4, 4 with a witness, and 5 | One store is cut off for 25 s during chatter and large changes. Then all lose power, a second stays down, and the third has an old disk | 6 | 4.2 to 4.4 |
+| The same | The first store also misses the activation of a model that changes every line | 9 | 5.2 to 7.0 |
+| 3 | One is down. Another's consensus process is killed, or all its processes restart | 4 | 1.2 to 2.0 |
+| 3 | All lose power and one stays down: `continue-without` | 1 | 1.5 |
+| 3 | The same with `disks_never_restored`, unattended | 1 | 2.4 |
+
+The run of 1.0 s
 published a first estimate with 39,662 buses withheld, and a complete one for the next snapshot.
 
 ## Left open

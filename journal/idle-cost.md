@@ -6,7 +6,7 @@ At 40,000 buses and a period of 2 s, etcd took 950 ms of CPU time per snapshot o
 
 ## Where it goes
 
-The same three members took only 300 ms on busy cores, and 125 ms without any request. So the cost is waking an idle core, about 65 µs each, and the figure to reduce is the number of wakeups,
+The same three members took only 300 ms on busy cores, and 125 ms without any request. So the cost is waking an idle core, about 60 µs for each of 15,000 wakeups, and the figure to reduce is the number of wakeups,
 which does not depend on the load. A heartbeat passes a ticker, the Raft loop, a stream writer and back. Go wakes a spare thread at each hand-over, and its monitor thread then polls every 20 µs for a while.
 
 Three members without requests, per 2 s, in one run of 10 s on busy cores. Wakeups are the timeslices of `/proc/PID/task/*/schedstat`.
@@ -40,7 +40,7 @@ The fear was that a thread in `fsync` would hold the only processor until the sl
 | **Chosen** | 120 | 162 | 185 |
 | Five other variants with 20 ms | 115 to 126 | 151 to 177 | 182 to 357 |
 
-Seven of those 600 elections at 20 ms took over 250 ms, and two over 300. That none of the 100 at 10 ms did is too few to show a difference.
+At least seven of those 600 elections at 20 ms took over 250 ms, and two over 300. That none of the 100 at 10 ms did is too few to show a difference.
 
 ## In the cluster
 
@@ -58,7 +58,7 @@ Three quarters of etcd's rest are requests, at about 1.7 ms each through its JSO
 
 ## The stores
 
-Their profile is flat: SQLite 17%, `fdatasync` and writes 13%, TLS and digests 15%, allocation and protobuf 16%. The bytes themselves would take about 20 ms; the rest is per blob, so fewer and larger blobs would gain most.
+Their profile is flat: SQLite 17%, `fdatasync` and writes 13%, TLS and digests 15%, allocation and protobuf 16%. The bytes themselves should take about 12 ms, by their unit costs; the rest is per blob, so fewer and larger blobs would gain most.
 
 The repair no longer asks the disk for a blob that the store has just written, and maintenance sleeps until the idle phase in place of polling every 50 ms. I expected a quarter. Together they gain about 5%, which is within the spread of the runs above,
 as is reading the supervisors' TLS files once a second in place of ten times.

@@ -71,7 +71,7 @@ State 2 is impossible once A is shut out of every quorum.
 | **`continue-without` already changes the cluster ID, so let it last** | The fork records its number of participants, and each keeps a file that says that nobody else has joined. All of them, with that file, may recover alone |
 
 Two members clear the file before another can join, so one old copy cannot hide a join. The first version cleared it only at an admission. A member that came back with an old copy then kept its file for good,
-and a second old copy, months later, would have completed the set. Now any serving member clears it when a peer's differs.
+and a second old copy, months later, would have completed the set. Now any serving member clears it when a peer's differs. A planted bug that never clears it fails 20 of 100 seeds of `simulate --consensus`; without it, 1,500 pass.
 
 ## Runs on real processes
 
@@ -101,7 +101,17 @@ without the production code. Of 11,000 seeds at `70248a3e`, six had a violation,
 |---|---|---|
 | 9743, 10225, 13016, and 599 outside that range | A storm holds a snapshot until its freeze, and planning, passes and commit then cross the sites: 763 to 879 ms | **The limit was changed.** 750 ms was set for a LAN, and had been applied to the new seeds with sites unchanged. They now get seven round trips more. Seeds without sites keep 750 ms |
 | 12763 | Shedding after a step of the clocks | [Fixed](clock-steps.md) |
-| 8317, 10215 | A repeated activation's reply needs the log since version 1, read at one archive per etcd request. The simulator's archives hold 2 records, not 256, and its client waits 1.5 s | Open. Reading the archives of one range together would fix it |
+| 8317, 10215 | A repeated activation's reply needs the log since version 1, read at one archive per etcd request. The simulator's archives hold 2 records, not 256, and its client waits 1.5 s | Fixed: one read now takes all archives of its range, with one round trip per level of the tree |
+
+Was the longer limit justified? Seeds 0 to 19,999 ran again with 750 ms for all, after the archives' fix and before the coordinators were split into areas.
+
+| Seeds | Result |
+|---|---|
+| 9, all with sites | 757 to 888 ms, so at most 3.5 round trips over. In seed 599, without an election, a storm holds the snapshot until 363 ms, and the stages that follow take 480 ms at a round trip of 40 ms. No design meets a LAN's limit there, so the allowance stays |
+| 11788 | 1,534 ms, beyond the deadline. A stream is absent for the first time, the commit follows at 1,165 ms, and an election of 329 ms holds its reply. Room for that would take an input cutoff of about 710 ms, which would drop late frames in every snapshot to save a rare one. It counts as the known issue of long elections |
+| 3637, 10118, 16338 | The checker took a change of the kept causes for one of the tolerances. It has been corrected since |
+
+`test_sites.py` had a period of 1 s, where the other fault tests have 500 ms. It passes at 500 ms on a loaded machine, and now uses that.
 
 Planted bugs, each in seeds 0 to 199:
 
