@@ -41,6 +41,12 @@ several sources together shares them.
 
 I had guessed `use-after-scope` alone. ASan's bounds checks, which matter for the padded lanes, stay on. A cold ASan build takes 73 minutes of CPU time.
 
+## ThreadSanitizer on simulated roles
+
+Under TSan, 15 shards of `alarms_test` and `api_test` had each used over 3 minutes of CPU time when I stopped them, and an earlier run took 500 to 700 s per shard of `api_test`.
+They and `roles_test` run on the one thread of a simulation, whose environment reports one core. So TSan omits them, and ASan still runs them.
+TSan keeps the simulator, whose seeds run concurrently and so show shared statics, the other modules' tests, and the live cluster.
+
 ## Cost
 
 An edit of one source in a unity module compiles its nine neighbors too.

@@ -25,10 +25,14 @@ export TSAN_OPTIONS=log_path=$report_directory/tsan
 # This test of scaling takes 30 s without a sanitizer. The other tests of its suite run the same code on fewer buses.
 export GTEST_FILTER=-AreasTest.TrafficPerNodeDoesNotGrowWithTheNetwork
 
+# These run their roles on the one thread of a simulation. The live cluster runs the same code on several.
+excluded_tests=()
+[[ $preset != tsan ]] || excluded_tests=(--exclude-regex '^(alarms|api|roles)_test/')
+
 if [[ ${2:-} != wall-clock ]]; then
   "build/$preset/simulate" --seeds "$SEED_COUNT" --threads "$job_count"
   ctest --test-dir "build/$preset" --parallel "$job_count" --timeout 1800 --output-on-failure --no-tests=error \
-    --tests-regex '_test/'
+    --tests-regex '_test/' "${excluded_tests[@]}"
 fi
 if [[ ${2:-} != compute ]]; then
   OPENBLAS_NUM_THREADS=1 "$VENV_DIRECTORY/bin/pytest" --numprocesses=${#SYSTEM_TESTS[@]} --dist=loadfile \
