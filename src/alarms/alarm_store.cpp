@@ -13,6 +13,9 @@ constexpr int kUpdateAttemptLimit = 16;
 constexpr std::string_view kAreaKeyPrefix = "gridse/alarms/area/";
 // A backup omits these keys.
 constexpr std::string_view kClaimKeyPrefix = "gridse/alarm_claims/";
+constexpr std::string_view kExchangeKeyPrefix = "gridse/alarm_exchanges/";
+// A transaction has at most 128 operations.
+constexpr std::size_t kRelatedAreaLimit = 32;
 
 AlarmState decode_value(const protocol::KeyValue& entry) try {
   return protocol::decode_record<AlarmState>(entry.value);
@@ -45,6 +48,10 @@ StoredState decode_state(const TransactionResult& result) {
 }
 
 std::string format_key(std::string_view prefix, std::int64_t area) { return fmt::format("{}{:010}", prefix, area); }
+
+std::string get_exchange_key(std::int64_t snapshot_id) {
+  return fmt::format("{}{:020}", kExchangeKeyPrefix, snapshot_id);
+}
 
 protocol::RangeOperation make_area_range(std::string_view prefix, std::int64_t first_area) {
   return {format_key(prefix, first_area), std::string(prefix) + '\xff'};
@@ -94,15 +101,34 @@ Future<AreaStates> AlarmStore::read_areas(std::int64_t first_area, Consistency c
       .then([](const TransactionResult& result) { return decode_areas(result.ranges.at(0)); });
 }
 
-Future<ClaimResult> AlarmStore::claim_alarms(std::int64_t area, AlarmState claim) {
-  const protocol::PutOperation write{format_key(kClaimKeyPrefix, area), protocol::encode_record(std::move(claim))};
-  return run_transaction(environment_, {.on_success = {make_area_range(kAreaKeyPrefix, 0),
-                                                       make_area_range(kClaimKeyPrefix, 0), write}})
-      .then([area](const TransactionResult& result) {
-        ClaimResult read{decode_areas(result.ranges.at(0)), decode_areas(result.ranges.at(1))};
-        read.claims.erase(area);
-        return read;
-      });
+Future<ClaimResult> AlarmStore::claim_alarms(std::int64_t area, const AlarmState& claim, const RelatedAreas& related) {
+  const bool reads_all = !related.areas || related.areas->size() > kRelatedAreaLimit;
+  Operations operations{
+      protocol::RangeOperation{get_exchange_key(claim.evaluated_snapshot_id() + 1), get_exchange_key(INT64_MAX), 1}};
+  for (const std::int64_t other : reads_all ? std::set<std::int64_t>{0} : *related.areas) {
+    for (const std::string_view prefix : {kAreaKeyPrefix, kClaimKeyPrefix}) {
+      operations.emplace_back(reads_all ? make_area_range(prefix, 0)
+                                        : protocol::RangeOperation{format_key(prefix, other)});
+    }
+  }
+  if (operations.size() > 1) {
+    operations.emplace_back(
+        protocol::DeleteOperation{get_exchange_key(0), get_exchange_key(related.exchange_snapshot_id)});
+    operations.emplace_back(protocol::PutOperation{get_exchange_key(related.exchange_snapshot_id)});
+  }
+  operations.emplace_back(protocol::PutOperation{format_key(kClaimKeyPrefix, area), protocol::encode_record(claim)});
+  return run_transaction(environment_, {.on_success = operations}).then([=, this](const TransactionResult& result) {
+    if (!reads_all && !result.ranges.at(0).empty()) {
+      return claim_alarms(area, claim, {std::nullopt, related.exchange_snapshot_id});
+    }
+    ClaimResult read;
+    for (std::size_t index = 1; index < result.ranges.size(); ++index) {
+      (index % 2 == 1 ? read.states : read.claims).merge(decode_areas(result.ranges[index]));
+    }
+    read.states.erase(area);
+    read.claims.erase(area);
+    return Future(read);
+  });
 }
 
 Future<AlarmState> AlarmStore::store_evaluation(std::int64_t area, const StoredState& stored, const AlarmState& state) {

@@ -4,6 +4,7 @@
 // newer evaluation. Each operation fails with UnavailableError if etcd does not answer.
 
 #include <map>
+#include <set>
 
 #include "alarms/alarms.pb.h"
 #include "cluster/environment.h"
@@ -30,6 +31,15 @@ struct StoredState {
   std::int64_t decided_snapshot_id = 0;
 };
 
+// The areas whose alarms may overlap with those of one area. That requires an *exchange*: switching or an activation
+// has moved nodes into or out of it.
+struct RelatedAreas {
+  // Empty if they are unknown.
+  std::optional<std::set<std::int64_t>> areas = std::set<std::int64_t>();
+  // The last snapshot that may have had an exchange.
+  std::int64_t exchange_snapshot_id = 0;
+};
+
 struct ClaimResult {
   AreaStates states;
   // Of the other areas. Each has only the claimed `open_alarms`, and the snapshot that was decided at its time.
@@ -51,9 +61,10 @@ class AlarmStore {
   Future<StoredState> read_state(const std::string& key, Consistency consistency);
   // Reads the areas of all models so far, from `first_area` on. It omits those that were never evaluated.
   Future<AreaStates> read_areas(std::int64_t first_area, Consistency consistency);
-  // Announces the alarms that `area` is about to store, and reads all areas in the same transaction. So of two areas
-  // that raise one violation, the second finds the claim or the alarm of the first.
-  Future<ClaimResult> claim_alarms(std::int64_t area, AlarmState claim);
+  // Announces the alarms that `area` is about to store, and reads the related areas in the same transaction. So of two
+  // areas that raise one violation, the second finds the claim or the alarm of the first. It reads all areas if any has
+  // claimed alarms after an exchange that is later than claim.evaluated_snapshot_id.
+  Future<ClaimResult> claim_alarms(std::int64_t area, const AlarmState& claim, const RelatedAreas& related);
   // Replaces `stored` with `state`, and ends the area's claim. It keeps the acknowledgements since `stored` was read,
   // and fails with UnavailableError if there has been another evaluation. Returns the stored state.
   Future<AlarmState> store_evaluation(std::int64_t area, const StoredState& stored, const AlarmState& state);

@@ -18,22 +18,21 @@ class ElementSearch : public std::enable_shared_from_this<ElementSearch> {
         publication_(std::move(publication)),
         area_(area),
         host_feeder_ids_(host_feeder_ids),
-        absent_(list_open_elements(state)) {
-    for (const Alarm& alarm : state.open_alarms()) {
-      alarm_feeder_ids_.insert(alarm.feeder_id());
-    }
-  }
+        locations_(state) {}
 
   Future<Estimate> extend_estimate(const Estimate& own) {
     estimate_ = own;
-    std::ranges::for_each(own.feeders, std::bind_front(&ElementSearch::remove_contents, this));
+    locations_.add_groups(own.feeders);
     std::set<Id> feeder_ids = std::exchange(host_feeder_ids_, {});
-    if (absent_.is_empty()) {
+    if (locations_.absent.is_empty()) {
       feeder_ids.clear();
     }
-    feeder_ids.insert(alarm_feeder_ids_.begin(), alarm_feeder_ids_.end());
+    feeder_ids.insert(std::views::keys(locations_.alarm_kinds).begin(), std::views::keys(locations_.alarm_kinds).end());
+    for (const protocol::FeederEstimate& group : own.feeders) {
+      std::ranges::for_each(group.plan->members, [&](const auto& member) { feeder_ids.erase(member->id); });
+    }
     // Areas with close numbers are neighbors, so the nearest is searched first.
-    unsearched_areas_.resize(own.manifest->areas_size());
+    unsearched_areas_.resize(locations_.absent.is_empty() ? 0 : own.manifest->areas_size());
     std::iota(unsearched_areas_.begin(), unsearched_areas_.end(), 0);
     std::erase(unsearched_areas_, area_);
     std::ranges::stable_sort(unsearched_areas_, std::greater(), [this](Id other) { return std::abs(other - area_); });
@@ -41,45 +40,36 @@ class ElementSearch : public std::enable_shared_from_this<ElementSearch> {
   }
 
  private:
-  // Returns whether it has an element that was absent.
-  bool remove_contents(const protocol::FeederEstimate& feeder) {
-    for (const auto& member : feeder.plan->members) {
-      alarm_feeder_ids_.erase(member->id);
-    }
-    return absent_.remove_elements_of(*feeder.plan);
-  }
-
   Future<Estimate> add_feeders(const std::set<Id>& feeder_ids) {
     if (feeder_ids.empty()) {
       return search_next_area();
     }
     return reader_.estimates.load_estimate(publication_, {.feeder_ids = feeder_ids, .allows_absent_ids = true})
-        .then([this, self = shared_from_this()](const Estimate& hosts) {
-          for (const protocol::FeederEstimate& feeder : hosts.feeders) {
-            if (static_cast<Id>(feeder.area) != area_) {
-              estimate_.feeders.push_back(feeder);
-              if (remove_contents(feeder)) {
-                host_feeder_ids_.insert(feeder.plan->members.front()->id);
-              }
-            }
-          }
+        .then([=, this, self = shared_from_this()](const Estimate& hosts) {
+          std::ranges::copy_if(hosts.feeders, std::back_inserter(estimate_.feeders),
+                               [this](const auto& group) { return static_cast<Id>(group.area) != area_; });
+          locations_.add_groups(hosts.feeders);
+          std::ranges::copy_if(feeder_ids, std::inserter(host_feeder_ids_, host_feeder_ids_.end()),
+                               [this](Id id) { return locations_.element_kinds[id].any(); });
           return search_next_area();
         });
   }
 
   Future<Estimate> search_next_area() {
-    if (absent_.is_empty() || unsearched_areas_.empty()) {
+    if (locations_.absent.is_empty() || unsearched_areas_.empty()) {
       return Future(estimate_);
     }
     const Id other = unsearched_areas_.back();
     unsearched_areas_.pop_back();
     return reader_.plans.load_plans(publication_.layout(), {.area_ids = {other}})
         .then([this, self = shared_from_this()](const protocol::PlanList& plans) {
-          AbsentElements absent = absent_;
+          ElementSet absent = locations_.absent;
           std::set<Id> feeder_ids;
           for (const protocol::SelectedPlan& selected : plans) {
-            if (absent.remove_elements_of(*selected.plan)) {
-              feeder_ids.insert(selected.plan->members.front()->id);
+            for (const auto& member : selected.plan->members) {
+              if (absent.remove_elements_of(*member).any()) {
+                feeder_ids.insert(member->id);
+              }
             }
           }
           return add_feeders(feeder_ids);
@@ -91,43 +81,52 @@ class ElementSearch : public std::enable_shared_from_this<ElementSearch> {
   Id area_;
   std::set<Id>& host_feeder_ids_;
   Estimate estimate_;
-  // These two are what `estimate_` lacks.
-  AbsentElements absent_;
-  std::set<Id> alarm_feeder_ids_;
+  ElementLocations locations_;
   // The next one is last.
   std::vector<Id> unsearched_areas_;
 };
 
 }  // namespace
 
-bool AbsentElements::remove_elements_of(const protocol::GroupPlan& plan) {
-  std::size_t count = 0;
-  for (const grid::ZonePlan& zone : plan.zones) {
-    if (is_empty()) {
-      break;
+Kinds ElementSet::remove_elements_of(const grid::FeederPlan& plan, Kinds kinds) {
+  Kinds found;
+  for (const Kind kind : {UNDERVOLTAGE, OVERVOLTAGE, OVERLOAD, UNREPORTED_OPENING}) {
+    const std::size_t count = kinds[kind] ? ids_[kind].size() : 0;
+    for (auto zone = plan.zones.begin(); zone != plan.zones.end() && count > 0; ++zone) {
+      if (kind == UNDERVOLTAGE || kind == OVERVOLTAGE) {
+        std::ranges::for_each(zone->get_owned_nodes(), [&](const grid::PlanNode& node) { ids_[kind].erase(node.id); });
+        continue;
+      }
+      for (const grid::PlanBranch& branch : zone->branches) {
+        if (kind == UNREPORTED_OPENING || results::reports_loading(*zone, branch)) {
+          ids_[kind].erase(branch.id);
+        }
+      }
     }
-    for (const grid::PlanNode& node : zone.get_owned_nodes()) {
-      count += ids_[UNDERVOLTAGE].erase(node.id) + ids_[OVERVOLTAGE].erase(node.id);
-    }
-    for (const grid::PlanBranch& branch : zone.branches) {
-      count += ids_[UNREPORTED_OPENING].erase(branch.id);
-      count += results::reports_loading(zone, branch) ? ids_[OVERLOAD].erase(branch.id) : 0;
-    }
+    found[kind] = ids_[kind].size() < count;
   }
-  return count > 0;
+  return found;
 }
 
-AbsentElements list_elements(const Alarm& alarm, AbsentElements elements) {
-  std::ranges::for_each(alarm.element_ids(), std::bind_front(&AbsentElements::add_element, &elements, alarm.kind()));
-  return elements;
-}
-
-AbsentElements list_open_elements(const AlarmState& state) {
-  AbsentElements elements;
+ElementLocations::ElementLocations(const AlarmState& state) {
   for (const Alarm& alarm : state.open_alarms()) {
-    elements = list_elements(alarm, std::move(elements));
+    alarm_kinds[alarm.feeder_id()].set(alarm.kind());
+    absent.add_elements(alarm);
   }
-  return elements;
+}
+
+// Nearly all elements are still in their alarm's feeder, so the second pass is rare.
+void ElementLocations::add_groups(std::span<const protocol::FeederEstimate> groups) {
+  for (const bool is_second_pass : {false, true}) {
+    for (const protocol::FeederEstimate& group : groups) {
+      for (const auto& member : group.plan->members) {
+        if (const auto entry = alarm_kinds.find(member->id); is_second_pass || entry != alarm_kinds.end()) {
+          element_kinds[member->id] |=
+              absent.remove_elements_of(*member, is_second_pass ? Kinds().set() : entry->second);
+        }
+      }
+    }
+  }
 }
 
 Future<Estimate> load_alarm_estimate(protocol::Reader& reader, const protocol::Publication& publication, Id area,

@@ -4,17 +4,19 @@
 
 #include <unordered_set>
 
-#include "alarms/alarms.pb.h"
+#include "alarms/observation.h"
 #include "reader/reader.h"
 
 namespace gridse::alarms {
 
-// The elements of some alarms that no plan so far has reported.
-class AbsentElements {
+// Some elements of alarms.
+class ElementSet {
  public:
-  void add_element(Kind kind, Id id) { ids_.at(kind).insert(id); }
-  // Removes those for which `plan` can have a value, and returns whether there was one.
-  bool remove_elements_of(const protocol::GroupPlan& plan);
+  void add_elements(const Alarm& alarm) {
+    ids_.at(alarm.kind()).insert(alarm.element_ids().begin(), alarm.element_ids().end());
+  }
+  // Removes those of `kinds` for which `plan` can have a value, and returns their kinds.
+  Kinds remove_elements_of(const grid::FeederPlan& plan, Kinds kinds = Kinds().set());
 
   [[nodiscard]] bool contains(Kind kind, Id id) const { return ids_.at(kind).contains(id); }
   [[nodiscard]] bool is_empty() const { return std::ranges::all_of(ids_, &std::unordered_set<Id>::empty); }
@@ -23,8 +25,18 @@ class AbsentElements {
   std::array<std::unordered_set<Id>, Kind_ARRAYSIZE> ids_;
 };
 
-AbsentElements list_elements(const Alarm& alarm, AbsentElements elements = {});
-AbsentElements list_open_elements(const AlarmState& state);
+// Where the elements of the open alarms are.
+struct ElementLocations {
+  ElementLocations() = default;
+  explicit ElementLocations(const AlarmState& state);
+
+  void add_groups(std::span<const protocol::FeederEstimate> groups);
+
+  // By feeder ID: the kinds of the alarms that began in it, and of the elements that it has.
+  std::map<Id, Kinds> alarm_kinds;
+  std::map<Id, Kinds> element_kinds;
+  ElementSet absent;
+};
 
 // Returns the feeders of `area`, and those of other areas that have an open alarm of `state` or one of its elements.
 // `host_feeder_ids` caches the latter between calls, because a search reads the plans of one area after another. It

@@ -1,6 +1,7 @@
 #include "alarms/evaluation.h"
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
 #include <unordered_map>
 
 #include "alarms/settings.h"
@@ -86,6 +87,7 @@ class Evaluation {
     state_.clear_open_alarms();
     state_.clear_untracked_element_count();
     state_.clear_foreign_element_count();
+    state_.mutable_host_areas()->Assign(observations_.host_areas.begin(), observations_.host_areas.end());
     for (const auto& [key, observation] : observations_.values) {
       observe_element(observation);
     }
@@ -261,13 +263,32 @@ std::set<Id> list_zero_sensors(const protocol::Estimate& estimate) {
   return sensor_ids;
 }
 
+// Does not depend on their order.
+std::uint64_t hash_nodes(const protocol::Estimate& estimate, Index area) {
+  std::uint64_t sum = 0;
+  for (const protocol::FeederEstimate& group : estimate.feeders) {
+    for (const grid::ZonePlan& zone : group.plan->zones) {
+      for (const grid::PlanNode& node :
+           group.area == area ? zone.get_owned_nodes() : std::span<const grid::PlanNode>()) {
+        sum += boost::hash<std::pair<Id, Id>>()({node.id, 0});
+      }
+    }
+  }
+  return sum;
+}
+
 class ObservationCollector {
  public:
-  ObservationCollector(const AlarmState& state, const protocol::Estimate& previous, Observations& observations)
+  ObservationCollector(const AlarmState& state, const protocol::Estimate& estimate, const protocol::Estimate& previous,
+                       Observations& observations)
       : settings_(complete_settings(state.settings())),
-        open_elements_(observations.absent),
+        locations_(state),
+        open_elements_(locations_.absent),
         previous_zero_ids_(list_zero_sensors(previous)),
-        observations_(observations) {}
+        observations_(observations) {
+    locations_.add_groups(estimate.feeders);
+    observations.absent = locations_.absent;
+  }
 
   void add_group(const protocol::FeederEstimate& group) {
     std::map<Id, double> residuals = find_unrefuted_residuals(group);
@@ -279,13 +300,15 @@ class ObservationCollector {
       }
       observations_.feeder_node_ids[zone.feeder_id] = zone.nodes.front().id;
       const double residual = residuals[zone.feeder_id];
-      observe_zone(zone, result, settings_, [&](const Observation& value) { add_value(value, residual); });
+      const Kinds open_kinds = locations_.element_kinds[zone.feeder_id];
+      observe_zone(zone, result, settings_, residual > 0 ? Kinds().set() : open_kinds | screen_zone(result, settings_),
+                   [&](const Observation& value) { add_value(value, residual); });
       observe_unproven_readings(zone, result, settings_, [&](const Observation& value) { readings.push_back(value); });
       if (residual > 0 && std::ranges::count(result.buses, estimation::StatusReason::kSigmaAboveLimit,
                                              &estimation::BusEstimate::reason) > 0) {
         observations_.doubts.try_emplace({zone.feeder_id, UNDERVOLTAGE}, Doubt{zone.nodes.front().id});
       }
-      add_interruption(zone, result);
+      add_interruption(zone, result, open_kinds[UNREPORTED_OPENING]);
     }
     for (const Observation& reading : readings) {
       observations_.add_trusted_value(reading, settings_);
@@ -304,7 +327,7 @@ class ObservationCollector {
   void add_value(const Observation& value, double residual) {
     if (value.compute_significant_excess(settings_.significance_sigmas()) > 0 ||
         open_elements_.contains(value.kind, value.element_id)) {
-      observations_.values[{value.kind, value.element_id}] = value;
+      keep_worse_value(observations_.values, {value.kind, value.element_id}, value, settings_.significance_sigmas());
     }
     if (value.compute_significant_excess(-residual) > (residual > 0 ? 0 : get_deadband(settings_, value.kind))) {
       const Doubt doubt{value.node_id, {value.compute_significant_excess(-4 - residual), value.sigma}};
@@ -313,17 +336,17 @@ class ObservationCollector {
     }
   }
 
-  void add_interruption(const grid::ZonePlan& zone, const estimation::ZoneResult& result) {
+  void add_interruption(const grid::ZonePlan& zone, const estimation::ZoneResult& result, bool has_opening) {
     const auto get_interruption = [&]() -> Interruption& {
-      observations_.interruptions[zone.feeder_id].node_ids = {zone.nodes.front().id};
-      return observations_.interruptions[zone.feeder_id];
+      return observations_.interruptions.try_emplace(zone.feeder_id, observations_.snapshot_id, zone.nodes.front().id)
+          .first->second;
     };
     for (const Index sensor : result.zero_sensors) {
       if (!previous_zero_ids_.contains(zone.sensors.at(sensor).id)) {
         get_interruption().sensor_ids.insert(zone.sensors[sensor].id);
       }
     }
-    for (const grid::PlanBranch& branch : zone.branches) {
+    for (const grid::PlanBranch& branch : has_opening ? zone.branches : std::span<const grid::PlanBranch>()) {
       if (open_elements_.contains(UNREPORTED_OPENING, branch.id)) {
         get_interruption().branch_ids.insert(branch.id);
       }
@@ -331,7 +354,8 @@ class ObservationCollector {
   }
 
   Settings settings_;
-  AbsentElements open_elements_;
+  ElementLocations locations_;
+  ElementSet open_elements_;
   std::set<Id> previous_zero_ids_;
   Observations& observations_;
 };
@@ -348,19 +372,21 @@ void Observations::add_trusted_value(const Observation& trusted, const Settings&
 Observations collect_observations(const protocol::Estimate& estimate, Index area, const AlarmState& state,
                                   const protocol::Estimate& previous) {
   Observations observations{.snapshot_id = estimate.manifest->snapshot_id(),
-                            .previous_snapshot_id = previous.manifest ? previous.manifest->snapshot_id() : 0,
-                            .absent = list_open_elements(state)};
-  ObservationCollector collector(state, previous, observations);
+                            .previous_snapshot_id = previous.manifest ? previous.manifest->snapshot_id() : 0};
+  ObservationCollector collector(state, estimate, previous, observations);
   for (const protocol::FeederEstimate& group : estimate.feeders) {
-    observations.absent.remove_elements_of(*group.plan);
     for (const auto& member : group.plan->members) {
       if (group.area != area) {
         observations.foreign_feeder_ids.insert(member->id);
+        observations.host_areas.insert(group.area);
       }
     }
     collector.add_group(group);
   }
   collector.remove_needless_doubts();
+  observations.has_exchange = previous.manifest &&
+                              previous.manifest->layout().digest() != estimate.manifest->layout().digest() &&
+                              hash_nodes(previous, area) != hash_nodes(estimate, area);
   return observations;
 }
 

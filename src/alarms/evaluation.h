@@ -39,12 +39,15 @@ struct Observations {
   std::map<Id, Id> feeder_node_ids;
   // These raise no alarm; they only update the open ones.
   std::set<Id> foreign_feeder_ids;
+  std::set<Index> host_areas;  // of those
+  // The area has other nodes than in the previous estimate.
+  bool has_exchange = false;
   // Only where there is no violation of the same kind.
   std::map<FeederKey, Doubt> doubts;
   std::map<Id, Interruption> interruptions;  // by feeder ID
   std::int64_t previous_snapshot_id = 0;
   // The elements of the open alarms that the model lacks.
-  AbsentElements absent;
+  ElementSet absent;
 };
 
 // `estimate` must be a result of load_alarm_estimate. `previous` is the last one before it, or empty.

@@ -83,18 +83,15 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
         is_periodic_snapshot_(snapshot_id_ / kReferenceAgeMs != observations_.previous_snapshot_id / kReferenceAgeMs),
         state_(std::move(state)),
         settings_(complete_settings(state_.settings())),
-        examiner_(context_.load_feeders, context_.run_task, snapshot_id_, context_.has_successor,
-                  context_.history->debt) {}
+        examiner_(context_, snapshot_id_, *context_.history) {}
 
   Future<AlarmState> evaluate_snapshot() {
-    for (const auto& [feeder_id, interruption] : observations_.interruptions) {
-      examiner_.add_job(Urgency::kRequired, std::bind_front(&Evaluator::examine_interruption, this, interruption));
-    }
+    add_interruption_jobs();
     add_doubt_jobs();
-    return examiner_.run_jobs()
+    return examiner_.run_jobs(shared_from_this())
         .then([this](const auto&) {
           std::ranges::for_each(*state_.mutable_open_alarms(), std::bind_front(&Evaluator::add_recovery_jobs, this));
-          return examiner_.run_jobs();
+          return examiner_.run_jobs(shared_from_this());
         })
         .then([this](const auto&) {
           for (const auto& [key, count] : unverified_elements_) {
@@ -102,7 +99,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
           }
           apply_observations(observations_, context_.area, state_, *context_.foreign);
           std::ranges::for_each(*state_.mutable_open_alarms(), std::bind_front(&Evaluator::add_confirmation_job, this));
-          return examiner_.run_jobs();
+          return examiner_.run_jobs(shared_from_this());
         })
         .then([self = shared_from_this()](const auto&) { return self->state_; });
   }
@@ -147,16 +144,36 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     return !list_entries(context_.kept_causes->groups(), alarm.id()).empty();
   }
 
-  Future<std::size_t> examine_interruption(const Interruption& interruption) {
-    return find_running_sensors(context_.load_feeders, snapshot_id_, interruption).then([=, this](const auto& ids) {
+  // Only one snapshot shows that sensors have stopped, so an interruption stays until it has been examined.
+  void add_interruption_jobs() {
+    for (const auto& [feeder_id, interruption] : observations_.interruptions) {
+      Interruption& outstanding = context_.history->interruptions.try_emplace(feeder_id, interruption).first->second;
+      outstanding.sensor_ids.insert(interruption.sensor_ids.begin(), interruption.sensor_ids.end());
+      outstanding.branch_ids = interruption.branch_ids;
+    }
+    for (const auto& [feeder_id, interruption] : context_.history->interruptions) {
+      examiner_.add_job(Urgency::kRequired,
+                        std::bind_front(&Evaluator::examine_interruption, this, feeder_id, interruption));
+    }
+  }
+
+  Future<std::size_t> examine_interruption(Id feeder_id, const Interruption& interruption) {
+    return find_running_sensors(context_.load_feeders, interruption).then([=, this](const std::set<Id>& ids) {
       const auto examine_scope = [=, this](const Scope& scope, Reach) -> Conclusion {
-        return [this, openings = observe_openings(scope.later, ids, interruption.branch_ids)] {
+        return [=, this, openings = observe_openings(scope.later, ids, interruption.branch_ids)] {
+          context_.history->interruptions.erase(feeder_id);
           for (const Observation& opening : openings) {
             observations_.values[{opening.kind, opening.element_id}] = opening;
           }
         };
       };
-      return examiner_.run_examination({snapshot_id_, interruption.node_ids, Reach::kOwners, examine_scope});
+      const auto handle_absence = [=, this](bool has_expired) {
+        if (has_expired) {
+          context_.history->interruptions.erase(feeder_id);
+        }
+      };
+      return examiner_.run_examination(
+          {snapshot_id_, {interruption.node_id}, Reach::kOwners, examine_scope, handle_absence});
     });
   }
 
@@ -195,14 +212,12 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     return examiner_.run_examination({snapshot_id_, {doubt.node_id}, Reach::kNeighbors, examine_scope});
   }
 
-  // Returns `observation` with the lowest sigma that an examination may find.
-  [[nodiscard]] Observation narrow_sigma(const Alarm& alarm, Observation observation, double violation_sigma) const {
-    if (has_causes(alarm)) {
-      observation.sigma = std::min(observation.sigma, violation_sigma);
-    }
-    // That of a voltage may cover the fault of a lone voltmeter, which an examination omits.
-    observation.sigma = alarm.kind() == OVERLOAD ? observation.sigma : 0;
-    return observation;
+  // A sigma also grows with the load, with causes that are outdated, and to cover the fault of a lone voltmeter. Only
+  // an examination tells that from a loss.
+  [[nodiscard]] bool may_have_recovered(const Alarm& alarm, Observation value) const {
+    const double sigma = has_causes(alarm) ? get_violation_sigma(alarm, value.element_id) : value.sigma;
+    value.sigma = alarm.kind() == OVERLOAD ? std::min(value.sigma, sigma) : 0;
+    return has_recovered(alarm, value, value.sigma, settings_);
   }
 
   // Holds back the elements that would leave `alarm`, if lost readings may be the reason. Returns how urgent their
@@ -211,7 +226,6 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     std::vector<Id> candidate_ids;
     int leaving_count = 0;
     bool has_sigma_grown = false;
-    // A sigma also grows with the load, and with causes that are outdated. Only an examination tells that from a loss.
     const bool ignores_growth = alarm.has_id() && is_examination_due(alarm);
     for (const Id element_id : alarm.element_ids()) {
       const Observation* const observation = find_observation(alarm, element_id);
@@ -222,9 +236,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
       const double sigma = get_violation_sigma(alarm, element_id);
       const bool is_leaving = has_recovered(alarm, *observation, sigma, settings_);
       leaving_count += is_leaving ? 1 : 0;
-      const Observation narrowed = narrow_sigma(alarm, *observation, sigma);
-      if (observation->is_energized &&
-          (is_leaving || (ignores_growth && has_recovered(alarm, narrowed, narrowed.sigma, settings_)))) {
+      if (observation->is_energized && (is_leaving || (ignores_growth && may_have_recovered(alarm, *observation)))) {
         candidate_ids.push_back(element_id);
         has_sigma_grown |= observation->sigma > kSigmaGrowthLimit * sigma || !is_leaving;
       }
@@ -313,7 +325,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
                                                    ? find_entry(context_.kept_causes->archives(), alarm, earlier_id)
                                                    : nullptr;
     const auto examine_scope = [=, this](const Scope& scope, Reach reach) -> Conclusion {
-      std::optional<LossEffect> effect = check_trusted_sensor(scope.later, recovery);
+      std::optional<LossEffect> effect = check_trusted_sensors(scope, reach, recovery.alarm, settings_);
       if (!effect && reach == Reach::kAll) {
         effect = compute_loss_effect(archive == nullptr ? scope.earlier : decode_archive(*archive, scope.later),
                                      scope.later, recovery, settings_);
@@ -443,6 +455,7 @@ void update_kept_causes(const KeptCauses& changes, const AlarmState& state, Kept
                ? entry.alarm_id() / kAlarmIdsPerArea != state.last_alarm_id() / kAlarmIdsPerArea ||
                      entry.alarm_id() > state.last_alarm_id()
                : std::is_same_v<decltype(entry), const KeptCauses::Group&> ||
+                     entry.snapshot_id() > state.evaluated_snapshot_id() ||
                      list_reference_ids(*alarm, record).contains(entry.snapshot_id());
   };
   *record.mutable_groups() = merge_entries(record.groups(), changes.groups(), kKeptCauseLimit,

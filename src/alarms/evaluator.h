@@ -7,18 +7,16 @@
 
 namespace gridse::alarms {
 
-// What the examinations of an area pass from one snapshot to the next. Losing it only repeats some of them.
-struct ExaminationHistory {
-  std::size_t debt = 0;  // see Examiner
+struct ExaminationHistory : ExaminationLoad {
   // Doubt::bound at the last examination, if that has found no violation.
   std::map<FeederKey, double> doubt_bounds;
+  // By feeder ID: those whose examination is outstanding.
+  std::map<Id, Interruption> interruptions;
   // The groups and archives that a later topology version must have. A group without causes withdraws one.
   protocol::KeptCauses cause_changes;
 };
 
-struct EvaluationContext {
-  FeederLoader load_feeders;
-  TaskRunner run_task;
+struct EvaluationContext : ExaminerContext {
   std::shared_ptr<ExaminationHistory> history;
   Index area = 0;
   std::shared_ptr<const ForeignAlarms> foreign = std::make_shared<const ForeignAlarms>();
@@ -26,8 +24,6 @@ struct EvaluationContext {
   std::shared_ptr<const protocol::KeptCauses> kept_causes;
   // The snapshots from the first to before the second are in the older half of the retention.
   std::pair<std::int64_t, std::int64_t> expiring_ids;
-  // A later estimate is waiting.
-  bool has_successor = false;
 };
 
 // An examination that fails leaves its alarm as it is.

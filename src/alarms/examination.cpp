@@ -43,10 +43,11 @@ class ElementSolver {
   ElementSolver(const PublishedFeeders& feeders, const Alarm& alarm, const Settings& settings,
                 bool trusts_sensors = false)
       : feeders_(feeders), alarm_(alarm), settings_(settings), solver_(get_tolerances(feeders, trusts_sensors)) {
+    ElementSet elements;
+    elements.add_elements(alarm);
     for (const auto& [feeder_id, feeder] : feeders) {
-      add_values(feeder_id, feeder.zones, published_values);
-      AbsentElements elements = list_elements(alarm);
-      if (elements.remove_elements_of({{feeder.inputs.plan}})) {
+      if (elements.remove_elements_of(*feeder.inputs.plan).any()) {
+        add_values(feeder_id, feeder.zones, published_values);
         reported_ids_.push_back(feeder_id);
       }
     }
@@ -68,10 +69,9 @@ class ElementSolver {
  private:
   void add_values(Id feeder_id, std::span<const estimation::ZoneResult> zones, Values& values) const {
     for (auto zone = zones.begin(); const grid::ZonePlan& plan : feeders_.at(feeder_id).inputs.plan->zones) {
-      observe_zone(plan, *zone++, settings_, [&](const Observation& observation) {
-        if (observation.kind == alarm_.kind() &&
-            std::ranges::binary_search(alarm_.element_ids(), observation.element_id)) {
-          values[observation.element_id] = observation;
+      observe_zone(plan, *zone++, settings_, Kinds().set(alarm_.kind()), [&](const Observation& value) {
+        if (std::ranges::binary_search(alarm_.element_ids(), value.element_id)) {
+          keep_worse_value(values, value.element_id, value, settings_.significance_sigmas());
         }
       });
     }
@@ -199,6 +199,25 @@ std::optional<Id> find_lone_sensor(ElementSolver& solver, const Case& inputs, st
   return std::nullopt;
 }
 
+// Sets the causes that make the sigmas of `shifted` cover their shift. Returns false if there are none.
+bool cover_shifts(ElementSolver& solver, const CaseResults& complete_results, const Case& reduced,
+                  const Values& shifted, std::vector<grid::KeptCause>& causes) {
+  const auto is_covered = [&](const Values::value_type& entry) {
+    return !shifted.contains(entry.first) ||
+           shifted.at(entry.first).get_excess() <= entry.second.compute_significant_excess(-kCauseSigmaCount);
+  };
+  const CaseResults reduced_results = solver.compute_results(reduced);
+  for (const double scale : kCauseScales) {
+    auto scaled = calibration::find_causes(complete_results, reduced, reduced_results, scale);
+    calibration::merge_causes(causes, scaled);
+    if (std::ranges::all_of(solver.compute_values(calibration::apply_causes(reduced, scaled)), is_covered)) {
+      causes = std::move(scaled);
+      return true;
+    }
+  }
+  return false;
+}
+
 // Sets all but `hidden_element_ids`. That gets only the elements whose shift no causes cover.
 // `present` are the later values without any causes.
 LossEffect find_loss(const PublishedFeeders& earlier, const PublishedFeeders& later, const Alarm& alarm,
@@ -215,6 +234,7 @@ LossEffect find_loss(const PublishedFeeders& earlier, const PublishedFeeders& la
   // Whether the remaining sensors show a wrong state depends on their noise, so one snapshot says little about it.
   LossEffect effect{.has_cost_precision = false,
                     .causes = calibration::list_rejected_states(complete, complete_results)};
+  const bool has_changed = calibration::has_reading_changed(reduced, collect_inputs(later));
   Values shifted;
   for (const auto& [id, value] : solver.read_values(complete_results)) {
     const auto other = reduced_values.find(id);
@@ -223,22 +243,17 @@ LossEffect find_loss(const PublishedFeeders& earlier, const PublishedFeeders& la
     const double distance = present.contains(id) ? -present.at(id).get_excess() : 0;
     if (is_lost || value.get_excess() - other->second.get_excess() > std::max(deadband, distance)) {
       shifted[id] = value;
+    } else if (present.contains(id) && other->second.sigma > 4 * std::max(value.sigma, present.at(id).sigma) &&
+               value.get_excess() - other->second.compute_significant_excess(4) > std::max(deadband, distance) &&
+               !has_changed) {
+      // Noise decides whether the remaining readings find their contradiction, so the later sigma is not reliable.
       effect.hidden_element_ids.insert(id);
     }
   }
-  effect.has_shift = !shifted.empty();
+  effect.has_shift = !shifted.empty() || !effect.hidden_element_ids.empty();
   effect.has_cost_precision |= effect.has_shift || !effect.causes.empty();
-  const auto is_covered = [&](const Values::value_type& entry) {
-    return !shifted.contains(entry.first) ||
-           shifted.at(entry.first).get_excess() <= entry.second.compute_significant_excess(-kCauseSigmaCount);
-  };
-  const CaseResults reduced_results = effect.has_shift ? solver.compute_results(reduced) : CaseResults();
-  for (const auto* scale = kCauseScales.begin(); scale != kCauseScales.end() && effect.has_shift; ++scale) {
-    auto causes = calibration::find_causes(complete_results, reduced, reduced_results, *scale);
-    calibration::merge_causes(effect.causes, causes);
-    if (std::ranges::all_of(solver.compute_values(calibration::apply_causes(reduced, causes)), is_covered)) {
-      return {.has_shift = true, .causes = std::move(causes)};
-    }
+  if (!shifted.empty() && !cover_shifts(solver, complete_results, reduced, shifted, effect.causes)) {
+    effect.hidden_element_ids.insert(std::views::keys(shifted).begin(), std::views::keys(shifted).end());
   }
   return effect;
 }
@@ -250,6 +265,21 @@ bool is_inside_limit(const Alarm& alarm, Observation value, Settings settings, b
   settings.set_loading_deadband(0);
   return has_recovered(alarm, value, counts_growth ? get_violation_sigma(alarm, value.element_id) : value.sigma,
                        settings);
+}
+
+// Returns the rejected sensors that show a violation of the alarm's kind, and whether that is at one of its elements.
+std::map<Id, bool> list_trusted_sensors(const PublishedFeeders& feeders, const Alarm& alarm, const Settings& settings) {
+  std::map<Id, bool> sensors;
+  for (const auto& [feeder_id, feeder] : feeders) {
+    for (auto zone = feeder.zones.begin(); const grid::ZonePlan& plan : feeder.inputs.plan->zones) {
+      observe_unproven_readings(plan, *zone++, settings, [&](const Observation& value) {
+        if (value.kind == alarm.kind() && value.compute_significant_excess(settings.significance_sigmas()) > 0) {
+          sensors[value.lone_sensor_id.value_or(0)] = std::ranges::binary_search(alarm.element_ids(), value.element_id);
+        }
+      });
+    }
+  }
+  return sensors;
 }
 
 bool has_voltmeter(const Case& feeders) {
@@ -270,20 +300,27 @@ bool has_wrong_state(const calibration::PublishedFeeder& feeder) {
 
 }  // namespace
 
-std::optional<LossEffect> check_trusted_sensor(const PublishedFeeders& later, const Recovery& recovery) {
-  std::optional<LossEffect> effect;
-  const Alarm& alarm = recovery.alarm;
-  visit_readings(collect_inputs(later), [&](const auto&, const grid::PlanSensor& sensor, const grid::Reading& reading) {
-    if (!alarm.needs_trusted_sensors() || !alarm.has_lone_sensor_id() || sensor.id != alarm.lone_sensor_id()) {
-      return;
-    }
-    if (reading.origin == grid::Origin::kPseudo || !reading.is_usable(0)) {
-      effect = {.has_shift = true, .hidden_element_ids = {alarm.element_ids().begin(), alarm.element_ids().end()}};
-    } else if (!alarm.has_id()) {
-      effect = {.has_shift = true};
+std::optional<LossEffect> check_trusted_sensors(const Scope& scope, Reach reach, const Alarm& alarm,
+                                                const Settings& settings) {
+  std::map<Id, bool> sensors;
+  if (alarm.needs_trusted_sensors() && alarm.has_lone_sensor_id()) {
+    sensors[alarm.lone_sensor_id()] = true;
+  } else if (reach == Reach::kAll) {
+    sensors = list_trusted_sensors(scope.earlier, alarm, settings);
+  }
+  bool is_lost = false;
+  bool is_delivered = false;
+  visit_readings(collect_inputs(scope.later), [&](const auto&, const auto& sensor, const grid::Reading& reading) {
+    if (const auto entry = sensors.find(sensor.id); entry != sensors.end()) {
+      const bool has_value = reading.origin != grid::Origin::kPseudo && reading.is_usable(0);
+      is_delivered |= has_value;
+      is_lost |= !has_value && entry->second;
     }
   });
-  return effect;
+  if (is_lost && !is_delivered) {
+    return {{.has_shift = true, .hidden_element_ids = {alarm.element_ids().begin(), alarm.element_ids().end()}}};
+  }
+  return is_delivered && !alarm.has_id() ? std::optional(LossEffect{.has_shift = true}) : std::nullopt;
 }
 
 // The other feeders count as lost too. So the shift is the part of the published violation that the remaining readings
@@ -291,9 +328,11 @@ std::optional<LossEffect> check_trusted_sensor(const PublishedFeeders& later, co
 bool shows_recovery(const Scope& scope, const Recovery& recovery, const Settings& settings) {
   const Alarm& alarm = recovery.alarm;
   const Case reduced = calibration::reduce_case(scope.earlier, scope.later, {});
-  if (alarm.needs_trusted_sensors() || !has_voltmeter(reduced) ||
-      (reduced != collect_inputs(scope.earlier) &&
-       std::ranges::any_of(std::views::values(scope.earlier), has_wrong_state))) {
+  const bool is_loss_suspect = reduced != collect_inputs(scope.earlier) &&
+                               (std::ranges::any_of(std::views::values(scope.earlier), has_wrong_state) ||
+                                !calibration::has_reading_changed(reduced, collect_inputs(scope.later)));
+  if (is_loss_suspect || alarm.needs_trusted_sensors() || !has_voltmeter(reduced) ||
+      !list_trusted_sensors(scope.earlier, alarm, settings).empty()) {
     return false;
   }
   ElementSolver solver(scope.earlier, alarm, settings);
@@ -339,7 +378,7 @@ std::vector<Observation> find_trusted_violations(const PublishedFeeders& feeders
   for (const auto& [id, result] : CaseSolver(get_tolerances(feeders, true)).solve_case(inputs, {feeder_id})) {
     for (auto zone = result.zones.begin(); const grid::ZonePlan& plan : feeders.at(id).inputs.plan->zones) {
       // Readings that contradict each other make the zone suspect.
-      observe_zone(plan, *zone++, settings, [&](const Observation& value) {
+      observe_zone(plan, *zone++, settings, Kinds().set(), [&](const Observation& value) {
         if (!value.is_suspect && value.compute_significant_excess(sigma_count) > 0) {
           violations.emplace_back(value).is_trusted = true;
         } else if (!value.is_suspect && value.compute_significant_excess(0) > get_deadband(settings, value.kind)) {

@@ -30,9 +30,10 @@ struct LossEffect {
   std::set<Id> hidden_element_ids;
 };
 
-// If no estimate had the violation that one sensor showed, only that sensor can end it. Returns the effect if the
-// sensor's state decides it.
-std::optional<LossEffect> check_trusted_sensor(const PublishedFeeders& later, const Recovery& recovery);
+// If the estimate lacked a violation that doubted sensors showed, only one of them can end it. Returns the effect if
+// their state decides it.
+std::optional<LossEffect> check_trusted_sensors(const Scope& scope, Reach reach, const Alarm& alarm,
+                                                const Settings& settings);
 
 // Whether the readings that `scope` has in both snapshots show the recovery, whatever the other feeders have lost.
 bool shows_recovery(const Scope& scope, const Recovery& recovery, const Settings& settings);

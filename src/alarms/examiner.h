@@ -6,8 +6,23 @@
 
 namespace gridse::alarms {
 
-// Runs a computation that owns all that it reads.
-using TaskRunner = std::function<protocol::Future<bool>(std::function<bool()>)>;
+// What the examinations of an area pass from one snapshot to the next. Losing it only repeats some of them.
+struct ExaminationLoad {
+  // The nodes of the optional examinations beyond their budget.
+  std::size_t debt = 0;
+  // Those of an earlier snapshot have missed their deadline, and are still running.
+  bool is_stalled = false;
+};
+
+struct ExaminerContext {
+  FeederLoader load_feeders;
+  // Runs a computation that owns all that it reads.
+  std::function<protocol::Future<bool>(std::function<bool()>)> run_task;
+  // Once it is ready, the evaluation continues without the examinations.
+  protocol::Future<bool> deadline;
+  // A later estimate is waiting, so only the required jobs run.
+  bool has_successor = false;
+};
 
 // Applies a result, on the main thread.
 using Conclusion = std::function<void()>;
@@ -30,22 +45,19 @@ class Examiner {
   // Starts some examinations. The result is the number of nodes in their scopes.
   using Job = std::function<protocol::Future<std::size_t>()>;
 
-  // `debt` persists between the snapshots. With `has_successor`, only the required jobs run.
-  Examiner(FeederLoader load_feeders, TaskRunner run_task, std::int64_t snapshot_id, bool has_successor,
-           std::size_t& debt);
+  Examiner(const ExaminerContext& context, std::int64_t snapshot_id, ExaminationLoad& load);
 
   void add_job(Urgency urgency, Job job) { jobs_.at(static_cast<std::size_t>(urgency)).push_back(std::move(job)); }
-  // Runs as many of the added jobs as the limits allow, and drops the others.
-  protocol::Future<std::vector<bool>> run_jobs();
+  // Runs as many of the added jobs as the limits allow, and drops the others. It keeps `owner` until they have ended,
+  // which may be after the result. Their conclusions are then dropped.
+  protocol::Future<bool> run_jobs(const std::shared_ptr<void>& owner);
   // The result is never an error.
   protocol::Future<std::size_t> run_examination(Examination examination);
 
  private:
-  FeederLoader load_feeders_;
-  TaskRunner run_task_;
+  const ExaminerContext& context_;
   std::int64_t snapshot_id_;
-  bool has_successor_;
-  std::size_t& debt_;
+  ExaminationLoad& load_;
   std::array<std::vector<Job>, 3> jobs_;
   int full_scope_count_ = 0;
 };

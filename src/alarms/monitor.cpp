@@ -17,6 +17,8 @@ constexpr Duration kMinPollInterval{250};
 constexpr int kAreasPerPoll = 10;
 constexpr int kTakeoverPollCount = 2;
 constexpr std::size_t kRecordsPerPoll = 32;
+// Examinations run at idle priority, so under overload the evaluation must continue without them.
+constexpr int kExaminationPeriodLimit = 8;
 // Older snapshots count as missing data, so an unreadable estimate cannot block the alarms indefinitely.
 constexpr std::int64_t kBacklogSnapshotLimit = 64;
 
@@ -72,23 +74,36 @@ bool is_claimed(const AlarmState& own, const AreaStates& claims, protocol::Snaps
 
 // An area that is not evaluated beyond `stalled_id` would never raise its pending alarms, so those are omitted. So are
 // the alarms that had cleared at `evaluated_id`.
-std::shared_ptr<const ForeignAlarms> index_foreign_alarms(const AreaStates& states, Id own_area,
-                                                          protocol::SnapshotId stalled_id,
+std::shared_ptr<const ForeignAlarms> index_foreign_alarms(const AreaStates& states, protocol::SnapshotId stalled_id,
                                                           protocol::SnapshotId evaluated_id) {
   const auto foreign = std::make_shared<ForeignAlarms>();
   for (const auto& [area, state] : states) {
     for (const Alarm& alarm : state.open_alarms()) {
-      if (area != own_area && (alarm.has_id() || state.evaluated_snapshot_id() > stalled_id)) {
+      if (alarm.has_id() || state.evaluated_snapshot_id() > stalled_id) {
         foreign->add_alarm(alarm, area);
       }
     }
     for (const Alarm& alarm : state.cleared_alarms()) {
-      if (area != own_area && alarm.cleared_snapshot_id() > evaluated_id) {
+      if (alarm.cleared_snapshot_id() > evaluated_id) {
         foreign->add_alarm(alarm, area);
       }
     }
   }
   return foreign;
+}
+
+// Returns the areas of `states` that have not evaluated the exchange, or have an alarm in `area` after `evaluated_id`.
+std::set<std::int64_t> list_related_areas(const AreaStates& states, Id area, protocol::SnapshotId exchange_id,
+                                          protocol::SnapshotId evaluated_id) {
+  std::set<std::int64_t> areas;
+  for (const auto& [other, state] : states) {
+    if ((state.evaluated_snapshot_id() < exchange_id && !state.is_retired()) ||
+        std::ranges::count(state.host_areas(), area) > 0 ||
+        (!state.cleared_alarms().empty() && state.cleared_alarms().rbegin()->cleared_snapshot_id() > evaluated_id)) {
+      areas.insert(other);
+    }
+  }
+  return areas;
 }
 
 }  // namespace
@@ -145,7 +160,7 @@ void Monitor::poll_area(Id area) {
 
 // A change that is lost is found again, because its alarm still seems to have recovered.
 void Monitor::write_causes(AreaProgress& progress) {
-  if (!progress.stored_state || progress.is_writing_causes) {
+  if (progress.is_writing_causes || (!progress.stored_state && progress.history->cause_changes.ByteSizeLong() == 0)) {
     return;
   }
   const auto update =
@@ -195,6 +210,9 @@ Future<bool> Monitor::synchronize_area(Id area) {
         if (!should_evaluate(stored, progress)) {
           return Future(false);
         }
+        if (stored.state.evaluator_id() != evaluator_id_ && stored.state.evaluated_snapshot_id() != 0) {
+          progress.related = {std::nullopt, stored.state.evaluated_snapshot_id() + 1};
+        }
         return remove_replaced_alarms(area, is_unchanged ? progress.current_state : stored.state)
             .then([this, area, decided_id = stored.decided_snapshot_id](const AlarmState& initial) {
               return evaluate_with_other_areas(area, initial, decided_id);
@@ -213,7 +231,7 @@ Future<AlarmState> Monitor::remove_replaced_alarms(Id area, const AlarmState& st
   }
   return store_.read_areas(0, Consistency::kLinearizable).then([=](AreaStates states) {
     states.erase(states.lower_bound(area_count), states.end());
-    const std::shared_ptr<const ForeignAlarms> listed = index_foreign_alarms(states, area, 0, INT64_MAX);
+    const std::shared_ptr<const ForeignAlarms> listed = index_foreign_alarms(states, 0, INT64_MAX);
     AlarmState remaining = state;
     remaining.clear_open_alarms();
     for (const Alarm& alarm : state.open_alarms()) {
@@ -238,28 +256,30 @@ Future<AlarmState> Monitor::evaluate_with_other_areas(Id area, const AlarmState&
                                                       protocol::SnapshotId decided_id) {
   AreaProgress& progress = areas_[area];
   const protocol::SnapshotId stalled_id = decided_id - (kBacklogSnapshotLimit * period_.count());
-  const auto evaluate_again = [=, this, &progress](const AlarmState& state, const AreaStates& states) {
-    const bool was_empty = progress.foreign->is_empty();
-    progress.foreign = index_foreign_alarms(states, area, stalled_id, initial.evaluated_snapshot_id());
-    return was_empty && progress.foreign->is_empty() ? Future(state) : evaluate_backlog(area, initial, decided_id);
-  };
-  // If another area is about to store the same violation, the next poll evaluates these snapshots with its alarm.
-  const auto claim_and_evaluate = [=, this](const AlarmState& state) {
+  const auto claim_and_evaluate = [=, this, &progress](const AlarmState& state) {
+    if (!has_grown(initial, state) && progress.foreign->is_empty()) {
+      return Future(state);
+    }
     AlarmState claim = select_grown_alarms(initial, state);
-    claim.set_evaluated_snapshot_id(decided_id);
-    return store_.claim_alarms(area, claim).then([=](const ClaimResult& read) {
-      return is_claimed(claim, read.claims, stalled_id) ? Future(initial) : evaluate_again(state, read.states);
+    claim.set_evaluated_snapshot_id(state.evaluated_snapshot_id());
+    // Elements in other areas can meet those of any area.
+    if (!state.host_areas().empty()) {
+      progress.related.areas.reset();
+    }
+    return store_.claim_alarms(area, claim, progress.related).then([=, this, &progress](const ClaimResult& read) {
+      // If another area is about to store the same violation, the next poll evaluates these snapshots with its alarm.
+      if (is_claimed(claim, read.claims, stalled_id)) {
+        return Future(initial);
+      }
+      const bool was_empty = progress.foreign->is_empty();
+      progress.foreign = index_foreign_alarms(read.states, stalled_id, initial.evaluated_snapshot_id());
+      progress.related.areas =
+          list_related_areas(read.states, area, progress.related.exchange_snapshot_id, state.evaluated_snapshot_id());
+      return was_empty && progress.foreign->is_empty() ? Future(state) : evaluate_backlog(area, initial, decided_id);
     });
   };
   return evaluate_backlog(area, initial, decided_id)
-      .then([=, this, &progress](const AlarmState& state) {
-        if (has_grown(initial, state)) {
-          return claim_and_evaluate(state);
-        }
-        return progress.foreign->is_empty()
-                   ? Future(state)
-                   : store_.read_areas(0, Consistency::kLinearizable).then(std::bind_front(evaluate_again, state));
-      })
+      .then(claim_and_evaluate)
       .then([&progress](const AlarmState& state) {
         if (state.foreign_element_count() == 0) {
           progress.foreign = std::make_shared<const ForeignAlarms>();
@@ -292,8 +312,10 @@ Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& 
   const bool is_expired = record.snapshot_id() < reader_.log.get_first_retained_id();
   const protocol::SnapshotId last_omitted_id =
       is_published && !is_expired ? record.snapshot_id() - period_.count() : record.last_publication().snapshot_id();
-  record_unevaluated_range(last_omitted_id, state);
   const protocol::SnapshotId previous_id = state.evaluated_snapshot_id();
+  if (record_unevaluated_range(last_omitted_id, state) || (previous_id == 0 && !record.previous_digest().empty())) {
+    areas_[area].related = {std::nullopt, record.snapshot_id()};
+  }
   state.set_evaluated_snapshot_id(record.snapshot_id());
   state.set_last_alarm_id(std::max(state.last_alarm_id(), area * kAlarmIdsPerArea));
   if (!is_published || is_expired) {
@@ -303,18 +325,24 @@ Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& 
     return Future(std::move(state));
   }
   const EvaluationContext context{
-      .load_feeders = std::bind_front(protocol::load_published_feeders, std::ref(reader_)),
-      .run_task = [this](std::function<bool()> task) { return reader_.bulk_tasks.run_task(std::move(task)); },
-      .history = areas_[area].history,
-      .area = static_cast<Index>(area),
-      .foreign = areas_[area].foreign,
-      .expiring_ids = {reader_.log.get_first_retained_id(), protocol::compute_retention_midpoint(record)},
-      .has_successor = has_successor};
+      {.load_feeders = std::bind_front(protocol::load_published_feeders, std::ref(reader_)),
+       .run_task = [this](std::function<bool()> task) { return reader_.bulk_tasks.run_task(std::move(task)); },
+       .has_successor = has_successor},
+      areas_[area].history,
+      static_cast<Index>(area),
+      areas_[area].foreign,
+      kept_causes_,
+      {reader_.log.get_first_retained_id(), protocol::compute_retention_midpoint(record)}};
+  const bool is_late =
+      reader_.log.get_followed_id() - record.snapshot_id() > kBacklogSnapshotLimit / 2 * period_.count();
+  reader_.environment.set_timer(is_late ? Duration(0) : kExaminationPeriodLimit * std::max(period_, kMinPollInterval),
+                                [deadline = context.deadline] { deadline.set_result(true); });
   const Future<protocol::Estimate> previous = load_previous_estimate(area, previous_id);
   return load_alarm_estimate(reader_, record.last_publication(), area, state, areas_[area].host_feeder_ids)
       .then([=, this](const protocol::Estimate& estimate) {
         return previous.then([=, this](const auto& loaded) { return apply_estimate(context, state, loaded, estimate); })
-            .then([is_removed = area >= estimate.manifest->areas_size()](AlarmState next_state) {
+            .then([this, area, is_removed = area >= estimate.manifest->areas_size()](AlarmState next_state) {
+              write_causes(areas_[area]);
               next_state.set_is_retired(is_removed && next_state.open_alarms().empty());
               return next_state;
             });
@@ -333,7 +361,10 @@ Future<protocol::Estimate> Monitor::load_previous_estimate(Id area, protocol::Sn
                                                      {.allows_absent_ids = true, .area_ids = {area}})
                    : Future(protocol::Estimate());
       })
-      .on_ready([previous](const Future<protocol::Estimate>& read) {
+      .on_ready([=, this](const Future<protocol::Estimate>& read) {
+        if (read.get_error()) {
+          areas_[area].related = {std::nullopt, snapshot_id + 1};
+        }
         previous.set_result(read.get_error() ? protocol::Estimate() : read.get_value());
       });
   return previous;
@@ -355,23 +386,33 @@ Future<std::shared_ptr<const protocol::KeptCauses>> Monitor::load_kept_causes(pr
 
 Future<AlarmState> Monitor::apply_estimate(EvaluationContext context, const AlarmState& state,
                                            const protocol::Estimate& previous, const protocol::Estimate& estimate) {
-  return load_kept_causes(estimate.manifest->topology_version()).then([=, this](const auto& causes) mutable {
+  // Only the examinations need the current causes, which are decoded at their priority.
+  const Future<std::shared_ptr<const protocol::KeptCauses>> kept_causes;
+  kept_causes.set_result(load_kept_causes(estimate.manifest->topology_version()));
+  context.deadline.on_ready([kept_causes, last = context.kept_causes](const auto&) { kept_causes.set_result(last); });
+  return kept_causes.then([=, this](const auto& causes) mutable {
     context.kept_causes = causes;
     return reader_.tasks.run_task([=] { return collect_observations(estimate, context.area, state, previous); })
-        .then([=](const Observations& observations) { return evaluate_observations(context, observations, state); });
+        .then([=, this](const Observations& observations) {
+          if (observations.has_exchange) {
+            areas_[static_cast<Id>(context.area)].related = {std::nullopt, observations.snapshot_id};
+          }
+          return evaluate_observations(context, observations, state);
+        });
   });
 }
 
 // The range starts after the last evaluated snapshot. It is empty for an area that did not exist then.
-void Monitor::record_unevaluated_range(protocol::SnapshotId last_id, AlarmState& state) const {
+bool Monitor::record_unevaluated_range(protocol::SnapshotId last_id, AlarmState& state) const {
   const protocol::SnapshotId evaluated_id = state.evaluated_snapshot_id();
   if (evaluated_id == 0 || state.is_retired() || last_id <= evaluated_id) {
-    return;
+    return false;
   }
   if (state.last_unevaluated_snapshot_id() != evaluated_id) {
     state.set_first_unevaluated_snapshot_id(evaluated_id + period_.count());
   }
   state.set_last_unevaluated_snapshot_id(last_id);
+  return true;
 }
 
 }  // namespace gridse::alarms

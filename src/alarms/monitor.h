@@ -29,6 +29,7 @@ class Monitor {
     AlarmState current_state;
     // As last read, and empty while they cover no violation of this area.
     std::shared_ptr<const ForeignAlarms> foreign = std::make_shared<const ForeignAlarms>();
+    RelatedAreas related;
     // For load_alarm_estimate.
     std::set<Id> host_feeder_ids;
     std::shared_ptr<ExaminationHistory> history = std::make_shared<ExaminationHistory>();
@@ -56,7 +57,8 @@ class Monitor {
   Future<protocol::Estimate> load_previous_estimate(Id area, protocol::SnapshotId snapshot_id);
   Future<std::shared_ptr<const protocol::KeptCauses>> load_kept_causes(protocol::TopologyVersion version);
   void write_causes(AreaProgress& progress);
-  void record_unevaluated_range(protocol::SnapshotId last_id, AlarmState& state) const;
+  // Returns whether there is one.
+  bool record_unevaluated_range(protocol::SnapshotId last_id, AlarmState& state) const;
 
   protocol::Reader& reader_;
   protocol::Ingest& ingest_;

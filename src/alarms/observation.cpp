@@ -1,6 +1,7 @@
 #include "alarms/observation.h"
 
-#include "estimation/rows/circuit.h"
+#include "estimation/report/loading_bound.h"
+#include "grid/couplings.h"
 #include "grid/sensor_location.h"
 #include "results/bus_values.h"
 #include "results/flows.h"
@@ -27,33 +28,44 @@ const VoltageLevel& get_voltage_level(const Settings& settings, double u_rated) 
 
 }  // namespace
 
+Kinds screen_zone(const estimation::ZoneResult& result, const Settings& settings) {
+  double lowest = estimation::kInfinity;
+  double highest = 0;
+  for (const estimation::BusEstimate& bus : result.buses) {
+    lowest = bus.u_pu > 0 ? std::min(lowest, bus.u_pu) : lowest;
+    highest = std::max(highest, bus.u_pu);
+  }
+  Kinds kinds;
+  for (const VoltageLevel& level : settings.voltage_levels()) {
+    kinds[UNDERVOLTAGE] = kinds[UNDERVOLTAGE] || lowest < level.low_pu();
+    kinds[OVERVOLTAGE] = kinds[OVERVOLTAGE] || highest > level.high_pu();
+  }
+  return kinds.set(OVERLOAD, !result.loading_bound || !(*result.loading_bound < settings.loading_limit()));
+}
+
 void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& result, const Settings& settings,
-                  const std::function<void(const Observation&)>& add_observation) {
-  if (result.status == estimation::ZoneStatus::kStale || plan.nodes.empty()) {
+                  Kinds kinds, const ObservationSink& add_observation) {
+  if (result.status == estimation::ZoneStatus::kStale || plan.nodes.empty() || kinds.none()) {
     return;
   }
   const auto add_value = [&](Kind kind, Id id, double value, double sigma, double limit, bool is_energized) {
     const bool is_suspect = kind == OVERLOAD ? result.is_contradicted() : result.suspicion.has_value();
-    add_observation({kind,
-                     id,
-                     value,
-                     sigma,
-                     limit,
-                     is_energized,
-                     is_suspect,
-                     plan.feeder_id,
-                     plan.nodes.front().id,
-                     false,
-                     {},
-                     result.held_share > 0});
+    if (kinds[kind]) {
+      add_observation({kind, id, value, sigma, limit, is_energized, is_suspect, plan.feeder_id, plan.nodes.front().id,
+                       result.held_share > 0});
+    }
   };
   for (const grid::PlanNode& node : plan.get_owned_nodes()) {
-    if (const estimation::BusEstimate& bus = result.buses.at(node.bus); results::has_magnitude(bus)) {
+    if (const estimation::BusEstimate& bus = result.buses.at(node.bus);
+        results::has_magnitude(bus) && !(plan.couplings && plan.couplings->conductors[node.bus].is_neutral)) {
       const bool is_energized = bus.status != estimation::BusStatus::kDeenergized;
       const VoltageLevel& level = get_voltage_level(settings, node.u_rated);
       add_value(UNDERVOLTAGE, node.id, bus.u_pu, bus.u_sigma_pu, level.low_pu(), is_energized);
       add_value(OVERVOLTAGE, node.id, bus.u_pu, bus.u_sigma_pu, level.high_pu(), is_energized);
     }
+  }
+  if (!kinds[OVERLOAD]) {
+    return;
   }
   const auto add_loadings = [&](const auto& flows) {
     for (const auto& flow : flows) {
@@ -70,23 +82,22 @@ void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& resu
 }
 
 void observe_reading(const grid::ZonePlan& plan, const grid::PlanSensor& sensor, double magnitude, double sigma,
-                     const Settings& settings, const std::function<void(const Observation&)>& add_observation) {
+                     const Settings& settings, const ObservationSink& add_observation) {
   const auto add_reading = [&](Kind kind, Id id, double unit, double limit) {
     add_observation({kind, id, magnitude / unit, sigma / unit, limit, true, false, plan.feeder_id,
-                     plan.nodes.front().id, true, sensor.id});
+                     plan.nodes.front().id, false, true, sensor.id});
   };
   if (sensor.kind == grid::SensorKind::kVoltage) {
     const grid::PlanNode& node = plan.nodes[sensor.object];
     add_reading(UNDERVOLTAGE, node.id, 1, get_voltage_level(settings, node.u_rated).low_pu());
     add_reading(OVERVOLTAGE, node.id, 1, get_voltage_level(settings, node.u_rated).high_pu());
   } else if (const grid::PlanBranch& branch = plan.branches[sensor.object]; branch.rating) {
-    add_reading(OVERLOAD, branch.id, estimation::compute_capacity(branch), settings.loading_limit());
+    add_reading(OVERLOAD, branch.id, estimation::convert_rating(branch), settings.loading_limit());
   }
 }
 
 void observe_unproven_readings(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
-                               const Settings& settings,
-                               const std::function<void(const Observation&)>& add_observation) {
+                               const Settings& settings, const ObservationSink& add_observation) {
   // By sensor index: the squares of its reading, of the expected value, and of the sigma of their difference.
   std::map<Index, std::array<double, 3>> squares;
   for (const estimation::RejectedValue& value : result.rejected_values) {

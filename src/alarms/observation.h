@@ -2,7 +2,9 @@
 
 // The published values of one zone, beside their limits.
 
+#include <bitset>
 #include <functional>
+#include <map>
 
 #include "alarms/alarms.pb.h"
 #include "estimation/error_model/constants.h"
@@ -21,11 +23,11 @@ struct Observation {
   bool is_energized = true;
   bool is_suspect = false;
   Id feeder_id = 0;
-  Id node_id = 0;  // one that its zone owns
+  Id node_id = 0;                // one that its zone owns
+  bool has_held_values = false;  // in its zone
   // The value and the sigma are not the published ones, but those if a doubted sensor is right.
   bool is_trusted = false;
   std::optional<Id> lone_sensor_id;
-  bool has_held_values = false;  // in its zone
   // An estimate with the causes that still apply shows a recovery, which the published sigma may not.
   bool is_recovery_shown = false;
 
@@ -48,18 +50,36 @@ inline bool is_unrefuted(const estimation::RejectedValue& value) {
   return value.normalized_residual < estimation::kVisibleSigmaCount;
 }
 
-// `settings` are complete. It includes the loadings that are not published because they depend on a prior.
+using Kinds = std::bitset<Kind_ARRAYSIZE>;
+using ObservationSink = std::function<void(const Observation&)>;
+
+// Returns the kinds whose limit a value of the zone may pass. It reads no plan.
+Kinds screen_zone(const estimation::ZoneResult& result, const Settings& settings);
+
+// `settings` are complete. It includes the loadings that are not published because they depend on a prior. In a
+// per-phase plan, it gives a bus once per phase.
 void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& result, const Settings& settings,
-                  const std::function<void(const Observation&)>& add_observation);
+                  Kinds kinds, const ObservationSink& add_observation);
+
+// Keeps the phase of an element that is more significantly beyond its limit, else the nearer one.
+template <typename Key>
+void keep_worse_value(std::map<Key, Observation>& values, const Key& key, const Observation& value,
+                      double sigma_count) {
+  const auto rank = [=](const Observation& other) {
+    return std::pair(std::max(other.compute_significant_excess(sigma_count), 0.0),
+                     other.compute_significant_excess(-sigma_count / 2));
+  };
+  Observation& kept = values.try_emplace(key, value).first->second;
+  kept = rank(value) > rank(kept) ? value : kept;
+}
 
 // Gives the trusted values of a voltage or flow sensor that reads `magnitude`. Both numbers are per unit.
 void observe_reading(const grid::ZonePlan& plan, const grid::PlanSensor& sensor, double magnitude, double sigma,
-                     const Settings& settings, const std::function<void(const Observation&)>& add_observation);
+                     const Settings& settings, const ObservationSink& add_observation);
 
 // Gives the rejected voltage and flow readings that the published sigma still covers, because nothing proves them
 // wrong.
 void observe_unproven_readings(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
-                               const Settings& settings,
-                               const std::function<void(const Observation&)>& add_observation);
+                               const Settings& settings, const ObservationSink& add_observation);
 
 }  // namespace gridse::alarms

@@ -31,20 +31,20 @@ std::set<Id> list_running_sensors(const PublishedFeeders& feeders, std::set<Id>&
   return has_one_stopped ? running_ids : std::set<Id>();
 }
 
-Future<std::set<Id>> search_estimates(const FeederLoader& load_feeders, std::int64_t later_id, Interruption unseen,
-                                      std::set<Id> running_ids, int remaining_count) {
+Future<std::set<Id>> search_estimates(const FeederLoader& load_feeders, Interruption unseen, std::set<Id> running_ids,
+                                      int remaining_count) {
   if (unseen.sensor_ids.empty() || remaining_count == 0) {
     return Future(running_ids);
   }
   const Future<std::set<Id>> result;
-  load_feeders(later_id - 1, unseen.node_ids, 0).on_ready([=](const Future<PublishedFeeders>& read) mutable {
+  load_feeders(unseen.snapshot_id - 1, {unseen.node_id}, 0).on_ready([=](const Future<PublishedFeeders>& read) mutable {
     if (read.get_error() || read.get_value().empty()) {
       result.set_result(running_ids);
       return;
     }
     running_ids.merge(list_running_sensors(read.get_value(), unseen.sensor_ids));
-    result.set_result(search_estimates(load_feeders, read.get_value().begin()->second.snapshot_id, unseen, running_ids,
-                                       remaining_count - 1));
+    unseen.snapshot_id = read.get_value().begin()->second.snapshot_id;
+    result.set_result(search_estimates(load_feeders, unseen, running_ids, remaining_count - 1));
   });
   return result;
 }
@@ -101,9 +101,8 @@ void observe_feeder(const calibration::PublishedFeeder& feeder, const std::set<I
 
 }  // namespace
 
-Future<std::set<Id>> find_running_sensors(const FeederLoader& load_feeders, std::int64_t snapshot_id,
-                                          const Interruption& interruption) {
-  return search_estimates(load_feeders, snapshot_id, interruption, {}, kEarlierEstimateLimit);
+Future<std::set<Id>> find_running_sensors(const FeederLoader& load_feeders, const Interruption& interruption) {
+  return search_estimates(load_feeders, interruption, {}, kEarlierEstimateLimit);
 }
 
 std::vector<Observation> observe_openings(const PublishedFeeders& feeders, const std::set<Id>& running_ids,

@@ -10,7 +10,8 @@ namespace gridse::alarms {
 
 // A feeder in which a section may be cut off.
 struct Interruption {
-  std::set<Id> node_ids;
+  std::int64_t snapshot_id = 0;
+  Id node_id = 0;
   // Its ZoneResult::zero_sensors that the previous estimate did not list.
   std::set<Id> sensor_ids;
   // The elements of the open alarms.
@@ -18,9 +19,8 @@ struct Interruption {
 };
 
 // Returns the sensors of the feeder that were far from zero when one of interruption.sensor_ids last was, in its last
-// reading before `snapshot_id`. It omits the snapshots that cannot be read.
-protocol::Future<std::set<Id>> find_running_sensors(const FeederLoader& load_feeders, std::int64_t snapshot_id,
-                                                    const Interruption& interruption);
+// reading before the interruption. The search ends at a snapshot that cannot be read.
+protocol::Future<std::set<Id>> find_running_sensors(const FeederLoader& load_feeders, const Interruption& interruption);
 
 // Returns the branches beyond which the sensors of `running_ids` have stopped, and what is known of `tracked_ids`. The
 // value is 1 if a sensor beyond the branch shows a supply, and otherwise 0.

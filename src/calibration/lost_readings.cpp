@@ -18,6 +18,7 @@ using grid::Reading;
 constexpr double kSmallestVarianceShare = 0.25;
 // A measured reading is a cause only if the complete estimate contradicts it by this many standard deviations.
 constexpr double kContradictionSigmaCount = 3;
+constexpr double kChangeSigmaCount = 5;
 
 std::unordered_map<Id, Reading> index_readings(const Case& feeders) {
   std::unordered_map<Id, Reading> readings;
@@ -129,6 +130,19 @@ Case reduce_case(const PublishedFeeders& earlier, const PublishedFeeders& later,
     }
   }
   return reduced;
+}
+
+bool has_reading_changed(const Case& earlier, const Case& later) {
+  std::unordered_map<Id, Reading> readings = index_readings(earlier);
+  bool has_changed = false;
+  visit_readings(later, [&](const grid::ZonePlan&, const grid::PlanSensor& sensor, const Reading& reading) {
+    const Reading& other = readings[sensor.id];
+    for (std::size_t component = 0; component < 2; ++component) {
+      has_changed |= square(reading.value[component] - other.value[component]) >
+                     square(kChangeSigmaCount) * (reading.variance[component] + other.variance[component]);
+    }
+  });
+  return has_changed;
 }
 
 std::vector<grid::KeptCause> find_causes(const CaseResults& complete, const Case& reduced_case,

@@ -31,6 +31,9 @@ Case collect_inputs(const PublishedFeeders& feeders);
 // from `earlier_results`; without those it stays as it was.
 Case reduce_case(const PublishedFeeders& earlier, const PublishedFeeders& later, const CaseResults& earlier_results);
 
+// Whether a sensor that both have differs by more than its noise explains.
+bool has_reading_changed(const Case& earlier, const Case& later);
+
 // Returns the rows that deviate from their mean in `complete`, and less so in `reduced`. Each has the variance `scale`
 // times the square of that difference. It omits the rows whose own variance is much larger.
 std::vector<grid::KeptCause> find_causes(const CaseResults& complete, const Case& reduced_case,

@@ -275,6 +275,8 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
     const bool is_covered = cover_alternatives(model_->tree, alternatives, solution, row_weights);
     widen_sigmas(model_->tree, mixture, solution, row_weights);
     ZoneResult& zone = result.zones[solution.zone] = build_zone_result(solution, problem.settings);
+    zone.loading_bound = model_->loading_bounds[solution.zone].compute_bound(
+        zone.buses, [&](Index variable) { return solution.variables[variable].value; });
     zone.suspicion = suspicions[child++];
     if (!zone.suspicion && alternatives.has_contradicted_supply) zone.suspicion = {SuspectReason::kBorderDisagreement};
     if (!zone.suspicion && !is_covered) zone.suspicion = {SuspectReason::kResiduals};

@@ -158,6 +158,8 @@ struct ZoneResult {
   std::vector<Cause> causes;
   // Indices into ZonePlan::sensors of the readings of the sections that may be cut off (report/zero_sections.h).
   std::vector<Index> zero_sensors;
+  // No loading of its branches is higher. Releases up to 0.3.0 did not store it.
+  std::optional<float> loading_bound;
   // Only of a per-phase plan, by appliance: the power that it injects, for a shunt beyond that of its admittance.
   std::vector<Complex> leg_powers;
   std::vector<Complex> wire_currents;  // likewise by branch, in place of BranchError::current_correction

@@ -78,6 +78,9 @@ void encode_zone(const estimation::ZoneResult& zone, stored::ZoneResult& message
     }
   }
   message.set_border_disagreement_sigma(zone.border_disagreement_sigma);
+  if (zone.loading_bound) {
+    message.set_loading_bound(*zone.loading_bound);
+  }
   message.set_cost(zone.cost);
   message.set_degrees_of_freedom(zone.degrees_of_freedom);
   message.set_held_share(zone.held_share);
@@ -111,7 +114,8 @@ estimation::ZoneResult decode_zone(stored::ZoneResult& message) {
       .degrees_of_freedom = message.degrees_of_freedom(),
       .held_share = message.held_share(),
       .pseudo_share = message.pseudo_share(),
-      .has_link_flows_from_shares = !message.withholds_undetermined_links()};
+      .has_link_flows_from_shares = !message.withholds_undetermined_links(),
+      .loading_bound = message.has_loading_bound() ? std::optional(message.loading_bound()) : std::nullopt};
   map_bus_table(zone, message);
   map_branch_table(zone, message);
   map_other_tables(zone, message);

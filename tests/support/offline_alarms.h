@@ -30,15 +30,15 @@ class OfflineAlarms {
 
   void evaluate_estimate(const offline::SnapshotEstimate& estimate, std::int64_t snapshot_id, AlarmState& state) {
     store_snapshot(estimate, snapshot_id);
-    const EvaluationContext context{.load_feeders = std::bind_front(&OfflineAlarms::load_feeders, this),
-                                    .run_task =
-                                        [this](const std::function<bool()>& task) {
-                                          ++examination_count;
-                                          return protocol::Future(task());
-                                        },
-                                    .history = history_,
-                                    .kept_causes = kept_causes,
-                                    .expiring_ids = list_expiring_ids()};
+    EvaluationContext context;
+    context.history = history_;
+    context.kept_causes = kept_causes;
+    context.expiring_ids = list_expiring_ids();
+    context.load_feeders = std::bind_front(&OfflineAlarms::load_feeders, this);
+    context.run_task = [this](const std::function<bool()>& task) {
+      ++examination_count;
+      return protocol::Future(task());
+    };
     const protocol::Estimate previous = std::exchange(last_estimate_, convert_offline_estimate(estimate, snapshot_id));
     const Observations observations = collect_observations(last_estimate_, 0, state, previous);
     state = evaluate_observations(context, observations, state).get_value();

@@ -41,6 +41,8 @@ struct FaultModel {
       [](auto&&...) { return TransactionDelays{}; };
   // Called right after a compute task has run, so the duration can depend on what the task did.
   std::function<Duration(const std::string& node_name)> get_compute_duration = [](auto&&) { return Duration(1); };
+  // How long a background task waits for a core.
+  Duration background_delay{0};
   // A disk task runs at the end of its duration.
   std::function<Duration(const std::string& node_name)> get_disk_duration = [](auto&&) { return Duration(1); };
   // If set, it must call each callback of a node, and can measure it.
@@ -98,6 +100,7 @@ class SimulatedNode final : public Environment {
   Membership& get_membership() override { return membership_; }
   void send_message(const std::string& node_name, const Envelope& message) override;
   void run_compute_task(Callback task, Callback completion) override;
+  void run_background_task(Callback task, Callback completion) override;
   void run_disk_task(Callback task, Callback completion) override;
   void run_transaction(Transaction transaction, TransactionCallback callback) override;
 
@@ -216,6 +219,14 @@ inline void SimulatedNode::send_message(const std::string& node_name, const Enve
       });
     });
   }
+}
+
+inline void SimulatedNode::run_background_task(Callback task, Callback completion) {
+  const auto run = [this, task = std::move(task), completion = std::move(completion)] {
+    run_compute_task(task, completion);
+  };
+  const Duration delay = simulation_.fault_model_.background_delay;
+  delay == Duration(0) ? run() : static_cast<void>(set_timer(delay, run));
 }
 
 inline void SimulatedNode::run_compute_task(Callback task, Callback completion) {

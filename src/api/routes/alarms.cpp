@@ -12,6 +12,8 @@ namespace {
 using alarms::Alarm;
 using alarms::AlarmState;
 using alarms::StoredState;
+// The list has a thread of its own, so that neither other reads nor an overload keep it from an operator.
+using ListTasks = std::shared_ptr<protocol::TaskQueue>;
 
 constexpr std::size_t kUpdateSizeLimit = std::size_t{16} << 10;
 constexpr int kConcurrentUpdateLimit = 128;
@@ -139,26 +141,27 @@ net::HttpResponse make_list_response(alarms::AreaStates states, int area_count, 
                              {"alarms", std::move(list)}});
 }
 
-Future<net::HttpResponse> list_alarms(Services& services, const protocol::TopologyRecord& record, int area_count) {
+Future<net::HttpResponse> list_alarms(Services& services, const ListTasks& tasks,
+                                      const protocol::TopologyRecord& record, int area_count) {
   protocol::Reader& reader = services.reader;
   return services.alarm_store.read_areas(0, alarms::Consistency::kLinearizable)
-      .then([&reader, record, area_count](const alarms::AreaStates& states) {
+      .then([=, &reader](const alarms::AreaStates& states) {
         const bool has_new_area =
             record.has_activation() && std::ranges::any_of(std::views::iota(0, area_count), [&states](int area) {
               return awaits_first_evaluation(states, area);
             });
         return (has_new_area ? load_added_areas(reader, record) : Future(AddedAreas()))
-            .then([&reader, states, area_count](const AddedAreas& added) {
-              return reader.bulk_tasks.run_task([=] { return make_list_response(states, area_count, added); });
+            .then([=](const AddedAreas& added) {
+              return tasks->run_task([=] { return make_list_response(states, area_count, added); });
             });
       });
 }
 
-Future<net::HttpResponse> get_alarms(Services& services, const Request& /*request*/) {
-  return services.reader.log.read_topology(std::nullopt).then([&services](const protocol::TopologyRecord& record) {
+Future<net::HttpResponse> get_alarms(Services& services, const ListTasks& tasks, const Request& /*request*/) {
+  return services.reader.log.read_topology(std::nullopt).then([=, &services](const protocol::TopologyRecord& record) {
     return services.reader.plans.load_index(record.base_layout())
-        .then([&services, record](const std::shared_ptr<const protocol::LayoutIndex>& index) {
-          return list_alarms(services, record, index->areas_size());
+        .then([=, &services](const std::shared_ptr<const protocol::LayoutIndex>& index) {
+          return list_alarms(services, tasks, record, index->areas_size());
         });
   });
 }
@@ -230,7 +233,12 @@ void add_alarm_routes(Router& router, Services& services) {
                       limit_concurrency(kConcurrentUpdateLimit, std::move(handler), /*has_reserve=*/true),
                       kUpdateSizeLimit});
   };
-  router.add_route({"GET", "/v1/alarms", AccessRole::kViewer, {}, bind_services(get_alarms, services)});
+  router.add_route({"GET",
+                    "/v1/alarms",
+                    AccessRole::kViewer,
+                    {},
+                    std::bind_front(get_alarms, std::ref(services),
+                                    std::make_shared<protocol::TaskQueue>(services.reader.environment, 1))});
   router.add_route({"GET", "/v1/alarms/settings", AccessRole::kViewer, {}, bind_services(get_settings, services)});
   protocol::Environment& environment = services.reader.environment;
   const auto pauses = std::make_shared<PauseDetector>(environment, [&services, &environment] {

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "estimation/level/partition.h"
+#include "estimation/report/loading_bound.h"
 #include "estimation/rows/anchors.h"
 #include "estimation/rows/conductor_sweep.h"
 #include "estimation/rows/feeder_tree.h"
@@ -32,6 +33,7 @@ struct FeederModel {
       : plan(std::move(feeder_plan)), tree(*plan), zone_partitions(plan->zones.size()) {
     for (const grid::ZonePlan& zone : plan->zones) {
       circuits.emplace_back(zone, tree.branch_capacities[circuits.size()]);
+      loading_bounds.emplace_back(zone, circuits.back());
       for (std::size_t index = first_sensors.back(); const grid::PlanSensor& sensor : zone.sensors) {
         if (sensor.correction != grid::SensorCorrection())
           sensor_corrections.push_back({index, sensor.kind, sensor.correction});
@@ -70,6 +72,7 @@ struct FeederModel {
   FeederTree tree;
   std::optional<ConductorSweep> conductor_sweep;
   std::vector<Circuit> circuits;
+  std::vector<LoadingBound> loading_bounds;
   std::vector<std::size_t> first_sensors{0};  // by zone, and then the number of sensors
   std::vector<CorrectedSensor> sensor_corrections;
   std::vector<FeederBorder> borders;

@@ -141,6 +141,23 @@ TEST_F(AlarmInputsTest, EvaluationKeepsUpWhileInputsTakeLongerThanAPeriod) {
   }
 }
 
+TEST_F(AlarmInputsTest, AlarmsAreRaisedWhileTheExaminationsGetNoCore) {
+  idle_stream_names = {"2", "4"};
+  start_substations(make_network({0, 2, 4}), 10 * kSubstationBusCount);
+  put_settings({{"delay_ms", 0}, {"loading_limit", 20}});
+  ASSERT_EQ(settle_alarms().size(), 2);
+  simulation.get_fault_model().background_delay = 40 * cluster.period;
+  idle_stream_names = {"0"};
+  publish_snapshots(24);
+  idle_stream_names = {"0", "2"};
+  const SnapshotId last_id = publish_snapshots(3);
+  EXPECT_GE(get_json("/v1/alarms").at("complete_snapshot_id"), last_id - (2 * cluster.period.count()));
+  EXPECT_EQ(count_alarms("active"), 6);
+  simulation.get_fault_model().background_delay = Duration(0);
+  publish_snapshots(40);
+  EXPECT_EQ(count_alarms("active"), 2);
+}
+
 TEST_F(AlarmInputsTest, LossDirectlyAfterTheFirstViolationDoesNotClearUnderLag) {
   pseudo_stream_names = switched_stream_names;
   start_slow_evaluation();

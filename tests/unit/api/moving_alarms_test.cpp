@@ -172,6 +172,30 @@ TEST_P(MovingAlarmsTest, AreRaisedOnceIfALaggingAreaAndTheirNewAreaEvaluateToget
   EXPECT_EQ(element_count, 4);
 }
 
+TEST_P(MovingAlarmsTest, AreRaisedWithoutReadingOtherAreasUnlessNodesHaveMoved) {
+  idle_stream_names = {"2", "3", "4"};
+  start_substations(make_network({2, 3, 4}));
+  set_high_limit(1.5, 20);
+  ASSERT_THAT(settle_alarms(), testing::IsEmpty());
+  int read_count = 0;
+  simulation.get_fault_model().get_transaction_delays = [&](const auto&, const protocol::Transaction& transaction) {
+    for (const protocol::Operation& operation : transaction.on_success) {
+      const auto* const range = std::get_if<protocol::RangeOperation>(&operation);
+      read_count += range != nullptr && range->key.starts_with("gridse/alarm_claims/") ? 1 : 0;
+    }
+    return protocol::FaultModel::TransactionDelays{Duration(1)};
+  };
+  idle_stream_names.erase("2");
+  EXPECT_EQ(settle_alarms().size(), 2);
+  transfer_section(3, 0, true);
+  transfer_section(3, 1, true);
+  EXPECT_EQ(settle_alarms().size(), 2);
+  EXPECT_EQ(read_count, 0);
+  idle_stream_names.clear();
+  EXPECT_GT(settle_alarms().size(), 2);
+  EXPECT_GT(read_count, 0);
+}
+
 TEST_P(MovingAlarmsTest, AreRaisedOnceAcrossARenumbering) { EXPECT_EQ(count_alarms_across_renumbering(false), 2); }
 
 TEST_P(MovingAlarmsTest, AreRaisedOnceIfTheirEarlierAreaLagsUntilTheyHaveCleared) {

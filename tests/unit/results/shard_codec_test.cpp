@@ -39,7 +39,8 @@ TEST(ShardCodecTest, RestoresEveryMember) {
       .wrong_status_shunts = {3},
       .shunt_errors = {{3, {0.5F, -0.25F}}},
       .causes = {{estimation::CauseKind::kBadJoint, -7, 0.75F, 1.5F}},
-      .zero_sensors = {2, 6}};
+      .zero_sensors = {2, 6},
+      .loading_bound = 0.75F};
   const FeederResult result{-4, {fresh, {.id = 8}, {.id = 9, .suspicion = {{SuspectReason::kResiduals}}}}};
   EXPECT_EQ(decode_feeder_result(encode_feeder_result(result)), result);
 }

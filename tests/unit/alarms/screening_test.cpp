@@ -1,0 +1,51 @@
+#include <gtest/gtest.h>
+
+#include "alarms/observation.h"
+#include "alarms/settings.h"
+#include "grid/sensor_catalog.h"
+#include "offline/snapshot_estimator.h"
+#include "synthetic/generator/region_generator.h"
+
+namespace gridse::alarms {
+namespace {
+
+using ScreeningTest = testing::TestWithParam<const char*>;
+
+INSTANTIATE_TEST_SUITE_P(Conditions, ScreeningTest, testing::Values("field", "harsh"));
+
+TEST_P(ScreeningTest, OmitsNoValueBeyondItsLimit) {
+  synthetic::GeneratorOptions options;
+  options.scale = 0.1;
+  options.conditions.effects = synthetic::list_named_effects().at(GetParam());
+  synthetic::RegionGenerator generator(options, synthetic::plan_regions(options).front());
+  const grid::Network& network = generator.get_grid().network;
+  offline::SnapshotEstimator estimator(network, {});
+  const offline::SnapshotEstimate estimate = estimator.estimate_snapshot(grid::compute_snapshot_readings(
+      grid::SensorCatalog(network), generator.generate_snapshot(0).scenario.sensors, grid::UnlistedValues::kDrop));
+  const Settings settings = parse_settings(R"({"voltage_levels": [{"low_pu": 0.99, "high_pu": 1.01}]})");
+  int omitted_count = 0;
+  for (const offline::ZoneEstimate& zone : estimate.list_zones()) {
+    const Kinds kinds = screen_zone(zone.result, settings);
+    omitted_count += kinds[OVERLOAD] ? 0 : 1;
+    observe_zone(zone.plan, zone.result, settings, Kinds().set(), [&](const Observation& value) {
+      EXPECT_TRUE(kinds[value.kind] || value.compute_significant_excess(0) <= 0) << value.element_id;
+      EXPECT_TRUE(value.kind != OVERLOAD || value.value <= zone.result.loading_bound) << value.element_id;
+    });
+  }
+  EXPECT_GT(omitted_count, estimate.list_zones().size() * 3 / 4);
+}
+
+TEST(PhaseValuesTest, WorstPhaseStandsForItsBus) {
+  std::map<Id, Observation> values;
+  for (const auto& [u_pu, sigma, kept_u_pu] : {std::tuple(0.97, 0.001, 0.97),
+                                               {1.0, 0.001, 0.97},
+                                               {0.98, 0.02, 0.98},
+                                               {0.94, 0.001, 0.94},
+                                               {0.9, 0.02, 0.94}}) {
+    keep_worse_value(values, 1, {.value = u_pu, .sigma = sigma, .limit = 0.95}, 4);
+    EXPECT_EQ(values.at(1).value, kept_u_pu);
+  }
+}
+
+}  // namespace
+}  // namespace gridse::alarms
