@@ -39,13 +39,13 @@ The second column keeps a tenth of the voltage sensors. The counts include event
 | Open phase | 0 | 5 |
 | Wrong tap | 0 | 2 |
 | Wrong phase labels of a sensor | 0 | 0 |
-| Bad joint of 0.03 pu in all three wires | 5 | 16 |
+| Bad joint of 0.03 pu in all three wires | 2 | 15 |
 | Lateral on another phase | 3 | 7 |
 
 ## What remains
 
-- A joint in three wires is three hypotheses, so it pays its prior three times. A lateral on another phase has no hypothesis.
-- The whole preset is 3.0% suspect, against a target of 2%. Most of it is single channels that read 0 or low, where an outage is indeed probable. Widening only those conductors was not tried: an `inferred` one cannot exceed 0.05 pu.
+- A joint in three wires is three hypotheses, so it pays its prior three times. A rule covers it: a common error in all phases of a voltage sensor makes its zone suspect. Without it, the counts were 5 and 16. Two phases were not enough: gain errors then made 4% of a field case suspect. A lateral on another phase has no hypothesis.
+- The whole preset is 3.2% suspect, against a target of 2%. Most of it is single channels that read 0 or low, where an outage is indeed probable. Widening only those conductors was not tried: an `inferred` one cannot exceed 0.05 pu.
 - Small feeders have twice the centralized error, probably because they have too few readings to learn their tolerances.
 - A snapshot of the preset takes 2.1 to 2.6 s on one busy core, and the target is 1.5 to 1.9 s. The profile is flat: QR 30%, the table 15%.
 - Weights, audits and the calibration are keyed by element, not by wire. The factor codec encodes the new members, but `validate_row` refuses couplings, and shards have no phases.

@@ -114,6 +114,32 @@ def test_wrong_phase_label_is_named(phase_case, network, order):
     assert estimate.count_misleading_values() == 0
 
 
+def test_common_error_of_a_voltage_sensor_makes_its_zone_suspect(phase_case, network):
+    truth = phase_case.solve_power_flow(network)
+    set_exact_readings(network, truth)
+    add_noise(network, np.random.default_rng(1))
+    sensor = next(sensor for sensor in network["data"]["asym_voltage_sensor"] if None not in sensor["u_measured"])
+    sensor["u_measured"] = [value * 1.08 for value in sensor["u_measured"]]
+    estimate = phase_case.estimate_network(network, truth)
+    assert estimate.is_suspect[estimate.node_ids == sensor["measured_object"]].all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the table has no hypothesis for a lateral's phase")
+def test_lateral_on_another_phase_misleads_nobody(phase_case, network):
+    flows = index_elements(phase_case.solve_power_flow(network))
+    wirings = network["gridse"]["wiring"]
+    line_ids = [
+        line["id"]
+        for line in network["data"]["line"]
+        if flows[line["id"]]["s_from"].count(None) == 2 and None not in flows[line["from_node"]]["u"]
+    ]
+    for line_id in line_ids[:8]:
+        true_network = copy.deepcopy(network)
+        [[phase], _] = wirings[str(line_id)]["terminals"]
+        true_network["gridse"]["wiring"][str(line_id)]["terminals"][0] = [phase % 3 + 1]
+        assert estimate_event(phase_case, network, true_network, seed=1).count_misleading_values() == 0
+
+
 def test_wrong_tap_is_named(phase_case, network):
     true_network = copy.deepcopy(network)
     transformer = max(

@@ -11,6 +11,9 @@ namespace {
 
 // Of each of the five wrong orders of three phases.
 constexpr double kWrongOrderOdds = 1e-3;
+// In pu. A larger error of a voltage is not that of a joint or a tap.
+constexpr double kLargestCommonError = 0.15;
+constexpr double kSmallestCommonChiSquare = 4;
 
 // What one phase of a sensor delivered, and what the estimate gives for that phase.
 struct LabeledPhase {
@@ -58,6 +61,21 @@ double compute_label_probability(const LabeledPhases& phases) {
   return others == -kInfinity ? 0 : compute_exponential(others - add_logarithms(others, labeled));
 }
 
+// Returns whether all phases of a voltage sensor err in the same direction, and two are rejected. The table has no
+// hypothesis for a joint in several wires, and would blame each channel.
+bool has_common_error(const LabeledPhases& phases) {
+  std::array<bool, 2> has_sign{};
+  for (const LabeledPhase& phase : phases) {
+    if (phase.row == nullptr || !phase.row->is_delivered(0)) continue;
+    const double error = phase.row->value[0] - (*phase.estimate)[0];
+    if (phase.row->kind != RowKind::kVoltage || std::abs(error) > kLargestCommonError ||
+        square(error) < kSmallestCommonChiSquare * phase.row->variance[0])
+      return false;
+    has_sign[error > 0 ? 1 : 0] = true;
+  }
+  return has_sign[0] != has_sign[1] && std::ranges::count(phases, true, &LabeledPhase::is_rejected) >= 2;
+}
+
 // A voltmeter to ground may also be on a conductor of its node for which it has no channel.
 void add_other_conductors(const ZoneSolution& solution, Index own_bus, LabeledPhases& phases) {
   for (Index bus = 0; bus < solution.plan->buses.size(); ++bus) {
@@ -93,6 +111,10 @@ void report_phase_labels(const ZoneSolution& solution, ZoneResult& result) {
   }
   for (const auto& [id, phases] : sensors) {
     const double probability = compute_label_probability(phases);
+    if (!(probability > kRejectedProbability) && !result.suspicion && has_common_error(phases)) {
+      result.suspicion = {SuspectReason::kResiduals};
+      result.rejected_states.clear();
+    }
     if (!(probability > kListedProbability)) continue;
     for (Cause& cause : result.causes) {
       if (cause.element_id == id) cause.probability *= static_cast<float>(1 - probability);
