@@ -32,17 +32,18 @@ struct BorderProblem {
   std::unordered_map<Id, double> true_magnitudes;
 };
 
-BorderFactor compute_factor(std::span<const grid::PlannedFeeder> feeders, std::span<const grid::Reading> all_readings) {
+BorderFactor compute_factor(std::span<const grid::PlannedFeeder> feeders, std::span<const grid::Reading> all_readings,
+                            const grid::Tolerances& tolerances) {
   std::vector<std::shared_ptr<const GroupEstimator>> members;
   std::vector<grid::Reading> readings;
   for (const grid::PlannedFeeder& feeder : feeders) {
     members.push_back(std::make_shared<GroupEstimator>(feeder.plan));
     for (const Index sensor : *feeder.sensor_indices) readings.push_back(all_readings[sensor]);
   }
-  return get_border_factor(*GroupEstimator(members).estimate_zones(readings, {}));
+  return get_border_factor(*GroupEstimator(members).estimate_zones(readings, tolerances));
 }
 
-BorderProblem generate_problem(const synthetic::GeneratorOptions& options) {
+BorderProblem generate_problem(const synthetic::GeneratorOptions& options, const grid::Tolerances& tolerances) {
   synthetic::SnapshotGenerator generator(options);
   const grid::Network& network = generator.get_network();
   const grid::NetworkPlan plan = grid::plan_network(network);
@@ -56,7 +57,7 @@ BorderProblem generate_problem(const synthetic::GeneratorOptions& options) {
   for (const grid::PlannedFeeder& feeder : plan.feeders) groups[feeder.substation_id].push_back(feeder);
   BorderProblem problem{.area_count = static_cast<Index>(directory.areas_size())};
   for (const auto& [substation_id, feeders] : groups) {
-    problem.factors.push_back(&problem.storage.emplace_back(compute_factor(feeders, readings)));
+    problem.factors.push_back(&problem.storage.emplace_back(compute_factor(feeders, readings, tolerances)));
     problem.leaves.push_back(
         describe_leaf(problem.storage.back(), protocol::get_substation_area(directory, substation_id)));
   }
@@ -153,8 +154,8 @@ void print_errors(std::string_view label, const BorderProblem& problem, std::spa
     fmt::print("  bus {}: error {:.2e} pu, sigma {:.2e} pu\n", id, error, sigma);
 }
 
-void run_benchmark(const synthetic::GeneratorOptions& options) {
-  const BorderProblem problem = generate_problem(options);
+void run_benchmark(const synthetic::GeneratorOptions& options, const grid::Tolerances& tolerances) {
+  const BorderProblem problem = generate_problem(options, tolerances);
   const TreeShape shape = build_tree_shape(problem.leaves, problem.area_count);
   print_errors("flat", problem, solve_substation(problem.factors));
   print_errors("tree", problem, solve_reduction_tree(problem.factors, shape));
@@ -185,8 +186,12 @@ int main(int argc, char** argv) try {
       ->check(CLI::Range(0.0, 1.0));
   app.add_option("--missing-streams", options.stream_dropout_fraction, "Fraction of the streams")
       ->check(CLI::Range(0.0, 1.0));
+  gridse::grid::Tolerances tolerances;
+  app.add_option("--resistance", tolerances.values[static_cast<std::size_t>(gridse::grid::Tolerance::kResistance)],
+                 "The error that all lines' resistances share. It is not learned here; a cluster learns about 0.06")
+      ->check(CLI::Range(-0.5, 0.5));
   CLI11_PARSE(app, argc, argv);
-  gridse::estimation::run_benchmark(options);
+  gridse::estimation::run_benchmark(options, tolerances);
   return 0;
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';

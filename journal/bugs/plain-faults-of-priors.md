@@ -25,7 +25,8 @@ It printed an RMS error of 4.8e-3 pu, against 7e-4 in [reduction-tree](../reduct
 the whole difference; the median was 2.2e-4. So that was a wrong value, though with a sigma above the limit of publication. With the new prior the largest error is 0.028 ± 0.009 pu and the RMS 1.3e-3.
 The bus was not traced further. The set of buses includes those of deferred rows, so it changes with the estimator.
 
-The benchmark uses the starting tolerances, and the 95% intervals of its buses cover 83%, before and after. It was not run with learned ones.
+The benchmark uses the starting tolerances, and the 95% intervals of its buses cover 83%, before and after. The cause is the shared error of the resistances, which starts at 0. `gridse estimate` learns 0.067 on this preset.
+With `--resistance 0.06` the median error is 1.3e-4 pu and the coverage 96.7%. So only the estimates of a new cluster before its first tolerance version have such error bars.
 
 ## Two faulty phasors in one substation
 

@@ -48,6 +48,7 @@ struct BorderFactor {
   std::vector<Term> terms;
   // Of the eliminated rows: rejected flows, and for a coordinator also rejected voltages and drops that do not hold.
   Index contradiction_count = 0;
+  bool has_many_feeders = false;  // it is that of a group, or of a node of the reduction tree
   // The branches between feeders that are reported open, although a sensor shows a flow in them. Ascending.
   std::vector<Id> loaded_open_branch_ids;
   std::vector<TieSide> tie_sides;  // whose other side is beyond the level

@@ -211,6 +211,7 @@ std::string encode_factor(const BorderFactor& factor) {
   encode_records(factor.tie_sides, *message.mutable_tie_sides());
   message.set_column_count(factor.column_count);
   message.set_contradiction_count(factor.contradiction_count);
+  message.set_has_many_feeders(factor.has_many_feeders);
   message.mutable_loaded_open_branch_ids()->Assign(factor.loaded_open_branch_ids.begin(),
                                                    factor.loaded_open_branch_ids.end());
   encode_matrix(factor.matrix, factor.get_unknown_count() + 1, *message.mutable_matrix());
@@ -229,7 +230,8 @@ BorderFactor decode_factor(std::string_view bytes) {
                       .column_count = message.column_count(),
                       .rows = decode_records<Row>(message.rows()),
                       .terms = decode_records<Term>(message.terms()),
-                      .contradiction_count = message.contradiction_count()};
+                      .contradiction_count = message.contradiction_count(),
+                      .has_many_feeders = message.has_many_feeders()};
   factor.loaded_open_branch_ids.assign(message.loaded_open_branch_ids().begin(),
                                        message.loaded_open_branch_ids().end());
   factor.tie_sides = decode_records<TieSide>(message.tie_sides());

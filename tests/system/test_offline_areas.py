@@ -37,3 +37,20 @@ def test_invalid_areas_are_an_input_error(case, gridse_binary, template):
 
     assert process.returncode == 2
     assert "gridse.areas" in process.stderr
+
+
+def test_scattered_sensor_faults_make_few_buses_of_a_dense_mesh_in_areas_suspect(case):
+    """Two or three faults in a substation or an area are usual, and an area cannot check every flow."""
+    case.generate_files("--seed=3101", "--snapshots=1", "--conditions=field", "--meshing=dense")
+    network = case.read_network()
+    rated_voltages = {node["id"]: node["u_rated"] for node in network["node"]}
+    busbar_ids = dict.fromkeys(
+        item["to_node"]
+        for item in network["transformer"]
+        if rated_voltages[item["from_node"]] > 6e4 > rated_voltages[item["to_node"]] > 1e3
+    )
+    write_areas(case, [part.tolist() for part in np.array_split(list(busbar_ids), 4)])
+
+    (estimate,) = case.estimate_files()
+
+    assert len(estimate.suspect_node_ids) < 0.02 * len(network["node"])

@@ -137,10 +137,11 @@ std::size_t count_tested_rows(const BorderFactor& factor) {
   return static_cast<std::size_t>(count);
 }
 
-// is_border_cluster assumes a few readings. With three phases there are so many that several of them are usually
-// faulty.
-Index discount_usual_faults(const Problem& problem, std::size_t count, std::size_t reading_count) {
-  if (problem.variables.empty() || problem.variables[0].conductor == 0) return count;
+// is_border_cluster assumes a few readings. With three phases, and in a whole substation or area, there are so many
+// that several of them are usually faulty.
+Index discount_usual_faults(const Problem& problem, std::size_t count, std::size_t reading_count,
+                            bool has_many_feeders) {
+  if (problem.variables.empty() || (problem.variables[0].conductor == 0 && !has_many_feeders)) return count;
   const double expected_count =
       problem.settings.tolerances[grid::Tolerance::kSensorFault] * static_cast<double>(reading_count);
   std::size_t usual_count = 0;
@@ -161,7 +162,7 @@ void count_contradictions(const Problem& problem, std::span<const Index> border,
   for (const Child& child : problem.children) {
     const auto own_count =
         discount_usual_faults(problem, std::ranges::count_if(child.rows, is_contradicted),
-                              count_tested_rows(*child.factor)) +
+                              count_tested_rows(*child.factor), child.factor->has_many_feeders) +
         (has_open_parallel_branch(problem, child, solution.verdicts) ? kSwitchContradictionCount : 0);
     for (const Index variable : child.variables) {
       Index& count = solution.variables[variable].contradiction_count;
@@ -311,6 +312,7 @@ Level::Level(Problem problem, std::shared_ptr<const Partition> partition)
     : problem_(add_voltage_evidence(std::move(problem))),
       observability_(problem_, *partition),
       factor_(extract_border(problem_, partition->border)) {
+  factor_.has_many_feeders = problem_.is_above_feeders;
   factor_.column_count = partition->get_columns().size();
   factor_.generic_matrix = observability_.get_border_rows(*partition);
   system_.eliminate(problem_, std::move(partition));
@@ -323,8 +325,9 @@ Level::Level(Problem problem, std::shared_ptr<const Partition> partition)
     ++reading_count;
     rejected_count += row.is_rejected() ? 1 : 0;
   }
-  factor_.contradiction_count = (kDropContradictionCount * problem_.contradicted_drop_count) +
-                                discount_usual_faults(problem_, rejected_count, reading_count);
+  factor_.contradiction_count =
+      (kDropContradictionCount * problem_.contradicted_drop_count) +
+      discount_usual_faults(problem_, rejected_count, reading_count, problem_.is_above_feeders);
 }
 
 LevelSolution Level::solve(const Correction& correction) const {

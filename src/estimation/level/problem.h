@@ -42,7 +42,7 @@ struct Problem {
   // No level lies above it. Only then `references` has, for each fragment, the voltage whose angle is 0, or kNoIndex.
   bool is_root = false;
   std::vector<Index> references;
-  // An inner node of the reduction tree. Its cost is cubic in its border, so it defers no unchecked row but a voltage.
+  // An inner node of the reduction tree. Its cost is cubic in its border, so it defers only voltages and a few flows.
   bool is_tree_node = false;
   bool is_above_feeders = false;  // a group, a node of that tree, or the root
 

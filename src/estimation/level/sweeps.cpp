@@ -10,6 +10,8 @@ namespace {
 constexpr double kFreeLevelSigma = 100;
 // A zone whose factor would be larger, such as one bus with hundreds of branches, sends its rows instead.
 constexpr std::size_t kFactorEntriesPerRow = 64;
+// The cost of a node of the reduction tree is cubic in its children's borders, so each defers only a few flows.
+constexpr std::size_t kTreeNodeFlowLimit = 8;
 // Pseudo voltages cannot check each other, and each that is deferred adds variables to a dense factor.
 constexpr std::size_t kDeferredPseudoLimit = 16;
 
@@ -112,6 +114,7 @@ bool is_undecided(const Row& row) { return (!row.is_checked || is_contradicted_i
 bool is_checkable_above(const Problem& problem, const Row& row, const Partition& partition,
                         const Boundaries& boundaries) {
   if (boundaries.count == 0) return false;
+  if (problem.is_tree_node && row.is_flow()) return true;
   if (problem.is_tree_node)
     return row.kind == RowKind::kVoltage && !problem.fragments[problem.get_fragment(row)].has_level;
   if (row.kind == RowKind::kVoltage) return true;
@@ -404,7 +407,7 @@ void defer_rows(Problem& problem, PartitionCache& cache, std::size_t flow_limit)
                        is_checkable_above(problem, *row, *partition, boundaries[problem.get_fragment(*row)]);
   }
   limit_deferred_pseudo_voltages(problem, candidates);
-  limit_deferred_flows(std::move(candidates), flow_limit);
+  limit_deferred_flows(std::move(candidates), problem.is_tree_node ? kTreeNodeFlowLimit : flow_limit);
   if (!problem.children.empty()) defer_voltages_at_taps(problem);
   defer_phasors_without_frame(problem);
 }
