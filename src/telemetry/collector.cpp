@@ -47,8 +47,18 @@ void Collector::handle_message(Index source, const Message& message, std::int64_
     substitutes_.prefetch_point(sample.point);
     assembler_.prefetch_point(sample.point);
   }
+  aligned_snapshot_id_.reset();
   for (const PointSample& sample : samples) handle_sample(source, sample, delivery);
+  if (aligned_snapshot_id_ && model_.config.sources[source].has_complete_messages) {
+    record_omissions(model_.groups[source].at(message.group), *aligned_snapshot_id_);
+  }
   forward_reports(arrival_time_ms);
+}
+
+void Collector::record_omissions(const PointGroup& group, std::int64_t snapshot_id) {
+  for (const auto& [key, point] : group.points_by_key) {
+    if (model_.map.points[point].is_measurement()) assembler_.record_omission(point, snapshot_id);
+  }
 }
 
 void Collector::handle_sample(Index source, const PointSample& sample, const Delivery& delivery) {
@@ -114,6 +124,7 @@ void Collector::add_measurement(Index source, const PointSample& sample, const D
                                     model_.config.sources[source].tolerance.count();
   std::string_view refusal = "unaligned_values";
   if (is_aligned) {
+    aligned_snapshot_id_ = snapshot_id;
     constexpr std::array<std::string_view, 3> kRefusals = {"", "duplicate_values", "late_values"};
     refusal = kRefusals.at(static_cast<std::size_t>(assembler_.add_value(sample.point, snapshot_id, sample.value,
                                                                          Milliseconds(time.latest_ms - snapshot_id),

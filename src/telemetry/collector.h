@@ -47,6 +47,7 @@ class Collector {
 
  private:
   void handle_sample(Index source, const PointSample& sample, const Delivery& delivery);
+  void record_omissions(const PointGroup& group, std::int64_t snapshot_id);
   void add_switch_state(Index source, const PointSample& sample, const Delivery& delivery);
   void add_measurement(Index source, const PointSample& sample, const Delivery& delivery);
   void handle_model(const LoggedModel& model);
@@ -67,6 +68,7 @@ class Collector {
   std::optional<SwitchingGraph> graph_;  // if a point has a hold
   // The fetched reports with a time, until the holds have been compared with them.
   SwitchingGraph::ChangeTimes fetched_report_times_ms_;
+  std::optional<std::int64_t> aligned_snapshot_id_;  // of a measurement in the current message
   bool has_read_log_ = true;
   std::optional<LoggedModel> pending_model_;  // until the frames of the previous model have left
   std::optional<std::size_t> unbound_row_number_;

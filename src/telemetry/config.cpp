@@ -155,6 +155,7 @@ SourceConfig parse_source(const std::string& name, toml::table& table, const fs:
     source.state_timeout = std::chrono::seconds(take_integer<std::int64_t>(table, key, 1, kMaxStateTimeoutS));
   }
   source.tolerance = take_duration(table, "tolerance_ms", 0).value_or(source.tolerance);
+  source.has_complete_messages = take_flag(table, "complete_messages");
   return source;
 }
 

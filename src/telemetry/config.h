@@ -29,6 +29,10 @@ struct SourceConfig {
   std::optional<Milliseconds> state_timeout;
   // A value counts as measured at a snapshot if their times differ by no more than this.
   Milliseconds tolerance{find_broker_options() != nullptr ? 100 : 0};
+  // A frame does not wait for a value that its topic's message has omitted. With random dropouts, that cuts the median
+  // wait from about wait_ms to the decoding time. It is off because a topic that spreads its values over several
+  // messages would lose the later ones. Turn it on if no topic does (journal/telemetry-speed.md).
+  bool has_complete_messages = false;
 
   [[nodiscard]] const mqtt::ClientOptions* find_broker_options() const {
     return std::get_if<mqtt::ClientOptions>(&options);

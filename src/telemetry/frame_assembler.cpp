@@ -123,6 +123,13 @@ void FrameAssembler::record_arrival(Index point, std::int64_t snapshot_id) {
   entry.has_arrived = true;
 }
 
+void FrameAssembler::record_omission(Index point, std::int64_t snapshot_id) {
+  if (snapshot_id < first_open_snapshot_id_) return;
+  PendingFrame& frame = get_pending_frame(snapshot_id, entries_[point].stream);
+  if (!frame.is_released && std::exchange(frame.slots[entries_[point].slot].is_expected, false))
+    --*frame.outstanding_count;
+}
+
 std::optional<ArrivalInterval> FrameAssembler::find_slow_interval(Index point, std::int64_t since_ms) const {
   const PointEntry& entry = entries_[point];
   if (entry.interval_ms <= timing_.period.count() || entry.last_snapshot_id + timing_.period.count() < since_ms ||

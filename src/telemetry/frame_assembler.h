@@ -69,6 +69,8 @@ class FrameAssembler {
                     std::int64_t arrival_time_ms);
   // Records that a point has not stopped, although its value may have come too late for this gateway.
   void record_arrival(Index point, std::int64_t snapshot_id);
+  // The frame does not wait for this measurement point any more.
+  void record_omission(Index point, std::int64_t snapshot_id);
   // Releases the frames that are due. Returns the time at which to call it again.
   std::int64_t release_due_frames(std::int64_t time_ms);
 

@@ -70,7 +70,7 @@ void write_telemetry_files(const synthetic::SyntheticGrid& grid, int base_port,
   std::string csv = "address,sensor,unit,ratio,sign,accuracy\n";
   std::string toml = fmt::format(
       "format_version = 1\npoints = \"{}\"\n\n[sources.broker]\nprotocol = \"mqtt\"\n"
-      "address = \"127.0.0.1:{}\"\ntime = \"device\"\ntopics = [\"cuvara/#\"]\n",
+      "address = \"127.0.0.1:{}\"\ntime = \"device\"\ncomplete_messages = true\ntopics = [\"cuvara/#\"]\n",
       telemetry::kPointMapFileName, base_port);
   int stream_id = 0;
   for (const auto& [stream, ids] : grid.network.streams) {

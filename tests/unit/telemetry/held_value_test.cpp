@@ -55,6 +55,21 @@ TEST_F(CollectorTest, RetainedValueWithoutATimeEndsTheHoldOfAnother) {
   EXPECT_THAT(frames_, ElementsAre(testing::Key(0)));
 }
 
+TEST_F(CollectorTest, WaitsForAnOmittedValueUnlessMessagesAreDeclaredComplete) {
+  start_collector("hold_s", "mq/t#u,20,V,60\nmq/t#p,1022,W\nmq/t#s,10,status\nmq/other,23,A");
+  for (const std::int64_t time_ms : {0, 2000, 4000}) {
+    model_->config.sources[kBroker].has_complete_messages = time_ms == 4000;
+    topic_ = "t";
+    publish_payload(time_ms + 5, time_ms == 0 ? R"({"u": 1, "p": 2})" : R"({"p": 2})", time_ms);
+    topic_ = "other";
+    publish_payload(time_ms + 90, "3", time_ms);
+  }
+  advance_time(5000);
+  EXPECT_THAT(release_times_, ElementsAre(90, 2300, 4090));
+  EXPECT_EQ(frames_.at(4000).size(), 3);
+  EXPECT_EQ(get_origin(4000), kHeld);
+}
+
 TEST_F(CollectorTest, KeepsWaitingForAPointWhoseValuesAreLate) {
   start_collector("", "pdc/1#V,20,V\nmq/t,1022,W");
   for (std::int64_t time_ms = 0; time_ms <= 10'000; time_ms += 2000) {
