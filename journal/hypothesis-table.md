@@ -117,6 +117,17 @@ Other topologies now widen nothing until their probabilities add up to 0.05, fro
 
 Both were measured in one run. The second affects no open tie; the first may have a share in the loops' gain.
 
+On 3,600 fresh seeds from 900,000, with the [outages across feeders](outage-hypotheses.md) and the [faster table](hypothesis-table-speed.md):
+
+| % for dense / sparse / SCADA | Measured | Target |
+|---|---|---|
+| Misleading | 0.5 / 2.4 / 11.9 | 1 / 3 / 13 |
+| Misleading transfers | 1 / 0 / 7 | 3 / 3 / 8 |
+| False flags | 1.5 / 1.8 / **2.9** | 2.5 |
+| Named | 91.0 / **60.8** / 32.2 | 88 / 65 / 28 |
+
+On the same SCADA seeds the earlier code had 13% of misleading transfers and 2.6% of false flags. The five new flags in 1,200 scenarios are the price of the shared level: all loads of one feeder changed by a factor of about 2, which passed for a transfer.
+
 ## The older rules
 
 Each was switched off in turn, against 866 estimator tests, `events.py` (1,500 scenarios), `switch_states.py --late` under field conditions (81 of 84) and the scorer (1,800 seeds). The benchmarks ran on groups of rules, as named.
@@ -142,11 +153,11 @@ load prior. The whole command took 7.2 s of user time against 3.4 s. The estimat
 
 On an idle machine, alternately, the median `solve_ms` of nine field snapshots was 129, 120 and 140 ms for 4c5426b6, and 345, 361 and 377 ms for 0aae1c58: 2.8 times as long.
 
-The table is built twice, since keeping it cost 70 MB and 9% of the samples in page faults. It has about three hypotheses for every bus, nearly all in quiet low-voltage grids.
+[A later entry](hypothesis-table-speed.md) removes most of that.
 
 ## What remains
 
-- Fold each quiet lateral into its parent's block, so that it has no hypotheses and no columns. Solve four columns at once.
-- The table has its own constants for the loads' prior. It should read the estimator's factors.
+- The table has its own constants for the loads' prior wherever the estimate has a load factor.
+- The named share under sparse metering. Of the misses in 450 scenarios, 38 are taps and 49 joints, nearly all before one voltmeter. Naming a tap from a probability of 0.8 would gain 13, and name a wrong tap for about 6 joints and 2 faulty voltmeters.
 - Its findings change no weight. A certain shunt, joint or flow fault that the estimator has not rejected is only listed.
 - `causes` is stored, but has no HTTP table.
