@@ -16,6 +16,8 @@ namespace {
 
 // A node with more areas has two children. Its cost is cubic in their borders, so a deeper tree is faster.
 constexpr std::size_t kAreaFanInLimit = 16;
+// For the same reason, a node defers only its most doubtful flows.
+constexpr std::size_t kTreeNodeFlowLimit = 8;
 
 // The factor indices of each area in a range.
 using AreaRange = std::span<const std::vector<std::size_t>>;
@@ -105,7 +107,8 @@ void close_stale_boundaries(Problem& problem, std::span<const Id> stale_bus_ids)
 }
 
 std::shared_ptr<const Level> create_level(Problem problem, PartitionCache& partitions) {
-  const auto level = std::make_shared<Level>(reduce_problem(std::move(problem), partitions));
+  const std::size_t flow_limit = problem.is_tree_node ? kTreeNodeFlowLimit : kNoIndex;
+  const auto level = std::make_shared<Level>(reduce_problem(std::move(problem), partitions, flow_limit));
   level->set_tie_sides(forward_tie_sides(*level));
   return level;
 }

@@ -170,6 +170,18 @@ def test_intervals_cover_a_sparsely_metered_network_with_three_times_the_usual_e
     assert np.mean(estimate.compute_normalized_errors(abs(snapshot.true_voltages)) < 1.96) > 0.9
 
 
+def test_undeclared_errors_of_three_times_the_usual_size_leave_no_value_far_outside_its_error_bar(case):
+    case.generate_files(
+        "--seed=1400", "--scale=0.05", "--snapshots=1", "--conditions=field", "--metering=sparse", "--severity=3"
+    )
+    (snapshot,) = case.iterate_generated_snapshots()
+
+    errors = case.estimate_files()[0].compute_normalized_errors(abs(snapshot.true_voltages))
+
+    assert np.mean(errors < 1.96) > 0.75
+    assert errors.max() < 3.5
+
+
 def test_tolerance_with_few_degrees_of_freedom_does_not_rise_alone(case):
     case.generate_files("--seed=57010", "--scale=0.05", "--snapshots=1", "--conditions=field")
 

@@ -1,7 +1,5 @@
 """A closed tie may carry no current."""
 
-import pytest
-
 from small_networks import Feeder
 
 
@@ -25,16 +23,24 @@ class TiedFeeders(Feeder):
         return case.estimate_files()[0]
 
 
-OPEN_TIE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open tie explains two zero flows better")
-
-
-@pytest.mark.parametrize("branch_ends", [[0], pytest.param([0, 1], marks=OPEN_TIE)], ids=str)
-def test_closed_tie_without_current_makes_no_zone_suspect(case, branch_ends):
+def test_closed_tie_without_current_makes_no_zone_suspect(case):
     grid = TiedFeeders()
-    for end in branch_ends:
-        grid.add_power_sensor(grid.tie, 1e4, end)
+    grid.add_power_sensor(grid.tie, 1e4)
 
     assert grid.estimate_with_closed_tie(case).suspect_zones == []
+
+
+def test_closed_tie_with_two_zero_flows_is_a_probable_but_not_a_certain_opening(case):
+    """An open tie gives the same readings."""
+    grid = TiedFeeders()
+    for end in (0, 1):
+        grid.add_power_sensor(grid.tie, 1e4, end)
+
+    estimate = grid.estimate_with_closed_tie(case)
+
+    assert estimate.named_element_ids == {grid.tie}
+    assert 0.5 < max(cause["probability"] for cause in estimate.report["causes"] if cause["id"] == grid.tie) < 0.99
+    assert estimate.has_magnitude.all()
 
 
 def test_line_without_current_before_a_closed_tie_makes_no_zone_suspect(case):

@@ -106,11 +106,11 @@ def test_sigmas_agree_with_the_reference(case):
     assert np.nanmin(estimates[0].compare_with_reference(network).sigma_ratios) > 1 - ONE_PASS_LIMITS.sigma
 
 
-def test_area_size_moves_no_magnitude_by_its_sigma(case):
+def test_area_size_moves_no_magnitude_by_a_fifth_of_its_sigma(case):
     """Each level linearizes and weights by itself, so the results are not equal."""
     estimates, other_estimates = (
         TiedSubstations().estimate_snapshots(case, (0, 1), size)[0] for size in (1, SUBSTATION_COUNT)
     )
 
     for estimate, other in zip(estimates, other_estimates, strict=True):
-        assert estimate.compute_normalized_errors(get_node_column(other.output, "u_pu")).max() < 1
+        assert estimate.compute_normalized_errors(get_node_column(other.output, "u_pu")).max() < 0.2

@@ -10,8 +10,6 @@ namespace {
 constexpr double kFreeLevelSigma = 100;
 // A zone whose factor would be larger, such as one bus with hundreds of branches, sends its rows instead.
 constexpr std::size_t kFactorEntriesPerRow = 64;
-// The cost of a node of the reduction tree is cubic in its children's borders, so each defers only a few flows.
-constexpr std::size_t kTreeNodeFlowLimit = 8;
 // Pseudo voltages cannot check each other, and each that is deferred adds variables to a dense factor.
 constexpr std::size_t kDeferredPseudoLimit = 16;
 
@@ -407,7 +405,7 @@ void defer_rows(Problem& problem, PartitionCache& cache, std::size_t flow_limit)
                        is_checkable_above(problem, *row, *partition, boundaries[problem.get_fragment(*row)]);
   }
   limit_deferred_pseudo_voltages(problem, candidates);
-  limit_deferred_flows(std::move(candidates), problem.is_tree_node ? kTreeNodeFlowLimit : flow_limit);
+  limit_deferred_flows(std::move(candidates), flow_limit);
   if (!problem.children.empty()) defer_voltages_at_taps(problem);
   defer_phasors_without_frame(problem);
 }
