@@ -36,6 +36,7 @@ What remains wrong, at 6 to 8 σ of at least 0.013 pu, is a gain of 1.12 or more
 - One voltmeter must still clear an alarm, so examinations omit this variance, and a voltage inside its deadband is examined whatever its sigma.
 - A rejected voltage is covered from 0.05 to 1.5 pu. With a suspect zone wherever 0.05 pu is too narrow, 1.2% of the buses were suspect under field conditions, against 0.4%. A determined bus may have 0.5 pu, so it is widened instead.
   That doubles the RMS of all sigmas at 40,000 buses, from 0.9e-3 to 1.8e-3 pu, though the coverage hardly moves.
+- At first such a sensor also counted as unproven, and the calibration listed 73% of the detectable faults in place of 84%. No joint drops 0.3 pu for long, so it is listed again. Its buses keep their wide error bars until it is excluded.
 
 ## Replaced tests
 

@@ -181,7 +181,9 @@ class AlternativeFinder {
     while (tree_.vertices[top].parent != kNoIndex && !subtrees_[tree_.vertices[top].parent].is_confirmed)
       top = tree_.vertices[top].parent;
     subtrees_[top].voltage_error = std::max(subtrees_[top].voltage_error, voltage.error);
-    if (tree_.vertices[voltage.vertex].is_owned) result_.unproven_sensor_ids.push_back(voltage.sensor_id);
+    // A joint with a larger drop does not last, so many such snapshots show a fault. The error bars still cover it.
+    if (tree_.vertices[voltage.vertex].is_owned && voltage.error < kLargestModelError)
+      result_.unproven_sensor_ids.push_back(voltage.sensor_id);
   }
 
   // The injections beyond the sensor could all be wrong, unless another flow on their path would show that.
