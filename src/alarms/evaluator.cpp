@@ -177,33 +177,42 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     });
   }
 
+  // Readings of other substations can reveal a violation, so only the full scope shows that there is none. But that is
+  // rare and costly, so it has a budget of its own.
   void add_doubt_jobs() {
-    std::map<FeederKey, double>& bounds = context_.history->doubt_bounds;
+    auto& bounds = context_.history->doubt_bounds;
     if (is_periodic_snapshot_) {
-      bounds.clear();
+      std::erase_if(bounds, [this](const auto& entry) {
+        return entry.first.second != Reach::kAll || !observations_.doubts.contains(entry.first.first);
+      });
     }
     for (const auto& [key, doubt] : observations_.doubts) {
-      const bool is_continued = std::ranges::any_of(state_.open_alarms(), [&](const Alarm& alarm) {
-        return alarm.needs_trusted_sensors() && FeederKey(alarm.feeder_id(), alarm.kind()) == key;
-      });
-      if (is_continued || !bounds.contains(key) || has_bound_changed(key.second, bounds[key], doubt.bound)) {
-        examiner_.add_job(is_continued ? Urgency::kRequired : Urgency::kChanged,
-                          std::bind_front(&Evaluator::examine_doubt, this, key, doubt));
+      if (std::ranges::any_of(state_.open_alarms(), [&](const Alarm& alarm) {
+            return alarm.needs_trusted_sensors() && FeederKey(alarm.feeder_id(), alarm.kind()) == key;
+          })) {
+        examiner_.add_job(Urgency::kRequired, std::bind_front(&Evaluator::examine_doubt, this, key, Reach::kAll));
+        continue;
+      }
+      for (const auto& [urgency, reach] :
+           {std::pair(Urgency::kChanged, Reach::kNeighbors), {Urgency::kRoutine, Reach::kAll}}) {
+        if (!bounds.contains({key, reach}) || has_bound_changed(key.second, bounds[{key, reach}], doubt.bound)) {
+          examiner_.add_job(urgency, std::bind_front(&Evaluator::examine_doubt, this, key, reach));
+        }
       }
     }
   }
 
-  // Replaces the published values by those of the trusted sensors, where only these are violations. Readings of other
-  // substations can reveal a violation, so only the full scope shows that there is none.
-  Future<std::size_t> examine_doubt(FeederKey key, const Doubt& doubt) {
+  // Replaces the published values by those of the trusted sensors, where only these are violations.
+  Future<std::size_t> examine_doubt(FeederKey key, Reach last_reach) {
+    const Doubt doubt = observations_.doubts.at(key);
     const auto examine_scope = [=, this](const Scope& scope, Reach reach) -> Conclusion {
       const std::vector<Observation> violations = find_trusted_violations(scope.later, key.first, settings_);
       const bool is_violated = std::ranges::count(violations, key.second, &Observation::kind) > 0;
-      if (!is_violated && reach != Reach::kAll) {
+      if (!is_violated && reach != last_reach) {
         return nullptr;
       }
       return [=, this] {
-        context_.history->doubt_bounds[key] = is_violated ? estimation::kInfinity : doubt.bound.first;
+        context_.history->doubt_bounds[{key, last_reach}] = is_violated ? estimation::kInfinity : doubt.bound.first;
         for (const Observation& violation : violations) {
           observations_.add_trusted_value(violation, settings_);
         }
@@ -226,7 +235,9 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     std::vector<Id> candidate_ids;
     int leaving_count = 0;
     bool has_sigma_grown = false;
-    const bool ignores_growth = alarm.has_id() && is_examination_due(alarm);
+    const auto may_leave = [&](const Observation* value) { return may_have_recovered(alarm, *value); };
+    const bool ignores_growth = alarm.has_id() && is_examination_due(alarm) &&
+                                (has_causes(alarm) || std::ranges::all_of(list_observations(alarm), may_leave));
     for (const Id element_id : alarm.element_ids()) {
       const Observation* const observation = find_observation(alarm, element_id);
       if (observation == nullptr) {
@@ -248,7 +259,10 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     for (const Id element_id : candidate_ids) {
       unverified_elements_[{alarm.kind(), element_id}] = 0;
     }
-    return is_ending && (!alarm.is_recovery_hidden() || has_causes(alarm)) ? Urgency::kRequired : Urgency::kChanged;
+    if (!is_ending) {
+      return ignores_growth ? Urgency::kChanged : Urgency::kRoutine;
+    }
+    return alarm.is_recovery_hidden() && !has_causes(alarm) ? Urgency::kChanged : Urgency::kRequired;
   }
 
   void add_recovery_jobs(Alarm& alarm) {
@@ -262,7 +276,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     std::optional<Urgency> urgency = hold_back_recoveries(alarm);
     alarm.set_is_recovery_hidden(urgency && alarm.is_recovery_hidden());
     // A cause also widens the later held values of its sensor, so those change no bound.
-    if (!urgency && has_causes(alarm) &&
+    if (urgency.value_or(Urgency::kRoutine) == Urgency::kRoutine && has_causes(alarm) &&
         (is_examination_due(alarm) || std::ranges::any_of(list_observations(alarm), &Observation::has_held_values))) {
       urgency = Urgency::kChanged;
     } else if (!urgency && is_periodic_snapshot_ && snapshot_id_ - alarm.reference_snapshot_id() > kReferenceAgeMs) {

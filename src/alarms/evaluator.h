@@ -8,8 +8,8 @@
 namespace gridse::alarms {
 
 struct ExaminationHistory : ExaminationLoad {
-  // Doubt::bound at the last examination, if that has found no violation.
-  std::map<FeederKey, double> doubt_bounds;
+  // Doubt::bound at the last examination with that reach, if it has found no violation.
+  std::map<std::pair<FeederKey, Reach>, double> doubt_bounds;
   // By feeder ID: those whose examination is outstanding.
   std::map<Id, Interruption> interruptions;
   // The groups and archives that a later topology version must have. A group without causes withdraws one.

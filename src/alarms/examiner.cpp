@@ -7,36 +7,38 @@ namespace {
 
 using protocol::Future;
 
-// The average size of the scopes that one snapshot adds for the jobs that are not required, in nodes.
-constexpr std::size_t kNodeBudget = 200;
-// Both are by Urgency, for one call of run_jobs.
-constexpr std::array<std::size_t, 3> kJobLimits{256, 4, 4};
-constexpr std::array<std::size_t, 3> kDebtLimits{SIZE_MAX, 100 * kNodeBudget, 5 * kNodeBudget};
+struct Budget {
+  std::size_t job_limit = 0;
+  // The average size of the jobs' scopes per snapshot. They may exceed it by that of kBurstSnapshotCount.
+  std::size_t node_count = 0;
+};
+
+// By Urgency, for one call of run_jobs.
+constexpr std::array<Budget, 3> kBudgets{{{256, UINT32_MAX}, {4, 200}, {4, 50}}};
+constexpr std::size_t kBurstSnapshotCount = 25;
 constexpr int kFullScopeLimit = 64;
 
 }  // namespace
-
-Examiner::Examiner(const ExaminerContext& context, std::int64_t snapshot_id, ExaminationLoad& load)
-    : context_(context), snapshot_id_(snapshot_id), load_(load) {
-  load_.debt -= std::min(load_.debt, kNodeBudget);
-}
 
 Future<bool> Examiner::run_jobs(const std::shared_ptr<void>& owner) {
   constexpr std::uint64_t kFibonacciMultiplier = 0x9e3779b97f4a7c15;
   // The jobs take turns between the snapshots.
   const std::uint64_t offset = (static_cast<std::uint64_t>(snapshot_id_) * kFibonacciMultiplier) >> 32U;
   full_scope_count_ = 0;
+  ++run_count_;
   std::vector<Future<bool>> runs;
   for (std::size_t urgency = 0; const std::vector<Job>& jobs : std::exchange(jobs_, {})) {
-    const bool is_admitted = !load_.is_stalled && !context_.deadline.is_ready() &&
-                             (urgency == 0 || !context_.has_successor) && load_.debt < kDebtLimits.at(urgency);
-    for (std::size_t index = 0; is_admitted && index < std::min(jobs.size(), kJobLimits.at(urgency)); ++index) {
-      runs.push_back(jobs[(offset + index) % jobs.size()]().then([this, urgency](std::size_t node_count) {
-        load_.debt += urgency == 0 ? 0 : node_count;
+    const Budget& budget = kBudgets.at(urgency);
+    std::size_t& debt = load_.debts[{run_count_, urgency}];
+    debt -= std::min(debt, budget.node_count);
+    const bool is_admitted = (urgency++ == 0 || !context_.has_successor) && !load_.is_stalled &&
+                             !context_.deadline.is_ready() && debt < kBurstSnapshotCount * budget.node_count;
+    for (std::size_t index = 0; is_admitted && index < std::min(jobs.size(), budget.job_limit); ++index) {
+      runs.push_back(jobs[(offset + index) % jobs.size()]().then([&debt](std::size_t node_count) {
+        debt += node_count;
         return true;
       }));
     }
-    ++urgency;
   }
   const Future<bool> completion;
   join_futures(runs).on_ready([this, owner, completion](const auto&) {

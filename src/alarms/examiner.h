@@ -8,8 +8,8 @@ namespace gridse::alarms {
 
 // What the examinations of an area pass from one snapshot to the next. Losing it only repeats some of them.
 struct ExaminationLoad {
-  // The nodes of the optional examinations beyond their budget.
-  std::size_t debt = 0;
+  // The nodes examined beyond the budget, by call of run_jobs and by Urgency. So no purpose can starve another.
+  std::map<std::pair<int, std::size_t>, std::size_t> debts;
   // Those of an earlier snapshot have missed their deadline, and are still running.
   bool is_stalled = false;
 };
@@ -45,7 +45,8 @@ class Examiner {
   // Starts some examinations. The result is the number of nodes in their scopes.
   using Job = std::function<protocol::Future<std::size_t>()>;
 
-  Examiner(const ExaminerContext& context, std::int64_t snapshot_id, ExaminationLoad& load);
+  Examiner(const ExaminerContext& context, std::int64_t snapshot_id, ExaminationLoad& load)
+      : context_(context), snapshot_id_(snapshot_id), load_(load) {}
 
   void add_job(Urgency urgency, Job job) { jobs_.at(static_cast<std::size_t>(urgency)).push_back(std::move(job)); }
   // Runs as many of the added jobs as the limits allow, and drops the others. It keeps `owner` until they have ended,
@@ -59,6 +60,7 @@ class Examiner {
   std::int64_t snapshot_id_;
   ExaminationLoad& load_;
   std::array<std::vector<Job>, 3> jobs_;
+  int run_count_ = 0;
   int full_scope_count_ = 0;
 };
 
