@@ -60,8 +60,11 @@ Three quarters of etcd's rest are requests, at about 1.7 ms each through its JSO
 
 Their profile is flat: SQLite 17%, `fdatasync` and writes 13%, TLS and digests 15%, allocation and protobuf 16%. The bytes themselves should take about 12 ms, by their unit costs; the rest is per blob, so fewer and larger blobs would gain most.
 
-The repair no longer asks the disk for a blob that the store has just written, and maintenance sleeps until the idle phase in place of polling every 50 ms. I expected a quarter. Together they gain about 5%, which is within the spread of the runs above,
-as is reading the supervisors' TLS files once a second in place of ten times.
+Maintenance now sleeps until the idle phase in place of polling every 50 ms, and the supervisors read their TLS files once a second in place of ten times. Neither gain exceeds the spread of the runs above.
+
+Those runs also had a repair that did not ask the disk for a blob that the store had just written (`7574a09f`, removed by the next commit of this page). I expected a quarter, and the stores gained at most 5%.
+It was also wrong. I had reasoned that every loss causes a scan. But in simulator seed 4703 a scan missed a lost blob, and a peer listed it among its recent writes just afterwards, when the store believed that it had it.
+Forgetting the writes at each loss would fix that, but is not worth a second record of what a disk holds.
 
 ## The stores' memory peak
 

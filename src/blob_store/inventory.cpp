@@ -50,21 +50,10 @@ SegmentSummary Inventory::select_shared_sets(const std::string& requester, Segme
 
 void Inventory::record_write(const BlobReference& reference) {
   ++write_count_;
-  const BlobReference& newest = recent_writes_.emplace_back(reference);
-  writes_by_digest_.erase(newest.digest());
-  writes_by_digest_.emplace(newest.digest(), &newest);
+  recent_writes_.push_back(reference);
   if (recent_writes_.size() > kMaxRecentWrites) {
-    if (const BlobReference& oldest = recent_writes_.front(); writes_by_digest_.at(oldest.digest()) == &oldest) {
-      writes_by_digest_.erase(oldest.digest());
-    }
     recent_writes_.pop_front();
   }
-}
-
-bool Inventory::has_recent_write(const BlobReference& reference) const {
-  const auto entry = writes_by_digest_.find(reference.digest());
-  return entry != writes_by_digest_.end() && entry->second->snapshot_id() == reference.snapshot_id() &&
-         std::ranges::equal(entry->second->stores(), reference.stores());
 }
 
 void Inventory::read_page(const std::string& requester, const InventoryRequest& request, const PageCallback& callback) {

@@ -11,8 +11,6 @@
 #include <functional>
 #include <optional>
 #include <string>
-#include <string_view>
-#include <unordered_map>
 
 #include "blob_store/blob_disk.h"
 #include "cluster/environment.h"
@@ -33,8 +31,6 @@ class Inventory {
 
   // Call after the blob is durable.
   void record_write(const BlobReference& reference);
-  // Whether the log has exactly this reference. The disk may have lost the blob since.
-  [[nodiscard]] bool has_recent_write(const BlobReference& reference) const;
   // `callback` may run inside this call.
   void read_page(const std::string& requester, const InventoryRequest& request, const PageCallback& callback);
   [[nodiscard]] std::uint64_t get_run_id() const { return run_id_; }
@@ -53,8 +49,6 @@ class Inventory {
   std::uint64_t run_id_;
   std::uint64_t write_count_ = 0;
   std::deque<BlobReference> recent_writes_;  // The last of the `write_count_` writes.
-  // The newest of `recent_writes_` for each digest. Both the key and the value point into that entry.
-  std::unordered_map<std::string_view, const BlobReference*> writes_by_digest_;
 };
 
 }  // namespace gridse::protocol

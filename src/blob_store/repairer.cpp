@@ -22,14 +22,8 @@ constexpr std::size_t kBatchSize = 256;
 
 }  // namespace
 
-Repairer::Repairer(Environment& environment, Duration period, BlobDisk& disk, BlobWriter& writer,
-                   const Inventory& inventory)
-    : environment_(environment),
-      period_(period),
-      disk_(disk),
-      writer_(writer),
-      inventory_(inventory),
-      client_(environment) {}
+Repairer::Repairer(Environment& environment, Duration period, BlobDisk& disk, BlobWriter& writer)
+    : environment_(environment), period_(period), disk_(disk), writer_(writer), client_(environment) {}
 
 Duration Repairer::get_poll_interval() const {
   const auto peer_count = std::ranges::count(peers_ | std::views::values, false, &Peer::is_removed);
@@ -145,30 +139,15 @@ void Repairer::handle_page(const std::string& peer_name, const InventoryReply& p
   Peer& peer = peers_.at(peer_name);
   peer.unanswered_request_id.reset();
   peer.cursor = page.next_cursor();
-  const bool is_scan = page.starts_scan() || !peer.scan_steps.empty();
   if (page.starts_scan()) {
     peer.scan_steps.clear();
     peer.synchronized_time.reset();
   } else if (!peer.scan_steps.empty()) {
     peer.scan_steps.pop_front();
   }
-  Job job{.on_finished = std::bind_front(&Repairer::finish_page, this, peer_name),
-          .verifies_digests = !environment_.get_membership().is_active_store(peer_name)};
-  if (is_scan || job.verifies_digests) {
-    job.page = page;
-  } else {
-    // The loss of a written blob causes a scan or a restore_blobs, so the disk need not confirm it.
-    for (const BlobReference& reference : page.references()) {
-      if (!inventory_.has_recent_write(reference)) {
-        *job.page.add_references() = reference;
-      }
-    }
-  }
-  if (!is_scan && job.page.references().empty() && jobs_.empty()) {
-    finish_page(peer_name, job);
-  } else {
-    add_job(std::move(job));
-  }
+  add_job({.page = page,
+           .on_finished = std::bind_front(&Repairer::finish_page, this, peer_name),
+           .verifies_digests = !environment_.get_membership().is_active_store(peer_name)});
 }
 
 void Repairer::finish_page(const std::string& peer_name, const Job& job) {

@@ -14,13 +14,12 @@
 #include "blob_store/blob_client.h"
 #include "blob_store/blob_disk.h"
 #include "blob_store/blob_writer.h"
-#include "blob_store/inventory.h"
 
 namespace gridse::protocol {
 
 class Repairer {
  public:
-  Repairer(Environment& environment, Duration period, BlobDisk& disk, BlobWriter& writer, const Inventory& inventory);
+  Repairer(Environment& environment, Duration period, BlobDisk& disk, BlobWriter& writer);
 
   void handle_message(const std::string& sender, const Envelope& message);
 
@@ -85,7 +84,6 @@ class Repairer {
   Duration period_;
   BlobDisk& disk_;
   BlobWriter& writer_;
-  const Inventory& inventory_;
   BlobClient client_;
 
   std::map<std::string, Peer> peers_;

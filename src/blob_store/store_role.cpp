@@ -42,7 +42,7 @@ class StoreRole final : public Role {
         disk_(std::move(disk)),
         inventory_(environment, *disk_, std::bind_front(&StoreRole::add_peer, this)),
         writer_(environment, *disk_, [this](const BlobReference& reference) { inventory_.record_write(reference); }),
-        repairer_(environment, period, *disk_, writer_, inventory_),
+        repairer_(environment, period, *disk_, writer_),
         reader_(environment, period, *disk_, std::bind_front(&Repairer::restore_blobs, &repairer_)) {}
 
   void start() override {
