@@ -1294,7 +1294,7 @@ components:
             required: [name, role, machine, reachable]
             properties:
               name: {type: string}
-              role: {enum: [gateway, worker, coordinator, store, consensus]}
+              role: {enum: [gateway, worker, coordinator, area, store, consensus]}
               machine: {type: string}
               site: {type: string}
               state: *node_state

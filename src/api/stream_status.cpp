@@ -2,16 +2,20 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 namespace gridse::api {
 namespace {
 
 using protocol::StreamReport;
 
 constexpr std::size_t kNamedStreamLimit = 5;
+constexpr int kListedStreamLimit = 100;
 
-Json describe_entries(const google::protobuf::RepeatedPtrField<StreamReport::Entry>& entries) {
+Json describe_entries(google::protobuf::RepeatedPtrField<StreamReport::Entry> entries) {
+  std::ranges::sort(entries, {}, &StreamReport::Entry::name);
   Json streams = Json::array();
-  for (const StreamReport::Entry& entry : entries) {
+  for (const StreamReport::Entry& entry : entries | std::views::take(kListedStreamLimit)) {
     streams.push_back({{"name", entry.name()}});
     if (entry.has_last_snapshot_id()) {
       streams.back()["last_snapshot_id"] = entry.last_snapshot_id();
@@ -23,22 +27,33 @@ Json describe_entries(const google::protobuf::RepeatedPtrField<StreamReport::Ent
 
 }  // namespace
 
-// A coordinator that has restarted or is cut off has missed frames, so the report with the fewest missing streams
+// A host that has restarted or is cut off has missed frames, so each area's report with the fewest missing streams
 // counts.
 std::optional<Json> describe_streams(const protocol::ClusterStatus& status) {
-  const StreamReport* best = nullptr;
+  std::map<std::uint32_t, const StreamReport*> reports;
   for (const auto& [name, report] : status.reports) {
-    if (status.reachable_nodes.contains(name) && report.has_streams() &&
-        (best == nullptr || report.streams().missing_count() < best->missing_count())) {
-      best = &report.streams();
+    for (const auto& [area, streams] : report.area_streams()) {
+      if (status.reachable_nodes.contains(name) &&
+          (!reports.contains(area) || streams.missing_count() < reports[area]->missing_count())) {
+        reports[area] = &streams;
+      }
     }
   }
-  if (best == nullptr) {
+  if (reports.empty()) {
     return std::nullopt;
   }
-  return Json{{"count", best->stream_count()},          {"input_cutoff_ms", best->input_cutoff_ms()},
-              {"missing_count", best->missing_count()}, {"missing", describe_entries(best->missing())},
-              {"late_count", best->late_count()},       {"late", describe_entries(best->late())}};
+  StreamReport sum;
+  for (const auto& [area, report] : reports) {
+    sum.set_stream_count(sum.stream_count() + report->stream_count());
+    sum.set_missing_count(sum.missing_count() + report->missing_count());
+    sum.set_late_count(sum.late_count() + report->late_count());
+    sum.set_input_cutoff_ms(report->input_cutoff_ms());
+    sum.mutable_missing()->MergeFrom(report->missing());
+    sum.mutable_late()->MergeFrom(report->late());
+  }
+  return Json{{"count", sum.stream_count()},          {"input_cutoff_ms", sum.input_cutoff_ms()},
+              {"missing_count", sum.missing_count()}, {"missing", describe_entries(sum.missing())},
+              {"late_count", sum.late_count()},       {"late", describe_entries(sum.late())}};
 }
 
 std::vector<std::string> list_stream_warnings(const Json& streams) {

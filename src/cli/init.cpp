@@ -31,7 +31,9 @@ void run_init(const node::DeploymentOptions& options) {
   fmt::print("Created a cluster of {} machines, with TLS {}:\n", node::list_hosts(config).size(),
              config.tls ? "on" : "off");
   for (const auto& [role, name] : node::kRoleNames) {
-    fmt::print("{:>6} {} nodes\n", std::ranges::count(config.nodes, role, &node::NodeConfig::role), name);
+    if (const auto count = std::ranges::count(config.nodes, role, &node::NodeConfig::role); count > 0) {
+      fmt::print("{:>6} {} nodes\n", count, name);
+    }
   }
   fmt::print("{}\n", node::describe_tolerance(config));
   for (const protocol::NodeDescription& witness : node::parse_hosts(options.layout.witness_hosts)) {

@@ -9,9 +9,19 @@ namespace gridse::protocol {
 std::vector<std::size_t> select_area_gateways(std::span<const NodeDescription> gateways, Index area,
                                               std::size_t twin_count) {
   const std::size_t position = twin_count * area;
-  NodeList candidates = list_active_nodes(gateways);
-  std::ranges::rotate(candidates, candidates.begin() + static_cast<std::ptrdiff_t>(position % gateways.size()));
-  const NodeList selected = select_separate_nodes(std::move(candidates), twin_count);
+  const auto list_candidates = [&](std::size_t count) {
+    NodeList candidates(std::min(count, gateways.size()));
+    for (std::size_t index = 0; index < candidates.size(); ++index) {
+      candidates[index] = &gateways[(position + index) % gateways.size()];
+    }
+    return candidates;
+  };
+  // The search is linear in the gateways, and cannot improve on neighbors that share no failure domain.
+  NodeList selected = list_candidates(twin_count);
+  if (count_domains(selected, &NodeDescription::machine) < selected.size() ||
+      (!gateways.front().site.empty() && count_domains(selected, &NodeDescription::site) < selected.size())) {
+    selected = select_separate_nodes(list_candidates(gateways.size()), twin_count);
+  }
   // The order rotates with each cycle through the gateways, since clients try the first one first.
   std::vector<std::size_t> indices(selected.size());
   for (std::size_t index = 0; index < indices.size(); ++index) {

@@ -45,6 +45,20 @@ bool BorderCheck::add_value(Id bus_id, const Words& words) {
   return is_first;
 }
 
+BorderReport BorderCheck::make_report(std::span<const Id> excluded_bus_ids) const {
+  BorderReport report;
+  for (const auto& [bus_id, words] : values_) {
+    if (!std::ranges::binary_search(excluded_bus_ids, bus_id)) {
+      report.add_bus_ids(bus_id);
+      report.mutable_words()->Add(words.begin(), words.end());
+    }
+  }
+  if (mismatched_bus_id_) {
+    report.set_mismatched_bus_id(*mismatched_bus_id_);
+  }
+  return report;
+}
+
 void BorderCheck::add_report(const BorderReport& report) {
   if (report.has_mismatched_bus_id()) {
     mismatched_bus_id_ = report.mismatched_bus_id();

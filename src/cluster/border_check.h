@@ -25,6 +25,8 @@ class BorderCheck {
   // Returns whether this is the first value for the bus.
   bool add_value(Id bus_id, const Words& words);
   void add_report(const BorderReport& report);
+  // Returns the values of all buses except `excluded_bus_ids`, which is ascending.
+  [[nodiscard]] BorderReport make_report(std::span<const Id> excluded_bus_ids) const;
   [[nodiscard]] std::optional<Id> get_mismatched_bus_id() const { return mismatched_bus_id_; }
 
  private:

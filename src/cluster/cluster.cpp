@@ -12,8 +12,6 @@ namespace {
 // The part of the commit cutoff that does not shrink with the period.
 constexpr Duration kElectionMargin{550};
 constexpr Duration kMinimumFrameLeadLimit{5000};
-constexpr Duration kMinimumHeartbeatInterval{100};
-constexpr int kMinimumMissedHeartbeatLimit = 4;
 
 void check_name(std::string_view field, const std::string& name, std::string_view punctuation,
                 std::string_view description) {
@@ -68,18 +66,9 @@ std::size_t ClusterDescription::get_snapshot_window() const {
   return static_cast<std::size_t>((get_frame_lead_limit() + cutoffs.commit) / period) + 2;
 }
 
-Duration ClusterDescription::get_heartbeat_interval() const {
-  const Duration longest = std::max(kFailureTimeout / kMinimumMissedHeartbeatLimit, Duration(2) * std::ssize(nodes));
-  return std::clamp(Duration(5) * std::ssize(nodes), kMinimumHeartbeatInterval, longest);
-}
-
 Duration ClusterDescription::get_etcd_poll_interval() const {
   return Duration(50) *
          std::max<std::ptrdiff_t>(std::ranges::count(nodes, NodeRole::kGateway, &NodeDescription::role), 2);
-}
-
-int ClusterDescription::get_missed_heartbeat_limit() const {
-  return std::max(kMinimumMissedHeartbeatLimit, static_cast<int>(kFailureTimeout / get_heartbeat_interval()));
 }
 
 }  // namespace gridse::protocol

@@ -22,7 +22,7 @@ using TopologyVersion = std::int64_t;
 // The version of the network file as loaded. Each change adds 1.
 inline constexpr TopologyVersion kInitialTopologyVersion = 1;
 
-enum class NodeRole : std::uint8_t { kGateway, kWorker, kCoordinator, kStore, kConsensus };
+enum class NodeRole : std::uint8_t { kGateway, kWorker, kCoordinator, kStore, kConsensus, kArea };
 
 // A joining or draining store gets no new blobs, and a draining worker no new feeders.
 enum class NodeState : std::uint8_t { kJoining, kActive, kDraining, kRemoved };
@@ -93,9 +93,6 @@ struct ClusterDescription {
   // Calibration samples one snapshot in this many, and runs a round whenever it has this many samples.
   int periods_per_calibration_sample = 10;
   int samples_per_calibration_round = 6;
-  // With more gateways or workers than this, a coordinator's traffic matters more than a round trip: its broadcasts
-  // pass through relays.
-  std::size_t small_role_limit = 32;
   // The number of machines that may fail together.
   std::size_t tolerated_failures = kDefaultToleratedFailures;
   // The longest round trip between two nodes that the timeouts allow for.
@@ -116,15 +113,8 @@ struct ClusterDescription {
   [[nodiscard]] Duration get_frame_lead_limit() const;
   // The most snapshots that can be between that limit and their commit cutoff at once.
   [[nodiscard]] std::size_t get_snapshot_window() const;
-  // Grows with the cluster, so that a coordinator receives at most 500 heartbeats per second.
-  [[nodiscard]] Duration get_heartbeat_interval() const;
   // Of one gateway. It grows with their number, so that etcd answers at most 20 polls per second.
   [[nodiscard]] Duration get_etcd_poll_interval() const;
-  // How long a notice or report may wait for others, so that a coordinator of a large cluster gets fewer messages.
-  [[nodiscard]] Duration get_notice_linger() const { return Duration(std::ssize(nodes) / 20); }
-  // The number of heartbeat intervals without a message after which a peer counts as failed. Intervals are counted
-  // instead of timed, so that a node that was paused does not suspect its peers.
-  [[nodiscard]] int get_missed_heartbeat_limit() const;
 };
 
 }  // namespace gridse::protocol

@@ -15,9 +15,10 @@ struct RoleName {
   std::string_view name;
 };
 
-inline constexpr std::array<RoleName, 5> kRoleNames = {{{NodeRole::kGateway, "gateway"},
+inline constexpr std::array<RoleName, 6> kRoleNames = {{{NodeRole::kGateway, "gateway"},
                                                         {NodeRole::kWorker, "worker"},
                                                         {NodeRole::kCoordinator, "coordinator"},
+                                                        {NodeRole::kArea, "area"},
                                                         {NodeRole::kStore, "store"},
                                                         {NodeRole::kConsensus, "consensus"}}};
 

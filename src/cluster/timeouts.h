@@ -20,6 +20,9 @@ inline constexpr Duration kSlowPollInterval{5000};
 inline constexpr Duration kProbeTimeout{1000};
 // A peer or etcd that has not answered for this long counts as failed.
 inline constexpr Duration kFailureTimeout{2000};
+inline constexpr Duration kHeartbeatInterval{100};
+// Intervals are counted instead of timed, so that a node that was paused does not suspect its peers.
+inline constexpr int kMissedHeartbeatLimit = kFailureTimeout / kHeartbeatInterval;
 // After its last use, a cached value is kept this long.
 inline constexpr Duration kCacheIdleTimeout{10'000};
 // Of blob transfers: one that a reader's request waits for, one in the background, and one of a model or its plans.

@@ -1,1 +1,1 @@
-gridse_add_module(coordinator UNITY gridse_records gridse_reduction)
+gridse_add_module(coordinator UNITY gridse_area)

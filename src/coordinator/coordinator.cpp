@@ -21,7 +21,8 @@ constexpr int kArchiveChecksPerArchive = 4;
 class Coordinator final : public Role {
  public:
   Coordinator(Environment& environment, const ClusterDescription& cluster, CoordinatorOptions options)
-      : context_(environment, cluster, options.node_name, [this] { advance_parts(); }),
+      : context_(environment, cluster, std::bind_front(&Coordinator::handle_message, this),
+                 [this] { advance_parts(); }),
         archive_record_count_(options.archive_record_count),
         topology_writer_(context_, std::move(options)),
         committer_(context_, topology_writer_, model_upgrader_),
@@ -31,7 +32,7 @@ class Coordinator final : public Role {
     context_.store_monitor.probe_stores();
     context_.retention.record_setting();
     run_periodically(context_.environment, kPollInterval, [this] { context_.view.refresh_view(); });
-    run_periodically(context_.environment, context_.cluster.get_heartbeat_interval(), [this] { start_interval(); });
+    run_periodically(context_.environment, kHeartbeatInterval, [this] { start_interval(); });
     run_periodically(context_.environment, kProbeTimeout, [this] { complete_membership_changes(context_); });
     run_periodically(context_.environment, kPollInterval, [this] { hint_delivery_.start_passes(); });
     run_periodically(context_.environment, kPollInterval, [this] { scrubber_.advance_scrubber(); });
@@ -51,18 +52,19 @@ class Coordinator final : public Role {
       scrubber_.record_unavailable_blobs(message.store().unavailable_blobs());
       topology_writer_.replace_blobs(message.store().unavailable_blobs());
       if (sender == context_.environment.get_node_name()) {
-        context_.freshness.expire_load_deadline();
+        context_.previous.expire_load_deadline();
       }
     } else if (message.has_store()) {
       context_.clock.add_reply(message.store().request_id(), sender, message.store().store_time_ms());
     } else if (message.has_heartbeat()) {
-      context_.broadcaster.record_heartbeat(sender);
       worker_pool_.record_heartbeat(sender, message.heartbeat());
       committer_.record_heartbeat(message.heartbeat());
-      // Only a gateway probes the clock. Workers get a reply whenever a snapshot expires.
+      // Only gateways and area nodes probe the clock. Workers get a reply whenever a snapshot expires.
       if (message.heartbeat().probe_id() != 0) {
         context_.environment.send_message(sender, make_heartbeat_reply(message.heartbeat()));
-        request_earlier_frames(sender);
+        if (has_started_) {
+          context_.request_earlier_frames(sender);
+        }
       }
     } else if (message.has_topology_request()) {
       topology_writer_.add_request(sender, message.topology_request());
@@ -83,12 +85,8 @@ class Coordinator final : public Role {
     context_.retention.fill_report(report);
     model_upgrader_.fill_report(report);
     topology_writer_.fill_report(report);
-    context_.density.fill_report(report);
+    context_.fill_report(report);
     scrubber_.fill_report(report);
-    if (newest_topology_) {
-      *report.mutable_streams() = context_.streams.make_report(
-          *newest_topology_, context_.view.get_decided_snapshot_id(), context_.get_cutoffs().inputs);
-    }
   }
 
  private:
@@ -99,19 +97,7 @@ class Coordinator final : public Role {
     broadcast_message(context_.environment, context_.clock_stores, clock_request);
     worker_pool_.start_interval();
     committer_.start_interval();
-    if (std::optional<LoadedTopology> topology = context_.view.find_newest_topology()) {
-      newest_topology_ = std::move(topology);
-    }
     context_.trigger.schedule_run();
-  }
-
-  // A gateway announces each frame once, which may have been before this coordinator's start.
-  void request_earlier_frames(const std::string& gateway) {
-    if (has_started_ && queried_gateways_.insert(gateway).second) {
-      Envelope query;
-      query.mutable_frame_query();
-      context_.environment.send_message(gateway, query);
-    }
   }
 
   void send_retention_notice() {
@@ -132,6 +118,7 @@ class Coordinator final : public Role {
     }
     if (context_.view.get_heads().topology) {
       context_.omissions.start_loading();
+      context_.prepare_areas();
       committer_.advance_committer();
     }
     model_upgrader_.advance_upgrader();
@@ -142,7 +129,7 @@ class Coordinator final : public Role {
     // machine.
     if (const SnapshotId expired_id = committer_.get_expired_snapshot_id(); expired_id > announced_expired_id_) {
       announced_expired_id_ = expired_id;
-      context_.broadcaster.send_to_role(NodeRole::kWorker, make_heartbeat_reply({}));
+      context_.send_to_role(NodeRole::kWorker, make_heartbeat_reply({}));
     }
   }
 
@@ -175,15 +162,11 @@ class Coordinator final : public Role {
   }
 
   [[nodiscard]] Envelope make_heartbeat_reply(const Heartbeat& heartbeat) const {
-    Envelope message;
+    Envelope message = context_.make_heartbeat_reply(committer_.get_expired_snapshot_id());
     HeartbeatReply& reply = *message.mutable_heartbeat_reply();
     if (const std::optional<std::int64_t> time_ms = context_.clock.get_time_ms()) {
       reply.set_cluster_time_ms(*time_ms);
     }
-    reply.set_expired_snapshot_id(committer_.get_expired_snapshot_id());
-    reply.set_topology_version(context_.view.get_topology_version());
-    reply.set_layout_revision(context_.view.get_layout_revision());
-    reply.set_placement_revision(context_.view.get_placement_revision());
     reply.set_unready_reason(describe_unreadiness());
     reply.set_probe_id(heartbeat.probe_id());
     return message;
@@ -200,11 +183,8 @@ class Coordinator final : public Role {
   Committer committer_;
   WorkerPool worker_pool_;
   ReportRelay report_relay_{context_.environment, context_.cluster};
-  // As of the last heartbeat interval in which it was loaded.
-  std::optional<LoadedTopology> newest_topology_;
   // Set once the membership, the cluster time and the log heads are known.
   bool has_started_ = false;
-  std::set<std::string> queried_gateways_;
   SnapshotId announced_expired_id_ = 0;
 };
 

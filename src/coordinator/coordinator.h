@@ -14,7 +14,6 @@ namespace gridse::protocol {
 using InitialVersionLoader = std::function<InitialVersion(const StorePool& stores)>;
 
 struct CoordinatorOptions {
-  std::string node_name;
   // Called in a compute task if the cluster has no topology version; its result becomes the initial one. If it is
   // empty, the coordinator waits for one. If the cluster was created with another period, a callback throws InputError.
   InitialVersionLoader load_initial_version;

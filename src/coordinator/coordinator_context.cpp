@@ -2,29 +2,21 @@
 
 #include "cluster/membership/membership.h"
 #include "cluster/placement/placement.h"
-#include "coordinator/commit/cutoff_adjustment.h"
 
 namespace gridse::protocol {
 
 CoordinatorContext::CoordinatorContext(Environment& environment, ClusterDescription description,
-                                       const std::string& node_name, Callback advance)
-    : environment(environment),
-      cluster(std::move(description)),
+                                       MessageHandler on_own_message, Callback advance)
+    : HostContext(environment, std::move(description), std::move(on_own_message), std::move(advance)),
       peers(cluster.get_node_names(NodeRole::kCoordinator)),
-      trigger(environment, std::move(advance)),
-      blobs(environment),
-      clock(environment, 1),
-      view(environment, cluster, blobs, [this] { trigger.schedule_run(); }),
-      freshness(environment, blobs, view.get_layouts(), [this] { trigger.schedule_run(); }) {
-  const auto update_stores = [this] {
-    stores = cluster.get_store_pool();
+      area_children(tree.list_area_children(environment.get_node_name())) {
+  const auto update_clock_stores = [this] {
     clock_stores = list_node_names(select_clock_stores(stores));
     clock.set_quorum_size(get_majority_count(clock_stores.size()));
   };
-  update_stores();
-  environment.get_membership().track_nodes(cluster);
-  environment.get_membership().add_observer(update_stores);
-  std::erase(peers, node_name);
+  update_clock_stores();
+  environment.get_membership().add_observer(update_clock_stores);
+  std::erase(peers, environment.get_node_name());
 }
 
 std::int64_t CoordinatorContext::get_time_ms() const {
@@ -42,25 +34,13 @@ bool CoordinatorContext::is_time_confirmed() const {
          cluster.period + cluster.cutoffs.commit + kUnconfirmedTimeLimit;
 }
 
-Cutoffs CoordinatorContext::get_cutoffs() const {
-  const std::optional<CommitEntry>& head = view.get_heads().commit;
-  return head ? adjust_cutoffs(cluster.cutoffs, head->record) : cluster.cutoffs;
+void CoordinatorContext::send_to_role(NodeRole role, const Envelope& message) const {
+  broadcast_message(environment, tree.has_area_nodes() ? area_children : cluster.get_node_names(role), message);
 }
 
 void CoordinatorContext::broadcast_notice(const Envelope& notice) const {
-  broadcaster.send_to_role(NodeRole::kGateway, notice);
+  send_to_role(NodeRole::kGateway, notice);
   broadcast_message(environment, peers, notice);
-}
-
-bool CoordinatorContext::check_time_reached(std::int64_t time_ms) {
-  const Duration remaining(time_ms - get_time_ms());
-  if (remaining > Duration(0)) {
-    if (is_time_confirmed()) {
-      trigger.schedule_run(remaining);
-    }
-    return false;
-  }
-  return true;
 }
 
 }  // namespace gridse::protocol

@@ -76,7 +76,8 @@ void check_successor(const ClusterDescription& cluster, const LogHeads& heads, c
 
 void check_successors(const LogHeads& heads, std::span<const TopologyRecord> records) {
   const TopologyRecord* previous = heads.topology ? &heads.topology->record : &TopologyRecord::default_instance();
-  const SnapshotId decided_id = heads.commit ? heads.commit->record.snapshot_id() : -1;
+  // The view may have a commit before the initial version, whose append then fails its comparison.
+  const SnapshotId decided_id = heads.commit && heads.topology ? heads.commit->record.snapshot_id() : -1;
   for (const TopologyRecord& record : records) {
     check_invariant(record.version() == previous->version() + 1 && record.model_version() >= previous->model_version(),
                     "version {} of model {} follows version {} of model {}", record.version(), record.model_version(),

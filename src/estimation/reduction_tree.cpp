@@ -1,11 +1,11 @@
 #include "estimation/reduction_tree.h"
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
 #include <set>
 
 #include "common/input_error.h"
+#include "estimation/area_range.h"
 #include "estimation/error_model/constants.h"
 #include "estimation/hypotheses/tie_scoring.h"
 #include "estimation/report/metered_overloads.h"
@@ -14,48 +14,36 @@
 namespace gridse::estimation {
 namespace {
 
-// A node with more areas has two children. Its cost is cubic in their borders, so a deeper tree is faster.
-constexpr std::size_t kAreaFanInLimit = 16;
-// For the same reason, a node defers only its most doubtful flows.
+// A node's cost is cubic in its children's borders, so it defers only its most doubtful flows.
 constexpr std::size_t kTreeNodeFlowLimit = 8;
 
-// The factor indices of each area in a range.
-using AreaRange = std::span<const std::vector<std::size_t>>;
-
-TreeShape build_node(AreaRange areas) {
-  if (areas.size() == 1) return {.factor_indices = areas.front()};
-  std::vector<AreaRange> parts;
-  if (areas.size() > kAreaFanInLimit) {
-    parts = {areas.first(areas.size() / 2), areas.subspan(areas.size() / 2)};
-  } else {
-    for (const auto& area : areas) parts.emplace_back(&area, 1);
-  }
+// `factor_indices` is by area.
+TreeShape build_node(std::span<const std::vector<std::size_t>> factor_indices, AreaRange range) {
+  if (range.count == 1) return {.factor_indices = factor_indices[range.first]};
   TreeShape node;
-  for (const AreaRange part : parts) {
-    if (!std::ranges::all_of(part, std::ranges::empty)) node.children.push_back(build_node(part));
+  for (const AreaRange child : range.list_children()) {
+    if (!std::ranges::all_of(factor_indices.subspan(child.first, child.count), std::ranges::empty))
+      node.children.push_back(build_node(factor_indices, child));
   }
   return node;
 }
 
-// By stale bus: the number of leaves that have it.
-using LeafCounts = boost::unordered_flat_map<Id, int>;
+Boundaries list_boundaries(std::span<const TreeLeaf> leaves, const TreeShape& node) {
+  std::vector<Boundaries> parts;
+  parts.reserve(node.factor_indices.size() + node.children.size());
+  for (const std::size_t index : node.factor_indices) parts.push_back(leaves[index].boundaries);
+  for (const TreeShape& child : node.children) parts.push_back(list_boundaries(leaves, child));
+  return join_boundaries(parts);
+}
 
-// Sets `stale_bus_ids` in the subtree, and returns its counts.
-std::map<Id, int> assign_stale_buses(std::span<const TreeLeaf> leaves, const LeafCounts& total_counts,
-                                     TreeShape& node) {
-  std::map<Id, int> counts;
-  for (const std::size_t index : node.factor_indices) {
-    for (const Id bus_id : leaves[index].outer_bus_ids) {
-      if (total_counts.contains(bus_id)) ++counts[bus_id];
-    }
-  }
-  for (TreeShape& child : node.children) {
-    for (const auto& [bus_id, count] : assign_stale_buses(leaves, total_counts, child)) counts[bus_id] += count;
-  }
-  for (const auto& [bus_id, count] : counts) {
-    if (count == total_counts.at(bus_id)) node.stale_bus_ids.push_back(bus_id);
-  }
-  return counts;
+void assign_stale_buses(std::span<const TreeLeaf> leaves, std::vector<Id> stale_bus_ids, TreeShape& node) {
+  node.stale_bus_ids = std::move(stale_bus_ids);
+  if (node.stale_bus_ids.empty()) return;
+  std::vector<Boundaries> parts;
+  parts.reserve(node.children.size());
+  for (const TreeShape& child : node.children) parts.push_back(list_boundaries(leaves, child));
+  for (auto child = node.children.begin(); std::vector<Id> & ids : divide_stale_buses(node.stale_bus_ids, parts))
+    assign_stale_buses(leaves, std::move(ids), *child++);
 }
 
 // The upward pass below one node.
@@ -154,28 +142,54 @@ TreeLeaf describe_leaf(const BorderFactor& factor, Index area) {
   for (const Row& row : factor.rows) {
     if (row.kind == RowKind::kBoundary) outer_voltages[get_variable(row, 1)] = get_variable(row, 0);
   }
-  std::set<Id> inner_ids;
-  std::set<Id> outer_ids;
+  std::set<Boundary> boundaries;
   for (const Row& row : factor.rows) {
     if (row.kind != RowKind::kDrop || !outer_voltages.contains(get_variable(row, 2))) continue;
-    for (const Index voltage : {get_variable(row, 0), get_variable(row, 1)})
-      (voltage == outer_voltages.at(get_variable(row, 2)) ? outer_ids : inner_ids).insert(factor.variables[voltage].id);
+    const Index outer = outer_voltages.at(get_variable(row, 2));
+    const Index inner = get_variable(row, get_variable(row, 0) == outer ? 1 : 0);
+    boundaries.insert({factor.variables[inner].id, factor.variables[outer].id});
   }
-  return {area, {inner_ids.begin(), inner_ids.end()}, {outer_ids.begin(), outer_ids.end()}};
+  return {area, {boundaries.begin(), boundaries.end()}};
+}
+
+Boundaries join_boundaries(std::span<const Boundaries> children) {
+  std::set<Boundary> all;
+  for (const Boundaries& child : children) all.insert(child.begin(), child.end());
+  Boundaries leaving;
+  std::ranges::copy_if(all, std::back_inserter(leaving), [&all](const Boundary& boundary) {
+    return !all.contains({boundary.outer_bus_id, boundary.inner_bus_id});
+  });
+  return leaving;
+}
+
+std::vector<Id> list_stale_buses(const Boundaries& boundaries) {
+  std::set<Id> bus_ids;
+  for (const Boundary& boundary : boundaries) bus_ids.insert(boundary.outer_bus_id);
+  for (const Boundary& boundary : boundaries) bus_ids.erase(boundary.inner_bus_id);
+  return {bus_ids.begin(), bus_ids.end()};
+}
+
+std::vector<std::vector<Id>> divide_stale_buses(std::span<const Id> stale_bus_ids,
+                                                std::span<const Boundaries> children) {
+  std::map<Id, std::set<std::size_t>> holders;
+  for (std::size_t child = 0; child < children.size(); ++child) {
+    for (const Boundary& boundary : children[child]) {
+      if (std::ranges::binary_search(stale_bus_ids, boundary.outer_bus_id))
+        holders[boundary.outer_bus_id].insert(child);
+    }
+  }
+  std::vector<std::vector<Id>> parts(children.size());
+  for (const auto& [bus_id, indices] : holders) {
+    if (indices.size() == 1) parts[*indices.begin()].push_back(bus_id);
+  }
+  return parts;
 }
 
 TreeShape build_tree_shape(std::span<const TreeLeaf> leaves, Index area_count) {
   std::vector<std::vector<std::size_t>> factor_indices(area_count);
-  LeafCounts stale_bus_counts;
-  for (std::size_t index = 0; const TreeLeaf& leaf : leaves) {
-    factor_indices.at(leaf.area).push_back(index++);
-    for (const Id bus_id : leaf.outer_bus_ids) ++stale_bus_counts[bus_id];
-  }
-  for (const TreeLeaf& leaf : leaves) {
-    for (const Id bus_id : leaf.inner_bus_ids) stale_bus_counts.erase(bus_id);
-  }
-  TreeShape root = build_node(factor_indices);
-  assign_stale_buses(leaves, stale_bus_counts, root);
+  for (std::size_t index = 0; const TreeLeaf& leaf : leaves) factor_indices.at(leaf.area).push_back(index++);
+  TreeShape root = build_node(factor_indices, {0, area_count});
+  assign_stale_buses(leaves, list_stale_buses(list_boundaries(leaves, root)), root);
   return root;
 }
 

@@ -40,18 +40,33 @@ struct TreeShape {
   std::vector<Id> stale_bus_ids;
 };
 
+// The buses at the ends of a branch that leaves a factor.
+struct Boundary {
+  Id inner_bus_id = 0;
+  Id outer_bus_id = 0;
+
+  auto operator<=>(const Boundary&) const = default;
+};
+// Ascending.
+using Boundaries = std::vector<Boundary>;
+
+// Returns those that leave the union of `children`.
+Boundaries join_boundaries(std::span<const Boundaries> children);
+// Returns the TreeShape::stale_bus_ids of the root, which `boundaries` leave.
+std::vector<Id> list_stale_buses(const Boundaries& boundaries);
+// Returns the TreeShape::stale_bus_ids of each child, from those of their parent.
+std::vector<std::vector<Id>> divide_stale_buses(std::span<const Id> stale_bus_ids,
+                                                std::span<const Boundaries> children);
+
 // All that the shape depends on, of one factor.
 struct TreeLeaf {
   Index area = 0;
-  // The buses at the two ends of its boundaries.
-  std::vector<Id> inner_bus_ids;
-  std::vector<Id> outer_bus_ids;
+  Boundaries boundaries;
 };
 
 TreeLeaf describe_leaf(const BorderFactor& factor, Index area);
 
-// Areas are numbered by recursive bisection, so halving their
-// range is a nested dissection. With one area the root has all factors.
+// Has a node for each AreaRange with a factor. With one area the root has all factors.
 TreeShape build_tree_shape(std::span<const TreeLeaf> leaves, Index area_count);
 
 // Whether the feeders of a substation, which have `node_count` nodes in all, form one group.

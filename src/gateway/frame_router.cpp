@@ -20,7 +20,7 @@ std::size_t count_bytes(const Frame& frame) {
   return sizeof(Frame) + frame.body->size() + (frame.readings.capacity() * sizeof(grid::SensorReading));
 }
 
-void add_slices(const SlicingJob& job, TopologyVersion model_version, SliceMessages& messages) {
+void add_slices(const SlicingJob& job, TopologyVersion model_version, Index area_count, SliceMessages& messages) {
   const Frame& frame = *job.frame;
   for (const SlicingJob::Delivery& delivery : job.deliveries) {
     Slice slice = delivery.routes->extract_slice(frame.catalog_stream, frame.readings);
@@ -32,6 +32,7 @@ void add_slices(const SlicingJob& job, TopologyVersion model_version, SliceMessa
       SliceBatch& batch = *messages[{frame.snapshot_id, worker}].mutable_slice_batch();
       batch.set_snapshot_id(frame.snapshot_id);
       batch.set_model_version(model_version);
+      batch.set_area_count(area_count);
       if (job.tolerances.version() > batch.tolerances().version()) {
         *batch.mutable_tolerances() = job.tolerances;
       }
@@ -236,10 +237,10 @@ void FrameRouter::start_slicing_tasks(const SlicingJobs& jobs) {
     first += std::ssize(batch);
     run_task(
         environment_,
-        [batch, model_version = model_version_] {
+        [batch, model_version = model_version_, area_count = directory_->areas_size()] {
           SliceMessages messages;
           for (const std::shared_ptr<const SlicingJob>& job : batch) {
-            add_slices(*job, model_version, messages);
+            add_slices(*job, model_version, area_count, messages);
           }
           return messages;
         },

@@ -6,10 +6,10 @@
 #include <variant>
 
 #include "cluster/areas.h"
-#include "cluster/broadcaster.h"
 #include "cluster/cluster_clock.h"
 #include "cluster/frame_registry.h"
 #include "cluster/membership/membership.h"
+#include "cluster/node_tree.h"
 #include "cluster/readings/frame_list.h"
 #include "cluster/timeouts.h"
 #include "common/invariant.h"
@@ -78,7 +78,6 @@ class GatewayIngest final : public Ingest {
   GatewayIngest(Environment& environment, const ClusterDescription& cluster)
       : environment_(environment),
         cluster_(cluster),
-        coordinators_(cluster.get_node_names(NodeRole::kCoordinator)),
         blobs_(environment),
         clock_(environment, 1),
         view_(environment, cluster_, blobs_, [this] { update_models(); }),
@@ -88,10 +87,10 @@ class GatewayIngest final : public Ingest {
   }
 
   void start() override {
-    run_periodically(environment_, cluster_.get_heartbeat_interval(), [this] {
+    run_periodically(environment_, kHeartbeatInterval, [this] {
       Envelope message;
       message.mutable_heartbeat()->set_probe_id(clock_.start_probe());
-      broadcast_message(environment_, coordinators_, message);
+      broadcast_message(environment_, parents_, message);
     });
   }
 
@@ -100,8 +99,6 @@ class GatewayIngest final : public Ingest {
     view_.apply_notice(message);
     if (message.has_heartbeat_reply()) {
       handle_heartbeat_reply(sender, message.heartbeat_reply());
-    } else if (message.has_relay_request()) {
-      relay_message(environment_, message.relay_request());
     } else if (message.has_topology_reply()) {
       topology_client_.handle_reply(sender, message.topology_reply());
     } else if (message.has_proposed_publication()) {
@@ -110,7 +107,7 @@ class GatewayIngest final : public Ingest {
     } else if (message.has_overdue_values()) {
       routers_.handle_overdue_values(sender, message);
     } else if (message.has_frame_query()) {
-      repeat_frame_notices(sender);
+      repeat_frame_notices();
     } else if (message.has_slice_request()) {
       routers_.visit_routers([&](FrameRouter& router) {
         router.resend_slices(message.slice_request().snapshot_id(), message.slice_request().stream(), sender);
@@ -151,10 +148,9 @@ class GatewayIngest final : public Ingest {
   }
 
   [[nodiscard]] std::optional<std::string> find_unready_reason() const override {
-    const Duration timeout = cluster_.get_heartbeat_interval() * cluster_.get_missed_heartbeat_limit();
     std::string reason = kNoCoordinatorReason;
     for (const auto& [name, status] : coordinator_statuses_) {
-      if (!reason.empty() && environment_.get_monotonic_time() - status.reply_time <= timeout) {
+      if (!reason.empty() && environment_.get_monotonic_time() - status.reply_time <= kFailureTimeout) {
         reason = status.unready_reason;
       }
     }
@@ -174,10 +170,8 @@ class GatewayIngest final : public Ingest {
   [[nodiscard]] std::optional<std::int64_t> get_cluster_time_ms() const override { return clock_.get_time_ms(); }
 
  private:
-  struct UnsentNotice {
-    Envelope message;
-    std::set<Index> areas;
-  };
+  // The snapshot ID, the model version and the area of the streams.
+  using NoticeKey = std::tuple<SnapshotId, TopologyVersion, Index>;
 
   // The last frame that was refused because of a cluster time which no frame has confirmed.
   struct ClockConflict {
@@ -209,9 +203,7 @@ class GatewayIngest final : public Ingest {
   void expire_snapshots_up_to(SnapshotId snapshot_id) {
     expired_snapshot_id_ = std::max(expired_snapshot_id_.load(), snapshot_id);
     routers_.visit_routers([snapshot_id](FrameRouter& router) { router.remove_frames_up_to(snapshot_id); });
-    accepted_frames_.erase(
-        accepted_frames_.begin(),
-        accepted_frames_.upper_bound({expired_snapshot_id_, std::numeric_limits<TopologyVersion>::max()}));
+    accepted_frames_.erase(accepted_frames_.begin(), accepted_frames_.lower_bound({expired_snapshot_id_ + 1, 0, 0}));
   }
 
   void update_models() {
@@ -402,7 +394,7 @@ class GatewayIngest final : public Ingest {
     append_frame(frame->stream, frame->digest,
                  *schedule_notice(frame->snapshot_id, model.version, area).mutable_frames());
     if (model.router->add_frame(frame)->digest == frame->digest) {
-      accepted_frames_[{frame->snapshot_id, model.version}].try_emplace(frame->stream, frame->digest);
+      accepted_frames_[{frame->snapshot_id, model.version, area}].try_emplace(frame->stream, frame->digest);
       return {};
     }
     const std::string conflict =
@@ -419,38 +411,50 @@ class GatewayIngest final : public Ingest {
   }
 
   FrameNotice& schedule_notice(SnapshotId snapshot_id, TopologyVersion model_version, Index area) {
-    UnsentNotice& unsent = unsent_notices_[{snapshot_id, model_version}];
-    unsent.areas.insert(area);
-    FrameNotice& notice = *unsent.message.mutable_frame_notice();
+    FrameNotice& notice = *unsent_notices_[{snapshot_id, model_version, area}].mutable_frame_notice();
     notice.set_snapshot_id(snapshot_id);
     notice.set_model_version(model_version);
-    notice_trigger_.schedule_run(std::max(cluster_.get_notice_linger(), Duration(1)));
+    notice_trigger_.schedule_run(Duration(1));
     return notice;
   }
 
-  void repeat_frame_notices(const std::string& coordinator) {
+  void repeat_frame_notices() {
     for (const auto& [key, digests] : accepted_frames_) {
-      Envelope message;
-      FrameNotice& notice = *message.mutable_frame_notice();
-      notice.set_snapshot_id(key.first);
-      notice.set_model_version(key.second);
+      const auto& [snapshot_id, model_version, area] = key;
+      FrameList& frames = *schedule_notice(snapshot_id, model_version, area).mutable_frames();
       for (const auto& [stream, digest] : digests) {
-        append_frame(stream, digest, *notice.mutable_frames());
+        append_frame(stream, digest, frames);
       }
-      environment_.send_message(coordinator, message);
     }
   }
 
+  // To the hosts of every area that has a sensor of the streams.
   void send_frame_notices() {
-    for (const auto& [key, unsent] : std::exchange(unsent_notices_, {})) {
-      broadcast_message(environment_, coordinators_, unsent.message);
-      broadcast_message(environment_, select_frame_registries(stores_, unsent.areas), unsent.message);
+    for (auto& [key, message] : std::exchange(unsent_notices_, {})) {
+      const auto& [snapshot_id, model_version, stream_area] = key;
+      const std::shared_ptr<const LayoutIndex> index = routers_.find_index(snapshot_id, model_version);
+      if (!index) {
+        continue;
+      }
+      std::map<std::string, std::vector<Index>> areas_by_host;
+      for (const Index area : list_receiving_areas(*index, stream_area)) {
+        for (const std::string& host : tree_.get_hosts({area, 1}, index->areas_size())) {
+          areas_by_host[host].push_back(area);
+        }
+      }
+      for (const auto& [host, areas] : areas_by_host) {
+        message.mutable_frame_notice()->mutable_areas()->Assign(areas.begin(), areas.end());
+        environment_.send_message(host, message);
+      }
+      broadcast_message(environment_, select_frame_registries(stores_, {stream_area}), message);
     }
   }
 
   Environment& environment_;
   ClusterDescription cluster_;
-  std::vector<std::string> coordinators_;
+  NodeTree tree_{cluster_};
+  // The recipients of heartbeats.
+  std::vector<std::string> parents_ = tree_.list_parents(cluster_, environment_.get_node_name());
   ClockConflict clock_conflict_;
   StorePool stores_ = cluster_.get_store_pool();
   BlobClient blobs_;
@@ -460,10 +464,9 @@ class GatewayIngest final : public Ingest {
   TopologyClient topology_client_;
   Batcher<DecodeJob> decode_jobs_{environment_, Duration(0), std::bind_front(&GatewayIngest::start_decode_tasks, this)};
 
-  // By snapshot ID and model version.
-  std::map<std::pair<SnapshotId, TopologyVersion>, UnsentNotice> unsent_notices_;
-  // With the same key: the digests of the undecided snapshots' frames, by stream.
-  std::map<std::pair<SnapshotId, TopologyVersion>, std::map<Index, Digest>> accepted_frames_;
+  std::map<NoticeKey, Envelope> unsent_notices_;
+  // The digests of the undecided snapshots' frames, by stream.
+  std::map<NoticeKey, std::map<Index, Digest>> accepted_frames_;
   Trigger notice_trigger_{environment_, [this] { send_frame_notices(); }};
   std::map<std::string, CoordinatorStatus> coordinator_statuses_;
   // Also read by decoding tasks.

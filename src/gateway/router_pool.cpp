@@ -28,17 +28,41 @@ const AreaModel* RouterPool::find_or_load_model(SnapshotId snapshot_id, std::str
   return find_or_load_area(*record, index ? directory->stream_areas(static_cast<int>(*index)) : 0);
 }
 
+TopologyVersion RouterPool::find_published_model() const {
+  const std::optional<CommitEntry>& head = view_.get_heads().commit;
+  const auto next = directories_.upper_bound(head ? head->record.last_publication().topology_version() : 0);
+  return next == directories_.begin() || !std::prev(next)->second ? 0 : std::prev(next)->first;
+}
+
+// The areas know the streams of a published model, but never those of one that is replaced before its first snapshot.
 std::optional<ModelStream> RouterPool::find_model_stream(SnapshotId snapshot_id, std::string_view stream) {
-  const TopologyRecord* record = find_record(snapshot_id);
-  if (record == nullptr) {
-    return std::nullopt;
+  TopologyVersion version = snapshot_id <= view_.get_decided_snapshot_id() ? find_published_model() : 0;
+  if (version == 0) {
+    const TopologyRecord* record = find_record(snapshot_id);
+    if (record == nullptr || !find_directory(*record)) {
+      return std::nullopt;
+    }
+    version = record->model_version();
   }
-  const std::shared_ptr<const Directory> directory = find_directory(*record);
-  const std::optional<Index> index = directory ? find_stream(*directory, stream) : std::nullopt;
+  const Directory& directory = *directories_.at(version);
+  const std::optional<Index> index = find_stream(directory, stream);
   if (!index) {
     return std::nullopt;
   }
-  return ModelStream{record->model_version(), *index, directory->stream_areas(static_cast<int>(*index))};
+  return ModelStream{version, *index, directory.stream_areas(static_cast<int>(*index))};
+}
+
+std::shared_ptr<const LayoutIndex> RouterPool::find_index(SnapshotId snapshot_id, TopologyVersion model_version) {
+  if (const TopologyRecord* record = find_record(snapshot_id);
+      record != nullptr && record->model_version() == model_version) {
+    const SnapshotId undecided_id = std::max(snapshot_id, view_.get_decided_snapshot_id() + cluster_.period.count());
+    if (auto index = view_.get_layouts().find_index(
+            select_layout(view_.get_planned_layouts(), *record, undecided_id).layout())) {
+      indices_[model_version] = std::move(index);
+    }
+  }
+  const auto entry = indices_.find(model_version);
+  return entry == indices_.end() ? nullptr : entry->second;
 }
 
 void RouterPool::update_routers(const OutdatedFrameHandler& on_outdated_frame) {
@@ -53,7 +77,11 @@ void RouterPool::update_routers(const OutdatedFrameHandler& on_outdated_frame) {
   }
   if (const TopologyRecord* oldest = find_record(0)) {
     load_own_areas(*oldest);
-    directories_.erase(directories_.begin(), directories_.lower_bound(oldest->model_version()));
+    const auto is_outdated = [oldest, published = find_published_model()](const auto& entry) {
+      return entry.first < oldest->model_version() && entry.first != published;
+    };
+    std::erase_if(directories_, is_outdated);
+    std::erase_if(indices_, is_outdated);
     const Duration oldest_use_time = environment_.get_monotonic_time() - (2 * cluster_.get_frame_lead_limit());
     std::erase_if(models_, [&](const auto& entry) {
       const AreaModel& model = entry.second;
@@ -78,6 +106,7 @@ std::shared_ptr<const Directory> RouterPool::find_directory(const TopologyRecord
   std::shared_ptr<const Directory>& directory = directories_[record.model_version()];
   if (const auto index = directory ? nullptr : view_.get_layouts().find_index(record.base_layout())) {
     directory = view_.get_layouts().find_directory(*index);
+    indices_[record.model_version()] = index;
   }
   return directory;
 }

@@ -37,6 +37,8 @@ class RouterPool {
   const AreaModel* find_or_load_model(SnapshotId snapshot_id, std::string_view stream);
   // Returns std::nullopt if `stream` is unknown or the directory is loading.
   std::optional<ModelStream> find_model_stream(SnapshotId snapshot_id, std::string_view stream);
+  // Returns the snapshot's, or while that is loading an earlier one of the model. Null for an outdated model.
+  std::shared_ptr<const LayoutIndex> find_index(SnapshotId snapshot_id, TopologyVersion model_version);
   // Called when the view has changed or a blob is loaded. Removes the frames whose snapshot now has another model.
   void update_routers(const OutdatedFrameHandler& on_outdated_frame);
 
@@ -52,6 +54,8 @@ class RouterPool {
 
  private:
   const TopologyRecord* find_record(SnapshotId snapshot_id);
+  // Returns the model version of the newest estimate, or 0 unless its directory is loaded.
+  [[nodiscard]] TopologyVersion find_published_model() const;
   std::shared_ptr<const Directory> find_directory(const TopologyRecord& record);
   const AreaModel* find_or_load_area(const TopologyRecord& record, Index area);
   // Returns one that continues the sensors' histories of the models before `version`.
@@ -67,6 +71,7 @@ class RouterPool {
   BlobCache<grid::SensorCatalog> catalogs_;
   // By model version, and by model version and area.
   std::map<TopologyVersion, std::shared_ptr<const Directory>> directories_;
+  std::map<TopologyVersion, std::shared_ptr<const LayoutIndex>> indices_;
   std::map<std::pair<TopologyVersion, Index>, AreaModel> models_;
   // The keys of the areas that load_own_areas loaded last.
   std::optional<std::vector<std::pair<TopologyVersion, Index>>> own_keys_;

@@ -80,7 +80,7 @@ NodeConfig parse_node(toml::table& table) {
   const std::string role_name = take_string(table, "role");
   const auto* role = std::ranges::find(kRoleNames, role_name, &protocol::RoleName::name);
   if (role == kRoleNames.end()) {
-    throw InputError("role is {:?}, expected gateway, worker, coordinator, store or consensus", role_name);
+    throw InputError("role is {:?}, expected gateway, worker, coordinator, area, store or consensus", role_name);
   }
   node.role = role->role;
   for (const auto& [key, member] : get_port_fields(node.role)) {
@@ -199,7 +199,7 @@ void check_nodes(const std::vector<NodeConfig>& nodes) {
     }
   }
   for (const auto& [role, name] : kRoleNames) {
-    if (std::ranges::count(nodes, role, &NodeConfig::role) == 0) {
+    if (role != NodeRole::kArea && std::ranges::count(nodes, role, &NodeConfig::role) == 0) {
       throw InputError("no node has role {:?}", name);
     }
   }

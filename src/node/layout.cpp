@@ -34,6 +34,8 @@ constexpr std::size_t kMinDedicatedHostsPerArea = 3;
 // A node handles all its messages on one thread, so a large host gets one node per role for this many areas.
 constexpr std::size_t kAreasPerSharedNode = 4;
 constexpr std::size_t kMaxStoresPerArea = 4;
+// With more areas or gateways, each gateway gets an area node on its host.
+constexpr std::size_t kMaxAreasWithoutAreaNodes = 8;
 
 struct NodeCounts {
   std::size_t gateway_count = 0;
@@ -173,6 +175,7 @@ std::vector<NodeConfig> assign_roles(const LayoutOptions& options, std::size_t a
   add_nodes(nodes, NodeRole::kStore, options.store_count.value_or(std::max(defaults.store_count, quorums.copy_count)),
             store_hosts, get_next_index(), quorums.copy_count);
   add_nodes(nodes, NodeRole::kCoordinator, quorums.twin_count, servers, get_next_index(), quorums.twin_count);
+  const std::size_t gateway_index = get_next_index();
   add_nodes(nodes, NodeRole::kGateway,
             options.gateway_count.value_or(std::max(defaults.gateway_count, quorums.twin_count)), servers,
             get_next_index(), quorums.twin_count);
@@ -181,6 +184,10 @@ std::vector<NodeConfig> assign_roles(const LayoutOptions& options, std::size_t a
   add_nodes(nodes, NodeRole::kWorker,
             options.worker_count.value_or(defaults.worker_count.value_or(servers.size() - first_index)), servers,
             first_index, quorums.twin_count);
+  if (const auto gateway_count = std::ranges::count(nodes, NodeRole::kGateway, &NodeConfig::role);
+      std::max<std::size_t>(area_count, gateway_count) > kMaxAreasWithoutAreaNodes) {
+    add_nodes(nodes, NodeRole::kArea, gateway_count, servers, gateway_index, quorums.twin_count);
+  }
   return nodes;
 }
 

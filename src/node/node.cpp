@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "api/gateway.h"
+#include "area/area_node.h"
 #include "blob_store/store_role.h"
 #include "cluster/idle_phase.h"
 #include "cluster/membership/membership_follower.h"
@@ -87,8 +88,8 @@ protocol::WorkerOptions make_worker_options(const ClusterConfig& config, const N
   return options;
 }
 
-protocol::CoordinatorOptions make_coordinator_options(const ClusterConfig& config, const NodeConfig& node) {
-  protocol::CoordinatorOptions options{.node_name = node.name};
+protocol::CoordinatorOptions make_coordinator_options(const ClusterConfig& config) {
+  protocol::CoordinatorOptions options;
   if (!config.should_await_restore) {
     options.load_initial_version = [path = config.network_path, area_size = config.area_size](const auto& stores) {
       if (path.filename() == kModelDirectoryName) {
@@ -205,7 +206,9 @@ class Node {
       case NodeRole::kWorker:
         return protocol::make_worker(environment_, cluster_, make_worker_options(config, node));
       case NodeRole::kCoordinator:
-        return protocol::make_coordinator(environment_, cluster_, make_coordinator_options(config, node));
+        return protocol::make_coordinator(environment_, cluster_, make_coordinator_options(config));
+      case NodeRole::kArea:
+        return protocol::make_area_node(environment_, cluster_);
       case NodeRole::kStore:
         return protocol::make_store_role(environment_, node.name, cluster_.get_node_names(NodeRole::kStore),
                                          open_store_disk(config, node.name), config.period);

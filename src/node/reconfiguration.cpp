@@ -113,6 +113,9 @@ std::vector<NodeConfig> plan_tolerance_change(const ToleranceChange& change, con
   for (const NodeRole role : {NodeRole::kStore, NodeRole::kCoordinator, NodeRole::kGateway, NodeRole::kWorker}) {
     add_missing_nodes(role, members, config);
   }
+  if (std::ranges::count(config.nodes, NodeRole::kArea, &NodeConfig::role) > 0) {
+    add_missing_nodes(NodeRole::kArea, members, config);
+  }
   check_layout(config);
   return {config.nodes.begin() + previous_count, config.nodes.end()};
 }

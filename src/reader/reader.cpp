@@ -19,9 +19,9 @@ void Reader::handle_message(const std::string& sender, const Envelope& message) 
   log.handle_message(message);
   status.handle_message(sender, message);
   if (message.has_proposed_publication()) {
-    for (const std::string& manifest : message.proposed_publication().manifests()) {
-      blobs.cache_blob(manifest);
-    }
+    blobs.cache_blob(message.proposed_publication().manifest());
+  } else if (message.has_manifest_copy()) {
+    blobs.cache_blob(message.manifest_copy());
   } else if (message.has_shard_copies() && !is_behind()) {
     estimates.cache_shards({message.shard_copies().contents().begin(), message.shard_copies().contents().end()});
   } else if (message.has_topology_notice()) {

@@ -109,14 +109,43 @@ std::vector<const TopologyRecord*> ClusterView::find_topology_records(SnapshotId
   return records;
 }
 
-std::optional<LoadedTopology> ClusterView::find_topology(SnapshotId undecided_snapshot_id) {
+std::pair<const TopologyRecord*, PlannedLayout> ClusterView::find_own_layout(SnapshotId undecided_snapshot_id) {
   requested_snapshot_id_ = std::max(requested_snapshot_id_, undecided_snapshot_id);
   const TopologyRecord* record = find_topology_record(undecided_snapshot_id);
   if (record == nullptr) {
+    return {};
+  }
+  PlannedLayout planned = select_layout(planned_layouts_, *record, undecided_snapshot_id);
+  if (planned.version() != record->version() || get_expiry_id(planned.layout()) < undecided_snapshot_id) {
+    return {};
+  }
+  return {record, std::move(planned)};
+}
+
+std::optional<PlannedTopology> ClusterView::find_planned_topology(SnapshotId undecided_snapshot_id) {
+  const auto [record, planned] = find_own_layout(undecided_snapshot_id);
+  return record != nullptr ? find_indexed_topology(*record, planned) : std::nullopt;
+}
+
+std::optional<PlannedTopology> ClusterView::find_newest_planned_topology() {
+  return heads_.topology
+             ? find_indexed_topology(heads_.topology->record, select_layout(planned_layouts_, heads_.topology->record))
+             : std::nullopt;
+}
+
+std::optional<PlannedTopology> ClusterView::find_indexed_topology(const TopologyRecord& record,
+                                                                  const PlannedLayout& planned) {
+  const std::shared_ptr<const LayoutIndex> index = layouts_.find_index(planned.layout());
+  const std::shared_ptr<const Directory> directory = index ? layouts_.find_directory(*index) : nullptr;
+  if (!directory) {
     return std::nullopt;
   }
-  const PlannedLayout planned = select_layout(planned_layouts_, *record, undecided_snapshot_id);
-  if (planned.version() != record->version() || get_expiry_id(planned.layout()) < undecided_snapshot_id) {
+  return PlannedTopology{planned.version(), record.model_version(), index, directory, record.tolerances()};
+}
+
+std::optional<LoadedTopology> ClusterView::find_topology(SnapshotId undecided_snapshot_id) {
+  const auto [record, planned] = find_own_layout(undecided_snapshot_id);
+  if (record == nullptr) {
     return std::nullopt;
   }
   std::optional<LoadedTopology> topology = find_loaded_topology(planned, record->model_version());

@@ -1,6 +1,6 @@
 #pragma once
 
-// What a coordinator or a gateway knows of etcd's contents: the log heads, the topology versions of the undecided
+// What a node knows of etcd's contents: the log heads, the topology versions of the undecided
 // snapshots, their layouts, and the placement. The view only moves forward. It may lag, which is safe because every
 // append compares the heads that it was derived from.
 
@@ -14,6 +14,15 @@
 #include "records/topology_record.h"
 
 namespace gridse::protocol {
+
+// A version without the layouts of its areas.
+struct PlannedTopology {
+  TopologyVersion version = 0;
+  TopologyVersion model_version = 0;
+  std::shared_ptr<const LayoutIndex> index;
+  std::shared_ptr<const Directory> directory;
+  ToleranceRecord tolerances;
+};
 
 struct LoadedTopology {
   TopologyVersion version = 0;
@@ -67,7 +76,10 @@ class ClusterView {
   std::optional<LoadedTopology> find_topology(SnapshotId undecided_snapshot_id);
   // Returns the newest version that is planned, or std::nullopt while it is loading.
   std::optional<LoadedTopology> find_newest_topology();
-  // The highest argument of find_topology so far.
+  // Like those two, but they load no area.
+  std::optional<PlannedTopology> find_planned_topology(SnapshotId undecided_snapshot_id);
+  std::optional<PlannedTopology> find_newest_planned_topology();
+  // The highest argument of find_topology and find_planned_topology so far.
   [[nodiscard]] SnapshotId get_requested_snapshot_id() const { return requested_snapshot_id_; }
   // Passes one page of consecutive versions from `first_version` on, or none after a failure. The callback runs inside
   // the call if the view has that version.
@@ -95,6 +107,9 @@ class ClusterView {
   void apply_placement(std::string_view bytes, std::int64_t revision);
   void apply_planned_layouts(std::string_view bytes, std::int64_t revision);
   void load_version(TopologyVersion version);
+  // Returns the snapshot's version and its layout, or nullptr and an empty layout until that is planned.
+  std::pair<const TopologyRecord*, PlannedLayout> find_own_layout(SnapshotId undecided_snapshot_id);
+  std::optional<PlannedTopology> find_indexed_topology(const TopologyRecord& record, const PlannedLayout& planned);
   std::optional<LoadedTopology> find_loaded_topology(const PlannedLayout& planned, TopologyVersion model_version);
 
   Environment& environment_;

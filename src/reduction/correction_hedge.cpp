@@ -10,19 +10,23 @@ constexpr std::size_t kCorrectionBytesPerMillisecond = 64'000;
 
 CorrectionHedge::CorrectionHedge(Environment& environment, const MessageTimes& last_message_times, HedgeDelay& delay,
                                  SnapshotId snapshot_id, std::map<Id, std::string> first_workers,
-                                 std::size_t byte_count, Duration round_trip, HedgeRule rule, HedgeHandler on_hedge)
+                                 std::size_t byte_count, Duration round_trip, HedgeHandler on_hedge)
     : environment_(environment),
       last_message_times_(last_message_times),
       delay_(delay),
       snapshot_id_(snapshot_id),
       first_workers_(std::move(first_workers)),
       on_hedge_(std::move(on_hedge)),
-      rule_(rule),
       start_time_(environment.get_monotonic_time()) {
   for (const auto& [feeder_id, worker] : first_workers_) {
     ++pending_counts_[worker];
   }
   workers_until_median_ = std::ssize(pending_counts_) / 2;
+  // A sole worker has no median to be compared with, and its keepalives go on while it cannot reach the stores.
+  if (pending_counts_.size() == 1) {
+    constexpr int kSoleWorkerDelayCount = 3;
+    straggler_time_ = start_time_ + (2 * round_trip) + (kSoleWorkerDelayCount * delay.get_delay(snapshot_id));
+  }
   const Duration transfer_duration(byte_count / kCorrectionBytesPerMillisecond);
   trigger_.schedule_run(round_trip + std::max(delay.get_delay(snapshot_id), transfer_duration + kKeepaliveInterval));
 }
@@ -35,8 +39,7 @@ void CorrectionHedge::record_shard(Id feeder_id) {
     }
   }
   const auto worker = first_workers_.extract(feeder_id);
-  if (rule_ == HedgeRule::kSilentOrSlow && worker && --pending_counts_[worker.mapped()] == 0 &&
-      --workers_until_median_ == 0) {
+  if (worker && --pending_counts_[worker.mapped()] == 0 && --workers_until_median_ == 0) {
     const Duration time = environment_.get_monotonic_time();
     straggler_time_ = time + (time - start_time_) + delay_.get_delay(snapshot_id_);
     trigger_.schedule_run(straggler_time_ - time);

@@ -19,9 +19,6 @@ inline constexpr Duration kKeepaliveInterval{10};
 // Monotonic times, by sender.
 using MessageTimes = std::unordered_map<std::string, Duration>;
 
-// An area's few shards give no usable median, because their workers also serve other areas.
-enum class HedgeRule : std::uint8_t { kSilentOrSlow, kOnlySilent };
-
 class CorrectionHedge {
  public:
   using HedgeHandler = std::function<void(const std::vector<Id>& feeder_ids)>;
@@ -30,7 +27,7 @@ class CorrectionHedge {
   // receives each feeder at most once.
   CorrectionHedge(Environment& environment, const MessageTimes& last_message_times, HedgeDelay& delay,
                   SnapshotId snapshot_id, std::map<Id, std::string> first_workers, std::size_t byte_count,
-                  Duration round_trip, HedgeRule rule, HedgeHandler on_hedge);
+                  Duration round_trip, HedgeHandler on_hedge);
 
   // At most once per feeder.
   void record_shard(Id feeder_id);
@@ -45,7 +42,6 @@ class CorrectionHedge {
   // Of the feeders that have no shard and are not hedged yet.
   std::map<Id, std::string> first_workers_;
   HedgeHandler on_hedge_;
-  HedgeRule rule_;
   // By first worker: the shards that it has not delivered.
   std::map<std::string, int> pending_counts_;
   std::ptrdiff_t workers_until_median_ = 0;

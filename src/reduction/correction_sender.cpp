@@ -5,31 +5,21 @@
 namespace gridse::protocol {
 
 CorrectionSender::CorrectionSender(Environment& environment, const MessageTimes& last_message_times,
-                                   HedgeDelay& hedge_delay, const ReductionNode& node, CorrectionBatch corrections,
-                                   Duration round_trip, HedgeRule hedge_rule, WorkerLookup list_workers)
+                                   HedgeDelay& hedge_delay, std::span<const Id> feeder_ids, CorrectionBatch corrections,
+                                   Duration round_trip, WorkerLookup list_workers)
     : environment_(environment), corrections_(std::move(corrections)), list_workers_(std::move(list_workers)) {
   std::map<std::string, std::set<int>> children;
   std::map<Id, std::string> first_workers;
   std::size_t byte_count = 0;
-  for (int index = 0; index < node.children_size(); ++index) {
-    const ReductionNode& child = node.children(index);
-    for (const ReductionNode* leaf : list_leaves(child)) {
-      pending_children_[leaf->feeder_id()] = index;
-    }
-    std::vector<std::string> workers = list_workers_(index);
-    if (is_leaf(child)) {
-      workers.resize(1);
-      first_workers[child.feeder_id()] = workers.front();
-    }
-    for (const std::string& worker : workers) {
-      children[worker].insert(index);
-    }
+  for (int index = 0; index < std::ssize(feeder_ids); ++index) {
+    pending_children_[feeder_ids[index]] = index;
+    children[first_workers[feeder_ids[index]] = list_workers_(index).front()].insert(index);
     byte_count += corrections_.entries(index).correction().size();
   }
   send_batches(children);
   if (!first_workers.empty()) {
     hedge_ = std::make_unique<CorrectionHedge>(environment, last_message_times, hedge_delay, corrections_.snapshot_id(),
-                                               std::move(first_workers), byte_count, round_trip, hedge_rule,
+                                               std::move(first_workers), byte_count, round_trip,
                                                std::bind_front(&CorrectionSender::send_to_all_workers, this));
   }
 }

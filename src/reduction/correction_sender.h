@@ -1,11 +1,12 @@
 #pragma once
 
-// Sends the corrections of one solve from one node of the reduction tree to its children, and tracks which of its
-// leaves lack a shard. An inner child's twins both receive theirs at once. A leaf's second worker receives it only as a
-// hedge.
+// Sends the corrections of one solve from an area to its workers, and tracks which feeders lack a shard. A feeder's
+// second worker receives its correction only as a hedge.
 
+#include <span>
+
+#include "cluster/schema/messages.pb.h"
 #include "reduction/correction_hedge.h"
-#include "reduction/tree_plan.h"
 
 namespace gridse::protocol {
 
@@ -14,9 +15,9 @@ class CorrectionSender {
   // Returns the workers of the child with that index, the preferred one first.
   using WorkerLookup = std::function<std::vector<std::string>(std::size_t child)>;
 
-  // Sends `corrections`, which has one entry per child of `node`.
+  // Sends `corrections`, which has one entry for each of `feeder_ids`.
   CorrectionSender(Environment& environment, const MessageTimes& last_message_times, HedgeDelay& hedge_delay,
-                   const ReductionNode& node, CorrectionBatch corrections, Duration round_trip, HedgeRule hedge_rule,
+                   std::span<const Id> feeder_ids, CorrectionBatch corrections, Duration round_trip,
                    WorkerLookup list_workers);
 
   // Sends the corrections of the children that lack a shard to all their workers.
@@ -40,7 +41,7 @@ class CorrectionSender {
   std::map<Id, int> pending_children_;
   // By feeder ID.
   std::map<Id, Duration> hedge_times_;
-  // Null if the children are inner nodes.
+  // Null without a feeder.
   std::unique_ptr<CorrectionHedge> hedge_;
 };
 

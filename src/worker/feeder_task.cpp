@@ -27,7 +27,7 @@ void FeederTask::request_factor(const google::protobuf::RepeatedField<Index>& op
   is_pass_requested_ |= queue_.standby.has_primary_reported(feeder_.feeder_id());
   const auto passes = std::views::reverse(passes_);
   if (const auto pass = std::ranges::find_if(passes, &PassExecution::has_factor); pass != passes.end()) {
-    pass->report_factor();
+    pass->report_factor(feeder_.area(), area_count_);
     context_.factor_reports.flush_items();
   }
   advance_task();
@@ -125,7 +125,7 @@ bool FeederTask::start_pass() {
 
 void FeederTask::finish_pass(PassExecution& pass) {
   if (pass.has_factor()) {
-    pass.report_factor();
+    pass.report_factor(feeder_.area(), area_count_);
     context_.costs.add_pass(feeder_, pass.get_cpu_timer());
     if (!is_backup_) {
       pass.store_inputs();

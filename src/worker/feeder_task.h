@@ -58,9 +58,10 @@ class FeederTask {
   [[nodiscard]] std::int64_t get_cost() const { return static_cast<std::int64_t>(feeder_.cost()); }
   // Repeats the newest factor, if there is one.
   void request_factor(const google::protobuf::RepeatedField<Index>& optional_streams);
-  void end_standby() {
-    is_pass_requested_ = true;
-    advance_task();
+  // The hosts of this area receive the factors. Switching can move a feeder to another area and leave its plan.
+  void set_area(Index area, Index area_count) {
+    feeder_.set_area(area);
+    area_count_ = area_count;
   }
   void add_correction(const std::string& parent, const Digest& solve_digest, const CorrectionBatch::Entry& correction);
   // Idempotent. The worker calls it after adding a slice or loading a plan.
@@ -83,6 +84,7 @@ class FeederTask {
   // Without the plan and the slices.
   const FeederInputs& common_inputs_;
   FeederLayout feeder_;
+  Index area_count_ = 1;
 
   EstimatorCache::Pointer estimator_;
   std::map<Index, Slice> slices_;

@@ -8,7 +8,6 @@
 #include "cluster/tolerance_record.h"
 #include "common/invariant.h"
 #include "estimation/factor_codec.h"
-#include "estimation/reduction_tree.h"
 #include "results/shard_codec.h"
 
 namespace gridse::protocol {
@@ -46,9 +45,6 @@ UpwardResult run_upward_pass(const estimation::GroupEstimator& estimator, const 
                       describe_inputs(plan.id, inputs)};
   result.report.mutable_stale_zone_ids()->Add(stale_zone_ids.begin(), stale_zone_ids.end());
   result.report.set_factor(estimation::encode_factor(estimation::get_border_factor(*result.pass)));
-  const estimation::TreeLeaf leaf = estimation::describe_leaf(estimation::get_border_factor(*result.pass), /*area=*/0);
-  result.report.mutable_inner_bus_ids()->Add(leaf.inner_bus_ids.begin(), leaf.inner_bus_ids.end());
-  result.report.mutable_outer_bus_ids()->Add(leaf.outer_bus_ids.begin(), leaf.outer_bus_ids.end());
   result.report.set_pass_digest(compute_digest(result.inputs.reference().digest() + result.report.SerializeAsString()));
   return result;
 }
@@ -130,14 +126,11 @@ void PassExecution::store_inputs() {
   context_.input_writes.add_item({std::move(blob), on_durable});
 }
 
-void PassExecution::report_factor() {
+void PassExecution::report_factor(Index area, Index area_count) {
   check_invariant(has_factor(), "feeder {} reports a pass without a factor", estimator_->get_plan().id);
   FactorReport report = factor_report_;
-  context_.reductions.add_pass(report);
-  if (estimator_->is_group()) {
-    report.clear_factor();
-  }
-  context_.factor_reports.add_item(std::move(report));
+  report.set_area(area);
+  context_.factor_reports.add_item({area_count, std::move(report)});
 }
 
 bool PassExecution::apply_correction(const std::string& parent, const Digest& solve_digest,

@@ -1,6 +1,5 @@
 #include "worker/worker.h"
 
-#include "cluster/broadcaster.h"
 #include "worker/calibration_job_runner.h"
 #include "worker/feeder_task.h"
 
@@ -24,20 +23,16 @@ class Worker final : public Role {
         estimators_(environment, context_.blobs, [this] { plan_trigger_.schedule_run(); }) {}
 
   void start() override {
-    run_periodically(context_.environment, context_.cluster.get_heartbeat_interval(), [this] { send_heartbeat(); });
+    run_periodically(context_.environment, kHeartbeatInterval, [this] { send_heartbeat(); });
   }
 
   void handle_message(const std::string& sender, const Envelope& message) override {
-    context_.reductions.handle_message(sender, message);
     switch (message.body_case()) {
       case Envelope::kSliceBatch:
         handle_slices(sender, message.slice_batch());
         break;
       case Envelope::kFactorRequest:
         handle_factor_request(message.factor_request());
-        break;
-      case Envelope::kSubtreeRequest:
-        handle_subtree_request(message.subtree_request());
         break;
       case Envelope::kCorrectionBatch:
         handle_corrections(sender, message.correction_batch());
@@ -47,9 +42,6 @@ class Worker final : public Role {
         break;
       case Envelope::kHeartbeatReply:
         handle_heartbeat_reply(message.heartbeat_reply());
-        break;
-      case Envelope::kRelayRequest:
-        relay_message(context_.environment, message.relay_request());
         break;
       case Envelope::kAssignment:
         assignment_ = message.assignment();
@@ -133,6 +125,7 @@ class Worker final : public Role {
     if (admit_snapshot(batch.snapshot_id(), batch.model_version(), batch.tolerances())) {
       for (const SliceBatch::Entry& entry : batch.entries()) {
         FeederTask& task = get_task(batch.snapshot_id(), entry.feeder());
+        task.set_area(entry.feeder().area(), batch.area_count());
         task.add_slice(sender, entry);
         task.advance_task();
       }
@@ -146,6 +139,7 @@ class Worker final : public Role {
     std::set<std::pair<std::string, Index>> lost_frames;
     for (const FactorRequest::Entry& entry : request.entries()) {
       FeederTask& task = get_task(request.snapshot_id(), entry.feeder());
+      task.set_area(entry.feeder().area(), request.area_count());
       task.request_factor(entry.optional_streams());
       for (const FactorRequest::FrameSource& source : entry.sources()) {
         if (!task.has_slice(source.stream())) {
@@ -158,18 +152,6 @@ class Worker final : public Role {
       message.mutable_slice_request()->set_snapshot_id(request.snapshot_id());
       message.mutable_slice_request()->set_stream(stream);
       context_.environment.send_message(gateway, message);
-    }
-  }
-
-  void handle_subtree_request(const SubtreeRequest& request) {
-    const auto snapshot = snapshots_.find(request.snapshot_id());
-    if (!request.is_hedge() || snapshot == snapshots_.end()) {
-      return;
-    }
-    for (const ReductionNode& leaf : request.nodes()) {
-      if (const auto task = snapshot->second.tasks.find(leaf.plan_digest()); task != snapshot->second.tasks.end()) {
-        task->second.end_standby();
-      }
     }
   }
 
@@ -203,7 +185,6 @@ class Worker final : public Role {
   void handle_heartbeat_reply(const HeartbeatReply& reply) {
     expired_snapshot_id_ = std::max(expired_snapshot_id_, reply.expired_snapshot_id());
     snapshots_.erase(snapshots_.begin(), snapshots_.upper_bound(expired_snapshot_id_));
-    context_.reductions.expire_snapshots(expired_snapshot_id_);
   }
 
   void load_assigned_plans() {
@@ -228,7 +209,7 @@ class Worker final : public Role {
         message.mutable_heartbeat()->add_busy_snapshot_ids(snapshot_id);
       }
     }
-    broadcast_message(context_.environment, context_.coordinators, message);
+    broadcast_message(context_.environment, context_.parents, message);
   }
 
   // Older snapshots go first, except those that a coordinator has already solved without the remaining passes.

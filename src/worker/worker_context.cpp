@@ -11,12 +11,15 @@ constexpr Duration kBatchLinger{1};
 // Saves fsyncs. The solve takes longer, so the last inputs are still written before the shards.
 constexpr Duration kInputLinger{4};
 
-void send_factor_reports(WorkerContext& context, std::vector<FactorReport> reports) {
-  Envelope message;
-  for (FactorReport& report : reports) {
+void send_factor_reports(WorkerContext& context, std::vector<std::pair<Index, FactorReport>> reports) {
+  std::map<std::vector<std::string>, Envelope> messages;
+  for (auto& [area_count, report] : reports) {
+    Envelope& message = messages[context.tree.get_hosts({report.area(), 1}, area_count)];
     *message.mutable_factor_batch()->add_reports() = std::move(report);
   }
-  broadcast_message(context.environment, context.coordinators, message);
+  for (const auto& [hosts, message] : messages) {
+    broadcast_message(context.environment, hosts, message);
+  }
 }
 
 void send_shard_reports(WorkerContext& context, std::vector<std::pair<std::string, ShardReport>> reports) {
@@ -55,14 +58,12 @@ WorkerContext::WorkerContext(Environment& environment, const ClusterDescription&
       cluster(cluster),
       options(std::move(options)),
       stores(cluster.get_store_pool()),
-      coordinators(cluster.get_node_names(NodeRole::kCoordinator)),
       blobs(environment),
       stalls(environment, std::move(on_stall_change)),
-      factor_reports(environment, kBatchLinger + cluster.get_notice_linger(),
+      factor_reports(environment, kBatchLinger,
                      [this](auto reports) { send_factor_reports(*this, std::move(reports)); }),
       shard_reports(environment, Duration(0), [this](auto reports) { send_shard_reports(*this, std::move(reports)); }),
-      input_writes(environment, kInputLinger + cluster.get_notice_linger(),
-                   std::bind_front(write_blobs, std::ref(*this))),
+      input_writes(environment, kInputLinger, std::bind_front(write_blobs, std::ref(*this))),
       shard_writes(environment, kBatchLinger, std::bind_front(write_blobs, std::ref(*this))) {
   Membership& membership = environment.get_membership();
   membership.add_observer([this, &membership] { stores.nodes = membership.get_stores(); });

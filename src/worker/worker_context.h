@@ -5,9 +5,10 @@
 #include <set>
 
 #include "blob_store/blob_client.h"
+#include "cluster/density_monitor.h"
+#include "cluster/node_tree.h"
 #include "cluster/scheduling.h"
 #include "cluster/schema/messages.pb.h"
-#include "reduction/reduction_host.h"
 #include "worker/cost_meter.h"
 #include "worker/keepalive_sender.h"
 #include "worker/stall_detector.h"
@@ -36,7 +37,9 @@ struct WorkerContext {
   // As a coordinator last reported them, and the monotonic time of that.
   std::set<std::string> unwritable_stores;
   Duration unwritable_stores_time{};
-  std::vector<std::string> coordinators;
+  NodeTree tree{cluster};
+  // The recipients of heartbeats.
+  std::vector<std::string> parents = tree.list_parents(cluster, environment.get_node_name());
   BlobClient blobs;
   CostMeter costs;
   StallDetector stalls;
@@ -44,10 +47,10 @@ struct WorkerContext {
   std::shared_ptr<const void> task_token = std::make_shared<bool>();
   KeepaliveSender keepalives{environment};
   DensityMonitor density{environment, cluster};
-  ReductionHost reductions{environment, cluster, density};
 
   // Each batch becomes one message per peer.
-  Batcher<FactorReport> factor_reports;
+  // Each with the number of areas of its model.
+  Batcher<std::pair<Index, FactorReport>> factor_reports;
   // Each with the sender of the correction that it answers.
   Batcher<std::pair<std::string, ShardReport>> shard_reports;
   Batcher<BlobWrite> input_writes;

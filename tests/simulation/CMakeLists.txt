@@ -9,6 +9,7 @@ if(BUILD_TESTING)
   target_link_libraries(simulate PRIVATE gridse_api gridse_coordinator gridse_storage gridse_synthetic gridse_worker
                                          CLI11::CLI11 jemalloc)
   add_test(NAME simulation COMMAND simulate --seeds 1000 --threads 4)
+  add_test(NAME simulation_areas COMMAND simulate --areas --seeds 100 --threads 4)
   add_test(NAME simulation_load COMMAND simulate --load 3)
   add_test(NAME simulation_replay COMMAND simulate --seeds 20 --check-replay)
   add_test(NAME simulation_consensus COMMAND simulate --consensus --seeds 300 --threads 4 --check-replay)

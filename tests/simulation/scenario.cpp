@@ -82,6 +82,16 @@ void draw_failure_domains(Random random, Scenario& scenario) {
   }
 }
 
+// Like `gridse init`, on the gateways' machines.
+void add_area_nodes(int count_per_gateway, protocol::ClusterDescription& cluster) {
+  const std::vector<protocol::NodeDescription> gateways = cluster.get_nodes(NodeRole::kGateway);
+  for (std::size_t index = 0; index < count_per_gateway * gateways.size(); ++index) {
+    protocol::NodeDescription& node = cluster.nodes.emplace_back(gateways[index % gateways.size()]);
+    node.name = fmt::format("area-{}", index);
+    node.role = NodeRole::kArea;
+  }
+}
+
 void draw_timeline(Random& random, Scenario& scenario) {
   const protocol::ClusterDescription& cluster = scenario.cluster;
   const bool has_startup_faults = scenario.fault_mode == FaultMode::kOverlapping && random.draw_bernoulli(0.2);
@@ -180,7 +190,7 @@ Scenario draw_scenario(Random random) {
   scenario.late_frame_probability = random.draw_choice({0.0, 0.0, 0.1, 0.3});
   draw_timeline(random, scenario);
   scenario.area_size = random.draw_choice({1, 1000});
-  cluster.small_role_limit = random.draw_choice({0, 32});
+  const bool has_area_nodes = random.draw_choice({true, false});
   scenario.has_stream_delays = random.draw_bernoulli(0.25);
   if (random.draw_bernoulli(0.25)) {
     scenario.dead_stream_return_ms = random.draw_choice({scenario.fault_end_ms, scenario.last_snapshot_id + 1});
@@ -191,6 +201,9 @@ Scenario draw_scenario(Random random) {
   cluster.periods_per_calibration_sample = 1;
   cluster.samples_per_calibration_round = random.draw_choice({1, 2, 2});
   draw_failure_domains(random.split_stream(), scenario);
+  if (has_area_nodes) {
+    add_area_nodes(random.draw_choice({1, 1, 2, 5}), cluster);
+  }
   return scenario;
 }
 

@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "area/area_node.h"
 #include "blob_store/store_role.h"
 #include "cluster/membership/membership_follower.h"
 #include "cluster/placement/failure_domains.h"
@@ -17,7 +18,7 @@ namespace gridse::protocol {
 
 // Has two coordinators. Node ROLE-I runs on machine-I, and its URL is its name.
 inline ClusterDescription describe_test_cluster(Duration period = kDefaultPeriod, int worker_count = 3,
-                                                int gateway_count = 2, int store_count = 3) {
+                                                int gateway_count = 2, int store_count = 3, int area_node_count = 0) {
   ClusterDescription cluster{.period = period, .cutoffs = scale_cutoffs(period)};
   const auto add_nodes = [&cluster](std::string_view prefix, NodeRole role, int count) {
     for (int index = 0; index < count; ++index) {
@@ -29,6 +30,7 @@ inline ClusterDescription describe_test_cluster(Duration period = kDefaultPeriod
   add_nodes("coordinator", NodeRole::kCoordinator, 2);
   add_nodes("gateway", NodeRole::kGateway, gateway_count);
   add_nodes("worker", NodeRole::kWorker, worker_count);
+  add_nodes("area", NodeRole::kArea, area_node_count);
   return cluster;
 }
 
@@ -61,8 +63,9 @@ struct SimulatedCluster {
           make_store_role(node, description.name, cluster.get_node_names(NodeRole::kStore), disk, cluster.period));
       if (do_all_nodes_answer_pings) answer_pings(node, role);
     } else if (description.role == NodeRole::kCoordinator) {
-      coordinator_options.node_name = description.name;
       answer_pings(node, node.add_role(make_coordinator(node, cluster, coordinator_options)));
+    } else if (description.role == NodeRole::kArea) {
+      answer_pings(node, node.add_role(make_area_node(node, cluster)));
     } else if (description.role == NodeRole::kGateway) {
       gateways[description.name] = &node.add_role(make_ingest(node, cluster));
     } else {

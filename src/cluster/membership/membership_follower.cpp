@@ -1,6 +1,7 @@
 #include "cluster/membership/membership_follower.h"
 
 #include "cluster/membership/membership.h"
+#include "cluster/node_tree.h"
 #include "cluster/record_codec.h"
 #include "cluster/scheduling.h"
 #include "cluster/schema/messages.pb.h"
@@ -9,16 +10,13 @@
 namespace gridse::protocol {
 namespace {
 
-// Both intervals grow with the cluster, which bounds the rate of requests at a coordinator.
-constexpr std::ptrdiff_t kNodesPerInterval = 150;
-
 class MembershipFollower final : public Role {
  public:
   MembershipFollower(Environment& environment, const ClusterDescription& cluster, NodeRole role)
       : environment_(environment),
         membership_(environment.get_membership()),
         configured_cluster_(cluster),
-        coordinators_(cluster.get_node_names(NodeRole::kCoordinator)),
+        parents_(NodeTree(cluster).list_parents(cluster, environment.get_node_name())),
         is_coordinator_(role == NodeRole::kCoordinator) {}
 
   void start() override {
@@ -76,16 +74,15 @@ class MembershipFollower final : public Role {
     if (record) {
       request.set_known_version(record->version());
     }
-    environment_.send_message(coordinators_[request_count_++ % coordinators_.size()], message);
-    const Duration interval = (record ? kSlowPollInterval : kRetryDelayLimit) *
-                              (1 + (std::ssize(configured_cluster_.nodes) / kNodesPerInterval));
+    environment_.send_message(parents_[request_count_++ % parents_.size()], message);
+    const Duration interval = record ? kSlowPollInterval : kRetryDelayLimit;
     environment_.set_timer(interval - draw_random_phase(environment_, interval / 2), [this] { request_record(); });
   }
 
   Environment& environment_;
   Membership& membership_;
   ClusterDescription configured_cluster_;
-  std::vector<std::string> coordinators_;
+  std::vector<std::string> parents_;
   bool is_coordinator_;
   std::size_t request_count_ = 0;
 };

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "area/cutoff_adjustment.h"
 #include "cluster/load_shedding.h"
 #include "cluster/timeouts.h"
-#include "coordinator/commit/cutoff_adjustment.h"
 #include "coordinator/log_writer.h"
 
 namespace gridse::protocol {
@@ -30,47 +30,28 @@ CommitRecord make_frameless_skip(SnapshotId first_snapshot_id, SnapshotId last_s
 }  // namespace
 
 void Committer::record_message(const std::string& sender, const Envelope& message) {
-  context_.last_message_times[sender] = context_.environment.get_monotonic_time();
-  if (message.has_frame_notice()) {
-    context_.streams.record_arrivals(message.frame_notice(), context_.get_time_ms());
-  }
-  if (SnapshotRound* round = find_or_add_round(message.frame_notice().snapshot_id())) {
-    round->add_frame(sender, message.frame_notice());
-  }
-  if (SnapshotRound* round = find_or_add_round(message.frame_query_reply().snapshot_id())) {
-    round->add_registry_reply(sender, message.frame_query_reply());
-  }
-  for (const FactorReport& report : message.factor_batch().reports()) {
-    if (SnapshotRound* round = find_or_add_round(report.snapshot_id())) {
-      round->add_factor(sender, report);
-    }
-  }
-  if (SnapshotRound* round = find_or_add_round(message.subtree_factor_batch().snapshot_id())) {
-    round->add_subtree_factors(sender, message.subtree_factor_batch());
-  }
-  if (SnapshotRound* round = find_or_add_round(message.missing_passes().snapshot_id())) {
-    round->add_missing_passes(message.missing_passes());
-  }
-  for (const ShardReport& report : message.shard_batch().reports()) {
-    if (SnapshotRound* round = find_or_add_round(report.snapshot_id())) {
-      round->add_shard(report);
-    }
-  }
+  dispatch_round_message(context_, sender, message, [this](SnapshotId snapshot_id) {
+    SnapshotRound* round = find_or_add_round(snapshot_id);
+    return round != nullptr ? &round->get_rounds() : nullptr;
+  });
   if (SnapshotRound* round = find_or_add_round(message.attempt_notice().snapshot_id())) {
     const AttemptNotice& notice = message.attempt_notice();
     round->add_peer_attempt(notice.origin().empty() ? sender : notice.origin(), notice);
+    context_.trigger.schedule_run();
   }
 }
 
 void Committer::record_heartbeat(const Heartbeat& heartbeat) {
   for (auto& [snapshot_id, round] : rounds_) {
-    round.add_heartbeat(heartbeat);
+    if (std::ranges::count(heartbeat.busy_snapshot_ids(), snapshot_id) > 0) {
+      round.record_activity();
+    }
   }
 }
 
 void Committer::start_interval() {
   const Duration time = context_.environment.get_monotonic_time();
-  if (time - std::exchange(interval_start_time_, time) > context_.cluster.get_heartbeat_interval() + kHedgeDelay) {
+  if (time - std::exchange(interval_start_time_, time) > kHeartbeatInterval + kHedgeDelay) {
     for (auto& [snapshot_id, round] : rounds_) {
       round.record_activity();
     }
@@ -82,8 +63,11 @@ SnapshotRound* Committer::find_or_add_round(SnapshotId snapshot_id) {
   if (snapshot_id <= get_expired_snapshot_id()) {
     return nullptr;
   }
-  context_.trigger.schedule_run();
-  return &rounds_.try_emplace(snapshot_id, context_, snapshot_id).first->second;
+  const auto [entry, is_new] = rounds_.try_emplace(snapshot_id, context_, snapshot_id);
+  if (is_new) {
+    context_.trigger.schedule_run();
+  }
+  return &entry->second;
 }
 
 SnapshotId Committer::get_expired_snapshot_id() const {
@@ -118,10 +102,6 @@ void Committer::advance_committer() {
     expired_round_load_ =
         model_upgrader_.uses_outdated_model(round.key()) ? SnapshotLoad() : round.mapped().measure_load();
   }
-  if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit;
-      head && head->record.has_last_publication()) {
-    context_.freshness.track_publication(head->record.last_publication());
-  }
   for (auto& [snapshot_id, round] : rounds_) {
     round.advance_round();
   }
@@ -135,7 +115,7 @@ void Committer::advance_committer() {
   }
 }
 
-SkipReason Committer::describe_skip(SnapshotId snapshot_id, const SnapshotRound& round) const {
+SkipReason Committer::describe_skip(SnapshotId snapshot_id, SnapshotRound& round) const {
   if (model_upgrader_.uses_outdated_model(snapshot_id)) {
     return {NO_FACTORS, "the network model of an earlier release was still being upgraded"};
   }
@@ -153,7 +133,7 @@ void Committer::add_pending_skip(SnapshotId snapshot_id, const SkipReason& reaso
   }
 }
 
-void Committer::add_load_feedback(CommitRecord& record) const {
+void Committer::add_load_feedback(CommitRecord& record) {
   SnapshotLoad load = pending_skips_.contains(record.snapshot_id()) ? expired_round_load_ : SnapshotLoad();
   if (const auto round = rounds_.find(record.snapshot_id()); round != rounds_.end()) {
     load = round->second.measure_load();

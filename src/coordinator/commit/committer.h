@@ -19,7 +19,7 @@ class Committer {
         model_upgrader_(model_upgrader),
         tolerance_updater_(context, topology_writer) {}
 
-  // Records frame notices, factors, shards and the peers' notices, and ignores other messages.
+  // Records the messages of the rounds and the peers' notices, and ignores other messages.
   void record_message(const std::string& sender, const Envelope& message);
   void record_heartbeat(const Heartbeat& heartbeat);
   // Called once per heartbeat interval. A late call shows that this coordinator itself has been busy.
@@ -33,9 +33,9 @@ class Committer {
   // Returns nullptr for an expired snapshot.
   SnapshotRound* find_or_add_round(SnapshotId snapshot_id);
   [[nodiscard]] std::int64_t get_expiry_time_ms(SnapshotId snapshot_id) const;
-  [[nodiscard]] SkipReason describe_skip(SnapshotId snapshot_id, const SnapshotRound& round) const;
+  [[nodiscard]] SkipReason describe_skip(SnapshotId snapshot_id, SnapshotRound& round) const;
   void add_pending_skip(SnapshotId snapshot_id, const SkipReason& reason);
-  void add_load_feedback(CommitRecord& record) const;
+  void add_load_feedback(CommitRecord& record);
   std::optional<CommitRecord> prepare_record();
   std::optional<Publication> prepare_publication(SnapshotId snapshot_id);
   std::optional<CommitRecord> prepare_skip(SnapshotId snapshot_id);

@@ -18,9 +18,10 @@ void StoreMonitor::probe_stores() {
       Envelope notice;
       notice.mutable_store()->mutable_unwritable_stores()->mutable_names()->Add(unwritable_stores_.begin(),
                                                                                 unwritable_stores_.end());
-      broadcaster_.send_to_role(NodeRole::kWorker, notice);
+      notify_workers_(notice);
     }
-    environment_.set_timer(std::max(kPollInterval, 2 * cluster_.get_heartbeat_interval()), [this] { probe_stores(); });
+    // At most 100 probes per second.
+    environment_.set_timer(std::max(kPollInterval, Duration(10) * std::ssize(stores)), [this] { probe_stores(); });
   });
 }
 

@@ -5,15 +5,15 @@
 #include <set>
 
 #include "blob_store/store_selection.h"
-#include "cluster/broadcaster.h"
+#include "cluster/schema/messages.pb.h"
 
 namespace gridse::protocol {
 
 class StoreMonitor {
  public:
   StoreMonitor(Environment& environment, const ClusterDescription& cluster, BlobClient& blobs,
-               const Broadcaster& broadcaster)
-      : environment_(environment), cluster_(cluster), blobs_(blobs), broadcaster_(broadcaster) {}
+               std::function<void(const Envelope&)> notify_workers)
+      : environment_(environment), cluster_(cluster), blobs_(blobs), notify_workers_(std::move(notify_workers)) {}
 
   // Schedules the next probe when this one has ended.
   void probe_stores();
@@ -31,7 +31,7 @@ class StoreMonitor {
   Environment& environment_;
   const ClusterDescription& cluster_;
   BlobClient& blobs_;
-  const Broadcaster& broadcaster_;
+  std::function<void(const Envelope&)> notify_workers_;
   std::map<std::string, StoreStatus> statuses_;
   // They have not answered the last probe.
   std::set<std::string> silent_stores_;

@@ -29,8 +29,7 @@ bool has_draining_worker(const Placement& placement, std::span<const NodeDescrip
 
 }  // namespace
 
-WorkerPool::WorkerPool(CoordinatorContext& context)
-    : context_(context), missed_limit_(context.cluster.get_missed_heartbeat_limit()) {
+WorkerPool::WorkerPool(CoordinatorContext& context) : context_(context) {
   update_workers();
   context.environment.get_membership().add_observer([this] { update_workers(); });
 }
@@ -40,6 +39,7 @@ void WorkerPool::update_workers() {
   for (const std::string& name : context_.cluster.get_node_names(NodeRole::kWorker)) {
     workers_[name] = std::move(previous_workers[name]);
   }
+  index_ = WorkerIndex(context_.cluster);
   assigned_revision_ = 0;
 }
 
@@ -55,23 +55,32 @@ void WorkerPool::record_heartbeat(const std::string& sender, const Heartbeat& he
       send_assignment(sender);
     }
   }
-  for (const std::string& name : heartbeat.live_workers()) {
-    if (workers_.contains(name)) {
-      workers_[name].shared_missed_count = 0;
-      workers_[name].has_been_heard = true;
-    }
+  const bool is_from_peer = std::ranges::count(context_.area_children, sender) == 0;
+  index_.visit_workers(heartbeat.heard_workers(), [&](const std::string& name) {
+    WorkerState& worker = workers_.at(name);
+    worker.missed_count = is_from_peer ? worker.missed_count : 0;
+    worker.shared_missed_count = 0;
+    worker.has_been_heard = true;
+  });
+  index_.visit_workers(heartbeat.loaded_workers(),
+                       [this](const std::string& name) { workers_.at(name).has_loaded_plans = true; });
+  // The order of a protobuf map differs between runs.
+  for (const auto& [name, forwarded] :
+       std::map<std::string, Heartbeat>(heartbeat.worker_heartbeats().begin(), heartbeat.worker_heartbeats().end())) {
+    record_heartbeat(name, forwarded);
   }
 }
 
 void WorkerPool::start_interval() {
-  const auto increment_count = [this](int& count) { count = std::min(count + 1, missed_limit_ + 1); };
+  const auto increment_count = [](int& count) { count = std::min(count + 1, kMissedHeartbeatLimit + 1); };
   increment_count(intervals_since_placement_);
-  intervals_with_quorum_ = context_.clock.has_quorum() ? std::min(intervals_with_quorum_ + 1, missed_limit_) : 0;
+  intervals_with_quorum_ =
+      context_.clock.has_quorum() ? std::min(intervals_with_quorum_ + 1, kMissedHeartbeatLimit) : 0;
   Envelope message;
   Heartbeat& heartbeat = *message.mutable_heartbeat();
   for (auto& [name, worker] : workers_) {
     if (worker.has_been_heard && worker.missed_count == 0) {
-      heartbeat.add_live_workers(name);
+      index_.add_worker(name, *heartbeat.mutable_heard_workers());
     }
     increment_count(worker.missed_count);
     increment_count(worker.shared_missed_count);
@@ -84,7 +93,7 @@ void WorkerPool::start_interval() {
     is_ready_ = std::ranges::all_of(topology->layout->feeders(), [this](const FeederLayout& feeder) {
       return std::ranges::any_of(context_.view.get_workers(feeder.feeder_id()), [this](const std::string& name) {
         return workers_.contains(name) && workers_[name].has_loaded_plans &&
-               workers_[name].missed_count <= missed_limit_;
+               workers_[name].missed_count <= kMissedHeartbeatLimit;
       });
     });
   }
@@ -203,7 +212,7 @@ std::vector<NodeDescription> WorkerPool::get_live_workers() const {
   std::vector<NodeDescription> live_workers = context_.cluster.get_nodes(NodeRole::kWorker);
   std::erase_if(live_workers, [&](const NodeDescription& node) {
     const WorkerState& worker = workers_.at(node.name);
-    return worker.shared_missed_count > missed_limit_ ||
+    return worker.shared_missed_count > kMissedHeartbeatLimit ||
            (!worker.has_been_heard && !placed_workers.contains(node.name));
   });
   return live_workers;
@@ -231,12 +240,12 @@ void WorkerPool::retain_remote_worker(std::vector<NodeDescription>& live_workers
 void WorkerPool::update_placement(const Layout& layout) {
   const Placement& current = context_.view.get_placement();
   std::vector<NodeDescription> live_workers = get_live_workers();
-  const bool has_settled = intervals_since_placement_ > missed_limit_;
+  const bool has_settled = intervals_since_placement_ > kMissedHeartbeatLimit;
   const bool is_starting = current.workers().empty() && live_workers.size() < workers_.size() && !has_settled;
   // A coordinator that hears no majority of the stores is itself cut off, and must not evict the other workers.
   // After a partition, the workers may reconnect up to 700 ms later than the stores.
-  const bool is_cut_off =
-      !context_.clock.has_quorum() || (!current.workers().empty() && intervals_with_quorum_ < missed_limit_ / 2);
+  const bool is_cut_off = !context_.clock.has_quorum() ||
+                          (!current.workers().empty() && intervals_with_quorum_ < kMissedHeartbeatLimit / 2);
   if (is_writing_placement_ || std::ranges::all_of(live_workers, &NodeDescription::is_draining) || is_starting ||
       is_cut_off) {
     return;

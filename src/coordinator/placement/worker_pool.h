@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/worker_index.h"
 #include "coordinator/coordinator_context.h"
 #include "coordinator/placement/cost_model.h"
 #include "coordinator/placement/rebalance_backoff.h"
@@ -49,7 +50,7 @@ class WorkerPool {
   void write_placement(Placement placement);
 
   CoordinatorContext& context_;
-  int missed_limit_;
+  WorkerIndex index_{context_.cluster};
   std::map<std::string, WorkerState> workers_;
   int intervals_since_placement_ = 0;
   // Consecutive intervals at whose start a majority of the stores was reachable.

@@ -3,6 +3,7 @@
 #include "cluster/readings/slices.h"
 #include "cluster/record_codec.h"
 #include "cluster/tolerance_record.h"
+#include "estimation/area_range.h"
 #include "estimation/reduction_tree.h"
 #include "grid/topology_change.h"
 #include "records/calibration/kept_causes.h"
@@ -100,7 +101,8 @@ void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
   const grid::NetworkPlan plan = planner_.replan_network(network_);
   plans_[record.version()] = directory.areas_size() > 1 ? group_substations(plan) : plan;
   context_.log.increment_counter("topology: several areas", directory.areas_size() > 1);
-  context_.log.increment_counter("topology: several levels of areas", directory.areas_size() > 16);
+  context_.log.increment_counter("topology: several levels of areas",
+                                 directory.areas_size() > static_cast<int>(estimation::kAreaFanInLimit));
   context_.log.increment_counter("topology: buses moved between feeders",
                                  map_bus_owners(plan) != map_bus_owners(previous));
   context_.log.increment_counter("topology: feeder added or removed", plan.feeders.size() != previous.feeders.size());

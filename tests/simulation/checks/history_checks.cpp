@@ -23,18 +23,18 @@ auto list_estimates(const History& history, std::int64_t first_time_ms, std::int
          std::views::filter([](const auto& entry) { return entry.second.estimate.has_value(); });
 }
 
-// Returns the newest snapshot before `snapshot_id` whose punctual frame of `stream` every coordinator must have
-// noticed. A faulty coordinator may miss any frame, and still publish first.
+// Returns the newest snapshot before `snapshot_id` whose punctual frame of `stream` every host of its areas must have
+// noticed. A faulty host may miss any frame, and still publish first.
 SnapshotId find_noticed_frame(const Scenario& scenario, const History& history, SnapshotId snapshot_id,
                               const std::string& stream) {
-  const bool has_faulty_coordinator =
-      std::ranges::any_of(scenario.cluster.get_nodes(NodeRole::kCoordinator), [&](const auto& node) {
-        return scenario.fault_mode == FaultMode::kOverlapping || scenario.faulty_machines.contains(node.machine);
-      });
+  const bool has_faulty_host = std::ranges::any_of(scenario.cluster.nodes, [&](const auto& node) {
+    return (node.role == NodeRole::kCoordinator || node.role == NodeRole::kArea) &&
+           (scenario.fault_mode == FaultMode::kOverlapping || scenario.faulty_machines.contains(node.machine));
+  });
   SnapshotId noticed_id = 0;
   for (const auto& [sent_id, sent] : history.sent_snapshots) {
     if (sent_id + scenario.cluster.cutoffs.inputs.count() <= snapshot_id && sent.punctual_streams.contains(stream) &&
-        (!has_faulty_coordinator || sent_id >= scenario.fault_end_ms)) {
+        (!has_faulty_host || sent_id >= scenario.fault_end_ms)) {
       noticed_id = sent_id;
     }
   }

@@ -13,11 +13,11 @@ constexpr Duration kMaximumElectionTime{460};
 constexpr Duration kMaximumDelay{4000};
 
 constexpr std::array kMessageTypes{
-    Envelope::kStore,          Envelope::kCommitNotice,    Envelope::kTopologyNotice,     Envelope::kPlacementNotice,
-    Envelope::kHeartbeat,      Envelope::kHeartbeatReply,  Envelope::kFrameNotice,        Envelope::kSliceBatch,
-    Envelope::kFactorBatch,    Envelope::kFactorRequest,   Envelope::kCorrectionBatch,    Envelope::kShardBatch,
-    Envelope::kAttemptNotice,  Envelope::kTopologyRequest, Envelope::kTopologyReply,      Envelope::kAssignment,
-    Envelope::kProgressNotice, Envelope::kSubtreeRequest,  Envelope::kSubtreeFactorBatch, Envelope::kMissingPasses};
+    Envelope::kStore,          Envelope::kCommitNotice,    Envelope::kTopologyNotice,  Envelope::kPlacementNotice,
+    Envelope::kHeartbeat,      Envelope::kHeartbeatReply,  Envelope::kFrameNotice,     Envelope::kSliceBatch,
+    Envelope::kFactorBatch,    Envelope::kFactorRequest,   Envelope::kCorrectionBatch, Envelope::kShardBatch,
+    Envelope::kAttemptNotice,  Envelope::kTopologyRequest, Envelope::kTopologyReply,   Envelope::kAssignment,
+    Envelope::kProgressNotice, Envelope::kRange,           Envelope::kRange,           Envelope::kLayoutNotice};
 
 }  // namespace
 

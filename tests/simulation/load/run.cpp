@@ -40,6 +40,7 @@ Scenario make_load_scenario(int area_count) {
   for (const auto& [role, count] : {std::pair(NodeRole::kStore, std::max(area_count, 3)),
                                     {NodeRole::kCoordinator, 2},
                                     {NodeRole::kGateway, 2 * area_count},
+                                    {NodeRole::kArea, 2 * area_count},
                                     {NodeRole::kWorker, 2 * area_count}}) {
     for (int index = 0; index < count; ++index) {
       const std::string name = fmt::format("{}-{}", protocol::get_role_name(role), index);

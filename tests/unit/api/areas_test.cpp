@@ -25,11 +25,11 @@ struct Traffic {
 
 class GeneratedCluster : public ServiceCluster {
  public:
-  // Has two gateways, two stores and six workers for each `area_size` buses.
+  // Has two gateways, two stores, two area nodes and six workers for each `area_size` buses.
   GeneratedCluster(int area_count, int area_size, std::optional<int> worker_count = std::nullopt)
       : generator_({.scale = static_cast<double>(area_count) * area_size / kPresetBusCount}) {
     cluster = protocol::describe_test_cluster(protocol::kDefaultPeriod, worker_count.value_or(6 * area_count),
-                                              2 * area_count, std::max(3, 2 * area_count));
+                                              2 * area_count, std::max(3, 2 * area_count), 2 * area_count);
     grid::Network network = generator_.get_network();
     network.tolerances.fill(0);
     start_services(network, {.target_area_size = static_cast<Index>(area_size)});
@@ -81,15 +81,11 @@ class GeneratedCluster : public ServiceCluster {
     const auto traffic = std::make_shared<std::map<std::string, Traffic>>();
     simulation.get_fault_model().get_message_delays = [traffic](const auto& sender, const auto& receiver,
                                                                 const protocol::Envelope& message) {
-      const bool is_tree_message = message.has_subtree_factor_batch() || message.has_correction_batch();
       for (const auto& [node, peer] : {std::tie(sender, receiver), std::tie(receiver, sender)}) {
-        const std::string share = is_tree_message && node.starts_with("worker") ? "tree on " + node : node;
-        for (const std::string& name : {share, "all of " + node}) {
-          Traffic& entry = (*traffic)[name];
-          ++entry.message_count;
-          entry.byte_count += static_cast<double>(message.ByteSizeLong());
-          entry.peers.insert(peer);
-        }
+        Traffic& entry = (*traffic)[node];
+        ++entry.message_count;
+        entry.byte_count += static_cast<double>(message.ByteSizeLong());
+        entry.peers.insert(peer);
       }
       return std::vector{Duration(1)};
     };
@@ -138,23 +134,15 @@ TEST(AreasTest, TrafficPerNodeDoesNotGrowWithTheNetwork) {
   constexpr int kGrowth = 4;
   const auto small = GeneratedCluster(6, kAreaSize).measure_traffic();
   const auto large = GeneratedCluster(6 * kGrowth, kAreaSize).measure_traffic();
-  for (const auto& [role, limit] :
-       {std::pair("gateway", 2), {"worker", 2}, {"store", 2}, {"tree", 2 * kGrowth}, {"coordinator", 2 * kGrowth}}) {
-    const std::array small_peaks = find_peak_traffic(small, role);
-    const std::array large_peaks = find_peak_traffic(large, role);
-    // Substations differ in size, so the maximum over more nodes is somewhat higher. The tree does the work of the
-    // coordinator, and has its limit.
-    for (std::size_t quantity = 0; quantity < small_peaks.size(); ++quantity) {
-      EXPECT_LE(large_peaks.at(quantity), limit * small_peaks.at(quantity)) << role << ", quantity " << quantity;
-    }
+  for (const std::string_view role : {"gateway", "worker", "store", "area", "coordinator"}) {
+    const auto [small_message_count, small_peer_count, small_byte_count] = find_peak_traffic(small, role);
+    const auto [message_count, peer_count, byte_count] = find_peak_traffic(large, role);
+    // Substations differ in size, so the maximum over more nodes is somewhat higher.
+    EXPECT_LE(message_count, 2 * small_message_count) << role;
+    // A coordinator probes every store, and the factors of regions grow with their borders.
+    EXPECT_LE(peer_count, (role == "coordinator" ? kGrowth : 2) * small_peer_count) << role;
+    EXPECT_LE(byte_count, (role == "area" || role == "coordinator" ? 2 * kGrowth : 2) * small_byte_count) << role;
   }
-  const auto [small_message_count, small_peer_count, small_byte_count] = find_peak_traffic(small, "all of worker");
-  const auto [message_count, peer_count, byte_count] = find_peak_traffic(large, "all of worker");
-  EXPECT_LE(message_count, 2 * small_message_count);
-  EXPECT_LE(peer_count, 2 * small_peer_count);
-  // Expected failure: the tree's factors grow with their borders (journal/bugs/loosened-unit-tests.md).
-  const double byte_ratio = byte_count / small_byte_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(byte_ratio, 2), "byte_ratio");
 }
 
 TEST(AreasTest, SwitchStoresAndLoadsOnlyTheChangedFeederOfAGroup) {
@@ -227,19 +215,20 @@ TEST(AreasTest, TwinOfATreeNodeFinishesWithoutRetransmission) {
   using protocol::Envelope;
   GeneratedCluster cluster(4, 4000);
   const Json expected = cluster.read_estimate(cluster.publish_generated_snapshot(), "area=1").at("buses");
-  for (const Envelope::BodyCase stage : {Envelope::kSubtreeRequest, Envelope::kCorrectionBatch}) {
-    SCOPED_TRACE(stage);
-    // The first worker to which a coordinator sends such a message is cut off.
-    const auto failed_worker = std::make_shared<std::string>();
+  for (const bool is_correction : {false, true}) {
+    SCOPED_TRACE(is_correction);
+    // The first area node to which a coordinator sends such a request is cut off.
+    const auto failed_node = std::make_shared<std::string>();
     cluster.simulation.get_fault_model().get_message_delays = [=](const auto& sender, const auto& receiver,
                                                                   const Envelope& message) {
-      if (failed_worker->empty() && message.body_case() == stage) {
-        *failed_worker = receiver;
+      const protocol::RangeRequest& request = message.range().request();
+      if (failed_node->empty() && !request.offer_digest().empty() && request.solve_digest().empty() != is_correction) {
+        *failed_node = receiver;
       }
-      return std::vector(sender == *failed_worker || receiver == *failed_worker ? 0 : 1, Duration(1));
+      return std::vector(sender == *failed_node || receiver == *failed_node ? 0 : 1, Duration(1));
     };
     const SnapshotId snapshot_id = cluster.publish_generated_snapshot();
-    EXPECT_THAT(*failed_worker, testing::StartsWith("worker"));
+    EXPECT_THAT(*failed_node, testing::StartsWith("area"));
     EXPECT_LT(cluster.simulation.get_time_ms() - snapshot_id, cluster.cluster.cutoffs.get_resend_interval().count());
     EXPECT_EQ(cluster.read_estimate(snapshot_id, "area=1").at("buses"), expected);
   }
@@ -254,8 +243,9 @@ TEST(AreasTest, GroupWhoseFactorNeverReachesTheTreeIsStale) {
     if (lost_digest->empty() && message.has_factor_batch()) {
       *lost_digest = message.factor_batch().reports(0).pass_digest();
     }
-    const auto& factors = message.subtree_factor_batch().factors();
-    return std::vector(1 - std::ranges::count(factors, *lost_digest, &protocol::SubtreeFactor::digest), Duration(1));
+    const bool is_lost =
+        std::ranges::count(message.factor_batch().reports(), *lost_digest, &protocol::FactorReport::pass_digest) > 0;
+    return std::vector(is_lost ? 0 : 1, Duration(1));
   };
   const SnapshotId snapshot_id = cluster.send_generated_snapshot();
   const Json zones = cluster.read_estimate(snapshot_id, "table=zones").at("zones");
@@ -266,14 +256,32 @@ TEST(AreasTest, GroupWhoseFactorNeverReachesTheTreeIsStale) {
   EXPECT_EQ(cluster.get_json(fmt::format("/v1/estimates/{}/audit", snapshot_id)).at("confirmed"), true);
 }
 
+TEST(AreasTest, AreaWithoutHostsIsStaleAndLeavesTheOthersFresh) {
+  GeneratedCluster cluster(4, 4000);
+  ASSERT_GE(cluster.areas.size(), 3);
+  const SnapshotId fresh_id = cluster.publish_generated_snapshot();
+  // They run area 2.
+  for (const char* name : {"area-4", "area-5"}) {
+    cluster.simulation.get_node(name).kill();
+  }
+  for (int count = 0; count < 2; ++count) {
+    const SnapshotId snapshot_id = cluster.send_generated_snapshot();
+    const Json zones = cluster.read_estimate(snapshot_id, "table=zones&area=2").at("zones");
+    for (const Json& zone : zones) {
+      EXPECT_EQ(zone.at("last_fresh_snapshot_id"), fresh_id);
+    }
+    EXPECT_EQ(cluster.count_stale_zones(snapshot_id), zones.size());
+    EXPECT_EQ(cluster.get_json(fmt::format("/v1/estimates/{}/audit", snapshot_id)).at("confirmed"), true);
+  }
+}
+
 TEST(AreasTest, BackupRunsThePassesOfAPrimaryThatFailsAfterItsReports) {
   GeneratedCluster cluster(4, 10'000, /*worker_count=*/3);
   cluster.publish_generated_snapshot();
   const auto has_failed = std::make_shared<bool>();
   cluster.simulation.get_fault_model().get_message_delays = [=](const auto& sender, const auto& receiver,
                                                                 const protocol::Envelope& message) {
-    *has_failed |= message.has_subtree_request();
-    EXPECT_FALSE(message.has_missing_passes());
+    *has_failed |= !message.range().request().offer_digest().empty();
     return std::vector(*has_failed && (sender == "worker-0" || receiver == "worker-0") ? 0 : 1, Duration(1));
   };
   // The attempt waits for a missing frame until the input cutoff, long after the backups have omitted their passes.
@@ -293,7 +301,7 @@ TEST(AreasTest, SecondAttemptDoesNotBeatAFirstOneWhoseShardIsSlow) {
     if (first_report->snapshot_id() == 0 && !reports.empty()) {
       *first_report = reports[0];
     }
-    const bool is_slow = receiver.starts_with("worker") && std::ranges::any_of(reports, [&](const auto& report) {
+    const bool is_slow = receiver.starts_with("area") && std::ranges::any_of(reports, [&](const auto& report) {
                            return report.feeder_id() == first_report->feeder_id();
                          });
     const std::int64_t delay_ms = first_report->snapshot_id() + 1200 - cluster.simulation.get_time_ms();

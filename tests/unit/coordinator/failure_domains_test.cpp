@@ -136,7 +136,7 @@ TEST(FailureDomainsTest, NoMachineHoldsTwoOfTheStoresThatGiveTheTime) {
   for (int store_count = 3; store_count < 10; ++store_count) {
     Simulation simulation;
     const std::vector<NodeDescription> stores = make_nodes(NodeRole::kStore, store_count);
-    const CoordinatorContext context(simulation.start_node("coordinator"), {stores}, "coordinator", [] {});
+    const CoordinatorContext context(simulation.start_node("coordinator"), {stores}, nullptr, [] {});
     EXPECT_EQ(context.clock_stores.size(), 3);
     EXPECT_EQ(count_distinct_machines(stores, context.clock_stores), 3);
   }

@@ -28,6 +28,7 @@ std::vector<int> count_roles(const std::vector<NodeConfig>& nodes) {
   for (const NodeConfig& node : nodes) {
     ++counts[static_cast<std::size_t>(node.role)];
   }
+  counts.pop_back();  // the area nodes
   return counts;
 }
 
@@ -42,12 +43,28 @@ TEST(LayoutTest, GivesEachAreaItsOwnGatewaysOnManyHosts) {
   EXPECT_EQ(count_roles(lay_out_hosts(500, 100)), (std::vector{100, 193, 2, 200, 5}));
 }
 
+TEST(LayoutTest, GivesEachGatewayOfALargeClusterAnAreaNode) {
+  const auto list_machines = [](const std::vector<NodeConfig>& nodes, NodeRole role) {
+    std::vector<std::string> machines;
+    for (const NodeConfig& node : nodes) {
+      if (node.role == role) {
+        machines.push_back(node.machine);
+      }
+    }
+    return machines;
+  };
+  EXPECT_TRUE(list_machines(lay_out_hosts(3, 8), NodeRole::kArea).empty());
+  for (const auto& nodes : {lay_out_hosts(3, 9), lay_out_hosts(900, 100), lay_out_hosts(1000)}) {
+    EXPECT_EQ(list_machines(nodes, NodeRole::kArea), list_machines(nodes, NodeRole::kGateway));
+  }
+}
+
 TEST(LayoutTest, SharesFewHostsOfALargeNetworkEqually) {
   std::map<std::pair<std::string, NodeRole>, int> counts;
   for (const NodeConfig& node : lay_out_hosts(8, 100)) {
     ++counts[{node.machine, node.role}];
   }
-  EXPECT_EQ(counts.size(), (3 * 8) + 5 + 2);
+  EXPECT_EQ(counts.size(), (4 * 8) + 5 + 2);
   for (const auto& [key, count] : counts) {
     EXPECT_EQ(count, key.second == NodeRole::kConsensus || key.second == NodeRole::kCoordinator ? 1 : 4);
   }

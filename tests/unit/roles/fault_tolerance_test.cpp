@@ -33,14 +33,19 @@ TEST_F(FaultToleranceTest, OneMachineFailingAtAnyPointAddsNoWait) {
   }
 }
 
-TEST_F(FaultToleranceTest, RelayedBroadcastsSurviveTheFailureOfAnyWorker) {
-  cluster.small_role_limit = 0;
+TEST_F(FaultToleranceTest, HeartbeatsAndNoticesSurviveTheFailureOfAnyAreaNode) {
+  // The last two have area nodes as their parents.
+  cluster = describe_test_cluster(kDefaultPeriod, /*worker_count=*/10, /*gateway_count=*/2, /*store_count=*/3,
+                                  /*area_node_count=*/10);
   start_cluster();
   expect_complete_estimate(run_snapshot());
-  for (const std::string& worker : cluster.get_node_names(NodeRole::kWorker)) {
-    SCOPED_TRACE(worker);
-    simulation.get_node(worker).kill();
+  for (const char* name : {"area-0", "area-1", "area-8"}) {
+    SCOPED_TRACE(name);
+    simulation.get_node(name).kill();
     expect_complete_estimate(run_snapshot());
+    simulation.run_for(2 * kFailureTimeout);
+    EXPECT_EQ(read_placement().workers_size(), 10);
+    EXPECT_EQ(gateways.at("gateway-0")->find_unready_reason(), std::nullopt);
     start_cluster();
   }
 }
@@ -276,7 +281,7 @@ TEST_F(FaultToleranceTest, TwinOfAWorkerWithSlowWritesHasAResendIntervalForItsSh
   const std::string primary = find_placed_workers(read_placement(), run_snapshot().feeders.front().feeder_id()).front();
   // The primary sends keepalives, and the other shards are too slow for an early hedge.
   simulation.get_fault_model().get_message_delays = [&](const auto& sender, auto&&, const Envelope& message) {
-    EXPECT_EQ(message.attempt_notice().stale_zone_count(), 0);
+    EXPECT_EQ(message.attempt_notice().status().stale_zone_count(), 0);
     const bool is_write = sender.starts_with("worker") && message.store().has_put_request();
     return std::vector{Duration(!is_write ? 1 : sender == primary ? 1000 : 130)};
   };

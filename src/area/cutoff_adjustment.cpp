@@ -1,4 +1,4 @@
-#include "coordinator/commit/cutoff_adjustment.h"
+#include "area/cutoff_adjustment.h"
 
 namespace gridse::protocol {
 namespace {

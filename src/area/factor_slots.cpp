@@ -1,4 +1,4 @@
-#include "coordinator/commit/factor_slots.h"
+#include "area/factor_slots.h"
 
 #include <spdlog/spdlog.h>
 
@@ -58,11 +58,11 @@ bool FactorSlots::add_factor(const std::string& worker, const FactorReport& repo
   const bool is_first = !slots_.contains(report.plan_digest());
   auto& slot = slots_[report.plan_digest()];
   if (!slot.contains(report.pass_digest())) {
-    Factor factor{report, report.has_factor() ? try_decode_factor(worker, report) : std::nullopt};
-    if (report.has_factor() && !factor.content) {
+    std::optional<estimation::BorderFactor> content = try_decode_factor(worker, report);
+    if (!content) {
       return false;
     }
-    slot[report.pass_digest()] = std::make_shared<Factor>(std::move(factor));
+    slot[report.pass_digest()] = std::make_shared<Factor>(Factor{report, *std::move(content)});
     for (int index = 0; const Index stream : report.frames().streams()) {
       record_frame(stream, report.frames().fingerprints(index++));
     }
@@ -73,13 +73,11 @@ bool FactorSlots::add_factor(const std::string& worker, const FactorReport& repo
 }
 
 // The only gateway with the frame of an outdated pass may have failed since.
-void FactorSlots::set_topology(const LoadedTopology& topology) {
-  tolerance_version_ = topology.tolerances.version();
+void FactorSlots::set_topology(const Layout& layout, TopologyVersion tolerance_version) {
+  tolerance_version_ = tolerance_version;
   plan_digests_.clear();
-  if (topology.layout) {
-    for (const FeederLayout& feeder : topology.layout->feeders()) {
-      plan_digests_.insert(feeder.plan().digest());
-    }
+  for (const FeederLayout& feeder : layout.feeders()) {
+    plan_digests_.insert(feeder.plan().digest());
   }
   for (auto& [stream, entry] : streams_) {
     entry.eligible_fingerprint = Stream().eligible_fingerprint;
@@ -95,9 +93,13 @@ void FactorSlots::update_eligible_frames(const FactorReport& report) {
   if (report.tolerance_version() != tolerance_version_ || !plan_digests_.contains(report.plan_digest())) {
     return;
   }
-  for (int index = 0; const Index stream : report.frames().streams()) {
-    std::uint64_t& eligible = streams_.at(stream).eligible_fingerprint;
-    eligible = std::min<std::uint64_t>(eligible, report.frames().fingerprints(index++));
+  add_eligible_frames(report.frames());
+}
+
+void FactorSlots::add_eligible_frames(const FrameList& frames) {
+  for (int index = 0; index < std::min(frames.streams_size(), frames.fingerprints_size()); ++index) {
+    std::uint64_t& eligible = record_frame(frames.streams(index), frames.fingerprints(index)).eligible_fingerprint;
+    eligible = std::min<std::uint64_t>(eligible, frames.fingerprints(index));
   }
 }
 
@@ -165,7 +167,11 @@ StreamSet FactorSlots::get_conflicting_streams() const {
 
 bool FactorSlots::is_eligible(const FactorReport& report) const {
   return report.tolerance_version() == tolerance_version_ && !excluded_passes_.contains(report.pass_digest()) &&
-         std::ranges::equal(report.frames().streams(), report.frames().fingerprints(), {},
+         has_eligible_frames(report);
+}
+
+bool FactorSlots::has_eligible_frames(const FactorReport& report) const {
+  return std::ranges::equal(report.frames().streams(), report.frames().fingerprints(), {},
                             [this](Index stream) { return streams_.at(stream).eligible_fingerprint; });
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The frames and border factors that a coordinator knows for one snapshot. Each feeder plan has one slot, from which
+// The frames and border factors that a host knows for one area and snapshot. Each feeder plan has one slot, from which
 // exactly one factor is selected. Nothing is accumulated, so duplicates and their order have no effect.
 
 #include <boost/container/small_vector.hpp>
@@ -12,8 +12,9 @@
 #include <unordered_set>
 #include <vector>
 
+#include "area/offer.h"
+#include "area/stream_monitor.h"
 #include "common/digest.h"
-#include "coordinator/commit/stream_monitor.h"
 #include "estimation/border_factor.h"
 
 namespace gridse::protocol {
@@ -21,28 +22,13 @@ namespace gridse::protocol {
 struct Factor {
   // Neither is ever modified, so compute tasks may read them.
   FactorReport report;
-  // Empty for a group.
-  std::optional<estimation::BorderFactor> content;
+  estimation::BorderFactor content;
   // The workers that reported this pass.
   std::set<std::string> workers;
 };
 
 // By feeder ID.
 using FactorSelection = std::map<Id, std::shared_ptr<const Factor>>;
-
-// What a selection of factors lacks. One stale zone is worse than any number of missing slices.
-struct Gaps {
-  std::uint32_t stale_zone_count = 0;
-  // Without those of silent streams for which no frame is known.
-  std::uint32_t missing_slice_count = 0;
-
-  auto operator<=>(const Gaps&) const = default;
-  Gaps& operator+=(const Gaps& other) {
-    stale_zone_count += other.stale_zone_count;
-    missing_slice_count += other.missing_slice_count;
-    return *this;
-  }
-};
 
 class FactorSlots {
  public:
@@ -51,7 +37,10 @@ class FactorSlots {
   bool add_frames(const std::string& gateway, const FrameNotice& notice);
   bool add_factor(const std::string& worker, const FactorReport& report);
   // Only the passes with its plans and tolerances are eligible, and only they decide between conflicting frames.
-  void set_topology(const LoadedTopology& topology);
+  void set_topology(const Layout& layout, TopologyVersion tolerance_version);
+  // Of other areas' factors. They count until the next set_topology.
+  void add_eligible_frames(const FrameList& frames);
+  [[nodiscard]] bool has_eligible_frames(const FactorReport& report) const;
   // For a pass whose workers did not deliver its shard.
   void exclude_pass(const Digest& pass_digest) { excluded_passes_.insert(pass_digest); }
 

@@ -1,4 +1,4 @@
-#include "coordinator/commit/stream_monitor.h"
+#include "area/stream_monitor.h"
 
 #include "cluster/areas.h"
 
@@ -32,15 +32,15 @@ void StreamMonitor::record_arrivals(const FrameNotice& notice, std::int64_t time
   }
 }
 
-void StreamMonitor::record_topology(const LoadedTopology& topology) {
-  models_[topology.model_version].directory = topology.network->directory;
+void StreamMonitor::record_topology(const PlannedTopology& topology) {
+  models_[topology.model_version].directory = topology.directory;
   while (models_.size() > 2) {
     models_.erase(models_.begin());
   }
 }
 
-StreamMonitor::Arrivals StreamMonitor::get_arrivals(const LoadedTopology& topology, Index stream) const {
-  const std::string& name = topology.network->directory->stream_names(static_cast<int>(stream));
+StreamMonitor::Arrivals StreamMonitor::get_arrivals(const PlannedTopology& topology, Index stream) const {
+  const std::string& name = topology.directory->stream_names(static_cast<int>(stream));
   Arrivals newest;
   for (const auto& [version, model] : models_) {
     std::optional<Index> index = stream;
@@ -54,11 +54,11 @@ StreamMonitor::Arrivals StreamMonitor::get_arrivals(const LoadedTopology& topolo
   return newest;
 }
 
-StreamSet StreamMonitor::find_silent_streams(const Manifest& previous, const LoadedTopology& topology,
+StreamSet StreamMonitor::find_silent_streams(const Manifest& previous, const PlannedTopology& topology,
                                              SnapshotId snapshot_id) const {
   StreamSet streams;
   for (const Manifest::AbsentStream& absent : previous.absent_streams()) {
-    const std::optional<Index> stream = find_stream(*topology.network->directory, absent.name());
+    const std::optional<Index> stream = find_stream(*topology.directory, absent.name());
     if (!stream || absent.estimate_count() < kSilentEstimateCount) {
       continue;
     }
@@ -70,7 +70,7 @@ StreamSet StreamMonitor::find_silent_streams(const Manifest& previous, const Loa
   return streams;
 }
 
-void StreamMonitor::add_absent_streams(const Manifest& previous, const LoadedTopology& topology,
+void StreamMonitor::add_absent_streams(const Manifest& previous, const PlannedTopology& topology,
                                        const StreamSet& frameless_streams, const StreamSet& expected_streams,
                                        Manifest& manifest) const {
   std::map<std::string_view, std::uint32_t> previous_counts;
@@ -79,20 +79,23 @@ void StreamMonitor::add_absent_streams(const Manifest& previous, const LoadedTop
   }
   for (const Index stream : frameless_streams) {
     Manifest::AbsentStream& absent = *manifest.add_absent_streams();
-    absent.set_name(topology.network->directory->stream_names(static_cast<int>(stream)));
+    absent.set_name(topology.directory->stream_names(static_cast<int>(stream)));
     const bool has_returned = get_arrivals(topology, stream).timely_time_ms >= previous.snapshot_id();
     const bool is_counted = expected_streams.contains(stream) || get_arrivals(topology, stream).snapshot_id == 0;
     absent.set_estimate_count((is_counted ? 1 : 0) + (has_returned ? 0 : previous_counts[absent.name()]));
   }
 }
 
-StreamReport StreamMonitor::make_report(const LoadedTopology& topology, SnapshotId decided_snapshot_id,
-                                        Duration input_cutoff) const {
-  const Directory& directory = *topology.network->directory;
-  StreamReport report;
-  report.set_stream_count(directory.stream_names_size());
-  report.set_input_cutoff_ms(input_cutoff.count());
+void StreamMonitor::fill_report(const PlannedTopology& topology, std::span<const Index> areas,
+                                SnapshotId decided_snapshot_id, Duration input_cutoff, NodeReport& node_report) const {
+  const Directory& directory = *topology.directory;
   for (int stream = 0; stream < directory.stream_names_size(); ++stream) {
+    if (!std::ranges::binary_search(areas, directory.stream_areas(stream))) {
+      continue;
+    }
+    StreamReport& report = (*node_report.mutable_area_streams())[directory.stream_areas(stream)];
+    report.set_stream_count(report.stream_count() + 1);
+    report.set_input_cutoff_ms(input_cutoff.count());
     const Arrivals arrivals = get_arrivals(topology, stream);
     const bool is_missing = arrivals.snapshot_id + (arrivals.delay + cluster_.period).count() < decided_snapshot_id;
     const bool is_late = !is_missing && arrivals.delay > input_cutoff / 2;
@@ -108,7 +111,6 @@ StreamReport StreamMonitor::make_report(const LoadedTopology& topology, Snapshot
       }
     }
   }
-  return report;
 }
 
 }  // namespace gridse::protocol

@@ -2,7 +2,7 @@
 
 // Knows when each stream last delivered, and so which streams a snapshot need not wait for (journal/silent-streams.md).
 //
-// Only a published manifest makes a stream silent, so a coordinator that is cut off from the gateways cannot mistake
+// Only a published manifest makes a stream silent, so a host that is cut off from the gateways cannot mistake
 // its own failure for that of the streams. A frame before the input cutoff ends the silence, even if it was too late to
 // use. A stream that skips snapshots regularly is awaited in the one for which it is due.
 
@@ -24,19 +24,20 @@ class StreamMonitor {
   // `time_ms` is the cluster time. The notice's snapshot may be decided.
   void record_arrivals(const FrameNotice& notice, std::int64_t time_ms);
   // Lets the arrivals under this topology's model count under the next model too.
-  void record_topology(const LoadedTopology& topology);
+  void record_topology(const PlannedTopology& topology);
 
   // In both, `previous` is the manifest of the newest published estimate.
-  [[nodiscard]] StreamSet find_silent_streams(const Manifest& previous, const LoadedTopology& topology,
+  [[nodiscard]] StreamSet find_silent_streams(const Manifest& previous, const PlannedTopology& topology,
                                               SnapshotId snapshot_id) const;
-  // `frameless_streams` are those for which the coordinator knows no frame of the manifest's snapshot. Gateways
+  // `frameless_streams` are those for which the host knows no frame of the manifest's snapshot. Gateways
   // delay the sources of shed feeders, so a stream that has ever delivered is counted only if it is in
   // `expected_streams`.
-  void add_absent_streams(const Manifest& previous, const LoadedTopology& topology, const StreamSet& frameless_streams,
+  void add_absent_streams(const Manifest& previous, const PlannedTopology& topology, const StreamSet& frameless_streams,
                           const StreamSet& expected_streams, Manifest& manifest) const;
 
-  [[nodiscard]] StreamReport make_report(const LoadedTopology& topology, SnapshotId decided_snapshot_id,
-                                         Duration input_cutoff) const;
+  // Adds the streams of `areas`, which is ascending.
+  void fill_report(const PlannedTopology& topology, std::span<const Index> areas, SnapshotId decided_snapshot_id,
+                   Duration input_cutoff, NodeReport& node_report) const;
 
  private:
   struct Arrivals {
@@ -56,7 +57,7 @@ class StreamMonitor {
     std::unordered_map<Index, Arrivals> streams;
   };
 
-  [[nodiscard]] Arrivals get_arrivals(const LoadedTopology& topology, Index stream) const;
+  [[nodiscard]] Arrivals get_arrivals(const PlannedTopology& topology, Index stream) const;
 
   const ClusterDescription& cluster_;
   // Of the two newest models.

@@ -1,4 +1,4 @@
-#include "coordinator/commit/stream_monitor.h"
+#include "area/stream_monitor.h"
 
 #include <gmock/gmock.h>
 
@@ -11,8 +11,7 @@ TEST(StreamMonitorTest, ShedStreamBecomesSilentOnlyIfItHasNeverDelivered) {
   for (const char* name : {"admitted", "dead", "shed"}) {
     directory.add_stream_names(name);
   }
-  const LoadedTopology topology{
-      .network = std::make_shared<NetworkLayout>(NetworkLayout{.directory = std::make_shared<Directory>(directory)})};
+  const PlannedTopology topology{.directory = std::make_shared<Directory>(directory)};
   StreamMonitor monitor(cluster);
   FrameNotice notice;
   notice.set_snapshot_id(2000);

@@ -1,0 +1,1 @@
+gridse_add_module(area UNITY gridse_records gridse_reduction)

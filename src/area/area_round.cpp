@@ -1,0 +1,276 @@
+#include "area/area_round.h"
+
+#include "blob_store/store_selection.h"
+#include "cluster/frame_registry.h"
+
+namespace gridse::protocol {
+
+void AreaRound::add_frames(const std::string& gateway, const FrameNotice& notice) {
+  if (inputs_.slots.add_frames(gateway, notice)) {
+    round_.record_progress();
+    last_frame_time_ms_ = round_.host.get_time_ms();
+    if (attempts_.empty()) {
+      round_.frame_time = Duration(round_.get_elapsed_ms());
+    }
+  }
+  round_.schedule_advance();
+}
+
+void AreaRound::add_registry_reply(const std::string& registry, const FrameNotice& reply) {
+  inputs_.slots.add_frames(registry, reply);
+  answering_registries_.insert(registry);
+  std::erase_if(unconfirmed_areas_, [this](Index area) {
+    const std::vector<std::string> registries = select_frame_registries(round_.host.stores, {area});
+    return 2 * std::ranges::count_if(registries,
+                                     [this](const std::string& name) { return answering_registries_.contains(name); }) >
+           std::ssize(registries);
+  });
+  round_.schedule_advance();
+}
+
+void AreaRound::add_factor(const std::string& worker, const FactorReport& report) {
+  if (inputs_.slots.add_factor(worker, report)) {
+    round_.record_progress();
+  }
+  round_.schedule_advance();
+}
+
+void AreaRound::add_shard(const ShardReport& report) {
+  for (AreaAttempt& attempt : attempts_) {
+    if (attempt.add_shard(report)) {
+      round_.record_progress();
+      round_.schedule_advance();
+    }
+  }
+}
+
+void AreaRound::add_eligible_frames(const FrameList& frames) {
+  inputs_.slots.add_eligible_frames(frames);
+  has_outer_conflict_ |= !frames.streams().empty();
+}
+
+std::vector<Attempt*> AreaRound::list_attempts() {
+  std::vector<Attempt*> attempts;
+  std::ranges::transform(attempts_, std::back_inserter(attempts), [](AreaAttempt& attempt) { return &attempt; });
+  return attempts;
+}
+
+bool AreaRound::has_unfinished_child() const {
+  return std::ranges::any_of(admitted_feeders_, [this](const FeederLayout* feeder) {
+    const std::shared_ptr<const Factor> factor = inputs_.slots.select_factor(*feeder);
+    return !factor || !inputs_.slots.has_all_known_frames(*feeder, *factor);
+  });
+}
+
+// The slots are kept: the factors of the feeders that the new version leaves unchanged are still valid.
+bool AreaRound::adopt_topology() {
+  const PlannedTopology& topology = round_.topology;
+  attempts_.clear();
+  shedding_.reset();
+  admitted_feeders_.clear();
+  has_passed_input_cutoff_ = has_outer_conflict_ = false;
+  inputs_.layout =
+      topology.index ? round_.host.view.get_layouts().find_area(*topology.index, round_.range.first) : nullptr;
+  if (inputs_.layout) {
+    inputs_.slots.set_topology(*inputs_.layout, topology.tolerances.version());
+    round_.host.streams.record_topology(topology);
+  }
+  return inputs_.layout != nullptr;
+}
+
+void AreaRound::advance_selection() {
+  update_expectations();
+  send_due_requests();
+  // An attempt in the middle of a burst of frames would only compete with the better one that follows.
+  have_frames_ended_ = inputs_.has_registry_quorum &&
+                       round_.check_time_reached(last_frame_time_ms_ + (round_.get_resend_interval() / 2).count());
+  if (attempts_.empty() ? are_all_feeders_settled() || round_.check_time_reached(round_.get_factor_cutoff_time_ms())
+                        : check_next_attempt_due()) {
+    start_attempt();
+  }
+}
+
+bool AreaRound::check_next_attempt_due() {
+  if (exclude_unwritable_factors() || exclude_overdue_factors()) {
+    return true;
+  }
+  const AreaAttempt& current = attempts_.back();
+  if (has_outer_conflict_ && !std::ranges::all_of(current.get_factors(), [this](const auto& entry) {
+        return inputs_.slots.has_eligible_frames(entry.second->report);
+      })) {
+    return are_all_feeders_settled() || round_.check_time_reached(round_.get_factor_cutoff_time_ms());
+  }
+  const OfferStatus status = current.assess_gaps();
+  return (status.stale_zone_count() > 0 || status.is_better_known()) && are_all_feeders_settled();
+}
+
+// A worker starts a pass by itself once it has a slice of every stream. Any other pass needs a request.
+void AreaRound::update_expectations() {
+  HostContext& host = round_.host;
+  const LoadShedding& shedding = host.view.get_load_shedding();
+  StreamSet silent_streams =
+      host.streams.find_silent_streams(host.previous.get_manifest(), round_.topology, round_.snapshot_id);
+  if (shedding_ && shedding_->shed_fraction() == shedding.shed_fraction() && inputs_.silent_streams == silent_streams) {
+    return;
+  }
+  shedding_ = shedding;
+  inputs_.silent_streams = std::move(silent_streams);
+  inputs_.admitted = select_admitted_feeders(shedding, round_.snapshot_id, *inputs_.layout);
+  admitted_feeders_.clear();
+  unsettled_index_ = 0;
+  for (const FeederLayout& feeder : inputs_.layout->feeders()) {
+    if (inputs_.is_admitted(feeder)) {
+      admitted_feeders_.push_back(&feeder);
+    }
+  }
+  request_factors([this](const FeederLayout& feeder) {
+    return feeder.streams().empty() || std::ranges::any_of(feeder.streams(), [this](Index stream) {
+             return inputs_.silent_streams.contains(stream);
+           });
+  });
+}
+
+void AreaRound::send_due_requests() {
+  const auto is_pass_due = [this](const FeederLayout& feeder) {
+    return has_passed_input_cutoff_ || std::ranges::all_of(feeder.streams(), [this](Index stream) {
+             return inputs_.slots.has_frame(stream) || inputs_.silent_streams.contains(stream);
+           });
+  };
+  if (!has_passed_input_cutoff_ &&
+      round_.check_time_reached(round_.snapshot_id + round_.host.get_cutoffs().inputs.count())) {
+    has_passed_input_cutoff_ = true;
+    unconfirmed_areas_ = find_areas_with_absent_frames();
+    round_.record_activity(round_.get_resend_interval());  // The wait must not count toward the passes that start now.
+    request_factors(is_pass_due);
+    query_registries();
+  }
+  while (round_.check_time_reached(round_.resend_time_ms)) {
+    std::ranges::for_each(attempts_, &AreaAttempt::resend_corrections);
+    request_factors(is_pass_due);
+    query_registries();
+    round_.resend_time_ms = round_.host.get_time_ms() + round_.get_resend_interval().count();
+  }
+  inputs_.has_registry_quorum = has_passed_input_cutoff_ && unconfirmed_areas_.empty();
+}
+
+void AreaRound::query_registries() {
+  if (has_passed_input_cutoff_ && !unconfirmed_areas_.empty()) {
+    Envelope message;
+    message.mutable_frame_query()->set_snapshot_id(round_.snapshot_id);
+    message.mutable_frame_query()->set_model_version(round_.topology.model_version);
+    message.mutable_frame_query()->add_areas(round_.range.first);
+    broadcast_message(round_.host.environment, select_frame_registries(round_.host.stores, unconfirmed_areas_),
+                      message);
+  }
+}
+
+std::set<Index> AreaRound::find_areas_with_absent_frames() const {
+  std::set<Index> areas;
+  for (const FeederLayout& feeder : inputs_.layout->feeders()) {
+    for (const Index stream : feeder.streams()) {
+      if (!inputs_.slots.has_frame(stream)) {
+        areas.insert(round_.topology.directory->stream_areas(static_cast<int>(stream)));
+      }
+    }
+  }
+  return areas;
+}
+
+// If the only worker with a complete pass delivers no shard, the second attempt needs whatever its twin can compute.
+bool AreaRound::needs_factor_request(const FeederLayout& feeder) const {
+  const std::shared_ptr<const Factor> factor = inputs_.slots.select_factor(feeder);
+  return !factor || inputs_.slots.count_gaps(feeder, factor.get(), inputs_.silent_streams) != Gaps() ||
+         (factor->workers.size() == 1 && !attempts_.empty() && attempts_.back().is_overdue(feeder.feeder_id()));
+}
+
+void AreaRound::request_factors(const FeederPredicate& is_selected) {
+  std::map<std::string, Envelope> messages;
+  for (const FeederLayout* feeder : admitted_feeders_) {
+    if (!is_selected(*feeder) || !needs_factor_request(*feeder)) {
+      continue;
+    }
+    FactorRequest::Entry entry;
+    *entry.mutable_feeder() = *feeder;
+    for (const Index stream : feeder->streams()) {
+      if (has_passed_input_cutoff_ || inputs_.silent_streams.contains(stream)) {
+        entry.add_optional_streams(stream);
+      }
+      for (const std::string& gateway : inputs_.slots.get_gateways(stream)) {
+        FactorRequest::FrameSource& source = *entry.add_sources();
+        source.set_stream(stream);
+        source.set_gateway(gateway);
+      }
+    }
+    for (const std::string& worker : round_.host.view.get_workers(feeder->feeder_id())) {
+      *messages[worker].mutable_factor_request()->add_entries() = entry;
+    }
+  }
+  for (auto& [worker, message] : messages) {
+    FactorRequest& request = *message.mutable_factor_request();
+    request.set_snapshot_id(round_.snapshot_id);
+    request.set_model_version(round_.topology.model_version);
+    request.set_area_count(round_.get_area_count());
+    *request.mutable_tolerances() = round_.topology.tolerances;
+    round_.host.environment.send_message(worker, message);
+  }
+}
+
+bool AreaRound::is_settled(const FeederLayout& feeder) const {
+  const std::shared_ptr<const Factor> factor = inputs_.slots.select_factor(feeder);
+  return factor && (inputs_.slots.count_gaps(feeder, factor.get(), inputs_.silent_streams) == Gaps() ||
+                    (have_frames_ended_ && factor->report.stale_zone_ids().empty() &&
+                     inputs_.slots.has_all_known_frames(feeder, *factor)));
+}
+
+bool AreaRound::are_all_feeders_settled() {
+  for (std::size_t checked_count = 0; checked_count < admitted_feeders_.size(); ++checked_count) {
+    if (!is_settled(*admitted_feeders_[unsettled_index_])) {
+      return false;
+    }
+    unsettled_index_ = (unsettled_index_ + 1) % admitted_feeders_.size();
+  }
+  return true;
+}
+
+bool AreaRound::exclude_overdue_factors() {
+  const FactorSelection factors = attempts_.back().take_overdue_factors(round_.get_factor_cutoff_time_ms());
+  for (const auto& [feeder_id, factor] : factors) {
+    inputs_.slots.exclude_pass(factor->report.pass_digest());
+  }
+  return !factors.empty();
+}
+
+// The first attempt includes them all the same, because only the coordinator may be cut off from their stores.
+bool AreaRound::exclude_unwritable_factors() {
+  const std::set<std::string> unwritable_stores = round_.host.get_unwritable_stores();
+  if (unwritable_stores.empty() ||
+      !round_.check_time_reached(round_.snapshot_id + round_.host.get_cutoffs().factors.count())) {
+    return false;
+  }
+  bool has_excluded = false;
+  for (const FeederLayout* feeder : admitted_feeders_) {
+    if (!attempts_.back().lacks_shard(feeder->feeder_id()) ||
+        !lacks_majority(select_stores(round_.host.stores, feeder->feeder_id()), unwritable_stores)) {
+      continue;
+    }
+    while (const std::shared_ptr<const Factor> factor = inputs_.slots.select_factor(*feeder)) {
+      inputs_.slots.exclude_pass(factor->report.pass_digest());
+      has_excluded = true;
+    }
+  }
+  return has_excluded;
+}
+
+void AreaRound::start_attempt() {
+  FactorSelection selection;
+  for (const FeederLayout* feeder : admitted_feeders_) {
+    if (std::shared_ptr<const Factor> factor = inputs_.slots.select_factor(*feeder)) {
+      selection[feeder->feeder_id()] = std::move(factor);
+    }
+  }
+  if (RangeOffer offer = describe_selection(round_, selection); offer.has_frames() || !round_.is_root()) {
+    select_attempt(attempts_, std::move(offer), inputs_, std::move(selection));
+  }
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,67 @@
+#pragma once
+
+// The round of one area. It hears the area's frames and passes, requests what is missing, and selects one pass per
+// feeder.
+//
+// A factor is complete if it has no Gaps, so a silent stream delays nothing. A complete factor is used at once. A
+// worker that lacks inputs must not win against one that has them. So an incomplete factor is used at the factor
+// cutoff, or earlier if frames have ended after the input cutoff, a majority of the frame registries has answered, and
+// it has every announced frame.
+
+#include "area/area_attempt.h"
+#include "area/range_round.h"
+
+namespace gridse::protocol {
+
+class AreaRound final : public RangeRound {
+ public:
+  using RangeRound::RangeRound;
+
+  void add_frames(const std::string& gateway, const FrameNotice& notice);
+  void add_registry_reply(const std::string& registry, const FrameNotice& reply);
+  void add_factor(const std::string& worker, const FactorReport& report);
+  void add_shard(const ShardReport& report);
+
+  [[nodiscard]] std::vector<Attempt*> list_attempts() override;
+  [[nodiscard]] bool has_results() const override { return inputs_.slots.get_slot_count() > 0; }
+  [[nodiscard]] bool has_unfinished_child() const override;
+
+ private:
+  using FeederPredicate = std::function<bool(const FeederLayout&)>;
+
+  bool adopt_topology() override;
+  void advance_selection() override;
+  void add_eligible_frames(const FrameList& frames) override;
+
+  void update_expectations();
+  void send_due_requests();
+  void query_registries();
+  [[nodiscard]] std::set<Index> find_areas_with_absent_frames() const;
+  [[nodiscard]] bool needs_factor_request(const FeederLayout& feeder) const;
+  void request_factors(const FeederPredicate& is_selected);
+  [[nodiscard]] bool is_settled(const FeederLayout& feeder) const;
+  bool are_all_feeders_settled();
+  bool check_next_attempt_due();
+  bool exclude_overdue_factors();
+  bool exclude_unwritable_factors();
+  void start_attempt();
+
+  AreaInputs inputs_;
+  std::list<AreaAttempt> attempts_;
+  std::set<std::string> answering_registries_;
+  // Empty until the next member and those of `inputs_` are valid for the topology.
+  std::optional<LoadShedding> shedding_;
+  std::vector<const FeederLayout*> admitted_feeders_;
+  // The index into `admitted_feeders_` at which the last search for an unsettled feeder stopped.
+  std::size_t unsettled_index_ = 0;
+  bool has_passed_input_cutoff_ = false;
+  // Those whose streams lacked a frame at the input cutoff, until a majority of their registries has answered.
+  std::set<Index> unconfirmed_areas_;
+  bool have_frames_ended_ = false;
+  // Another area uses a different frame of one of this area's streams.
+  bool has_outer_conflict_ = false;
+  // A cluster time.
+  std::int64_t last_frame_time_ms_ = 0;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,169 @@
+#include "area/child_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/input_error.h"
+#include "estimation/factor_codec.h"
+
+namespace gridse::protocol {
+namespace {
+
+// Adds those of `eligible_frames` of which `offer` uses another frame.
+void add_conflicts(const RangeOffer& offer, const Fingerprints& eligible_frames, Fingerprints& conflicts) {
+  const FrameList& frames = offer.shared_frames();
+  for (int index = 0; index < std::min(frames.streams_size(), frames.fingerprints_size()); ++index) {
+    if (const auto eligible = eligible_frames.find(frames.streams(index));
+        eligible != eligible_frames.end() && eligible->second != frames.fingerprints(index)) {
+      conflicts.insert(*eligible);
+    }
+  }
+}
+
+}  // namespace
+
+bool is_eligible(const RangeOffer& offer, const Fingerprints& eligible_frames) {
+  Fingerprints conflicts;
+  add_conflicts(offer, eligible_frames, conflicts);
+  return conflicts.empty();
+}
+
+void ChildLink::add_message(const std::string& sender, const RangeMessage& message) {
+  HostState& state = hosts_[sender];
+  state.message_time_ms = round_.host.get_time_ms();
+  if (message.has_report()) {
+    add_report(message, state);
+  } else if (message.topology_version() == round_.topology.version) {
+    add_result(sender, message.result());
+  }
+}
+
+void ChildLink::add_report(const RangeMessage& message, HostState& state) {
+  const RangeReport& report = message.report();
+  if (std::pair(message.topology_version(), report.sequence()) <=
+      std::pair(state.topology_version, state.report.sequence())) {
+    return;
+  }
+  if (message.topology_version() == round_.topology.version &&
+      report.busy_duration_ms() > state.report.busy_duration_ms()) {
+    round_.activity_time_ms = round_.host.get_time_ms();
+    round_.busy_duration = std::max(round_.busy_duration, Duration(report.busy_duration_ms()));
+  }
+  if (requests_.empty()) {
+    round_.frame_time = std::max(round_.frame_time, Duration(report.frames_ms()));
+  }
+  state.topology_version = message.topology_version();
+  state.report = report;
+}
+
+void ChildLink::add_result(const std::string& sender, const RangeResult& result) {
+  const auto entry = requests_.find(result.request_digest());
+  if (entry == requests_.end() || entry->second.answer) {
+    return;
+  }
+  Answer answer{result};
+  if (entry->second.request.solve_digest().empty()) {
+    try {
+      answer.factor = std::make_shared<estimation::BorderFactor>(estimation::decode_factor(result.factor()));
+      answer.factor_digest = compute_digest(result.factor());
+    } catch (const InputError& error) {
+      spdlog::error("{} sent a malformed factor for snapshot {}: {}", sender, round_.snapshot_id, error.what());
+      return;
+    }
+  }
+  entry->second.answer = std::move(answer);
+  round_.record_activity();
+}
+
+void ChildLink::clear_requests() {
+  requests_.clear();
+  poll_time_ms_.reset();
+  sent_frames_.clear();
+}
+
+void ChildLink::send_request(const RangeRequest& request) const {
+  RangeMessage message;
+  *message.mutable_request() = request;
+  round_.send_message(range_, std::move(message));
+  round_.schedule_advance(round_.get_resend_interval());
+}
+
+const ChildLink::Answer* ChildLink::find_or_request(const RangeRequest& request) {
+  const auto [entry, is_new] = requests_.try_emplace(compute_request_digest(request));
+  if (is_new) {
+    entry->second = {request, round_.host.get_time_ms(), round_.host.get_time_ms()};
+    send_request(request);
+  }
+  const std::optional<Answer>& answer = entry->second.answer;
+  return answer ? &*answer : nullptr;
+}
+
+// An area without any frame learns of the snapshot only from its parent. The others report by themselves.
+void ChildLink::send_due_requests(const Fingerprints& eligible_frames) {
+  const std::int64_t interval_ms = round_.get_resend_interval().count();
+  for (auto& [digest, sent] : requests_) {
+    if (!sent.answer && round_.check_time_reached(sent.last_time_ms + interval_ms)) {
+      sent.last_time_ms = round_.host.get_time_ms();
+      send_request(sent.request);
+    }
+  }
+  Fingerprints conflicts;
+  for (const RangeOffer* offer : list_current_offers()) {
+    add_conflicts(*offer, eligible_frames, conflicts);
+  }
+  const bool is_silent = hosts_.size() < round_.host.list_hosts(range_, round_.get_area_count()).size() || !is_alive();
+  if (conflicts.empty() && !is_silent) {
+    return;
+  }
+  const std::int64_t due_time_ms =
+      poll_time_ms_ ? *poll_time_ms_ + interval_ms : round_.adoption_time_ms + (interval_ms / 6);
+  if (conflicts != sent_frames_ || round_.check_time_reached(due_time_ms)) {
+    poll_time_ms_ = round_.host.get_time_ms();
+    sent_frames_ = conflicts;
+    RangeRequest request;
+    *request.mutable_eligible_frames() = make_frame_list(conflicts);
+    send_request(request);
+  }
+}
+
+std::vector<const RangeOffer*> ChildLink::list_current_offers() const {
+  std::vector<const RangeOffer*> offers;
+  for (const auto& [name, state] : hosts_) {
+    if (state.topology_version == round_.topology.version && !state.report.offers().empty()) {
+      offers.push_back(&*state.report.offers().rbegin());
+    }
+  }
+  return offers;
+}
+
+const OfferStatus* ChildLink::find_status(const Digest& offer_digest) const {
+  const auto get_sort_key = [](const OfferStatus& status) {
+    return std::tuple(get_gaps(status), status.is_better_known(), -status.confirmation());
+  };
+  const OfferStatus* best = nullptr;
+  for (const auto& [name, state] : hosts_) {
+    for (const RangeOffer& offer : state.report.offers()) {
+      if (state.topology_version == round_.topology.version && offer.digest() == offer_digest &&
+          (best == nullptr || get_sort_key(offer.status()) < get_sort_key(*best))) {
+        best = &offer.status();
+      }
+    }
+  }
+  return best;
+}
+
+bool ChildLink::is_overdue(const Digest& offer_digest) const {
+  return std::ranges::any_of(requests_, [&](const auto& entry) {
+    const SentRequest& sent = entry.second;
+    return !sent.answer && sent.request.offer_digest() == offer_digest &&
+           Duration(round_.host.get_time_ms() - sent.first_time_ms) >= round_.get_resend_interval();
+  });
+}
+
+// A working host reports once per resend interval.
+bool ChildLink::is_alive() const {
+  return std::ranges::any_of(hosts_, [this](const auto& entry) {
+    return Duration(round_.host.get_time_ms() - entry.second.message_time_ms) < round_.get_resend_interval() * 3 / 2;
+  });
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,76 @@
+#pragma once
+
+// What a region's round knows of one child range: the newest report of each of its hosts, and the answers to requests.
+// Offers and answers are addressed by digest and nothing is accumulated, so duplicates and their order have no effect.
+
+#include "area/round_context.h"
+
+namespace gridse::protocol {
+
+class ChildLink {
+ public:
+  struct Answer {
+    RangeResult result;
+    // Of a factor.
+    std::shared_ptr<const estimation::BorderFactor> factor;
+    Digest factor_digest;
+  };
+
+  ChildLink(RoundContext& round, AreaRange range) : round_(round), range_(range) {}
+
+  void add_message(const std::string& sender, const RangeMessage& message);
+  // After a change of the topology.
+  void clear_requests();
+
+  // Sends the request to all hosts at the first call. Returns nullptr until one has answered.
+  const Answer* find_or_request(const RangeRequest& request);
+  // Repeats the unanswered requests, and asks silent hosts, or those that use another frame, for their reports.
+  void send_due_requests(const Fingerprints& eligible_frames);
+
+  // Of the round's topology version: the last offer of each host.
+  [[nodiscard]] std::vector<const RangeOffer*> list_current_offers() const;
+  // Returns the best status that any host reports for the offer, or nullptr if none has it.
+  [[nodiscard]] const OfferStatus* find_status(const Digest& offer_digest) const;
+  // Whether a request for the offer has been unanswered for a resend interval.
+  [[nodiscard]] bool is_overdue(const Digest& offer_digest) const;
+  // Whether any host has sent a message recently.
+  [[nodiscard]] bool is_alive() const;
+  [[nodiscard]] bool have_all_hosts_offered() const {
+    return list_current_offers().size() >= round_.host.list_hosts(range_, round_.get_area_count()).size();
+  }
+  [[nodiscard]] AreaRange get_range() const { return range_; }
+
+ private:
+  struct HostState {
+    TopologyVersion topology_version = 0;
+    RangeReport report;
+    // The cluster time of its last message.
+    std::int64_t message_time_ms = 0;
+  };
+
+  struct SentRequest {
+    RangeRequest request;
+    // Cluster times.
+    std::int64_t first_time_ms = 0;
+    std::int64_t last_time_ms = 0;
+    std::optional<Answer> answer;
+  };
+
+  void add_report(const RangeMessage& message, HostState& state);
+  void add_result(const std::string& sender, const RangeResult& result);
+  void send_request(const RangeRequest& request) const;
+
+  RoundContext& round_;
+  AreaRange range_;
+  std::map<std::string, HostState> hosts_;
+  // By request digest.
+  std::map<Digest, SentRequest> requests_;
+  // The cluster time of the last request for reports, and the frames that it named.
+  std::optional<std::int64_t> poll_time_ms_;
+  Fingerprints sent_frames_;
+};
+
+// Whether `offer` uses no other frame of any stream of `eligible_frames`.
+bool is_eligible(const RangeOffer& offer, const Fingerprints& eligible_frames);
+
+}  // namespace gridse::protocol

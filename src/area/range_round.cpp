@@ -1,0 +1,144 @@
+#include "area/range_round.h"
+
+namespace gridse::protocol {
+
+void RangeRound::add_message(const std::string& sender, const RangeMessage& message) {
+  if (const RangeRequest& request = message.request(); !message.has_request()) {
+    add_child_message(sender, message);
+  } else if (!request.offer_digest().empty()) {
+    PendingRequest& pending = requests_[{message.topology_version(), compute_request_digest(request)}];
+    pending.request = request;
+    pending.waiting_parents.insert(sender);
+  } else {
+    report_time_ms_ = 0;
+    if (is_adopted_ && message.topology_version() == round_.topology.version) {
+      add_eligible_frames(request.eligible_frames());
+    }
+  }
+  round_.schedule_advance();
+}
+
+bool RangeRound::update_topology() {
+  std::optional<PlannedTopology> topology = round_.host.view.find_planned_topology(round_.snapshot_id);
+  if (!topology || topology->model_version != model_version_ ||
+      round_.range.first + round_.range.count > static_cast<Index>(topology->index->areas_size())) {
+    topology = PlannedTopology();
+  }
+  if (topology->version != round_.topology.version || !is_adopted_) {
+    round_.topology = *std::move(topology);
+    is_adopted_ = adopt_topology();
+    round_.adoption_time_ms = round_.host.get_time_ms();
+    round_.record_progress();
+    round_.busy_duration = Duration(0);
+    report_time_ms_ = is_adopted_ ? 0 : report_time_ms_;
+  }
+  return is_adopted_;
+}
+
+// The coordinators renew expired plans only for a snapshot of which they know.
+void RangeRound::announce_round() {
+  HostContext& host = round_.host;
+  const TopologyRecord* record = host.view.find_topology_record(round_.snapshot_id);
+  if (!host.tree.has_area_nodes() || record == nullptr || record->model_version() != model_version_ ||
+      !round_.check_time_reached(report_time_ms_)) {
+    return;
+  }
+  const std::shared_ptr<const LayoutIndex> index = host.view.get_layouts().find_index(record->base_layout());
+  if (!index || std::cmp_greater_equal(round_.range.count, index->areas_size())) {
+    return;
+  }
+  const AreaRange parent = find_parent_range(round_.range, index->areas_size());
+  Envelope envelope;
+  RangeMessage& message = *envelope.mutable_range();
+  message.set_snapshot_id(round_.snapshot_id);
+  message.set_model_version(model_version_);
+  message.set_first_area(parent.first);
+  message.set_area_count(parent.count);
+  message.set_sender_first_area(round_.range.first);
+  message.mutable_report();
+  for (const std::string& name : host.list_hosts(parent, index->areas_size())) {
+    host.send_to_host(name, envelope);
+  }
+  report_time_ms_ = host.get_time_ms() + round_.get_resend_interval().count();
+}
+
+void RangeRound::advance_round() {
+  if (!update_topology()) {
+    announce_round();
+    return;
+  }
+  if (round_.is_root() && std::ranges::any_of(list_attempts(), &Attempt::is_solving)) {
+    round_.record_activity();
+    round_.record_progress();
+  }
+  advance_selection();
+  if (round_.is_root()) {
+    std::ranges::for_each(list_attempts(), &Attempt::advance_solve);
+  } else {
+    send_report();
+    serve_requests();
+  }
+}
+
+OfferStatus RangeRound::assess_attempt(const Attempt& attempt) {
+  OfferStatus status = attempt.assess_gaps();
+  const Gaps gaps = get_gaps(status);
+  const std::vector<Attempt*> attempts = list_attempts();
+  const auto is_better = [&](const Attempt* other) {
+    return other != &attempt && (other == attempts.back() || other->may_finish()) &&
+           get_gaps(other->assess_gaps()) < gaps;
+  };
+  if (gaps == Gaps()) {
+    status.set_is_better_known(false);
+    status.set_confirmation(OfferStatus::REGISTRIES);
+  } else if (std::ranges::any_of(attempts, is_better)) {
+    status.set_is_better_known(true);
+  }
+  return status;
+}
+
+void RangeRound::send_report() {
+  RangeMessage message;
+  RangeReport& report = *message.mutable_report();
+  for (const Attempt* attempt : list_attempts()) {
+    *(*report.add_offers() = attempt->get_offer()).mutable_status() = assess_attempt(*attempt);
+  }
+  const std::string offers = report.SerializeAsString();
+  if (std::exchange(reported_offers_, offers) == offers && !round_.check_time_reached(report_time_ms_)) {
+    return;
+  }
+  // It also exceeds those of this host's earlier runs.
+  constexpr std::int64_t kReportsPerMillisecond = 1000;
+  report_sequence_ = std::max(report_sequence_ + 1, round_.host.get_time_ms() * kReportsPerMillisecond);
+  report.set_sequence(report_sequence_);
+  report.set_busy_duration_ms(round_.busy_duration.count());
+  report.set_frames_ms(round_.frame_time.count());
+  round_.send_message(find_parent_range(round_.range, round_.get_area_count()), std::move(message));
+  report_time_ms_ = round_.host.get_time_ms() + round_.get_resend_interval().count();
+  round_.schedule_advance(round_.get_resend_interval());
+}
+
+void RangeRound::serve_requests() {
+  const std::vector<Attempt*> attempts = list_attempts();
+  for (auto entry = requests_.begin(); entry != requests_.end();) {
+    const auto& [key, pending] = *entry;
+    const auto attempt = std::ranges::find(attempts, pending.request.offer_digest(),
+                                           [](const Attempt* candidate) { return candidate->get_offer().digest(); });
+    std::optional<RangeResult> result;
+    if (key.first == round_.topology.version && attempt != attempts.end()) {
+      result = (*attempt)->serve_request(pending.request);
+    }
+    if (!result) {
+      ++entry;
+      continue;
+    }
+    RangeMessage message;
+    result->set_request_digest(key.second);
+    *message.mutable_result() = *std::move(result);
+    round_.send_message(find_parent_range(round_.range, round_.get_area_count()), std::move(message),
+                        std::vector(pending.waiting_parents.begin(), pending.waiting_parents.end()));
+    entry = requests_.erase(entry);
+  }
+}
+
+}  // namespace gridse::protocol

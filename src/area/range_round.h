@@ -1,0 +1,73 @@
+#pragma once
+
+// One host's work on one range of areas and one undecided snapshot. A subclass decides when to stop waiting for its
+// children, and adds an attempt. Below the root, this class offers the attempts to the parent and serves its requests.
+
+#include <list>
+
+#include "area/attempt.h"
+
+namespace gridse::protocol {
+
+class RangeRound {
+ public:
+  RangeRound(HostContext& host, SnapshotId snapshot_id, TopologyVersion model_version, AreaRange range)
+      : round_(host, snapshot_id, range, [this] { advance_round(); }), model_version_(model_version) {}
+  virtual ~RangeRound() = default;
+
+  void add_message(const std::string& sender, const RangeMessage& message);
+  void advance_round();
+
+  [[nodiscard]] RoundContext& get_context() { return round_; }
+  // The last one is current.
+  [[nodiscard]] virtual std::vector<Attempt*> list_attempts() = 0;
+  [[nodiscard]] OfferStatus assess_attempt(const Attempt& attempt);
+  // Without an attempt: whether a child has reported anything, and whether one still has work to do.
+  [[nodiscard]] virtual bool has_results() const = 0;
+  [[nodiscard]] virtual bool has_unfinished_child() const = 0;
+
+ protected:
+  // Discards the attempts after a change of the context's topology. Returns false while a blob is loading.
+  virtual bool adopt_topology() = 0;
+  virtual void advance_selection() = 0;
+  virtual void add_child_message(const std::string& /*sender*/, const RangeMessage& /*message*/) {}
+  virtual void add_eligible_frames(const FrameList& frames) = 0;
+
+  // Makes the attempt with the offer's digest the last one of `attempts`, and creates it if there is none.
+  template <typename AttemptType>
+  void select_attempt(std::list<AttemptType>& attempts, RangeOffer offer, auto&&... arguments) {
+    const auto existing = std::ranges::find(attempts, offer.digest(),
+                                            [](const Attempt& attempt) { return attempt.get_offer().digest(); });
+    if (existing == attempts.end()) {
+      attempts.emplace_back(round_, std::move(offer), std::forward<decltype(arguments)>(arguments)...);
+      round_.record_progress();
+    } else {
+      attempts.splice(attempts.end(), attempts, existing);
+    }
+  }
+
+  RoundContext round_;  // NOLINT(*-non-private-member-variables-in-classes)
+
+ private:
+  struct PendingRequest {
+    RangeRequest request;
+    std::set<std::string> waiting_parents;
+  };
+
+  // Returns whether the snapshot's topology is adopted.
+  bool update_topology();
+  void announce_round();
+  void serve_requests();
+  void send_report();
+
+  TopologyVersion model_version_;
+  bool is_adopted_ = false;
+  // By topology version and request digest.
+  std::map<std::pair<TopologyVersion, Digest>, PendingRequest> requests_;
+  std::string reported_offers_;
+  std::int64_t report_sequence_ = 0;
+  // The cluster time at which the report is repeated.
+  std::int64_t report_time_ms_ = 0;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,97 @@
+#include "cluster/node_tree.h"
+
+#include "cluster/areas.h"
+#include "cluster/placement/separation.h"
+
+namespace gridse::protocol {
+namespace {
+
+// The area nodes that have the same parents.
+constexpr std::size_t kSiblingCount = 8;
+
+NodeList select_twins(std::span<const NodeDescription> nodes, Index key, std::size_t twin_count) {
+  NodeList twins;
+  for (const std::size_t index : select_area_gateways(nodes, key, twin_count)) {
+    twins.push_back(&nodes[index]);
+  }
+  return twins;
+}
+
+}  // namespace
+
+AreaRange find_parent_range(AreaRange range, Index area_count) {
+  AreaRange parent{0, area_count};
+  for (AreaRange current = parent; current.count > range.count;) {
+    parent = current;
+    for (const AreaRange child : parent.list_children()) {
+      current = child.contains(range.first) ? child : current;
+    }
+    if (current == parent) {
+      break;
+    }
+  }
+  return parent;
+}
+
+std::vector<AreaRange> list_ranges(Index area_count) {
+  std::vector<AreaRange> ranges{{0, area_count}};
+  for (std::size_t index = 0; index < ranges.size(); ++index) {
+    std::ranges::copy(ranges[index].list_children(), std::back_inserter(ranges));
+  }
+  return ranges;
+}
+
+NodeTree::NodeTree(const ClusterDescription& cluster)
+    : area_nodes_(cluster.get_nodes(NodeRole::kArea)),
+      coordinators_(cluster.get_node_names(NodeRole::kCoordinator)),
+      twin_count_(cluster.get_quorums().twin_count) {}
+
+// No two regions have a second child that starts at the same area.
+const std::vector<std::string>& NodeTree::get_hosts(AreaRange range, Index area_count) const {
+  if (range.count == area_count || !has_area_nodes()) {
+    return coordinators_;
+  }
+  return get_twins(range.count == 1 ? range.first : range.list_children()[1].first);
+}
+
+const std::vector<std::string>& NodeTree::get_twins(Index key) const {
+  std::vector<std::string>& twins = twins_[key];
+  if (twins.empty()) {
+    twins = list_node_names(select_twins(area_nodes_, key, twin_count_));
+  }
+  return twins;
+}
+
+std::vector<std::string> NodeTree::list_parents(const ClusterDescription& cluster, const std::string& name) const {
+  const auto node = std::ranges::find(cluster.nodes, name, &NodeDescription::name);
+  if (!has_area_nodes() || node == cluster.nodes.end()) {
+    return coordinators_;
+  }
+  const std::size_t index = std::ranges::count(cluster.nodes.begin(), node, node->role, &NodeDescription::role);
+  return node->role == NodeRole::kArea ? list_area_parents(index) : get_twins(index / twin_count_);
+}
+
+// The parents precede the node, so there is no cycle.
+std::vector<std::string> NodeTree::list_area_parents(std::size_t index) const {
+  const std::size_t set = index / kSiblingCount;
+  if (set == 0) {
+    return coordinators_;
+  }
+  const NodeList parents = select_twins(std::span(area_nodes_).first(set * kSiblingCount), set - 1, twin_count_);
+  const NodeList best = select_twins(area_nodes_, 0, twin_count_);
+  return are_twins_separate(parents, best, twin_count_) ? list_node_names(parents) : coordinators_;
+}
+
+std::vector<std::string> NodeTree::list_area_children(const std::string& parent) const {
+  std::vector<std::string> children;
+  for (std::size_t first = 0; first < area_nodes_.size(); first += kSiblingCount) {
+    if (std::ranges::count(list_area_parents(first), parent) > 0) {
+      for (std::size_t index = first; index < std::min(first + kSiblingCount, area_nodes_.size()); ++index) {
+        children.push_back(area_nodes_[index].name);
+      }
+    }
+  }
+  return children;
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,44 @@
+#pragma once
+
+// Which nodes run each range of areas, and through which nodes heartbeats and notices pass. Both follow from the
+// configuration alone, because area nodes and coordinators never change while a cluster runs.
+
+#include <map>
+
+#include "cluster/cluster.h"
+#include "estimation/area_range.h"
+
+namespace gridse::protocol {
+
+using estimation::AreaRange;
+
+// Returns `range` itself if it has all `area_count` areas.
+AreaRange find_parent_range(AreaRange range, Index area_count);
+// Returns every range of the tree, the root first.
+std::vector<AreaRange> list_ranges(Index area_count);
+
+class NodeTree {
+ public:
+  explicit NodeTree(const ClusterDescription& cluster);
+
+  // Without them, each coordinator runs every range and is the parent of every node.
+  [[nodiscard]] bool has_area_nodes() const { return !area_nodes_.empty(); }
+  // The coordinators run the root. Each set of twins among the area nodes runs as many regions as areas at most.
+  [[nodiscard]] const std::vector<std::string>& get_hosts(AreaRange range, Index area_count) const;
+  // Returns the recipients of a node's heartbeats.
+  [[nodiscard]] std::vector<std::string> list_parents(const ClusterDescription& cluster, const std::string& name) const;
+  // Returns the area nodes that have `parent` among their parents.
+  [[nodiscard]] std::vector<std::string> list_area_children(const std::string& parent) const;
+
+ private:
+  [[nodiscard]] const std::vector<std::string>& get_twins(Index key) const;
+  [[nodiscard]] std::vector<std::string> list_area_parents(std::size_t index) const;
+
+  std::vector<NodeDescription> area_nodes_;
+  std::vector<std::string> coordinators_;
+  std::size_t twin_count_;
+  // A cache of get_twins.
+  mutable std::map<Index, std::vector<std::string>> twins_;
+};
+
+}  // namespace gridse::protocol
