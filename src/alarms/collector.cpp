@@ -1,0 +1,178 @@
+#include "alarms/collector.h"
+
+#include <boost/container_hash/hash.hpp>
+
+#include "alarms/settings.h"
+#include "grid/sensor_location.h"
+
+namespace gridse::alarms {
+namespace {
+
+// Returns by how many sigmas of the currents at its bus the power of a rejected reading is off. That exceeds its
+// normalized residual if the residual allows for a load beyond its prior.
+double compute_current_residual(const grid::ZonePlan& zone, const estimation::ZoneResult& result,
+                                const estimation::RejectedValue& value) {
+  const std::optional<Index> bus = find_sensor_bus(zone, zone.sensors[value.sensor]);
+  float sigma = 0;
+  for (std::size_t index = 0; index < result.branch_errors.size(); ++index) {
+    if (zone.branches[index].ends[0].bus == bus || zone.branches[index].ends[1].bus == bus) {
+      sigma = std::max(sigma, result.branch_errors[index].current_sigma);
+    }
+  }
+  return sigma > 0 ? std::abs(value.measured - value.expected.value_or(0)) / sigma : 0;
+}
+
+// By feeder ID: the largest residual of its unrefuted readings. To trust one moves a value by at most that many of its
+// sigmas.
+std::map<Id, double> find_unrefuted_residuals(const protocol::FeederEstimate& group) {
+  std::map<Id, double> residuals;
+  for (auto result = group.shard->result.zones.begin(); const grid::ZonePlan& zone : group.plan->zones) {
+    for (const estimation::RejectedValue& value : result->rejected_values | std::views::filter(is_unrefuted)) {
+      residuals[zone.feeder_id] = std::max(
+          {residuals[zone.feeder_id], value.normalized_residual, compute_current_residual(zone, *result, value)});
+    }
+    ++result;
+  }
+  return residuals;
+}
+
+std::set<Id> list_zero_sensors(const protocol::Estimate& estimate) {
+  std::set<Id> sensor_ids;
+  for (const protocol::FeederEstimate& group : estimate.feeders) {
+    for (auto result = group.shard->result.zones.begin(); const grid::ZonePlan& zone : group.plan->zones) {
+      for (const Index sensor : (result++)->zero_sensors) {
+        sensor_ids.insert(zone.sensors.at(sensor).id);
+      }
+    }
+  }
+  return sensor_ids;
+}
+
+// Does not depend on their order.
+std::uint64_t hash_nodes(const protocol::Estimate& estimate, Index area) {
+  std::uint64_t sum = 0;
+  for (const protocol::FeederEstimate& group : estimate.feeders) {
+    for (const grid::ZonePlan& zone : group.plan->zones) {
+      for (const grid::PlanNode& node :
+           group.area == area ? zone.get_owned_nodes() : std::span<const grid::PlanNode>()) {
+        sum += boost::hash<std::pair<Id, Id>>()({node.id, 0});
+      }
+    }
+  }
+  return sum;
+}
+
+class ObservationCollector {
+ public:
+  ObservationCollector(const AlarmState& state, const protocol::Estimate& estimate, const protocol::Estimate& previous,
+                       Observations& observations)
+      : settings_(complete_settings(state.settings())),
+        locations_(state),
+        open_elements_(locations_.absent),
+        previous_zero_ids_(list_zero_sensors(previous)),
+        observations_(observations) {
+    locations_.add_groups(estimate.feeders);
+    observations.absent = locations_.absent;
+  }
+
+  void add_group(const protocol::FeederEstimate& group) {
+    std::map<Id, double> residuals = find_unrefuted_residuals(group);
+    std::vector<Observation> readings;
+    for (auto next = group.shard->result.zones.begin(); const grid::ZonePlan& zone : group.plan->zones) {
+      const estimation::ZoneResult& result = *next++;
+      if (zone.nodes.empty()) {
+        continue;
+      }
+      observations_.feeder_node_ids[zone.feeder_id] = zone.nodes.front().id;
+      const double residual = residuals[zone.feeder_id];
+      const Kinds open_kinds = locations_.element_kinds[zone.feeder_id];
+      observe_zone(zone, result, settings_, residual > 0 ? Kinds().set() : open_kinds | screen_zone(result, settings_),
+                   [&](const Observation& value) { add_value(value, residual); });
+      observe_unproven_readings(zone, result, settings_, [&](const Observation& value) { readings.push_back(value); });
+      if (residual > 0 && std::ranges::count(result.buses, estimation::StatusReason::kSigmaAboveLimit,
+                                             &estimation::BusEstimate::reason) > 0) {
+        observations_.doubts.try_emplace({zone.feeder_id, UNDERVOLTAGE}, Doubt{zone.nodes.front().id});
+      }
+      add_interruption(zone, result, open_kinds[UNREPORTED_OPENING]);
+    }
+    for (const Observation& reading : readings) {
+      observations_.add_trusted_value(reading, settings_);
+    }
+  }
+
+  void remove_needless_doubts() {
+    for (const auto& [key, value] : observations_.values) {
+      if (value.compute_significant_excess(settings_.significance_sigmas()) > 0) {
+        observations_.doubts.erase({value.feeder_id, value.kind});
+      }
+    }
+  }
+
+ private:
+  void add_value(const Observation& value, double residual) {
+    if (value.compute_significant_excess(settings_.significance_sigmas()) > 0 ||
+        open_elements_.contains(value.kind, value.element_id)) {
+      keep_worse_value(observations_.values, {value.kind, value.element_id}, value, settings_.significance_sigmas());
+    }
+    if (value.compute_significant_excess(-residual) > (residual > 0 ? 0 : get_deadband(settings_, value.kind))) {
+      const Doubt doubt{value.node_id, {value.compute_significant_excess(-4 - residual), value.sigma}};
+      Doubt& largest = observations_.doubts.try_emplace({value.feeder_id, value.kind}, doubt).first->second;
+      largest.bound = std::max(largest.bound, doubt.bound);
+    }
+  }
+
+  void add_interruption(const grid::ZonePlan& zone, const estimation::ZoneResult& result, bool has_opening) {
+    const auto get_interruption = [&]() -> Interruption& {
+      return observations_.interruptions.try_emplace(zone.feeder_id, observations_.snapshot_id, zone.nodes.front().id)
+          .first->second;
+    };
+    for (const Index sensor : result.zero_sensors) {
+      if (!previous_zero_ids_.contains(zone.sensors.at(sensor).id)) {
+        get_interruption().sensor_ids.insert(zone.sensors[sensor].id);
+      }
+    }
+    for (const grid::PlanBranch& branch : has_opening ? zone.branches : std::span<const grid::PlanBranch>()) {
+      if (open_elements_.contains(UNREPORTED_OPENING, branch.id)) {
+        get_interruption().branch_ids.insert(branch.id);
+      }
+    }
+  }
+
+  Settings settings_;
+  ElementLocations locations_;
+  ElementSet open_elements_;
+  std::set<Id> previous_zero_ids_;
+  Observations& observations_;
+};
+
+}  // namespace
+
+void Observations::add_trusted_value(const Observation& trusted, const Settings& settings) {
+  if (trusted.compute_significant_excess(settings.significance_sigmas()) > 0) {
+    Observation& value = values.try_emplace({trusted.kind, trusted.element_id}, trusted).first->second;
+    value = value.compute_significant_excess(settings.significance_sigmas()) > 0 ? value : trusted;
+  }
+}
+
+Observations collect_observations(const protocol::Estimate& estimate, Index area, const AlarmState& state,
+                                  const protocol::Estimate& previous) {
+  Observations observations{.snapshot_id = estimate.manifest->snapshot_id(),
+                            .previous_snapshot_id = previous.manifest ? previous.manifest->snapshot_id() : 0};
+  ObservationCollector collector(state, estimate, previous, observations);
+  for (const protocol::FeederEstimate& group : estimate.feeders) {
+    for (const auto& member : group.plan->members) {
+      if (group.area != area) {
+        observations.foreign_feeder_ids.insert(member->id);
+        observations.host_areas.insert(group.area);
+      }
+    }
+    collector.add_group(group);
+  }
+  collector.remove_needless_doubts();
+  observations.has_exchange = previous.manifest &&
+                              previous.manifest->layout().digest() != estimate.manifest->layout().digest() &&
+                              hash_nodes(previous, area) != hash_nodes(estimate, area);
+  return observations;
+}
+
+}  // namespace gridse::alarms
