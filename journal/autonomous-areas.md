@@ -46,12 +46,10 @@ hears only its own. That is the layout of every small cluster, and of every clus
 | Step | Message | Content |
 |---|---|---|
 | Gateway to area | `FrameNotice` | As before, to the hosts of each area that has a sensor of the stream |
-| Worker to area | `FactorReport` | The pass, now always with its factor. `FactorRequest`, `ProgressNotice`, `CorrectionBatch` and `ShardReport` stay between these two |
+| Worker to area | `FactorReport` | The pass, now always with its factor. `FactorRequest`, `CorrectionBatch` and `ShardReport` stay between these two |
 | Up | `RangeReport` | The whole state of a range, resent when it changes: its *offers*. An offer is a fixed selection of children, with its digest, its gaps, whether they are confirmed, the ties that leave it, and the fingerprints of the frames that other ranges use too |
-| Down | `RangeRequest` | Names an offer, and the stale buses that only it touches. Without an offer it asks for the report |
-| Up | `RangeFactor` | The reduced factor of that offer |
-| Down | `RangeCorrection` | For exactly that factor, with the solve digest |
-| Up | `RangeCertificate` | Every shard and manifest below is durable. It has the manifests' references, the border values at the ties that leave the range, the missing streams, the zones that are not fresh, and the evidence |
+| Down | `RangeRequest` | Names an offer and the stale buses that only it touches; the second time also the correction and the solve digest. Without an offer it asks for the report |
+| Up | `RangeResult` | The reduced factor; the second time a certificate that every shard and manifest below is durable, with the manifests' references, the border values that leave the range, the missing streams, the zones that are not fresh, and the evidence |
 
 Safety rests on what it did before. An offer's digest covers every pass below it; each child has one slot; a parent takes only offers of
 its own topology version; a certificate names the solve digest; one compare-and-swap commits. Factors, corrections and border values are opaque
@@ -69,11 +67,50 @@ writes the manifests of its areas, with every zone stale.
 | Run the ranges on gateways, which already have the clock, the view and the frames | Readers could then delay the record |
 | Run them on workers, listed in the placement | It heals a lost pair of hosts by itself. But each move loses the streams' history, and every sender must agree on a placement that changes during failures |
 | Let a missing child's absence follow from a timeout per level | Five levels would take most of the 300 ms between the factor and the commit cutoff. A live child reports before the cutoff instead, so only a silent one is left out, and at the cutoff itself |
+| Aggregate heartbeats as lists of names, or as acknowledged differences | The first grows by 12 bytes per worker and heartbeat, and the second needs a resynchronization after each restart. One bit per worker needs neither |
 
-## Slices
+## What it gained
 
-1. **The per-snapshot path**, as above. It removes the tree from the workers, `SubtreeRequest`, `MissingPasses` and the lingers.
-2. **Notices and heartbeats** follow a tree of area nodes. It removes the relays and the growing intervals.
-3. **A hash tree of manifests.** A region with many areas stores their references in a manifest of its own.
-4. **Switching.** Each area plans its own feeders, and a version lists the areas that it changes.
-5. **Starts.** The directory and the placement are split by area, and no node loads the whole model.
+Commit `14d3eed8` has the rounds, the role `area`, and heartbeats and notices along a tree. They landed together, because an area node needs its clock and notices from somewhere, so I have no figure for
+each alone. Regions now have at most 8 children instead of 16, so that the fan-in varies less with the size. The same command as above, with two area nodes per area:
+
+| Areas | 9 | 48 | 249 | Before, at 249 |
+|---|---|---|---|---|
+| Coordinator per snapshot: messages; kB | 718; 59 | 1,051; 209 | 1,071; 1,801 | 3,193; 5,006 |
+| Area node per snapshot | 595; 103 | 674; 212 | 715; 1,254 | |
+| Worker per snapshot | 87; 33 | 106; 56 | 99; 39 | 286; 3,621 |
+| Gateway per snapshot | 105; 10 | 107; 21 | 112; 95 | 227; 2,040 |
+| Coordinator at the start | 635; 650 | 1,863; 3,210 | 7,465; 16,922 | 14,967; 18,325 |
+| Store at the start | 244; 283 | 555; 1,452 | 3,514; 45,029 | 1,700; 22,301 |
+| Memory in kB: coordinator; area node; gateway | 393; 156; 897 | 1,716; 609; 1,655 | 8,482; 3,041; 6,069 | 8,100; none; 6,968 |
+| Longest wait, at 1 ms per message or task | 36 ms | 50 ms | 64 ms | 50 ms |
+
+Messages per snapshot now grow by 49% at a coordinator, all of it probes of stores, and by 20% at an area node, although heartbeats are 25 times as frequent. **Bytes and memory still grow,**
+so the target of at most half is missed. The table per switch is a difference of two runs in which learned tolerances also add versions, and is too noisy to quote.
+
+The costs: a snapshot takes 10 to 14 more steps. The stores of the directory serve twice the bytes at a start, because area nodes load it too. A cluster without area nodes reduces all areas on its coordinators, and no longer on workers.
+
+2,000 seeds and 300 of `--areas` have no violation. With the planted bug that stacks a factor twice, 6 of the first 12 seeds stop at the invariant that counts the corrections.
+
+### What the simulator found
+
+| Seed | Cause | Fix |
+|---|---|---|
+| `--areas` 262 | After an idle time the plans had expired. Coordinators renew them only for a snapshot that they know of, and an area reported only once it had the plans | A round without a topology announces itself to its parent |
+| `--areas` 21, again | All groups of an area were on the worker that could not reach the stores, so there was no median to hedge against. I had expected the rule of one area to suffice | A sole worker is hedged after three hedge delays |
+| 615 | A late frame was announced under a model that was replaced before its first snapshot, so no area could name its stream, which stayed silent | A late frame is announced under the published model |
+| 132 | My invariant that a version starts after the last commit does not hold for a racing initial version | It exempts that version |
+
+## What remains, by measured bytes at 249 areas
+
+1. **Messages between ranges,** 1.2 MB per snapshot at the root, as much as the factors alone were before. The benchmark's substations form a ring, so I suspect rows that no level can check. Count them by kind in `border_benchmark`.
+2. **The start.** Split `Directory` by area, with stream names found through a hash of the name. Store the initial plans from `init` only. Let `PlanningModel` have one chunk per area.
+3. **Switching.** Fix each bus's area in the model, so that no replanning crosses areas. Move `PlannerDriver` and `LayoutPublisher` into `src/area`, with one planner per area. An offer then names
+   its area's layout digest and the digests of its ties' states instead of the version, so that a burst delays only its own areas. `LayoutIndex`, 0.2 MB of notices per snapshot, becomes a tree like the manifests.
+4. **Manifests,** 0.27 MB at the root. Each lowest region stores its areas' entries in a `Manifest` of its own, and the root lists those. `estimate_loader`, `history_loader`, `audit`, `estimate_scrubber`,
+   `calibration_scheduler` and `previous_estimate` then need one more read. The lists of streams and of zones that are not fresh move there too, and `FreshnessWriter` stops visiting every zone.
+5. **Periodic work at the root:** the placement, the calibration rounds, the probes of stores, node reports and gateways' polls of etcd. The last three still have intervals that grow.
+6. **A range whose hosts have both failed stays stale** until one returns, and for a region that is all its areas. The parent could run the range itself.
+
+On real processes, on four shared cores, 40,000 buses with `--area-size 3000` and area nodes had 20 of 20 hits under field conditions, with a switch in every snapshot and two area nodes and a coordinator killed in turn.
+Nothing larger has run, and the effect on the wait of one area is not timed.
