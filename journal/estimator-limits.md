@@ -9,7 +9,7 @@ An issue is a limit if two physical states give the same inputs and the output i
 | An idle tie is suspect | It is closed without current | It is open | Suspect, with a probability of 0.93 for the opening |
 | Error bars behind a doubted tap | An approximation | | 8% of the sigmas are over 1.1 times the reference's, by at most 2.2. None is too narrow |
 
-A feeder that is always suspect still gets no findings, and a lattice with extreme charging is still suspect. Those are bugs.
+A feeder that is always suspect gets its faulty sensors listed, but no wrong tap, and a lattice with extreme charging is still suspect. Those are bugs.
 
 ## Earlier replacements, checked again
 

@@ -15,7 +15,7 @@ from gridse_check.random_network import generate_random_network
 from gridse_check.reference.dataset import apply_update
 from gridse_check.reference.error_model import STARTING_TOLERANCES
 from gridse_check.simulation import PowerFlow
-from small_networks import Feeder
+from small_networks import Feeder, MeteredFeeder, find_element
 
 
 def mark_known_failure(reason):
@@ -30,10 +30,7 @@ def mark_known_failure(reason):
             "checker_limits.py --scale=0.02 --first-seed=117 --generate-option=--metering=sparse",
             marks=mark_known_failure("one pass misses the optimum of a sparsely metered feeder"),
         ),
-        pytest.param(
-            "calibration.py --scale=0.1 --first-seed=3203 --tests=findings",
-            marks=mark_known_failure("the calibration finds nothing in a feeder that is always suspect"),
-        ),
+        "calibration.py --scale=0.1 --first-seed=3203 --tests=findings",
         pytest.param(
             "random_networks.py --first-seed=1317",
             marks=mark_known_failure("--keep-bad-data misses the optimum where a flow is barely determined"),
@@ -142,3 +139,34 @@ def test_two_faulty_phasors_of_one_substation_leave_most_zones_trusted(case):
     (estimate,) = case.estimate_files()
 
     assert len(estimate.suspect_zones) < len(estimate.report["zones"]) / 2
+
+
+def calibrate_suspect_feeder(case):
+    """Returns the IDs of the findings, of the sensors whose faults make the feeder suspect, and of a wrong tap."""
+    feeder, rng = MeteredFeeder(), np.random.default_rng(1)
+    transformer = feeder.add_transformer(feeder.nodes[-1], low_node := feeder.add_node(400), 4e5)
+    feeder.add_power_sensor(feeder.add_load(low_node, 1e5), 1e3)
+    for _ in range(3):
+        feeder.add_voltage_sensor(low_node)
+    flow = PowerFlow(apply_update(feeder.dataset, {"transformer": [{"id": transformer, "tap_pos": 2}]}))
+    snapshots, faulty_ids = [flow.simulate_readings(rng) for _ in range(42)], set(feeder.line_sensors[::3])
+    for snapshot in snapshots:
+        for sensor_id in faulty_ids:
+            find_element(snapshot, sensor_id)["p_measured"] *= 2
+    case.write_files(feeder.dataset, snapshots)
+    if not all(estimate.suspect_zones for estimate in case.estimate_files()):
+        pytest.fail("the feeder is not always suspect")
+    return {finding["id"] for finding in case.calibrate_files()["findings"]}, faulty_ids, transformer
+
+
+def test_faulty_sensors_that_make_their_feeder_suspect_are_listed(case):
+    finding_ids, faulty_ids, transformer = calibrate_suspect_feeder(case)
+
+    assert finding_ids - {transformer} == faulty_ids
+
+
+@mark_known_failure("the calibration finds no tap in a feeder that is always suspect")
+def test_wrong_tap_of_a_suspect_feeder_is_listed(case):
+    finding_ids, _, transformer = calibrate_suspect_feeder(case)
+
+    assert transformer in finding_ids
