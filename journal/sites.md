@@ -88,7 +88,21 @@ Network namespaces with 40 ms between sites, 1,200 buses, on five cores of a hos
 | Each pair of five servers fails, without sites | `tolerated_failures = 2` | 0 of 126 |
 | The same at a low priority, with a median wait of 1,071 ms; stopped after six pairs | The same | 25 of 86 |
 
-Three further runs, one at 10,000 buses, lost snapshots without any fault and are invalid. 40,000 buses were not tried.
+Three further runs, one at 10,000 buses, lost snapshots without any fault and are invalid.
+
+At 40,000 buses, with faults of the full length, all machines shared four cores of a busy host. No acknowledged estimate was lost in any run. The runs span three builds, from `96d05ccd` to `d7f07cef`.
+
+| Scenario | Servers per centre | Median wait without a fault, ms | Longest, ms | Snapshots lost |
+|---|---|---|---|---|
+| Each centre cut off | 2; 3 | 568; 819 | 995; 1,077 | 0 of 43; 0 of 43 |
+| Each centre destroyed | 2; 3 | 449; 791 | 640; 1,348 | 0 of 50; 0 of 60 |
+| etcd's leader fails 20 times | 2 | 593 | 1,350 | 0 of 118 |
+| The same, beside a test suite on the same cores; alone, with heartbeats of 20 ms | 3 | 700; 842 | 1,760; 1,136 | **2 of 118**; 0 of 108 |
+| Each machine slow, then losing packets | 2; 3 | 666; 471 | 1,142; 1,026 | 0 of 167; 0 of 231 |
+| Each pair of five servers: with three computing twins on an overloaded host; with standby backups | | 1,011; 474 | 1,648; 1,436 | **12 of 173**; 0 of 129 |
+
+The first runs at that size had a median of 950 ms, and lost one or two snapshots at most site failures, and at 4,800 buses slow machines cost up to eight. I suspected the protocol. But workers compute 19 steps of niceness below their supervisor, so they
+had yielded to the host's compilers. A production machine with other work has the same problem.
 
 A cluster of 0.3.0 was also upgraded, and given sites and two tolerated failures, in one rolling restart. Its first centre was then destroyed, and the sampled estimates of every step were readable.
 
@@ -110,6 +124,9 @@ Was the longer limit justified? Seeds 0 to 19,999 ran again with 750 ms for all,
 | 9, all with sites | 757 to 888 ms, so at most 3.5 round trips over. In seed 599, without an election, a storm holds the snapshot until 363 ms, and the stages that follow take 480 ms at a round trip of 40 ms. No design meets a LAN's limit there, so the allowance stays |
 | 11788 | 1,534 ms, beyond the deadline. A stream is absent for the first time, the commit follows at 1,165 ms, and an election of 329 ms holds its reply. Room for that would take an input cutoff of about 710 ms, which would drop late frames in every snapshot to save a rare one. It counts as the known issue of long elections |
 | 3637, 10118, 16338 | The checker took a change of the kept causes for one of the tolerances. It has been corrected since |
+
+Seeds 0 to 9,999 at `d7f07cef`, with standby backups, had 20 violations: 15 of a new invariant about the first version, one of a [shortcut in the repair](idle-cost.md#the-stores) that is removed, and four of availability (582, 1369, 6195, 6727).
+In 1369, during a cut between two sites, a primary's notice for one plan held back its backup's pass for another. The other three were not diagnosed.
 
 `test_sites.py` had a period of 1 s, where the other fault tests have 500 ms. It passes at 500 ms on a loaded machine, and now uses that.
 
