@@ -44,6 +44,8 @@ The counts are from `tests/unit/alarms`.
 
 The cost per snapshot at 40,000 buses is not measured: `alarm_benchmark` prints it, but got no CPU time on the shared machine.
 
+It was [measured later](alarm-cost.md), which also restored the two tests below that took one more snapshot.
+
 ## Replaced tests
 
 | Test | Replacement and reason |

@@ -40,5 +40,5 @@ Removing a network's only voltmeter withholds every loading, which at first name
 
 ## What remains
 
-- A section whose sensors miss the one estimate between running and zero raises no opening.
+- A section whose sensors miss the one estimate between running and zero raises no opening. [Fixed](bugs/opening-after-gap.md).
 - How many unconfirmed alarms the faulty voltmeters of a large network raise is not measured.

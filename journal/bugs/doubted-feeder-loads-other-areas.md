@@ -13,3 +13,7 @@ so it read every area's layout (1.0 MB), and then the neighbors' plans (0.5 MB),
 
 **Remaining.** A violation is missed if the group alone estimates it inside the limit, and only the other substations' readings move it significantly beyond.
 The first full examination across an area's border still reads all layouts, which are then cached. An owner's area in each border node would avoid that.
+
+**Later.** That miss was a wrong answer, so the shortcut is gone: a small scope now decides only that there *is* a violation. The traffic test passes, as far as I can tell because a feeder that already has
+a significant violation of a kind is no longer examined for it ([alarm-cost.md](../alarm-cost.md)). The new test, with the only voltmeter in another substation, guards the rule, but would not have failed
+before: the offline loader has no groups.
