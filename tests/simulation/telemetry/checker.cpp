@@ -85,9 +85,7 @@ void Checker::check_report(const Switch& device, int value, const protocol::Topo
   LoggedSwitch& logged = switches_.at(device.key);
   const bool is_unchanged = value == logged.history.back().second;
   // Only distinct times order a replay. After an operator's action, any last message counts as the current state.
-  const bool has_distinct_times =
-      device.source == kTimedSource && !device.has_whole_seconds &&
-      std::ranges::adjacent_find(device.history, {}, &History::value_type::first) == device.history.end();
+  const bool has_distinct_times = device.source == kTimedSource && !device.has_whole_seconds && !device.has_equal_times;
   const bool has_exact_order = !device.has_had_wrong_clock && context_.max_clock_error_ms <= kSmallClockErrorMs &&
                                (!device.has_replayed || has_distinct_times) &&
                                (!scenario_.is_lossy || !logged.has_operator_action);

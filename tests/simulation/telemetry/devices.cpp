@@ -146,6 +146,7 @@ void Devices::send_phasor_frame() {
 void Devices::operate_switch(Switch& device) {
   if (!brokers.at(device.source).is_up) return;
   const int value = (device.get_value() + random_.draw_integer(1, device.highest_value)) % (device.highest_value + 1);
+  device.has_equal_times |= device.last_report_time_ms == simulation_.get_time_ms();
   device.history.emplace_back(simulation_.get_time_ms(), value);
   log_.increment_counter("a device switched");
   log_.add_line("element {} becomes {}", device.key.first, value);
@@ -153,6 +154,7 @@ void Devices::operate_switch(Switch& device) {
 }
 
 void Devices::report_state(Switch& device) {
+  device.last_report_time_ms = simulation_.get_time_ms();
   if (device.clock_error > Duration(0)) device.early_times_ms.insert(read_clock(device));
   publish_payload(device, fmt::format(R"("s": {})", device.get_value()), read_clock(device), {}, device.is_retained);
 }

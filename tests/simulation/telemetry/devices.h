@@ -43,6 +43,8 @@ struct Switch : Device {
   int highest_value = 1;
   // Each state with the time from which the device has reported it.
   std::vector<std::pair<std::int64_t, int>> history;
+  std::int64_t last_report_time_ms = 0;
+  bool has_equal_times = false;           // in two reports of different states
   std::set<std::int64_t> early_times_ms;  // of the reports that it sent while its clock was fast
 
   [[nodiscard]] int get_value() const { return history.back().second; }
