@@ -27,3 +27,18 @@ The register has three times, and up to three records, because a value that arri
   before the next poll of the log, up to 100 ms later.
 - **A retained switch report ends only fetched values.** A device that repeats its states always has a recent one, so applying it to all values would end every hold at each reconnection.
 - **No pipeline starts before the cluster time is known.** A gateway whose own clock is fast would date values ahead, and hold them beyond their limit.
+
+## A message that is lost unnoticed
+
+"Known to be the last message until T" rests on silence. A gateway that had lost the successor kept extending T, so its older value replaced the other's newer one after any outage of that other.
+The register now also has the time after which the write was sent: the last acknowledged probe. A write that was sent after another had arrived is later, whatever either gateway has missed.
+
+| Rule for two live writes whose intervals overlap | Result |
+|---|---|
+| Never ordered | The simplest. But a stalled gateway then dropped a hold whenever two values came within 0.15 s, in the third seed of `EveryRunningGatewayHoldsExactlyTheLastValues` |
+| **By silence, unless each gateway claims to know past the other's arrival** | Chosen. That contradiction proves a loss, and then neither wins |
+
+An unordered pair leaves a withdrawal. I first gave it the earlier send time of the two, and seed 9295 revived an older value through it; the later of two writes follows both bounds.
+It must also count as fetched if either was, or an old retained last will ends a hold that the other gateway has seen throughout.
+
+One case is a [condition](../docs/promises.md#telemetry): the older value waits in a backlog until the other gateway's connection has ended, and its successor is lost unnoticed. That equals a new value.

@@ -80,7 +80,7 @@ Equal device times use the same comparison, because a recloser operates twice wi
 The argument above that there is no loop covered changed values only. The checker had no property for a loop either: the seed failed because the restarted gateway could not read the log in time.
 It now has one. The first 29 violations in 200 seeds were the checker's own error: its network was a chain, so some switchings were in another island.
 
-`planted-telemetry-bugs.patch` has 21 bugs, selected by `PLANTED_BUG`. It applies to the commit that added it. The first checker missed five, so it gained a rolling restart, and the order property for lossy seeds.
+`planted-telemetry-bugs.patch` has 21 bugs, selected by `PLANTED_BUG`. The first checker missed five, so it gained a rolling restart, and the order property for lossy seeds.
 That version had about 0.2% of violations without a planted bug, so a single one proves little.
 
 | Planted bug | Violating seeds |
@@ -119,12 +119,17 @@ On real processes, a log of 0.3.0 with a report and an entry, with and without a
 
 - A switch whose state has never differed from the model's file has no logged time, so a restarted gateway applies a restored retained state without a time. A gateway that was running flags it.
 - Only the status knows of unknown states. An estimate does not say that it rests on one.
-- **8 of seeds 0 to 9,999 have a violation** at be16c547, which still had the reverted merge rule. All eight still fail without it; the other seeds were not repeated.
-  Both product bugs below are reproduced on real processes by `test_superseded_holds.py`. Its controls, without the disconnection or the future time, passed.
-  The seeds were assigned from their `--trace` and the code; the trace shows no merges, and no fix has been tried.
 
-| Seeds | Cause | Proposed fix |
+## The last violations
+
+8 of seeds 0 to 9,999 failed at be16c547. With the following changes, none of 0 to 19,999 does at 7b5fb6d6. Seed 28977 was the only violation among the next 10,000.
+
+| Seeds | Cause | Fix |
 |---|---|---|
-| 3621, 4302, 4377, 5529, 6713, 9295 (`held value`) | One gateway loses the successor unnoticed, so its older value's `known_until_ms` keeps growing. The other has the successor, and merges after a pause, restart or disconnection. `is_later` has no two device times to compare, and prefers the larger `known_until_ms` | None yet. A later arrival alone is no proof, because a message may have waited. Compare the earliest possible send time with the other's arrival |
-| 8547 (`held value`, no loss) | The device's clock is 479 ms fast. `Collector::handle_sample` drops an early sample of a row without `on_change` even if it is invalid, although such a value must end a hold whatever its time | Record an early sample also if `!sample.value` |
-| 3268 (`recovery`) | A device's clock was 10.5 s fast, its report was logged 0.98 s before its time, and the next report has an older time. Unknown is the designed output | The checker lacks this case |
+| 3621, 4302, 4377, 5529, 6713, 9295 | A gateway that had lost the successor unnoticed won the merge | [The send time](held-registers.md#a-message-that-is-lost-unnoticed) |
+| 8547 | The collector dropped an early sample even if it was invalid | It ends the hold |
+| 3268 | A fast clock's report was logged up to a period before its time, so the device's next one was older. Unknown is the designed output | The fault lasts until that time has passed, and the run waits for it. The checker is unchanged |
+| 28977 | A device repeats its state and switches in one millisecond, and the repetition is replayed. That equals a recloser | The checker exempted replays after equal times of two operations. It now counts a repetition too |
+
+Each seed now ends with reports that no coordinator receives at first, which catches `no-resend` in 100 of 100 seeds. Of the other 20 planted bugs, 19 are caught within 100 seeds, and `checkpoint-forgets-order`
+within 400. The patch now applies to 9ed3f2d9. Its new `merge-by-progress` is the previous merge: it fails the six seeds above, but none of the first 2,000.

@@ -74,8 +74,7 @@ Only three cores of a machine with a load of 100 to 200 were available, so this 
 | 2 s | 1 of 40 | Already 1 of 11 before the activation: the cores cannot run this cluster |
 | 6 s | 13 of 13 | One complete activation. The gateways were disconnected for 1.2 s and 0.6 s, in separate turns |
 
-The run at 2 s remains to be made on an idle machine. A pipeline builds its collector and row digests after its predecessor has stopped, which
-is probably most of that gap. Building them first would protect a lone gateway, and one whose reconnection outlasts its turn.
+On an idle machine [every snapshot is a hit](telemetry-speed.md) at 2 s. A pipeline now [builds its collector first](telemetry-role.md).
 
 `src/ingest` had about 9,400 lines after this and the ordering of switch reports, against 9,693 before and a goal of 8,000. Activation, binding and the
 new formats added about as much as the deleted inference had taken.
