@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/stable_hash.h"
 #include "common/invariant.h"
 
 namespace gridse::protocol {
@@ -24,7 +25,7 @@ void FeederTask::add_slice(const std::string& gateway, const SliceBatch::Entry& 
 
 void FeederTask::request_factor(const google::protobuf::RepeatedField<Index>& optional_streams) {
   optional_streams_.insert(optional_streams.begin(), optional_streams.end());
-  is_pass_requested_ |= queue_.standby.has_primary_reported(feeder_.feeder_id());
+  is_pass_requested_ |= queue_.standby.has_primary_reported(compute_input_fingerprint());
   const auto passes = std::views::reverse(passes_);
   if (const auto pass = std::ranges::find_if(passes, &PassExecution::has_factor); pass != passes.end()) {
     pass->report_factor(feeder_.area(), area_count_);
@@ -88,22 +89,31 @@ void FeederTask::enqueue_pass_if_due() {
   if (is_due && have_inputs_changed_ && !is_pass_pending_ &&
       stalled_zone_ids_.size() < estimator_->get_plan().zones.size() && check_pass_needed()) {
     is_pass_pending_ = true;
-    if (!is_backup_) {
-      queue_.standby.begin_own_pass(feeder_.feeder_id(), backups_);
-    }
     queue_.waiting_tasks.emplace(std::pair(get_priority(), context_.environment.generate_random_number()), this);
     queue_.trigger.schedule_run();
   }
+  if (is_pass_pending_ && have_inputs_changed_ && !is_backup_) {
+    queue_.standby.begin_own_pass(feeder_.plan().digest(), compute_input_fingerprint(), backups_);
+  }
+}
+
+InputFingerprint FeederTask::compute_input_fingerprint() const {
+  InputFingerprint fingerprint = hash_bytes(feeder_.plan().digest(), common_inputs_.tolerances().version());
+  for (const auto& [stream, slice] : slices_) {
+    fingerprint = hash_bytes(slice.frame_digest(), fingerprint + stream);
+  }
+  return fingerprint;
 }
 
 bool FeederTask::start_pass() {
   if (!estimator_ || !check_pass_needed()) {
     is_pass_pending_ = false;
-    queue_.standby.end_own_pass(feeder_.feeder_id(), /*is_reported=*/false);
+    queue_.standby.end_own_pass(feeder_.plan().digest(), std::nullopt);
     return false;
   }
+  running_inputs_ = compute_input_fingerprint();
   if (is_on_standby()) {
-    queue_.standby.record_hedge_start(feeder_.feeder_id());
+    queue_.standby.record_hedge_start(running_inputs_);
   }
   check_invariant(is_pass_pending_ && running_pass_ == nullptr, "feeder {} starts a pass out of turn",
                   feeder_.feeder_id());
@@ -143,8 +153,8 @@ void FeederTask::release_running_pass(bool is_reported) {
     is_pass_pending_ = false;
     check_invariant(queue_.running_count > 0, "feeder {} finished a pass that was not running", feeder_.feeder_id());
     --queue_.running_count;
-    queue_.standby.record_hedge_end(feeder_.feeder_id());
-    queue_.standby.end_own_pass(feeder_.feeder_id(), is_reported);
+    queue_.standby.record_hedge_end(running_inputs_);
+    queue_.standby.end_own_pass(feeder_.plan().digest(), is_reported ? std::optional(running_inputs_) : std::nullopt);
     queue_.trigger.schedule_run();
   }
 }

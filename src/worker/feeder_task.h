@@ -72,7 +72,10 @@ class FeederTask {
 
  private:
   [[nodiscard]] bool is_on_standby() const { return is_backup_ && !is_pass_requested_ && pending_corrections_.empty(); }
-  [[nodiscard]] bool check_pass_needed() { return !is_on_standby() || queue_.standby.check_pass_due(feeder_); }
+  [[nodiscard]] bool check_pass_needed() {
+    return !is_on_standby() || queue_.standby.check_pass_due(feeder_.plan().digest(), compute_input_fingerprint());
+  }
+  [[nodiscard]] InputFingerprint compute_input_fingerprint() const;
   void enqueue_pass_if_due();
   void finish_pass(PassExecution& pass);
   // Frees the running pass's share of the worker's limit, and allows another pass.
@@ -102,6 +105,7 @@ class FeederTask {
   std::list<PassExecution> passes_;
   // The newest pass, until it ends or stalls.
   const PassExecution* running_pass_ = nullptr;
+  InputFingerprint running_inputs_ = 0;
   std::vector<Id> stalled_zone_ids_;
   // By sender and solve digest. The slower twin receives a correction before it has finished the pass that the
   // correction names.

@@ -86,6 +86,17 @@ TEST_F(StreamTimingTest, NewlyDeadStreamAndFailedMachineCostOnlyTheInputCutoff) 
   expect_estimate_without_last_stream(run_snapshot(2), cluster.cutoffs.inputs);
 }
 
+TEST_F(StreamTimingTest, BackupRunsAPassThatItsPrimaryReportedWithOtherInputs) {
+  start_with_silent_stream();
+  const std::vector<std::string> twins =
+      find_placed_workers(read_placement(), run_snapshot(2).feeders.back().feeder_id());
+  drop_messages([&](auto&&, const auto& receiver, const Envelope& message) {
+    return receiver == twins[0] && std::ranges::any_of(message.slice_batch().entries(),
+                                                       [](const auto& entry) { return entry.slice().stream() == 2; });
+  });
+  expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 0ms}));
+}
+
 TEST_F(StreamTimingTest, WitnessesRevealAFrameThatOneCoordinatorAndOneWorkerMissed) {
   start_cluster();
   const std::vector<std::string> twins =
