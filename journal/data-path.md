@@ -16,8 +16,49 @@ that the replayer shared. One run each at `0b02672d`, of 19 and 14 snapshots. Bo
 | Coordinators | 129 | 45 |
 | etcd and its supervisors | 316 | 160 |
 | Replayer | 184 | 150 |
-| **Bytes: factors; shard copies, MB** | 3.0; 1.6 | 1.0; 1.5 |
-| **Without repeated passes** | 1.1; 1.1 | 0.6; 1.1 |
+| Shard copies, MB; 1.1 without repeated passes | 1.6 | 1.5 |
 
 So the order is: the examinations ([alarms.md](alarms.md)), the [repeated passes](twins-or-hedging.md), the allocator, the replayer, and only then the codecs.
 Decoding a frame, its digest and its slices take about 14 ms per gateway, and coding a shard 7 ms at each end.
+
+## The allocator
+
+jemalloc gives each thread an arena, up to four per core. A pass allocates on one thread and is freed on another, so each arena's free pages were purged and faulted in again.
+Blocks over 8 MB were purged at once. 40,000 buses on four cores, with `MALLOC_CONF`:
+
+| Setting | Nodes' page faults per snapshot | Nodes' Pss, MB |
+|---|---|---|
+| Default | 20,778; 18,152; 20,696 | 1,019; 1,009; 1,005 |
+| **`narenas:1,oversize_threshold:0`** | 11,002; 11,648; 11,775 | 870; 860; 883 |
+| Two arenas, and a decay of 20 s | 9,932 | 901 |
+| At an earlier commit, whose default had 32,476 and 1,205: two arenas, a decay of 60 s and a larger thread cache | 8,250 | 1,436 |
+| The same with huge pages instead of that cache | 1,287 | 1,524 |
+
+Nodes and the replayer now have one arena per four cores. The gain in CPU time should be about 25 ms, but identical runs differed by up to 500, so none is shown.
+Lock contention on many cores is not measured. Huge pages remove nearly all faults, for a quarter more memory than the default.
+
+## The replayer
+
+It looked up each sensor three times in a hash table, found its node through two more, and copied all updates to sort them by stream. With one table of the sensors' streams and nodes, and
+frames encoded in place, it takes 125 and 121 ms per snapshot against 154 to 167 in the neighboring runs, and 197 against 262 and 266 at 80,000 buses. Later runs on a slower host had 134 to 176. Half of the rest is the generator's noise and power flow.
+
+## Where it stands
+
+Per 40,000 buses of 80,000, with TLS, after the standby and before the allocator's change. The goals are for 400,000 buses, where the fixed costs are a fifth of these.
+
+| | Before | Now | Goal | Roofline |
+|---|---|---|---|---|
+| CPU ms, all nodes | 3,327 | 1,220 | 260 | 142 |
+| Of that: the estimator on workers; on gateways, for alarms | 832; 919 | 478; 140 | | 120; 0 |
+| Memory, MB | 1,243 | 803 | 200 | |
+
+Most of the gateways' gain is that of the [alarms](alarms.md).
+
+## Not done
+
+| Idea | Why |
+|---|---|
+| Decode each frame on one gateway only | Saves 14 ms, and costs a hedge delay whenever that gateway fails |
+| Let workers write the response columns | Saves about 12 ms per gateway, which decodes the shards for the alarms anyway |
+| 0.5 MB per stored copy, instead of 0.78 | By the [figures per guard bit](compression.md#results), steps of sigma/64 for voltages and sigma/16 for the rest reach only 0.65, and change every published value. The rest needs prediction from the previous snapshot, so that no blob could be read or expired alone |
+| An arena per group | Nearly all of a worker's allocations and copies are the estimator's |

@@ -95,3 +95,40 @@ Standby stays. A failure costs up to 25 ms more, presumably when the primary sto
 - The cost model now rarely has two timings of a feeder. `MeasuredPlacementTest`, changed to primaries' reports only, converges to imbalances of
   1.06, 1.05 and 1.09 for 5, 10 and 40 workers, against 1.02, 1.06 and 1.06. But it then rebalances 2, 3 and 7 times in 200 report intervals, against never.
   With 15%, 28% and 50% of the backups' timings it did so 2, 0 and 2 times in all. That sampling is not built; [the model was changed](placement.md#timings-from-primaries-only) instead.
+
+## Backups that hear from their primary, and a budget for hedges
+
+The standby worked only while a pass took under 20 ms. A group takes 30 to 100 ms, and workers with few groups got no progress notices at all, so
+nearly every pass ran twice. On a busy machine, 25 ms without a keepalive also started correction hedges, which made it busier. The
+shard copies showed it: 1.45 to 1.6 MB per 40,000 buses, where 1.1 are needed.
+
+| Option | Verdict |
+|---|---|
+| A fixed 250 ms of silence | A prototype saved 25% of the workers' time, but every failure costs 250 ms |
+| A delay learned from the passes' durations | A failure then costs twice the load, just when there is no slack. Not built |
+| The coordinator asks for a backup's pass when the primary is silent | Designed first. It adds keepalives to the busiest node. Not built |
+| At most 10% of the feeders hedged | A failed worker of four has 25%, so it needs a failure detector beside it. Not built |
+| **The primary lists the passes that it owes to its backups every 10 ms, and a needless hedge doubles the delay** | Chosen (`7f0e1e77`). It deletes the coordinators' progress relay |
+
+The budget counts only hedges that proved needless, so a real failure or a slow machine never exhausts it. The delay halves in 30 snapshots, and is at most the resend interval.
+A live primary is overtaken once it has taken twice as long as the backup's own passes. The corrections' rule for stragglers now counts workers instead of shards:
+a worker's shards finish evenly over its time, so twice the median *shard* was just the normal end, and any imbalance started hedges.
+
+Alternating runs of `75039bae` and `7f0e1e77` on four cores of a machine with a load of about 100, at a period of 2 s, under field conditions with a switch in every snapshot.
+
+| Per snapshot | 40,000 buses: before | After | 80,000 in groups, TLS: before | After |
+|---|---|---|---|---|
+| Workers' CPU ms | 944, 925 | 702, 736 | 2,261 | 1,265 |
+| All nodes' CPU ms | 1,828, 1,827 | 1,522, 1,633 | 3,617 | 2,540 |
+| Workers to stores, kB | 3,710, 3,479 | 2,638, 2,636 | 7,249 | 4,672 |
+| Workers to coordinators, kB | 3,210, 2,980 | 2,165, 2,166 | 336 | 322 |
+| Workers' Pss, MB | 532, 506 | 464, 446 | 958 | 783 |
+| Median wait from the fourth snapshot, ms | 517, 535 | 407, 465 | 892 | 602 |
+
+With `benchmarks/latency.py --scale 0.5 --period-ms 1000 --snapshots 16 --pause-worker`, all snapshots were hits. The median waits were 215 and 135 ms before, and 168 and 126 after;
+the longest 325 and 172 against 234 and 187. So the noise exceeds any cost. After needless hedges, a failure can cost up to 150 ms instead of 20.
+
+The first notices named feeders. The simulator's seeds 1369 and 582 then lost zones or a frame, because a report of another plan or of fewer frames held back the backup. Notices now name a fingerprint of the pass's inputs.
+
+The two mechanisms were not timed apart. The repeated passes had also hidden a bug: gateways did not tell the workers of tolerances that changed after an early frame, so such
+a snapshot waited for the next retransmission. They now send the slices again.

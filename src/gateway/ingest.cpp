@@ -15,6 +15,7 @@
 #include "common/invariant.h"
 #include "gateway/router_pool.h"
 #include "gateway/topology_client.h"
+#include "grid/violation.h"
 
 namespace gridse::protocol {
 namespace {
@@ -126,6 +127,23 @@ class GatewayIngest final : public Ingest {
     }
     start_submission({snapshot_id, stream, std::make_shared<const std::string>(std::move(body)),
                       add_backpressure(snapshot_id, std::move(callback))});
+  }
+
+  FrameResult declare_stream_failed(SnapshotId snapshot_id, const std::string& stream) override {
+    if (std::optional<FrameResult> refusal = find_refusal(snapshot_id, 0)) {
+      return *refusal;
+    }
+    const std::optional<ModelStream> found = routers_.find_model_stream(snapshot_id, stream);
+    if (!found) {
+      return routers_.find_or_load_model(snapshot_id, stream) == nullptr
+                 ? FrameResult{IngestStatus::kUnavailable, kNoModelReason}
+                 : FrameResult{IngestStatus::kInvalid, fmt::format("unknown stream {}", grid::quote_text(stream))};
+    }
+    if (snapshot_id <= expired_snapshot_id_) {
+      return make_late_result(snapshot_id);
+    }
+    schedule_notice(snapshot_id, found->model_version, found->area).add_failed_streams(found->index);
+    return {};
   }
 
   void submit_topology_change(const TopologyChangeRequest& request, TopologyChangeCallback callback) override {

@@ -73,6 +73,8 @@ class Ingest : public Role {
   // `body` is a JSON or binary frame.
   virtual void submit_frame(SnapshotId snapshot_id, const std::string& stream, std::string body,
                             FrameCallback callback) = 0;
+  // The snapshot then does not wait for the stream. A frame that arrives before the commit is still used.
+  virtual FrameResult declare_stream_failed(SnapshotId snapshot_id, const std::string& stream) = 0;
   virtual void submit_topology_change(const TopologyChangeRequest& request, TopologyChangeCallback callback) = 0;
   // For a request that is read now. Empty until the gateway has read the topology log.
   [[nodiscard]] virtual std::optional<ArrivalPosition> get_arrival_position() const = 0;

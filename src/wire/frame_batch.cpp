@@ -6,7 +6,7 @@
 namespace gridse::api {
 
 void append_batched_frame(std::string& batch, const BatchedFrame& frame) {
-  batch += fmt::format("{} {}\n", frame.body.size(), frame.stream);
+  batch += fmt::format("{} {}\n", frame.has_failed ? "-" : std::to_string(frame.body.size()), frame.stream);
   batch += frame.body;
 }
 
@@ -18,7 +18,8 @@ std::vector<BatchedFrame> split_frame_batch(std::string_view batch) {
     }
     const std::string_view line = batch.substr(0, batch.find('\n'));
     const std::size_t separator = line.find(' ');
-    const auto size = parse_number<std::size_t>(line.substr(0, separator));
+    const bool has_failed = line.starts_with("- ");
+    const std::optional<std::size_t> size = has_failed ? 0 : parse_number<std::size_t>(line.substr(0, separator));
     if (!size || separator == std::string_view::npos || line.size() == batch.size()) {
       throw InputError("frame {}: expected a line with its size and its stream", frames.size());
     }
@@ -26,7 +27,7 @@ std::vector<BatchedFrame> split_frame_batch(std::string_view batch) {
     if (*size > batch.size()) {
       throw InputError("frame {}: expected {} bytes, got {}", frames.size(), *size, batch.size());
     }
-    frames.push_back({line.substr(separator + 1), batch.substr(0, *size)});
+    frames.push_back({line.substr(separator + 1), batch.substr(0, *size), has_failed});
     batch.remove_prefix(*size);
   }
   return frames;

@@ -1,7 +1,7 @@
 #pragma once
 
 // The body of a request with the frames of several streams. Each frame follows a line "SIZE STREAM\n", where SIZE is
-// its decimal number of bytes.
+// its decimal number of bytes. The line "- STREAM\n" declares that the stream has failed and sends no frame.
 
 #include <string>
 #include <string_view>
@@ -14,6 +14,7 @@ inline constexpr std::size_t kMaxFramesPerBatch = 1024;
 struct BatchedFrame {
   std::string_view stream;
   std::string_view body;
+  bool has_failed = false;
 };
 
 void append_batched_frame(std::string& batch, const BatchedFrame& frame);

@@ -30,6 +30,9 @@ void throw_if_refused(const Result& result) {
 
 Future<protocol::FrameResult> submit_frame(Services& services, protocol::SnapshotId snapshot_id,
                                            const BatchedFrame& frame) {
+  if (frame.has_failed) {
+    return Future(services.ingest->declare_stream_failed(snapshot_id, std::string(frame.stream)));
+  }
   Future<protocol::FrameResult> submitted;
   services.ingest->submit_frame(snapshot_id, std::string(frame.stream), std::string(frame.body),
                                 [submitted](const protocol::FrameResult& result) { submitted.set_result(result); });

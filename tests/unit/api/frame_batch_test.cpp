@@ -42,6 +42,18 @@ TEST_F(FrameBatchTest, InvalidFrameDoesNotAffectTheOthers) {
   EXPECT_EQ(read_estimate().at("missing_streams"), Json::array());
 }
 
+TEST_F(FrameBatchTest, StreamThatIsDeclaredAsFailedIsMissingButNotAwaited) {
+  std::string batch;
+  append_batched_frame(batch, {.stream = "stream-0", .has_failed = true});
+  append_batched_frame(batch, {"stream-1", grid::encode_binary_frame(network.make_frame("stream-1", snapshot_id_))});
+  EXPECT_EQ(post_batch(batch + "- stream-2\n").status, 202);
+  EXPECT_EQ(read_estimate().at("missing_streams"), Json({"stream-0", "stream-2"}));
+  EXPECT_LT(simulation.get_time_ms() - snapshot_id_, 100);
+  const Exchange& exchange = post_batch("- stream-9\n");
+  EXPECT_EQ(exchange.status, 400);
+  EXPECT_THAT(exchange.body, HasSubstr("unknown stream"));
+}
+
 TEST_F(FrameBatchTest, MalformedBatchDeliversNothing) {
   std::string excess_frames;
   for (std::size_t index = 0; index < kMaxFramesPerBatch; ++index) {

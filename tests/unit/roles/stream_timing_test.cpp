@@ -57,6 +57,35 @@ TEST_F(StreamTimingTest, WaitsForLateAndJitteringStreams) {
   }
 }
 
+TEST_F(StreamTimingTest, PromptStreamThatFailsDelaysOnlyOneSnapshotToTheCutoff) {
+  start_cluster();
+  for (int count = 0; count < 300; ++count) {
+    run_snapshot();
+  }
+  // The peak delay has decayed from 950 to 211 ms.
+  for (const Duration minimum_wait : {cluster.cutoffs.inputs, 470ms, 470ms, 0ms}) {
+    expect_estimate_without_last_stream(run_snapshot(2), minimum_wait);
+  }
+}
+
+TEST_F(StreamTimingTest, UsesTheNextFrameOfAJitteringStreamThatMissedASnapshot) {
+  start_cluster();
+  run_delayed_snapshot({0ms, 0ms, 600ms});
+  run_snapshot();
+  run_snapshot(2);
+  expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 900ms}), 900ms + kPromptWait);
+}
+
+TEST_F(StreamTimingTest, DeclaredFailureDelaysNothingAndAppliesToOneSnapshot) {
+  start_cluster();
+  expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 800ms}), 800ms + kPromptWait);
+  const SnapshotId snapshot_id = begin_snapshot();
+  EXPECT_EQ(gateways.at("gateway-1")->declare_stream_failed(snapshot_id, "stream-2").status, IngestStatus::kAccepted);
+  send_frames(snapshot_id, 2);
+  expect_estimate_without_last_stream(wait_for_outcome(snapshot_id), 0ms);
+  expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 800ms}), 800ms + kPromptWait);
+}
+
 TEST_F(StreamTimingTest, UsesABurstOfFramesThatExtendsBeyondTheInputCutoff) {
   start_cluster();
   expect_complete_estimate(run_delayed_snapshot({900ms, 945ms, 1000ms}), 1000ms + kPromptWait);
