@@ -109,8 +109,7 @@ void AreaRound::update_expectations() {
   HostContext& host = round_.host;
   const LoadShedding& shedding = host.view.get_load_shedding();
   StreamSet silent_streams =
-      host.streams.find_silent_streams(host.previous.get_manifest(), round_.topology, round_.snapshot_id,
-                                       std::bind_front(&RoundContext::check_time_reached, &round_));
+      host.streams.find_silent_streams(host.previous.get_manifest(), round_.topology, round_.snapshot_id);
   if (shedding_ && shedding_->shed_fraction() == shedding.shed_fraction() && inputs_.silent_streams == silent_streams) {
     return;
   }

@@ -7,10 +7,6 @@ namespace {
 
 // A stream that was absent from this many consecutive estimates is silent.
 constexpr std::uint32_t kSilentEstimateCount = 3;
-// Before that, it is awaited for twice its peak delay plus this.
-constexpr Duration kArrivalMargin{50};
-// Per frame. The peak starts at the input cutoff, so only a few hundred prompt frames in a row shorten the wait.
-constexpr double kPeakDelayDecay = 0.995;
 constexpr int kReportedStreamLimit = 100;
 
 }  // namespace
@@ -30,8 +26,6 @@ void StreamMonitor::record_arrivals(const FrameNotice& notice, std::int64_t time
       if (notice.snapshot_id() > arrivals.snapshot_id) {
         arrivals.snapshot_id = notice.snapshot_id();
         arrivals.delay = delay;
-        arrivals.peak_delay = std::max<FractionalDuration>(
-            kPeakDelayDecay * arrivals.peak_delay.value_or(cluster_.cutoffs.inputs), delay);
       }
       if (delay <= cluster_.cutoffs.inputs) {
         arrivals.timely_time_ms = std::max(arrivals.timely_time_ms, notice.snapshot_id() + delay.count());
@@ -67,8 +61,7 @@ StreamMonitor::Arrivals StreamMonitor::get_arrivals(const PlannedTopology& topol
 }
 
 StreamSet StreamMonitor::find_silent_streams(const Manifest& previous, const PlannedTopology& topology,
-                                             SnapshotId snapshot_id,
-                                             const std::function<bool(std::int64_t)>& check_time_reached) const {
+                                             SnapshotId snapshot_id) const {
   StreamSet streams;
   if (const auto model = models_.find(topology.model_version);
       model != models_.end() && model->second.failed_streams.contains(snapshot_id)) {
@@ -76,15 +69,11 @@ StreamSet StreamMonitor::find_silent_streams(const Manifest& previous, const Pla
   }
   for (const Manifest::AbsentStream& absent : previous.absent_streams()) {
     const std::optional<Index> stream = find_stream(*topology.directory, absent.name());
-    if (!stream || absent.estimate_count() == 0) {
+    if (!stream || absent.estimate_count() < kSilentEstimateCount) {
       continue;
     }
     if (const Arrivals arrivals = get_arrivals(topology, *stream);
-        arrivals.timely_time_ms < previous.snapshot_id() && arrivals.due_snapshot_id != snapshot_id &&
-        (absent.estimate_count() >= kSilentEstimateCount ||
-         (arrivals.peak_delay &&
-          check_time_reached(snapshot_id +
-                             std::chrono::ceil<Duration>((2 * *arrivals.peak_delay) + kArrivalMargin).count())))) {
+        arrivals.timely_time_ms < previous.snapshot_id() && arrivals.due_snapshot_id != snapshot_id) {
       streams.insert(*stream);
     }
   }

@@ -4,9 +4,8 @@
 //
 // Only a published manifest makes a stream silent, so a host that is cut off from the gateways cannot mistake
 // its own failure for that of the streams. A frame before the input cutoff ends the silence, even if it was too late to
-// use. A stream that skips snapshots regularly is awaited in the one for which it is due. Until it is silent, an absent
-// stream is awaited only for twice as long as its slowest recent frame took. A source may also declare a stream as
-// failed.
+// use. A stream that skips snapshots regularly is awaited in the one for which it is due. A source may also declare a
+// stream as failed for one snapshot.
 
 #include <set>
 #include <unordered_map>
@@ -28,10 +27,9 @@ class StreamMonitor {
   // Lets the arrivals under this topology's model count under the next model too.
   void record_topology(const PlannedTopology& topology);
 
-  // In both, `previous` is the manifest of the newest published estimate. `check_time_reached` takes a cluster time.
+  // In both, `previous` is the manifest of the newest published estimate.
   [[nodiscard]] StreamSet find_silent_streams(const Manifest& previous, const PlannedTopology& topology,
-                                              SnapshotId snapshot_id,
-                                              const std::function<bool(std::int64_t)>& check_time_reached) const;
+                                              SnapshotId snapshot_id) const;
   // `frameless_streams` are those for which the host knows no frame of the manifest's snapshot. Gateways
   // delay the sources of shed feeders, so a stream that has ever delivered is counted only if it is in
   // `expected_streams`.
@@ -43,14 +41,10 @@ class StreamMonitor {
                    Duration input_cutoff, NodeReport& node_report) const;
 
  private:
-  using FractionalDuration = std::chrono::duration<double, std::milli>;
-
   struct Arrivals {
     // Of the newest frame.
     SnapshotId snapshot_id = 0;
     Duration delay{0};
-    // The decaying maximum of all delays. Empty without a frame.
-    std::optional<FractionalDuration> peak_delay;
     // The arrival of the last frame that preceded its input cutoff.
     std::int64_t timely_time_ms = 0;
     // The newest snapshot with such a frame, and the one that follows it at the same interval as it followed the last.

@@ -24,8 +24,7 @@ TEST(StreamMonitorTest, ShedStreamBecomesSilentOnlyIfItHasNeverDelivered) {
     manifest.set_snapshot_id(snapshot_id);
     monitor.add_absent_streams(previous, topology, {0, 1, 2}, {0}, manifest);
   }
-  EXPECT_THAT(monitor.find_silent_streams(manifest, topology, 12'000, [](std::int64_t) { return false; }),
-              testing::UnorderedElementsAre(0, 1));
+  EXPECT_THAT(monitor.find_silent_streams(manifest, topology, 12'000), testing::UnorderedElementsAre(0, 1));
 }
 
 }  // namespace

@@ -57,17 +57,6 @@ TEST_F(StreamTimingTest, WaitsForLateAndJitteringStreams) {
   }
 }
 
-TEST_F(StreamTimingTest, PromptStreamThatFailsDelaysOnlyOneSnapshotToTheCutoff) {
-  start_cluster();
-  for (int count = 0; count < 300; ++count) {
-    run_snapshot();
-  }
-  // The peak delay has decayed from 950 to 211 ms.
-  for (const Duration minimum_wait : {cluster.cutoffs.inputs, 470ms, 470ms, 0ms}) {
-    expect_estimate_without_last_stream(run_snapshot(2), minimum_wait);
-  }
-}
-
 TEST_F(StreamTimingTest, UsesTheNextFrameOfAJitteringStreamThatMissedASnapshot) {
   start_cluster();
   run_delayed_snapshot({0ms, 0ms, 600ms});
