@@ -68,7 +68,7 @@ paths:
   /v1/snapshots/{snapshot_id}/streams:
     post:
       operationId: postFrames
-      summary: Send the frames of up to 1,024 streams, each after a line "SIZE STREAM"
+      summary: Send the frames of up to 1,024 streams, each after a line "SIZE STREAM"; "- STREAM" declares a failure
       security:
         - token: [ingest]
       parameters:

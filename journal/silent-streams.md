@@ -50,7 +50,7 @@ Under field conditions the three waits of a second per outage are the whole p99,
 | Silent after one absence | A meter that is always 800 ms late would lose its next frame after each single dropout. Not built |
 | A learned timeout from the first snapshot on | A prototype halved the waits, but a healthy stream that is late once loses its frame |
 | The cutoff once, then twice its last delay plus 50 ms, then silent | Built first. A review showed that a jittering stream (600, 600, 0 ms, absent, 600 ms) lost a punctual frame, and so did any late stream after a host's restart. I had changed the simulator's check to allow that, which should have warned me |
-| The same with a peak delay that starts at the cutoff and decays by 0.5% per frame | Added in ADDED, removed in REMOVED. It passes that case and the unchanged checks. In virtual time, a prompt stream that fails after 300 frames caused waits of 950, 470 and 470 ms. But one that returns over twice as late as before still loses a punctual frame, to shorten a wait that is within the deadline |
+| The same with a peak delay that starts at the cutoff and decays by 0.5% per frame | Added in `48d91058`, removed in `bd7895f7`. It passes that case and the unchanged checks. In virtual time, a prompt stream that fails after 300 frames caused waits of 950, 470 and 470 ms. But one that returns over twice as late as before still loses a punctual frame, to shorten a wait that is within the deadline |
 | **The source declares the failure, with a line in a batch** | Chosen. An empty frame also ends the wait, but hides the failure from `missing_streams`. Inferring it from what a batch omits would be a guess, since sources split their streams freely |
 
 So an undeclared failure still delays three snapshots, and a declared one none.
