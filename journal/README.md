@@ -27,6 +27,10 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Groups and accuracy](groups-and-accuracy.md)
 - [Leads in the estimator](estimator-leads.md)
 - [Calibration: the method](calibration.md)
+- [Outages as hypotheses across feeders](outage-hypotheses.md)
+- [Error bars that cover a lone voltmeter's fault](lone-voltmeters.md)
+- [A prior on ties between sources](tie-prior.md)
+- [Known issues of the estimator and the calibration that are limits](estimator-limits.md)
 
 ## Phases and models
 
@@ -35,6 +39,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Reading and writing datasets](input-formats.md)
 - [Which element of a new model keeps a switch state](model-identity.md)
 - [Replacing the network model live](model-activation.md)
+- [The estimator per phase](per-phase-estimator.md)
 
 ## Alarms
 
@@ -43,6 +48,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Unconfirmed alarms and unreported openings](unconfirmed-alarms.md)
 - [Causes of alarms in the topology version](kept-causes.md)
 - [Fewer alarms than release 0.2.0 behind wrong taps](fewer-alarms-behind-wrong-taps.md)
+- [The cost of alarms](alarm-cost.md)
 
 ## Telemetry
 
@@ -54,6 +60,8 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Reading the point map, and checking it](point-map.md)
 - [What a device's value means](signal-meaning.md)
 - [Lost telemetry](lost-telemetry.md)
+- [A gateway's telemetry is a role](telemetry-role.md)
+- [The telemetry thread's time, and the wait for omitted values](telemetry-speed.md)
 
 ## The protocol
 
@@ -75,6 +83,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Publishing without the newest store](unavailable-plans.md)
 - [Calibration on a cluster](live-calibration.md)
 - [Learned tolerances on a cluster](live-tolerances.md)
+- [Readers never affect the record](readers-and-the-record.md)
 
 ## Storage and consensus
 
@@ -103,6 +112,9 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Gateway memory and the first snapshot](gateway-memory-and-startup.md)
 - [The stall of ten seconds](ten-second-stall.md)
 - [The final figures of 0.2.0](final-figures.md)
+- [The cost of the table of hypotheses](hypothesis-table-speed.md)
+- [The data path](data-path.md)
+- [The cost of an idle etcd, and of the stores](idle-cost.md)
 
 ## Scale
 
@@ -112,6 +124,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [A coordinator for 4 million buses on one core](compiled-model.md)
 - [Replaying 4 million buses from many processes](distributed-replay.md)
 - [A network of any size that fits the gateway's memory](large-network-downloads.md)
+- [Autonomous areas](autonomous-areas.md)
 
 ## Interfaces and operation
 
