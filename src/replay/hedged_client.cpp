@@ -21,6 +21,8 @@ constexpr const char* kProbeTarget = "/readyz";
 // 404 is the answer for a snapshot that is not yet decided.
 bool is_permanent_error(int status) { return status < 500 && status != 404 && status != 408 && status != 429; }
 
+std::string_view remove_port(std::string_view url) { return url.substr(0, url.rfind(':')); }
+
 std::int64_t read_unix_time_ms() { return std::chrono::system_clock::now().time_since_epoch() / protocol::Duration(1); }
 
 }  // namespace
@@ -148,8 +150,13 @@ void HedgedClient::replace_gateway(std::size_t gateway_index) {
   const auto active = std::ranges::find(active_gateways_, gateway_index);
   if (active == active_gateways_.end()) return;
   spare_gateways_.push_back(gateway_index);
-  *active = spare_gateways_.front();
-  spare_gateways_.pop_front();
+  const std::size_t other_index =
+      gateway_index == active_gateways_.front() ? active_gateways_.back() : active_gateways_.front();
+  const auto spare = std::ranges::min_element(spare_gateways_, {}, [&](std::size_t index) {
+    return remove_port(gateways_[index].url) == remove_port(gateways_[other_index].url);
+  });
+  *active = *spare;
+  spare_gateways_.erase(spare);
 }
 
 }  // namespace gridse::replay

@@ -3,7 +3,8 @@
 // Sends each idempotent request to two gateways at once, and reports the first success.
 //
 // A copy that fails is repeated until the call has a result. If the cluster has more than two gateways, one that is
-// unreachable or unavailable is replaced by the next. Both copies are sent even if the first succeeds at once.
+// unreachable or unavailable is replaced by the next, if possible on another host than the other copy's.
+// Both copies are sent even if the first succeeds at once.
 // The connections to a gateway that returns are opened between snapshots, a few at a time.
 //
 // First copies alternate between the gateways, and a burst of calls sends all of them before any second copy. So each

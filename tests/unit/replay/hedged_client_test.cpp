@@ -34,6 +34,25 @@ TEST_F(HedgedClientTest, SendsRequestsConcurrentlyAgainAfterGatewayReturns) {
   run_until([&] { return pending_responders.size() == kRequestCount; });
 }
 
+TEST_F(HedgedClientTest, ReplacesAGatewayWithOneOnAnotherHostThanTheOtherCopy) {
+  client::ClusterAccess access{.period = net::milliseconds(100)};
+  std::deque<net::HttpServer> servers;
+  std::optional<std::size_t> replacement_index;
+  for (const char* host : {"127.0.0.1", "127.0.0.2", "127.0.0.1", "127.0.0.3"}) {
+    const auto handle_request = [&, index = servers.size()](const net::HttpRequest& /*request*/,
+                                                            const std::shared_ptr<net::HttpResponder>& responder) {
+      if (index > 1) replacement_index = index;
+      responder->send_response({.status = index == 1 ? 503 : 404});
+    };
+    const net::HttpServer& server = servers.emplace_back(loop_, net::HttpServerOptions{{host, 0}}, handle_request);
+    access.gateway_urls.push_back("http://" + net::format_address({host, server.get_port()}));
+  }
+  HedgedClient client(loop_, access, net::kTestTimeout);
+  client.send_request({.target = "/"}, 2 * net::kTestTimeout, [](const CallResult&) {});
+  run_until([&] { return replacement_index.has_value(); });
+  EXPECT_EQ(replacement_index, 3);
+}
+
 TEST_F(HedgedClientTest, ReopensOnlyAFewConnectionsAtATime) {
   constexpr std::size_t kConnectionCount = 64;
   std::vector<std::shared_ptr<net::HttpResponder>> probes;
