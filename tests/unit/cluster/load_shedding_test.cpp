@@ -66,13 +66,14 @@ TEST(LoadSheddingTest, FailedRecoveryIsNotRepeatedUnderTheSameLoad) {
 TEST(LoadSheddingTest, ConvergesToTimelyCommitsAndEndsWithTheFirstFastSnapshot) {
   LoadShedding state;
   Duration work(0);
-  for (int index = 0; index < 25; ++index) {
+  for (int index = 0; index < 125; ++index) {
     work = Duration(static_cast<int>(800 + (1600 * (1 - state.shed_fraction()))));
     const bool is_late = work > Cutoffs().commit;
     state = update_load_shedding(
         state,
         {.busy_duration = std::min(work, Cutoffs().commit), .is_unfinished = is_late, .was_interrupted = is_late}, {});
-    EXPECT_TRUE(index < 3 || !is_late) << index;
+    // After 30 timely snapshots the full load is tried again, which costs two.
+    EXPECT_EQ(is_late, index == 0 || index % 32 == 1 || index % 32 == 2) << index;
   }
   EXPECT_NEAR(work.count(), 1175, 75);
   EXPECT_EQ(update_load_shedding(state, {.busy_duration = Duration(100)}, {}).shed_fraction(), 0);
