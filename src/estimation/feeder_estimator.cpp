@@ -186,6 +186,16 @@ Mixture mix_hypotheses(const FeederModel& model, const FeederPass& pass, std::sp
   return compute_mixture(model, weigh_with_borders(model, std::move(*table), zones, correction), zones, correction);
 }
 
+// `suspicion` is that of the feeder's first zone.
+void add_feeder_evidence(const FeederModel& model, std::span<const ZoneSolution> solutions,
+                         const std::optional<Suspicion>& suspicion, Evidence& evidence) {
+  if (!suspicion) add_factor_evidence(solutions, evidence);
+  evidence.count_feeder(suspicion == Suspicion{SuspectReason::kResiduals});
+  // An open conductor defeats the linearization.
+  if (model.is_per_phase() && suspicion == Suspicion{SuspectReason::kLinearization})
+    evidence.discount_distorted_feeders();
+}
+
 }  // namespace
 
 FeederEstimator::FeederEstimator(std::shared_ptr<const grid::FeederPlan> plan, const EstimatorOptions& options)
@@ -288,8 +298,7 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
     if (reports_weights_) append_row_weights(solution, result.row_weights);
   }
   list_zero_sensors(model_->tree, get_plan(), pass.readings, result.zones);
-  if (!solutions.empty() && !suspicions[0]) add_factor_evidence(solutions, result.evidence);
-  if (!solutions.empty()) result.evidence.count_feeder(suspicions[0] == Suspicion{SuspectReason::kResiduals});
+  if (!solutions.empty()) add_feeder_evidence(*model_, solutions, suspicions[0], result.evidence);
   return result;
 }
 

@@ -1,10 +1,12 @@
 """The per-phase estimate under noise, field conditions and unreported events."""
 
 import copy
+import itertools
 
 import numpy as np
 import pytest
 
+from imported_models import BASES, FEEDER, import_model, write_circuit
 from phase_cases import PhaseCase, add_noise, index_elements, read_document, set_exact_readings
 
 SMALL_SCALE = "--scale=0.015"
@@ -53,6 +55,29 @@ def select_loaded_line(phase_case, network, seed):
     return changed, lines[np.random.default_rng(seed).integers(len(lines))]
 
 
+def keep_tenth_of_voltmeters(network, seed):
+    """Keeps all phasor sensors."""
+    random = np.random.default_rng(seed)
+    sensors = network["data"]["asym_voltage_sensor"]
+    sensors[:] = [sensor for sensor in sensors if any(sensor["u_angle_measured"] or []) or random.random() < 0.1]
+
+
+def estimate_open_conductors(phase_case, network, open_conductors, seed):
+    true_network, line = select_loaded_line(phase_case, network, seed)
+    wiring = {"terminals": [[1, 2, 3], [1, 2, 3]], "open": [open_conductors, []]}
+    true_network["gridse"]["wiring"][str(line["id"])] = wiring
+    return estimate_event(phase_case, network, true_network, seed), line
+
+
+def estimate_bad_joint(phase_case, network, seed):
+    """The joint drops 0.03 pu in the wire with the largest current, and has the same resistance in the others."""
+    true_network, line = select_loaded_line(phase_case, network, seed)
+    flows = index_elements(phase_case.solve_power_flow(network))
+    resistance = 0.03 * max(flows[line["from_node"]]["u"]) / max(flows[line["id"]]["i_from"])
+    line |= {name: line[name] + resistance for name in ("r1", "r0")}
+    return estimate_event(phase_case, network, true_network, seed)
+
+
 def test_error_is_close_to_that_of_centralized_least_squares(phase_case):
     generate_preset(phase_case, "--scale=0.1", "--snapshots=3", "--snapshot-step=200")
     centralized = phase_case.estimate_generated("--converge", "--keep-bad-data")
@@ -85,11 +110,41 @@ def test_gross_error_is_rejected_on_its_own_phase(phase_case, network):
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("open_conductors", [[2], [1, 2, 3]], ids=["one_phase", "all_phases"])
 def test_unreported_opening_misleads_nobody(phase_case, network, open_conductors, seed):
-    true_network, line = select_loaded_line(phase_case, network, seed)
-    wiring = {"terminals": [[1, 2, 3], [1, 2, 3]], "open": [open_conductors, []]}
-    true_network["gridse"]["wiring"][str(line["id"])] = wiring
-    estimate = estimate_event(phase_case, network, true_network, seed)
+    estimate, line = estimate_open_conductors(phase_case, network, open_conductors, seed)
     assert estimate.is_suspect[estimate.node_ids == line["to_node"]].all()
+    assert estimate.count_misleading_values() == 0
+
+
+@pytest.mark.parametrize("seed", [1, 9, 18])
+def test_outage_of_one_metered_load_in_each_phase_is_suspect(phase_case, network, seed):
+    keep_tenth_of_voltmeters(network, seed)
+    estimate, line = estimate_open_conductors(phase_case, network, [1, 2, 3], seed)
+    assert estimate.is_suspect[estimate.node_ids == line["to_node"]].all()
+    assert estimate.count_misleading_values() == 0
+
+
+def test_open_phase_is_not_learned_as_a_tolerance(phase_case, network):
+    keep_tenth_of_voltmeters(network, seed=8)
+    estimate, _ = estimate_open_conductors(phase_case, network, [1], seed=8)
+    assert estimate.report["tolerances"]["instrument"] < 0.005
+    assert estimate.count_misleading_values() == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backfed load's low power does not support an outage")
+def test_open_phase_above_load_meters_misleads_nobody(phase_case, network):
+    keep_tenth_of_voltmeters(network, seed=3)
+    estimate, _ = estimate_open_conductors(phase_case, network, [1], seed=3)
+    assert estimate.count_misleading_values() == 0
+
+
+JOINT_PER_WIRE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no joint hypothesis has several wires")
+
+
+@pytest.mark.parametrize("seed", [12, 29, pytest.param(21, marks=JOINT_PER_WIRE)])
+def test_error_bars_of_all_phases_cover_a_joint_above_a_rejected_voltage(phase_case, network, seed):
+    keep_tenth_of_voltmeters(network, seed)
+    estimate = estimate_bad_joint(phase_case, network, seed)
+    assert estimate.get_rejected_channels()
     assert estimate.count_misleading_values() == 0
 
 
@@ -138,6 +193,30 @@ def test_lateral_on_another_phase_misleads_nobody(phase_case, network):
         [[phase], _] = wirings[str(line_id)]["terminals"]
         true_network["gridse"]["wiring"][str(line_id)]["terminals"][0] = [phase % 3 + 1]
         assert estimate_event(phase_case, network, true_network, seed=1).count_misleading_values() == 0
+
+
+def build_ring_circuit(bus_count):
+    """Returns two feeders of one busbar, with single-phase loads and a closed tie between their ends."""
+    commands = [FEEDER.partition("new line.trunk")[0]]
+    for feeder in "ab":
+        buses = ["head", *(f"{feeder}{number}" for number in range(1, bus_count + 1))]
+        for number, (parent, bus) in enumerate(itertools.pairwise(buses), 1):
+            phase = number % 3 + 1
+            commands.append(f"new line.{bus} bus1={parent} bus2={bus} linecode=three length=0.7 units=km")
+            commands.append(f"new load.{bus} bus1={bus}.{phase} phases=1 kv=7.2 kw={120 + 60 * phase} kvar=60")
+    commands.append(f"new line.tie bus1=a{bus_count} bus2=b{bus_count} linecode=three length=0.7 units=km")
+    return "\n".join([*commands, BASES])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the table has no hypotheses for ties between feeders")
+def test_opening_of_a_ring_of_two_feeders_misleads_nobody(phase_case, gridse_binary, tmp_path):
+    model = import_model(gridse_binary, write_circuit(tmp_path, build_ring_circuit(10)), tmp_path)
+    network = phase_case.add_sensors(model.path, "--seed=77")
+    true_network = copy.deepcopy(network)
+    index_elements(true_network["data"])[model.get_id("Line.a10")]["from_status"] = 0
+    truth = phase_case.solve_power_flow(true_network)
+    set_exact_readings(network, truth)
+    assert phase_case.estimate_network(network, truth, "--zone-size=6").count_misleading_values() == 0
 
 
 def test_wrong_tap_is_named(phase_case, network):

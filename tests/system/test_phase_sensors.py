@@ -101,6 +101,18 @@ def test_current_sensor_fits(phase_case, model, measured, angle_type):
     assert_fits(phase_case.estimate_network(network, truth, "--zone-size=3"), 1, "i_residual", 0.01)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the table has one tree per phase")
+def test_exact_flows_of_a_coil_between_phases_are_no_sensor_fault(phase_case, model, measured):
+    network, truth = measured
+    network["data"]["asym_power_sensor"].append(
+        {"id": 1, "measured_object": model.get_id("Transformer.open_ab"), "measured_terminal_type": BRANCH_FROM}
+        | {"power_sigma": 2e3}
+    )
+    set_exact_readings(network, truth)
+    causes = phase_case.estimate_network(network, truth).report["causes"]
+    assert [cause for cause in causes if cause["kind"] == "sensor_fault"] == []
+
+
 def test_power_of_a_node_replaces_the_meters_of_its_loads_between_phases(phase_case, model, measured):
     network, truth = measured
     node = index_elements(truth)[model.get_id("plant")]

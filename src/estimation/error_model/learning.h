@@ -13,6 +13,7 @@ namespace gridse::estimation {
 struct Evidence {
   static constexpr std::size_t kSumsPerTolerance = 6;
   static constexpr std::size_t kSumsPerSet = kSumsPerTolerance * grid::kToleranceCount;
+  static constexpr double kFeedersPerSubstation = 16;
 
   // The trusted set, the suspect set, and the feeders that have suspect residuals minus the other feeders.
   std::array<double, (2 * kSumsPerSet) + 1> sums{};
@@ -21,6 +22,8 @@ struct Evidence {
   void add_zone(grid::Tolerance tolerance, double observed, double expected, double information,
                 bool is_suspect = false);
   void count_feeder(bool has_suspect_residuals) { sums.back() += has_suspect_residuals ? 1 : -1; }
+  // A wrong factor explains the suspect residuals of the other feeders of its substation. They are no tolerance.
+  void discount_distorted_feeders() { sums.back() -= kFeedersPerSubstation; }
   void operator+=(const Evidence& other) { std::ranges::transform(sums, other.sums, sums.begin(), std::plus()); }
   bool operator==(const Evidence&) const = default;
 };

@@ -1,6 +1,7 @@
 #include "estimation/hypotheses/weighing.h"
 
 #include <deque>
+#include <map>
 
 #include "estimation/hypotheses/outages.h"
 #include "estimation/hypotheses/priors.h"
@@ -48,6 +49,7 @@ class HypothesisScorer {
                          .outage_node = outage.node,
                          .has_zero_reading = outages.has_zero_reading[outage.node]});
     }
+    if (model_.is_per_phase()) add_ganged_openings();
     std::vector<bool> is_tested(table_.nodes.size());
     for (const TableTie& tie : table_.ties) {
       if (tie.other_node != kNoIndex) add_loop_changes(tie, is_tested);
@@ -76,6 +78,29 @@ class HypothesisScorer {
   void add_change(const ScoredCandidate& score, TopologyChange change) {
     change.log_odds = score.log_evidence - origin_;
     scores_.emplace_back(score, std::move(change));
+  }
+
+  // A switch opens all wires of its branch at the prior odds of one. Each wire has a tree of its own, so their
+  // likelihood ratios multiply. The outages of the wires share the odds of that hypothesis equally.
+  void add_ganged_openings() {
+    std::map<Id, std::vector<double*>> wire_log_odds;
+    for (auto& [score, change] : scores_) {
+      if (change.open_id) wire_log_odds[*change.open_id].push_back(&change.log_odds);
+    }
+    std::erase_if(wire_log_odds, [](const auto& entry) { return entry.second.size() < 2; });
+    std::map<Id, std::size_t> wire_counts;
+    for (const TableNode& node : table_.nodes) {
+      if (node.branch != nullptr && node.is_energized && wire_log_odds.contains(node.branch->id))
+        ++wire_counts[node.branch->id];
+    }
+    const double log_prior = compute_logarithm(kOpeningOdds);
+    for (const auto& [id, wires] : wire_log_odds) {
+      // A wire whose outage the readings refute has no score.
+      if (wires.size() < wire_counts[id]) continue;
+      double log_share = log_prior - compute_logarithm(static_cast<double>(wires.size()));
+      for (const double* log_odds : wires) log_share += *log_odds - log_prior;
+      for (double* log_odds : wires) *log_odds = add_logarithms(*log_odds, log_share);
+    }
   }
 
   void add_openings(const Explanation& explanation, std::vector<Hypothesis> openings, std::optional<Id> closed_id) {

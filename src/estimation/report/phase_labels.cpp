@@ -4,6 +4,7 @@
 
 #include "estimation/error_model/constants.h"
 #include "estimation/hypotheses/priors.h"
+#include "estimation/report/alternatives.h"
 #include "grid/couplings.h"
 
 namespace gridse::estimation {
@@ -11,8 +12,6 @@ namespace {
 
 // Of each of the five wrong orders of three phases.
 constexpr double kWrongOrderOdds = 1e-3;
-// In pu. A larger error of a voltage is not that of a joint or a tap.
-constexpr double kLargestCommonError = 0.15;
 constexpr double kSmallestCommonChiSquare = 4;
 
 // What one phase of a sensor delivered, and what the estimate gives for that phase.
