@@ -122,7 +122,7 @@ On real processes, a log of 0.3.0 with a report and an entry, with and without a
 
 ## The last violations
 
-8 of seeds 0 to 9,999 failed at be16c547. With the following changes, none of 0 to 19,999 does at 7b5fb6d6. Seed 28977 was the only violation among the next 10,000.
+8 of seeds 0 to 9,999 failed at be16c547. With the following changes, none of 0 to 19,999 does at 7b5fb6d6. Each of the next two runs of 10,000 had one violation, 28977 and 39186.
 
 | Seeds | Cause | Fix |
 |---|---|---|
@@ -130,6 +130,7 @@ On real processes, a log of 0.3.0 with a report and an entry, with and without a
 | 8547 | The collector dropped an early sample even if it was invalid | It ends the hold |
 | 3268 | A fast clock's report was logged up to a period before its time, so the device's next one was older. Unknown is the designed output | The fault lasts until that time has passed, and the run waits for it. The checker is unchanged |
 | 28977 | A device repeats its state and switches in one millisecond, and the repetition is replayed. That equals a recloser | The checker exempted replays after equal times of two operations. It now counts a repetition too |
+| 39186 | **A product bug without any loss.** An unordered fetch left a withdrawal without a time. The merge with a paused gateway then appended that one's older record, which applied to the open snapshot | The withdrawal keeps the time of the record that it replaces |
 
 Each seed now ends with reports that no coordinator receives at first, which catches `no-resend` in 100 of 100 seeds. Of the other 20 planted bugs, 19 are caught within 100 seeds, and `checkpoint-forgets-order`
 within 400. The patch now applies to 9ed3f2d9. Its new `merge-by-progress` is the previous merge: it fails the six seeds above, but none of the first 2,000.

@@ -142,7 +142,8 @@ void Substitutes::merge_register(Index point, const HoldRegister& other) {
   } else if (!is_later(state, other) && was_current) {
     entry.required_progress_ms = std::max(entry.required_progress_ms, other.arrival_time_ms);
   } else if (!is_later(state, other)) {
-    state.records = {HoldRecord()};
+    // Its time keeps a later merge from reviving a value that this gateway has seen replaced.
+    state.records = {HoldRecord{.time_ms = state.records.back().time_ms}};
     state.device_time_ms = std::max(state.device_time_ms, other.device_time_ms);
     state.is_fetched |= other.is_fetched;
     state.sent_after_ms = std::max(state.sent_after_ms, other.sent_after_ms);

@@ -161,6 +161,23 @@ TEST_F(CollectorTest, CopiedWithdrawalReplacesAFetchedValueWithItsTime) {
   EXPECT_TRUE(frames_.empty());
 }
 
+// The other gateway was paused, and has read values 2 and 3 only after the snapshot's time.
+TEST_F(CollectorTest, MergeAfterAnUnorderedFetchDoesNotReviveAReplacedValue) {
+  start_collector("hold_s", "mq/t,20,V,60");
+  publish_payload(-1400, "1");
+  publish_payload(-500, "2");
+  collector_->get_statuses()[kBroker].mark_interrupted();
+  publish_payload(-300, "3", std::nullopt, /*is_retained=*/true);
+  advance_time(100);
+  collector_->get_substitutes().merge_register(
+      0, {.records = {{1, kSnapshotId - 1400, kSnapshotId - 1400}, {3, kSnapshotId + 70, kSnapshotId - 550}},
+          .arrival_time_ms = kSnapshotId + 70,
+          .known_until_ms = kSnapshotId + 70});
+  advance_time(3000);
+  EXPECT_THAT(frames_, ElementsAre(testing::Key(2000)));
+  EXPECT_EQ(get_values(2000).measured[0], 3);
+}
+
 // The other gateway was paused, and has read value 2 only after the snapshot's time.
 TEST_F(CollectorTest, MergeDoesNotReviveAValueForAnOpenSnapshot) {
   start_collector("hold_s", "mq/t,20,V,60");
