@@ -137,6 +137,13 @@ def test_open_phase_above_load_meters_misleads_nobody(phase_case, network):
     assert estimate.count_misleading_values() == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the factor of a suspect feeder keeps its weight")
+def test_open_phase_leaves_no_misleading_value_beside_its_suspect_zones(phase_case, network):
+    keep_tenth_of_voltmeters(network, seed=41)
+    estimate, _ = estimate_open_conductors(phase_case, network, [1], seed=41)
+    assert estimate.count_misleading_values() == 0
+
+
 JOINT_PER_WIRE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no joint hypothesis has several wires")
 
 
