@@ -143,6 +143,9 @@ TEST(AreasTest, TrafficPerNodeDoesNotGrowWithTheNetwork) {
     EXPECT_LE(peer_count, (role == "coordinator" ? kGrowth : 2) * small_peer_count) << role;
     EXPECT_LE(byte_count, (role == "area" || role == "coordinator" ? 2 * kGrowth : 2) * small_byte_count) << role;
   }
+  // Expected failure: K24 of docs/known-issues.md.
+  const double byte_ratio = find_peak_traffic(large, "area").back() / find_peak_traffic(small, "area").back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(byte_ratio, 2), "byte_ratio");
 }
 
 TEST(AreasTest, SwitchStoresAndLoadsOnlyTheChangedFeederOfAGroup) {
