@@ -53,12 +53,12 @@ the supervisor and the clients' file hold them too.
 
 ## A survivor's reboot while a site is gone
 
-With members A1, A2, B1, B2 and W, and A silent, B1 reboots. Two states look the same to B1, B2 and W:
+This still needs an operator, or `disks_never_restored`. With members A1, A2, B1, B2 and W, and A silent, B1 reboots. Two states look the same to B1, B2 and W:
 
 1. A was destroyed, and B1 has its own disk.
 2. A is only cut off from B2 and W. A1, A2 and B1 committed further records, and then B1's disk was restored from a copy taken before.
 
-Resuming is right in the first and loses acknowledged records in the second, and one old disk is within the fault model. So the first such reboot needs an operator, or `disks_never_restored`.
+Resuming is right in the first and loses acknowledged records in the second, and one old disk is within the fault model. So it is a stated limit.
 
 State 2 is impossible once A is shut out of every quorum.
 
@@ -68,10 +68,13 @@ State 2 is impossible once A is shut out of every quorum.
 | The survivors change the cluster ID by themselves after some minutes | Stops a cluster that publishes and has no spare, and a failure halfway, such as a full disk, needs the operator that it was to spare |
 | A member that shuts down in order leaves its log's position with the others | Safe only if it also gives up its boot record, so restarting all processes at once could need an operator. It does not cover a power loss |
 | The survivors stop voting when they lose each other | Safe only if no process is ever paused |
-| **`continue-without` already changes the cluster ID, so let it last** | The fork records its number of participants, and each keeps a file that says that nobody else has joined. All of them, with that file, may recover alone |
+| `continue-without` already changes the cluster ID, so let it last (96d05ccd) | The fork records its number of participants, and each keeps a file that says that nobody else has joined. All of them, with that file, may recover alone |
 
 Two members clear the file before another can join, so one old copy cannot hide a join. The first version cleared it only at an admission. A member that came back with an old copy then kept its file for good,
 and a second old copy, months later, would have completed the set. Now any serving member clears it when a peer's differs. A planted bug that never clears it fails 20 of 100 seeds of `simulate --consensus`; without it, 1,500 pass.
+
+**That option lost data, and is reverted.** An independent test ran a second `continue-without`, of B after the one of C. B was absent from that fork, so it kept its file, and so did an old copy of A's disk.
+The two resumed unattended, and an acknowledged estimate read as skipped. Their bytes equal those of a harmless history, so no rule on them can decide. The simulator's 1,500 seeds had not found it.
 
 ## Runs on real processes
 

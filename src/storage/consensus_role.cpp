@@ -276,12 +276,6 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     disk_.write_resume_positions(positions);
   }
 
-  std::uint64_t read_exclusive_cluster_id() override { return disk_.read_exclusive_cluster_id(); }
-
-  bool write_exclusive_cluster_id(std::uint64_t cluster_id) override {
-    return disk_.write_exclusive_cluster_id(cluster_id);
-  }
-
   bool record_plan(bool is_bootstrap) override {
     try {
       continuity_.invalidate_log();

@@ -16,7 +16,7 @@ void load_message_file(const std::filesystem::path& path, google::protobuf::Mess
     }
   }
 } catch (const InputError& error) {
-  spdlog::warn("continuing without a file: {}", error.what());
+  spdlog::warn("ignoring a file whose content can be recomputed: {}", error.what());
   message.Clear();
 }
 
@@ -24,7 +24,7 @@ bool save_message_file(const std::filesystem::path& path, const std::string& ser
   write_file_atomically(path, prepend_digest(serialized_message), {.is_private = true, .is_durable = true});
   return true;
 } catch (const std::system_error& error) {
-  spdlog::warn("cannot save a file: {}", error.what());
+  spdlog::warn("cannot save a file whose content can be recomputed: {}", error.what());
   return false;
 }
 

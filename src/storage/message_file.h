@@ -1,6 +1,6 @@
 #pragma once
 
-// A file that holds the SHA-256 digest of a message, and then the message. A node can do without it, so these
+// A file that holds the SHA-256 digest of a message, and then the message. Its contents can be recomputed, so these
 // functions log a failure instead of throwing.
 
 #include <google/protobuf/message.h>

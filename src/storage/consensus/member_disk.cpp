@@ -32,7 +32,6 @@ constexpr const char* kExclusionAcceptanceName = "continue-without.accepted";
 constexpr const char* kExclusionEffectName = "continue-without.effect";
 constexpr const char* kProgressName = "etcd.progress";
 constexpr const char* kResumesName = "etcd.resumes";
-constexpr const char* kExclusiveName = "etcd.exclusive";
 
 struct Progress {
   std::uint64_t applied_index = 0;
@@ -160,18 +159,6 @@ protocol::ResumePositions MemberDisk::read_resume_positions() const {
 
 void MemberDisk::write_resume_positions(const protocol::ResumePositions& positions) {
   save_message_file(directory_ / kResumesName, positions.SerializeAsString());
-}
-
-std::uint64_t MemberDisk::read_exclusive_cluster_id() const {
-  protocol::LogHistory history;
-  load_message_file(directory_ / kExclusiveName, history);
-  return history.cluster_id();
-}
-
-bool MemberDisk::write_exclusive_cluster_id(std::uint64_t cluster_id) {
-  protocol::LogHistory history;
-  history.set_cluster_id(cluster_id);
-  return save_message_file(directory_ / kExclusiveName, history.SerializeAsString());
 }
 
 void MemberDisk::mark_redundant() { set_marker(directory_ / kRedundantMarkerName, true); }

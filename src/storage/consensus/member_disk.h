@@ -6,7 +6,6 @@
 //   etcd.current       see log_continuity.h
 //   etcd.progress      the last applied index and time that the node saw, as a check on etcd-v2/
 //   etcd.resumes       a ResumePositions message, after its digest
-//   etcd.exclusive     ConsensusMessage.exclusive_cluster_id, after its digest
 //   etcd.unused        present from the agreement to create the cluster until the member first votes
 //   etcd.redundant     present while etcd-v2/ belongs to a member ID that release 0.1.0 removed or had not promoted
 //   etcd.corrupt/      the last etcd-v2/ that was replaced as corrupt
@@ -51,11 +50,6 @@ class MemberDisk {
   // An absent or corrupt file has no positions. The write ignores failures.
   [[nodiscard]] protocol::ResumePositions read_resume_positions() const;
   void write_resume_positions(const protocol::ResumePositions& positions);
-
-  // 0 if the file is absent or corrupt.
-  [[nodiscard]] std::uint64_t read_exclusive_cluster_id() const;
-  // Returns whether the write is durable.
-  bool write_exclusive_cluster_id(std::uint64_t cluster_id);
 
   void mark_redundant();
   void set_unused(bool is_unused);

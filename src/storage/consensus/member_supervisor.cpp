@@ -37,7 +37,6 @@ constexpr int kWithdrawalTicks = 100;
 MemberSupervisor::MemberSupervisor(MemberHost& host, std::string name, std::vector<std::string> member_names)
     : host_(host), view_(std::move(name), std::move(member_names)), state_(view_.get_state()) {
   *state_.mutable_resume_positions() = host_.read_resume_positions();
-  state_.set_exclusive_cluster_id(host_.read_exclusive_cluster_id());
   enter_waiting();
 }
 
@@ -294,8 +293,7 @@ void MemberSupervisor::propose_plan(const MemberReports& participants) {
 }
 
 void MemberSupervisor::adopt_plan(const RecoveryPlan& plan) {
-  if (set_exclusive_cluster_id(plan.is_exclusive() ? plan.history().cluster_id() : 0) &&
-      host_.record_plan(plan.is_bootstrap())) {
+  if (host_.record_plan(plan.is_bootstrap())) {
     *state_.mutable_plan() = plan;
     state_.set_can_resume(false);
     state_.mutable_log()->set_is_current(false);
@@ -307,14 +305,6 @@ void MemberSupervisor::adopt_plan(const RecoveryPlan& plan) {
   } else {
     withdraw_member();
   }
-}
-
-bool MemberSupervisor::set_exclusive_cluster_id(std::uint64_t cluster_id) {
-  if (cluster_id != state_.exclusive_cluster_id() && !host_.write_exclusive_cluster_id(cluster_id)) {
-    return false;
-  }
-  state_.set_exclusive_cluster_id(cluster_id);
-  return true;
 }
 
 void MemberSupervisor::start_planned_voter() {
@@ -401,13 +391,6 @@ void MemberSupervisor::cancel_barrier() {
 
 // A starting member may receive a copy of the leader's database, so the serving members check theirs first.
 void MemberSupervisor::admit_waiting_peers() {
-  // The peer is about to join, or has seen another member join while this one was absent.
-  const auto has_other_id = [this](const MemberReports::value_type& report) {
-    return report.second.exclusive_cluster_id() != state_.exclusive_cluster_id();
-  };
-  if (std::ranges::any_of(view_.get_reports(), has_other_id) && !set_exclusive_cluster_id(0)) {
-    return;
-  }
   std::vector<std::uint64_t> nonces;
   for (const auto& [name, message] : view_.select_waiting_members()) {
     nonces.push_back(message.nonce());

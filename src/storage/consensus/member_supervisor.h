@@ -79,9 +79,6 @@ class MemberHost {
   virtual protocol::ResumePositions read_resume_positions() { return {}; }
   // Ignores failures, because the other members have them too.
   virtual void write_resume_positions(const protocol::ResumePositions& /*positions*/) {}
-  virtual std::uint64_t read_exclusive_cluster_id() { return 0; }
-  // Durable. Returns false on failure.
-  virtual bool write_exclusive_cluster_id(std::uint64_t /*cluster_id*/) { return true; }
   // Returns what the stores have reported since this member last voted, or nothing while their replies are awaited.
   [[nodiscard]] virtual std::optional<AppliedPositions> get_store_positions() const { return AppliedPositions(); }
   // Durably ends the log's being current, and makes an empty log UNUSED if `is_bootstrap`. Returns false on failure.
@@ -148,8 +145,6 @@ class MemberSupervisor {
   void advance_plan();
   void propose_plan(const MemberReports& participants);
   void adopt_plan(const protocol::RecoveryPlan& plan);
-  // Returns false if the disk cannot be written.
-  bool set_exclusive_cluster_id(std::uint64_t cluster_id);
   void start_planned_voter();
   void start_etcd(StartOrder order);
   void stop_etcd();

@@ -55,17 +55,6 @@ bool is_new_cluster(const MemberReports& reports, std::size_t member_count) {
          (unused_count > 0 && unused_count + 1 == member_count && count_conditions(LogSummary::CORRUPT) == 1);
 }
 
-// Whether `reports` are of all members that have had their cluster ID.
-bool is_history_exclusive(const MemberReports& reports) {
-  const LogHistory& history = reports.begin()->second.log().history();
-  const auto is_exclusive = [&history](const ConsensusMessage& message) {
-    return message.exclusive_cluster_id() == history.cluster_id() &&
-           message.log().history().cluster_id() == history.cluster_id();
-  };
-  return !history.forks().empty() && history.forks().rbegin()->participant_count() == reports.size() &&
-         std::ranges::all_of(reports | std::views::values, is_exclusive);
-}
-
 // Returns the position up to which the two histories agree.
 LogPosition find_fork_position(const LogHistory& first, const LogHistory& second) {
   const auto get_id = [](const LogHistory::Fork& fork) { return fork.cluster_id(); };
@@ -128,8 +117,7 @@ bool can_force_recovery(const MemberReports& reports, std::size_t member_count) 
 
 bool can_recover_safely(const MemberReports& reports, std::size_t member_count) {
   const std::size_t absent_count = member_count - reports.size();
-  const bool has_enough_members =
-      absent_count == 0 || absent_count + 2 <= compute_quorum_size(member_count) || is_history_exclusive(reports);
+  const bool has_enough_members = absent_count == 0 || absent_count + 2 <= compute_quorum_size(member_count);
   return is_new_cluster(reports, member_count) ||
          (has_enough_members && count_logs(reports, is_log_lost) <= 1 && can_force_recovery(reports, member_count));
 }
@@ -161,9 +149,7 @@ RecoveryPlan plan_recovery(const MemberReports& reports, std::size_t member_coun
 
   const LogSummary& newest_log = candidates.front().message->log();
   *plan.mutable_history() = newest_log.history();
-  plan.set_is_exclusive(is_history_exclusive(reports));
   if (!can_recover_safely(reports, member_count)) {
-    plan.set_is_exclusive(true);
     auto& forks = *plan.mutable_history()->mutable_forks();
     // A fork that this log has no entry of is replaced. Its position may lie beyond the log's end.
     while (!forks.empty() && get_last_position(*forks.rbegin()) >= get_last_position(newest_log)) {
@@ -173,7 +159,6 @@ RecoveryPlan plan_recovery(const MemberReports& reports, std::size_t member_coun
     fork.set_cluster_id(generate_random_number());
     fork.set_last_term(newest_log.last_term());
     fork.set_last_index(newest_log.last_index());
-    fork.set_participant_count(reports.size());
     plan.mutable_history()->set_cluster_id(fork.cluster_id());
     // Old disks may lack many terms. Terms grow more slowly than the time in milliseconds, so a later recovery prefers
     // this history to those that it drops.

@@ -6,10 +6,6 @@
 // members, and at most one disk is empty, corrupt or old, then one of them has all such entries, and by Raft's log
 // comparison so does the newest log. That takes all of three members, or all but one of four or five.
 //
-// A forced recovery changes the cluster ID, which shuts the absent members out of every quorum. Until one of them
-// joins, its participants are therefore enough. Two of them record a join before it happens, so one old disk cannot
-// hide it (journal/sites.md).
-//
 // Exactly one quorum starts: the newest log, the second newest too if a member is absent, and any others. Even with the
 // absent member's vote, no leader can then be elected without a log that has every acknowledged entry. The voters start
 // in a new term, so an absent leader cannot commit on the strength of an acknowledgement that a disk has forgotten.

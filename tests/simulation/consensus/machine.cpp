@@ -129,14 +129,6 @@ LogSummary ConsensusMachine::read_log() {
   return log;
 }
 
-bool ConsensusMachine::write_exclusive_cluster_id(std::uint64_t cluster_id) {
-  if (is_disk_read_only_ || is_disk_full_) {
-    return false;
-  }
-  disk_.exclusive_cluster_id = cluster_id;
-  return true;
-}
-
 bool ConsensusMachine::record_plan(bool is_bootstrap) {
   if (is_disk_read_only_) {
     return false;

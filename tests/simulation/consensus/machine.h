@@ -15,7 +15,6 @@ struct ConsensusDisk {
   std::optional<RaftStorage> storage;
   protocol::LogHistory history;
   protocol::ResumePositions resume_positions;
-  std::uint64_t exclusive_cluster_id = 0;
   bool has_corrupt_log = false;
   bool has_corrupt_database = false;  // etcd exits when it starts.
   bool has_current_marker = false;
@@ -55,8 +54,6 @@ class ConsensusMachine final : private storage::MemberHost {
   void write_resume_positions(const protocol::ResumePositions& positions) override {
     disk_.resume_positions = positions;
   }
-  std::uint64_t read_exclusive_cluster_id() override { return disk_.exclusive_cluster_id; }
-  bool write_exclusive_cluster_id(std::uint64_t cluster_id) override;
   bool record_plan(bool is_bootstrap) override;
   void start_etcd(const storage::StartOrder& order) override;
   void stop_etcd() override;

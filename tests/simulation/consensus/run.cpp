@@ -57,10 +57,6 @@ class ConsensusRun {
       test_process_restart();
     }
     restore_health();
-    if (!cluster_.are_disks_never_restored && member_count_ != 4 && random_.draw_bernoulli(0.3)) {
-      test_reboots_after_exclusion();
-      restore_health();
-    }
     test_lasting_fault();
     restore_health();
     cluster_.checker.check_final_log(machines_[wait_for_commit_by_leader()].get_disk().storage->log);
@@ -210,47 +206,6 @@ class ConsensusRun {
       wait_until([&] { return machines_[indices[1]].run_printed_command(); }, kOutageLimit, "a printed command");
     }
     expect_commit(kOutageLimit);
-  }
-
-  // After one command, a bare quorum reboots unattended. Once the others have joined, a copy from before that must not
-  // let it continue alone.
-  void test_reboots_after_exclusion() {
-    const std::vector<int> indices = draw_members(member_count_);
-    const std::vector<int> survivors(indices.begin(), indices.begin() + (member_count_ / 2) + 1);
-    const std::vector<int> excluded(indices.begin() + std::ssize(survivors), indices.end());
-    ConsensusMachine& restored = machines_[survivors.front()];
-    const auto wait_until_serving = [this](const std::vector<int>& members) {
-      wait_until([&] { return std::ranges::all_of(members, [this](int i) { return machines_[i].is_serving(); }); },
-                 kOutageLimit, "the members to vote");
-    };
-    const auto reboot_survivors = [&](const std::vector<int>& rebooted, std::optional<ConsensusDisk> old_disk) {
-      cut_power(rebooted);
-      if (old_disk) {
-        restored.replace_disk(*std::move(old_disk));
-      }
-      cluster_.simulation.run_for(2s);
-      start_processes(rebooted);
-      cluster_.simulation.run_for(2s);
-    };
-    cut_power(excluded);
-    reboot_survivors(survivors, std::nullopt);
-    wait_until([&] { return restored.run_printed_command(); }, kOutageLimit, "a printed command");
-    wait_until_serving(survivors);
-    const ConsensusDisk copy = restored.get_disk();
-    for (int count = 0; count < 2; ++count) {
-      expect_commit(kOutageLimit);
-      reboot_survivors({survivors.begin(), survivors.begin() + random_.draw_integer(1, std::ssize(survivors))},
-                       count == 0 ? std::optional(copy) : std::nullopt);
-      wait_until_serving(survivors);
-    }
-    cluster_.log.increment_counter("reboot: unattended after an exclusion");
-    restore_health();
-    cut_power({survivors.begin() + 1, survivors.end()});
-    cluster_.simulation.run_for(2s);
-    expect_commit(kOutageLimit);
-    cut_power(excluded);
-    reboot_survivors(survivors, copy);
-    cluster_.simulation.run_for(5s);
   }
 
   // A minority is down, and the processes of some of the others restart.

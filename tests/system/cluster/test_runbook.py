@@ -140,9 +140,6 @@ def restart_after_power_loss(site):
 
     site.run_gridse(*wait_until(find_command, "the status prints a command")[1].split())
     site.wait_for_estimate()
-    site.cut_power(HOSTS[0])  # The command holds until the third machine returns.
-    site.start_machine(HOSTS[0])
-    site.wait_for_estimate()
     site.start_machine(HOSTS[2])
     site.wait_until_healthy()
 
