@@ -167,5 +167,5 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [An independent review of the load prior, the hypotheses, the kept causes and the importer](estimator-review.md)
 - [An independent review of telemetry and readings](telemetry-review.md)
 - [An independent check of sites, repair, clock steps and model identity](sites-review.md)
-- [An independent review of areas, standby backups, readers and failed streams](data-path-review.md)
 - [An independent review of the estimator per phase, and of the new hypotheses](phases-review.md)
+- [An independent review of areas, standby backups, readers and failed streams](data-path-review.md)
