@@ -180,3 +180,38 @@ def test_unreported_opening_raises_an_alarm(start_spur, interruption):
         )
     alarms = spur.publish_snapshots(cluster, 3)
     assert [(alarm["kind"], alarm["state"]) for alarm in alarms] == [("unreported_opening", "active")]
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="the transfer widens the sigma of the upstream buses")
+def test_alarm_of_a_lone_voltmeter_clears_after_a_transfer(start_cluster, tmp_path):
+    builder = NetworkBuilder()
+    source_node, busbar, middle, end, neighbor = (builder.add_node() for _ in range(5))
+    source = builder.add_source(source_node, u_ref=1)
+    builder.add_line(source_node, busbar, 0.1)
+    node_pairs = (busbar, middle), (neighbor, middle), (middle, end), (busbar, neighbor)
+    head, tie, *_ = (builder.add_line(*nodes, r1=2, x1=2, c1=0) for nodes in node_pairs)
+    builder.elements[tie]["from_status"] = 0
+    for node, power in ((neighbor, 2e5 + 5e4j), (middle, 5e4 + 1e4j), (end, 1e6 + 3e5j)):
+        builder.add_load(node, power)
+    builder.add_voltage_sensor(end, 0.002)
+    write_dataset(tmp_path / "network.json", builder.dataset)
+    cluster = start_cluster("--workers", 2, "--period-ms", PERIOD_MS, network=tmp_path / "network.json")
+    cluster.exchange_json("PUT", "/v1/alarms/settings", json={"delay_ms": 0})
+
+    def publish_snapshots(u_ref, count):
+        builder.elements[source]["u_ref"] = u_ref
+        for _ in range(count):
+            alarms = publish_readings(cluster, PowerFlow(builder.dataset).simulate_readings(), ZONE_STATUSES)
+        return alarms
+
+    publish_snapshots(0.863, 2)
+    changes = [{"id": tie, "from_status": 1}, {"id": head, "from_status": 0}]
+    for change in changes:
+        builder.elements[change["id"]].update(change)
+    cluster.exchange_json("POST", "/v1/topology/changes", json={"request_id": "transfer", "update": {"line": changes}})
+    assert [alarm["state"] for alarm in publish_snapshots(0.863, 2)] == ["active"]
+
+    (alarm,) = publish_snapshots(1, RECOVERY_SNAPSHOT_LIMIT)
+
+    if alarm["state"] != "cleared":
+        raise LookupError(f"the voltmeter reads 0.98 pu, but the alarm is {alarm}")

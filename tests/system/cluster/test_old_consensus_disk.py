@@ -236,3 +236,38 @@ def test_old_disk_under_disks_never_restored_is_reported_when_the_newer_disk_ret
     (lost_directory,) = (absent.directory / "data/consensus-2").glob("etcd.lost-*")
     lost_directory.rename(tmp_path / "lost")
     wait_until_healthy(client)
+
+
+def test_old_disk_from_between_two_exclusions_needs_an_operator(deployment, run_gridse, tmp_path):
+    client, (restored, lagging, absent) = deployment
+
+    def continue_without(name):
+        def find_command():
+            output = run_gridse("status", "--cluster", client.cluster_file, check=False).stdout
+            return re.search(rf"gridse (consensus continue-without {name} --data-dir \S+)", output)
+
+        run_gridse(*wait_until(find_command, f"the status prints the command that excludes {name}")[1].split())
+        wait_until(lambda: client.send_request("GET", "/v1/snapshots", 1).ok, "etcd has a quorum")
+
+    wait_until_healthy(client)
+    stop_machines(restored, lagging, absent)
+    boot_machines(restored, lagging)
+    continue_without("consensus-2")
+    lagging.stop_process()
+    restore_disk = copy_disk(restored, tmp_path)
+    boot_machines(restored, absent)
+    continue_without("consensus-1")
+    client.wait_until_ready()
+    expected = publish_estimate(client)
+    stop_machines(restored, absent)
+    restore_disk()
+    boot_machines(restored, lagging)
+    # The status may print the command before the members resume, so its first match proves nothing.
+    deadline = time.monotonic() + 15
+    while time.monotonic() < deadline:
+        output = run_gridse("status", "--cluster", client.cluster_file, "--json", check=False).stdout
+        assert not re.search(r'"etcd_quorum": ?true', output)
+        time.sleep(0.5)
+    assert "continue-without consensus-2" in output
+    boot_machines(absent)
+    assert_estimate_is_kept(client, expected)
