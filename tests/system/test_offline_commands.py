@@ -97,7 +97,8 @@ def test_output_has_every_element_in_input_order(network, run_estimate):
     assert get_values(data, "node", "status") == ["estimated"] * 4
     assert data["node"][1]["u"] == pytest.approx(10100, abs=0.1)
     assert data["node"][1]["u_angle"] == pytest.approx(-5 * math.pi / 6, abs=0.01)
-    assert data["node"][1]["u_sigma_pu"] == pytest.approx(get_voltage_sensor_sigma(output) / 1e4, rel=1e-2)
+    # 4.5 sigma cover a fault of the only voltage sensor, which reads 0.01 pu above the nominal voltage.
+    assert data["node"][1]["u_sigma_pu"] == pytest.approx(math.hypot(0.05, 0.01) / 4.5, rel=1e-2)
     assert data["line"][1]["p_to"] == pytest.approx(-1e5, rel=1e-3)
     assert get_values(data, "sym_power_sensor", "rejected") == [False, False]
 
