@@ -132,9 +132,9 @@ On real processes, a log of 0.3.0 with a report and an entry, with and without a
 | 28977 | A device repeats its state and switches in one millisecond, and the repetition is replayed. That equals a recloser | The checker exempted replays after equal times of two operations. It now counts a repetition too |
 | 39186 | **A product bug without any loss.** An unordered fetch left a withdrawal without a time. The merge with a paused gateway then appended that one's older record, which applied to the open snapshot | The withdrawal keeps the time of the record that it replaces |
 
-**Open: seed 46262,** the only violation of 40,000 to 49,999 at c3f42e43. From its trace: a gateway resumes after a pause of 3.4 s, and compares the last report with its copy of the log before its next poll. That copy lacks an
+**Seed 46262** was the only violation of 40,000 to 49,999 at c3f42e43. From its trace: a gateway resumes after a pause of 3.4 s, and compares the last report with its copy of the log before its next poll. That copy lacks an
 operator's entry, and happens to have the reported value, so the gateway shows the state as known. The other lists the override, but `combine_telemetry_reports` prefers the report with fewer missing points,
-and adds only the others' unknown switches. It should add their overridden ones with a reported value too. No estimate is affected, and the fix has not been tried.
+and added only the others' unknown switches. It now adds their overridden ones with a reported value too. No estimate was affected.
 
 Each seed now ends with reports that no coordinator receives at first, which catches `no-resend` in 100 of 100 seeds. Of the other 20 planted bugs, 19 are caught within 100 seeds, and `checkpoint-forgets-order`
 within 400. The patch now applies to 9ed3f2d9. Its new `merge-by-progress` is the previous merge: it fails the six seeds above, but none of the first 2,000.

@@ -23,12 +23,13 @@ std::string describe_missing_redundancy(const std::string& name, const SourceHea
 
 using Switch = protocol::TelemetryReport::Switch;
 
-// The best informed gateway may have only fetched an older state, or may never have received the report.
-void add_contradictions(const protocol::TelemetryReport::Source& source, protocol::TelemetryReport::Source& combined) {
-  auto& switches = *combined.mutable_unknown_switches();
+using Switches = google::protobuf::RepeatedPtrField<Switch>;
+
+// Adds the entries of `others` that have a reported value to `switches`, and returns the new value of `switch_count`.
+std::uint32_t merge_reported_switches(const Switches& others, Switches& switches, std::uint32_t switch_count) {
   // If the list is truncated, the count may include them already.
-  const bool is_complete = std::cmp_equal(switches.size(), combined.unknown_switch_count());
-  for (const Switch& entry : source.unknown_switches()) {
+  const bool is_complete = std::cmp_equal(switches.size(), switch_count);
+  for (const Switch& entry : others) {
     if (!entry.has_reported_value()) {
       continue;
     }
@@ -36,9 +37,19 @@ void add_contradictions(const protocol::TelemetryReport::Source& source, protoco
       *known = entry;
     } else {
       *switches.Add() = entry;
-      combined.set_unknown_switch_count(combined.unknown_switch_count() + (is_complete ? 1 : 0));
+      switch_count += is_complete ? 1 : 0;
     }
   }
+  return switch_count;
+}
+
+// The best informed gateway may have only fetched an older state, may never have received the report, or may not have
+// read an operator's entry yet.
+void add_contradictions(const protocol::TelemetryReport::Source& source, protocol::TelemetryReport::Source& combined) {
+  combined.set_unknown_switch_count(merge_reported_switches(
+      source.unknown_switches(), *combined.mutable_unknown_switches(), combined.unknown_switch_count()));
+  combined.set_overridden_switch_count(merge_reported_switches(
+      source.overridden_switches(), *combined.mutable_overridden_switches(), combined.overridden_switch_count()));
 }
 
 void add_switch_warning(const std::string& name, const auto& switches, std::string_view consequence,

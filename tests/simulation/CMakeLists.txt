@@ -14,5 +14,7 @@ if(BUILD_TESTING)
   add_test(NAME simulation_replay COMMAND simulate --seeds 20 --check-replay)
   add_test(NAME simulation_consensus COMMAND simulate --consensus --seeds 300 --threads 4 --check-replay)
   add_test(NAME simulation_telemetry COMMAND simulate --telemetry --seeds 1000 --threads 4)
+  # A gateway resumes from a pause without an operator's entry.
+  add_test(NAME simulation_telemetry_override COMMAND simulate --telemetry --seed 46262)
   add_test(NAME simulation_telemetry_replay COMMAND simulate --telemetry --seeds 20 --check-replay)
 endif()
