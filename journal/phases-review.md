@@ -52,7 +52,7 @@ The last had 7 misleading values in three snapshots, before and after. That was 
 
 ## What remains
 
-- K33 is the most frequent: 8 of 30 open phases. Loads that other phases feed read a part of their power, which the table counts as no evidence. With one or two loads that is undecidable, but the output should then cover both states.
+- K33 was the most frequent, with 8 of 30 open phases. It is [fixed](bugs/backfed-conductor-not-suspect.md).
 - K35: 9 of 30 openings in rings of two feeders misled. Most flagged ones named a `phase_label`, with probability 1.
 - K36 needs the coordinator to discount the factor of a feeder whose linearization fails. Until then, one open conductor can also make a whole substation suspect.
 

@@ -130,10 +130,10 @@ def test_open_phase_is_not_learned_as_a_tolerance(phase_case, network):
     assert estimate.count_misleading_values() == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backfed load's low power does not support an outage")
-def test_open_phase_above_load_meters_misleads_nobody(phase_case, network):
-    keep_tenth_of_voltmeters(network, seed=3)
-    estimate, _ = estimate_open_conductors(phase_case, network, [1], seed=3)
+@pytest.mark.parametrize("seed", [1, 3, 12, 17])
+def test_open_phase_above_load_meters_misleads_nobody(phase_case, network, seed):
+    keep_tenth_of_voltmeters(network, seed)
+    estimate, _ = estimate_open_conductors(phase_case, network, [1], seed)
     assert estimate.count_misleading_values() == 0
 
 

@@ -1,10 +1,13 @@
 #include "estimation/hypotheses/table_builder.h"
 
 #include <map>
+#include <numbers>
 
 #include "estimation/error_model/constants.h"
 #include "estimation/hypotheses/priors.h"
 #include "estimation/rows/scalar_equivalent.h"
+#include "grid/components.h"
+#include "grid/couplings.h"
 
 namespace gridse::estimation {
 namespace {
@@ -32,6 +35,53 @@ double limit_odds(double odds) {
 }
 
 double get_fault_odds(const Row& row) { return limit_odds(row.prior_odds); }
+
+// The measured apparent power of a load's leg between two conductors, relative to its specified power.
+struct LegLoading {
+  Index appliance = 0;
+  std::array<Index, 2> buses{};
+  double value = 0;
+  double variance = 0;
+};
+
+// Returns by load ID the measured legs between two conductors.
+std::map<Id, std::vector<LegLoading>> collect_leg_loadings(const grid::ZonePlan& plan, const Circuit& circuit,
+                                                           const Problem& problem,
+                                                           std::span<const grid::Reading> readings) {
+  std::map<Id, std::vector<LegLoading>> loads;
+  for (const Row* next = problem.rows.data(); const RowSource& source : circuit.rows) {
+    const Row& row = *next++;
+    if (row.kind != RowKind::kInjection || source.appliance_kind != ApplianceKind::kLoad ||
+        !source.has_specified_power || source.sensor == kNoIndex || source.is_faulty || !row.is_delivered(0) ||
+        readings[source.sensor].origin != grid::Origin::kMeasured)
+      continue;
+    const grid::PlanTerms& voltage = plan.couplings->legs[source.appliance].voltage;
+    if (voltage.size() != 2) continue;
+    const auto is_delivered = row.variance < kInfinity;
+    const double specified =
+        compute_magnitude(to_complex(is_delivered ? to_vector(source.specified_power) : Vector2{}));
+    if (specified == 0) continue;
+    loads[source.appliance_id].push_back(
+        {source.appliance,
+         {voltage[0].index, voltage[1].index},
+         compute_magnitude(to_complex(is_delivered ? row.value : Vector2{})) / specified,
+         sum_entries(is_delivered ? row.variance : Vector2{}) / square(specified)});
+  }
+  return loads;
+}
+
+// Returns the bus that two legs of a delta load share if their loadings fit its backfeed, and else kNoIndex. Those legs
+// divide the voltage of the third, and loads to ground raise the sum of their voltages to at most 2 / sqrt(3) of it.
+// `legs` is ascending by value.
+Index find_backfed_bus(std::span<const LegLoading, grid::kPhaseCount> legs) {
+  const double sum = legs[0].value + legs[1].value;
+  const double sigma = std::sqrt(legs[0].variance + legs[1].variance + (4 * legs[2].variance));
+  if (legs[1].value > (1 - kLargestModelError) * legs[2].value || sum > 2 * std::numbers::inv_sqrt3 * legs[2].value ||
+      (2 * legs[2].value) - sum < kVisibleSigmaCount * sigma)
+    return kNoIndex;
+  const auto bus = std::ranges::find_first_of(legs[0].buses, legs[1].buses);
+  return bus == legs[0].buses.end() ? kNoIndex : *bus;
+}
 
 class TableBuilder {
  public:
@@ -266,7 +316,24 @@ class TableBuilder {
     add_to_factor(kLosses, node.parent, losses);
   }
 
+  // Two low legs of a delta load support an outage of their common conductor. With supply, they need one sensor fault.
+  void add_backfed_loads(Index zone, std::span<const grid::Reading> readings) {
+    backfed_legs_.clear();
+    if (!model_.is_per_phase()) return;
+    for (auto& [id, legs] :
+         collect_leg_loadings(model_.plan->zones[zone], model_.circuits[zone], *problems_[zone], readings)) {
+      if (legs.size() != grid::kPhaseCount) continue;
+      std::ranges::stable_sort(legs, {}, &LegLoading::value);
+      const Index bus = find_backfed_bus(std::span(legs).first<grid::kPhaseCount>());
+      if (bus == kNoIndex) continue;
+      supplies_[model_.tree.bus_vertices[zone][bus]].log_ratio -= log_fault_odds_;
+      supplies_[model_.tree.bus_vertices[zone][bus]].has_load = true;
+      backfed_legs_.insert(backfed_legs_.end(), {legs[0].appliance, legs[1].appliance});
+    }
+  }
+
   void add_rows(Index zone, std::span<const grid::Reading> readings) {
+    add_backfed_loads(zone, readings);
     const Problem& problem = *problems_[zone];
     const ScalarEquivalent equivalent = get_equivalent(zone);
     for (Index bus = 0; const Complex offset : equivalent.compute_balance_offsets())
@@ -408,13 +475,13 @@ class TableBuilder {
           .add_error(source.specified_power * nodes_[node].squared_magnitude, 1, square(kShuntPowerSpread / 2));
     } else if (is_reading && row.prior_odds < 1) {
       supplies_[node].has_load |= source.has_specified_power;
-      add_meter(node, row, is_measured, sensor_id);
+      add_meter(node, row, is_measured && std::ranges::count(backfed_legs_, source.appliance) == 0, sensor_id);
     } else {
       add_load_prior(node, source, row, is_reading);
     }
   }
 
-  void add_meter(Index node, const Row& row, bool is_measured, Id sensor_id) {
+  void add_meter(Index node, const Row& row, bool shows_supply, Id sensor_id) {
     const auto is_delivered = row.variance < kInfinity;
     const Vector2 value = is_delivered ? row.value : row.fallback;
     const Vector2 variance =
@@ -424,7 +491,7 @@ class TableBuilder {
     add_anomaly(CauseKind::kSensorFault, sensor_id, node, kBalanceMultiplier, get_fault_odds(row))
         .add_error(1, distance[0], row.fault_variance[0])
         .add_error({0, 1}, distance[1], row.fault_variance[1]);
-    if (!is_measured || !row.is_delivered(0)) return;
+    if (!shows_supply || !row.is_delivered(0)) return;
     // The density of its active power with supply, over that without.
     const double spread = variance[0] + row.fault_variance[0];
     const double exponent = ((square(value[0]) / variance[0]) - (square(distance[0]) / spread)) / 2;
@@ -533,6 +600,7 @@ class TableBuilder {
   std::map<std::tuple<Id, grid::BranchKind, std::uint8_t>, std::size_t> tie_indices_;
   std::vector<TableTie> ties_;
   std::vector<Index> unknown_flow_nodes_;
+  std::vector<Index> backfed_legs_;  // appliance indices in the zone that add_rows visits
   std::vector<Anomaly> anomalies_;
   std::array<Direction, kFactorCount> factors_;
   // By node.
