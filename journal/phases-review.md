@@ -53,6 +53,9 @@ The last had 7 misleading values in three snapshots, before and after. That was 
 ## What remains
 
 - K33 was the most frequent, with 8 of 30 open phases. It is [fixed](bugs/backfed-conductor-not-suspect.md).
+- K34 [remains](bugs/joint-in-all-wires.md) in 4 of 60 joints, instead of 9.
+- K37: the table's trees give a wire one conductor at each end, but a coil between phases carries its current in two. Omitting all flows of such coils would also omit those on the delta side of every transformer. That was not tried.
+- K32 was not examined further.
 - K35: 9 of 30 openings in rings of two feeders misled. Most flagged ones named a `phase_label`, with probability 1.
 - K36 needs the coordinator to discount the factor of a feeder whose linearization fails. Until then, one open conductor can also make a whole substation suspect.
 

@@ -147,7 +147,7 @@ def test_open_phase_leaves_no_misleading_value_beside_its_suspect_zones(phase_ca
 JOINT_PER_WIRE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no joint hypothesis has several wires")
 
 
-@pytest.mark.parametrize("seed", [12, 29, pytest.param(21, marks=JOINT_PER_WIRE)])
+@pytest.mark.parametrize("seed", [12, 15, 21, 25, 29, pytest.param(154, marks=JOINT_PER_WIRE)])
 def test_error_bars_of_all_phases_cover_a_joint_above_a_rejected_voltage(phase_case, network, seed):
     keep_tenth_of_voltmeters(network, seed)
     estimate = estimate_bad_joint(phase_case, network, seed)

@@ -12,7 +12,6 @@ namespace {
 
 // Of each of the five wrong orders of three phases.
 constexpr double kWrongOrderOdds = 1e-3;
-constexpr double kSmallestCommonChiSquare = 4;
 
 // What one phase of a sensor delivered, and what the estimate gives for that phase.
 struct LabeledPhase {
@@ -60,19 +59,46 @@ double compute_label_probability(const LabeledPhases& phases) {
   return others == -kInfinity ? 0 : compute_exponential(others - add_logarithms(others, labeled));
 }
 
-// Returns whether all phases of a voltage sensor err in the same direction, and two are rejected. The table has no
-// hypothesis for a joint in several wires, and would blame each channel.
-bool has_common_error(const LabeledPhases& phases) {
-  std::array<bool, 2> has_sign{};
+// Returns the probability that a joint in all wires causes the largest rejected error of a voltage sensor, against a
+// fault of that channel. The table has no hypothesis for several wires. The other wires carry smaller currents, so
+// their drops are from 0 to that error. `fault_probability` is near 1 if other readings refute a joint in one wire.
+double compute_common_error_probability(const LabeledPhases& phases, double fault_probability) {
+  const LabeledPhase* worst = nullptr;
+  double largest_error = 0;
   for (const LabeledPhase& phase : phases) {
-    if (phase.row == nullptr || !phase.row->is_delivered(0)) continue;
+    if (!phase.is_rejected || phase.row->kind != RowKind::kVoltage || !phase.row->is_delivered(0)) continue;
     const double error = phase.row->value[0] - (*phase.estimate)[0];
-    if (phase.row->kind != RowKind::kVoltage || std::abs(error) > kLargestCommonError ||
-        square(error) < kSmallestCommonChiSquare * phase.row->variance[0])
-      return false;
-    has_sign[error > 0 ? 1 : 0] = true;
+    if (std::abs(error) <= std::abs(largest_error)) continue;
+    worst = &phase;
+    largest_error = error;
   }
-  return has_sign[0] != has_sign[1] && std::ranges::count(phases, true, &LabeledPhase::is_rejected) >= 2;
+  if (worst == nullptr || std::abs(largest_error) > kLargestCommonError) return 0;
+  const double fault_odds = std::clamp(worst->row->prior_odds, kLowestFaultOdds, 1.0);
+  double log_odds =
+      compute_logarithm(std::min(kJointOdds / fault_odds, std::max(1 - fault_probability, kNegligibleProbability)));
+  for (const LabeledPhase& phase : phases) {
+    if (&phase == worst || phase.row == nullptr || !phase.row->is_delivered(0)) continue;
+    const double error = phase.row->value[0] - (*phase.estimate)[0];
+    const auto compute_error_log_density = [&](double mean, double extra_variance) {
+      const double variance = phase.row->variance[0] + extra_variance;
+      return -((square(error - mean) / variance) + compute_logarithm(variance)) / 2;
+    };
+    log_odds +=
+        compute_error_log_density(largest_error / 2, square(largest_error / 2)) -
+        add_logarithms(compute_error_log_density(0, 0),
+                       compute_logarithm(fault_odds) + compute_error_log_density(0, phase.row->fault_variance[0]));
+  }
+  return compute_exponential(log_odds - add_logarithms(log_odds, 0));
+}
+
+// Returns the largest probability that the table gives to a fault of a channel of the sensor `sensor_id`.
+double find_fault_probability(const ZoneResult& result, Id sensor_id) {
+  float probability = 0;
+  for (const Cause& cause : result.causes) {
+    if (cause.kind == CauseKind::kSensorFault && cause.element_id == sensor_id)
+      probability = std::max(probability, cause.probability);
+  }
+  return probability;
 }
 
 // A voltmeter to ground may also be on a conductor of its node for which it has no channel.
@@ -110,7 +136,8 @@ void report_phase_labels(const ZoneSolution& solution, ZoneResult& result) {
   }
   for (const auto& [id, phases] : sensors) {
     const double probability = compute_label_probability(phases);
-    if (!(probability > kRejectedProbability) && !result.suspicion && has_common_error(phases)) {
+    if (!(probability > kRejectedProbability) && !result.suspicion &&
+        compute_common_error_probability(phases, find_fault_probability(result, id)) > kSuspectProbability) {
       result.suspicion = {SuspectReason::kResiduals};
       result.rejected_states.clear();
     }
