@@ -32,7 +32,7 @@ Future<bool> Examiner::run_jobs(const std::shared_ptr<void>& owner) {
     std::size_t& debt = load_.debts[{run_count_, urgency}];
     debt -= std::min(debt, budget.node_count);
     const bool is_admitted = (urgency++ == 0 || !context_.has_successor) && !load_.is_stalled &&
-                             !context_.deadline.is_ready() && debt < kBurstSnapshotCount * budget.node_count;
+                             !context_.deadline.has_passed() && debt < kBurstSnapshotCount * budget.node_count;
     for (std::size_t index = 0; is_admitted && index < std::min(jobs.size(), budget.job_limit); ++index) {
       runs.push_back(jobs[(offset + index) % jobs.size()]().then([&debt](std::size_t node_count) {
         debt += node_count;
@@ -45,7 +45,7 @@ Future<bool> Examiner::run_jobs(const std::shared_ptr<void>& owner) {
     load_.is_stalled &= !completion.is_ready();
     completion.set_result(true);
   });
-  context_.deadline.on_ready([&load = load_, completion](const auto&) {
+  context_.deadline.on_expiry([&load = load_, completion] {
     load.is_stalled |= !completion.is_ready();
     completion.set_result(false);
   });
@@ -70,7 +70,7 @@ Future<std::size_t> Examiner::run_examination(Examination examination) {
   load_scope(context_.load_feeders, examination.earlier_id, snapshot_id_, examination.node_ids, examination.reach)
       .then(examine_loaded)
       .then([=, this](std::size_t node_count) mutable {
-        if (context_.deadline.is_ready()) {
+        if (context_.deadline.has_passed()) {
           return Future(node_count);
         }
         if (*conclusion) {
@@ -85,7 +85,7 @@ Future<std::size_t> Examiner::run_examination(Examination examination) {
           total.set_result(run.get_value());
         } catch (const std::exception& error) {
           spdlog::debug("the examination of an alarm is postponed: {}", error.what());
-          if (!context_.deadline.is_ready()) {
+          if (!context_.deadline.has_passed()) {
             examination.handle_absence(false);
           }
           total.set_result(0);

@@ -2,6 +2,7 @@
 
 // Runs the examinations of one area and snapshot: each in the smallest scope that decides it, and all within a budget.
 
+#include "alarms/deadline.h"
 #include "alarms/scope.h"
 
 namespace gridse::alarms {
@@ -18,8 +19,8 @@ struct ExaminerContext {
   FeederLoader load_feeders;
   // Runs a computation that owns all that it reads.
   std::function<protocol::Future<bool>(std::function<bool()>)> run_task;
-  // Once it is ready, the evaluation continues without the examinations.
-  protocol::Future<bool> deadline;
+  // Once it has passed, the evaluation continues without the examinations.
+  Deadline deadline;
   // A later estimate is waiting, so only the required jobs run.
   bool has_successor = false;
 };

@@ -324,19 +324,19 @@ Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& 
     }
     return Future(std::move(state));
   }
+  const bool is_late =
+      reader_.log.get_followed_id() - record.snapshot_id() > kBacklogSnapshotLimit / 2 * period_.count();
+  const Duration time_limit = is_late ? Duration(0) : kExaminationPeriodLimit * std::max(period_, kMinPollInterval);
   const EvaluationContext context{
       {.load_feeders = std::bind_front(protocol::load_published_feeders, std::ref(reader_)),
        .run_task = [this](std::function<bool()> task) { return reader_.bulk_tasks.run_task(std::move(task)); },
+       .deadline = Deadline(reader_.environment, time_limit),
        .has_successor = has_successor},
       areas_[area].history,
       static_cast<Index>(area),
       areas_[area].foreign,
       kept_causes_,
       {reader_.log.get_first_retained_id(), protocol::compute_retention_midpoint(record)}};
-  const bool is_late =
-      reader_.log.get_followed_id() - record.snapshot_id() > kBacklogSnapshotLimit / 2 * period_.count();
-  reader_.environment.set_timer(is_late ? Duration(0) : kExaminationPeriodLimit * std::max(period_, kMinPollInterval),
-                                [deadline = context.deadline] { deadline.set_result(true); });
   const Future<protocol::Estimate> previous = load_previous_estimate(area, previous_id);
   return load_alarm_estimate(reader_, record.last_publication(), area, state, areas_[area].host_feeder_ids)
       .then([=, this](const protocol::Estimate& estimate) {
@@ -389,7 +389,7 @@ Future<AlarmState> Monitor::apply_estimate(EvaluationContext context, const Alar
   // Only the examinations need the current causes, which are decoded at their priority.
   const Future<std::shared_ptr<const protocol::KeptCauses>> kept_causes;
   kept_causes.set_result(load_kept_causes(estimate.manifest->topology_version()));
-  context.deadline.on_ready([kept_causes, last = context.kept_causes](const auto&) { kept_causes.set_result(last); });
+  context.deadline.on_expiry([kept_causes, last = context.kept_causes] { kept_causes.set_result(last); });
   return kept_causes.then([=, this](const auto& causes) mutable {
     context.kept_causes = causes;
     return reader_.tasks.run_task([=] { return collect_observations(estimate, context.area, state, previous); })
