@@ -16,7 +16,6 @@ import signal
 import statistics
 import subprocess
 import sys
-import tempfile
 import threading
 import time
 import urllib.error
@@ -25,11 +24,11 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from local_cluster import DEFAULT_EXECUTABLE, POLL_INTERVAL_S, read_cpu_ms, read_memory_mb, start_preset_cluster
+
 # Of the RMS error against the truth to the RMS of the published standard deviations.
 MAX_ERROR_RATIO = 1.1
 IDLE_MEASUREMENT_S = 0.5
-START_POLL_INTERVAL_S = 0.02
-START_TIMEOUT_S = 120
 # The times after a snapshot at which a worker is paused, in turn. They cover all of its stages.
 PAUSE_OFFSETS_MS = range(0, 30, 3)
 # Not a multiple of the period, so that the kills have different phases.
@@ -39,15 +38,6 @@ NODE_LOCK = threading.Lock()
 ABSENCES_UNTIL_SILENT = 3
 NO_ZONE_QUERY = "zone=-1&allow_absent=true"
 MISS_CAUSE_KEYS = ("lost_frame_snapshot_count", "stale_zone_count", "withheld_bus_count", "unmeasured_bus_count")
-
-
-def read_cpu_ms(pid: int) -> float:
-    # The clock ID that clock_getcpuclockid(3) returns.
-    return time.clock_gettime(~pid << 3 | 2) * 1000
-
-
-def read_memory_mb(pid: int) -> float:
-    return int(re.findall(r"\nPss: +(\d+)", Path(f"/proc/{pid}/smaps_rollup").read_text())[0]) * 1024 / 1e6
 
 
 def sum_by_role(cluster: dict[str, Any], read_figure: Callable[[int], float]) -> dict[str, float]:
@@ -62,20 +52,6 @@ def read_transferred_mb(data_directory: Path) -> dict[str, float]:
     loopback_bytes = int(re.findall(r"\blo: *(\d+)", Path("/proc/net/dev").read_text())[0])
     store_files = [path for path in data_directory.glob("**/store-1/**/*.blobs*") if not path.name.endswith("-wal")]
     return {"network": loopback_bytes / 1e6, "one store": sum(path.stat().st_size for path in store_files) / 1e6}
-
-
-def is_gateway_ready(url: str) -> bool:
-    with contextlib.suppress(OSError), urllib.request.urlopen(f"{url}/readyz"):
-        return True
-    return False
-
-
-def wait_until_ready(cluster: dict[str, Any]) -> None:
-    deadline = time.monotonic() + START_TIMEOUT_S
-    while not all(map(is_gateway_ready, cluster["gateways"])):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"the gateways are not ready after {START_TIMEOUT_S} s")
-        time.sleep(START_POLL_INTERVAL_S)
 
 
 def pause_worker_periodically(cluster: dict[str, Any], stop: threading.Event) -> None:
@@ -102,7 +78,7 @@ def kill_nodes_periodically(cluster: dict[str, Any], cluster_file: Path, stop: t
             for node in killed.values():
                 node["ended_cpu_ms"] = node.get("ended_cpu_ms", 0) + read_cpu_ms(node["pid"])
                 os.kill(node["pid"], signal.SIGKILL)
-            while killed and not stop.wait(START_POLL_INTERVAL_S):
+            while killed and not stop.wait(POLL_INTERVAL_S):
                 for node in json.loads(cluster_file.read_text())["nodes"]:
                     if node["name"] in killed and node["pid"] != killed[node["name"]]["pid"]:
                         killed.pop(node["name"])["pid"] = node["pid"]
@@ -198,7 +174,7 @@ def measure_replay(command: list[str], cluster: dict[str, Any], summary_file: Pa
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--gridse", default=str(Path(__file__).parents[1] / "build/release/gridse"))
+    parser.add_argument("--gridse", default=DEFAULT_EXECUTABLE)
     parser.add_argument("--snapshots", default="100")
     parser.add_argument("--scale", default="1")
     parser.add_argument("--conditions", default="clean")
@@ -212,32 +188,21 @@ def main() -> None:
     parser.add_argument("--pin-threads", action="append_const", dest="up_options", const="--pin-threads")
     options, replay_options = parser.parse_known_args()
     preset = ["--preset", "cuvara", "--scale", options.scale, "--conditions", options.conditions]
-    with tempfile.TemporaryDirectory(prefix="gridse-latency.") as directory:
-        cluster_file = Path(directory, "cluster/cluster.json")
-        generate_command = [options.gridse, "generate", *preset, "--snapshots", "0", "--output", directory]
-        subprocess.run(generate_command, check=True, stdout=subprocess.DEVNULL)
-        up_command = [options.gridse, "up", "--network", f"{directory}/input.json", "--data-dir", cluster_file.parent]
+    with start_preset_cluster(options.gridse, preset, *(options.up_options or [])) as cluster_file:
         replay_command = [options.gridse, "replay", "--cluster", str(cluster_file), *preset]
         replay_command += ["--snapshots", options.snapshots, *replay_options]
-        start_time = time.monotonic()
-        with subprocess.Popen(up_command + (options.up_options or []), stdout=subprocess.DEVNULL) as supervisor:
-            stop = threading.Event()
-            try:
-                while supervisor.poll() is None and not cluster_file.exists():
-                    time.sleep(START_POLL_INTERVAL_S)
-                cluster = json.loads(cluster_file.read_text())
-                wait_until_ready(cluster)
-                print(f"ready after {time.monotonic() - start_time:.2f} s")
-                if options.pause_worker:
-                    threading.Thread(target=pause_worker_periodically, args=(cluster, stop)).start()
-                if options.kill_nodes:
-                    threading.Thread(target=kill_nodes_periodically, args=(cluster, cluster_file, stop)).start()
-                if options.no_calibration:
-                    subprocess.run([options.gridse, "calibration", "freeze", "--cluster", cluster_file], check=True)
-                sys.exit(0 if measure_replay(replay_command, cluster, Path(directory, "summary.json")) else 1)
-            finally:
-                stop.set()
-                supervisor.terminate()
+        cluster = json.loads(cluster_file.read_text())
+        stop = threading.Event()
+        try:
+            if options.pause_worker:
+                threading.Thread(target=pause_worker_periodically, args=(cluster, stop)).start()
+            if options.kill_nodes:
+                threading.Thread(target=kill_nodes_periodically, args=(cluster, cluster_file, stop)).start()
+            if options.no_calibration:
+                subprocess.run([options.gridse, "calibration", "freeze", "--cluster", cluster_file], check=True)
+            sys.exit(0 if measure_replay(replay_command, cluster, cluster_file.parents[1] / "summary.json") else 1)
+        finally:
+            stop.set()
 
 
 if __name__ == "__main__":

@@ -11,14 +11,14 @@ import os
 import re
 import signal
 import statistics
-import subprocess
-import tempfile
 import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+
+from local_cluster import DEFAULT_EXECUTABLE, start_preset_cluster, start_process
 
 PERIOD_S = 2
 DEADLINE_MS = 1500
@@ -80,15 +80,6 @@ def measure_peak_memory_mb(processes: list[Path], end_time: float) -> float:
 
 
 @contextlib.contextmanager
-def start_process(*command: object) -> Iterator[subprocess.Popen[str]]:
-    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as process:
-        try:
-            yield process
-        finally:
-            process.terminate()
-
-
-@contextlib.contextmanager
 def throttle_processes(processes: list[Path], duty_cycle: float) -> Iterator[None]:
     stop_event = threading.Event()
 
@@ -118,13 +109,7 @@ def run_cluster(arguments: argparse.Namespace, scale: float, confined_count: int
     all_cores = sorted(os.sched_getaffinity(0))
     snapshot_count = confined_count + 2 * NORMAL_SNAPSHOT_COUNT
     with contextlib.ExitStack() as stack:
-        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="gridse-overload.")))
-        cluster_file = directory / "cluster/cluster.json"
-        subprocess.check_output([gridse, "generate", *preset, "--snapshots", "0", "--output", directory])
-        up_options = ("--data-dir", cluster_file.parent, "--base-port", arguments.base_port)
-        stack.enter_context(start_process(gridse, "up", "--network", directory / "input.json", *up_options))
-        while not cluster_file.exists():
-            time.sleep(0.1)
+        cluster_file = stack.enter_context(start_preset_cluster(gridse, preset, "--base-port", arguments.base_port))
         replay_options = (
             "--cluster",
             cluster_file,
@@ -182,7 +167,7 @@ def format_summary(snapshots: list[Snapshot]) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--gridse", type=Path, default=Path(__file__).parents[1] / "build/release/gridse")
+    parser.add_argument("--gridse", type=Path, default=DEFAULT_EXECUTABLE)
     parser.add_argument("--base-port", type=int, default=7400)
     parser.add_argument("--cores", type=int, default=1)
     parser.add_argument("--roles", nargs="+", choices=ROLES, default=ROLES, help="the roles to confine (default: all)")

@@ -12,14 +12,13 @@ import os
 import random
 import re
 import statistics
-import subprocess
-import tempfile
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from overload import PERIOD_S, list_processes, set_affinity, start_process, throttle_processes
+from local_cluster import DEFAULT_EXECUTABLE, start_preset_cluster, start_process
+from overload import PERIOD_S, list_processes, set_affinity, throttle_processes
 
 MEDIA_TYPES = ("application/json", "text/csv")
 POLL_INTERVAL_S = 0.2
@@ -58,7 +57,7 @@ def poll_latest(gateway: str, token: str, media_type: str, end_time: float) -> l
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--gridse", type=Path, default=Path(__file__).parents[1] / "build/release/gridse")
+    parser.add_argument("--gridse", type=Path, default=DEFAULT_EXECUTABLE)
     parser.add_argument("--base-port", type=int, default=7400)
     parser.add_argument("--readers", type=int, default=8)
     parser.add_argument("--duty-cycle", type=float, default=1, help="of the gateways; needs CAP_SYS_NICE")
@@ -68,13 +67,7 @@ def main() -> None:
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[:-1])
     with contextlib.ExitStack() as stack:
-        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="gridse-readers.")))
-        cluster_file = directory / "cluster/cluster.json"
-        subprocess.check_output([gridse, "generate", *preset, "--snapshots", "0", "--output", directory])
-        up_options = ("--data-dir", cluster_file.parent, "--base-port", arguments.base_port)
-        stack.enter_context(start_process(gridse, "up", "--network", directory / "input.json", *up_options))
-        while not cluster_file.exists():
-            time.sleep(0.1)
+        cluster_file = stack.enter_context(start_preset_cluster(gridse, preset, "--base-port", arguments.base_port))
         replay_options = ("--cluster", cluster_file, *preset, "--snapshots", arguments.snapshots + 1)
         replay = stack.enter_context(start_process(gridse, "replay", *replay_options))
         lines = (line for line in replay.stdout or () if " snapshot " in line)

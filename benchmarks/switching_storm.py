@@ -22,7 +22,8 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-from latency import START_POLL_INTERVAL_S, format_figures, wait_until_ready
+from latency import format_figures
+from local_cluster import DEFAULT_EXECUTABLE, wait_until_ready
 from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
 
@@ -228,10 +229,8 @@ def run_storm(options: argparse.Namespace, directory: Path, processes: contextli
         broker = options.gridse.parent / "libexec/mosquitto"
         processes.enter_context(run_process([broker, "-c", directory / "mosquitto.conf"]))
     supervisor = processes.enter_context(run_process([options.gridse, "up", *up_options]))
-    while supervisor.poll() is None and not cluster_file.exists():
-        time.sleep(START_POLL_INTERVAL_S)
+    wait_until_ready(cluster_file, [supervisor])
     cluster = json.loads(cluster_file.read_text())
-    wait_until_ready(cluster)
 
     summary_file = directory / "summary.json"
     replay_options = [f"--cluster={cluster_file}", f"--updates={directory}/updates.json", f"--summary={summary_file}"]
@@ -259,7 +258,7 @@ def run_storm(options: argparse.Namespace, directory: Path, processes: contextli
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to `gridse generate`.")
-    parser.add_argument("--gridse", type=Path, default=Path(__file__).parents[1] / "build/release/gridse")
+    parser.add_argument("--gridse", type=Path, default=DEFAULT_EXECUTABLE)
     parser.add_argument("--base-port", type=int, default=7400)
     parser.add_argument("--rate", type=int, default=1000, help="reports per second")
     parser.add_argument("--seconds", type=int, default=10)

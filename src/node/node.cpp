@@ -19,6 +19,7 @@
 #include "net/tls_loader.h"
 #include "node/config_watcher.h"
 #include "node/cpu_affinity.h"
+#include "node/cpu_clock.h"
 #include "node/data_ownership.h"
 #include "node/logging.h"
 #include "node/model_directory.h"
@@ -59,18 +60,11 @@ api::GatewayOptions make_gateway_options(const ClusterConfig& config, const Node
   return options;
 }
 
-std::chrono::microseconds read_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) +
-         std::chrono::floor<std::chrono::microseconds>(std::chrono::nanoseconds(time.tv_nsec));
-}
-
 protocol::WorkerOptions make_worker_options(const ClusterConfig& config, const NodeConfig& node) {
   // One slow pass must not delay the others, so even one core runs several.
   constexpr std::size_t kMinRunningPassLimit = 4;
   protocol::WorkerOptions options{.core_count = std::max<std::size_t>(count_available_cores(config, node), 1),
-                                  .read_thread_cpu_time = read_thread_cpu_time};
+                                  .read_thread_cpu_time = [] { return read_cpu_clock(CLOCK_THREAD_CPUTIME_ID); }};
   options.running_pass_limit = std::clamp<std::size_t>(2 * count_available_cores(config, node), kMinRunningPassLimit,
                                                        options.running_pass_limit);
   if (!config.zone_stall) {

@@ -60,9 +60,10 @@ storage::EtcdClientOptions make_etcd_options(const ClusterConfig& config, const 
   return options;
 }
 
-net::Transport::MessageHandler make_message_decoder(ProcessEnvironment::MessageHandler on_message) {
-  return [on_message = std::move(on_message)](const std::string& sender, const std::string& payload) {
+net::Transport::MessageHandler make_message_decoder(EventTrace& trace, ProcessEnvironment::MessageHandler on_message) {
+  return [&trace, on_message = std::move(on_message)](const std::string& sender, const std::string& payload) {
     if (protocol::Envelope message; message.ParseFromString(payload)) {
+      trace.record_message("receive", message, sender);
       on_message(sender, message);
     } else {
       spdlog::warn("dropped a malformed message of {} bytes from {}", payload.size(), sender);
@@ -120,7 +121,8 @@ ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig
                                        MessageHandler on_message)
     : loop_(loop),
       core_count_(static_cast<int>(count_available_cores(config, node))),
-      transport_(loop, make_transport_options(config, node), make_message_decoder(std::move(on_message))),
+      trace_(node.name),
+      transport_(loop, make_transport_options(config, node), make_message_decoder(trace_, std::move(on_message))),
       etcd_credentials_(loop, config, node),
       etcd_client_(loop, make_etcd_options(config, node, get_etcd_tls_files())),
       random_engine_(generate_seed()),
@@ -173,12 +175,13 @@ void ProcessEnvironment::set_timer(Duration delay, Callback callback) {
 std::uint64_t ProcessEnvironment::generate_random_number() { return random_engine_(); }
 
 void ProcessEnvironment::send_message(const std::string& node_name, const protocol::Envelope& message) {
+  trace_.record_message("send", message, node_name);
   transport_.send_message(node_name, net::share_bytes(message.SerializeAsString()));
 }
 
 void ProcessEnvironment::run_compute_task(Callback task, Callback completion) {
   const auto entry = compute_submission_times_.insert(compute_submission_times_.end(), get_monotonic_time());
-  run_task(*compute_pool_, std::move(task), [this, entry, completion = std::move(completion)] {
+  run_task(*compute_pool_, "compute", std::move(task), [this, entry, completion = std::move(completion)] {
     compute_submission_times_.erase(entry);
     completion();
   });
@@ -189,21 +192,28 @@ Duration ProcessEnvironment::get_oldest_compute_task_age() const {
 }
 
 void ProcessEnvironment::run_background_task(Callback task, Callback completion) {
-  run_task(*background_pool_, std::move(task), std::move(completion));
+  run_task(*background_pool_, "background", std::move(task), std::move(completion));
 }
 
 void ProcessEnvironment::run_disk_task(Callback task, Callback completion) {
-  run_task(*disk_pool_, std::move(task), std::move(completion));
+  run_task(*disk_pool_, "disk", std::move(task), std::move(completion));
 }
 
 void ProcessEnvironment::run_transaction(protocol::Transaction transaction, protocol::TransactionCallback callback) {
-  etcd_client_.run_transaction(transaction, std::move(callback));
+  etcd_client_.run_transaction(transaction, [this, callback = std::move(callback)](auto result) {
+    trace_.record_event("receive", "etcd");
+    callback(std::move(result));
+  });
 }
 
-void ProcessEnvironment::run_task(ThreadPool& pool, Callback task, Callback completion) {
-  pool.submit_task([&loop = loop_, task = std::move(task), completion = std::move(completion)]() mutable {
+void ProcessEnvironment::run_task(ThreadPool& pool, std::string_view pool_name, Callback task, Callback completion) {
+  trace_.record_event("submit", pool_name);
+  pool.submit_task([this, pool_name, task = std::move(task), completion = std::move(completion)]() mutable {
     std::exchange(task, nullptr)();  // Releases the task's captures before the completion can run.
-    loop.post(std::move(completion));
+    loop_.post([this, pool_name, completion = std::move(completion)] {
+      trace_.record_event("complete", pool_name);
+      completion();
+    });
   });
 }
 

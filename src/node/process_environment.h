@@ -13,6 +13,7 @@
 #include "net/transport.h"
 #include "node/config.h"
 #include "node/etcd_credentials.h"
+#include "node/event_trace.h"
 #include "node/thread_pool.h"
 #include "storage/etcd_client.h"
 
@@ -51,11 +52,12 @@ class ProcessEnvironment : public protocol::Environment {
   void run_transaction(protocol::Transaction transaction, protocol::TransactionCallback callback) override;
 
  private:
-  void run_task(ThreadPool& pool, protocol::Callback task, protocol::Callback completion);
+  void run_task(ThreadPool& pool, std::string_view pool_name, protocol::Callback task, protocol::Callback completion);
 
   net::EventLoop& loop_;
   int core_count_;
   protocol::Membership membership_;
+  EventTrace trace_;
   net::Transport transport_;
   EtcdCredentials etcd_credentials_;
   storage::EtcdClient etcd_client_;
