@@ -1130,6 +1130,7 @@ components:
           type: [object, "null"]
           description: What else can explain an unconfirmed alarm
           properties: {kind: {enum: [sensor_fault]}, element_id: {type: integer}}
+        uncertain_recovery: {type: boolean}
         acknowledged: {type: boolean}
         acknowledged_by: {type: [string, "null"]}
         acknowledged_time_ms: {type: [integer, "null"]}

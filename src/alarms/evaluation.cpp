@@ -194,6 +194,7 @@ class Evaluation {
     }
     if (tracker.worst && compute_significant_excess(*tracker.worst) > 0) {
       alarm.set_violation_snapshot_id(snapshot_id_);
+      alarm.clear_has_uncertain_recovery();
       alarm.set_needs_trusted_sensors(tracker.worst->is_trusted);
       if (!alarm.has_id() && snapshot_id_ - alarm.first_snapshot_id() >= settings_.delay_ms()) {
         state_.set_last_alarm_id(state_.last_alarm_id() + 1);

@@ -360,7 +360,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
   }
 
   // Returns whether lost readings can explain the recovery of one of the elements.
-  bool verify_recoveries(const Alarm& alarm, const std::optional<LossEffect>& effect) {
+  bool verify_recoveries(Alarm& alarm, const std::optional<LossEffect>& effect) {
     bool is_hidden = false;
     for (const Id element_id : alarm.element_ids()) {
       const auto element = unverified_elements_.find({alarm.kind(), element_id});
@@ -376,6 +376,9 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
       } else if (--element->second == 0) {
         unverified_elements_.erase(element);
         observation.is_recovery_shown = effect.has_value();
+        if (effect && effect->uncertain_element_ids.contains(element_id)) {
+          alarm.set_has_uncertain_recovery(true);
+        }
       }
     }
     return is_hidden;

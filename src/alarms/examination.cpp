@@ -84,6 +84,13 @@ class ElementSolver {
   std::vector<Id> reported_ids_;
 };
 
+Alarm make_alarm(Kind kind, const std::set<Id>& element_ids) {
+  Alarm alarm;
+  alarm.set_kind(kind);
+  alarm.mutable_element_ids()->Add(element_ids.begin(), element_ids.end());
+  return alarm;
+}
+
 double compute_largest_excess(const Values& values, double sigma_count) {
   double largest = -estimation::kInfinity;
   for (const auto& [element_id, value] : values) {
@@ -267,6 +274,31 @@ bool is_inside_limit(const Alarm& alarm, Observation value, Settings settings, b
                        settings);
 }
 
+// The buses of a feeder share their voltage level. One that is far from every voltmeter may be within its margin in
+// normal operation too, so the bus that showed the violation most significantly decides for it.
+bool has_voltage_level_recovered(const PublishedFeeders& earlier, const PublishedFeeders& later, const Alarm& alarm,
+                                 const Settings& settings) {
+  ElementSet elements;
+  elements.add_elements(alarm);
+  std::set<Id> node_ids;
+  for (const auto& [feeder_id, feeder] : earlier) {
+    if (elements.remove_elements_of(*feeder.inputs.plan).none()) {
+      continue;
+    }
+    for (const grid::ZonePlan& zone : feeder.inputs.plan->zones) {
+      std::ranges::transform(zone.get_owned_nodes(), std::inserter(node_ids, node_ids.end()), &grid::PlanNode::id);
+    }
+  }
+  const Alarm extended = make_alarm(alarm.kind(), node_ids);
+  const Values violations = ElementSolver(earlier, extended, settings).compute_values(collect_inputs(earlier));
+  const auto leading = std::ranges::max_element(violations, {}, [&](const Values::value_type& entry) {
+    return entry.second.compute_significant_excess(settings.significance_sigmas());
+  });
+  const Values values = ElementSolver(later, extended, settings).compute_values(collect_inputs(later));
+  return leading != violations.end() && values.contains(leading->first) &&
+         is_inside_limit(alarm, values.at(leading->first), settings, /*counts_growth=*/false);
+}
+
 // Returns the rejected sensors that show a violation of the alarm's kind, and whether that is at one of its elements.
 std::map<Id, bool> list_trusted_sensors(const PublishedFeeders& feeders, const Alarm& alarm, const Settings& settings) {
   std::map<Id, bool> sensors;
@@ -361,10 +393,18 @@ LossEffect compute_loss_effect(const PublishedFeeders& earlier, const PublishedF
     return effect;
   }
   const bool counts_growth = effect.has_cost_precision || alarm.data_missing();
+  const bool may_be_uncertain = alarm.kind() != OVERLOAD && alarm.has_id() && !effect.has_cost_precision;
   for (const Id id : alarm.element_ids()) {
-    if (!values.contains(id) || !is_inside_limit(alarm, values.at(id), settings, counts_growth)) {
-      effect.hidden_element_ids.insert(id);
+    const auto value = values.find(id);
+    if (value == values.end() || !is_inside_limit(alarm, value->second, settings, counts_growth)) {
+      const bool is_uncertain = may_be_uncertain && value != values.end() && value->second.get_excess() < 0;
+      (is_uncertain ? effect.uncertain_element_ids : effect.hidden_element_ids).insert(id);
     }
+  }
+  if (!effect.uncertain_element_ids.empty() &&
+      !(effect.hidden_element_ids.empty() && has_voltage_level_recovered(earlier, later, alarm, settings))) {
+    effect.hidden_element_ids.insert(effect.uncertain_element_ids.begin(), effect.uncertain_element_ids.end());
+    effect.uncertain_element_ids.clear();
   }
   return effect;
 }
@@ -406,9 +446,7 @@ bool is_measured_twice(const PublishedFeeders& feeders, const Alarm& alarm, cons
   // With the nodes at its feeder's borders, such as the busbar.
   std::set<Id> node_ids = calibration::list_foreign_nodes(*own->second.inputs.plan);
   node_ids.insert(alarm.element_ids().begin(), alarm.element_ids().end());
-  Alarm extended;
-  extended.set_kind(alarm.kind());
-  extended.mutable_element_ids()->Add(node_ids.begin(), node_ids.end());
+  const Alarm extended = make_alarm(alarm.kind(), node_ids);
   const std::multimap<Id, Observation> readings = list_direct_readings(collect_inputs(feeders), settings);
   const auto is_measured = [&](const Values::value_type& entry) {
     return entry.second.compute_significant_excess(2) > 0 &&

@@ -28,6 +28,8 @@ struct LossEffect {
   std::vector<grid::KeptCause> causes;
   // The elements that have not recovered if the later snapshot is estimated with them.
   std::set<Id> hidden_element_ids;
+  // The others that are inside their limit by less than the margin, and leave because the voltage level has recovered.
+  std::set<Id> uncertain_element_ids;
 };
 
 // If the estimate lacked a violation that doubted sensors showed, only one of them can end it. Returns the effect if

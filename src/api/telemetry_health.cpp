@@ -25,6 +25,8 @@ using Switch = protocol::TelemetryReport::Switch;
 
 using Switches = google::protobuf::RepeatedPtrField<Switch>;
 
+bool is_contradicted(const Switch& entry) { return entry.has_reported_value() && entry.cause() != "not_yet_logged"; }
+
 // Adds the entries of `others` that have a reported value to `switches`, and returns the new value of `switch_count`.
 std::uint32_t merge_reported_switches(const Switches& others, Switches& switches, std::uint32_t switch_count) {
   // If the list is truncated, the count may include them already.
@@ -34,7 +36,7 @@ std::uint32_t merge_reported_switches(const Switches& others, Switches& switches
       continue;
     }
     if (const auto known = std::ranges::find(switches, entry.address(), &Switch::address); known != switches.end()) {
-      *known = entry;
+      *known = is_contradicted(*known) ? *known : entry;
     } else {
       *switches.Add() = entry;
       switch_count += is_complete ? 1 : 0;
@@ -54,9 +56,6 @@ void add_contradictions(const protocol::TelemetryReport::Source& source, protoco
 
 void add_switch_warning(const std::string& name, const auto& switches, std::string_view consequence,
                         std::vector<std::string>& warnings) {
-  const auto is_contradicted = [](const Switch& entry) {
-    return entry.has_reported_value() && entry.cause() != "not_yet_logged";
-  };
   if (const auto first = std::ranges::find_if(switches, is_contradicted); first != switches.end()) {
     warnings.push_back(fmt::format(
         "telemetry source {} contradicts {} switch states or taps, such as element {} ({}); {}", name,

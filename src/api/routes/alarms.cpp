@@ -42,6 +42,7 @@ Json describe_alarm(const Alarm& alarm) {
           {"unconfirmed", alarm.is_unconfirmed()},
           {"probable_cause", make_nullable(alarm.has_lone_sensor_id(),
                                            {{"kind", "sensor_fault"}, {"element_id", alarm.lone_sensor_id()}})},
+          {"uncertain_recovery", alarm.has_uncertain_recovery()},
           {"acknowledged", alarm.has_acknowledged_by()},
           {"acknowledged_by", make_nullable(alarm.has_acknowledged_by(), alarm.acknowledged_by())},
           {"acknowledged_time_ms", make_nullable(alarm.has_acknowledged_by(), alarm.acknowledged_time_ms())}};

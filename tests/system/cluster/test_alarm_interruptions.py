@@ -182,7 +182,6 @@ def test_unreported_opening_raises_an_alarm(start_spur, interruption):
     assert [(alarm["kind"], alarm["state"]) for alarm in alarms] == [("unreported_opening", "active")]
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="the transfer widens the sigma of the upstream buses")
 def test_alarm_of_a_lone_voltmeter_clears_after_a_transfer(start_cluster, tmp_path):
     builder = NetworkBuilder()
     source_node, busbar, middle, end, neighbor = (builder.add_node() for _ in range(5))
@@ -213,5 +212,4 @@ def test_alarm_of_a_lone_voltmeter_clears_after_a_transfer(start_cluster, tmp_pa
 
     (alarm,) = publish_snapshots(1, RECOVERY_SNAPSHOT_LIMIT)
 
-    if alarm["state"] != "cleared":
-        raise LookupError(f"the voltmeter reads 0.98 pu, but the alarm is {alarm}")
+    assert (alarm["state"], alarm["uncertain_recovery"]) == ("cleared", True)

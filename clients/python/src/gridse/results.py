@@ -113,6 +113,7 @@ class Alarm(_Record):
     sigma: float | None = None
     unconfirmed: bool = False
     probable_cause: dict[str, Any] | None = None
+    uncertain_recovery: bool = False
 
 
 @dataclass(frozen=True)
