@@ -2,11 +2,16 @@
 
 #include <bit>
 
+#include "grid/couplings.h"
+
 namespace gridse::protocol {
 namespace {
 
-BorderCheck::Words encode_words(const estimation::BusEstimate& bus) {
-  return {static_cast<std::uint64_t>(bus.status), std::bit_cast<std::uint64_t>(bus.u_pu),
+// The first word has the number of the conductor above the status.
+constexpr int kConductorShift = 32;
+
+BorderCheck::Words encode_words(const estimation::BusEstimate& bus, std::uint64_t conductor) {
+  return {static_cast<std::uint64_t>(bus.status) | conductor << kConductorShift, std::bit_cast<std::uint64_t>(bus.u_pu),
           std::bit_cast<std::uint64_t>(bus.u_angle), std::bit_cast<std::uint64_t>(bus.u_sigma_pu)};
 }
 
@@ -18,13 +23,15 @@ BorderReport make_border_report(const grid::FeederPlan& plan, const std::unorder
   BorderCheck check;
   for (std::size_t zone = 0; zone < plan.zones.size(); ++zone) {
     const std::vector<estimation::BusEstimate>& estimates = result.zones[zone].buses;
+    const auto& couplings = plan.zones[zone].couplings;
     for (std::size_t index = 0; index < estimates.size(); ++index) {
       const grid::PlanBus& bus = plan.zones[zone].buses[index];
       // A feeder without a finite solution is left out of the border solve, so it has no value to compare.
       if (estimates[index].reason == estimation::StatusReason::kDiverged) {
         continue;
       }
-      const BorderCheck::Words words = encode_words(estimates[index]);
+      const BorderCheck::Words words =
+          encode_words(estimates[index], couplings ? couplings->conductors[index].number : 0);
       if (bus.scope != grid::BusScope::kZone && check.add_value(bus.id, words) && shared_bus_ids.contains(bus.id)) {
         report.add_bus_ids(bus.id);
         report.mutable_words()->Add(words.begin(), words.end());
@@ -38,7 +45,8 @@ BorderReport make_border_report(const grid::FeederPlan& plan, const std::unorder
 }
 
 bool BorderCheck::add_value(Id bus_id, const Words& words) {
-  const auto [entry, is_first] = values_.try_emplace(bus_id, words);
+  const auto [entry, is_first] =
+      values_.try_emplace((words[0] >> kConductorShift << kConductorShift) | static_cast<std::uint32_t>(bus_id), words);
   if (entry->second != words) {
     mismatched_bus_id_ = bus_id;
   }
@@ -47,8 +55,8 @@ bool BorderCheck::add_value(Id bus_id, const Words& words) {
 
 BorderReport BorderCheck::make_report(std::span<const Id> excluded_bus_ids) const {
   BorderReport report;
-  for (const auto& [bus_id, words] : values_) {
-    if (!std::ranges::binary_search(excluded_bus_ids, bus_id)) {
+  for (const auto& [key, words] : values_) {
+    if (const auto bus_id = static_cast<Id>(key); !std::ranges::binary_search(excluded_bus_ids, bus_id)) {
       report.add_bus_ids(bus_id);
       report.mutable_words()->Add(words.begin(), words.end());
     }

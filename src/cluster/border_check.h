@@ -22,7 +22,7 @@ class BorderCheck {
  public:
   using Words = std::array<std::uint64_t, 4>;
 
-  // Returns whether this is the first value for the bus.
+  // Returns whether this is the first value for the bus, or for that conductor of it.
   bool add_value(Id bus_id, const Words& words);
   void add_report(const BorderReport& report);
   // Returns the values of all buses except `excluded_bus_ids`, which is ascending.
@@ -30,7 +30,8 @@ class BorderCheck {
   [[nodiscard]] std::optional<Id> get_mismatched_bus_id() const { return mismatched_bus_id_; }
 
  private:
-  std::unordered_map<Id, Words> values_;
+  // By the number of the conductor, in the high half, and the bus ID.
+  std::unordered_map<std::uint64_t, Words> values_;
   std::optional<Id> mismatched_bus_id_;
 };
 

@@ -17,14 +17,14 @@ constexpr double kTotalFlowSpread = 0.01;
 class SensorExpander {
  public:
   SensorExpander(const grid::PlanSensor& sensor, Index sensor_index, bool is_plain, ZoneDraft& draft,
-                 std::vector<Index>& reading_indices)
+                 std::vector<Index>& channel_sensors)
       : sensor_(sensor),
-        first_reading_(grid::kPhaseCount * sensor_index),
+        sensor_index_(sensor_index),
         is_symmetric_(!grid::is_asymmetric_sensor(draft.network->get_network().sensors[sensor_index].component)),
         is_plain_(is_plain),
         legs_(grid::get_wiring(draft.network->get_network(), sensor.id, 1).terminals[0]),
         draft_(draft),
-        reading_indices_(reading_indices) {}
+        channel_sensors_(channel_sensors) {}
 
   void add_channels() {
     if (sensor_.kind == SensorKind::kAppliancePower) {
@@ -38,7 +38,8 @@ class SensorExpander {
     for (std::uint8_t number = 0; auto& [object, channel] : channels_) {
       if (!normalize_voltage(channel)) continue;
       channel.number = ++number;
-      reading_indices_.push_back(first_reading_ + (is_symmetric_ ? 0 : channel.phase));
+      channel.is_symmetric = is_symmetric_;
+      channel_sensors_.push_back(sensor_index_);
       draft_.plan.sensors.emplace_back(sensor_).object = object;
       draft_.couplings.channels.push_back(std::move(channel));
     }
@@ -56,13 +57,13 @@ class SensorExpander {
 
   // The power of a load without a voltage across it is not that of the leg which stands for it.
   void list_appliance_channels() {
+    const grid::PlanAppliance& appliance = draft_.source->appliances[sensor_.object];
+    const grid::Wiring& wiring = grid::get_wiring(draft_.network->get_network(), appliance.id, 1);
     for (const Index index : draft_.legs[sensor_.object].list_indices()) {
-      const power_flow::Circuit& circuit = draft_.network->get_circuit();
       const grid::PlanLeg& leg = draft_.couplings.legs[index];
-      const power_flow::Port& port = circuit.ports[leg.port];
-      const bool is_replaced = leg.voltage.size() == 1 && draft_.is_energized(leg.voltage) &&
-                               std::ranges::count(port.conductors, power_flow::kGroundIndex) == 0;
-      if (has_phase(port.phase) && !is_replaced) channels_.push_back({index, {.phase = port.phase}});
+      const bool is_replaced = leg.voltage.size() == 1 && draft_.is_energized(leg.voltage) && appliance.is_connected &&
+                               wiring.terminals[0][leg.number - 1].second != grid::kGround;
+      if (has_phase(leg.phase) && !is_replaced) channels_.push_back({index, {.phase = leg.phase}});
     }
   }
 
@@ -160,21 +161,21 @@ class SensorExpander {
   }
 
   const grid::PlanSensor& sensor_;
-  Index first_reading_;
+  Index sensor_index_;
   bool is_symmetric_;
   bool is_plain_;
   const std::vector<grid::Leg>& legs_;
   ZoneDraft& draft_;
-  std::vector<Index>& reading_indices_;
+  std::vector<Index>& channel_sensors_;
   std::vector<Entry> channels_;
 };
 
 }  // namespace
 
 void add_channels(std::span<const Index> sensor_indices, bool is_plain, ZoneDraft& draft,
-                  std::vector<Index>& reading_indices) {
+                  std::vector<Index>& channel_sensors) {
   for (auto index = sensor_indices.begin(); const grid::PlanSensor& sensor : draft.source->sensors)
-    SensorExpander(sensor, *index++, is_plain, draft, reading_indices).add_channels();
+    SensorExpander(sensor, *index++, is_plain, draft, channel_sensors).add_channels();
 }
 
 }  // namespace gridse::conductors

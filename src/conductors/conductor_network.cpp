@@ -1,5 +1,8 @@
 #include "conductors/conductor_network.h"
 
+#include <ranges>
+
+#include "common/disjoint_sets.h"
 #include "power_flow/solver.h"
 
 namespace gridse::conductors {
@@ -7,7 +10,38 @@ namespace {
 
 using Conductor = ConductorNetwork::Conductor;
 
+// Calls visit(location, element, terminal, status) for each terminal of a branch or an appliance.
+template <typename MaybeConstNetwork>
+void visit_terminals(MaybeConstNetwork& network, const auto& visit) {
+  grid::visit_equipment(network, [&](grid::Component component, auto& elements) {
+    for (Index index = 0; index < elements.size(); ++index) {
+      auto& element = elements[index];
+      const grid::ElementLocation location{component, index};
+      if constexpr (requires { element.sides; }) {
+        for (std::uint8_t side = 0; side < 3; ++side) visit(location, element, side, element.sides[side].status);
+      } else if constexpr (requires { element.from_node; }) {
+        visit(location, element, 0, element.from_status);
+        visit(location, element, 1, element.to_status);
+      } else if constexpr (requires { element.node; }) {
+        visit(location, element, 0, element.status);
+      }
+    }
+  });
+}
+
+std::vector<bool> list_statuses(const grid::Network& network) {
+  std::vector<bool> statuses;
+  visit_terminals(network, [&](auto, const auto&, auto, bool status) { statuses.push_back(status); });
+  return statuses;
+}
+
+void set_statuses(const std::vector<bool>& statuses, grid::Network& network) {
+  auto next = statuses.begin();
+  visit_terminals(network, [&](auto, const auto&, auto, bool& status) { status = *next++; });
+}
+
 // Capacitors and regulators would raise the voltages of a long feeder by a third. Other shunts may ground a winding.
+// The conductors are those of the network's own circuit, because no appliance adds one.
 std::vector<Complex> compute_no_load_voltages(grid::Network network, const grid::ElementIndex& index) {
   for (grid::Transformer& transformer : network.transformers) transformer.tap_pos.reset();
   for (grid::ThreeWindingTransformer& transformer : network.three_winding_transformers) transformer.tap_pos.reset();
@@ -26,51 +60,190 @@ std::vector<Complex> compute_loaded_voltages(const power_flow::Circuit& circuit)
   return power_flow::Solver(circuit).compute_first_step({std::vector<Complex>(circuit.loads.size())})[0];
 }
 
-// A neutral has a supply exactly if its node has one: it may continue into a de-energized section, and no source
-// reaches the star point of a load. A node without any phase, such as that of a grounding reactor, keeps its own.
-void classify_neutrals(const std::vector<bool>& is_connected, std::vector<Conductor>& conductors) {
-  bool has_live_phase = false;
-  bool has_dead_phase = false;
-  for (Conductor& conductor : conductors) {
-    auto& [number, is_neutral, voltage, angle] = conductor.description;
-    is_neutral = conductor.is_energized ? std::abs(voltage) < kNeutralVoltageLimit : number > grid::kPhaseCount;
-    has_live_phase |= !is_neutral && conductor.is_energized;
-    has_dead_phase |= !is_neutral && !conductor.is_energized && is_connected[conductor.index];
-  }
-  for (Conductor& conductor : conductors) {
-    if (conductor.description.is_neutral && (has_live_phase || has_dead_phase)) conductor.is_energized = has_live_phase;
-  }
-}
-
 }  // namespace
 
-ConductorNetwork::ConductorNetwork(const grid::Network& network)
-    : network_(&network), index_(network), circuit_(power_flow::build_circuit(network, index_)) {
-  const std::vector<Complex> voltages = compute_no_load_voltages(network, index_);
-  const std::vector<Complex> loaded_voltages = compute_loaded_voltages(circuit_);
-  const auto add_conductor = [&](Id id, std::size_t number, Index index) {
-    conductors_[id].push_back({index,
-                               circuit_.is_energized[index],
-                               {.number = static_cast<grid::Conductor>(number),
-                                .no_load_voltage = voltages[index],
-                                .load_angle = std::arg(loaded_voltages[index] * std::conj(voltages[index]))}});
+ConductorNetwork::ConductorNetwork(grid::Network loaded)
+    : network_(std::move(loaded)), index_(network_), statuses_(list_statuses(network_)) {
+  set_statuses(std::vector<bool>(statuses_.size()), network_);
+  circuit_ = power_flow::build_circuit(network_, index_);
+  circuit_.admittances = {};
+  add_buses();
+  add_contacts();
+  describe_conductors(statuses_);
+  if (const std::vector<bool> statuses = supply_all_conductors(statuses_); statuses != statuses_)
+    describe_conductors(statuses);
+  set_statuses(statuses_, network_);
+  update_conductors();
+}
+
+void ConductorNetwork::add_buses() {
+  const auto add_conductor = [&](Id id, std::size_t number, Index circuit_index) {
+    if (bus_indices_.try_emplace(id, buses_.size()).second)
+      buses_.push_back({id, static_cast<Index>(descriptions_.size())});
+    ++buses_.back().conductor_count;
+    descriptions_.push_back({.number = static_cast<grid::Conductor>(number)});
+    circuit_indices_.push_back(circuit_index);
   };
-  for (Index index = 0; index < grid::kPhaseCount * network.nodes.size(); ++index) {
-    if (circuit_.is_present[index])
-      add_conductor(network.nodes[index / grid::kPhaseCount].id, 1 + (index % grid::kPhaseCount), index);
+  auto further = circuit_.further_conductors.begin();
+  for (Index node = 0; node < network_.nodes.size(); ++node) {
+    for (grid::Conductor number = 1; number <= grid::kPhaseCount; ++number) {
+      const Index index = circuit_.find_conductor(node, number);
+      if (circuit_.is_present[index]) add_conductor(network_.nodes[node].id, number, index);
+    }
+    for (; further != circuit_.further_conductors.end() && further->first.first == node; ++further)
+      add_conductor(network_.nodes[node].id, further->first.second, further->second);
   }
-  for (const auto& [key, index] : circuit_.further_conductors)
-    add_conductor(network.nodes[key.first].id, key.second, index);
-  for (const grid::ThreeWindingTransformer& transformer : network.three_winding_transformers) {
+  for (const grid::ThreeWindingTransformer& transformer : network_.three_winding_transformers) {
     for (const power_flow::Port& port : circuit_.get_ports(circuit_.get_range(index_.get_element(transformer.id)))) {
       if (port.terminal == grid::kStarTerminal) add_conductor(transformer.id, port.phase + 1U, port.conductors[0]);
     }
   }
-  std::vector<bool> is_connected(circuit_.get_conductor_count());
-  for (const power_flow::Port& port : circuit_.ports) {
-    if (port.conductors[0] != power_flow::kGroundIndex) is_connected[port.conductors[0]] = true;
+  conductors_.resize(descriptions_.size());
+}
+
+void ConductorNetwork::add_contacts() {
+  Index status = 0;
+  visit_terminals(
+      std::as_const(network_), [&](grid::ElementLocation location, const auto& element, std::uint8_t terminal, bool) {
+        const auto node_ids = grid::list_terminal_nodes(element);
+        const grid::Wiring& wiring = grid::get_wiring(network_, element.id, node_ids.size());
+        const auto add_contact = [&](grid::Conductor number, std::optional<Index> other) {
+          if (number == grid::kGround) return;
+          const Index conductor = circuit_.find_conductor(index_.get_element(node_ids[terminal]).index, number);
+          contacts_.push_back(
+              {element.id, bus_indices_.at(node_ids[terminal]), status, {conductor, other.value_or(conductor)}});
+        };
+        if (location.component == grid::Component::kSource) {
+          for (const grid::Leg leg : wiring.terminals[0]) {
+            for (const grid::Conductor number : {leg.first, leg.second})
+              add_contact(number, circuit_.get_conductor_count());
+          }
+        } else if (node_ids.size() == 1) {
+          for (const grid::Leg leg : wiring.terminals[0]) add_contact(leg.first, std::nullopt);
+        } else {
+          for (const power_flow::Port& port : circuit_.get_ports(circuit_.get_range(location))) {
+            const auto number = static_cast<grid::Conductor>(port.phase + 1);
+            if (port.terminal == terminal && !wiring.is_open(terminal, number)) add_contact(number, port.conductors[0]);
+          }
+        }
+        ++status;
+      });
+}
+
+ConductorNetwork::Wires ConductorNetwork::list_closed_wires(const std::vector<bool>& statuses) const {
+  Wires wires;
+  wires.reserve(contacts_.size());
+  for (const Contact& contact : contacts_) {
+    if (statuses[contact.status]) wires.push_back(contact.wire);
   }
-  for (auto& [id, conductors] : conductors_) classify_neutrals(is_connected, conductors);
+  return wires;
+}
+
+std::vector<bool> ConductorNetwork::trace_supply(const std::vector<bool>& statuses) const {
+  return circuit_.tracer.find_energized_conductors(circuit_.get_conductor_count(), list_closed_wires(statuses));
+}
+
+// A round closes one element for each de-energized section, because two might join supplies with different angles.
+std::vector<bool> ConductorNetwork::supply_all_conductors(std::vector<bool> statuses) const {
+  std::vector<std::span<const Contact>> elements;
+  for (auto first = contacts_.begin(); first != contacts_.end(); first += std::ssize(elements.back())) {
+    const auto is_other = [&](const Contact& contact) { return contact.element_id != first->element_id; };
+    elements.emplace_back(first, std::find_if(first, contacts_.end(), is_other));
+  }
+  const auto is_closed = [&](const Contact& contact) { return statuses[contact.status]; };
+  for (bool has_closed = true; std::exchange(has_closed, false);) {
+    std::vector<bool> is_energized = trace_supply(statuses);
+    is_energized.push_back(true);
+    const auto is_dead = [&](const Contact& contact) { return !is_energized[contact.wire[0]]; };
+    const auto has_supply = [&](const Contact& contact) { return !is_dead(contact) || is_energized[contact.wire[1]]; };
+    DisjointSets sections(buses_.size());
+    for (const std::span<const Contact> contacts : elements) {
+      const auto dead = std::ranges::find_if(contacts, is_dead);
+      if (dead == contacts.end() || !std::ranges::all_of(contacts, is_closed)) continue;
+      for (const Contact& contact : contacts) sections.merge_sets(dead->bus, contact.bus);
+    }
+    std::vector<bool> is_claimed(buses_.size());
+    for (const std::span<const Contact> contacts : elements) {
+      const auto dead = std::ranges::find_if(contacts, is_dead);
+      if (dead == contacts.end() || dead->wire[0] == dead->wire[1] || std::ranges::all_of(contacts, is_closed) ||
+          std::ranges::none_of(contacts, has_supply) || is_claimed[sections.find_root(dead->bus)])
+        continue;
+      is_claimed[sections.find_root(dead->bus)] = has_closed = true;
+      for (const Contact& contact : contacts) statuses[contact.status] = true;
+    }
+  }
+  return statuses;
+}
+
+void ConductorNetwork::describe_conductors(const std::vector<bool>& statuses) {
+  set_statuses(statuses, network_);
+  const power_flow::Circuit circuit = power_flow::build_circuit(network_, index_);
+  const std::vector<Complex> voltages = compute_no_load_voltages(network_, index_);
+  const std::vector<Complex> loaded_voltages = compute_loaded_voltages(circuit);
+  for (const Bus& bus : buses_) {
+    for (grid::PlanConductor& description :
+         std::span(descriptions_).subspan(bus.first_conductor, bus.conductor_count)) {
+      const Index index = find_circuit_conductor(circuit, index_.get_element(bus.id), description.number);
+      if (!circuit.is_energized[index] || description.no_load_voltage != 0.0) continue;
+      description.no_load_voltage = voltages[index];
+      description.load_angle = std::arg(loaded_voltages[index] * std::conj(voltages[index]));
+    }
+  }
+}
+
+// A neutral has a supply exactly if its node has one: it may continue into a de-energized section, and no source
+// reaches the star point of a load. A node without any phase, such as that of a grounding reactor, keeps its own.
+std::vector<bool> ConductorNetwork::update_conductors() {
+  const Wires wires = list_closed_wires(statuses_);
+  const std::vector<bool> is_energized =
+      circuit_.tracer.find_energized_conductors(circuit_.get_conductor_count(), wires);
+  std::vector<bool> is_connected(circuit_.get_conductor_count());
+  for (const auto& wire : wires) is_connected[wire[0]] = true;
+  const auto is_neutral = [&](Index conductor) {
+    const grid::PlanConductor& description = descriptions_[conductor];
+    return is_energized[circuit_indices_[conductor]]
+               ? std::norm(description.no_load_voltage) < kNeutralVoltageLimit * kNeutralVoltageLimit
+               : description.number > grid::kPhaseCount;
+  };
+  std::vector<bool> has_changed(buses_.size());
+  for (Index bus = 0; bus < buses_.size(); ++bus) {
+    const auto indices = std::views::iota(buses_[bus].first_conductor) | std::views::take(buses_[bus].conductor_count);
+    bool has_live_phase = false;
+    bool has_dead_phase = false;
+    for (const Index index : indices) {
+      const Index circuit_index = circuit_indices_[index];
+      has_live_phase |= !is_neutral(index) && is_energized[circuit_index];
+      has_dead_phase |= !is_neutral(index) && !is_energized[circuit_index] && is_connected[circuit_index];
+    }
+    for (const Index index : indices) {
+      const bool is_traced = is_energized[circuit_indices_[index]];
+      Conductor conductor{is_neutral(index) && (has_live_phase || has_dead_phase) ? has_live_phase : is_traced,
+                          is_traced ? descriptions_[index] : grid::PlanConductor{descriptions_[index].number}};
+      conductor.description.is_neutral = is_neutral(index);
+      const Conductor previous = std::exchange(conductors_[index], conductor);
+      if (previous.is_energized != conductor.is_energized || previous.description != conductor.description)
+        has_changed[bus] = true;
+    }
+  }
+  return has_changed;
+}
+
+std::vector<Id> ConductorNetwork::set_topology(const grid::TopologyChange& change) {
+  grid::apply_topology_change(inverse_change_, index_, network_);
+  inverse_change_ = grid::apply_topology_change(change, index_, network_);
+  if (const std::vector<bool> previous = std::exchange(statuses_, list_statuses(network_)); previous == statuses_)
+    return {};
+  const std::vector<bool> has_changed = update_conductors();
+  std::set<Id> element_ids;
+  for (const Contact& contact : contacts_) {
+    if (has_changed[contact.bus]) element_ids.insert(contact.element_id);
+  }
+  return {element_ids.begin(), element_ids.end()};
+}
+
+std::span<const Conductor> ConductorNetwork::get_conductors(Id id) const {
+  const Bus& bus = buses_[bus_indices_.at(id)];
+  return std::span(conductors_).subspan(bus.first_conductor, bus.conductor_count);
 }
 
 const Conductor* ConductorNetwork::find_conductor(Id id, grid::Conductor number) const {
@@ -80,12 +253,18 @@ const Conductor* ConductorNetwork::find_conductor(Id id, grid::Conductor number)
   return match == conductors.end() ? nullptr : &*match;
 }
 
-Index ConductorNetwork::get_port(Id element_id, grid::Pin pin) const {
-  const auto ports = circuit_.get_ports(circuit_.get_range(index_.get_element(element_id)));
-  const auto match = std::ranges::find_if(ports, [&](const power_flow::Port& port) {
+Index find_circuit_conductor(const power_flow::Circuit& circuit, grid::ElementLocation element,
+                             grid::Conductor number) {
+  return element.component == grid::Component::kNode
+             ? circuit.find_conductor(element.index, number)
+             : circuit.ports[find_circuit_port(circuit, element, {grid::kStarTerminal, number})].conductors[0];
+}
+
+Index find_circuit_port(const power_flow::Circuit& circuit, grid::ElementLocation branch, grid::Pin pin) {
+  const auto match = std::ranges::find_if(circuit.get_ports(circuit.get_range(branch)), [&](const auto& port) {
     return port.terminal == pin.terminal && port.phase + 1 == pin.conductor;
   });
-  return &*match - circuit_.ports.data();
+  return &*match - circuit.ports.data();
 }
 
 }  // namespace gridse::conductors

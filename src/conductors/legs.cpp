@@ -3,6 +3,7 @@
 #include <Eigen/LU>
 
 #include "conductors/zone_draft.h"
+#include "power_flow/specified_powers.h"
 
 namespace gridse::conductors {
 namespace {
@@ -15,10 +16,11 @@ class ApplianceExpander {
   ApplianceExpander(const grid::PlanAppliance& appliance, ZoneDraft& draft)
       : appliance_(appliance),
         draft_(draft),
-        circuit_(draft.network->get_circuit()),
+        network_(draft.network->get_network()),
         location_(draft.network->get_index().get_element(appliance.id)),
-        range_(circuit_.get_range(location_)) {
-    for (const grid::Leg leg : grid::get_wiring(draft.network->get_network(), appliance.id, 1).terminals[0])
+        wiring_(grid::get_wiring(network_, appliance.id, 1)),
+        u_rated_(draft.source->nodes[appliance.node].u_rated) {
+    for (const grid::Leg leg : wiring_.terminals[0])
       voltages_.push_back(draft.list_leg_terms(draft.source->nodes[appliance.node].id, leg));
   }
 
@@ -28,15 +30,20 @@ class ApplianceExpander {
     } else if (appliance_.kind == grid::ApplianceKind::kSource) {
       add_source();
     } else {
-      for (Index leg = 0; leg < voltages_.size(); ++leg) add_load(leg);
+      grid::visit_element(network_, location_, [this](const auto& element) {
+        if constexpr (requires { element.p_specified; }) {
+          const power_flow::LegPowers powers = power_flow::list_leg_powers(network_, element);
+          for (Index leg = 0; leg < voltages_.size(); ++leg) add_load(leg, powers[leg] / grid::kPhaseBasePower);
+        }
+      });
     }
   }
 
  private:
-  [[nodiscard]] Eigen::MatrixXcd get_admittance() const {
-    return Eigen::MatrixXcd::NullaryExpr(
-        range_.port_count, range_.port_count,
-        [&](Eigen::Index row, Eigen::Index column) { return circuit_.get_admittance(range_, row, column); });
+  // Returns the voltage behind a source's leg, per unit of u_ref.
+  [[nodiscard]] Complex get_reference_voltage(Index index) const {
+    const grid::Leg leg = wiring_.terminals[0][index];
+    return grid::get_rated_leg_voltage(wiring_, leg, u_rated_) * grid::get_phase_rotation(grid::get_phase_index(leg));
   }
 
   [[nodiscard]] bool has_voltage(const grid::PlanTerms& voltage) const {
@@ -49,18 +56,19 @@ class ApplianceExpander {
                                             : 1 / std::exchange(voltage[0].coefficient, 1).real();
     grid::PlanAppliance& appliance = draft_.plan.appliances.emplace_back(appliance_);
     appliance.node = draft_.get_node(voltage[0].index);
-    draft_.couplings.legs.push_back({static_cast<std::uint8_t>(leg + 1), range_.first_port + leg, std::move(voltage)});
+    draft_.couplings.legs.push_back({static_cast<std::uint8_t>(leg + 1),
+                                     static_cast<std::uint8_t>(grid::get_phase_index(wiring_.terminals[0][leg])),
+                                     std::move(voltage)});
     return scale;
   }
 
   // A load between a live and a de-energized conductor may still take a current, through the other loads of that one.
-  void add_load(Index leg) {
+  void add_load(Index leg, Complex power) {
     grid::PlanTerms voltage = voltages_[leg];
     const bool is_supplied = has_voltage(voltage);
     if (!is_supplied) voltage = {{(has_voltage({voltage.front()}) ? voltage.front() : voltage.back()).index, 1}};
     append_leg(leg, voltage);
     grid::PlanAppliance& appliance = draft_.plan.appliances.back();
-    const Complex power = circuit_.loads[range_.first_value + leg].specified_power / grid::kPhaseBasePower;
     appliance.specified_power = is_supplied && std::isfinite(std::norm(power)) ? std::optional(power) : std::nullopt;
     appliance.is_connected &= !draft_.is_energized(voltage) || has_voltage(voltage);
   }
@@ -76,8 +84,8 @@ class ApplianceExpander {
   void add_fixed_admittance(Index leg, const Eigen::MatrixXcd& admittance) {
     for (const auto& [bus, sign] : voltages_[leg]) {
       if (!appliance_.is_connected || !draft_.is_energized(voltages_[leg])) continue;
-      const bool is_first = sign == 1.0;
-      grid::PlanPin pin{.bus = bus, .port = is_first ? range_.first_port + leg : power_flow::kGroundIndex};
+      grid::PlanPin pin{.bus = bus, .element_id = appliance_.id};
+      if (sign == 1.0) pin.terminal = leg;
       for (Index other = 0; other < voltages_.size(); ++other)
         add_leg_voltage(other, sign * admittance(leg, other), pin.admittances);
       draft_.couplings.pins.push_back(std::move(pin));
@@ -87,11 +95,12 @@ class ApplianceExpander {
   // A shunt without a zero sequence has its legs to its own star point, so that a wrong status adds no current to
   // ground.
   void add_shunt() {
-    const Eigen::MatrixXcd admittance = get_admittance();
+    const bool has_wiring = network_.wirings.find_wiring(appliance_.id) != nullptr;
+    const Eigen::MatrixXcd admittance =
+        grid::compute_leg_admittance(network_.shunts[location_.index], wiring_, has_wiring, u_rated_);
     const double limit = kNegligibleAdmittance * admittance.norm();
     const bool is_ungrounded =
-        draft_.network->get_network().wirings.find_wiring(appliance_.id) == nullptr && limit > 0 &&
-        std::abs(admittance.sum()) < limit &&
+        !has_wiring && limit > 0 && std::abs(admittance.sum()) < limit &&
         std::ranges::all_of(voltages_, [&](const auto& voltage) { return has_voltage(voltage); });
     for (Index leg = 0; leg < voltages_.size(); ++leg) {
       if (!has_voltage(voltages_[leg])) {
@@ -129,11 +138,11 @@ class ApplianceExpander {
     }
     if (!std::ranges::all_of(std::span(draft_.plan.appliances).subspan(first), &grid::PlanAppliance::is_connected))
       return;
-    const Eigen::MatrixXcd impedance = get_admittance().inverse();
-    const auto& references = circuit_.source_voltages[location_.index];
+    const Eigen::MatrixXcd impedance =
+        grid::compute_leg_admittance(network_.sources[location_.index], wiring_, u_rated_).inverse();
     for (Index leg = 1; leg < voltages_.size(); ++leg) {
       grid::PlanLeg& entry = draft_.couplings.legs[first + leg];
-      const Complex rotation = references[0] / references[leg];
+      const Complex rotation = get_reference_voltage(0) / get_reference_voltage(leg);
       entry.balanced_voltages = {{first, -1}, {first + leg, rotation * scales[0] / scales[leg]}};
       for (Index other = 0; other < voltages_.size(); ++other) {
         if (other != 0 && other != leg) entry.balanced_voltages.push_back({first + other, 0});
@@ -145,9 +154,10 @@ class ApplianceExpander {
 
   const grid::PlanAppliance& appliance_;
   ZoneDraft& draft_;
-  const power_flow::Circuit& circuit_;
+  const grid::Network& network_;
   grid::ElementLocation location_;
-  const power_flow::ElementRange& range_;
+  const grid::Wiring& wiring_;
+  double u_rated_;
   std::vector<grid::PlanTerms> voltages_;  // by leg
 };
 

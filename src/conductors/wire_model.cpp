@@ -69,11 +69,12 @@ class WireBuilder {
     if (model_.incidence.rows() == 0) derive_drops(model_);
     if (model_.incidence.rows() == 0)
       throw InputError("generic_branch {}: gridse.wiring: the admittance at its to terminal is singular", branch.id);
+    const grid::Wiring& wiring = grid::get_wiring(network.get_network(), branch.id, side >= 0 ? 3 : 2);
     for (const grid::Pin pin : model_.pins) {
       const std::uint8_t end = pin.terminal == std::max(side, 0) ? 0 : 1;
-      const Index port = network.get_port(branch.id, pin);
-      result_.pins.push_back({end, network.find_conductor(branch.ends[end].node_id, pin.conductor), port,
-                              pin.terminal == grid::kStarTerminal || network.get_circuit().ports[port].is_closed});
+      result_.pins.push_back({end, network.find_conductor(branch.ends[end].node_id, pin.conductor), pin.terminal,
+                              pin.terminal == grid::kStarTerminal ||
+                                  (branch.ends[end].is_closed && !wiring.is_open(pin.terminal, pin.conductor))});
     }
   }
 

@@ -13,7 +13,7 @@ struct WireModel {
   struct Pin {
     std::uint8_t end = 0;
     const ConductorNetwork::Conductor* conductor = nullptr;
-    Index port = 0;
+    std::uint8_t terminal = 0;  // as in grid::Pin
     bool is_closed = false;
 
     [[nodiscard]] bool is_live() const { return is_closed && conductor->is_energized; }

@@ -71,6 +71,7 @@ class BranchExpander {
       *branch.rating *= grid::kPhaseCount / static_cast<double>(model_.wires.size());
     grid::PlanWire& entry = draft_.couplings.wires.emplace_back();
     entry.number = draft_.plan.branches.size() - first_wire_;
+    entry.has_wiring = draft_.network->get_network().wirings.find_wiring(branch_.id) != nullptr;
     if (!wire.has_current) return;
     for (const std::size_t end : {0, 1}) {
       for (const auto& [pin, coefficient] : wire.coils[end]) entry.coils[end].push_back({*buses_[pin], coefficient});
@@ -81,7 +82,8 @@ class BranchExpander {
   void add_pin(Index index) {
     const WireModel::Pin& pin = model_.pins[index];
     if (!buses_[index] || !pin.is_closed) return;
-    grid::PlanPin& entry = draft_.couplings.pins.emplace_back(grid::PlanPin{*buses_[index], pin.end, pin.port});
+    grid::PlanPin& entry =
+        draft_.couplings.pins.emplace_back(grid::PlanPin{*buses_[index], pin.end, pin.terminal, branch_.id});
     for (Index wire = 0; wire < model_.wires.size() && model_.wires[wire].has_current; ++wire) {
       for (const auto& [coil_pin, coefficient] : model_.wires[wire].coils[pin.end]) {
         if (coil_pin == index && coefficient != 0.0)

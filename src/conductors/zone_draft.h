@@ -49,8 +49,8 @@ void add_wires(ZoneDraft& draft);
 // Adds the appliances.
 void add_legs(ZoneDraft& draft);
 // Adds the sensors. `sensor_indices` has the index into Network::sensors of each sensor of the node-level zone. Appends
-// the index of each channel's reading to `reading_indices`.
+// that of each channel's sensor to `channel_sensors`.
 void add_channels(std::span<const Index> sensor_indices, bool is_plain, ZoneDraft& draft,
-                  std::vector<Index>& reading_indices);
+                  std::vector<Index>& channel_sensors);
 
 }  // namespace gridse::conductors

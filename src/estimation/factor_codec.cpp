@@ -157,31 +157,37 @@ std::vector<Record> decode_records(const wire::Records& message) {
   return records;
 }
 
-// A row has one voltage, or two if it is a drop, and then its currents. All are distinct and in one fragment. That of a
-// load factor has only its variable.
+// A row has one voltage, or two if it is a drop or an unbalance, then its currents, and then its couplings. A neutral
+// stands for the voltage of its rows. All are in one fragment, and distinct in a balanced plan. The row of a load
+// factor has only its variable.
 void validate_row(const BorderFactor& factor, const Row& row) {
   const auto is_load_factor = [&](Index variable) {
     return variable < factor.variables.size() && factor.variables[variable].kind == VariableKind::kLoadFactor;
   };
   const bool is_factor_row = row.kind == RowKind::kLoadFactor;
-  const std::size_t voltage_count = is_factor_row ? 0 : 1 + static_cast<int>(row.kind == RowKind::kDrop);
+  const bool is_unbalance = row.kind == RowKind::kUnbalance;
+  const std::size_t voltage_count =
+      is_factor_row ? 0 : 1 + static_cast<int>(row.kind == RowKind::kDrop || is_unbalance);
   require_consistent(
-      row.kind <= RowKind::kLoadFactor && row.term_count >= 1 && row.coupling_count == 0 && row.mutual_count == 0 &&
-          std::size_t{row.first_term} + row.term_count <= factor.terms.size() &&
-          (row.kind < RowKind::kBoundary || row.term_count == voltage_count + 1) &&
+      row.kind <= RowKind::kUnbalance && row.term_count >= 1 && row.mutual_count <= row.coupling_count &&
+          std::size_t{row.first_term} + row.term_count + row.coupling_count <= factor.terms.size() &&
+          (row.kind < RowKind::kBoundary || row.term_count == voltage_count + (is_unbalance ? 0 : 1)) &&
           (!row.is_observation() || row.term_count <= 2) &&
           (row.load_factor == kNoIndex || (row.kind == RowKind::kInjection && is_load_factor(row.load_factor))),
       "rows");
   const auto terms = std::span(factor.terms).subspan(row.first_term, row.term_count);
-  for (std::size_t index = 0; const Term& term : terms) {
-    require_consistent(
-        term.variable < factor.variables.size() && std::ranges::count(terms, term.variable, &Term::variable) == 1,
-        "terms");
+  for (std::size_t index = 0; const Term& term : add_couplings(row, terms)) {
+    require_consistent(term.variable < factor.variables.size(), "terms");
     const Variable& variable = factor.variables[term.variable];
-    require_consistent(variable.is_voltage() == (index++ < voltage_count) &&
+    const bool is_voltage = variable.is_voltage() || variable.kind == VariableKind::kNeutralVoltage;
+    const bool is_coupling = index >= terms.size();
+    require_consistent((is_coupling || is_voltage == (index < voltage_count)) &&
+                           (variable.conductor > 0 ||
+                            (!is_coupling && std::ranges::count(terms, term.variable, &Term::variable) == 1)) &&
                            is_load_factor(term.variable) == is_factor_row &&
                            variable.fragment == factor.variables[terms[0].variable].fragment,
                        "terms");
+    ++index;
   }
 }
 
@@ -190,7 +196,7 @@ void validate_factor(const BorderFactor& factor) {
                      "variables");
   std::vector<bool> has_voltage(factor.fragments.size());
   for (const Variable& variable : factor.variables) {
-    require_consistent(variable.fragment < factor.fragments.size() && variable.kind <= VariableKind::kLoadFactor,
+    require_consistent(variable.fragment < factor.fragments.size() && variable.kind <= VariableKind::kNeutralVoltage,
                        "variables");
     if (variable.is_voltage()) has_voltage[variable.fragment] = true;
   }

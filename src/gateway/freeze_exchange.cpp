@@ -10,7 +10,7 @@ FreezeExchange::FreezeExchange(Environment& environment, std::vector<std::string
       model_version_(model_version),
       area_(area),
       catalog_(std::move(catalog)),
-      detector_(catalog_->get_entries().size(), catalog_->get_stream_names().size()) {}
+      detector_(catalog_->get_reading_count(), catalog_->get_stream_names().size()) {}
 
 void FreezeExchange::mark_frame(Index stream, SnapshotId snapshot_id, std::span<grid::SensorReading> frame) {
   for (const grid::OverdueValue& overdue : detector_.mark_frame(stream, snapshot_id, frame)) {
@@ -30,7 +30,7 @@ void FreezeExchange::mark_frame(Index stream, SnapshotId snapshot_id, std::span<
 
 void FreezeExchange::handle_message(const std::string& sender, const Envelope& message) {
   for (const OverdueValues::Entry& entry : message.overdue_values().entries()) {
-    detector_.adopt_value(catalog_->get_entries()[entry.sensor()].stream, entry.snapshot_id(),
+    detector_.adopt_value(catalog_->get_reading_entry(entry.sensor()).stream, entry.snapshot_id(),
                           {.sensor = entry.sensor(),
                            .value = {entry.first_value(), entry.second_value()},
                            .repeat_count = entry.repeat_count(),

@@ -140,11 +140,15 @@ std::unique_ptr<FreezeExchange> RouterPool::make_freeze_exchange(
   auto exchange = std::make_unique<FreezeExchange>(environment_, std::move(area_gateways), version, area, catalog);
   restore_verdicts(*catalog, exchange->get_detector());
   for (const auto& [key, model] : std::ranges::subrange(models_.begin(), models_.lower_bound({version, 0}))) {
-    for (Index old_sensor = 0; const grid::SensorCatalog::Entry& entry : model.catalog->get_entries()) {
-      if (const std::optional<Index> sensor = catalog->find_sensor(entry.sensor.id)) {
-        exchange->get_detector().copy_history(model.freezes->get_detector(), old_sensor, *sensor);
+    const Index stride = catalog->get_readings_per_sensor();
+    for (Index reading = 0;
+         stride == model.catalog->get_readings_per_sensor() && reading < model.catalog->get_reading_count();
+         ++reading) {
+      if (const std::optional<Index> sensor =
+              catalog->find_sensor(model.catalog->get_reading_entry(reading).sensor.id)) {
+        exchange->get_detector().copy_history(model.freezes->get_detector(), reading,
+                                              (stride * *sensor) + (reading % stride));
       }
-      ++old_sensor;
     }
   }
   return exchange;
@@ -167,7 +171,7 @@ void RouterPool::restore_frozen_readings(std::map<Id, grid::Reading> readings) {
 void RouterPool::restore_verdicts(const grid::SensorCatalog& catalog, grid::FreezeDetector& detector) const {
   for (const auto& [sensor_id, reading] : restored_readings_) {
     if (const std::optional<Index> sensor = catalog.find_sensor(sensor_id)) {
-      detector.restore_verdict(*sensor, reading);
+      detector.restore_verdict(catalog.get_readings_per_sensor() * *sensor, reading);
     }
   }
 }

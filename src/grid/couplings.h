@@ -12,11 +12,15 @@
 // equivalent of its wire between two conductors, which serves for tracing and for priors. The exact equations are here.
 
 #include <array>
+#include <span>
 #include <vector>
 
+#include "grid/reading.h"
 #include "grid/types.h"
 
 namespace gridse::grid {
+
+struct ZonePlan;
 
 struct PlanTerm {
   Index index = 0;
@@ -30,15 +34,19 @@ struct PlanConductor {
   std::uint8_t number = 0;  // as in grid/wiring.h
   // Its voltage without load is near 0, so no power or relative change refers to it.
   bool is_neutral = false;
+  // It does not follow the switching, so it may lack a phase shift that all conductors of its node share.
   Complex no_load_voltage;
   // In rad: how far the specified powers turn it. It only shapes the start point.
   double load_angle = 0;
+
+  bool operator==(const PlanConductor&) const = default;
 };
 
 // The voltage of coils[0] minus that of coils[1] is the sum of the impedances times their branches' currents.
 struct PlanWire {
   // From 1, among the wires of its element. The closed ones come first.
   std::uint8_t number = 0;
+  bool has_wiring = false;  // its element is not one of power-grid-model's three-phase elements
   // By end, over buses. The first term is that of the end's bus. Both are empty unless the branch has a current.
   std::array<PlanTerms, 2> coils;
   PlanTerms impedances;  // over branches; the first is its own
@@ -46,16 +54,20 @@ struct PlanWire {
 
 // Where an element's admittances or wires meet a conductor. The current into it is the sum of both forms.
 struct PlanPin {
+  static constexpr std::uint8_t kNoTerminal = 255;
+
   Index bus = 0;
   std::uint8_t end = 0;
-  Index port = 0;         // index into power_flow::Circuit::ports
+  // Of a branch, as in grid::Pin. Of a shunt, the index of the leg that starts here, if one does.
+  std::uint8_t terminal = kNoTerminal;
+  Id element_id = 0;
   PlanTerms currents;     // over branches
   PlanTerms admittances;  // over buses
 };
 
 struct PlanLeg {
   std::uint8_t number = 0;  // from 1
-  Index port = 0;           // index into power_flow::Circuit::ports
+  std::uint8_t phase = 0;   // the index of its values in a per-phase attribute
   // Over buses, and scaled to about 1 pu. The first term is that of the appliance's node.
   PlanTerms voltage;
   // Of a shunt, over buses: the current that it takes beyond that of PlanAppliance::admittance.
@@ -68,14 +80,18 @@ struct PlanLeg {
 };
 
 struct PlanChannel {
-  std::uint8_t number = 0;  // from 1, among the channels of its sensor
-  std::uint8_t phase = 0;   // the index of its values in a per-phase attribute
+  std::uint8_t number = 0;    // from 1, among the channels of its sensor
+  std::uint8_t phase = 0;     // the index of its values in a per-phase attribute
+  bool is_symmetric = false;  // its sensor has only one reading
   // Over buses. It is empty for the power of a node or an appliance.
   PlanTerms voltage;
   PlanTerms pins;  // the current of a branch sensor
   // The channel's reading is the sensor's times `scale`, with the relative standard deviation `spread`.
   Complex scale{1};
   double spread = 0;
+
+  // Returns the index among the three readings of its sensor (convert_phase_update).
+  [[nodiscard]] Index get_reading_offset() const { return is_symmetric ? 0 : phase; }
 };
 
 struct ZoneCouplings {
@@ -86,5 +102,9 @@ struct ZoneCouplings {
   std::vector<PlanChannel> channels;
   std::vector<PlanPin> pins;
 };
+
+// Converts the readings of `zone` from those of its sensors to those of their channels. It leaves those of a balanced
+// zone unchanged.
+void convert_channel_readings(const ZonePlan& zone, std::span<Reading> readings);
 
 }  // namespace gridse::grid

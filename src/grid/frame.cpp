@@ -32,7 +32,11 @@ void check_document_size(std::size_t byte_count, std::size_t sensor_count) {
 class ReadingCollector {
  public:
   ReadingCollector(const SensorCatalog& catalog, Index stream, std::span<const Id> removed_sensor_ids)
-      : catalog_(&catalog), stream_(stream), removed_sensor_ids_(removed_sensor_ids) {
+      : catalog_(&catalog),
+        stream_(stream),
+        removed_sensor_ids_(removed_sensor_ids),
+        reading_limit_((catalog.get_readings_per_sensor() * catalog.get_stream_sensors(stream).size()) +
+                       kReportedRepetitionLimit) {
     readings_.reserve(catalog.get_stream_sensors(stream).size());
   }
 
@@ -58,28 +62,47 @@ class ReadingCollector {
           fmt::format("belongs to stream {}, not {}", quote_text(names[entry.stream]), quote_text(names[stream_])));
       return;
     }
-    readings_.push_back({*index, convert_update(entry, update, UnlistedValues::kDrop, violations_)});
-    if (readings_.size() > catalog_->get_stream_sensors(stream_).size() + kReportedRepetitionLimit) {
+    if (catalog_->is_three_phase()) {
+      add_phase_readings(*index, update);
+    } else {
+      readings_.push_back({*index, convert_update(entry, update, UnlistedValues::kDrop, violations_)});
+    }
+    if (readings_.size() > reading_limit_) {
       take_readings();  // Throws, because a sensor is repeated.
     }
   }
 
-  // Returns the readings in ascending sensor index, or throws the violations.
+  // Returns the readings in ascending reading index, or throws the violations.
   std::vector<SensorReading> take_readings() {
     if (!std::ranges::is_sorted(readings_, {}, &SensorReading::sensor)) {
       std::ranges::sort(readings_, {}, &SensorReading::sensor);
     }
     for (std::size_t index = 1; index < readings_.size(); ++index) {
       if (readings_[index].sensor == readings_[index - 1].sensor) {
-        const Sensor& sensor = catalog_->get_entries()[readings_[index].sensor].sensor;
+        const Sensor& sensor = catalog_->get_reading_entry(readings_[index].sensor).sensor;
         violations_.add(sensor.component, sensor.id, "id", std::string(kDuplicateUpdateMessage));
       }
     }
     violations_.throw_if_any();
+    if (catalog_->is_three_phase()) std::erase_if(readings_, is_empty);
     return std::move(readings_);
   }
 
  private:
+  static bool is_empty(const SensorReading& entry) {
+    return std::isnan(entry.reading.value[0]) && std::isnan(entry.reading.value[1]);
+  }
+
+  // The first phase is kept even if it is empty, so that take_readings finds a repeated sensor.
+  void add_phase_readings(Index sensor, const SensorUpdate& update) {
+    const auto phases =
+        convert_phase_update(catalog_->get_entries()[sensor], &update, UnlistedValues::kDrop, violations_);
+    for (Index phase = 0; phase < kPhaseCount; ++phase) {
+      const SensorReading entry{static_cast<Index>(kPhaseCount * sensor) + phase, phases[phase]};
+      if (phase == 0 || !is_empty(entry)) readings_.push_back(entry);
+    }
+  }
+
   // A source usually lists its sensors in the network's order, which saves two cache misses in the catalog's hash
   // table.
   std::optional<Index> find_sensor(Id id) {
@@ -102,6 +125,7 @@ class ReadingCollector {
   const SensorCatalog* catalog_;
   Index stream_;
   std::span<const Id> removed_sensor_ids_;
+  std::size_t reading_limit_;
   std::span<const Index> expected_sensors_;  // those of the stream after the previous update's
   ViolationList violations_;
   std::vector<SensorReading> readings_;
@@ -173,6 +197,23 @@ void visit_updates(const SensorCatalog& catalog, std::span<const SensorUpdate> u
   violations.throw_if_any();
 }
 
+std::vector<Reading> compute_phase_readings(const SensorCatalog& catalog, std::span<const SensorUpdate> updates,
+                                            UnlistedValues unlisted_values) {
+  const std::span entries = catalog.get_entries();
+  std::vector<Reading> readings(kPhaseCount * entries.size());
+  const auto convert = [&](Index index, const SensorUpdate* update, ViolationList& violations) {
+    std::ranges::copy(convert_phase_update(entries[index], update, unlisted_values, violations),
+                      &readings[kPhaseCount * index]);
+  };
+  ViolationList validated;
+  for (Index index = 0; unlisted_values == UnlistedValues::kKeep && index < entries.size(); ++index)
+    convert(index, nullptr, validated);
+  visit_updates(catalog, updates, [&](Index index, const SensorUpdate& update, ViolationList& violations) {
+    convert(index, &update, violations);
+  });
+  return readings;
+}
+
 }  // namespace
 
 std::string encode_json_frame(std::span<const SensorUpdate> updates) {
@@ -206,6 +247,7 @@ std::vector<SensorReading> decode_frame(const SensorCatalog& catalog, std::strin
 
 std::vector<Reading> compute_snapshot_readings(const SensorCatalog& catalog, std::span<const SensorUpdate> updates,
                                                UnlistedValues unlisted_values) {
+  if (catalog.is_three_phase()) return compute_phase_readings(catalog, updates, unlisted_values);
   const std::span entries = catalog.get_entries();
   std::vector<Reading> readings(entries.size());
   if (unlisted_values == UnlistedValues::kKeep) {
@@ -215,23 +257,6 @@ std::vector<Reading> compute_snapshot_readings(const SensorCatalog& catalog, std
   }
   visit_updates(catalog, updates, [&](Index index, const SensorUpdate& update, ViolationList& violations) {
     readings[index] = convert_update(entries[index], update, unlisted_values, violations);
-  });
-  return readings;
-}
-
-std::vector<Reading> compute_phase_readings(const SensorCatalog& catalog, std::span<const SensorUpdate> updates,
-                                            UnlistedValues unlisted_values) {
-  const std::span entries = catalog.get_entries();
-  std::vector<Reading> readings(kPhaseCount * entries.size());
-  const auto convert = [&](Index index, const SensorUpdate* update, ViolationList& violations) {
-    std::ranges::copy(convert_phase_update(entries[index], update, unlisted_values, violations),
-                      &readings[kPhaseCount * index]);
-  };
-  ViolationList validated;
-  for (Index index = 0; unlisted_values == UnlistedValues::kKeep && index < entries.size(); ++index)
-    convert(index, nullptr, validated);
-  visit_updates(catalog, updates, [&](Index index, const SensorUpdate& update, ViolationList& violations) {
-    convert(index, &update, violations);
   });
   return readings;
 }

@@ -24,11 +24,11 @@ std::string encode_json_frame(std::span<const SensorUpdate> updates);
 std::string encode_binary_frame(std::span<const SensorUpdate> updates);
 
 struct SensorReading {
-  Index sensor = 0;  // index into Network::sensors
+  Index sensor = 0;  // a reading index of the SensorCatalog
   Reading reading;
 };
 
-// Decodes either form, which it recognizes by the first bytes of `body`. Returns the readings in ascending sensor
+// Decodes either form, which it recognizes by the first bytes of `body`. Returns the readings in ascending reading
 // index. Throws InputError for a malformed body, an unknown stream or sensor, another stream's sensor, a duplicate, a
 // non-finite value or an invalid sigma. Thread-safe.
 //
@@ -40,13 +40,9 @@ std::vector<SensorReading> decode_frame(const SensorCatalog& catalog, std::strin
 // Whether a measured value that an update does not give was not delivered, or is the network file's as in PGM.
 enum class UnlistedValues : std::uint8_t { kDrop, kKeep };
 
-// Returns one reading per sensor index from the updates of all streams. Throws InputError as decode_frame does.
+// Returns one reading per reading index from the updates of all streams. Throws InputError as decode_frame does.
 // Updates in ascending sensor index need no lookup of their IDs.
 std::vector<Reading> compute_snapshot_readings(const SensorCatalog& catalog, std::span<const SensorUpdate> updates,
                                                UnlistedValues unlisted_values);
-
-// The same with three readings per sensor index, for a per-phase calculation (convert_phase_update).
-std::vector<Reading> compute_phase_readings(const SensorCatalog& catalog, std::span<const SensorUpdate> updates,
-                                            UnlistedValues unlisted_values);
 
 }  // namespace gridse::grid

@@ -27,7 +27,7 @@ Index find_terminal_node(const Network& network, const ElementIndex& index, cons
   return index.get_element(node_id).index;
 }
 
-SensorCatalog::SensorCatalog(const Network& network) {
+SensorCatalog::SensorCatalog(const Network& network) : is_three_phase_(network.is_three_phase) {
   const ElementIndex index(network);
   entries_.reserve(network.sensors.size());
   sensor_indices_.reserve(network.sensors.size());
@@ -57,8 +57,11 @@ SensorCatalog::SensorCatalog(const Network& network) {
   }
 }
 
-SensorCatalog::SensorCatalog(std::vector<Entry> entries, std::vector<std::string> stream_names)
-    : entries_(std::move(entries)), stream_names_(std::move(stream_names)), stream_sensors_(stream_names_.size()) {
+SensorCatalog::SensorCatalog(std::vector<Entry> entries, std::vector<std::string> stream_names, bool is_three_phase)
+    : entries_(std::move(entries)),
+      stream_names_(std::move(stream_names)),
+      stream_sensors_(stream_names_.size()),
+      is_three_phase_(is_three_phase) {
   sensor_indices_.reserve(entries_.size());
   for (Index sensor = 0; sensor < entries_.size(); ++sensor) {
     sensor_indices_.emplace(entries_[sensor].sensor.id, sensor);

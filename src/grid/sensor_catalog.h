@@ -19,11 +19,20 @@ class SensorCatalog {
 
   explicit SensorCatalog(const Network& network);
   // `stream_names` are ascending.
-  SensorCatalog(std::vector<Entry> entries, std::vector<std::string> stream_names);
+  SensorCatalog(std::vector<Entry> entries, std::vector<std::string> stream_names, bool is_three_phase = false);
 
   // By sensor index.
   [[nodiscard]] const std::vector<Entry>& get_entries() const { return entries_; }
   [[nodiscard]] std::optional<Index> find_sensor(Id id) const;
+
+  // A sensor has one reading, or three consecutive ones in a per-phase network (convert_phase_update). So in a balanced
+  // network a reading index is a sensor index.
+  [[nodiscard]] bool is_three_phase() const { return is_three_phase_; }
+  [[nodiscard]] Index get_readings_per_sensor() const { return is_three_phase_ ? kPhaseCount : 1; }
+  [[nodiscard]] std::size_t get_reading_count() const { return get_readings_per_sensor() * entries_.size(); }
+  [[nodiscard]] const Entry& get_reading_entry(Index reading) const {
+    return entries_[is_three_phase_ ? reading / kPhaseCount : reading];
+  }
 
   // The streams that have a sensor, in ascending order.
   [[nodiscard]] const std::vector<std::string>& get_stream_names() const { return stream_names_; }
@@ -36,6 +45,7 @@ class SensorCatalog {
   boost::unordered_flat_map<Id, Index> sensor_indices_;
   std::vector<std::string> stream_names_;
   std::vector<std::vector<Index>> stream_sensors_;
+  bool is_three_phase_;
 };
 
 }  // namespace gridse::grid

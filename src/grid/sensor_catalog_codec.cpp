@@ -42,6 +42,7 @@ void visit_values(std::vector<SensorCatalog::Entry>& entries, Visitor visit) {
 std::string encode_sensor_catalog(const SensorCatalog& catalog, std::span<const Index> streams) {
   stored::SensorCatalog message;
   message.set_format_version(kFormatVersion);
+  message.set_is_three_phase(catalog.is_three_phase());
   std::vector<SensorCatalog::Entry> entries;
   for (const Index stream : streams) {
     for (const Index sensor : catalog.get_stream_sensors(stream)) {
@@ -77,7 +78,7 @@ SensorCatalog decode_sensor_catalog(std::string_view bytes) {
       value = message.values(value_index++);
     }
   });
-  return {std::move(entries), {message.stream_names().begin(), message.stream_names().end()}};
+  return {std::move(entries), {message.stream_names().begin(), message.stream_names().end()}, message.is_three_phase()};
 }
 
 }  // namespace gridse::grid

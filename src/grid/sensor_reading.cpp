@@ -15,7 +15,6 @@ namespace {
 // An absent value enters the formulas as NaN, so that all that depends on it comes out as not delivered.
 constexpr double kAbsent = std::numeric_limits<double>::quiet_NaN();
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
-constexpr double kLargestValue = std::numeric_limits<double>::max();
 
 // The phase count is a template parameter so that the loops vanish for a symmetric sensor.
 template <std::size_t Count>
@@ -43,15 +42,15 @@ Reading convert_voltage(const Phases<kPhaseCount>& phases, double u_rated) {
 
 // Per-unit values and variances are both averaged over the phases.
 template <std::size_t Count>
-Reading convert_power(const Phases<Count>& phases) {
+Reading convert_power(const Phases<Count>& phases, double base_power) {
   const auto phase_count = static_cast<double>(Count);
-  const double base = kBasePower / phase_count;
+  const double base = base_power / phase_count;
   const double default_variance = square(phases.front().sigma.value_or(kAbsent) / base) / 2;
   Reading reading{{0, 0}, {0, 0}};
   for (const SensorValues& phase : phases) {
     for (std::size_t part = 0; part < 2; ++part) {
       const std::optional<double>& sigma = phase.component_sigma[part];
-      reading.value[part] += phase.measured[part].value_or(kAbsent) / kBasePower;
+      reading.value[part] += phase.measured[part].value_or(kAbsent) / base_power;
       reading.variance[part] += (sigma ? square(*sigma / base) : default_variance) / phase_count;
     }
   }
@@ -97,20 +96,21 @@ Reading convert_current(const Phases<Count>& phases, AngleType angle_type, doubl
 }
 
 template <std::size_t Count>
-Reading convert_quantity(const Sensor& sensor, const Phases<Count>& phases, double u_rated) {
+Reading convert_quantity(const Sensor& sensor, const Phases<Count>& phases, double u_rated, double base_power) {
   switch (get_quantity(sensor.component)) {
     case Quantity::kVoltage:
       return convert_voltage(phases, u_rated);
     case Quantity::kPower:
-      return convert_power(phases);
+      return convert_power(phases, base_power);
     default:
       return convert_current(phases, sensor.angle_measurement_type, u_rated);
   }
 }
 
 template <std::size_t Count>
-Reading convert_values(const Sensor& sensor, const Phases<Count>& phases, double u_rated) {
-  const Reading converted = convert_quantity(sensor, phases, u_rated);
+Reading convert_values(const Sensor& sensor, const Phases<Count>& phases, double u_rated,
+                       double base_power = kBasePower) {
+  const Reading converted = convert_quantity(sensor, phases, u_rated, base_power);
   // Copying only finite numbers leaves every NaN with the same bits, on which digests of readings rely.
   Reading reading{.qualifier = converted.qualifier};
   for (std::size_t part = 0; part < 2; ++part) {
@@ -229,17 +229,15 @@ std::array<Reading, kPhaseCount> convert_phase_update(const SensorCatalog::Entry
   const Quantity quantity = get_quantity(sensor.component);
   std::array<Reading, kPhaseCount> readings;
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
-    // A symmetric sensor with three times the power, or with the line-to-line voltage, has the same per-unit values.
+    // A symmetric sensor with these values has the same per-unit values, on the base of one phase.
     SensorValues values;
     for (std::size_t column = 0; column < kSensorColumnCount; ++column) {
-      std::optional<double>& value = get_column(values, column);
-      value = get_column(phases[get_column_width(sensor.component, column) == 1 ? 0 : phase], column);
-      if (value && quantity == Quantity::kPower)
-        *value = std::clamp(*value * kPhaseCount, -kLargestValue, kLargestValue);
+      get_column(values, column) =
+          get_column(phases[get_column_width(sensor.component, column) == 1 ? 0 : phase], column);
     }
-    readings[phase] =
-        convert_values(sensor, Phases<1>{values},
-                       quantity == Quantity::kVoltage ? entry.u_rated / std::numbers::sqrt3 : entry.u_rated);
+    readings[phase] = convert_values(
+        sensor, Phases<1>{values}, quantity == Quantity::kVoltage ? entry.u_rated / std::numbers::sqrt3 : entry.u_rated,
+        kBasePower / kPhaseCount);
     readings[phase].origin = update == nullptr ? Origin::kMeasured : update->origin;
   }
   return readings;

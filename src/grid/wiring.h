@@ -39,6 +39,9 @@ struct Wiring {
   // The reactive power that the coils of each side of a transformer draw to ground, relative to its first rating.
   std::optional<double> stray;
 
+  [[nodiscard]] bool is_open(std::size_t terminal, Conductor conductor) const {
+    return !open_conductors.empty() && std::ranges::count(open_conductors[terminal], conductor) > 0;
+  }
   bool operator==(const Wiring&) const = default;
 };
 

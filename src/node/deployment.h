@@ -19,6 +19,7 @@ struct DeploymentOptions {
   std::string retention = kUnlimitedRetention;
   std::optional<Index> area_size;
   std::optional<std::int64_t> round_trip_ms;
+  bool is_three_phase = false;  // as if the network set gridse.three_phase
   bool should_await_restore = false;
   bool are_disks_never_restored = false;
   std::optional<bool> use_tls;  // Default: unless the hosts are loopback addresses.

@@ -30,6 +30,7 @@ struct LocalClusterOptions {
   std::optional<std::int64_t> period_ms;
   std::optional<std::string> retention;
   std::optional<std::uint32_t> area_size;
+  bool is_three_phase = false;        // as if the network set gridse.three_phase
   bool should_await_restore = false;  // This and the next apply only to a new cluster.
   bool should_pin_threads = false;
 };

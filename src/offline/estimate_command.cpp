@@ -33,15 +33,14 @@ void check_output_path(const EstimateOptions& options) {
 }
 
 std::vector<grid::Reading> compute_readings(const grid::SensorCatalog& catalog, const grid::Scenario& scenario,
-                                            std::size_t scenario_index, bool is_three_phase,
-                                            const EstimateOptions& options) {
-  const auto compute = is_three_phase ? grid::compute_phase_readings : grid::compute_snapshot_readings;
+                                            std::size_t scenario_index, const EstimateOptions& options) {
   if (!options.updates_path) {
-    return compute(catalog, {}, grid::UnlistedValues::kKeep);
+    return grid::compute_snapshot_readings(catalog, {}, grid::UnlistedValues::kKeep);
   }
   const auto unlisted_values = options.keep_unlisted_values ? grid::UnlistedValues::kKeep : grid::UnlistedValues::kDrop;
-  return call_with_error_context(fmt::format("{}: scenario {}", options.updates_path->string(), scenario_index),
-                                 [&] { return compute(catalog, scenario.sensors, unlisted_values); });
+  return call_with_error_context(fmt::format("{}: scenario {}", options.updates_path->string(), scenario_index), [&] {
+    return grid::compute_snapshot_readings(catalog, scenario.sensors, unlisted_values);
+  });
 }
 
 void report_divergence(const SnapshotEstimate& estimate, std::size_t scenario_index) {
@@ -92,8 +91,8 @@ void write_estimates(const grid::Network& network, const std::vector<grid::Scena
     const grid::Scenario& scenario = scenarios[scenario_index];
     const Clock::time_point solve_start = Clock::now();
     estimator.set_topology(scenario.topology_change, index);
-    const SnapshotEstimate estimate = estimator.estimate_snapshot(
-        compute_readings(catalog, scenario, scenario_index, network.is_three_phase, options), scenario.areas);
+    const SnapshotEstimate estimate =
+        estimator.estimate_snapshot(compute_readings(catalog, scenario, scenario_index, options), scenario.areas);
     solve_ms.push_back(compute_elapsed_ms(solve_start));
     report_divergence(estimate, scenario_index);
 

@@ -65,7 +65,7 @@ class PhaseWriter {
  public:
   explicit PhaseWriter(const SnapshotEstimate& estimate)
       : network_(*estimate.conductor_network),
-        circuit_(network_.get_circuit()),
+        circuit_(power_flow::build_circuit(network_.get_network(), network_.get_index())),
         buses_(circuit_.get_conductor_count(), {estimation::BusStatus::kStale}),
         state_{std::vector<Complex>(buses_.size()), {}, std::vector<bool>(buses_.size())} {
     for (const power_flow::Port& port : circuit_.ports) {
@@ -104,7 +104,8 @@ class PhaseWriter {
   void add_voltages(const ZoneEstimate& zone) {
     for (Index bus = 0; bus < zone.plan.owned_bus_count; ++bus) {
       const Index index =
-          network_.find_conductor(zone.plan.buses[bus].id, zone.plan.couplings->conductors[bus].number)->index;
+          conductors::find_circuit_conductor(circuit_, network_.get_index().get_element(zone.plan.buses[bus].id),
+                                             zone.plan.couplings->conductors[bus].number);
       state_.voltages[index] = zone.result.buses.empty() ? kUnknown : ZonePhasors(zone).get_voltage(bus);
       if (!zone.result.buses.empty()) buses_[index] = zone.result.buses[bus];
       state_.hides_angle[index] = !results::has_angle(buses_[index]);
@@ -114,12 +115,19 @@ class PhaseWriter {
   void add_currents(const ZoneEstimate& zone) {
     const ZonePhasors phasors(zone);
     for (const grid::PlanPin& pin : zone.plan.couplings->pins) {
-      if (pin.bus < zone.plan.owned_bus_count && pin.port != power_flow::kGroundIndex)
-        state_.currents[pin.port] = phasors.compute_pin_current(pin);
+      if (pin.bus >= zone.plan.owned_bus_count || pin.terminal == grid::PlanPin::kNoTerminal) continue;
+      const grid::ElementLocation element = network_.get_index().get_element(pin.element_id);
+      const grid::Conductor number = zone.plan.couplings->conductors[pin.bus].number;
+      const Index port = element.component == grid::Component::kShunt
+                             ? circuit_.get_range(element).first_port + pin.terminal
+                             : conductors::find_circuit_port(circuit_, element, {pin.terminal, number});
+      state_.currents[port] = phasors.compute_pin_current(pin);
     }
     for (Index index = 0; const grid::PlanLeg& leg : zone.plan.couplings->legs) {
-      const Complex voltage = power_flow::compute_voltage(circuit_.ports[leg.port].conductors, state_.voltages);
-      state_.currents[leg.port] = voltage == 0.0 ? 0 : std::conj(phasors.compute_consumed_power(index) / voltage);
+      const grid::ElementLocation element = network_.get_index().get_element(zone.plan.appliances[index].id);
+      const Index port = circuit_.get_range(element).first_port + leg.number - 1;
+      const Complex voltage = power_flow::compute_voltage(circuit_.ports[port].conductors, state_.voltages);
+      state_.currents[port] = voltage == 0.0 ? 0 : std::conj(phasors.compute_consumed_power(index) / voltage);
       ++index;
     }
     for (Index index = 0; const grid::PlanBranch& branch : zone.plan.branches) {
@@ -178,7 +186,7 @@ class PhaseWriter {
   }
 
   const conductors::ConductorNetwork& network_;
-  const power_flow::Circuit& circuit_;
+  power_flow::Circuit circuit_;
   std::vector<estimation::BusEstimate> buses_;  // by conductor of the circuit
   power_flow::CircuitState state_;
   boost::unordered_flat_map<Id, double> loading_sigmas_;  // the largest of each branch's wires

@@ -65,7 +65,8 @@ SnapshotEstimator::SnapshotEstimator(const grid::Network& network, const SolverO
     : loaded_network_(&network),
       options_(options),
       planner_(network, options.planner, options.thread_count),
-      plan_(expand_plan(network)),
+      conductor_network_(network.is_three_phase ? std::make_shared<conductors::ConductorNetwork>(network) : nullptr),
+      plan_(expand_plan()),
       estimator_(get_plan().get_feeder_plans(), options.estimator, options.thread_count),
       learner_(network.tolerances),
       freeze_detector_(network.sensors.size() * (network.is_three_phase ? grid::kPhaseCount : 1), /*stream_count=*/1),
@@ -82,6 +83,7 @@ void SnapshotEstimator::set_topology(const grid::TopologyChange& change, const g
   inverse_change_ = grid::apply_topology_change(change, index, *changed_network_);
   change_ = change;
   planner_.replan_network(*changed_network_);
+  if (conductor_network_) conductor_network_->set_topology(change);
   update_plans();
 }
 
@@ -95,11 +97,9 @@ void SnapshotEstimator::set_tolerances(const grid::Tolerances& tolerances) {
   tolerances_ = grid::apply_fixed_tolerances(loaded_network_->tolerances, tolerances);
 }
 
-// Returns the planner's plan for `network`, which has the present states.
-grid::NetworkPlan SnapshotEstimator::expand_plan(const grid::Network& network) {
+grid::NetworkPlan SnapshotEstimator::expand_plan() const {
   grid::NetworkPlan plan = planner_.get_plan();
-  if (!network.is_three_phase) return plan;
-  conductor_network_ = std::make_shared<const conductors::ConductorNetwork>(network);
+  if (!conductor_network_) return plan;
   visit_in_parallel(plan.feeders.size(), options_.thread_count, [&](std::size_t index) {
     plan.feeders[index] =
         conductors::expand_feeder(*conductor_network_, plan.feeders[index], !options_.estimator.reject_bad_data);
@@ -108,7 +108,7 @@ grid::NetworkPlan SnapshotEstimator::expand_plan(const grid::Network& network) {
 }
 
 void SnapshotEstimator::update_plans() {
-  plan_ = expand_plan(changed_network_ ? *changed_network_ : *loaded_network_);
+  plan_ = expand_plan();
   if (calibration_ != calibration::Calibration()) {
     const auto previous = std::exchange(calibrated_plans_, {});
     for (grid::PlannedFeeder& feeder : plan_.feeders) {
@@ -131,8 +131,6 @@ SnapshotEstimate SnapshotEstimator::estimate_snapshot(std::span<const grid::Read
   }
   SnapshotEstimate estimate{get_plan(), get_plan().split_readings(used_readings)};
   estimate.conductor_network = conductor_network_;
-  for (std::size_t index = 0; conductor_network_ && index < estimate.readings.size(); ++index)
-    conductors::convert_channel_readings(*plan_.feeders[index].plan, estimate.readings[index]);
   for (int remaining_count = std::exchange(round_limit_, 1); remaining_count > 0; --remaining_count) {
     estimate.results = options_.converge ? estimator_.estimate_until_converged(estimate.readings, tolerances_)
                                          : estimator_.estimate(estimate.readings, tolerances_, layout);

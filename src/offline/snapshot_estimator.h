@@ -34,7 +34,7 @@ struct SnapshotEstimate {
   std::vector<estimation::FeederResult> results;
   // Empty for plain weighted least squares.
   std::optional<grid::Tolerances> tolerances;
-  // Only of a per-phase estimate. It refers to the estimator's network, and is valid until the next topology change.
+  // Only of a per-phase estimate. It has the estimate's states until the next topology change.
   std::shared_ptr<const conductors::ConductorNetwork> conductor_network;
 
   // Returns views into this estimate, in ascending feeder ID and then zone ID.
@@ -53,7 +53,7 @@ class SnapshotEstimator {
   // Replaces the starting values of the tolerances that the network does not fix.
   void set_tolerances(const grid::Tolerances& tolerances);
 
-  // `readings` is by sensor index, or for a per-phase network from grid::compute_phase_readings. Consecutive calls are
+  // `readings` is from grid::compute_snapshot_readings. Consecutive calls are
   // consecutive snapshots, which reveal frozen values. The tolerances are learned from every call for the next one. The
   // first call has no earlier one to learn from, so it repeats its pass until they have settled. `areas` has no effect
   // with `converge`.
@@ -63,7 +63,7 @@ class SnapshotEstimator {
   [[nodiscard]] const grid::NetworkPlan& get_plan() const { return plan_; }
 
  private:
-  grid::NetworkPlan expand_plan(const grid::Network& network);
+  grid::NetworkPlan expand_plan() const;
   void update_plans();
 
   const grid::Network* loaded_network_;
@@ -72,7 +72,7 @@ class SnapshotEstimator {
   calibration::Calibration calibration_;
   // By the planner's plan of each feeder.
   std::map<std::shared_ptr<const grid::FeederPlan>, std::shared_ptr<const grid::FeederPlan>> calibrated_plans_;
-  std::shared_ptr<const conductors::ConductorNetwork> conductor_network_;
+  std::shared_ptr<conductors::ConductorNetwork> conductor_network_;
   grid::NetworkPlan plan_;  // with calibration_, or expanded to conductors
   estimation::NetworkEstimator estimator_;
   estimation::ToleranceLearner learner_;

@@ -5,7 +5,6 @@
 #include "grid/conductor_model.h"
 #include "grid/planning/branch_model.h"
 #include "power_flow/specified_powers.h"
-#include "power_flow/supply_tracer.h"
 
 namespace gridse::power_flow {
 namespace {
@@ -39,11 +38,11 @@ class CircuitBuilder {
     for (const Index node : fixed_nodes) {
       for (Index phase = 0; phase < circuit_.phase_count; ++phase) {
         circuit_.fixed_conductors.push_back((node * circuit_.phase_count) + phase);
-        tracer_.add_source(circuit_.fixed_conductors.back());
+        circuit_.tracer.add_source(circuit_.fixed_conductors.back());
       }
     }
     complete_isolated_nodes();
-    circuit_.is_energized = tracer_.find_energized_conductors(circuit_.get_conductor_count());
+    circuit_.is_energized = circuit_.tracer.find_energized_conductors(circuit_.get_conductor_count());
     for (Load& load : circuit_.loads) load.is_supplied = is_supplied(circuit_.ports[load.port]);
     return std::move(circuit_);
   }
@@ -105,9 +104,7 @@ class CircuitBuilder {
     bool is_closed = false;
     if (pin.terminal != grid::kStarTerminal) {
       conductor = use_conductor(grid::list_terminal_nodes(branch)[pin.terminal], pin.conductor);
-      is_closed = list_statuses(branch)[pin.terminal] &&
-                  (wiring.open_conductors.empty() ||
-                   std::ranges::count(wiring.open_conductors[pin.terminal], pin.conductor) == 0);
+      is_closed = list_statuses(branch)[pin.terminal] && !wiring.is_open(pin.terminal, pin.conductor);
     }
     if (!is_closed) conductor = add_conductor();
     circuit_.ports.push_back(
@@ -122,7 +119,7 @@ class CircuitBuilder {
       const Index from = add_pin(link, wiring, {0, wiring.terminals[0][wire].first});
       const Index to = add_pin(link, wiring, {1, wiring.terminals[1][wire].first});
       circuit_.ties.push_back({first_port, first_port + 1});
-      if (from != kGroundIndex && to != kGroundIndex) tracer_.add_wire(from, to);
+      if (from != kGroundIndex && to != kGroundIndex) circuit_.tracer.add_wire(from, to);
     }
   }
 
@@ -145,7 +142,7 @@ class CircuitBuilder {
         coil.required_count += model.pins[column].conductor == grid::kNeutralConductor ? 0 : 1;
       }
       for (SupplyTracer::Coil& coil : coils) coil.required_count = std::clamp(coil.required_count, 1U, 2U);
-      tracer_.add_core(std::move(coils));
+      circuit_.tracer.add_core(std::move(coils));
     }
   }
 
@@ -177,7 +174,7 @@ class CircuitBuilder {
          grid::compute_admittance_matrix(compute_balanced_model(branch), branch.from_status, branch.to_status)) {
       circuit_.admittances.insert(circuit_.admittances.end(), row.begin(), row.end());
     }
-    if (branch.from_status && branch.to_status) tracer_.add_wire(nodes[0], nodes[1]);
+    if (branch.from_status && branch.to_status) circuit_.tracer.add_wire(nodes[0], nodes[1]);
   }
 
   void add_balanced_branch(const grid::ThreeWindingTransformer& transformer) {
@@ -192,7 +189,7 @@ class CircuitBuilder {
         for (const int column : {0, 1}) matrix(ends[row], ends[column]) += leg[row][column];
       }
       circuit_.ports.push_back({{get_node_index(side.node), kGroundIndex}, index++, 0, side.status});
-      if (side.status) tracer_.add_wire(get_node_index(side.node), star);
+      if (side.status) circuit_.tracer.add_wire(get_node_index(side.node), star);
     }
     circuit_.ports.push_back({{star, kGroundIndex}, grid::kStarTerminal});
     add_matrix(matrix);
@@ -236,7 +233,8 @@ class CircuitBuilder {
                                                 grid::get_phase_rotation(grid::get_phase_index(leg))
                                           : 0;
       for (const Conductor conductor : {leg.first, leg.second}) {
-        if (source.status && conductor != grid::kGround) tracer_.add_source(use_conductor(source.node, conductor));
+        if (source.status && conductor != grid::kGround)
+          circuit_.tracer.add_source(use_conductor(source.node, conductor));
       }
     }
   }
@@ -273,7 +271,6 @@ class CircuitBuilder {
   const grid::Network& network_;
   const grid::ElementIndex& index_;
   Circuit circuit_;
-  SupplyTracer tracer_;
   grid::ElementLocation location_;  // of the current element
 };
 

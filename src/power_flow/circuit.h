@@ -6,6 +6,7 @@
 #include <span>
 
 #include "grid/wiring.h"
+#include "power_flow/supply_tracer.h"
 
 namespace gridse::power_flow {
 
@@ -48,6 +49,7 @@ struct Circuit {
   // By conductor.
   std::vector<bool> is_present;
   std::vector<bool> is_energized;
+  SupplyTracer tracer;  // from which that follows
   // By node index and number: the conductors of nodes other than the phases.
   std::map<std::pair<Index, grid::Conductor>, Index> further_conductors;
   // The voltages of these are inputs of the power flow.

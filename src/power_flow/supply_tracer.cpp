@@ -15,11 +15,13 @@ void SupplyTracer::add_core(std::vector<Coil> coils) {
   }
 }
 
-std::vector<bool> SupplyTracer::find_energized_conductors(Index conductor_count) const {
+std::vector<bool> SupplyTracer::find_energized_conductors(Index conductor_count,
+                                                          std::span<const std::array<Index, 2>> further_wires) const {
   const Index supply = conductor_count;  // an extra vertex that joins all sources
   DisjointSets sets(conductor_count + 1);
   for (const Index source : sources_) sets.merge_sets(supply, source);
   for (const auto [first, second] : wires_) sets.merge_sets(first, second);
+  for (const auto [first, second] : further_wires) sets.merge_sets(first, second);
 
   const auto is_energized = [&](Index conductor) { return sets.find_root(conductor) == sets.find_root(supply); };
   const auto is_excited = [&](const Coil& coil) {

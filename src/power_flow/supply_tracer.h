@@ -3,6 +3,7 @@
 // Finds the conductors that a source reaches through wires and cores.
 
 #include <array>
+#include <span>
 #include <vector>
 
 #include "grid/types.h"
@@ -22,8 +23,9 @@ class SupplyTracer {
   void add_wire(Index first, Index second) { wires_.push_back({first, second}); }
   void add_core(std::vector<Coil> coils);
 
-  // Returns a flag for each conductor.
-  [[nodiscard]] std::vector<bool> find_energized_conductors(Index conductor_count) const;
+  // Returns a flag for each conductor. In `further_wires`, the index `conductor_count` stands for a source.
+  [[nodiscard]] std::vector<bool> find_energized_conductors(
+      Index conductor_count, std::span<const std::array<Index, 2>> further_wires = {}) const;
 
  private:
   std::vector<Index> sources_;

@@ -1,1 +1,1 @@
-gridse_add_module(records UNITY gridse_blob_store)
+gridse_add_module(records UNITY gridse_blob_store gridse_conductors)

@@ -68,6 +68,18 @@ void map_other_tables(MaybeConstZone& zone, stored::ZoneResult& message) {
       .map_column(message.mutable_zero_sensors(), std::identity());
 }
 
+template <typename MaybeConstZone>
+void map_phase_tables(MaybeConstZone& zone, stored::ZoneResult& message) {
+  ColumnTable("leg_powers", zone.leg_powers, message.leg_power_size() / 2)
+      .map_column(message.mutable_leg_power(), std::identity());
+  ColumnTable("wire_currents", zone.wire_currents, message.wire_current_size() / 2)
+      .map_column(message.mutable_wire_current(), std::identity());
+  if (message.cause_conductor_size() > 0 || std::ranges::any_of(zone.causes, &Cause::conductor)) {
+    ColumnTable("causes", zone.causes, message.cause_kind_size())
+        .map_column(message.mutable_cause_conductor(), &Cause::conductor);
+  }
+}
+
 void encode_zone(const estimation::ZoneResult& zone, stored::ZoneResult& message) {
   message.set_id(zone.id);
   message.set_status(static_cast<std::uint32_t>(zone.status));
@@ -97,6 +109,7 @@ void encode_zone(const estimation::ZoneResult& zone, stored::ZoneResult& message
     map_branch_table(zone, message);
   }
   map_other_tables(zone, message);
+  map_phase_tables(zone, message);
 }
 
 estimation::Suspicion decode_suspicion(const stored::Suspicion& message) {
@@ -119,6 +132,7 @@ estimation::ZoneResult decode_zone(stored::ZoneResult& message) {
   map_bus_table(zone, message);
   map_branch_table(zone, message);
   map_other_tables(zone, message);
+  map_phase_tables(zone, message);
   if (!message.coded_buses().empty()) {
     zone.buses = decode_bus_table(message.coded_buses());
   }

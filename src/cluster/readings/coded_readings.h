@@ -14,10 +14,12 @@
 // variance[0] is the sensor's default, unless that equals the default of the class's previous reading: then it is that
 // reading's variance[0]. A voltage's integers are relative to the previous ones of the class.
 
+#include <numbers>
 #include <span>
 #include <string>
 #include <string_view>
 
+#include "grid/couplings.h"
 #include "grid/plan.h"
 #include "grid/reading.h"
 
@@ -33,7 +35,11 @@ struct ReadingModel {
 
 inline ReadingModel make_reading_model(const grid::ZonePlan& zone, const grid::PlanSensor& sensor) {
   const bool is_voltage = sensor.kind == grid::SensorKind::kVoltage;
-  return {sensor.default_variance, is_voltage ? zone.nodes[sensor.object].u_rated : kBasePower, sensor.kind};
+  double base = is_voltage ? zone.nodes[sensor.object].u_rated : kBasePower;
+  if (zone.couplings && !zone.couplings->channels[&sensor - zone.sensors.data()].is_symmetric) {
+    base /= is_voltage ? std::numbers::sqrt3 : 3;
+  }
+  return {sensor.default_variance, base, sensor.kind};
 }
 
 struct IndexedReading {

@@ -8,12 +8,15 @@ Digest compute_frame_digest(const grid::SensorCatalog& catalog, std::span<const 
   ReadingPacker packer(frame.size());
   constexpr std::size_t kScoreByteCount = 3;
   std::size_t score = 0;
+  std::string phases;
   for (const auto& [sensor, reading] : frame) {
     const std::size_t value_count = (reading.is_usable(0) ? 1 : 0) + (reading.is_usable(1) ? 1 : 0);
     score += value_count * (grid::kOriginNames.size() - static_cast<std::size_t>(reading.origin));
-    packer.append_reading(catalog.get_entries()[sensor].sensor.id, reading);
+    packer.append_reading(catalog.get_reading_entry(sensor).sensor.id, reading);
+    if (catalog.is_three_phase()) phases.push_back(static_cast<char>(sensor % grid::kPhaseCount));
   }
   Digest digest = compute_digest(packer.get_bytes());
+  if (!phases.empty()) digest = compute_digest(digest + phases);
   for (std::size_t index = 0; index < kScoreByteCount; ++index) {
     digest[kScoreByteCount - 1 - index] = static_cast<char>(~score >> (8 * index));
   }
@@ -25,8 +28,11 @@ FeederRoutes::FeederRoutes(const grid::FeederPlan& plan, const grid::SensorCatal
     for (const grid::PlanSensor& plan_sensor : zone.sensors) {
       if (const std::optional<Index> sensor = catalog.find_sensor(plan_sensor.id)) {
         const Index stream = catalog.get_entries()[*sensor].stream;
-        routes_by_stream_[stream].push_back(
-            {.sensor = *sensor, .position = sensor_count_, .model = make_reading_model(zone, plan_sensor)});
+        const Index offset =
+            zone.couplings ? zone.couplings->channels[&plan_sensor - zone.sensors.data()].get_reading_offset() : 0;
+        routes_by_stream_[stream].push_back({.sensor = (catalog.get_readings_per_sensor() * *sensor) + offset,
+                                             .position = sensor_count_,
+                                             .model = make_reading_model(zone, plan_sensor)});
       }
       ++sensor_count_;
     }

@@ -69,6 +69,10 @@ std::vector<grid::Reading> assemble_received_readings(const FeederInputs& inputs
 std::vector<grid::Reading> assemble_readings(const FeederInputs& inputs, const auto& zones) {
   std::vector<grid::Reading> readings = assemble_received_readings(inputs, zones);
   std::ranges::for_each(readings, &grid::Reading::drop_if_frozen);
+  for (std::span remaining(readings); const grid::ZonePlan& zone : zones) {
+    grid::convert_channel_readings(zone, remaining);
+    remaining = remaining.subspan(zone.sensors.size());
+  }
   return readings;
 }
 

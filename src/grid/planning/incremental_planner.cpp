@@ -61,6 +61,12 @@ TopologyChange IncrementalPlanner::set_states(const TopologyChange& change) {
 }
 
 std::vector<Id> IncrementalPlanner::update_feeders() {
+  if (expander_ && !touched_vertices_.empty()) {
+    for (const Id id : expander_->set_topology(get_cumulative_change())) {
+      const std::vector<Index> vertices = topology_.graph.list_vertices(find_element(id).value());
+      touched_vertices_.insert(vertices.begin(), vertices.end());
+    }
+  }
   const std::vector touched(touched_vertices_.begin(), touched_vertices_.end());
   touched_vertices_.clear();
   return topology_.update_feeders(touched);
@@ -114,7 +120,8 @@ TopologyChange IncrementalPlanner::compute_retained_states(const IncrementalPlan
 }
 
 std::optional<PlannedFeeder> IncrementalPlanner::plan_feeder(Id feeder_id) const {
-  return build_feeder(topology_, feeder_id);
+  const std::optional<PlannedFeeder> feeder = build_feeder(topology_, feeder_id);
+  return feeder && expander_ ? expander_->expand_feeder(*feeder) : feeder;
 }
 
 std::vector<Index> IncrementalPlanner::list_streams(const PlannedFeeder& feeder) const {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "grid/element_matching.h"
+#include "grid/planning/plan_expander.h"
 #include "grid/planning/planning_model.h"
 #include "grid/planning/topology.h"
 
@@ -19,10 +20,12 @@ class IncrementalPlanner {
     TopologyChange inverse;
   };
 
-  explicit IncrementalPlanner(PlanningModel model)
+  // Without `expander`, a per-phase network has the plans between its nodes.
+  explicit IncrementalPlanner(PlanningModel model, std::unique_ptr<PlanExpander> expander = nullptr)
       : elements_(std::move(model.elements)),
         sensor_streams_(std::move(model.sensor_streams)),
-        topology_(std::move(model.graph), std::move(model.layout)) {}
+        topology_(std::move(model.graph), std::move(model.layout)),
+        expander_(std::move(expander)) {}
 
   [[nodiscard]] std::span<const PlanningModel::Element> get_elements() const { return elements_; }
   [[nodiscard]] std::span<const Index> get_sensor_streams() const { return sensor_streams_; }
@@ -59,6 +62,7 @@ class IncrementalPlanner {
   std::vector<PlanningModel::Element> elements_;
   std::vector<Index> sensor_streams_;
   Topology topology_;
+  std::unique_ptr<PlanExpander> expander_;
   // The vertices at which states have changed since update_feeders.
   std::set<Index> touched_vertices_;
   // By ID: the state in the model of each element whose current state differs.

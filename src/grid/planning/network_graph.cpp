@@ -293,6 +293,18 @@ ElementChange NetworkGraph::get_state(ElementLocation location) const {
   return state;
 }
 
+std::vector<Index> NetworkGraph::list_vertices(ElementLocation location) const {
+  const Index index = get_graph_index(*this, location);
+  if (!is_branch(location.component)) {
+    return {appliances[index].node};
+  }
+  std::vector<Index> result;
+  for (const Edge& edge : std::span(edges).subspan(index, edges[index].is_leg() ? kLegCount : 1)) {
+    result.insert(result.end(), edge.vertices.begin(), edge.vertices.end());
+  }
+  return result;
+}
+
 void NetworkGraph::set_state(ElementLocation location, const ElementChange& change, std::vector<Index>& touched) {
   if (is_sensor(location.component)) {
     set_exclusion(*this, location.index, !change.statuses[0].value_or(!is_sensor_excluded[location.index]), touched);

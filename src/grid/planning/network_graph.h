@@ -41,6 +41,8 @@ struct NetworkGraph {
 
   // Returns all statuses and the tap position of an element other than a node.
   [[nodiscard]] ElementChange get_state(ElementLocation location) const;
+  // Returns the vertices of a branch or an appliance.
+  [[nodiscard]] std::vector<Index> list_vertices(ElementLocation location) const;
   // Both append the vertices of each element whose state changes to `touched`. A change sets g1 and b1 together.
   void set_state(ElementLocation location, const ElementChange& change, std::vector<Index>& touched);
   void copy_states(const Network& network, std::vector<Index>& touched);

@@ -1,7 +1,9 @@
 #include "grid/planning/network_plan.h"
 
 #include <algorithm>
-#include <ranges>
+
+#include "grid/components.h"
+#include "grid/couplings.h"
 
 namespace gridse::grid {
 
@@ -23,9 +25,16 @@ std::vector<std::vector<Reading>> NetworkPlan::split_readings(std::span<const Re
   std::vector<std::vector<Reading>> feeder_readings;
   feeder_readings.reserve(feeders.size());
   for (const PlannedFeeder& feeder : feeders) {
-    const auto selection =
-        std::views::transform(*feeder.sensor_indices, [&](Index sensor) -> const Reading& { return readings[sensor]; });
-    feeder_readings.emplace_back(selection.begin(), selection.end());
+    std::vector<Reading>& selected = feeder_readings.emplace_back();
+    selected.reserve(feeder.sensor_indices->size());
+    for (auto sensor = feeder.sensor_indices->begin(); const ZonePlan& zone : feeder.plan->zones) {
+      for (std::size_t index = 0; index < zone.sensors.size(); ++index, ++sensor) {
+        selected.push_back(
+            readings[zone.couplings ? (kPhaseCount * *sensor) + zone.couplings->channels[index].get_reading_offset()
+                                    : *sensor]);
+      }
+      convert_channel_readings(zone, std::span(selected).last(zone.sensors.size()));
+    }
   }
   return feeder_readings;
 }

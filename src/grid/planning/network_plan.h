@@ -34,7 +34,7 @@ struct NetworkPlan {
   // Returns an index into `feeders`.
   [[nodiscard]] std::optional<Index> find_feeder(Id feeder_id) const;
   [[nodiscard]] std::vector<std::shared_ptr<const FeederPlan>> get_feeder_plans() const;
-  // Converts readings by sensor index to one vector of readings per entry of `feeders`.
+  // Converts the result of compute_snapshot_readings to one vector of readings per entry of `feeders`.
   [[nodiscard]] std::vector<std::vector<Reading>> split_readings(std::span<const Reading> readings) const;
 };
 

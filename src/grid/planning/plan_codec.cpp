@@ -2,7 +2,7 @@
 
 #include "common/column_table.h"
 #include "common/versioned_message.h"
-#include "grid/planning/feeder_plan.pb.h"
+#include "grid/coupling_codec.h"
 
 namespace gridse::grid {
 namespace {
@@ -119,6 +119,9 @@ std::string encode_feeder_plan(const FeederPlan& plan) {
     zone_message.set_feeder_id(zone.feeder_id);
     zone_message.set_owned_bus_count(zone.owned_bus_count);
     map_tables(zone, zone_message);
+    if (zone.couplings) {
+      encode_couplings(*zone.couplings, *zone_message.mutable_couplings());
+    }
   }
   return message.SerializeAsString();
 }
@@ -133,6 +136,9 @@ FeederPlan decode_feeder_plan(std::string_view bytes) {
     zone.owned_bus_count = zone_message.owned_bus_count();
     map_tables(zone, zone_message);
     validate_zone(zone);
+    if (zone_message.has_couplings()) {
+      zone.couplings = std::make_shared<const ZoneCouplings>(decode_couplings(*zone_message.mutable_couplings(), zone));
+    }
   }
   return plan;
 }

@@ -7,7 +7,6 @@
 #include "common/versioned_message.h"
 #include "grid/network_json.h"
 #include "grid/planning/planning_model.pb.h"
-#include "grid/wiring_validation.h"
 
 namespace gridse::grid {
 namespace {
@@ -73,6 +72,7 @@ stored::ModelHeader make_header(const PlanningModel& model) {
   header.set_format_version(kFormatVersion);
   visit_tables(model, [&](std::string_view, const auto& rows, auto...) { header.add_row_counts(rows.size()); });
   header.set_node_count(graph.node_count);
+  header.set_keeps_links(!graph.merges_links);
   header.mutable_component_offsets()->Add(graph.component_offsets.begin(), graph.component_offsets.end());
   for (Index sensor = 0; sensor < graph.sensors.size(); ++sensor) {
     if (graph.is_sensor_excluded[sensor]) {
@@ -87,6 +87,7 @@ stored::ModelHeader make_header(const PlanningModel& model) {
 void apply_header(const stored::ModelHeader& header, PlanningModel& model) {
   NetworkGraph& graph = model.graph;
   graph.node_count = header.node_count();
+  graph.merges_links = !header.keeps_links();
   check_stored_index("component_offsets_size", header.component_offsets_size(), graph.component_offsets.size() + 1);
   std::ranges::copy(header.component_offsets(), graph.component_offsets.begin());
   graph.is_sensor_excluded.resize(graph.sensors.size());
@@ -109,7 +110,6 @@ void apply_header(const stored::ModelHeader& header, PlanningModel& model) {
 }  // namespace
 
 PlanningModel make_planning_model(const Network& network, Index target_zone_size) {
-  require_balanced_network(network);
   PlanningModel model{.graph = NetworkGraph(network)};
   model.layout = draw_base_layout(network, model.graph, target_zone_size);
   visit_equipment(network, [&](Component component, const auto& elements) {

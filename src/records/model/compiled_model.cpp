@@ -8,9 +8,11 @@
 #include "common/compression.h"
 #include "common/digest.h"
 #include "common/parallel_for.h"
+#include "conductors/conductor_plan.h"
 #include "estimation/pass_cost.h"
 #include "grid/network_json.h"
 #include "grid/planning/incremental_planner.h"
+#include "grid/wiring_validation.h"
 #include "records/model/network_division.h"
 #include "records/model/topology_planner.h"
 
@@ -25,12 +27,14 @@ std::vector<std::string> compress_network(std::string_view network_json, unsigne
   return chunks;
 }
 
-// Frees the parsed network before it returns.
-std::tuple<grid::PlanningModel, grid::SensorCatalog, grid::FixedTolerances> analyze_network(
-    std::string_view network_json, Index target_zone_size, unsigned thread_count) {
+// Frees the parsed network before it returns, unless it is per phase.
+std::tuple<grid::PlanningModel, grid::SensorCatalog, grid::FixedTolerances, std::unique_ptr<grid::PlanExpander>>
+analyze_network(std::string_view network_json, Index target_zone_size, unsigned thread_count) {
   const grid::Network network = grid::parse_network(network_json, grid::ViolationList::kDefaultLimit, thread_count);
+  grid::require_balanced_network(network);
   auto catalog = std::async(get_launch_policy(thread_count), [&network] { return grid::SensorCatalog(network); });
-  return {grid::make_planning_model(network, target_zone_size), catalog.get(), network.tolerances};
+  return {grid::make_planning_model(network, target_zone_size), catalog.get(), network.tolerances,
+          network.is_three_phase ? conductors::make_plan_expander(network) : nullptr};
 }
 
 grid::NetworkPlan plan_all_feeders(const grid::IncrementalPlanner& planner, unsigned thread_count) {
@@ -51,9 +55,11 @@ grid::NetworkPlan plan_all_feeders(const grid::IncrementalPlanner& planner, unsi
 
 CompiledModel compile_model(std::string_view network_json, const grid::PlannerOptions& options, unsigned thread_count) {
   auto network_digest = std::async(get_launch_policy(thread_count), compute_digest, network_json);
-  auto [model, catalog, fixed_tolerances] = analyze_network(network_json, options.target_zone_size, thread_count);
+  auto [model, catalog, fixed_tolerances, expander] =
+      analyze_network(network_json, options.target_zone_size, thread_count);
   CompiledModel compiled{.network_chunks = compress_network(network_json, thread_count)};
   compiled.model.set_network_digest(network_digest.get());
+  compiled.model.set_is_three_phase(catalog.is_three_phase());
   compiled.model.set_target_zone_size(options.target_zone_size);
   compiled.model.set_target_area_size(options.target_area_size);
   *compiled.model.mutable_tolerances() = encode_tolerances(fixed_tolerances);
@@ -63,7 +69,8 @@ CompiledModel compile_model(std::string_view network_json, const grid::PlannerOp
   grid::encode_planning_model(
       model, [&](const std::string& chunk) { compiled.planner_chunks.push_back(compress_content(chunk)); });
 
-  const grid::NetworkPlan plan = plan_all_feeders(grid::IncrementalPlanner(std::move(model)), thread_count);
+  const grid::NetworkPlan plan =
+      plan_all_feeders(grid::IncrementalPlanner(std::move(model), std::move(expander)), thread_count);
   estimation::check_pass_cost(plan.get_feeder_plans(), thread_count);
   NetworkDivision division = divide_network(plan, catalog, options.target_area_size, thread_count);
   compiled.directory = std::move(division.directory);

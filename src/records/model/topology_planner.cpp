@@ -4,6 +4,8 @@
 
 #include "blob_store/store_selection.h"
 #include "cluster/record_codec.h"
+#include "conductors/conductor_plan.h"
+#include "grid/network_json.h"
 #include "grid/switch_attribute.h"
 #include "records/model/compiled_model.h"
 
@@ -32,6 +34,16 @@ std::vector<std::string_view> select_planner_contents(std::span<const Blob> mode
     contents.emplace_back(std::ranges::find_if(model_blobs, is_match)->content());
   }
   return contents;
+}
+
+// `contents` are those of list_planner_blobs.
+std::unique_ptr<grid::PlanExpander> make_expander(const Model& model, std::span<const std::string_view> contents) {
+  if (!model.is_three_phase()) {
+    return nullptr;
+  }
+  const std::span chunks = contents.last(model.network_chunks_size());
+  return conductors::make_plan_expander(
+      grid::parse_network(join_network_chunks(std::vector<std::string>(chunks.begin(), chunks.end()))));
 }
 
 std::string format_update(const grid::TopologyChange& change) {
@@ -72,13 +84,16 @@ SwitchStates renumber_switch_states(SwitchStates states, const grid::Renumbering
 std::vector<BlobReference> list_planner_blobs(const Model& model) {
   std::vector references{model.directory()};
   references.insert(references.end(), model.planner_chunks().begin(), model.planner_chunks().end());
+  if (model.is_three_phase()) {
+    references.insert(references.end(), model.network_chunks().begin(), model.network_chunks().end());
+  }
   return references;
 }
 
 TopologyPlanner::TopologyPlanner(Model model, std::span<const std::string_view> contents)
     : model_(std::move(model)),
       directory_(decode_shared_record<Directory>(contents.front())),
-      planner_(decode_planner_chunks(contents.subspan(1))) {}
+      planner_(decode_planner_chunks(contents.subspan(1)), make_expander(model_, contents)) {}
 
 TopologyPlanner::TopologyPlanner(std::span<const Blob> model_blobs)
     : TopologyPlanner(decode_record<Model>(model_blobs.back().content()), select_planner_contents(model_blobs)) {}
