@@ -238,6 +238,44 @@ paths:
                 additionalProperties: {type: array, items: {type: [number, "null"]}}
         default: *problem
 
+  /v1/estimates/{snapshot_id}/studies:
+    post:
+      operationId: runStudy
+      summary: A power flow of a changed network that starts from this estimate. It records nothing
+      parameters:
+        - *snapshot
+        - {name: table, in: query, schema: {enum: [buses, branches, violations]}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                update:
+                  description: As in a topology change. Loads and generators may also have p_specified and q_specified
+                  type: object
+      responses:
+        "200":
+          description: The members and tables of studies.md
+          content:
+            application/json: {schema: {type: object}}
+            text/csv: {}
+            application/vnd.gridse.columns: {}
+        default: *problem
+
+  /v1/estimates/{snapshot_id}/network:
+    get:
+      operationId: getFittedNetwork
+      summary: The equipment, with powers and parameters whose power flow reproduces this estimate
+      parameters: [*snapshot]
+      responses:
+        "200":
+          description: A power-grid-model input dataset
+          content:
+            application/json: {schema: {type: object}}
+        default: *problem
+
   /v1/events:
     get:
       operationId: subscribeToEvents

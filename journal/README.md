@@ -129,6 +129,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 
 ## Interfaces and operation
 
+- [Studies](studies.md)
 - [The gateway's read path](read-path.md)
 - [Response formats](response-formats.md)
 - [1,000 readers](many-readers.md)

@@ -43,6 +43,10 @@ export function formatTimeNear(timeMs: number, referenceMs: number): string {
   return formatTime(timeMs) + (formatDay(timeMs) === formatDay(referenceMs) ? "" : `\n${formatDay(timeMs)}`);
 }
 
+export function formatAlarmValue(kind: string, value: number): string {
+  return kind === "overload" ? `${formatFixed(100 * value, 0)}%` : `${formatFixed(value, 3)} pu`;
+}
+
 export function formatTapOffset(stepCount: number): string {
   return `${formatFixed(Math.abs(stepCount), 1)} steps ${stepCount > 0 ? "above" : "below"} the reported tap`;
 }

@@ -1,5 +1,6 @@
 #include "alarms/observation.h"
 
+#include "alarms/settings.h"
 #include "estimation/report/loading_bound.h"
 #include "grid/couplings.h"
 #include "grid/sensor_location.h"
@@ -19,11 +20,6 @@ results::ZoneFlows compute_all_flows(const grid::ZonePlan& plan, estimation::Zon
     }
   }
   return results::compute_branch_flows(plan, result);
-}
-
-const VoltageLevel& get_voltage_level(const Settings& settings, double u_rated) {
-  return *std::prev(std::partition_point(settings.voltage_levels().begin(), settings.voltage_levels().end(),
-                                         [=](const VoltageLevel& level) { return level.min_u_rated() <= u_rated; }));
 }
 
 }  // namespace

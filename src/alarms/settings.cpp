@@ -77,6 +77,11 @@ Settings complete_settings(const Settings& settings) {
   return complete;
 }
 
+const VoltageLevel& get_voltage_level(const Settings& settings, double u_rated) {
+  return *std::prev(std::partition_point(settings.voltage_levels().begin(), settings.voltage_levels().end(),
+                                         [=](const VoltageLevel& level) { return level.min_u_rated() <= u_rated; }));
+}
+
 Settings parse_settings(std::string_view json) {
   call_with_error_context("invalid alarm settings", [json] { check_syntax(json); });
   Settings settings = complete_settings(decode_json(json));

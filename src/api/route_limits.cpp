@@ -129,6 +129,8 @@ void limit_routes(Router& router, protocol::Reader& reader, const MemoryProbe& p
   for (const char* path : kRecomputationPaths) {
     add_memory_check("GET", path, std::bind_front(estimate_recomputation_bytes, std::cref(reader.plans)));
   }
+  add_memory_check("POST", "/v1/estimates/{snapshot_id}/studies", estimate_download_bytes);
+  add_memory_check("GET", "/v1/estimates/{snapshot_id}/network", estimate_download_bytes);
   for (const char* path : kActivationPaths) {
     add_memory_check("POST", path, estimate_activation_bytes);
   }

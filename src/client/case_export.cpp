@@ -220,6 +220,7 @@ std::int64_t export_case(const BodyFetcher& fetch_body, const std::string& snaps
   const api::Json areas = api::Json::parse(fetch_text("/v1/areas?version=" + version)).at("areas");
   const bool is_calibrated = topology.contains("calibration_version") || topology.contains("has_kept_causes");
   const std::string calibration = is_calibrated ? fetch_text(topology_target + "/calibration") : "";
+  const std::string fitted_network = fetch_text(fmt::format("/v1/estimates/{}/network", snapshot_id));
 
   std::filesystem::create_directories(output_directory);
   // It may be that of another snapshot.
@@ -227,6 +228,7 @@ std::int64_t export_case(const BodyFetcher& fetch_body, const std::string& snaps
   write_file_atomically(output_directory / "input.json", grid::format_network(network));
   write_file_atomically(output_directory / "updates.json", format_updates(readings, network, areas));
   write_file_atomically(output_directory / "sym_output.json", format_voltages(estimate));
+  write_file_atomically(output_directory / "power_flow.json", fitted_network);
   if (!calibration.empty()) {
     write_file_atomically(output_directory / "calibration.json", calibration);
   }

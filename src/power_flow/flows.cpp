@@ -3,10 +3,9 @@
 #include "power_flow/complex_math.h"
 
 namespace gridse::power_flow {
-namespace {
 
-// The links carry what the other elements draw from their conductors.
 void add_tie_currents(const Circuit& circuit, std::vector<Complex>& currents) {
+  if (circuit.ties.empty()) return;
   const Index ground = circuit.get_conductor_count();
   const auto get_vertex = [&](Index port, Index end) { return std::min(circuit.ports[port].conductors[end], ground); };
   std::vector<Complex> injections(ground + 1);
@@ -32,28 +31,23 @@ void add_tie_currents(const Circuit& circuit, std::vector<Complex>& currents) {
   }
 }
 
-}  // namespace
-
 std::vector<Complex> compute_port_currents(const Solver& solver, const Inputs& inputs,
                                            std::span<const Complex> voltages) {
   const Circuit& circuit = solver.get_circuit();
   std::vector<Complex> currents(circuit.ports.size());
-  for (std::size_t number = 0; number < circuit.elements.size(); ++number) {
-    const auto component = static_cast<grid::Component>(number);
-    for (Index index = 0; has_matrix(component) && index < circuit.elements[number].size(); ++index) {
-      const ElementRange& range = circuit.elements[number][index];
-      for (Index row = 0; row < range.port_count; ++row) {
-        currents[range.first_port + row] = solver.compute_current({component, index}, row, 1, voltages);
-      }
+  visit_linear_elements(circuit, [&](grid::ElementLocation element) {
+    const ElementRange& range = circuit.get_range(element);
+    for (Index row = 0; row < range.port_count; ++row) {
+      currents[range.first_port + row] = solver.compute_current(element, row, 1, voltages);
     }
-  }
+  });
   for (Index index = 0; index < circuit.loads.size(); ++index) {
     const Index port = circuit.loads[index].port;
     const Complex voltage = compute_voltage(circuit.ports[port].conductors, voltages);
     const Complex power = solver.compute_consumed_power(index, inputs.powers[index], voltage);
     currents[port] = convert_to_current(power / circuit.get_base_power(), voltage);
   }
-  if (!circuit.ties.empty()) add_tie_currents(circuit, currents);
+  add_tie_currents(circuit, currents);
   return currents;
 }
 

@@ -3,30 +3,16 @@
 #include <fmt/format.h>
 
 #include "grid/json/dataset_writer.h"
-#include "grid/planning/branch_model.h"
 #include "power_flow/flows.h"
 
 namespace gridse::power_flow {
 namespace {
 
 using grid::Component;
-// Empty for a phase that does not exist. A balanced circuit uses only the first.
-using PhaseValues = std::array<std::optional<Complex>, grid::kPhaseCount>;
-
-struct TerminalFlow {
-  PhaseValues powers;          // in VA
-  PhaseValues currents;        // in A
-  Complex total_power;         // with that of a neutral
-  double largest_current = 0;  // of all conductors
-  bool is_energized = false;
-};
 
 double get_real_part(Complex value) { return value.real(); }
 double get_imaginary_part(Complex value) { return value.imag(); }
 double compute_absolute_value(Complex value) { return std::abs(value); }
-
-// Unlike std::max, it returns NaN if either is.
-double select_larger(double first, double second) { return std::isnan(second) ? second : std::max(first, second); }
 
 class OutputWriter {
  public:
@@ -35,6 +21,7 @@ class OutputWriter {
       : network_(network),
         index_(index),
         circuit_(circuit),
+        state_(state),
         voltages_(state.voltages),
         currents_(state.currents),
         hides_angle_(state.hides_angle),
@@ -113,29 +100,6 @@ class OutputWriter {
     write_values("u_line_pu", differences, compute_absolute_value);
   }
 
-  // `sign` is 1 for the direction into the element.
-  [[nodiscard]] TerminalFlow compute_flow(grid::ElementLocation location, std::size_t terminal, Id node,
-                                          double sign) const {
-    const double base_current = grid::compute_base_current(network_.nodes[index_.get_element(node).index].u_rated);
-    const ElementRange& range = circuit_.get_range(location);
-    TerminalFlow flow;
-    for (Index index = range.first_port; index < range.first_port + range.port_count; ++index) {
-      const Port& port = circuit_.ports[index];
-      if (port.terminal != terminal) continue;
-      const Complex current = port.is_closed ? sign * currents_[index] : 0;
-      const Complex power =
-          compute_voltage(port.conductors, voltages_) * std::conj(current) * circuit_.get_base_power();
-      flow.total_power += power;
-      flow.largest_current = select_larger(flow.largest_current, std::abs(current) * base_current);
-      flow.is_energized = flow.is_energized || (port.is_closed && port.conductors[0] != kGroundIndex &&
-                                                circuit_.is_energized[port.conductors[0]]);
-      if (port.phase >= grid::kPhaseCount) continue;
-      flow.powers[port.phase] = flow.powers[port.phase].value_or(0) + power;
-      flow.currents[port.phase] = flow.currents[port.phase].value_or(0) + (current * base_current);
-    }
-    return flow;
-  }
-
   void write_flow(const TerminalFlow& flow, std::string_view suffix) {
     write_values(fmt::format("p{}", suffix), flow.powers, get_real_part);
     write_values(fmt::format("q{}", suffix), flow.powers, get_imaginary_part);
@@ -143,38 +107,20 @@ class OutputWriter {
     write_values(fmt::format("s{}", suffix), flow.powers, compute_absolute_value);
   }
 
-  // PGM adds the apparent powers of the phases. That would overstate the load of a coil between two phases.
-  [[nodiscard]] double compute_apparent_power(Id id, const TerminalFlow& flow) const {
-    if (network_.wirings.find_wiring(id) != nullptr) return std::abs(flow.total_power);
-    double sum = 0;
-    for (const std::optional<Complex>& power : flow.powers) sum += std::abs(power.value_or(0));
-    return sum;
-  }
-
   template <typename Element>
-  void write_element(grid::ElementLocation location, const Element& element) {
-    const bool is_producer = location.component == Component::kSource ||
-                             location.component == Component::kSymGenerator ||
-                             location.component == Component::kAsymGenerator;
-    std::vector<TerminalFlow> flows;
-    for (const Id node : grid::list_terminal_nodes(element)) {
-      flows.push_back(compute_flow(location, flows.size(), node, is_producer ? -1 : 1));
-    }
+  void write_element(grid::ElementLocation location, [[maybe_unused]] const Element& element) {
+    const TerminalFlows flows = compute_terminal_flows(network_, index_, circuit_, state_, location);
     writer_.write_member("energized", static_cast<int>(std::ranges::any_of(flows, &TerminalFlow::is_energized)));
     if constexpr (requires { element.sides; }) {
-      double loading = 0;
       for (std::size_t side = 0; side < flows.size(); ++side) {
-        const double side_loading = compute_apparent_power(element.id, flows[side]) / element.sides[side].sn;
         write_flow(flows[side], fmt::format("_{}", side + 1));
-        writer_.write_member(fmt::format("loading_{}", side + 1), side_loading);
-        loading = select_larger(loading, side_loading);
+        writer_.write_member(fmt::format("loading_{}", side + 1), flows[side].loading);
       }
-      writer_.write_member("loading", loading);
+      writer_.write_member("loading", find_largest_loading(flows));
     } else if constexpr (requires { element.from_node; }) {
       write_flow(flows[0], "_from");
       write_flow(flows[1], "_to");
-      writer_.write_member("loading",
-                           select_larger(compute_loading(element, flows[0]), compute_loading(element, flows[1])));
+      writer_.write_member("loading", find_largest_loading(flows));
     } else {
       write_flow(flows[0], "");
       write_values("pf", flows[0].powers,
@@ -182,21 +128,10 @@ class OutputWriter {
     }
   }
 
-  template <typename Branch>
-  [[nodiscard]] double compute_loading(const Branch& branch, const TerminalFlow& flow) const {
-    if constexpr (requires { branch.i_n; }) {
-      return flow.largest_current / branch.i_n.value_or(NAN);
-    } else if constexpr (requires { branch.sn; }) {
-      const double rating = std::optional<double>(branch.sn).value_or(0);
-      return rating > 0 ? compute_apparent_power(branch.id, flow) / rating : 0;
-    } else {
-      return 0;
-    }
-  }
-
   const grid::Network& network_;
   const grid::ElementIndex& index_;
   const Circuit& circuit_;
+  const CircuitState& state_;
   std::span<const Complex> voltages_;
   std::span<const Complex> currents_;
   const std::vector<bool>& hides_angle_;

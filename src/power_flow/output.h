@@ -5,18 +5,12 @@
 
 #include "common/json_writer.h"
 #include "power_flow/solver.h"
+#include "power_flow/terminal_flows.h"
 
 namespace gridse::power_flow {
 
-// A value that is not known is NaN, and all that depends on it is written as null.
-struct CircuitState {
-  std::vector<Complex> voltages;  // by conductor
-  std::vector<Complex> currents;  // by port
-  // Empty, or by conductor: its angle is in an arbitrary frame.
-  std::vector<bool> hides_angle;
-};
-
 // Writes the members of a scenario: one array per component of the equipment. `write_members` adds to each element.
+// All that depends on a NaN of `state` is written as null.
 void write_equipment(const grid::Network& network, const grid::ElementIndex& index, const Circuit& circuit,
                      const CircuitState& state, JsonWriter& writer,
                      const std::function<void(grid::ElementLocation, Id)>& write_members);

@@ -25,23 +25,6 @@ std::vector<Index> assign_variables(const Circuit& circuit) {
   return variables;
 }
 
-template <typename Visitor>
-void visit_linear_elements(const Circuit& circuit, Visitor visit) {
-  for (std::size_t number = 0; number < circuit.elements.size(); ++number) {
-    const auto component = static_cast<grid::Component>(number);
-    for (Index index = 0; has_matrix(component) && index < circuit.elements[number].size(); ++index) {
-      visit(grid::ElementLocation{component, index});
-    }
-  }
-}
-
-// Returns the power at `voltage` relative to that at `rated_voltage`.
-double compute_power_ratio(grid::LoadType type, double rated_voltage, Complex voltage) {
-  if (type == grid::LoadType::kConstantPower) return 1;
-  const double ratio = compute_magnitude(voltage) / rated_voltage;
-  return type == grid::LoadType::kConstantCurrent ? ratio : ratio * ratio;
-}
-
 double compute_step(std::span<const Complex> first, std::span<const Complex> second) {
   double largest_norm = 0;
   for (std::size_t index = 0; index < first.size(); ++index) {
@@ -54,6 +37,12 @@ double compute_step(std::span<const Complex> first, std::span<const Complex> sec
 
 }  // namespace
 
+double compute_power_ratio(grid::LoadType type, double rated_voltage, Complex voltage) {
+  if (type == grid::LoadType::kConstantPower) return 1;
+  const double ratio = compute_magnitude(voltage) / rated_voltage;
+  return type == grid::LoadType::kConstantCurrent ? ratio : ratio * ratio;
+}
+
 Solver::Solver(Circuit circuit)
     : circuit_(std::move(circuit)),
       variables_(assign_variables(circuit_)),
@@ -61,6 +50,7 @@ Solver::Solver(Circuit circuit)
       admittance_matrix_(variables_.size(), list_edges()),
       source_currents_(variables_.size()) {
   for (const Index conductor : circuit_.fixed_conductors) {
+    if (is_fixed_[variables_[conductor]]) continue;  // A link joins it to another fixed conductor.
     is_fixed_[variables_[conductor]] = true;
     admittance_matrix_.add_to_entry(variables_[conductor], variables_[conductor], 1);
   }

@@ -18,6 +18,20 @@ struct Inputs {
   std::vector<Complex> fixed_voltages;
 };
 
+// Returns the power at `voltage` relative to that at `rated_voltage`.
+double compute_power_ratio(grid::LoadType type, double rated_voltage, Complex voltage);
+
+// Calls visit(grid::ElementLocation) for each element that has a matrix.
+template <typename Visitor>
+void visit_linear_elements(const Circuit& circuit, Visitor visit) {
+  for (std::size_t number = 0; number < circuit.elements.size(); ++number) {
+    const auto component = static_cast<grid::Component>(number);
+    for (Index index = 0; has_matrix(component) && index < circuit.elements[number].size(); ++index) {
+      visit(grid::ElementLocation{component, index});
+    }
+  }
+}
+
 // All voltages are by conductor index.
 class Solver {
  public:

@@ -61,14 +61,17 @@ std::unique_ptr<grid::IncrementalPlanner> PlannerSources::build_planner() const 
   return planner;
 }
 
-grid::Network NetworkSources::build_network() const {
-  grid::Network network = grid::parse_network(*model_json);
-  const grid::ElementIndex index(network);
+void apply_updates(const std::vector<std::string>& updates, const grid::ElementIndex& index, grid::Network& network) {
   for (const std::string& update_json : updates) {
     if (!update_json.empty()) {
       grid::apply_topology_change(grid::parse_topology_change(update_json, network, index), index, network);
     }
   }
+}
+
+grid::Network NetworkSources::build_network() const {
+  grid::Network network = grid::parse_network(*model_json);
+  apply_updates(updates, grid::ElementIndex(network), network);
   return network;
 }
 

@@ -20,7 +20,10 @@ struct NetworkSources {
   std::vector<std::string> updates;
 };
 
-// The same for the planner of one topology version.
+// `updates` are those of NetworkSources.
+void apply_updates(const std::vector<std::string>& updates, const grid::ElementIndex& index, grid::Network& network);
+
+// The same as NetworkSources for the planner of one topology version.
 struct PlannerSources {
   [[nodiscard]] std::unique_ptr<grid::IncrementalPlanner> build_planner() const;
 

@@ -170,6 +170,11 @@ export async function getJson<Body>(path: string, options?: RequestOptions): Pro
   return JSON.parse(new TextDecoder().decode(await fetchBody(path, options)));
 }
 
-export function postJson<Reply>(path: string, body: object): Promise<Reply> {
-  return getJson(path, { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body) });
+export function postJson<Reply>(path: string, body: object, waitMs = 0): Promise<Reply> {
+  return getJson(path, {
+    method: "POST",
+    headers: { "Content-Type": "application/json" },
+    body: JSON.stringify(body),
+    waitMs,
+  });
 }

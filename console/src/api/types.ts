@@ -91,6 +91,23 @@ export interface LoggedChange extends Omit<TopologyChange, "update"> {
   update: Record<string, Record<string, number | boolean | null>[] | null>;
 }
 
+export interface LoadTotal {
+  p: number;
+  load_count: number;
+  bus_count: number;
+}
+
+export interface Study {
+  snapshot_id: number;
+  topology_version: number;
+  lost_load: LoadTotal;
+  restored_load: LoadTotal;
+  assumptions: string[];
+  unknown_bus_count: number;
+  /** The worst of each kind is first. */
+  violations: { kind: Alarm["kind"]; element_id: number; value: number; limit: number }[];
+}
+
 export interface Finding {
   id: number;
   kind: string;

@@ -1,6 +1,14 @@
 import { useRef } from "preact/hooks";
 import type { Alarm, AlarmList } from "../api/types";
-import { formatCount, formatDay, formatFixed, formatLabel, formatTime, formatTimeNear } from "../format";
+import {
+  formatAlarmValue,
+  formatCount,
+  formatDay,
+  formatFixed,
+  formatLabel,
+  formatTime,
+  formatTimeNear,
+} from "../format";
 import { getFeederName } from "../grid/network";
 import { type Column, ConditionLabel, ElementLink, Placeholder, Section, Table } from "../shell/widgets";
 import { acknowledgeAlarm, acknowledgements, alarmList, alarms } from "../state/alarms";
@@ -14,19 +22,15 @@ const MAX_EVALUATION_LAG_PERIODS = 10;
 const describeAlarm = (model: Model, alarm: Alarm) =>
   `${formatLabel(alarm.kind)}, ${getFeederName(model, alarm.feeder_id)}`;
 
-function formatValue({ kind }: Alarm, value: number): string {
-  return kind === "overload" ? `${formatFixed(100 * value, 0)}%` : `${formatFixed(value, 3)} pu`;
-}
-
 function renderValue(alarm: Alarm) {
   const isOpening = alarm.kind === "unreported_opening";
-  const value = isOpening ? "Probable" : formatValue(alarm, alarm.value);
+  const value = isOpening ? "Probable" : formatAlarmValue(alarm.kind, alarm.value);
   const cause = alarm.probable_cause && `Only sensor ${alarm.probable_cause.element_id} shows it, and may be faulty`;
   return (
     <>
       {alarm.data_missing ? <span class="badge">No data</span> : value}
       <div class="detail" title={cause ?? undefined}>
-        {isOpening ? "no supply" : `limit ${formatValue(alarm, alarm.limit)}`}
+        {isOpening ? "no supply" : `limit ${formatAlarmValue(alarm.kind, alarm.limit)}`}
         {alarm.unconfirmed && "\nUnconfirmed"}
       </div>
       {alarm.suspect && <ConditionLabel condition="suspect" />}

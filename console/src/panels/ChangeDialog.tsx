@@ -5,18 +5,19 @@ import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { describeError, isRefusal, postJson } from "../api/client";
 import type { Attributes, TopologyChange, Update } from "../api/types";
 import { formatTime } from "../format";
-import { type Element, getBusName, getElementName, getStatusKeys } from "../grid/network";
+import { type Element, getBusName, getElementName, getStatusKeys, isSensor } from "../grid/network";
 import { type Resource, settleResource } from "../state/resource";
 import { pausedId } from "../state/selection";
 import { type Model, readOnlyReason } from "../state/session";
 import { isModelOutdated, loadChangesUpTo, modelVersion } from "../state/topologyLog";
+import { StudySummary } from "./StudySummary";
 
 interface Proposal {
+  /** Another model may give the element's ID to another element. */
+  model: Model;
   title: string;
   location: string;
   effect: string;
-  /** Another model may give the element's ID to another element. */
-  proposedModelVersion: number;
   /** A retry repeats it, so the change is applied once. */
   requestId: string;
   element: Element;
@@ -44,7 +45,7 @@ export function ChangeButton({ model, element, action, attributes, effect }: Cha
       title: `${action}: ${getElementName(model, element.id)}`,
       location: busNames.join(" – "),
       effect,
-      proposedModelVersion: model.version,
+      model,
       requestId: `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`,
       element,
       attributes,
@@ -78,7 +79,7 @@ async function submitChange(
 }
 
 function ProposalDialog(props: Proposal) {
-  const { title, location, effect, proposedModelVersion, requestId, element, attributes, ends } = props;
+  const { title, location, effect, model, requestId, element, attributes, ends } = props;
   const dialog = useRef<HTMLDialogElement>(null);
   const [isPending, setPending] = useState(false);
   const [{ value: change, error }, setResult] = useState<Resource<TopologyChange>>({});
@@ -86,10 +87,10 @@ function ProposalDialog(props: Proposal) {
   const isRelease = Object.keys(attributes).length === 0;
   useLayoutEffect(() => dialog.current?.showModal(), []);
 
+  const selectedAttributes = Object.fromEntries(selectedKeys.map((key) => [key, attributes[key]]));
+  const update = { [element.component]: [{ id: element.id, ...selectedAttributes }] };
   const confirmChange = async () => {
     setPending(true);
-    const selectedAttributes = Object.fromEntries(selectedKeys.map((key) => [key, attributes[key]]));
-    const update = { [element.component]: [{ id: element.id, ...selectedAttributes }] };
     setResult(await submitChange(requestId, isRelease ? { release: [element.id] } : { update }));
     setPending(false);
   };
@@ -100,7 +101,7 @@ function ProposalDialog(props: Proposal) {
     if (isPending) dialog.current?.showModal();
     else proposal.value = undefined;
   };
-  const isOutdated = !change && (isModelOutdated.value || modelVersion.value !== proposedModelVersion);
+  const isOutdated = !change && (isModelOutdated.value || modelVersion.value !== model.version);
   const canConfirm = !isPending && !isOutdated && (isRelease || selectedKeys.length > 0);
   return (
     <dialog ref={dialog} aria-label={title} onClose={closeDialog}>
@@ -126,6 +127,9 @@ function ProposalDialog(props: Proposal) {
             </label>
           ))}
         </>
+      )}
+      {!change && !isOutdated && selectedKeys.length > 0 && !isSensor(element) && (
+        <StudySummary key={JSON.stringify(update)} model={model} update={update} />
       )}
       {error && <p class="error">{error}</p>}
       {isOutdated && <p class="error">Another network model was activated. Select the element again.</p>}

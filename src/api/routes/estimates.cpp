@@ -103,22 +103,13 @@ using MakeResponse = net::HttpResponse (*)(protocol::SnapshotId, const protocol:
 Future<net::HttpResponse> respond_with_recomputation(Services& services, const Request& request,
                                                      const StartRecomputation& start_recomputation,
                                                      MakeResponse make_response) {
-  const auto check_filter = [&plans = services.reader.plans, filter = parse_filter(request)](const Outcome& outcome) {
-    const auto* publication = std::get_if<protocol::Publication>(&outcome);
-    return publication == nullptr
-               ? Future(outcome)
-               : plans.select_plans(publication->layout(), filter).then([outcome](const protocol::PlanList&) {
-                   return outcome;
-                 });
+  const auto check_filter = [&plans = services.reader.plans,
+                             filter = parse_filter(request)](const protocol::Publication& publication) {
+    return plans.select_plans(publication.layout(), filter).then([publication](const auto&) { return publication; });
   };
-  return read_outcome(services, request)
+  return read_publication(services, request)
       .then(check_filter)
-      .then([start_recomputation, make_response](const Outcome& outcome) {
-        if (const auto* skip = std::get_if<Json>(&outcome)) {
-          throw HttpError(
-              409, fmt::format("snapshot {} was skipped, so it has no estimate", skip->at("snapshot_id").dump()));
-        }
-        const auto& publication = std::get<protocol::Publication>(outcome);
+      .then([start_recomputation, make_response](const protocol::Publication& publication) {
         const Future<std::optional<protocol::AuditReport>> recomputed;
         start_recomputation(publication, [recomputed](const auto& report) { recomputed.set_result(report); });
         return recomputed.then([make_response, snapshot_id = publication.snapshot_id()](
@@ -167,6 +158,16 @@ Future<net::HttpResponse> get_weights(Services& services, const Request& request
 }
 
 }  // namespace
+
+Future<protocol::Publication> read_publication(Services& services, const Request& request) {
+  return read_outcome(services, request).then([](const Outcome& outcome) {
+    if (const auto* skip = std::get_if<Json>(&outcome)) {
+      throw HttpError(409,
+                      fmt::format("snapshot {} was skipped, so it has no estimate", skip->at("snapshot_id").dump()));
+    }
+    return std::get<protocol::Publication>(outcome);
+  });
+}
 
 void add_estimate_routes(Router& router, Services& services) {
   const std::string path = "/v1/estimates/{snapshot_id}";

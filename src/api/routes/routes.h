@@ -61,6 +61,8 @@ std::function<Result(Arguments...)> bind_services(Result (*handler)(Services&, A
 std::string_view get_state_name(protocol::NodeState state);
 // Returns the members of a topology version that come from its log record.
 Json describe_topology_record(const protocol::TopologyRecord& record);
+// Returns the estimate of the parameter snapshot_id. Fails with HttpError 409 if that was skipped.
+Future<protocol::Publication> read_publication(Services& services, const Request& request);
 // Returns why GET /readyz fails, if it does.
 std::optional<std::string> find_unready_reason(const Services& services);
 Future<protocol::TopologyChangeResult> send_topology_change(Services& services,
@@ -82,6 +84,7 @@ void add_metrics_routes(Router& router, Services& services);
 void add_model_routes(Router& router, Services& services);
 void add_node_routes(Router& router, Services& services);
 void add_status_routes(Router& router, Services& services);
+void add_study_routes(Router& router, Services& services);
 void add_telemetry_routes(Router& router, Services& services);
 void add_topology_routes(Router& router, Services& services);
 void add_console_routes(Router& router, Services& services);

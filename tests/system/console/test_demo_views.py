@@ -160,6 +160,9 @@ def test_closing_a_tie_changes_the_model_and_the_simulated_grid(console, cluster
     console.search_element(name)
     row = console.get_rows("Switches at the selected bus", name)
     row.get_by_role("button", name="Set closed").click()
+    console.click_button("What would happen?")
+    expect(console.dialog).to_contain_text("From the estimate of")
+    expect(console.dialog).not_to_contain_text("Disconnects")
     # With `times`, a hedged request would end the interception while the first one is still pending.
     console.page.route("**/v1/topology/changes", lose_reply)
     console.click_button("Confirm")
@@ -180,6 +183,18 @@ def test_closing_a_tie_changes_the_model_and_the_simulated_grid(console, cluster
         return (power or 0) > 1e4 and not sensors["rejected"] and not any(zone["suspect"] for zone in sensors["zones"])
 
     wait_until(is_tie_loaded, "the readings agree with power through the tie")
+
+
+def test_study_names_the_lost_load_and_records_nothing(console, cluster):
+    updates = list_updates(cluster)
+    console.open_tab("Switching")
+    console.get_rows("Switches at the selected bus", "load").get_by_role("button", name="Set open").first.click()
+    console.click_button("What would happen?")
+
+    expect(console.dialog).to_contain_text(re.compile(r"Disconnects 0 buses and 1 load, [\d.]+ k?W"))
+    console.save_screenshot("study")
+    console.click_button("Cancel")
+    assert list_updates(cluster) == updates
 
 
 def test_tap_position_is_entered(console, cluster):

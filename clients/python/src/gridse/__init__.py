@@ -3,7 +3,7 @@
 from .client import Client
 from .errors import GridseError, NotFoundError, RequestError, UnavailableError
 from .frames import Frame, SensorTable, encode_frame
-from .results import Alarm, AlarmList, Estimate, Expired, ModelActivation, Outcome, Skip, TopologyChange
+from .results import Alarm, AlarmList, Estimate, Expired, ModelActivation, Outcome, Skip, Study, TopologyChange
 from .subscription import Subscription
 
 __all__ = [
@@ -20,6 +20,7 @@ __all__ = [
     "RequestError",
     "SensorTable",
     "Skip",
+    "Study",
     "Subscription",
     "TopologyChange",
     "UnavailableError",

@@ -25,6 +25,7 @@ from .results import (
     Expired,
     ModelActivation,
     Outcome,
+    Study,
     TopologyChange,
     decode_outcome,
     decode_report,
@@ -38,6 +39,7 @@ GATEWAYS_PER_AREA = 2
 LONG_POLL_S = 5
 MODEL_WAIT_S = 120
 MODEL_HEDGE_DELAY_S = 15
+STUDY_HEDGE_DELAY_S = 2
 
 View: TypeAlias = Literal["voltages", "flows", "sensors", "states", "inputs", "frozen"]
 # A power-grid-model input dataset, the path of one, or a topology version whose model is activated again.
@@ -185,6 +187,18 @@ class Client:
         }
         return TopologyChange.from_json(self._exchange_json("POST", "/v1/topology/changes", request))
 
+    def run_study(self, update: Mapping[str, Any], snapshot_id: int | Literal["latest"] = "latest") -> Study:
+        """Predict the result of `update`, which may also set p_specified and q_specified. It records nothing."""
+        body = self._transport.send_request(
+            "POST",
+            f"/v1/estimates/{snapshot_id}/studies",
+            json.dumps({"update": update}, default=_convert_numpy_value).encode(),
+            response_media_type=BINARY_MEDIA_TYPE,
+            hedge_delay_s=STUDY_HEDGE_DELAY_S,
+        )
+        metadata, tables = decode_report(body)
+        return Study.from_json(metadata | {"tables": tables})
+
     def release_switches(self, element_ids: Sequence[int], *, request_id: str | None = None) -> TopologyChange:
         """End the overrides of these elements, so that their statuses and taps follow the telemetry again."""
         request = {"request_id": str(uuid.uuid4()) if request_id is None else request_id, "release": list(element_ids)}
@@ -323,7 +337,7 @@ class Client:
         return self._transport.send_request(
             "GET",
             f"{path}?{urlencode(query, safe=',')}",
-            media_type=media_type,
+            response_media_type=media_type,
             copy_count=2 if wait_s else 1,
             wait_s=wait_s,
             preferred_urls=self._areas.find_gateways(int(area)) if area.isdecimal() else (),

@@ -66,6 +66,31 @@ class Expired:
 Outcome: TypeAlias = Estimate | Skip | Expired
 
 
+@dataclass(frozen=True, eq=False)
+class Study(_Record):
+    """A power flow of the changed network that starts from one estimate (docs/studies.md)."""
+
+    snapshot_id: int
+    topology_version: int
+    lost_load: dict[str, float]
+    restored_load: dict[str, float]
+    assumptions: list[str]
+    unknown_bus_count: int
+    tables: dict[str, pd.DataFrame] = field(repr=False)
+
+    @property
+    def buses(self) -> pd.DataFrame:
+        return self.tables["buses"]
+
+    @property
+    def branches(self) -> pd.DataFrame:
+        return self.tables["branches"]
+
+    @property
+    def violations(self) -> pd.DataFrame:
+        return self.tables["violations"].reset_index()
+
+
 @dataclass(frozen=True)
 class TopologyChange(_Record):
     """A durable change. `too_late_for` has the first and last published snapshot that should have reflected it."""

@@ -48,6 +48,7 @@ class Transport:
         body: bytes | None = None,
         *,
         media_type: str = "application/json",
+        response_media_type: str = "application/json",
         copy_count: int = 1,
         wait_s: float = 0,
         hedge_delay_s: float = HEDGE_DELAY_S,
@@ -56,11 +57,12 @@ class Transport:
         """Return the body of the first successful response.
 
         `copy_count` gateways get the request at once, starting with those in `preferred_urls`, and then the one that
-        answered last. One more gets it after each failure and each `hedge_delay_s`. `media_type` is that of `body`, or
-        without one that of the response.
+        answered last. One more gets it after each failure and each `hedge_delay_s`. `media_type` is that of `body`.
         `wait_s` is the time for which a gateway may hold the request.
         """
-        headers = self._headers | {"Accept" if body is None else "Content-Type": media_type}
+        headers = (
+            self._headers | {"Accept": response_media_type} | ({} if body is None else {"Content-Type": media_type})
+        )
         deadline = time.monotonic() + wait_s + self._timeout_s
         results: queue.SimpleQueue[tuple[str, bytes | Exception]] = queue.SimpleQueue()
         is_finished = threading.Event()

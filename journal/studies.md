@@ -1,0 +1,26 @@
+# Studies
+
+## The problem
+
+A power flow of an exported case was over 3 σ from its own estimate at 75% of the preset's buses. With the estimated loads and the
+calibrated network, an earlier trial still had 32%. The estimator lets each branch have its own error, so no model with the stated parameters has the estimate as a solution.
+A study that starts 0.004 pu off cannot show a tie's effect, which is typically 0.0003 pu.
+
+## Options
+
+Only the last two were built.
+
+| Option | Verdict |
+|---|---|
+| Two ordinary power flows, and their difference added to the estimate | The current through a closed tie follows from the voltage across it, which that base case has wrong |
+| The remaining current at each node as a constant injection | A branch's error is a large pair of opposite currents. It would stay when the branch opens, and would not vanish in an outage |
+| Fit impedances and ratios | Gives a plain network, so the export uses it. RMS 3.3e-4 pu, 0.13% of the buses beyond 3 σ, the worst 0.024 pu in a part whose sigmas reach 0.015. A line without current cannot express a voltage difference |
+| **Add `r Uᴴ / |U|²` to each element's matrix, for the residual currents r** | Exact to 1e-11 pu at 40,000 buses. It is linear, so it needs no angle frame, and it is the same code for any number of ports |
+
+## What the estimate leaves open
+
+- Stale and unobservable buses are filled in by a power flow with all known phasors fixed. Its border flows differ from the estimated ones, and shunts take the difference.
+  A change outside such a part depends only on its total, which is estimated. A change inside would rest on specified powers, so it is refused.
+- Two substations without phasors each have the angle 0. A closed tie between them carries a current that depends on the true difference. Refusing would make the commonest study
+  impossible on most networks, so the result uses the sources' `u_ref_angle` and says so.
+- Fixing two conductors that a link joins put 2 on the solver's diagonal, which halved their voltage. No earlier caller had done that.

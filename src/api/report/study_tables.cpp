@@ -1,0 +1,152 @@
+#include "api/report/study_tables.h"
+
+#include "alarms/settings.h"
+#include "api/report/sort_by_id.h"
+#include "api/report/voltage_tables.h"
+
+namespace gridse::api {
+namespace {
+
+using estimation::BusEstimate;
+
+struct StudyBus {
+  Id id = 0;
+  Id zone_id = 0;
+  double u_rated = 0;
+  const BusEstimate* bus = nullptr;
+  const BusEstimate* base_bus = nullptr;
+};
+
+// A value is NaN if it is not known.
+struct StudyBranch {
+  Id id = 0;
+  std::string_view kind;
+  double loading = NAN;
+  double base_loading = NAN;
+  Complex power{NAN, NAN};
+  double current = NAN;
+};
+
+struct StudyViolation {
+  Id id = 0;
+  std::string_view kind;
+  double value = 0;
+  double base_value = 0;
+  double limit = 0;
+};
+
+double get_magnitude(const BusEstimate& bus) { return results::has_magnitude(bus) ? bus.u_pu : NAN; }
+
+std::vector<StudyBus> list_study_buses(const study::BaseCase& base, const study::StudyResult& result) {
+  std::vector<StudyBus> rows;
+  for (Index index = 0; const grid::Node& node : base.network.nodes) {
+    rows.push_back({node.id, base.zone_ids[index], node.u_rated, &result.buses[index], &base.buses[index]});
+    ++index;
+  }
+  sort_by_id(rows);
+  return rows;
+}
+
+std::vector<StudyBranch> list_study_branches(const study::BaseCase& base, const grid::ElementIndex& index,
+                                             const study::StudyResult& result) {
+  const auto has_voltage = [&](Id node) { return results::has_magnitude(base.buses[index.get_element(node).index]); };
+  std::vector<StudyBranch> rows;
+  grid::visit_equipment(base.network, [&](grid::Component component, const auto& elements) {
+    for (Index number = 0; number < elements.size(); ++number) {
+      const auto nodes = grid::list_terminal_nodes(elements[number]);
+      if (nodes.size() < 2) return;
+      StudyBranch& row = rows.emplace_back(StudyBranch{elements[number].id, grid::get_component_name(component)});
+      if (!std::ranges::all_of(nodes, has_voltage)) continue;
+      const power_flow::TerminalFlows flows =
+          compute_terminal_flows(result.network, index, result.circuit, result.state, {component, number});
+      row.loading = find_largest_loading(flows);
+      row.base_loading = find_largest_loading(
+          compute_terminal_flows(base.network, index, base.circuit, base.state, {component, number}));
+      row.power = flows[0].total_power;
+      row.current = flows[0].largest_current;
+    }
+  });
+  sort_by_id(rows);
+  return rows;
+}
+
+// Returns the values that pass a limit that they did not pass in the estimate, the worst of each kind first.
+std::vector<StudyViolation> list_new_violations(const std::vector<StudyBus>& buses,
+                                                const std::vector<StudyBranch>& branches,
+                                                const alarms::Settings& settings) {
+  std::vector<StudyViolation> rows;
+  for (const StudyBus& row : buses) {
+    const alarms::VoltageLevel& level = alarms::get_voltage_level(settings, row.u_rated);
+    const auto is_low = [&](double magnitude) { return magnitude > 0 && magnitude < level.low_pu(); };
+    const double value = get_magnitude(*row.bus);
+    const double base_value = get_magnitude(*row.base_bus);
+    if (is_low(value) && !is_low(base_value))
+      rows.push_back({row.id, "undervoltage", value, base_value, level.low_pu()});
+    if (value > level.high_pu() && base_value <= level.high_pu()) {
+      rows.push_back({row.id, "overvoltage", value, base_value, level.high_pu()});
+    }
+  }
+  for (const StudyBranch& row : branches) {
+    if (row.loading > settings.loading_limit() && row.base_loading <= settings.loading_limit()) {
+      rows.push_back({row.id, "overload", row.loading, row.base_loading, settings.loading_limit()});
+    }
+  }
+  std::ranges::stable_sort(
+      rows, {}, [](const StudyViolation& row) { return std::pair(row.kind, -std::abs(row.value - row.limit)); });
+  return rows;
+}
+
+Table make_study_bus_table(const std::vector<StudyBus>& rows) {
+  TableBuilder table("buses", rows);
+  table.add_column("id", &StudyBus::id);
+  table.add_column("status", [](const StudyBus& row) { return results::get_status_name(row.bus->status); });
+  add_voltage_columns(table, [](const StudyBus& row) -> auto& { return *row.bus; });
+  table.add_column("zone_id", &StudyBus::zone_id);
+  table.add_column("base_u_pu", [](const StudyBus& row) { return get_magnitude(*row.base_bus); });
+  return table.take_table();
+}
+
+Table make_study_branch_table(const std::vector<StudyBranch>& rows) {
+  TableBuilder table("branches", rows);
+  table.add_column("id", &StudyBranch::id);
+  table.add_column("kind", &StudyBranch::kind);
+  table.add_column("loading", &StudyBranch::loading);
+  table.add_column("base_loading", &StudyBranch::base_loading);
+  table.add_column("p_from", [](const StudyBranch& row) { return row.power.real(); });
+  table.add_column("q_from", [](const StudyBranch& row) { return row.power.imag(); });
+  table.add_column("i_from", &StudyBranch::current);
+  return table.take_table();
+}
+
+Table make_study_violation_table(const std::vector<StudyViolation>& rows) {
+  TableBuilder table("violations", rows, JsonLayout::kRows);
+  table.add_column("kind", &StudyViolation::kind);
+  table.add_column("element_id", &StudyViolation::id);
+  table.add_column("value", &StudyViolation::value);
+  table.add_column("base_value", &StudyViolation::base_value);
+  table.add_column("limit", &StudyViolation::limit);
+  return table.take_table();
+}
+
+Json describe_load_total(const study::LoadTotal& total) {
+  return {{"p", total.power.real()},
+          {"q", total.power.imag()},
+          {"load_count", total.load_count},
+          {"bus_count", total.bus_count}};
+}
+
+}  // namespace
+
+void add_study(const study::BaseCase& base, const grid::ElementIndex& index, const study::StudyResult& result,
+               const alarms::Settings& settings, Report& report) {
+  const std::vector<StudyBus> buses = list_study_buses(base, result);
+  const std::vector<StudyBranch> branches = list_study_branches(base, index, result);
+  report.metadata["lost_load"] = describe_load_total(result.lost_load);
+  report.metadata["restored_load"] = describe_load_total(result.restored_load);
+  report.metadata["assumptions"] = result.assumptions;
+  report.metadata["unknown_bus_count"] = std::ranges::count(result.buses, false, results::has_magnitude);
+  report.tables = list_tables(make_study_bus_table(buses), make_study_branch_table(branches),
+                              make_study_violation_table(list_new_violations(buses, branches, settings)));
+}
+
+}  // namespace gridse::api

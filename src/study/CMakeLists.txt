@@ -1,0 +1,1 @@
+gridse_add_module(study gridse_power_flow gridse_results)

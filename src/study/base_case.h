@@ -1,0 +1,53 @@
+#pragma once
+
+// An estimate as a complete state of the network's circuit, from which a study starts.
+
+#include "estimation/result.h"
+#include "grid/plan.h"
+#include "grid/reading.h"
+#include "power_flow/solver.h"
+#include "power_flow/terminal_flows.h"
+
+namespace gridse::study {
+
+// The request is valid, but the estimate gives no answer to it.
+struct StudyError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+inline constexpr int kMaxIterationCount = 200;
+
+struct EstimatedZone {
+  const grid::ZonePlan& plan;
+  const estimation::ZoneResult& result;
+  std::span<const grid::Reading> readings;
+};
+
+struct BaseCase {
+  // With the statuses of the shunts as they were estimated.
+  grid::Network network;
+  power_flow::Circuit circuit;
+  // It has no NaN. What the estimate leaves open comes from a power flow with the specified powers.
+  power_flow::CircuitState state;
+  // Its sources and loads give the voltages and currents of `state`. A load that is not supplied has its specified
+  // power, which may be NaN.
+  power_flow::Inputs inputs;
+
+  // By conductor of a node.
+  std::vector<estimation::BusEstimate> buses;
+  std::vector<Id> zone_ids;  // by node index
+  // The conductors at which a phasor was read.
+  std::vector<Index> phasor_conductors;
+};
+
+// `zones` are all those of an estimate of `network`. Throws StudyError.
+BaseCase build_base_case(grid::Network network, const grid::ElementIndex& index, std::span<const EstimatedZone> zones);
+
+// Returns the current into port `row` of an element that is not a source, by its matrix.
+Complex compute_model_current(const power_flow::Circuit& circuit, const power_flow::ElementRange& range, Index row,
+                              std::span<const Complex> voltages);
+
+// Returns, by conductor, one conductor of its galvanic or magnetic island.
+std::vector<Index> find_islands(const power_flow::Circuit& circuit);
+
+}  // namespace gridse::study

@@ -1,0 +1,16 @@
+#pragma once
+
+// Copies the results of zones to the conductors and ports of the network's circuit.
+
+#include "study/base_case.h"
+
+namespace gridse::study {
+
+// Reverses the status of each shunt that the readings or the calibration contradict.
+void apply_shunt_statuses(std::span<const EstimatedZone> zones, const grid::ElementIndex& index,
+                          grid::Network& network);
+
+// Sets `state`, with NaN for all that the estimate leaves open, and `buses`, `zone_ids` and `phasor_conductors`.
+void set_estimated_state(std::span<const EstimatedZone> zones, const grid::ElementIndex& index, BaseCase& base);
+
+}  // namespace gridse::study

@@ -1,0 +1,70 @@
+#include "study/model_errors.h"
+
+namespace gridse::study {
+namespace {
+
+using power_flow::Circuit;
+using power_flow::compute_voltage;
+using power_flow::ElementRange;
+using power_flow::kGroundIndex;
+using power_flow::Port;
+
+// The squared voltage below which a quotient of current and voltage would be one of rounding errors.
+constexpr double kMinVoltageNorm = 1e-12;
+
+// Adds r U^H / |U|^2 to the matrix, which is the smallest change that gives the further currents r at the voltages U.
+// In a branch that is a series voltage, as from an error of its ratio.
+void add_element_error(const BaseCase& base, const ElementRange& range, Circuit& circuit) {
+  const std::span<const Port> ports = base.circuit.get_ports(range);
+  double voltage_norm = 0;
+  for (const Port& port : ports) {
+    voltage_norm += port.is_closed ? std::norm(compute_voltage(port.conductors, base.state.voltages)) : 0;
+  }
+  if (voltage_norm < kMinVoltageNorm) return;
+  for (Index row = 0; row < ports.size(); ++row) {
+    const Complex residual = base.state.currents[range.first_port + row] -
+                             compute_model_current(base.circuit, range, row, base.state.voltages);
+    for (Index column = 0; column < ports.size(); ++column) {
+      if (!ports[column].is_closed) continue;
+      circuit.admittances[range.first_value + (row * range.port_count) + column] +=
+          residual * std::conj(compute_voltage(ports[column].conductors, base.state.voltages)) / voltage_norm;
+    }
+  }
+}
+
+// The estimated currents at a conductor need not add up to 0: they are rounded, and those into a part without an
+// estimate come from specified powers. A shunt takes the remainder.
+void add_conductor_errors(const BaseCase& base, Circuit& circuit) {
+  std::vector<Complex> remainders(base.circuit.get_conductor_count());
+  for (Index index = 0; const Port& port : base.circuit.ports) {
+    const Complex current = base.state.currents[index++];
+    if (port.conductors[0] != kGroundIndex) remainders[port.conductors[0]] -= current;
+    if (port.conductors[1] != kGroundIndex) remainders[port.conductors[1]] += current;
+  }
+  std::vector<ElementRange>& shunts = circuit.elements[static_cast<std::size_t>(grid::Component::kShunt)];
+  for (Index conductor = 0; conductor < base.buses.size(); ++conductor) {
+    const Complex voltage = base.state.voltages[conductor];
+    if (std::norm(voltage) < kMinVoltageNorm) continue;
+    shunts.push_back({.first_port = static_cast<Index>(circuit.ports.size()),
+                      .port_count = 1,
+                      .first_value = static_cast<Index>(circuit.admittances.size())});
+    circuit.ports.push_back({.conductors = {conductor, kGroundIndex}});
+    circuit.admittances.push_back(remainders[conductor] * std::conj(voltage) / std::norm(voltage));
+  }
+}
+
+}  // namespace
+
+void add_model_errors(const BaseCase& base, Circuit& circuit) {
+  power_flow::visit_linear_elements(base.circuit, [&](grid::ElementLocation element) {
+    const ElementRange& range = base.circuit.get_range(element);
+    if (element.component != grid::Component::kSource &&
+        std::ranges::equal(base.circuit.get_ports(range), circuit.get_ports(range), {}, &Port::is_closed,
+                           &Port::is_closed)) {
+      add_element_error(base, range, circuit);
+    }
+  });
+  add_conductor_errors(base, circuit);
+}
+
+}  // namespace gridse::study

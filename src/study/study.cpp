@@ -1,0 +1,159 @@
+#include "study/study.h"
+
+#include <fmt/format.h>
+
+#include "power_flow/complex_math.h"
+#include "power_flow/flows.h"
+#include "results/bus_values.h"
+#include "study/model_errors.h"
+#include "study/source_frames.h"
+
+namespace gridse::study {
+namespace {
+
+using estimation::BusEstimate;
+using estimation::BusStatus;
+using grid::Component;
+using power_flow::Circuit;
+
+// The currents at a bus without an estimate come from specified powers. A change elsewhere depends only on their sum,
+// which is estimated.
+void check_element(const BaseCase& base, const grid::ElementIndex& index, grid::ElementLocation location,
+                   std::vector<std::string>& assumptions) {
+  grid::visit_element(base.network, location, [&](const auto& element) {
+    const std::string name = fmt::format("{} {}", grid::get_component_name(location.component), element.id);
+    for (const Id node : grid::list_terminal_nodes(element)) {
+      const Index first_conductor = index.get_element(node).index * base.circuit.phase_count;
+      bool lacks_angle = false;
+      for (Index conductor = first_conductor; conductor < first_conductor + base.circuit.phase_count; ++conductor) {
+        if (!base.circuit.is_energized[conductor]) continue;
+        if (!results::has_magnitude(base.buses[conductor])) {
+          throw StudyError(fmt::format("{}: the estimate has no voltage for its bus {}", name, node));
+        }
+        lacks_angle = lacks_angle || !results::has_angle(base.buses[conductor]);
+      }
+      if (lacks_angle) {
+        assumptions.push_back(
+            fmt::format("The estimate has no angle for bus {} of {}, so that comes from the model. The "
+                        "flow around a loop through that bus depends on it.",
+                        node, name));
+      }
+    }
+  });
+}
+
+// A symmetric appliance divides its total among its legs. The one leg of an asymmetric appliance in a balanced circuit
+// takes the sum, in which a phase without a value keeps its third.
+double compute_leg_power(const PowerChange& change, std::size_t part, const Circuit& circuit, Index phase,
+                         double current_power) {
+  const auto& powers = change.powers[part];
+  if (change.element.component == Component::kSymLoad || change.element.component == Component::kSymGenerator) {
+    return powers[0] ? *powers[0] / circuit.get_range(change.element).port_count : current_power;
+  }
+  if (circuit.phase_count > 1) return powers.at(phase).value_or(current_power);
+  double sum = 0;
+  for (const std::optional<double>& power : powers) sum += power.value_or(current_power / grid::kPhaseCount);
+  return sum;
+}
+
+void apply_power_change(const PowerChange& change, const Circuit& circuit, std::vector<Complex>& powers) {
+  const power_flow::ElementRange& range = circuit.get_range(change.element);
+  for (Index leg = 0; const power_flow::Port& port : circuit.get_ports(range)) {
+    Complex& power = powers[range.first_value + leg++];
+    power = {compute_leg_power(change, 0, circuit, port.phase, power.real()),
+             compute_leg_power(change, 1, circuit, port.phase, power.imag())};
+  }
+}
+
+// Adds the powers that `from` supplies and `to` does not.
+LoadTotal sum_unsupplied_loads(const grid::Network& network, const Circuit& from, const Circuit& to,
+                               const power_flow::CircuitState& state) {
+  LoadTotal total;
+  for (const Component component : {Component::kSymLoad, Component::kAsymLoad}) {
+    for (const power_flow::ElementRange& range : from.elements[static_cast<std::size_t>(component)]) {
+      bool is_affected = false;
+      for (Index leg = range.first_value; leg < range.first_value + range.port_count; ++leg) {
+        if (!from.loads[leg].is_supplied || to.loads[leg].is_supplied) continue;
+        const Index port = from.loads[leg].port;
+        total.power += power_flow::compute_voltage(from.ports[port].conductors, state.voltages) *
+                       std::conj(state.currents[port]) * from.get_base_power();
+        is_affected = true;
+      }
+      total.load_count += is_affected ? 1 : 0;
+    }
+  }
+  for (Index node = 0; node < network.nodes.size(); ++node) {
+    const auto conductors = std::views::iota(node * from.phase_count, (node + 1) * from.phase_count);
+    const auto is_affected = [&](Index index) { return from.is_energized[index] && !to.is_energized[index]; };
+    total.bus_count += std::ranges::any_of(conductors, is_affected) ? 1 : 0;
+  }
+  return total;
+}
+
+void require_powers(const grid::Network& network, const Circuit& circuit, std::span<const Complex> powers) {
+  grid::visit_equipment(network, [&](Component component, const auto& elements) {
+    for (Index index = 0; power_flow::is_load_or_generator(component) && index < elements.size(); ++index) {
+      const power_flow::ElementRange& range = circuit.get_range({component, index});
+      for (Index leg = range.first_value; leg < range.first_value + range.port_count; ++leg) {
+        if (!circuit.loads[leg].is_supplied || std::isfinite(std::norm(powers[leg]))) continue;
+        throw StudyError(
+            fmt::format("{} {} would be supplied, but has no finite power; set its p_specified in the update",
+                        grid::get_component_name(component), elements[index].id));
+      }
+    }
+  });
+}
+
+BusEstimate describe_bus(BusEstimate bus, bool was_energized, bool is_energized, Complex voltage) {
+  if (!is_energized) return {.status = BusStatus::kDeenergized};
+  if (!was_energized) bus = {.status = BusStatus::kInferred, .u_sigma_pu = NAN};
+  if (results::has_magnitude(bus)) {
+    bus.u_pu = power_flow::compute_magnitude(voltage);
+    bus.u_angle = std::arg(voltage);
+  }
+  return bus;
+}
+
+}  // namespace
+
+StudyResult run_study(const BaseCase& base, const grid::ElementIndex& index, const Update& update) {
+  StudyResult result{.network = base.network};
+  for (const grid::ElementChange& element : update.change) {
+    check_element(base, index, index.get_element(element.id), result.assumptions);
+  }
+  grid::apply_topology_change(update.change, index, result.network);
+  Circuit circuit = power_flow::build_circuit(result.network, index);
+  power_flow::Inputs inputs = base.inputs;
+  for (const PowerChange& change : update.powers) {
+    check_element(base, index, change.element, result.assumptions);
+    apply_power_change(change, circuit, inputs.powers);
+  }
+  require_powers(result.network, circuit, inputs.powers);
+  std::ranges::move(set_source_voltages(base, circuit), std::back_inserter(result.assumptions));
+  add_model_errors(base, circuit);
+
+  const power_flow::Solver solver(std::move(circuit));
+  std::optional<std::vector<Complex>> voltages = solver.find_voltages(inputs, kMaxIterationCount);
+  if (!voltages) {
+    throw StudyError(
+        fmt::format("the power flow does not converge in {} iterations; the changed network probably "
+                    "cannot supply its load",
+                    kMaxIterationCount));
+  }
+  result.circuit = solver.get_circuit();
+  result.state.currents = power_flow::compute_port_currents(solver, inputs, *voltages);
+  result.state.voltages = *std::move(voltages);
+  for (Index conductor = 0; conductor < base.buses.size(); ++conductor) {
+    result.buses.push_back(describe_bus(base.buses[conductor], base.circuit.is_energized[conductor],
+                                        result.circuit.is_energized[conductor], result.state.voltages[conductor]));
+  }
+  result.lost_load = sum_unsupplied_loads(base.network, base.circuit, result.circuit, base.state);
+  result.restored_load = sum_unsupplied_loads(base.network, result.circuit, base.circuit, result.state);
+  if (result.restored_load.load_count > 0) {
+    result.assumptions.push_back(fmt::format("{} restored loads have no estimate, and take their specified powers.",
+                                             result.restored_load.load_count));
+  }
+  return result;
+}
+
+}  // namespace gridse::study

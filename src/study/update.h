@@ -1,0 +1,24 @@
+#pragma once
+
+// The changes of a study: a topology change, whose loads and generators may also have p_specified and q_specified.
+
+#include "grid/topology_change.h"
+
+namespace gridse::study {
+
+struct PowerChange {
+  grid::ElementLocation element;
+  // Active and reactive, in the appliance's own direction, and by phase. A symmetric appliance has its total in the
+  // first. An empty value stays as it was estimated.
+  std::array<std::array<std::optional<double>, grid::kPhaseCount>, 2> powers;
+};
+
+struct Update {
+  grid::TopologyChange change;
+  std::vector<PowerChange> powers;
+};
+
+// Parses the body of a request, {"update": {...}}. The update may be empty or absent. Throws InputError.
+Update parse_update(std::string_view body, const grid::Network& network, const grid::ElementIndex& index);
+
+}  // namespace gridse::study

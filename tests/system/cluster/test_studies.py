@@ -1,0 +1,185 @@
+"""Studies through the Python client, against an independent power flow of the true network."""
+
+import gridse
+import numpy as np
+import pandas as pd
+import pytest
+from power_grid_model import PowerGridModel
+from power_grid_model.utils import json_deserialize
+
+from gridse_check.reference.dataset import apply_update, write_dataset
+from gridse_check.simulation import PowerFlow
+from pgm_networks import make_network
+from test_feeder_pairs import FeederPair
+
+from .harness import wait_until
+
+PERIOD_MS = 1000
+
+
+class StudiedPair(FeederPair):
+    """Also has a spur that is switched off, whose second load has no specified power."""
+
+    def __init__(self, substation_count):
+        super().__init__(
+            length_km=45, voltage_indices=(10, 39), has_load_meters=True, substation_count=substation_count
+        )
+        self.spur_node = self.add_node()
+        self.spur = self.add_line(self.nodes[0][5], self.spur_node, 1, from_status=0, i_n=200)
+        self.spur_load = self.add_load(self.spur_node, 3e5 + 1e5j)
+        for line in self.dataset["line"]:
+            line["c1"] /= 30
+        # Unequal feeders drive a current through the tie.
+        for load in self.dataset["sym_load"][:40]:
+            load["p_specified"] /= 4
+
+
+def convert_to_frame(readings):
+    return {name: {key: [row[key] for row in rows] for key in rows[0]} for name, rows in readings.items()}
+
+
+def publish_frame(client, frame):
+    """Unlike that of test_python_client.py, it accepts unobservable and de-energized zones."""
+
+    def attempt_publication():
+        snapshot_id = client.wait_for_next_snapshot()
+        client.send_frame(snapshot_id, frame)
+        outcome = client.get_outcome(snapshot_id, wait_s=30)
+        return outcome if isinstance(outcome, gridse.Estimate) and (outcome.zones.status != "stale").all() else None
+
+    return wait_until(attempt_publication, "a frame is published")
+
+
+@pytest.fixture
+def start_client(start_cluster, tmp_path):
+    clients = []
+
+    def start_for_network(dataset):
+        write_dataset(tmp_path / "input.json", dataset)
+        cluster = start_cluster("--period-ms", PERIOD_MS, network=tmp_path / "input.json")
+        clients.append(gridse.Client.from_cluster_file(cluster.cluster_file, timeout_s=60))
+        return cluster, clients[-1]
+
+    yield start_for_network
+    for client in clients:
+        client.close()
+
+
+def assert_prediction(study, dataset, update, sigma):
+    truth = abs(PowerFlow(apply_update(dataset, update)).node_voltages)
+    predicted = study.buses.u_pu.loc[[node["id"] for node in dataset["node"]]].to_numpy()
+    np.testing.assert_allclose(predicted, truth, rtol=0, atol=3 * sigma)
+
+
+@pytest.mark.parametrize("substation_count", [1, 2])
+def test_study_predicts_changes(start_client, substation_count):
+    grid = StudiedPair(substation_count)
+    _, client = start_client(grid.dataset)
+    readings = PowerFlow(grid.dataset).simulate_readings(np.random.default_rng(5))
+    estimate = publish_frame(client, convert_to_frame(readings))
+    sigma = estimate.buses.u_sigma_pu.max()
+
+    def run_study(update):
+        study = client.run_study(update, estimate.snapshot_id)
+        assert_prediction(study, grid.dataset, update, sigma)
+        return study
+
+    unchanged = run_study({})
+    columns = ["u_pu", "u_angle", "u_sigma_pu"]
+    np.testing.assert_allclose(unchanged.buses[columns], estimate.buses[columns], rtol=0, atol=1e-9)
+    flows = client.get_outcome(estimate.snapshot_id, "flows").tables["branches"]
+    np.testing.assert_allclose(unchanged.branches.loading, flows.loading, rtol=0, atol=1e-7)
+    assert unchanged.violations.empty
+    assert unchanged.assumptions == []
+
+    closed = run_study({"line": [{"id": grid.tie, "to_status": 1}]})
+    assert closed.branches.loading[grid.tie] > 0.05
+    assert ["No phasors give the angle" in text for text in closed.assumptions] == [True] * (substation_count - 1)
+
+    transfer = run_study(grid.build_transfer(0))
+    assert transfer.assumptions == []
+    assert transfer.lost_load["load_count"] == 0
+    worst = transfer.violations.query("kind == 'undervoltage'").iloc[0]
+    assert (worst.element_id, worst.limit) == (grid.nodes[1][0], 0.95)
+    assert worst.value < 0.95 < worst.base_value
+
+    outage = run_study({"line": [{"id": grid.lines[1][30], "from_status": 0}]})
+    assert outage.lost_load == pytest.approx({"p": 5e5, "q": 1.5e5, "load_count": 10, "bus_count": 10}, rel=0.03)
+    assert (outage.buses.status.loc[grid.nodes[1][30:]] == "deenergized").all()
+    assert outage.violations.empty
+
+    restoration = run_study({"line": [{"id": grid.spur, "from_status": 1}]})
+    assert restoration.restored_load == pytest.approx({"p": 3e5, "q": 1e5, "load_count": 1, "bus_count": 1})
+    assert restoration.buses.status[grid.spur_node] == "inferred"
+    assert "specified powers" in restoration.assumptions[0]
+
+    load_id = grid.dataset["sym_load"][0]["id"]
+    growth = run_study({"sym_load": [{"id": load_id, "p_specified": 8e6}]})
+    assert list(growth.violations.query("kind == 'overload'").element_id) == [grid.head]
+
+    assert client.get_topology()["update"] == {}
+
+
+def test_unanswerable_and_invalid_studies_are_refused(start_client):
+    grid = StudiedPair(substation_count=2)
+    readings = PowerFlow(grid.dataset).simulate_readings()
+    del grid.elements[grid.spur_load]["p_specified"]
+    # The second substation delivers no voltage, so it is unobservable.
+    unobserved_node = grid.nodes[1][0]
+    readings["sym_voltage_sensor"] = readings["sym_voltage_sensor"][:3]
+    cluster, client = start_client(grid.dataset)
+    estimate = publish_frame(client, convert_to_frame(readings))
+    load_id = grid.dataset["sym_load"][39]["id"]
+
+    study = client.run_study({"sym_load": [{"id": load_id, "status": 0}]}, estimate.snapshot_id)
+    assert study.buses.status[unobserved_node] == "unobservable"
+    assert study.unknown_bus_count == study.buses.u_pu.isna().sum() == estimate.buses.u_pu.isna().sum()
+    assert np.isnan(study.branches.loading[grid.lines[1][1]])
+
+    for body, status, detail in [
+        ({"update": {"line": [{"id": grid.tie, "to_status": 1}]}}, 422, "the estimate has no voltage for its bus"),
+        ({"update": {"sym_load": [{"id": load_id, "p_specified": 1e9}]}}, 422, "does not converge"),
+        ({"update": {"line": [{"id": grid.spur, "from_status": 1}]}}, 422, f"sym_load {grid.spur_load} would be"),
+        ({"update": {"sym_load": [{"id": grid.tie, "p_specified": 1}]}}, 400, f"has no sym_load {grid.tie}"),
+        ({"update": {"sym_load": [{"id": load_id, "p_specified": "1"}]}}, 400, "p_specified: expected a number"),
+        ({"update": {"line": [{"id": grid.tie, "r1": 1}]}}, 400, "r1"),
+        ({"update": {"sym_power_sensor": [{"id": grid.flow_sensors[grid.head], "status": 0}]}}, 400, "no effect"),
+        ({"updates": {}}, 400, "unknown field"),
+    ]:
+        response = cluster.send_until_available("POST", f"/v1/estimates/{estimate.snapshot_id}/studies", json=body)
+        assert (response.status_code, detail in response.json()["detail"]) == (status, True), response.text
+
+
+def test_unchanged_study_reproduces_every_component(start_client):
+    dataset = make_network()
+    dataset["sym_voltage_sensor"] = [
+        {"id": 100 + node["id"], "measured_object": node["id"], "u_sigma": 0.002 * node["u_rated"]}
+        for node in dataset["node"][:-1]
+    ]
+    _, client = start_client(dataset)
+    voltages = [1.01 * node["u_rated"] for node in dataset["node"][:-1]]
+    frame = {"sym_voltage_sensor": {"id": list(range(101, 110)), "u_measured": voltages}}
+    estimate = publish_frame(client, frame)
+
+    study = client.run_study({}, estimate.snapshot_id)
+
+    assert estimate.buses.u_pu.notna().all()
+    np.testing.assert_allclose(study.buses.u_pu, estimate.buses.u_pu, rtol=0, atol=1e-7)
+
+
+def test_field_estimate_is_reproduced_by_a_study_and_by_its_export(run_gridse, start_cluster, tmp_path):
+    options = ("--preset", "cuvara", "--scale", "0.02", "--conditions", "field")
+    run_gridse("generate", *options, "--snapshots", 0, "--output", tmp_path / "network")
+    cluster = start_cluster("--period-ms", PERIOD_MS, network=tmp_path / "network/input.json")
+    with cluster.start_replay("--conditions", "field"), gridse.Client.from_cluster_file(cluster.cluster_file) as client:
+        cluster.wait_for_first_estimate()
+        wait_until(lambda: client.get_latest_estimate().buses.u_pu.notna().mean() > 0.9, "most buses have a value")
+        study = client.run_study({})
+        buses = client.get_outcome(study.snapshot_id).buses.dropna(subset="u_pu")
+    run_gridse("export", "--cluster", cluster.cluster_file, "--snapshot", study.snapshot_id, "--output", tmp_path)
+
+    np.testing.assert_allclose(study.buses.u_pu[buses.index], buses.u_pu, rtol=0, atol=1e-7)
+    model = PowerGridModel(json_deserialize((tmp_path / "power_flow.json").read_text()))
+    nodes = model.calculate_power_flow()["node"]
+    errors = abs(pd.Series(nodes["u_pu"], nodes["id"])[buses.index] - buses.u_pu)
+    assert (errors <= buses.u_sigma_pu).all()
