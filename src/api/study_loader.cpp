@@ -69,7 +69,8 @@ protocol::Future<StudyLoader::ModelPointer> StudyLoader::load_model(const protoc
     return reader_.networks.load_model_record(record)
         .then([this, record](const std::shared_ptr<const protocol::Model>& model) {
           if (is_too_large_to_load(*model)) {
-            throw InputError("a study needs a network file of at most {} MiB", protocol::kLoadableNetworkMib);
+            throw study::StudyError(
+                fmt::format("a study needs a network file of at most {} MiB", protocol::kLoadableNetworkMib));
           }
           return reader_.networks.load_model(record);
         })

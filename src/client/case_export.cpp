@@ -168,6 +168,17 @@ std::string format_voltages(const api::Report& estimate) {
                            {"gridse", std::move(metadata)}});
 }
 
+// Returns the empty string if the estimate has none. The other files of the case do not depend on it.
+std::string fetch_fitted_network(const BodyFetcher& fetch_body, std::int64_t snapshot_id) {
+  try {
+    return fetch_body(fmt::format("/v1/estimates/{}/network", snapshot_id), api::kJsonMediaType);
+  } catch (const api::HttpError& error) {
+    if (error.status != 422) throw;
+    fmt::print(stderr, "The case has no power_flow.json: {}\n", error.what());
+    return {};
+  }
+}
+
 }  // namespace
 
 grid::Sensor restore_sensor(grid::Sensor sensor, const grid::Reading& reading, double u_rated) {
@@ -220,15 +231,18 @@ std::int64_t export_case(const BodyFetcher& fetch_body, const std::string& snaps
   const api::Json areas = api::Json::parse(fetch_text("/v1/areas?version=" + version)).at("areas");
   const bool is_calibrated = topology.contains("calibration_version") || topology.contains("has_kept_causes");
   const std::string calibration = is_calibrated ? fetch_text(topology_target + "/calibration") : "";
-  const std::string fitted_network = fetch_text(fmt::format("/v1/estimates/{}/network", snapshot_id));
+  const std::string fitted_network = fetch_fitted_network(fetch_body, snapshot_id);
 
   std::filesystem::create_directories(output_directory);
-  // It may be that of another snapshot.
+  // They may be those of another snapshot.
+  std::filesystem::remove(output_directory / "power_flow.json");
   std::filesystem::remove(output_directory / "calibration.json");
   write_file_atomically(output_directory / "input.json", grid::format_network(network));
   write_file_atomically(output_directory / "updates.json", format_updates(readings, network, areas));
   write_file_atomically(output_directory / "sym_output.json", format_voltages(estimate));
-  write_file_atomically(output_directory / "power_flow.json", fitted_network);
+  if (!fitted_network.empty()) {
+    write_file_atomically(output_directory / "power_flow.json", fitted_network);
+  }
   if (!calibration.empty()) {
     write_file_atomically(output_directory / "calibration.json", calibration);
   }

@@ -77,14 +77,21 @@ std::vector<std::string> extract_all_powers(JsonValue components, const grid::El
 
 }  // namespace
 
-Update parse_update(std::string_view body, const grid::Network& network, const grid::ElementIndex& index) {
+std::string extract_update_json(std::string_view body) {
   const grid::JsonDocument document(body);
-  Update update;
-  std::vector<std::string> members;
+  std::optional<std::string> update_json;
   for (const auto [key, value] : grid::require_type<grid::JsonObject>(document.get_root(), "the body", "an object")) {
     if (key != "update") throw InputError("unknown field \"{}\"; expected update", key);
-    std::ranges::move(extract_all_powers(value, index, update), std::back_inserter(members));
+    if (update_json) throw InputError("update: the key occurs twice in one object");
+    update_json = simdjson::minify(value);
   }
+  return update_json.value_or("{}");
+}
+
+Update parse_update(std::string_view update_json, const grid::Network& network, const grid::ElementIndex& index) {
+  Update update;
+  const std::vector<std::string> members =
+      extract_all_powers(grid::JsonDocument(update_json).get_root(), index, update);
   const std::string change_json = fmt::format("{{{}}}", fmt::join(members, ","));
   if (grid::normalize_topology_change(change_json) != "{}") {
     update.change = grid::parse_topology_change(change_json, network, index);

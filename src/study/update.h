@@ -18,7 +18,9 @@ struct Update {
   std::vector<PowerChange> powers;
 };
 
-// Parses the body of a request, {"update": {...}}. The update may be empty or absent. Throws InputError.
-Update parse_update(std::string_view body, const grid::Network& network, const grid::ElementIndex& index);
+// Returns the update of a request's body, {"update": {...}}. An absent one is empty. Throws InputError.
+std::string extract_update_json(std::string_view body);
+// Throws InputError.
+Update parse_update(std::string_view update_json, const grid::Network& network, const grid::ElementIndex& index);
 
 }  // namespace gridse::study

@@ -74,7 +74,7 @@ def assert_prediction(study, dataset, update, sigma):
 @pytest.mark.parametrize("substation_count", [1, 2])
 def test_study_predicts_changes(start_client, substation_count):
     grid = StudiedPair(substation_count)
-    _, client = start_client(grid.dataset)
+    cluster, client = start_client(grid.dataset)
     readings = PowerFlow(grid.dataset).simulate_readings(np.random.default_rng(5))
     estimate = publish_frame(client, convert_to_frame(readings))
     sigma = estimate.buses.u_sigma_pu.max()
@@ -117,7 +117,7 @@ def test_study_predicts_changes(start_client, substation_count):
     growth = run_study({"sym_load": [{"id": load_id, "p_specified": 8e6}]})
     assert list(growth.violations.query("kind == 'overload'").element_id) == [grid.head]
 
-    assert client.get_topology()["update"] == {}
+    assert cluster.count_requested_changes(client.get_topology()["topology_version"]) == 0
 
 
 def test_unanswerable_and_invalid_studies_are_refused(start_client):
