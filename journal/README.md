@@ -116,6 +116,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [The data path](data-path.md)
 - [The cost of an idle etcd, and of the stores](idle-cost.md)
 - [The cost of the whole cluster](whole-cluster-cost.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Scale
 

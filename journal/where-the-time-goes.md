@@ -1,0 +1,78 @@
+# Where the time goes
+
+The main job is the Cuvara preset under field conditions, with TLS, a switch in every snapshot, alarms and calibration, at a period of 2 s.
+
+## Method
+
+With `GRIDSE_TRACE_DIRECTORY`, each node logs every message and task with its CPU clocks and its main thread's run-queue delay. `benchmarks/trace_summary.py` ends a node's phase at a message,
+and divides the time since its previous phase into **computing** (CPU time of tasks), **messages** (CPU time of the main thread: sockets, TLS, protobuf and the protocol),
+**run queue** (runnable without a core), **disk**, and **waiting**, named after the input that ended the wait. `benchmarks/time_report.py` merges the machines.
+
+Half, 90% and last are milliseconds after the snapshot's time, as medians over the snapshots from the sixth on. The shares are those of the nodes that had finished by the 90% mark.
+With fewer than ten nodes, that mark is the last node. A phase ends at its last such message, so a repeated pass can end after the next phase.
+
+**The limit** is 142 ms of CPU time per 40,000 buses, [a sum of bounds](whole-cluster-cost.md#beside-the-goals), divided by the cores, plus 20 ms for the steps that follow each other: borders, two fsyncs and the response.
+It has no hypotheses, alarms or calibration. A snapshot in which a stream fails without notice cannot be complete before the input cutoff at 1,000 ms.
+
+## 1. One machine, before the redesign
+
+Commit `b4d65e62`, on an otherwise idle VM with 32 AMD EPYC vCPUs, replayers included. One run per size.
+
+    python3 benchmarks/time_breakdown.py OUTPUT --scale SCALE --parts REPLAYERS --snapshots 20
+
+| Buses | 40,000 | 400,000 | 800,000 | 1,200,000 | 4,000,000 |
+|---|---|---|---|---|---|
+| Hits | 20 of 20 | 20 of 20 | 19 of 20, all but the first | 0 of 18 | 0 of 10 |
+| Wait: p50; p99, ms | 109; 1,030 | 466; 1,330 | 952; a skip | 2,304; a skip | 1 published |
+| Typical wait without a failing stream | 105 | 450 | 680 | | |
+| Limit | 24 | 64 | 109 | 153 | 464 |
+| CPU ms per snapshot, without replayers | 1,574 | 9,647 | 19,272 | 19,501, shedding | 31,877, shedding |
+| Replayers' CPU ms | 136 | 1,229 | 2,564 | **13,286** | **27,307** |
+| Pss, GB: nodes; replayers | 1.2; 0.1 | 6.6; 1.5 | 13.4; 3.3 | 19.8; 5.3 | 45.5; 11.8 |
+| `init`: seconds; GB | 0.6; 0.15 | 5.1; 1.0 | 11.1; 2.0 | 16.9; 3.0 | 59; 10.2 |
+| Ready after, s | 1.0 | 4.5 | 7.5 | 8.9 | 32.8 |
+
+**800,000 buses,** the largest size that held, at 6.2 times the limit:
+
+| Phase | Nodes | Half | 90% and last | Time until then | The last node's excess, ms |
+|---|---|---|---|---|---|
+| Ingest | 6 gateways | 202 | 279 | Messages 48%, computing 27%, run queue 23%, waiting 2% | Run queue 39, messages 12 |
+| Upward pass | 6 workers | 359 | 711, a repeated pass | Computing 45%, waiting for a factor request 27%, messages 17%, run queue 8% | That wait 28, computing 28 |
+| Reduction | 6 area nodes | 426 | 453 | Waiting for reports, factors and frame notices 62%, run queue 18%, messages 17% | Waiting for factors 9, run queue 6 |
+| Root solve | 2 coordinators | 440 | 442 | Waiting for the areas 85%, run queue 8%, messages 6%, computing 1% | 1 |
+| Corrections | 6 area nodes | 613 | 626 | Run queue 32%, waiting 29%, messages 22%, computing 10% | Waiting for shards before a hedge 8, messages 7 |
+| Downward pass and storing | 6 workers | 696 | 714 | Waiting for corrections 46%, computing 36%, messages 11%, run queue 4%, waiting for the stores' disks 3% | Waiting for corrections 10 |
+| Certificates | 6 area nodes | 686 | 692 | Messages 46%, waiting for shards 23%, run queue 14% | 2 |
+| Commit | 2 coordinators | 709 | 709 | Waiting for the areas 63%, run queue 21%, messages 10%, etcd 5% | 1 |
+| Reader | 5 replayers | 748 | 752 | | |
+
+In each 100 ms of the period, the nodes used this percentage of the 32 cores: 64, 85, 83, 44, 43, 51, 24, 9, 12, 28, 33, 20, 11, 2, 2, 9, 27, 16, 7, 8.
+
+| Role | CPU ms per snapshot | Of that, the main thread | Messages | Sent, MB |
+|---|---|---|---|---|
+| Workers | 10,746 | 1,154 | 3,169 | 87.8 |
+| Gateways, without HTTP bytes | 4,616 | 1,521 | 4,382 | 24.6 |
+| Area nodes | 1,666 | 1,217 | 2,287 | 27.5 |
+| Stores | 1,146 | 614 | 1,539 | 10.0 |
+| Coordinators | 239 | 220 | 584 | 3.3 |
+
+**40,000 buses,** at 4.4 times the limit:
+
+| Phase | Nodes | Half | 90% and last | Time until then |
+|---|---|---|---|---|
+| Ingest | 2 gateways | 24 | 28 | Messages 45%, computing 25%, run queue 17%, waiting 12% |
+| Upward pass | 3 workers | 47 | 49 | Computing 47%, messages 29%, waiting for slices 12%, run queue 9% |
+| Root solve | 2 coordinators | 65 | 72 | Waiting for factors and frame notices 35%, run queue 23%, messages 22%, computing 21% |
+| Downward pass and storing | 3 workers | 86 | 89 | Waiting for corrections 29%, messages 23%, waiting for the stores' disks 20%, computing 19%, run queue 9% |
+| Commit | 2 coordinators | 97 | 100 | Waiting for shards 38%, messages 24%, run queue 16%, etcd 13%, waiting for the stores' disks 8% |
+| Reader | 1 replayer | 106 | 106 | |
+
+No node exceeded the others by more than 2 ms in any activity.
+
+### What it says
+
+- **The machine is busy, and has no long tail.** Ingest and the upward pass saturate it for 300 ms. So each node needs less to do. Disks take 3% of one phase.
+- **A gateway's main thread bounds the ingest:** 28 ms for one area, 164 ms for 10 on three gateways. At 400,000 buses it was the only thread that ran for 65% of that phase.
+- **Area nodes send faster than the network grows:** 0.7, 1.4 and 1.8 MB per area at 10, 20 and 30 areas. Their main threads take 46, 61 and 85 ms per area.
+- **The replayer breaks first.** Once a snapshot has withheld buses, its cost rises from 128 to 440 ms per area, and it delivers the next frames late or not at all. So the last two columns do not measure the cluster.
+  But 4 million buses would need 96 s of CPU time per snapshot, and the machine has 64.
