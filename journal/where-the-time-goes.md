@@ -76,3 +76,8 @@ No node exceeded the others by more than 2 ms in any activity.
 - **Area nodes send faster than the network grows:** 0.7, 1.4 and 1.8 MB per area at 10, 20 and 30 areas. Their main threads take 46, 61 and 85 ms per area.
 - **The replayer breaks first.** Once a snapshot has withheld buses, its cost rises from 128 to 440 ms per area, and it delivers the next frames late or not at all. So the last two columns do not measure the cluster.
   But 4 million buses would need 96 s of CPU time per snapshot, and the machine has 64.
+
+## 2. Many machines, before the redesign
+
+One machine has two thirds of the CPU time that 4 million buses need, so it cannot answer these questions: do the area nodes keep the coordinators from saturating, which phase grows with
+100 areas, and what do slow machines, switching and failures add to the tail? 450 one-core machines have enough CPU time for that, at about 300 ms per worker.

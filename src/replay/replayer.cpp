@@ -1,5 +1,7 @@
 #include "replay/replayer.h"
 
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <future>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -191,9 +193,9 @@ class Replayer {
         .topology = scenario.topology_change,
         .truth = {std::move(true_voltages), find_nodes_without_readings(has_reading),
                   has_all_readings(scenario.sensors, delays), find_timely_streams(sensors, delays),
-                  [this, change = scenario.topology_change, has_reading] {
+                  std::async(std::launch::deferred, [this, change = scenario.topology_change, has_reading] {
                     return find_undetermined_nodes(source_.get_network(), index_, change, has_reading);
-                  }}};
+                  })}};
     if (devices_) {
       snapshot.device_messages = devices_->get_encoder().encode_measurements(scenario.sensors);
     } else {
@@ -336,19 +338,26 @@ class Replayer {
     const auto truth = std::make_shared<SnapshotTruth>(std::move(snapshot_truth));
     const auto add_result = [=, this](const CallResult& result) {
       receptions->push_back(decode_result(index, result));
-      // Comparing one response with the truth would delay the reception of the others.
       if (receptions->size() < routed_client_->get_read_count()) return;
-      std::vector<SnapshotRecord> records;
-      for (const auto& [estimate, wait_ms, error] : std::exchange(*receptions, {})) {
-        records.push_back(estimate ? assess_estimate(*estimate, wait_ms, options_.hit_criteria, index_, *truth)
-                                   : SnapshotRecord{.snapshot_id = get_snapshot_id(index), .reason = error});
-      }
-      // A transfer moves buses between parts, so only the sum over all parts is known.
-      const auto bus_count = scope_ ? std::nullopt : std::optional<Index>(source_.get_network().nodes.size());
-      finish_snapshot(index, combine_records(records, bus_count));
+      // On the main thread, the comparison with the truth would delay the next snapshot's frames.
+      boost::asio::post(assessment_thread_, [this, index, all = std::exchange(*receptions, {}),
+                                             truth = std::exchange(*truth, {})] {
+        loop_.post([this, index, record = assess_receptions(index, all, truth)] { finish_snapshot(index, record); });
+      });
     };
     routed_client_->read_estimate(get_snapshot_id(index), options_.estimate_format, deadline + kOutcomeTimeout,
                                   add_result);
+  }
+
+  [[nodiscard]] SnapshotRecord assess_receptions(std::uint64_t index, std::span<const Reception> receptions,
+                                                 const SnapshotTruth& truth) const {
+    std::vector<SnapshotRecord> records;
+    for (const auto& [estimate, wait_ms, error] : receptions) {
+      records.push_back(estimate ? assess_estimate(*estimate, wait_ms, options_.hit_criteria, index_, truth)
+                                 : SnapshotRecord{.snapshot_id = get_snapshot_id(index), .reason = error});
+    }
+    // A transfer moves buses between parts, so only the sum over all parts is known.
+    return combine_records(records, scope_ ? std::nullopt : std::optional<Index>(source_.get_network().nodes.size()));
   }
 
   [[nodiscard]] Reception decode_result(std::uint64_t index, const CallResult& result) const {
@@ -425,7 +434,9 @@ class Replayer {
   std::optional<std::uint64_t> last_warning_index_;
   std::uint64_t reported_count_ = 0;
   std::map<std::uint64_t, SnapshotRecord> unreported_records_;
-  std::jthread preparation_thread_;  // last, so that it is joined before the members that it uses are destroyed
+  // Last, so that they are joined before the members that they use are destroyed.
+  std::jthread preparation_thread_;
+  boost::asio::thread_pool assessment_thread_{1};
 };
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/range/combine.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 #include <set>
 
@@ -21,30 +23,30 @@ bool is_withheld(const ReceivedBus& bus, const SnapshotTruth& truth) {
   return !bus.u_pu || (truth.has_all_readings && (bus.is_inferred || !bus.u_angle));
 }
 
-Index count_unmeasured_buses(std::span<const ReceivedBus> buses, const grid::ElementIndex& index,
+// `nodes` has the index of each bus.
+Index count_unmeasured_buses(std::span<const ReceivedBus> buses, std::span<const std::optional<Index>> nodes,
                              const SnapshotTruth& truth) {
-  std::set<Id> measured_zone_ids;
-  for (const ReceivedBus& bus : buses) {
-    const std::optional<Index> node = find_node(index, bus.id);
+  boost::unordered_flat_set<Id> measured_zone_ids;
+  for (const auto& [bus, node] : boost::combine(buses, nodes)) {
     if (!node || truth.lacks_reading.empty() || !truth.lacks_reading[*node]) measured_zone_ids.insert(bus.zone_id);
   }
-  std::vector<bool> is_undetermined;
-  return static_cast<Index>(std::ranges::count_if(buses, [&](const ReceivedBus& bus) {
-    if (!is_withheld(bus, truth)) return false;
-    if (!measured_zone_ids.contains(bus.zone_id)) return true;
-    const std::optional<Index> node = find_node(index, bus.id);
-    if (!node || truth.has_all_readings || !truth.find_undetermined_nodes) return false;
-    if (is_undetermined.empty()) is_undetermined = truth.find_undetermined_nodes();
-    return static_cast<bool>(is_undetermined[*node]);
-  }));
+  Index count = 0;
+  for (const auto& [bus, node] : boost::combine(buses, nodes)) {
+    if (!is_withheld(bus, truth)) continue;
+    const bool can_be_undetermined = node && !truth.has_all_readings && truth.undetermined_nodes.valid();
+    if (!measured_zone_ids.contains(bus.zone_id) || (can_be_undetermined && truth.undetermined_nodes.get()[*node]))
+      ++count;
+  }
+  return count;
 }
 
 void add_voltage_errors(const ReceivedBus& bus, Complex true_voltage, SnapshotRecord& record) {
   if (!bus.u_pu || (*bus.u_pu == 0 && true_voltage == 0.0)) return;
-  const double error = *bus.u_pu - std::abs(true_voltage);
+  const double error = *bus.u_pu - std::sqrt(std::norm(true_voltage));
   record.magnitude_errors.add_sample(error);
   record.coverage.add_sample(std::abs(error) <= kIntervalHalfWidthInSigmas * bus.u_sigma_pu.value_or(0));
-  if (bus.u_angle) record.phasor_errors.add_sample(std::abs(*bus.u_pu * std::polar(1.0, *bus.u_angle) - true_voltage));
+  if (bus.u_angle)
+    record.phasor_errors.add_sample(std::sqrt(std::norm(*bus.u_pu * std::polar(1.0, *bus.u_angle) - true_voltage)));
 }
 
 void add_published_record(const SnapshotRecord& record, SnapshotRecord& total) {
@@ -121,16 +123,18 @@ SnapshotRecord assess_estimate(const ReceivedEstimate& estimate, double wait_ms,
                         .stale_zone_count = estimate.stale_zone_count,
                         .suspect_zone_count = static_cast<Index>(estimate.suspect_zone_ids.size()),
                         .bus_count = static_cast<Index>(estimate.buses.size())};
-  for (const ReceivedBus& bus : estimate.buses) {
+  // In a loop of their own, the cache misses of the lookups overlap.
+  std::vector<std::optional<Index>> nodes(estimate.buses.size());
+  std::ranges::transform(estimate.buses, nodes.begin(), [&](const auto& bus) { return find_node(index, bus.id); });
+  for (const auto& [bus, node] : boost::combine(estimate.buses, nodes)) {
     if (is_withheld(bus, truth)) ++record.withheld_bus_count;
     if (bus.u_pu > 0.0) record.suspect_share.add_sample(estimate.suspect_zone_ids.contains(bus.zone_id));
-    const std::optional<Index> node = find_node(index, bus.id);
     if (!node) continue;
     if (bus.u_pu > 0.0 && bus.u_sigma_pu) record.published_sigmas.add_sample(*bus.u_sigma_pu);
     if (!truth.voltages.empty()) add_voltage_errors(bus, truth.voltages[*node], record);
   }
   if (record.withheld_bus_count > 0) {
-    record.unmeasured_bus_count = count_unmeasured_buses(estimate.buses, index, truth);
+    record.unmeasured_bus_count = count_unmeasured_buses(estimate.buses, nodes, truth);
   }
   record.has_lost_frame = std::ranges::any_of(
       estimate.missing_streams, [&](const std::string& stream) { return truth.timely_streams.contains(stream); });

@@ -2,7 +2,7 @@
 
 // The replayer's assessment of one snapshot.
 
-#include <functional>
+#include <future>
 #include <limits>
 #include <span>
 
@@ -78,8 +78,8 @@ struct SnapshotTruth {
   std::vector<bool> lacks_reading;       // no reading of a terminal at this node was sent before the deadline
   bool has_all_readings = false;         // every replayed sensor's reading was sent without a delay
   std::set<std::string> timely_streams;  // those whose frame was sent before the default input cutoff
-  // Returns the nodes that those readings cannot determine. Few snapshots need it.
-  std::function<std::vector<bool>()> find_undetermined_nodes;
+  // The nodes that those readings cannot determine. It is deferred, because few snapshots need it.
+  std::shared_future<std::vector<bool>> undetermined_nodes;
 };
 
 // Assesses the buses that `estimate` has. A bus that `index` lacks has no truth.

@@ -2,7 +2,6 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
-#include <set>
 
 namespace gridse::replay {
 namespace {
@@ -79,7 +78,10 @@ class EquationBuilder {
 class NodeMatching {
  public:
   NodeMatching(std::size_t node_count, const std::vector<IndexList>& equations)
-      : node_equations_(node_count), matched_nodes_(equations.size()), is_undetermined_(node_count) {
+      : node_equations_(node_count),
+        matched_nodes_(equations.size()),
+        is_undetermined_(node_count),
+        last_roots_(node_count, node_count) {
     for (Index equation = 0; equation < equations.size(); ++equation) {
       for (const Index node : equations[equation]) node_equations_[node].push_back(equation);
     }
@@ -100,7 +102,6 @@ class NodeMatching {
   // one, and no later search can pass through them.
   void match_node(Index root) {
     steps_ = {{root}};
-    reached_nodes_ = {root};
     for (std::size_t step = 0; step < steps_.size(); ++step) {
       for (const Index equation : node_equations_[steps_[step].node]) {
         const std::optional<Index> node = matched_nodes_[equation];
@@ -111,7 +112,8 @@ class NodeMatching {
           }
           return;
         }
-        if (!is_undetermined_[*node] && reached_nodes_.insert(*node).second) steps_.push_back({*node, step, equation});
+        if (!is_undetermined_[*node] && std::exchange(last_roots_[*node], root) != root)
+          steps_.push_back({*node, step, equation});
       }
     }
     for (const Step& step : steps_) is_undetermined_[step.node] = true;
@@ -121,9 +123,10 @@ class NodeMatching {
   // By equation.
   std::vector<std::optional<Index>> matched_nodes_;
   std::vector<bool> is_undetermined_;
+  // By node: the root of the last search that reached it.
+  std::vector<Index> last_roots_;
   // Of the current search.
   std::vector<Step> steps_;
-  std::set<Index> reached_nodes_;
 };
 
 }  // namespace

@@ -30,18 +30,36 @@ RegionGenerator::RegionGenerator(const GeneratorOptions& options, const Region& 
       index_(grid_.network),
       true_equipment_(draw_true_equipment(grid_.network, options.conditions, seed_)),
       power_flow_(true_equipment_.network, index_, grid_.border_generators) {
-  for (const Substation& substation : grid_.substations) {
-    if (substation.is_in_part) part_streams_.insert(substation.streams.begin(), substation.streams.end());
+  create_streams();
+}
+
+void RegionGenerator::create_streams() {
+  const grid::Network& network = grid_.network;
+  std::vector<Index> first_channel_indices;  // by sensor index
+  for (Index channel_count = 0; const grid::Sensor& sensor : network.sensors) {
+    first_channel_indices.push_back(channel_count);
+    channel_count += list_channels(network, index_, get_circuit(), sensor).size();
   }
-  const TrueState night = solve_state({}, scale_specified_powers(grid_.network, kNightLoadFactor, 0));
-  channels_.reserve(grid_.network.sensors.size());
-  for (const grid::Sensor& sensor : grid_.network.sensors) {
-    for (const Channel& channel : list_channels(grid_.network, index_, get_circuit(), sensor)) {
-      channels_.push_back(
-          {channel, sensor.id, draw_instrument(channel.sensor, locate_channel(channel), options.conditions, seed_)});
-      channels_.back().frozen_value = read_true_value(channels_.back(), night);
+  std::set<std::string> part_streams;
+  for (const Substation& substation : grid_.substations) {
+    if (substation.is_in_part) part_streams.insert(substation.streams.begin(), substation.streams.end());
+  }
+  const TrueState night = solve_state({}, scale_specified_powers(network, kNightLoadFactor, 0));
+  for (Index stream_count = 0; const auto& [name, sensor_ids] : network.streams) {
+    const Index stream_index = stream_count++;
+    if (!part_streams.contains(name)) continue;
+    std::vector<SimulatedChannel>& channels = streams_.emplace_back(name, stream_index).channels;
+    channels.reserve(sensor_ids.size());
+    for (const Id id : sensor_ids) {
+      const Index sensor_index = index_.get_element(id).index;
+      const grid::Sensor& sensor = network.sensors[sensor_index];
+      Index channel_index = first_channel_indices[sensor_index];
+      for (const Channel& channel : list_channels(network, index_, get_circuit(), sensor)) {
+        channels.push_back({channel, id, sensor.component, sensor_index, channel_index++,
+                            draw_instrument(channel.sensor, locate_channel(channel), options_.conditions, seed_)});
+        channels.back().frozen_value = read_true_value(channels.back(), night);
+      }
     }
-    channel_offsets_.push_back(channels_.size());
   }
 }
 
@@ -56,17 +74,18 @@ GeneratedSnapshot RegionGenerator::generate_snapshot(std::uint64_t snapshot_inde
   if (has_unreported_switching(snapshot_index)) add_unreported_switching(snapshot_index, snapshot);
 
   snapshot.scenario.sensors.reserve(grid_.network.sensors.size());
-  Index stream_count = 0;
-  for (const auto& [name, sensor_ids] : grid_.network.streams) {
-    const Index stream_index = stream_count++;
-    if (!part_streams_.contains(name)) continue;
+  for (const auto& [name, stream_index, channels] : streams_) {
     Random random(seed_, RandomPurpose::kStreamDropout, snapshot_index, stream_index);
     if (random.draw_bernoulli(options_.stream_dropout_fraction) ||
         is_stream_down(options_.conditions, seed_, stream_index, snapshot_index)) {
       snapshot.errors.dropped_streams.push_back(name);
       continue;
     }
-    for (const Id id : sensor_ids) add_reading(snapshot_index, index_.get_element(id).index, snapshot);
+    for (auto first = channels.begin(); first != channels.end();) {
+      const auto end =
+          std::find_if(first, channels.end(), [&](const auto& other) { return other.sensor_id != first->sensor_id; });
+      add_reading(snapshot_index, {std::exchange(first, end), end}, snapshot);
+    }
   }
   return snapshot;
 }
@@ -129,9 +148,11 @@ void RegionGenerator::poll_held_meters(std::int64_t snapshot_index, const grid::
     const TrueState state =
         solve_state(compute_reported_topology(std::max<std::int64_t>(polling_index, 0), overrides),
                     draw_operating_point(grid_.network, seed_, polling_index, options_.load_factor));
-    for (SimulatedChannel& channel : channels_) {
-      if (channel.instrument.origin != grid::Origin::kHeld || channel.instrument.polling_group != group) continue;
-      channel.polled_value = read_true_value(channel, state);
+    for (SimulatedStream& stream : streams_) {
+      for (SimulatedChannel& channel : stream.channels) {
+        if (channel.instrument.origin != grid::Origin::kHeld || channel.instrument.polling_group != group) continue;
+        channel.polled_value = read_true_value(channel, state);
+      }
     }
   }
 }
@@ -161,48 +182,46 @@ void RegionGenerator::add_unreported_switching(std::uint64_t snapshot_index, Gen
   snapshot.errors.unreported_switching = switching;
 }
 
-void RegionGenerator::add_reading(std::uint64_t snapshot_index, Index sensor_index, GeneratedSnapshot& snapshot) const {
-  const grid::Sensor& sensor = grid_.network.sensors[sensor_index];
-  const Index first = channel_offsets_[sensor_index];
-  const Index end = channel_offsets_[sensor_index + 1];
-  if (first == end || !channels_[first].instrument.is_installed) return;
+void RegionGenerator::add_reading(std::uint64_t snapshot_index, std::span<const SimulatedChannel> channels,
+                                  GeneratedSnapshot& snapshot) const {
+  const SimulatedChannel& first = channels.front();
+  if (!first.instrument.is_installed) return;
 
-  grid::SensorUpdate update{
-      .id = sensor.id, .component = sensor.component, .origin = channels_[first].instrument.origin};
   const double dropout_probability =
       options_.sensor_dropout_fraction + kDropoutProbability * options_.conditions.get_severity(Effect::kDropout);
-  if (update.origin != grid::Origin::kPseudo &&
-      Random(seed_, RandomPurpose::kSensorDropout, snapshot_index, sensor_index).draw_bernoulli(dropout_probability)) {
-    snapshot.errors.dropped_sensor_ids.push_back(sensor.id);
+  if (first.instrument.origin != grid::Origin::kPseudo &&
+      Random(seed_, RandomPurpose::kSensorDropout, snapshot_index, first.sensor_index)
+          .draw_bernoulli(dropout_probability)) {
+    snapshot.errors.dropped_sensor_ids.push_back(first.sensor_id);
     return;
   }
-  for (Index index = first; index < end; ++index) {
-    store_channel_values(channels_[index], read_channel(static_cast<std::int64_t>(snapshot_index), index, snapshot),
-                         update);
+  grid::SensorUpdate& update = snapshot.scenario.sensors.emplace_back(first.sensor_id, first.sensor_component);
+  update.origin = first.instrument.origin;
+  for (const SimulatedChannel& channel : channels) {
+    store_channel_values(channel, read_channel(static_cast<std::int64_t>(snapshot_index), channel, snapshot), update);
   }
-  snapshot.scenario.sensors.push_back(std::move(update));
 }
 
-grid::SensorValues RegionGenerator::read_channel(std::int64_t snapshot_index, Index channel_index,
+grid::SensorValues RegionGenerator::read_channel(std::int64_t snapshot_index, const SimulatedChannel& channel,
                                                  GeneratedSnapshot& snapshot) const {
-  const SimulatedChannel& channel = channels_[channel_index];
   std::vector<GrossError>& gross_errors = snapshot.errors.gross_errors;
   if (channel.instrument.origin == grid::Origin::kPseudo) {
     return make_forecast(channel.sensor, sum_specified_power(channel), seed_, snapshot_index);
   }
   if (channel.instrument.origin == grid::Origin::kHeld) {
     const std::int64_t polling_index = compute_polling_index(channel.instrument.polling_group, snapshot_index);
-    grid::SensorValues values = measure_value(polling_index, channel_index, channel.polled_value, gross_errors);
+    grid::SensorValues values = measure_value(polling_index, channel, channel.polled_value, gross_errors);
     set_held_sigmas(channel.sensor, snapshot_index - polling_index, values);
     return values;
   }
-  return measure_value(snapshot_index, channel_index, read_true_value(channel, snapshot.truth), gross_errors);
+  return measure_value(snapshot_index, channel, read_true_value(channel, snapshot.truth), gross_errors);
 }
 
-grid::SensorValues RegionGenerator::measure_value(std::int64_t snapshot_index, Index channel_index, Complex true_value,
-                                                  std::vector<GrossError>& gross_errors) const {
-  const auto make_random = [&](RandomPurpose purpose) { return Random(seed_, purpose, snapshot_index, channel_index); };
-  const SimulatedChannel& channel = channels_[channel_index];
+grid::SensorValues RegionGenerator::measure_value(std::int64_t snapshot_index, const SimulatedChannel& channel,
+                                                  Complex true_value, std::vector<GrossError>& gross_errors) const {
+  const auto make_random = [&](RandomPurpose purpose) {
+    return Random(seed_, purpose, snapshot_index, channel.channel_index);
+  };
   const grid::Sensor& sensor = channel.sensor;
   const Instrument& instrument = channel.instrument;
   const double u_rated = channel.leg ? instrument.site.u_rated / std::numbers::sqrt3 : instrument.site.u_rated;
@@ -217,7 +236,8 @@ grid::SensorValues RegionGenerator::measure_value(std::int64_t snapshot_index, I
   };
   const double spike_probability = kSpikeProbability * options_.conditions.get_severity(Effect::kFaulty);
   if (instrument.persistent_fault) {
-    inject_error(*instrument.persistent_fault, Random(seed_, RandomPurpose::kPersistentFaultSize, 0, channel_index));
+    inject_error(*instrument.persistent_fault,
+                 Random(seed_, RandomPurpose::kPersistentFaultSize, 0, channel.channel_index));
   } else if (Random random = make_random(RandomPurpose::kGrossError);
              random.draw_bernoulli(options_.gross_error_fraction)) {
     const GrossErrorKind kind = draw_gross_error_kind(sensor, random);

@@ -59,11 +59,23 @@ class RegionGenerator {
  private:
   struct SimulatedChannel : Channel {
     Id sensor_id = 0;
+    grid::Component sensor_component = grid::Component::kSymVoltageSensor;
+    // They key its random numbers: the positions of its sensor in the network, and of itself among all channels.
+    Index sensor_index = 0;
+    Index channel_index = 0;
     Instrument instrument;
     Complex frozen_value;
     Complex polled_value;  // if held: the true value when its group last reported
   };
 
+  // Its channels are in the order of its frame, so that a snapshot reads them sequentially.
+  struct SimulatedStream {
+    std::string name;
+    Index index = 0;  // among all streams of the region
+    std::vector<SimulatedChannel> channels;
+  };
+
+  void create_streams();
   [[nodiscard]] Complex sum_specified_power(const Channel& channel) const;
   [[nodiscard]] SensorSite locate_channel(const Channel& channel) const;
   TrueState solve_state(grid::TopologyChange topology, OperatingPoint point);
@@ -75,10 +87,13 @@ class RegionGenerator {
   void poll_held_meters(std::int64_t snapshot_index, const grid::TopologyChange& overrides);
   [[nodiscard]] bool has_unreported_switching(std::uint64_t snapshot_index) const;
   void add_unreported_switching(std::uint64_t snapshot_index, GeneratedSnapshot& snapshot);
-  void add_reading(std::uint64_t snapshot_index, Index sensor_index, GeneratedSnapshot& snapshot) const;
-  grid::SensorValues read_channel(std::int64_t snapshot_index, Index channel_index, GeneratedSnapshot& snapshot) const;
+  // `channels` are those of one sensor.
+  void add_reading(std::uint64_t snapshot_index, std::span<const SimulatedChannel> channels,
+                   GeneratedSnapshot& snapshot) const;
+  grid::SensorValues read_channel(std::int64_t snapshot_index, const SimulatedChannel& channel,
+                                  GeneratedSnapshot& snapshot) const;
   // Returns what the channel reads at `snapshot_index`, and appends its gross error, if any, to `gross_errors`.
-  grid::SensorValues measure_value(std::int64_t snapshot_index, Index channel_index, Complex true_value,
+  grid::SensorValues measure_value(std::int64_t snapshot_index, const SimulatedChannel& channel, Complex true_value,
                                    std::vector<GrossError>& gross_errors) const;
 
   GeneratorOptions options_;
@@ -86,12 +101,10 @@ class RegionGenerator {
   Index region_index_;
   Index region_count_;
   RegionGrid grid_;
-  std::set<std::string> part_streams_;
   grid::ElementIndex index_;
   TrueEquipment true_equipment_;
   PowerFlow power_flow_;
-  std::vector<SimulatedChannel> channels_;
-  std::vector<Index> channel_offsets_{0};  // by sensor index, and one more
+  std::vector<SimulatedStream> streams_;  // of the substations in the part
   // By polling group: the snapshot index of its polled values.
   std::array<std::optional<std::int64_t>, kPollingGroupCount> polling_indices_;
 };

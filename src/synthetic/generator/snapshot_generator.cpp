@@ -23,6 +23,7 @@ GeneratedSnapshot SnapshotGenerator::generate_snapshot(std::uint64_t snapshot_in
     truth.voltages.resize(node_count * generators_[region].get_circuit().phase_count);
     if (region == 0) {
       snapshot = {std::move(scenario), std::move(truth), std::move(errors)};
+      if (regions_.size() > 1) snapshot.scenario.sensors.reserve(get_network().sensors.size());
       continue;
     }
     boost::push_back(snapshot.scenario.topology_change, scenario.topology_change);

@@ -84,7 +84,7 @@ TEST_F(EstimateAssessment, ExcusesAWithheldBusOnlyIfItsWholeZoneHasNoReading) {
 TEST_F(EstimateAssessment, ExcusesAWithheldBusBesideReadingsOnlyIfTheyCannotDetermineIt) {
   estimate_.buses[0] = {.id = 3};
   truth_.lacks_reading = {false, true, true};
-  truth_.find_undetermined_nodes = [] { return std::vector{false, true, false}; };
+  truth_.undetermined_nodes = std::async(std::launch::deferred, [] { return std::vector{false, true, false}; });
   EXPECT_THAT(format_snapshot_line(assess_snapshot(20)), testing::ContainsRegex(R"(hit .* 3 buses \(1 unmeasured\))"));
   estimate_.buses[2] = {.id = 7};
   EXPECT_THAT(format_snapshot_line(assess_snapshot(20)), testing::ContainsRegex("MISS .*1 withheld.*1 unmeasured"));
