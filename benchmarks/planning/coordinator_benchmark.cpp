@@ -1,4 +1,5 @@
-// Measures a coordinator's work on a compiled model: loading it, planning it, and each switch (docs/performance.md).
+// Measures the work of a coordinator and of the areas on a compiled model: loading it, planning it, and each switch
+// (docs/performance.md).
 
 #include <fmt/format.h>
 
@@ -19,22 +20,6 @@ constexpr std::size_t kSwitchCount = 100;
 
 double get_cpu_time_ms() { return 1e3 * static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
-// Takes the place of the stores and of the coordinator's view. Only the last blobs of a version are layouts.
-NetworkLayout update_layout(NetworkLayout layout, std::span<const Blob> blobs) {
-  layout.index = decode_shared_record<LayoutIndex>(blobs.back().content());
-  layout.areas.resize(layout.index->areas_size());
-  layout.merged.Clear();
-  for (int area = 0; area < layout.index->areas_size(); ++area) {
-    for (const Blob& blob : blobs) {
-      if (blob.reference().digest() == layout.index->areas(area).layout().digest()) {
-        layout.areas[area] = decode_shared_record<Layout>(blob.content());
-      }
-    }
-    layout.merged.mutable_feeders()->MergeFrom(layout.areas[area]->feeders());
-  }
-  return layout;
-}
-
 double count_bytes(std::span<const Blob> blobs) {
   return std::transform_reduce(blobs.begin(), blobs.end(), 0.0, std::plus(),
                                [](const Blob& blob) { return blob.content().size(); });
@@ -48,26 +33,42 @@ void print_distribution(std::string_view name, std::vector<double> values) {
 void run_benchmark(const std::string& network_path, const nlohmann::json& updates) {
   const std::vector<NodeDescription> stores{{"a", {}, "a"}, {"b", {}, "b"}, {"c", {}, "c"}};
   std::vector<Blob> blobs = make_model_blobs(compile_model(read_file(network_path)), {stores});
+  const ModelParts parts = ModelParts::from_blobs(blobs);
   double start_ms = get_cpu_time_ms();
-  TopologyPlanner planner(blobs);
-  fmt::print("loading: {:.0f} ms, {:.1f} MB\n", get_cpu_time_ms() - start_ms, count_bytes(blobs) / 1e6);
+  TopologyPlanner planner(parts);
+  fmt::print("loading the elements: {:.0f} ms\n", get_cpu_time_ms() - start_ms);
 
-  NetworkLayout layout{.directory = decode_shared_record<Directory>(blobs[blobs.size() - 2].content())};
+  grid::ElementStates file_states(parts.decode_elements());
   start_ms = get_cpu_time_ms();
-  blobs = planner.plan_network(layout, {stores});
-  fmt::print("planning: {:.0f} ms, {:.1f} MB\n", get_cpu_time_ms() - start_ms, count_bytes(blobs) / 1e6);
+  const std::vector<std::unique_ptr<AreaPlanner>> planners = make_area_planners(parts, file_states);
+  const auto area_count = static_cast<double>(planners.size());
+  fmt::print("loading, per area: {:.0f} ms\n", (get_cpu_time_ms() - start_ms) / area_count);
+  std::vector<Blob> layouts;
+  start_ms = get_cpu_time_ms();
+  for (const std::unique_ptr<AreaPlanner>& area : planners) {
+    layouts.push_back(area->plan_all_feeders({}, {stores}).blobs.back());
+  }
+  fmt::print("planning, per area: {:.0f} ms\n", (get_cpu_time_ms() - start_ms) / area_count);
 
+  // The supplies of the ties stay those of the file.
   std::vector<double> times_ms;
   std::vector<double> sizes_kb;
   for (std::size_t index = 0; index < std::min(kSwitchCount, updates.size()); ++index) {
-    layout = update_layout(std::move(layout), blobs);
-    start_ms = get_cpu_time_ms();
-    const auto version = static_cast<TopologyVersion>(index);
-    planner.discard_versions_before(version);
     planner.add_next_version(updates[index].dump());
-    blobs = planner.plan_version(version + 1, version, layout, {stores});
-    times_ms.push_back(get_cpu_time_ms() - start_ms);
-    sizes_kb.push_back(count_bytes(blobs) / 1e3);
+    times_ms.push_back(0);
+    sizes_kb.push_back(0);
+    for (std::size_t area = 0; const std::string& states : planner.list_area_states(std::ssize(times_ms))) {
+      Blob& stored = layouts[area++];
+      const auto layout = decode_record<Layout>(stored.content());
+      if (AreaConditions conditions = layout.conditions();
+          std::exchange(*conditions.mutable_states(), states) != states) {
+        start_ms = get_cpu_time_ms();
+        blobs = planners[area - 1]->plan_changes(conditions, stored.reference(), layout, false, {stores}).blobs;
+        times_ms.back() += get_cpu_time_ms() - start_ms;
+        sizes_kb.back() += count_bytes(blobs) / 1e3;
+        stored = blobs.back();
+      }
+    }
   }
   print_distribution("switch, ms", times_ms);
   print_distribution("switch, kB", sizes_kb);
@@ -79,7 +80,7 @@ void run_benchmark(const std::string& network_path, const nlohmann::json& update
 int main(int argc, char** argv) try {
   std::string network_path;
   std::string updates_path;
-  CLI::App app("Measures the CPU time of a coordinator's planner");
+  CLI::App app("Measures the CPU time of the planners");
   app.add_option("network", network_path, "The network file")->required();
   app.add_option("updates", updates_path, "A JSON array of topology updates")->required();
   CLI11_PARSE(app, argc, argv);

@@ -81,7 +81,8 @@ void run_benchmark(synthetic::SyntheticGrid grid, const PlannerOptions& options)
   for (const TopologyChange& change : grid.switching_operations) {
     std::vector<Id> feeder_ids;
     samples["replanning, ms"].push_back(measure_milliseconds([&] {
-      feeder_ids = incremental_planner.apply_change(change).feeder_ids;
+      incremental_planner.apply_change(change);
+      feeder_ids = incremental_planner.update_feeders();
       for (const Id feeder_id : feeder_ids) {
         std::ignore = incremental_planner.plan_feeder(feeder_id);
       }

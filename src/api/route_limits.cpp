@@ -71,7 +71,7 @@ Route::Handler check_memory(protocol::Reader& reader, const std::shared_ptr<Memo
         .then(std::bind_front(&protocol::NetworkLoader::load_model_record, &reader.networks))
         .then([=](const std::shared_ptr<const protocol::Model>& model) {
           const double required_bytes =
-              estimate_bytes(request, static_cast<double>(model->network_chunks_size() * protocol::kNetworkChunkBytes));
+              estimate_bytes(request, static_cast<double>(model->network_chunks_size() * protocol::kModelChunkBytes));
           const double available_bytes =
               std::max(static_cast<double>(budget->probe_memory()) - budget->reserved_bytes, 0.0);
           if (required_bytes > available_bytes) {

@@ -64,6 +64,11 @@ class AreaNode final : public Role {
       case Envelope::kHeartbeatReply:
         handle_heartbeat_reply(sender, message.heartbeat_reply());
         break;
+      case Envelope::kPlanRequest:
+        if (has_started_) {
+          context_.planning.add_request(sender, message.plan_request());
+        }
+        break;
       default:
         if (has_started_) {
           dispatch_round_message(context_, sender, message, std::bind_front(&AreaNode::find_or_add_rounds, this));

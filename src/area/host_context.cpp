@@ -72,7 +72,11 @@ bool HostContext::prepare_areas() {
     }
   }
   previous.track_publication(own_areas_);
-  return topology_.index && std::ranges::count(own_layouts_, nullptr) == 0;
+  const std::optional<TopologyEntry>& head = view.get_heads().topology;
+  const bool has_planners = head && head->record.model_version() == topology_.model_version &&
+                            planning.prepare_planners(head->record.model(), topology_.index->directory(), own_areas_);
+  planning.advance_service();
+  return has_planners && std::ranges::count(own_layouts_, nullptr) == 0;
 }
 
 void HostContext::select_own_ranges(Index area_count) {

@@ -5,6 +5,7 @@
 // A host is level-triggered. A message or completion only records a fact and schedules a trigger; each part's
 // idempotent advance method then compares the facts with the time and starts whatever is due.
 
+#include "area/planning_service.h"
 #include "area/previous_estimate.h"
 #include "area/stream_monitor.h"
 #include "cluster/cluster_clock.h"
@@ -62,6 +63,10 @@ class HostContext {
   ClusterClock clock{environment, 1};
   ClusterView view{environment, cluster, blobs, [this] { trigger.schedule_run(); }};
   PreviousEstimate previous{environment, blobs, view, [this] { trigger.schedule_run(); }};
+  PlanningService planning{
+      environment, stores, blobs, view.get_layouts(), std::bind_front(&HostContext::send_to_host, this), [this] {
+        trigger.schedule_run();
+      }};
   StreamMonitor streams{cluster};
   DensityMonitor density{environment, cluster};
 

@@ -320,7 +320,7 @@ class BackupUpdate {
     const auto model = protocol::decode_record<protocol::Model>(read_content(model_reference));
     std::vector<std::string> chunks;
     std::ranges::transform(model.network_chunks(), std::back_inserter(chunks), read_content);
-    return protocol::join_network_chunks(chunks);
+    return protocol::join_chunks(chunks);
   }
 
   fs::path directory_;

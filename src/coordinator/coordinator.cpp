@@ -72,6 +72,8 @@ class Coordinator final : public Role {
     } else if (message.has_switch_reports()) {
       topology_writer_.add_reports(sender, message.switch_reports());
       context_.trigger.schedule_run();
+    } else if (message.has_plan_reply()) {
+      topology_writer_.add_plan_reply(message.plan_reply());
     } else if (message.has_calibration_report()) {
       calibration_scheduler_.add_report(message.calibration_report());
     } else if (has_started_) {
@@ -118,7 +120,7 @@ class Coordinator final : public Role {
     }
     if (context_.view.get_heads().topology) {
       context_.omissions.start_loading();
-      context_.prepare_areas();
+      has_loaded_areas_ |= context_.prepare_areas();
       committer_.advance_committer();
     }
     model_upgrader_.advance_upgrader();
@@ -155,7 +157,7 @@ class Coordinator final : public Role {
     if (model_upgrader_.is_upgrading()) {
       return "the coordinator is upgrading the network model of an earlier release";
     }
-    if (!topology_writer_.has_model()) {
+    if (!topology_writer_.has_model() || !has_loaded_areas_) {
       return "the coordinator is loading the network model";
     }
     return worker_pool_.is_ready() ? "" : "a feeder has no worker that is ready";
@@ -185,6 +187,7 @@ class Coordinator final : public Role {
   ReportRelay report_relay_{context_.environment, context_.cluster};
   // Set once the membership, the cluster time and the log heads are known.
   bool has_started_ = false;
+  bool has_loaded_areas_ = false;
   SnapshotId announced_expired_id_ = 0;
 };
 

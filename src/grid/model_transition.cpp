@@ -35,14 +35,6 @@ std::optional<int> find_retained_tap(const Element& current, const Element& next
   return std::nullopt;
 }
 
-StreamSensors list_stream_sensors(const SensorCatalog& catalog) {
-  StreamSensors sensors;
-  for (const SensorCatalog::Entry& entry : catalog.get_entries()) {
-    sensors[catalog.get_stream_names()[entry.stream]].emplace_back(entry.sensor.id, entry.sensor.component);
-  }
-  return sensors;
-}
-
 // Returns what `next_element` would retain from `current_element`, unless it has those states already.
 template <typename Element>
 std::optional<ElementChange> find_retained_state(Component component, const Element& current_element,
@@ -133,6 +125,14 @@ void check_ambiguous_states(const Network& current, const Network& next,
         descriptions.size(),
         fmt::join(std::span(descriptions).first(std::min(descriptions.size(), kListedPairLimit)), "; "));
   }
+}
+
+StreamSensors list_stream_sensors(const SensorCatalog& catalog) {
+  StreamSensors sensors;
+  for (const SensorCatalog::Entry& entry : catalog.get_entries()) {
+    sensors[catalog.get_stream_names()[entry.stream]].emplace_back(entry.sensor.id, entry.sensor.component);
+  }
+  return sensors;
 }
 
 std::map<std::string, std::vector<Id>> find_changed_streams(const SensorCatalog& current, const SensorCatalog& next) {

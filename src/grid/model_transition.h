@@ -65,6 +65,7 @@ std::map<std::string, std::vector<Id>> find_changed_streams(const SensorCatalog&
 
 // By stream name, in the order of the sensor indices.
 using StreamSensors = std::map<std::string, std::vector<std::pair<Id, Component>>>;
+StreamSensors list_stream_sensors(const SensorCatalog& catalog);
 std::map<std::string, std::vector<Id>> find_changed_streams(StreamSensors current, StreamSensors next);
 
 }  // namespace gridse::grid

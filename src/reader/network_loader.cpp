@@ -47,18 +47,22 @@ TopologyRecord derive_activation(const TopologyRecord& record) {
 
 }  // namespace
 
-std::unique_ptr<grid::IncrementalPlanner> PlannerSources::build_planner() const {
-  std::vector<std::string_view> contents(chunks.size());
-  std::ranges::transform(chunks, contents.begin(), [](const auto& chunk) { return std::string_view(*chunk); });
-  auto planner = std::make_unique<grid::IncrementalPlanner>(decode_planner_chunks(contents));
-  grid::TopologyChange change;
+ModelParts PlannerSources::decode_parts() const {
+  ModelContents contents;
+  for (const auto& [digest, chunk] : chunks) {
+    contents[digest] = *chunk;
+  }
+  return {*model, directory, std::move(contents)};
+}
+
+grid::ElementStates PlannerSources::build_states(const ModelParts& parts) const {
+  grid::ElementStates states(parts.decode_elements());
   for (const std::string& update_json : updates) {
     if (!update_json.empty()) {
-      std::ranges::copy(planner->parse_change(update_json), std::back_inserter(change));
+      states.apply_change(states.get_table().parse_change(update_json));
     }
   }
-  planner->apply_change(change);
-  return planner;
+  return states;
 }
 
 void apply_updates(const std::vector<std::string>& updates, const grid::ElementIndex& index, grid::Network& network) {
@@ -95,7 +99,7 @@ Future<std::shared_ptr<const std::string>> NetworkLoader::load_model(const Topol
     return join_futures(chunks);
   };
   return load_model_record(record).then(load_chunks).then([this](const std::vector<std::string>& chunks) {
-    return tasks_.run_task([chunks] { return std::make_shared<const std::string>(join_network_chunks(chunks)); });
+    return tasks_.run_task([chunks] { return std::make_shared<const std::string>(join_chunks(chunks)); });
   });
 }
 
@@ -105,16 +109,27 @@ Future<NetworkSources> NetworkLoader::load_sources(const TopologyRecord& record)
   });
 }
 
-Future<PlannerSources> NetworkLoader::load_planner_sources(const TopologyRecord& record) {
-  const auto load_chunks = [this](const std::shared_ptr<const Model>& model) {
-    std::vector<Future<std::shared_ptr<const std::string>>> chunks;
-    for (const BlobReference& chunk : model->planner_chunks()) {
-      chunks.push_back(chunks_.load_blob(chunk));
+Future<PlannerSources> NetworkLoader::load_planner_sources(const TopologyRecord& record, bool includes_parts) {
+  using Bytes = std::shared_ptr<const std::string>;
+  const auto load_chunks = [this, includes_parts](const std::shared_ptr<const Model>& model, const Bytes& bytes) {
+    const auto directory = decode_shared_record<Directory>(*bytes);
+    std::vector<Future<std::pair<Digest, Bytes>>> chunks;
+    for (const BlobReference& chunk :
+         includes_parts ? list_planner_blobs(*model, *directory) : list_element_blobs(*model)) {
+      chunks.push_back(chunks_.load_blob(chunk).then(
+          [digest = chunk.digest()](const Bytes& content) { return std::pair(digest, content); }));
     }
-    return join_futures(chunks);
+    return join_futures(chunks).then([model, directory](const auto& loaded) {
+      return PlannerSources{model, directory, {loaded.begin(), loaded.end()}};
+    });
   };
-  return load_model_record(record).then(load_chunks).then([updates = load_updates(record)](const auto& chunks) {
-    return updates.then([chunks](const std::vector<std::string>& loaded) { return PlannerSources{chunks, loaded}; });
+  const auto load_directory = [this, load_chunks](const std::shared_ptr<const Model>& model) {
+    return chunks_.load_blob(model->directory()).then(std::bind_front(load_chunks, model));
+  };
+  return load_model_record(record).then(load_directory).then([updates = load_updates(record)](const auto& sources) {
+    return updates.then([sources](const std::vector<std::string>& loaded) {
+      return PlannerSources{sources.model, sources.directory, sources.chunks, loaded};
+    });
   });
 }
 

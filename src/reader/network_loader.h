@@ -3,10 +3,11 @@
 // Loads network models, and the network of any topology version.
 
 #include "grid/network.h"
-#include "grid/planning/incremental_planner.h"
+#include "grid/planning/element_states.h"
 #include "reader/blob_loader.h"
 #include "reader/log_follower.h"
 #include "records/model/compiled_model.h"
+#include "records/model/model_parts.h"
 
 namespace gridse::protocol {
 
@@ -23,11 +24,15 @@ struct NetworkSources {
 // `updates` are those of NetworkSources.
 void apply_updates(const std::vector<std::string>& updates, const grid::ElementIndex& index, grid::Network& network);
 
-// The same as NetworkSources for the planner of one topology version.
+// The same as NetworkSources for the states of one topology version, and for its plans.
 struct PlannerSources {
-  [[nodiscard]] std::unique_ptr<grid::IncrementalPlanner> build_planner() const;
+  [[nodiscard]] ModelParts decode_parts() const;
+  [[nodiscard]] grid::ElementStates build_states(const ModelParts& parts) const;
 
-  std::vector<std::shared_ptr<const std::string>> chunks;
+  std::shared_ptr<const Model> model;
+  std::shared_ptr<const Directory> directory;
+  // By digest.
+  std::map<Digest, std::shared_ptr<const std::string>> chunks;
   std::vector<std::string> updates;
 };
 
@@ -41,7 +46,8 @@ class NetworkLoader {
   // Returns the network file as it was activated.
   Future<std::shared_ptr<const std::string>> load_model(const TopologyRecord& record);
   Future<NetworkSources> load_sources(const TopologyRecord& record);
-  Future<PlannerSources> load_planner_sources(const TopologyRecord& record);
+  // Without `includes_parts`, only the states can be built.
+  Future<PlannerSources> load_planner_sources(const TopologyRecord& record, bool includes_parts);
   // Returns the versions that activated a model, the initial one included, newest first. The list ends after `limit`
   // entries, or with the model of `first_snapshot_id`, or where a restored backup lacked a version. An activation that
   // it lacked has no request_id, author or time, and a later base_layout of its model.

@@ -1,6 +1,6 @@
 #include "reader/version_loader.h"
 
-#include "cluster/areas.h"
+#include "records/model/area_planner.h"
 #include "records/topology_record.h"
 
 namespace gridse::protocol {
@@ -54,13 +54,17 @@ VersionFeeders list_stored_feeders(const PlanList& plans) {
 
 using PlannedPointer = std::shared_ptr<const PlannedVersion>;
 
-SizedValue<PlannedPointer> plan_feeders(const grid::IncrementalPlanner& planner, const Directory& directory) {
-  PlannedVersion planned{.area_count = directory.areas_size()};
-  for (const Id feeder_id : planner.list_feeder_ids()) {
-    if (const std::optional<grid::PlannedFeeder> feeder = planner.plan_feeder(feeder_id)) {
-      planned.feeders.emplace_back(VersionFeeder{feeder->plan, planner.list_streams(*feeder)},
-                                   get_substation_area(directory, feeder->substation_id));
+SizedValue<PlannedPointer> plan_feeders(const PlannerSources& sources) {
+  const ModelParts parts = sources.decode_parts();
+  grid::ElementStates states = sources.build_states(parts);
+  PlannedVersion planned;
+  for (const std::unique_ptr<AreaPlanner>& planner : make_area_planners(parts, states)) {
+    for (const Id feeder_id : planner->list_feeder_ids()) {
+      if (const std::optional<StreamedFeeder> streamed = planner->plan_feeder(feeder_id)) {
+        planned.feeders.emplace_back(VersionFeeder{streamed->feeder.plan, streamed->streams}, planned.area_count);
+      }
     }
+    ++planned.area_count;
   }
   return {std::make_shared<const PlannedVersion>(std::move(planned))};
 }
@@ -92,26 +96,24 @@ VersionFeeders select_feeders(const PlannedVersion& planned, const EstimateFilte
 Future<SizedValue<PlannedPointer>> plan_version(Reader& reader, const TopologyRecord& record) {
   const auto load_sources = [&reader, record](const std::shared_ptr<const Model>& model) {
     if (!is_too_large_to_load(*model)) {
-      return reader.networks.load_planner_sources(record);
+      return reader.networks.load_planner_sources(record, /*includes_parts=*/true);
     }
     if (record.effective_snapshot_id() > reader.log.get_followed_id()) {
       throw UnavailableError(fmt::format("topology version {} is not planned before snapshot {}", record.version(),
                                          record.effective_snapshot_id()));
     }
     const double required_bytes =
-        kNetworkMemoryFactor * static_cast<double>(model->network_chunks_size() * kNetworkChunkBytes);
+        kNetworkMemoryFactor * static_cast<double>(model->network_chunks_size() * kModelChunkBytes);
     if (const auto available_bytes = static_cast<double>(reader.probe_memory()); required_bytes > available_bytes) {
       throw UnavailableError(fmt::format(
           "no retained estimate starts topology version {}, and planning it needs about {:.0f} MB of memory, but this "
           "gateway has {:.0f} MB available",
           record.version(), required_bytes / 1e6, available_bytes / 1e6));
     }
-    return reader.networks.load_planner_sources(record);
+    return reader.networks.load_planner_sources(record, /*includes_parts=*/true);
   };
-  return reader.networks.load_model_record(record).then(load_sources).then([=, &reader](const PlannerSources& sources) {
-    return reader.plans.load_directory(record.base_layout()).then([=, &reader](const auto& directory) {
-      return reader.bulk_tasks.run_task([=] { return plan_feeders(*sources.build_planner(), *directory); });
-    });
+  return reader.networks.load_model_record(record).then(load_sources).then([&reader](const PlannerSources& sources) {
+    return reader.bulk_tasks.run_task([sources] { return plan_feeders(sources); });
   });
 }
 

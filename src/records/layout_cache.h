@@ -24,9 +24,13 @@ class LayoutCache {
   std::shared_ptr<const Directory> find_directory(const LayoutIndex& index) {
     return directories_.find_or_load(index.directory());
   }
-  std::shared_ptr<const Layout> find_area(const LayoutIndex& index, std::uint32_t area) {
-    return areas_.find_or_load(index.areas(static_cast<int>(area)).layout());
+  std::shared_ptr<const Directory> find_directory(const BlobReference& directory) {
+    return directories_.find_or_load(directory);
   }
+  std::shared_ptr<const Layout> find_area(const LayoutIndex& index, std::uint32_t area) {
+    return find_area(index.areas(static_cast<int>(area)).layout());
+  }
+  std::shared_ptr<const Layout> find_area(const BlobReference& layout) { return areas_.find_or_load(layout); }
   std::shared_ptr<const NetworkLayout> find_network_layout(const BlobReference& layout);
 
   void evict_idle_entries();

@@ -152,19 +152,19 @@ Future<net::HttpResponse> get_network(Services& services, const Request& request
                                .then(std::bind_front(load_network, std::ref(services), "network"))));
 }
 
-std::string encode_states(const TopologyRecord& record, const grid::IncrementalPlanner& planner) {
-  const grid::TopologyChange states = planner.list_open_states_and_taps();
+std::string encode_states(const TopologyRecord& record, const grid::ElementStates& elements) {
+  const grid::TopologyChange states = elements.list_open_states_and_taps();
   JsonWriter writer;
   writer.begin_object();
   writer.write_member("topology_version", record.version());
   writer.write_member("model_version", record.model_version());
   writer.write_key("element_ids");
   writer.begin_array();
-  for (const grid::PlanningModel::Element& element : planner.get_elements()) {
+  elements.get_table().visit_states([&writer](const grid::ElementChange& element) {
     if (element.component != grid::Component::kNode && !grid::is_sensor(element.component)) {
       writer.write_value(element.id);
     }
-  }
+  });
   writer.end_array();
   writer.write_key("update");
   writer.write_raw(states.empty() ? "{}" : grid::format_topology_change(states));
@@ -176,10 +176,11 @@ std::string encode_states(const TopologyRecord& record, const grid::IncrementalP
 Future<net::HttpResponse> get_states(Services& services, const Request& request) {
   const auto load_body = [&services, &reader = services.reader](const TopologyRecord& record) {
     return services.bodies.find_or_load(fmt::format("states/{}", record.version()), [&] {
-      return reader.networks.load_planner_sources(record).then([&reader, record](const auto& sources) {
-        return reader.bulk_tasks.run_task(
-            [=] { return make_cached_body(encode_states(record, *sources.build_planner())); });
-      });
+      return reader.networks.load_planner_sources(record, /*includes_parts=*/false)
+          .then([&reader, record](const auto& sources) {
+            return reader.bulk_tasks.run_task(
+                [=] { return make_cached_body(encode_states(record, sources.build_states(sources.decode_parts()))); });
+          });
     });
   };
   return respond_with_body(report_lost_versions(

@@ -45,8 +45,8 @@ bool refers_to_any(LayoutCache& cache, const BlobReference& layout, const Unavai
 }  // namespace
 
 void LayoutPublisher::advance_publisher(const TopologyRecord& topology_head, const CommitRecord& commit_head) {
-  abandon_blocked_write();
-  if (is_step_in_flight_) {
+  advance_build();
+  if (is_step_in_flight_ || builder_) {
     return;
   }
   ClusterView& view = context_.view;
@@ -77,6 +77,7 @@ void LayoutPublisher::withdraw_layouts_with(const UnavailableBlobs& unavailable)
     return;
   }
   stored_layout_.Clear();
+  builder_.reset();
   context_.trigger.schedule_run();
   if (is_listed) {
     spdlog::warn("no reachable store has {} blobs of the current layouts; planning them again",
@@ -119,46 +120,42 @@ void LayoutPublisher::advance_layout(const TopologyRecord& record, SnapshotId sn
     return;
   }
   const std::int64_t interval_ms = renewal_interval_.count();
-  unwritable_stores_ = context_.store_monitor.get_unwritable_stores();
-  const LayoutOptions options{context_.stores,
-                              (((snapshot_id / interval_ms) + 2) * interval_ms) - context_.cluster.period.count(),
-                              static_cast<unsigned>(context_.environment.get_core_count()), unwritable_stores_};
+  LayoutBuilder::Target target{
+      .model = record.model(),
+      .snapshot_id = snapshot_id,
+      .is_renewal = base.version() == record.version(),
+      .options = {.stores = context_.stores,
+                  .expiry_id = (((snapshot_id / interval_ms) + 2) * interval_ms) - context_.cluster.period.count(),
+                  .unwritable_stores = context_.store_monitor.get_unwritable_stores()}};
+  built_version_ = record.version();
+  built_model_version_ = record.model_version();
+  build_deadline_ = context_.environment.get_monotonic_time() + kModelTransferTimeout;
   is_step_in_flight_ = true;
   driver.run_planner_task(
-      [version = record.version(), base_version = base.version(), layout, options](TopologyPlanner& planner) {
-        return planner.plan_version(version, base_version, *layout, options);
-      },
-      std::bind_front(&LayoutPublisher::store_layout, this, record.version()));
+      [version = record.version()](TopologyPlanner& planner) { return planner.list_area_states(version); },
+      [this, layout, target = std::move(target)](std::vector<std::string> states) {
+        is_step_in_flight_ = false;
+        if (!states.empty()) {
+          LayoutBuilder::Target complete_target = target;
+          complete_target.states = std::move(states);
+          builder_.emplace(context_, layout, std::move(complete_target));
+          advance_build();
+        }
+      });
 }
 
-void LayoutPublisher::store_layout(TopologyVersion version, std::vector<Blob> blobs) {
-  PlannedLayout planned;
-  planned.set_version(version);
-  *planned.mutable_layout() = blobs.back().reference();
-  context_.blobs.cache_blob(blobs.back().content());
-  const auto references = std::make_shared<std::vector<BlobReference>>();
-  std::ranges::transform(blobs, std::back_inserter(*references), &Blob::reference);
-  written_references_ = references;
-  context_.blobs.put_blobs(std::move(blobs), kModelTransferTimeout, [this, planned, references](bool is_durable) {
-    if (references != written_references_) {
-      return;
-    }
-    written_references_.reset();
-    if (is_durable) {
-      stored_layout_ = planned;
-    }
-    finish_step(Duration(0));
-  });
-}
-
-// The next step then plans the version again, for other stores.
-void LayoutPublisher::abandon_blocked_write() {
-  const std::set<std::string>& unwritable_stores = context_.store_monitor.get_unwritable_stores();
-  const auto is_blocked = [&](const BlobReference& blob) { return lacks_majority(blob.stores(), unwritable_stores); };
-  if (written_references_ && unwritable_stores != unwritable_stores_ &&
-      std::ranges::any_of(*written_references_, is_blocked)) {
-    written_references_.reset();
-    is_step_in_flight_ = false;
+// If the unwritable stores change, the next step plans the version again, for other stores.
+void LayoutPublisher::advance_build() {
+  if (!builder_) {
+    return;
+  }
+  if (const std::optional<BlobReference> layout = builder_->advance_builder()) {
+    stored_layout_.set_version(built_version_);
+    *stored_layout_.mutable_layout() = *layout;
+    builder_.reset();
+  } else if (builder_->get_options().unwritable_stores != context_.store_monitor.get_unwritable_stores() ||
+             !planners_.contains(built_model_version_) || context_.environment.get_monotonic_time() > build_deadline_) {
+    builder_.reset();
   }
 }
 

@@ -4,17 +4,16 @@
 #include "cluster/timeouts.h"
 
 namespace gridse::protocol {
-namespace {
 
-// Bounds the bytes that a hedged read requests twice.
-constexpr std::ptrdiff_t kBlobsPerRead = 16;
-
-}  // namespace
-
-void ModelLoader::start_loading(const BlobReference& model) {
+void ModelLoader::start_loading(const BlobReference& model, std::shared_ptr<const Directory> previous) {
   discard_model();
   digest_ = model.digest();
-  read_blobs({model}, [this](const std::vector<std::string>& contents) { read_model(contents.front()); });
+  read_blobs({model}, [this, previous = std::move(previous)](const ModelContents& model_contents) {
+    const auto record = decode_record<Model>(model_contents.begin()->second);
+    read_blobs({record.directory()}, [=, this](const ModelContents& contents) {
+      read_parts(record, decode_shared_record<Directory>(contents.begin()->second), previous);
+    });
+  });
 }
 
 void ModelLoader::discard_model() {
@@ -27,10 +26,10 @@ std::shared_ptr<TopologyPlanner> ModelLoader::find_planner(const BlobReference& 
   if (!has_model(model) || !result_) {
     return nullptr;
   }
-  if (const std::string* error = std::get_if<std::string>(&*result_)) {
-    throw InputError("{}", *error);
+  if (!result_->planner) {
+    throw InputError("{}", result_->error);
   }
-  return std::get<std::shared_ptr<TopologyPlanner>>(*result_);
+  return result_->planner;
 }
 
 bool ModelLoader::is_ready_for_activation(const BlobReference& model) const {
@@ -42,45 +41,46 @@ bool ModelLoader::is_ready_for_activation(const BlobReference& model) const {
          context_.cluster.round_up_to_snapshot(time_ms) - time_ms >= kModelTransferTimeout.count();
 }
 
-void ModelLoader::read_blobs(std::vector<BlobReference> references,
-                             std::function<void(std::vector<std::string>)> callback,
-                             std::vector<std::string> contents) {
-  if (contents.size() == references.size()) {
-    callback(std::move(contents));
-    return;
-  }
-  const auto first = references.begin() + std::ssize(contents);
-  std::vector<BlobReference> batch(first, first + std::min(kBlobsPerRead, references.end() - first));
-  auto continue_reading = [this, references = std::move(references), callback = std::move(callback),
-                           contents = std::move(contents)](std::vector<std::optional<std::string>> results) mutable {
-    for (std::optional<std::string>& content : results) {
-      if (!content) {
-        discard_model();
-        return;
-      }
-      contents.push_back(*std::move(content));
-    }
-    read_blobs(std::move(references), std::move(callback), std::move(contents));
-  };
-  context_.blobs.get_blobs(std::move(batch), kModelTransferTimeout, scope_.guard_callback(std::move(continue_reading)));
+void ModelLoader::read_blobs(std::vector<BlobReference> references, std::function<void(ModelContents)> callback) {
+  read_model_blobs(context_.blobs, scope_, std::move(references),
+                   [this, callback = std::move(callback)](std::optional<ModelContents> contents) {
+                     if (contents) {
+                       callback(*std::move(contents));
+                     } else {
+                       discard_model();
+                     }
+                   });
 }
 
-void ModelLoader::read_model(std::string_view model_record) {
-  const auto model = decode_record<Model>(model_record);
-  read_blobs(list_planner_blobs(model), [this, model](std::vector<std::string> contents) {
-    auto create_planner = [model, contents = std::move(contents)]() -> PlannerOrError {
-      try {
-        return std::make_shared<TopologyPlanner>(model,
-                                                 std::vector<std::string_view>(contents.begin(), contents.end()));
-      } catch (const InputError& error) {
-        return error.what();
+void ModelLoader::read_parts(const Model& model, const std::shared_ptr<const Directory>& directory,
+                             const std::shared_ptr<const Directory>& previous) {
+  std::vector<BlobReference> references = previous ? list_planner_blobs(model, *directory) : list_element_blobs(model);
+  if (previous) {
+    std::ranges::copy(list_changed_catalogs(*previous, *directory), std::back_inserter(references));
+  }
+  const auto create_planner = [=](ModelContents contents) {
+    LoadResult result;
+    try {
+      ChangedStreams changed_streams =
+          previous ? find_changed_streams(*previous, *directory, contents) : ChangedStreams();
+      ModelParts parts(model, directory, std::move(contents));
+      result.planner = std::make_shared<TopologyPlanner>(parts);
+      if (previous) {
+        result.sources = std::make_shared<const ActivationSources>(std::move(parts), std::move(changed_streams));
       }
-    };
-    scope_.run_task(std::move(create_planner), std::bind_front(&ModelLoader::set_result, this));
+    } catch (const InputError& error) {
+      result.error = error.what();
+    }
+    return result;
+  };
+  read_blobs(std::move(references), [this, create_planner](ModelContents contents) {
+    scope_.run_task(
+        [create_planner, loaded = std::move(contents)]() mutable { return create_planner(std::move(loaded)); },
+        std::bind_front(&ModelLoader::set_result, this));
   });
 }
 
-void ModelLoader::set_result(PlannerOrError result) {
+void ModelLoader::set_result(LoadResult result) {
   result_ = std::move(result);
   decided_id_at_load_ = context_.view.get_decided_snapshot_id();
   context_.trigger.schedule_run();

@@ -80,7 +80,7 @@ void ModelUpgrader::read_network(const Model& model) {
       [options = grid::PlannerOptions{model.target_zone_size(), model.target_area_size()}, stores = context_.stores,
        unwritable_stores = unwritable_stores_](const std::vector<std::string>& chunks) -> BlobsOrError {
     try {
-      return make_model_blobs(compile_model(join_network_chunks(chunks), options), stores, unwritable_stores);
+      return make_model_blobs(compile_model(join_chunks(chunks), options), stores, unwritable_stores);
     } catch (const InputError& error) {
       return error.what();
     }

@@ -91,12 +91,10 @@ std::function<std::monostate(TopologyPlanner&)> PlannerDriver::take_read_version
     last_version_ = record.version();
     updates.push_back(std::move(*record.mutable_update_json()));
   }
-  // The next layout is derived from that of the oldest undecided snapshot, or from a later one.
   ClusterView& view = context_.view;
   const TopologyRecord* oldest =
       view.find_topology_record(view.get_decided_snapshot_id() + context_.cluster.period.count());
-  const TopologyVersion first_version =
-      oldest != nullptr ? select_layout(view.get_planned_layouts(), *oldest).version() : 0;
+  const TopologyVersion first_version = oldest != nullptr ? oldest->version() : 0;
   return [updates = std::move(updates), first_version](TopologyPlanner& planner) {
     std::ranges::for_each(updates, std::bind_front(&TopologyPlanner::add_next_version, &planner));
     planner.discard_versions_before(first_version);

@@ -277,7 +277,7 @@ void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitReco
     proposed_references_.clear();
   } else if (!loader_.has_model(activation->model())) {
     proposed_references_.clear();
-    loader_.start_loading(activation->model());
+    loader_.start_loading(activation->model(), planners_.at(head.model_version()).get_directory());
   }
   std::vector<const TopologyRequest*> requests = select_requests(head);
   // Reports and changes take turns, so that neither starves. An activation must not be overtaken.
@@ -447,17 +447,17 @@ void TopologyWriter::plan_activation(const TopologyRequest& request, const Topol
   *proposal.mutable_tolerances() = planner->get_model().tolerances();
   is_step_in_flight_ = true;
   driver.run_planner_task(
-      [planner, previous_activation, discards_states, restored_json = request.restored_update_json(),
-       restored_version = request.restored_version(), renumbering = decode_renumbering(request), layout,
-       switch_states = discards_states ? SwitchStates() : driver.get_switch_table().encode_states(),
+      [planner, sources = loader_.get_activation_sources(), previous_activation, discards_states,
+       restored_json = request.restored_update_json(), restored_version = request.restored_version(),
+       renumbering = decode_renumbering(request), layout, switch_states = driver.get_switch_table().encode_states(),
        options = LayoutOptions{.stores = context_.stores,
                                .unwritable_stores = context_.store_monitor.get_unwritable_stores()}](
           TopologyPlanner& previous) {
-        previous.set_switch_states(switch_states);
-        return discards_states
-                   ? planner->plan_activation_with_states(previous, *previous_activation, {}, *layout, options)
-                   : planner->plan_activation(previous, *previous_activation, renumbering, restored_json,
-                                              restored_version, *layout, options);
+        const RetainedStates retained = discards_states
+                                            ? RetainedStates()
+                                            : planner->compute_retained_states(previous, switch_states, renumbering,
+                                                                               restored_json, restored_version);
+        return planner->plan_activation(*sources, retained, *previous_activation, *layout, options);
       },
       [this, proposal](std::vector<Blob> blobs) {
         TopologyRecord record = proposal;

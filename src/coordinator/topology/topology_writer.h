@@ -27,6 +27,7 @@ class TopologyWriter {
     requests_.add_request(gateway, request);
   }
   void add_reports(const std::string& gateway, const SwitchReportBatch& batch) { reports_.add_batch(gateway, batch); }
+  void add_plan_reply(const PlanReply& reply) { layouts_.add_reply(reply); }
   // Adds a request of the coordinator itself, which has no update. Idempotent by its request_id.
   void add_own_request(TopologyRequest request);
   // Starts whatever is due. The view must have been read from etcd at least once.

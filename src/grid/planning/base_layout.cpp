@@ -254,6 +254,17 @@ VertexGroups draw_zones(const NetworkGraph& graph, std::span<const BaseAssignmen
 
 }  // namespace
 
+void BaseLayout::assign_areas(const std::map<Id, Index>& substation_areas) {
+  areas.clear();
+  if (std::ranges::all_of(substation_areas, [](const auto& entry) { return entry.second == 0; })) {
+    return;
+  }
+  for (const BaseAssignment& vertex : vertices) {
+    const auto entry = substation_areas.find(vertex.feeder.substation_id);
+    areas.push_back(entry == substation_areas.end() ? 0 : entry->second);
+  }
+}
+
 BaseLayout draw_base_layout(const Network& network, const NetworkGraph& graph, Index target_zone_size) {
   if (target_zone_size == 0) {
     throw InputError("target_zone_size is 0, but must be at least 1");
@@ -265,7 +276,8 @@ BaseLayout draw_base_layout(const Network& network, const NetworkGraph& graph, I
   const bool has_fixed_zones = !network.zones.empty();
   const bool is_automatic = !has_fixed_zones && network.feeders.empty();
   // Small islands are merged only if the file leaves both partitions open.
-  BaseLayout layout{draw_feeders(graph, is_automatic ? target_zone_size : 1), has_fixed_zones};
+  BaseLayout layout{.vertices = draw_feeders(graph, is_automatic ? target_zone_size : 1),
+                    .has_fixed_zones = has_fixed_zones};
   if (!is_automatic) {
     apply_file_feeders(network, graph, layout.vertices);
   }

@@ -31,7 +31,18 @@ struct BaseAssignment {
 };
 
 struct BaseLayout {
+  // Whether the edge is a tie between two areas. Both ends of a tie are always border buses: no section is transferred
+  // across it, and a link is not merged.
+  [[nodiscard]] bool is_area_tie(const Edge& edge) const {
+    return !areas.empty() && areas[edge.vertices[0]] != areas[edge.vertices[1]];
+  }
+
+  // Sets `areas` from the area of each substation, by its ID. Any other substation is in area 0.
+  void assign_areas(const std::map<Id, Index>& substation_areas);
+
   std::vector<BaseAssignment> vertices;
+  // By vertex; empty if the network is one area.
+  std::vector<Index> areas;
   // The zones are those of the network file, and switching does not split them.
   bool has_fixed_zones = false;
 };

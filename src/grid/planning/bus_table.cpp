@@ -11,7 +11,7 @@ BusTable::BusTable(const NetworkGraph& graph, const BaseLayout& layout)
   std::vector<Index> linked_vertices;
   for (const Edge& edge : graph.edges) {
     if (edge.is_closed_link()) {
-      linked_vertices.push_back(edge.vertices[0]);
+      linked_vertices.insert(linked_vertices.end(), edge.vertices.begin(), edge.vertices.end());
     }
   }
   update_buses(linked_vertices);
@@ -31,8 +31,9 @@ std::vector<Index> BusTable::update_buses(std::span<const Index> touched) {
   };
   for (const Index seed : touched) {
     if (has_link(seed) && try_visit(seed)) {
-      assign_linked_group(graph_.search_vertices(
-          {seed}, [&](const Edge& edge, Index vertex) { return edge.is_closed_link() && try_visit(vertex); }));
+      assign_linked_group(graph_.search_vertices({seed}, [&](const Edge& edge, Index vertex) {
+        return edge.is_closed_link() && !layout_.is_area_tie(edge) && try_visit(vertex);
+      }));
     }
   }
   return visited;

@@ -84,7 +84,7 @@ std::optional<FeederLabel> FeederAssignment::find_own_feeder(Index section) cons
   for (const auto& [edge_index, outer_vertex] : own.connections) {
     const Edge& edge = graph_.edges[edge_index];
     const Section& outer = sections_.get_section(sections_.get_section_index(outer_vertex));
-    if (outer.is_pinned && outer.base_feeder.kind == FeederKind::kSubstation) {
+    if (outer.is_pinned && outer.base_feeder.kind == FeederKind::kSubstation && !layout_.is_area_tie(edge)) {
       if (layout_.vertices[edge.get_opposite(outer_vertex)].is_feeder_head) {
         return own.base_feeder;
       }
@@ -113,13 +113,13 @@ void FeederAssignment::assign_transferred_sections(SectionFeeders& feeders) cons
   for (const Index edge : edges) {
     const Index from = find_tree(sections_.get_section_index(graph_.edges[edge].vertices[0]));
     const Index to = find_tree(sections_.get_section_index(graph_.edges[edge].vertices[1]));
-    if (!tree_feeders[from] || !tree_feeders[to]) {
+    if ((!tree_feeders[from] || !tree_feeders[to]) && !layout_.is_area_tie(graph_.edges[edge])) {
       trees.merge_sets(from, to);
       tree_feeders[trees.find_root(to)] = tree_feeders[tree_feeders[from] ? from : to];
     }
   }
   for (auto& [section, feeder] : feeders) {
-    feeder = tree_feeders[find_tree(section)];
+    feeder = tree_feeders[find_tree(section)].value_or(sections_.get_section(section).base_feeder);
   }
 }
 

@@ -8,6 +8,7 @@
 //   2. A closed branch joins its feeder's head vertex to a busbar: its base feeder.
 //   3. Another closed branch joins it to a busbar: a new feeder with that branch as its head.
 //   4. It is transferred: the feeder of the neighboring section that supplies it.
+//   5. Only another area supplies it: its base feeder. Rules 2 to 4 ignore the ties between areas.
 
 #include "grid/planning/section_graph.h"
 
@@ -38,6 +39,8 @@ class FeederAssignment {
     const Supply& supply = supplies_[sections_.get_section_index(vertex)];
     return {supply.feeder, supply.is_energized, supply.reference_vertex == vertex};
   }
+  [[nodiscard]] const SectionGraph& get_sections() const { return sections_; }
+
   // Ascending.
   [[nodiscard]] std::vector<Id> list_feeder_ids() const;
   [[nodiscard]] std::optional<Id> find_substation_id(Id feeder_id) const;

@@ -147,6 +147,7 @@ class ZoneBuilder {
     const Index measured = edge.vertices[sensor.end];
     const Index opposite = edge.get_opposite(measured);
     const bool is_head_meter = edge.is_closed() && sensor.kind != SensorKind::kGlobalCurrent &&
+                               !topology_.layout.is_area_tie(edge) &&
                                topology_.get_owner(measured).kind == FeederKind::kSubstation &&
                                topology_.get_owner(opposite).kind == FeederKind::kFeeder;
     return is_head_meter ? opposite : measured;

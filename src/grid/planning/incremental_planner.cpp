@@ -2,121 +2,157 @@
 
 #include <algorithm>
 
+#include "common/input_error.h"
 #include "grid/planning/feeder_builder.h"
 
 namespace gridse::grid {
 namespace {
 
-// Only a model's file can set a tap outside its range. No valid change does.
-ElementChange remove_invalid_tap(ElementChange state, const NetworkGraph& graph, ElementLocation location) {
-  if (find_violated_tap_range(state, graph.nameplates, location)) {
-    state.tap_pos.reset();
-  }
-  return state;
+template <typename Value>
+void sort_and_deduplicate(std::vector<Value>& values) {
+  std::ranges::sort(values);
+  values.erase(std::unique(values.begin(), values.end()), values.end());
 }
 
 }  // namespace
 
-std::optional<ElementLocation> IncrementalPlanner::find_element(Id id) const {
+IncrementalPlanner::IncrementalPlanner(PlanningModel model, std::unique_ptr<PlanExpander> expander)
+    : elements_(std::move(model.elements)),
+      sensor_streams_(std::move(model.sensor_streams)),
+      outer_vertices_(std::move(model.outer_vertices)),
+      source_ranks_(std::move(model.source_ranks)),
+      topology_(std::move(model.graph), std::move(model.layout)),
+      expander_(std::move(expander)) {
+  for (const PlanningModel::OuterVertex& outer : outer_vertices_) {
+    outer_feeder_ids_.insert(topology_.layout.vertices[outer.vertex].feeder.id);
+  }
+}
+
+ElementLocation IncrementalPlanner::get_location(Id id) const {
   const auto element = std::ranges::lower_bound(elements_, id, {}, &PlanningModel::Element::id);
   if (element == elements_.end() || element->id != id) {
-    return std::nullopt;
+    throw InputError("the planning model has no element {}", id);
   }
-  return ElementLocation{element->component, element->index};
+  return {element->component, element->index};
 }
 
-TopologyChange IncrementalPlanner::parse_change(std::string_view json) const {
-  return parse_topology_change(json, topology_.graph.nameplates,
-                               std::bind_front(&IncrementalPlanner::find_element, this));
-}
-
-IncrementalPlanner::ChangeEffect IncrementalPlanner::apply_change(const TopologyChange& change) {
-  TopologyChange inverse = set_states(change);
-  return {update_feeders(), std::move(inverse)};
-}
-
-std::optional<ElementChange> IncrementalPlanner::find_state(Id id) const {
-  const std::optional<ElementLocation> location = find_element(id);
-  if (!location || location->component == Component::kNode) {
-    return std::nullopt;
-  }
-  return topology_.graph.get_state(*location);
-}
-
-TopologyChange IncrementalPlanner::set_states(const TopologyChange& change) {
+void IncrementalPlanner::apply_change(const TopologyChange& change) {
   NetworkGraph& graph = topology_.graph;
-  TopologyChange inverse;
-  std::vector<Index> touched;
   for (const ElementChange& element : change) {
-    const ElementLocation location = find_element(element.id).value();
-    inverse.push_back(graph.get_state(location));
-    graph.set_state(location, element, touched);
-    if (const auto initial = initial_states_.try_emplace(element.id, inverse.back()).first;
-        initial->second == graph.get_state(location)) {
+    const ElementLocation location = get_location(element.id);
+    const auto initial = initial_states_.try_emplace(element.id, graph.get_state(location)).first;
+    graph.set_state(location, element, touched_vertices_);
+    if (initial->second == graph.get_state(location)) {
       initial_states_.erase(initial);
     }
   }
-  touched_vertices_.insert(touched.begin(), touched.end());
-  return inverse;
+}
+
+void IncrementalPlanner::replace_states(const TopologyChange& change) {
+  std::map<Id, ElementChange> targets = initial_states_;
+  for (const ElementChange& element : change) {
+    ElementChange& target =
+        targets.try_emplace(element.id, topology_.graph.get_state(get_location(element.id))).first->second;
+    for (std::size_t side = 0; side < target.statuses.size(); ++side) {
+      target.statuses[side] =
+          target.statuses[side] && element.statuses[side] ? element.statuses[side] : target.statuses[side];
+    }
+    target.tap_pos = element.tap_pos ? element.tap_pos : target.tap_pos;
+  }
+  TopologyChange difference;
+  for (const auto& [id, target] : targets) {
+    if (target != topology_.graph.get_state(get_location(id))) {
+      difference.push_back(target);
+    }
+  }
+  apply_change(difference);
+}
+
+void IncrementalPlanner::set_supply(const TieSupply& supply) {
+  NetworkGraph& graph = topology_.graph;
+  for (const auto& [vertex, supply_edge, reference_source] : outer_vertices_) {
+    const bool is_supplied = !std::ranges::binary_search(supply.unsupplied_ids, graph.vertices[vertex].id);
+    const bool is_reference = std::ranges::binary_search(supply.reference_ids, graph.vertices[vertex].id);
+    if (Edge& edge = graph.edges[supply_edge]; std::exchange(edge.statuses[0], is_supplied) != is_supplied) {
+      touched_vertices_.insert(touched_vertices_.end(), edge.vertices.begin(), edge.vertices.end());
+    }
+    if (std::exchange(graph.appliances[reference_source].is_connected, is_reference) != is_reference) {
+      touched_vertices_.push_back(vertex);
+    }
+  }
 }
 
 std::vector<Id> IncrementalPlanner::update_feeders() {
-  if (expander_ && !touched_vertices_.empty()) {
-    for (const Id id : expander_->set_topology(get_cumulative_change())) {
-      const std::vector<Index> vertices = topology_.graph.list_vertices(find_element(id).value());
-      touched_vertices_.insert(vertices.begin(), vertices.end());
+  if (touched_vertices_.empty()) {
+    return {};
+  }
+  if (expander_) {
+    TopologyChange states;
+    for (const auto& [id, initial_state] : initial_states_) {
+      states.push_back(topology_.graph.get_state(get_location(id)));
+    }
+    for (const Id id : expander_->set_topology(states)) {
+      std::ranges::copy(topology_.graph.list_vertices(get_location(id)), std::back_inserter(touched_vertices_));
     }
   }
-  const std::vector touched(touched_vertices_.begin(), touched_vertices_.end());
-  touched_vertices_.clear();
-  return topology_.update_feeders(touched);
+  sort_and_deduplicate(touched_vertices_);
+  return remove_outer_feeders(topology_.update_feeders(std::exchange(touched_vertices_, {})));
 }
 
-TopologyChange IncrementalPlanner::get_cumulative_change() const {
-  TopologyChange change;
-  for (const auto& [id, initial_state] : initial_states_) {
-    const ElementLocation location = find_element(id).value();
-    change.push_back(remove_invalid_tap(topology_.graph.get_state(location), topology_.graph, location));
-  }
-  return change;
+std::vector<Id> IncrementalPlanner::remove_outer_feeders(std::vector<Id> feeder_ids) const {
+  std::erase_if(feeder_ids, [this](Id feeder_id) { return outer_feeder_ids_.contains(feeder_id); });
+  return feeder_ids;
 }
 
-TopologyChange IncrementalPlanner::list_open_states_and_taps() const {
-  TopologyChange states;
-  for (const auto& [id, component, index] : elements_) {
-    if (component == Component::kNode) {
-      continue;
-    }
-    const ElementChange state =
-        remove_invalid_tap(topology_.graph.get_state({component, index}), topology_.graph, {component, index});
-    if (state.tap_pos || std::ranges::count(state.statuses, std::optional(false)) > 0) {
-      states.push_back(state);
-    }
-  }
-  return states;
+std::vector<Id> IncrementalPlanner::list_feeder_ids() const {
+  return remove_outer_feeders(topology_.feeders.list_feeder_ids());
 }
 
-TopologyChange IncrementalPlanner::compute_retained_states(const IncrementalPlanner& previous,
-                                                           const Renumbering& renumbering) const {
-  TopologyChange retained;
-  for (const auto& [id, component, index] : elements_) {
-    const std::optional<Predecessor> predecessor = find_predecessor(renumbering, id);
-    const auto previous_location = predecessor ? previous.find_element(predecessor->id) : std::nullopt;
-    if (component == Component::kNode || !previous_location || previous_location->component != component) {
-      continue;
+TieIsland IncrementalPlanner::describe_island(Index seed, std::set<Index>& visited) const {
+  const NetworkGraph& graph = topology_.graph;
+  const SectionGraph& sections = topology_.feeders.get_sections();
+  TieIsland island;
+  std::optional<Index> first_source;
+  for (std::vector stack{seed}; !stack.empty();) {
+    const Section& section = sections.get_section(stack.back());
+    stack.pop_back();
+    const bool is_inner = !is_outer(section.vertices.front());
+    if (!is_inner) {
+      std::ranges::transform(section.vertices, std::back_inserter(island.outer_ids),
+                             [&](Index vertex) { return graph.vertices[vertex].id; });
+    } else if (section.first_source) {
+      first_source = std::min(first_source.value_or(*section.first_source), *section.first_source);
     }
-    const ElementChange own_state = topology_.graph.get_state({component, index});
-    ElementChange state =
-        remove_invalid_tap(previous.topology_.graph.get_state(*previous_location), topology_.graph, {component, index});
-    state.id = id;
-    if (predecessor->is_reversed) {
-      std::swap(state.statuses[0], state.statuses[1]);
-    }
-    if (state.statuses != own_state.statuses || (state.tap_pos && state.tap_pos != own_state.tap_pos)) {
-      retained.push_back(state);
+    for (const auto& [edge, neighbor] : section.connections) {
+      if (is_inner && is_outer(neighbor)) {
+        island.inner_ids.push_back(graph.vertices[graph.edges[edge].get_opposite(neighbor)].id);
+      }
+      if (edge < outer_vertices_.front().supply_edge && visited.insert(sections.get_section_index(neighbor)).second) {
+        stack.push_back(sections.get_section_index(neighbor));
+      }
     }
   }
-  return retained;
+  if (first_source) {
+    island.source = {source_ranks_.at(*first_source - graph.get_index({Component::kSource, 0})),
+                     graph.vertices[graph.appliances[*first_source].node].id};
+  }
+  sort_and_deduplicate(island.inner_ids);
+  sort_and_deduplicate(island.outer_ids);
+  return island;
+}
+
+TieConnectivity IncrementalPlanner::describe_ties() const {
+  TieConnectivity connectivity;
+  std::set<Index> visited;
+  for (const PlanningModel::OuterVertex& outer : outer_vertices_) {
+    if (const Index section = topology_.feeders.get_sections().get_section_index(outer.vertex);
+        visited.insert(section).second) {
+      connectivity.push_back(describe_island(section, visited));
+    }
+  }
+  std::erase_if(connectivity, [](const TieIsland& island) { return island.inner_ids.empty(); });
+  std::ranges::sort(connectivity, {}, &TieIsland::inner_ids);
+  return connectivity;
 }
 
 std::optional<PlannedFeeder> IncrementalPlanner::plan_feeder(Id feeder_id) const {

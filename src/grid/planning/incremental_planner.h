@@ -1,11 +1,12 @@
 #pragma once
 
-// Builds the plan of one feeder at a time, and names the feeders that a topology change affects. Its plans equal those
-// of Planner. It keeps no plan and no Network, and the time of a change does not depend on the size of the network.
+// Builds the plan of one feeder at a time, and names the feeders that a topology change affects. Its model is a whole
+// network or the part of one area (model_division.h), and its plans equal those of Planner. It keeps no plan and no
+// Network, and the time of a change does not depend on the size of the model.
 
 #include <set>
 
-#include "grid/element_matching.h"
+#include "grid/planning/area_conditions.h"
 #include "grid/planning/plan_expander.h"
 #include "grid/planning/planning_model.h"
 #include "grid/planning/topology.h"
@@ -14,42 +15,20 @@ namespace gridse::grid {
 
 class IncrementalPlanner {
  public:
-  struct ChangeEffect {
-    // Ascending. The plan of every other feeder is unchanged.
-    std::vector<Id> feeder_ids;
-    TopologyChange inverse;
-  };
-
   // Without `expander`, a per-phase network has the plans between its nodes.
-  explicit IncrementalPlanner(PlanningModel model, std::unique_ptr<PlanExpander> expander = nullptr)
-      : elements_(std::move(model.elements)),
-        sensor_streams_(std::move(model.sensor_streams)),
-        topology_(std::move(model.graph), std::move(model.layout)),
-        expander_(std::move(expander)) {}
+  explicit IncrementalPlanner(PlanningModel model, std::unique_ptr<PlanExpander> expander = nullptr);
 
-  [[nodiscard]] std::span<const PlanningModel::Element> get_elements() const { return elements_; }
-  [[nodiscard]] std::span<const Index> get_sensor_streams() const { return sensor_streams_; }
-  [[nodiscard]] std::optional<ElementLocation> find_element(Id id) const;
-  // Returns the current statuses and tap of an element other than a node.
-  [[nodiscard]] std::optional<ElementChange> find_state(Id id) const;
-  // Throws InputError like parse_topology_change.
-  [[nodiscard]] TopologyChange parse_change(std::string_view json) const;
-  // `change` must be valid.
-  ChangeEffect apply_change(const TopologyChange& change);
-  // The two halves of apply_change. set_states is cheap and returns the inverse. Feeders and plans are out of date
-  // until update_feeders, which returns the feeder_ids of all changes since its last call.
-  TopologyChange set_states(const TopologyChange& change);
+  // The next three are cheap. Feeders and plans are out of date until update_feeders. A change must be valid.
+  void apply_change(const TopologyChange& change);
+  // Applies `change` to the states of the model, instead of the current ones.
+  void replace_states(const TopologyChange& change);
+  void set_supply(const TieSupply& supply);
+  // Returns the ascending IDs of the feeders whose plans may have changed since the last call.
   std::vector<Id> update_feeders();
-  // Returns one change that leads from the model to the current states; it is empty if they are equal.
-  [[nodiscard]] TopologyChange get_cumulative_change() const;
-  // Has the effect of grid::compute_retained_states on the networks of `previous` and of this planner.
-  [[nodiscard]] TopologyChange compute_retained_states(const IncrementalPlanner& previous,
-                                                       const Renumbering& renumbering = {}) const;
-  // Returns the change that sets every status that is 0, and every tap position that is within its range.
-  [[nodiscard]] TopologyChange list_open_states_and_taps() const;
 
+  [[nodiscard]] TieConnectivity describe_ties() const;
   // Ascending. Includes every feeder that has a plan.
-  [[nodiscard]] std::vector<Id> list_feeder_ids() const { return topology_.feeders.list_feeder_ids(); }
+  [[nodiscard]] std::vector<Id> list_feeder_ids() const;
   [[nodiscard]] std::optional<Id> find_substation_id(Id feeder_id) const {
     return topology_.feeders.find_substation_id(feeder_id);
   }
@@ -59,12 +38,24 @@ class IncrementalPlanner {
   [[nodiscard]] std::vector<Index> list_streams(const PlannedFeeder& feeder) const;
 
  private:
+  [[nodiscard]] ElementLocation get_location(Id id) const;
+  [[nodiscard]] std::vector<Id> remove_outer_feeders(std::vector<Id> feeder_ids) const;
+  [[nodiscard]] bool is_outer(Index vertex) const {
+    return outer_feeder_ids_.contains(topology_.layout.vertices[vertex].feeder.id);
+  }
+  // Extends `visited` by the sections of the island of section `seed`.
+  [[nodiscard]] TieIsland describe_island(Index seed, std::set<Index>& visited) const;
+
   std::vector<PlanningModel::Element> elements_;
   std::vector<Index> sensor_streams_;
+  std::vector<PlanningModel::OuterVertex> outer_vertices_;
+  std::vector<Index> source_ranks_;
   Topology topology_;
   std::unique_ptr<PlanExpander> expander_;
+  // The base feeders of the outer vertices.
+  std::set<Id> outer_feeder_ids_;
   // The vertices at which states have changed since update_feeders.
-  std::set<Index> touched_vertices_;
+  std::vector<Index> touched_vertices_;
   // By ID: the state in the model of each element whose current state differs.
   std::map<Id, ElementChange> initial_states_;
 };

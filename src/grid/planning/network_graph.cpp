@@ -6,8 +6,6 @@
 namespace gridse::grid {
 namespace {
 
-constexpr Index kLegCount = 3;
-
 template <typename Element>
 concept TwoTerminalBranch = requires(Element element) { element.from_node; };
 template <typename Element>
@@ -39,15 +37,6 @@ ApplianceKind get_appliance_kind(Component component) {
     default:
       return ApplianceKind::kGenerator;
   }
-}
-
-// Returns the index of the element's appliance or of its first edge.
-Index get_graph_index(const NetworkGraph& graph, ElementLocation location) {
-  if (location.component == Component::kAsymLine) {
-    return location.index;  // Their edges come first.
-  }
-  const Index stride = location.component == Component::kThreeWindingTransformer ? kLegCount : 1;
-  return graph.component_offsets.at(static_cast<std::size_t>(location.component)) + (stride * location.index);
 }
 
 std::optional<double> sum_phases(std::optional<double> total) {
@@ -101,11 +90,6 @@ void add_element(const Element& element, ElementLocation location, const Element
   }
 }
 
-bool is_branch(Component component) {
-  return (component >= Component::kLine && component <= Component::kThreeWindingTransformer) ||
-         component == Component::kAsymLine;
-}
-
 template <typename Element>
 ElementChange describe_state(const Element& element) {
   ElementChange state;
@@ -151,7 +135,7 @@ void set_appliance_state(NetworkGraph& graph, Index index, const ElementChange& 
 }
 
 PlanSensor convert_sensor(const Sensor& sensor, const ElementIndex& index, const NetworkGraph& graph) {
-  const Index object = get_graph_index(graph, index.get_element(sensor.measured_object));
+  const Index object = graph.get_index(index.get_element(sensor.measured_object));
   const Quantity quantity = get_quantity(sensor.component);
   const SensorKind current_kind =
       sensor.angle_measurement_type == AngleType::kLocal ? SensorKind::kLocalCurrent : SensorKind::kGlobalCurrent;
@@ -232,6 +216,11 @@ void index_sensors(NetworkGraph& graph) {
 
 }  // namespace
 
+bool is_branch(Component component) {
+  return (component >= Component::kLine && component <= Component::kThreeWindingTransformer) ||
+         component == Component::kAsymLine;
+}
+
 NetworkGraph::NetworkGraph(const Network& network)
     : vertices(network.nodes),
       node_count(network.nodes.size()),
@@ -273,12 +262,20 @@ void NetworkGraph::index_elements() {
   index_sensors(*this);
 }
 
+Index NetworkGraph::get_index(ElementLocation location) const {
+  if (location.component == Component::kAsymLine) {
+    return location.index;  // Their edges come first.
+  }
+  const Index stride = location.component == Component::kThreeWindingTransformer ? kLegCount : 1;
+  return component_offsets.at(static_cast<std::size_t>(location.component)) + (stride * location.index);
+}
+
 ElementChange NetworkGraph::get_state(ElementLocation location) const {
   const Component component = location.component;
   if (is_sensor(component)) {
     return {sensors[location.index].id, component, {!is_sensor_excluded[location.index]}};
   }
-  const Index index = get_graph_index(*this, location);
+  const Index index = get_index(location);
   if (!is_branch(component)) {
     return {appliances[index].id, component, {appliances[index].is_connected}};
   }
@@ -294,7 +291,7 @@ ElementChange NetworkGraph::get_state(ElementLocation location) const {
 }
 
 std::vector<Index> NetworkGraph::list_vertices(ElementLocation location) const {
-  const Index index = get_graph_index(*this, location);
+  const Index index = get_index(location);
   if (!is_branch(location.component)) {
     return {appliances[index].node};
   }
@@ -310,7 +307,7 @@ void NetworkGraph::set_state(ElementLocation location, const ElementChange& chan
     set_exclusion(*this, location.index, !change.statuses[0].value_or(!is_sensor_excluded[location.index]), touched);
     return;
   }
-  const Index index = get_graph_index(*this, location);
+  const Index index = get_index(location);
   if (location.component == Component::kThreeWindingTransformer) {
     for (Index side = 0; side < kLegCount; ++side) {
       set_edge_state(edges[index + side], {.statuses = {change.statuses[side], true}, .tap_pos = change.tap_pos},

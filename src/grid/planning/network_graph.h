@@ -11,6 +11,10 @@
 
 namespace gridse::grid {
 
+inline constexpr Index kLegCount = 3;
+
+bool is_branch(Component component);
+
 struct Edge {
   Id id = 0;
   Index element = 0;                // index into NetworkGraph::lines, or into the Network vector that `kind` selects
@@ -39,6 +43,8 @@ struct NetworkGraph {
   // Derives the IndexGroups members from the others.
   void index_elements();
 
+  // Returns the index into `appliances` of an appliance, or into `edges` of a branch or of its first leg.
+  [[nodiscard]] Index get_index(ElementLocation location) const;
   // Returns all statuses and the tap position of an element other than a node.
   [[nodiscard]] ElementChange get_state(ElementLocation location) const;
   // Returns the vertices of a branch or an appliance.

@@ -17,9 +17,11 @@ void share_if_equal(std::shared_ptr<const Value>& current, const std::shared_ptr
 
 }  // namespace
 
-Planner::Planner(const Network& loaded, const PlannerOptions& options, unsigned thread_count) {
+Planner::Planner(const Network& loaded, const PlannerOptions& options, unsigned thread_count,
+                 const std::map<Id, Index>& substation_areas) {
   NetworkGraph graph(loaded);
   BaseLayout layout = draw_base_layout(loaded, graph, options.target_zone_size);
+  layout.assign_areas(substation_areas);
   topology_ = std::make_unique<Topology>(std::move(graph), std::move(layout));
   rebuild_feeders(topology_->feeders.list_feeder_ids(), thread_count);
 }

@@ -19,7 +19,7 @@ struct PlannerOptions {
   // The approximate mean number of buses that an automatic zone owns; at least 1. An island of at most this many buses
   // is one zone. Unused for zones that the network file defines.
   Index target_zone_size = 60;
-  // The approximate number of buses in an area of a cluster (cluster/areas.h); at least 1. It does not affect a plan.
+  // The approximate number of buses in an area of a cluster (cluster/areas.h); at least 1. Planner ignores it.
   Index target_area_size = 40'000;
 };
 
@@ -28,7 +28,9 @@ class Planner {
  public:
   // `loaded` is the validated network with the statuses of its file, before any topology change.
   // Throws InputError for invalid options.
-  explicit Planner(const Network& loaded, const PlannerOptions& options = {}, unsigned thread_count = 1);
+  // With `substation_areas` (BaseLayout::assign_areas), the plans are those of a cluster with these areas.
+  explicit Planner(const Network& loaded, const PlannerOptions& options = {}, unsigned thread_count = 1,
+                   const std::map<Id, Index>& substation_areas = {});
   Planner(Planner&&) noexcept;
   Planner& operator=(Planner&&) noexcept;
   ~Planner();

@@ -11,7 +11,8 @@
 namespace gridse::grid {
 namespace {
 
-// Covers the members and the order of visit_tables, and kRowsPerChunk. An optional member may be appended to a table.
+// Covers the members and the order of visit_tables, and kRowsPerChunk. A table, or an optional member of one, may be
+// appended.
 constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::size_t kRowsPerChunk = 1 << 16;
 
@@ -35,6 +36,11 @@ void visit_tables(MaybeConstModel& model, Visitor visit) {
         &BaseAssignment::is_pinned);
   visit("elements", model.elements, &Element::id, &Element::component, &Element::index);
   visit("sensor_streams", model.sensor_streams, std::identity());
+  visit("areas", model.layout.areas, std::identity());
+  using OuterVertex = PlanningModel::OuterVertex;
+  visit("outer_vertices", model.outer_vertices, &OuterVertex::vertex, &OuterVertex::supply_edge,
+        &OuterVertex::reference_source);
+  visit("source_ranks", model.source_ranks, std::identity());
 }
 
 template <typename Row, typename Rows, typename Member>
@@ -144,8 +150,7 @@ PlanningModel decode_planning_model(const std::function<std::string()>& read_chu
   PlanningModel model;
   int table_index = 0;
   visit_tables(model, [&]<typename Row>(std::string_view name, std::vector<Row>& rows, auto... members) {
-    check_stored_index("table index", table_index, header.row_counts().size());
-    const std::size_t row_count = header.row_counts(table_index++);
+    const std::size_t row_count = table_index < header.row_counts_size() ? header.row_counts(table_index++) : 0;
     rows.reserve(row_count);
     while (rows.size() < row_count) {
       auto chunk = parse_versioned_message<stored::TableChunk>(read_chunk(), kFormatVersion);
@@ -163,6 +168,21 @@ PlanningModel decode_planning_model(const std::function<std::string()>& read_chu
   apply_header(header, model);
   model.graph.index_elements();
   return model;
+}
+
+std::string encode_model_part(const PlanningModel& part) {
+  stored::ModelPart message;
+  message.set_format_version(kFormatVersion);
+  encode_planning_model(part, [&message](std::string chunk) { message.add_chunks(std::move(chunk)); });
+  return message.SerializeAsString();
+}
+
+PlanningModel decode_model_part(std::string_view bytes) {
+  auto message = parse_versioned_message<stored::ModelPart>(bytes, kFormatVersion);
+  return decode_planning_model([&message, index = 0]() mutable {
+    check_stored_index("chunk index", index, message.chunks_size());
+    return std::move(*message.mutable_chunks(index++));
+  });
 }
 
 }  // namespace gridse::grid

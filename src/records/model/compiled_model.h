@@ -6,15 +6,13 @@
 #include "cluster/cluster.h"
 #include "cluster/schema/store.pb.h"
 #include "grid/planning/planner.h"
-#include "grid/planning/planning_model.h"
+#include "records/model/model_parts.h"
 
 namespace gridse::protocol {
 
 // Increase it whenever a network file compiles to other plans, so that clusters compile their stored model again.
 inline constexpr std::uint32_t kCompilerVersion = 3;
 
-// The uncompressed size of each of Model.network_chunks except the last.
-inline constexpr std::size_t kNetworkChunkBytes = std::size_t{4} << 20;
 // The peak memory of parsing, compiling or planning a network, in multiples of the size of its file.
 inline constexpr double kNetworkMemoryFactor = 8;
 // A coordinator parses no larger network file, and a gateway only on request and if it has the memory.
@@ -25,8 +23,10 @@ struct CompiledModel {
   Model model;
   Directory directory;
   std::vector<std::string> network_chunks;
-  std::vector<std::string> planner_chunks;
-  std::vector<std::string> catalogs;  // by area
+  std::vector<std::string> element_chunks;
+  // Both by area.
+  std::vector<std::vector<std::string>> planner_chunks;
+  std::vector<std::string> catalogs;
 };
 
 struct InitialVersion {
@@ -46,11 +46,6 @@ std::vector<Blob> make_model_blobs(CompiledModel compiled, const StorePool& stor
 // Plans the model with the states of its file. The last blob is the LayoutIndex.
 InitialVersion plan_initial_version(CompiledModel compiled, const StorePool& stores);
 
-grid::PlanningModel decode_planner_chunks(std::span<const std::string_view> chunks);
-
 // Whether the network file of `model` exceeds kLoadableNetworkMib.
 bool is_too_large_to_load(const Model& model);
-// Returns the network file, given the contents of Model.network_chunks.
-std::string join_network_chunks(std::span<const std::string> chunks);
-
 }  // namespace gridse::protocol

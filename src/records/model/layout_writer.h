@@ -1,12 +1,12 @@
 #pragma once
 
-// Derives the blobs of one topology version from those of a stored version, one substation at a time. Its work is
-// proportional to the areas that change. In a network with several areas, the feeders of a substation form one group,
-// unless that would occupy a worker for too long.
+// Derives the blobs of one area's Layout from those of a stored one, one substation at a time. In a network with
+// several areas, the feeders of a substation form one group, unless that would occupy a worker for too long.
 
-#include "cluster/cluster.h"
-#include "grid/planning/incremental_planner.h"
-#include "records/layout_cache.h"
+#include <set>
+
+#include "blob_store/blob_client.h"
+#include "grid/planning/network_plan.h"
 #include "records/topology_record.h"
 
 namespace gridse::protocol {
@@ -23,26 +23,38 @@ struct LayoutOptions {
 // Feeder IDs by substation ID.
 using FeederGroups = std::map<Id, std::set<Id>>;
 
+struct StreamedFeeder {
+  grid::PlannedFeeder feeder;
+  // Those with a sensor in the feeder, ascending.
+  std::vector<Index> streams;
+};
+
+// Returns std::nullopt if the feeder owns no bus. Thread-safe.
+using FeederPlanner = std::function<std::optional<StreamedFeeder>(Id feeder_id)>;
+
+// By digest. It points into the layouts that were added.
+using StoredBlobs = std::unordered_map<std::string_view, const BlobReference*>;
+
+void add_stored_blobs(const BlobReference& reference, const Layout& layout, StoredBlobs& blobs);
+
+struct PlannedArea {
+  LayoutIndex::Entry entry;
+  AreaConditions conditions;
+  // Those that were not stored. Each expires no later than any that it refers to.
+  std::vector<Blob> blobs;
+};
+
 class LayoutWriter {
  public:
-  // Starts with the feeders of `stored`. It must outlive the writer.
-  LayoutWriter(const NetworkLayout& stored, LayoutOptions options);
+  // Starts with the feeders of `base`. `directory` and `stored` must outlive the writer.
+  LayoutWriter(const Directory& directory, Index area, const Layout& base, const StoredBlobs& stored,
+               LayoutOptions options);
 
-  // Starts a model without feeders. Blobs that `stored` has are still reused.
-  void replace_model(const Model& model, std::shared_ptr<const Directory> directory);
   // Plans these feeders again, and rebuilds their substations. A feeder without buses there is removed.
-  void update_feeders(const FeederGroups& groups, const grid::IncrementalPlanner& planner);
-  // In the area that expires first, replaces every blob that expires before `options.expiry_id`.
-  void renew_area(const grid::IncrementalPlanner& planner);
-
-  // Returns the blobs that `stored` lacks. Each expires no later than any that it refers to. The last is the
-  // LayoutIndex.
-  std::vector<Blob> finish_layout();
+  void update_feeders(const FeederGroups& groups, const FeederPlanner& plan_feeder);
+  PlannedArea finish_layout(AreaConditions conditions);
 
  private:
-  // By feeder ID.
-  using AreaFeeders = std::map<Id, std::pair<FeederLayout, FeederContents>>;
-
   struct EncodedFeeder {
     Id substation_id = 0;
     // Lacks its `plan`.
@@ -54,20 +66,21 @@ class LayoutWriter {
   // `feeders` has one entry per feeder ID.
   void update_substation(Id substation_id, const std::set<Id>& feeder_ids,
                          std::span<std::optional<EncodedFeeder>> feeders);
-  // Removes the substation's entries from `area`, and returns their members by feeder ID.
-  static std::map<Id, FeederContents::Member> extract_members(Id substation_id, AreaFeeders& area);
-  void index_stored_blobs(Index area);
-  AreaFeeders& get_changed_area(Index area);
-  void add_group(FeederContents contents, AreaFeeders& area);
+  // Removes the substation's entries from `feeders_`, and returns their members by feeder ID.
+  std::map<Id, FeederContents::Member> extract_members(Id substation_id);
+  void add_group(FeederContents contents);
   BlobReference add_blob(Blob blob, std::int64_t placement_key, SnapshotId expiry_id);
 
-  const NetworkLayout& stored_;
+  const Directory& directory_;
+  Index area_;
+  const StoredBlobs& stored_;
   LayoutOptions options_;
-  std::unordered_map<std::string_view, const BlobReference*> stored_references_;  // by digest
-  std::shared_ptr<const Directory> directory_;
-  LayoutIndex index_;
-  std::map<Index, AreaFeeders> changed_areas_;
+  // By feeder ID.
+  std::map<Id, std::pair<FeederLayout, FeederContents>> feeders_;
   std::vector<Blob> blobs_;
 };
+
+// The result expires no later than any layout of `index`.
+Blob make_index_blob(LayoutIndex index, const LayoutOptions& options);
 
 }  // namespace gridse::protocol

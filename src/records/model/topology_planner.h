@@ -1,31 +1,50 @@
 #pragma once
 
-// Holds the network at consecutive topology versions of one model, and turns any of them into plan and layout blobs.
-// Its methods run in compute tasks, one at a time.
+// Holds the statuses and taps of one model at consecutive topology versions, and derives the activation of the next
+// model from them. The areas plan each version themselves (area_planner.h). Its methods run in compute tasks, one at a
+// time.
 
 #include <deque>
 
-#include "grid/model_transition.h"
-#include "grid/planning/incremental_planner.h"
-#include "records/model/layout_writer.h"
+#include "records/model/area_planner.h"
 
 namespace gridse::protocol {
 
-// Returns the blobs that a planner is built from.
-std::vector<BlobReference> list_planner_blobs(const Model& model);
+// As by grid::find_changed_streams.
+using ChangedStreams = std::map<std::string, std::vector<Id>>;
+
+// Returns the sensor catalogs that only one of the two models has.
+std::vector<BlobReference> list_changed_catalogs(const Directory& previous, const Directory& next);
+// `contents` has those catalogs.
+ChangedStreams find_changed_streams(const Directory& previous, const Directory& next, const ModelContents& contents);
+
+// What the activation of a model needs besides its TopologyPlanner.
+struct ActivationSources {
+  // With all parts.
+  ModelParts parts;
+  ChangedStreams changed_streams;
+};
+
+// What a model takes over from the previous one.
+struct RetainedStates {
+  // A change from the states of its file.
+  grid::TopologyChange change;
+  SwitchStates switch_states;
+};
 
 class TopologyPlanner {
  public:
-  // `contents` are those of list_planner_blobs.
-  TopologyPlanner(Model model, std::span<const std::string_view> contents);
-  // `model_blobs` are those of make_model_blobs.
-  explicit TopologyPlanner(std::span<const Blob> model_blobs);
+  explicit TopologyPlanner(const ModelParts& parts)
+      : model_(parts.get_model()), directory_(parts.get_directory()), states_(parts.decode_elements()) {}
 
   [[nodiscard]] const Model& get_model() const { return model_; }
-  // Throws InputError for an invalid change. That does not depend on the states, so it may run during any other method.
-  void validate_update(std::string_view update_json) const { std::ignore = planner_.parse_change(update_json); }
+  [[nodiscard]] const std::shared_ptr<const Directory>& get_directory() const { return directory_; }
 
-  [[nodiscard]] bool has_element(Id id) const { return planner_.find_element(id).has_value(); }
+  // Throws InputError for an invalid change. That does not depend on the states, so it may run during any other method.
+  void validate_update(std::string_view update_json) const {
+    std::ignore = states_.get_table().parse_change(update_json);
+  }
+  [[nodiscard]] bool has_element(Id id) const { return states_.get_table().find_state(id).has_value(); }
 
   // `update_json` leads from the model's file to `version`. Here and below, an update may be empty.
   void set_first_version(TopologyVersion version, std::string_view update_json);
@@ -33,52 +52,40 @@ class TopologyPlanner {
   // Keeps at least the last version.
   void discard_versions_before(TopologyVersion version);
 
-  // Returns the blobs of the current feeders that `stored_layout` lacks. The last is the LayoutIndex.
-  [[nodiscard]] std::vector<Blob> plan_network(const NetworkLayout& stored_layout, const LayoutOptions& options) const;
-  // The same for `version`. `stored_layout` must be that of `stored_version`, which is not later. If the two versions
-  // are equal, it renews one area.
-  std::vector<Blob> plan_version(TopologyVersion version, TopologyVersion stored_version,
-                                 const NetworkLayout& stored_layout, const LayoutOptions& options);
-  // Sets the SwitchTable of the last version, which the activation of the next model inherits.
-  void set_switch_states(SwitchStates states) { switch_states_ = std::move(states); }
-  // The same as plan_network for this model with the states that it retains from the last version of `previous`,
-  // preceded by the ModelActivation. `restored_update_json` applies to the elements that `previous` lacks, and to the
-  // taps that no change after `restored_version` has set. That version must not precede the first one of `previous`.
-  std::vector<Blob> plan_activation(TopologyPlanner& previous, const ModelActivation& previous_activation,
-                                    const grid::Renumbering& renumbering, std::string_view restored_update_json,
-                                    TopologyVersion restored_version, const NetworkLayout& stored_layout,
-                                    const LayoutOptions& options);
-  // The same with `states`, a change from this model's file, instead of any state of `previous`.
-  std::vector<Blob> plan_activation_with_states(const TopologyPlanner& previous,
-                                                const ModelActivation& previous_activation,
-                                                const grid::TopologyChange& states, const NetworkLayout& stored_layout,
-                                                const LayoutOptions& options);
+  // Returns AreaConditions.states of each area, or none if `version` has been discarded.
+  std::vector<std::string> list_area_states(TopologyVersion version);
+
+  // Returns those from the last version of `previous`, whose SwitchTable has `switch_states`. `restored_update_json`
+  // applies to the elements that `previous` lacks, and to the taps that no change after `restored_version` has set.
+  // That version must not precede the first one of `previous`.
+  [[nodiscard]] RetainedStates compute_retained_states(TopologyPlanner& previous, SwitchStates switch_states,
+                                                       const grid::Renumbering& renumbering,
+                                                       std::string_view restored_update_json,
+                                                       TopologyVersion restored_version) const;
+  // Returns the ModelActivation of this model, and then the result of plan_network.
+  [[nodiscard]] std::vector<Blob> plan_activation(const ActivationSources& sources, const RetainedStates& retained,
+                                                  const ModelActivation& previous_activation,
+                                                  const NetworkLayout& stored_layout,
+                                                  const LayoutOptions& options) const;
+
   // Returns the blob for TopologyRecord.checkpoint of the last version.
   Blob make_checkpoint(const SwitchStates& switch_states, const std::vector<std::string>& stores);
 
  private:
   [[nodiscard]] TopologyVersion get_last_version() const { return first_version_ + std::ssize(steps_); }
-  // Sets the states of `planner_`, without updating its feeders.
+  [[nodiscard]] grid::TopologyChange parse_update(std::string_view update_json) const;
   void seek_version(TopologyVersion version);
-  // Returns the feeders whose plans may differ from those of `feeder_version_`.
-  std::vector<Id> update_feeders_to(TopologyVersion version);
-  void add_to_groups(std::span<const Id> feeder_ids, FeederGroups& groups) const;
-  // Omits the switches that have another value in `planner_`. Those that it lacks stay, for a rollback.
-  [[nodiscard]] SwitchStates inherit_switch_states(SwitchStates states) const;
-  [[nodiscard]] grid::StreamSensors list_stream_sensors() const;
 
   Model model_;
   std::shared_ptr<const Directory> directory_;
-  grid::IncrementalPlanner planner_;
+  grid::ElementStates states_;
   TopologyVersion first_version_ = 0;
-  // That of the states of `planner_`, and that of its feeders.
+  // That of `states_`.
   TopologyVersion state_version_ = 0;
-  TopologyVersion feeder_version_ = 0;
   // One between each two versions. It leads away from `state_version_`.
   std::deque<grid::TopologyChange> steps_;
   // By transformer ID: the last version that has set its tap_pos, even to the same position.
   std::map<Id, TopologyVersion> tap_change_versions_;
-  SwitchStates switch_states_;
 };
 
 }  // namespace gridse::protocol

@@ -9,6 +9,7 @@
 #include "records/calibration/kept_causes.h"
 #include "records/calibration/proposals.h"
 #include "records/calibration/selection.h"
+#include "records/model/model_parts.h"
 #include "records/topology_record.h"
 #include "results/shard_codec.h"
 #include "simulation/checks/physical_checks.h"
@@ -64,7 +65,7 @@ void check_borders(SnapshotId snapshot_id, const ExpectedEstimate& estimate) {
 
 void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
   const auto model = decode_record<protocol::Model>(blobs_.add_blob(record.model()));
-  for (const auto* chunks : {&model.network_chunks(), &model.planner_chunks()}) {
+  for (const auto* chunks : {&model.network_chunks(), &model.element_chunks()}) {
     std::ranges::for_each(*chunks, std::bind_front(&AcknowledgedBlobs::add_blob, &blobs_));
   }
   if (record.has_update_blob()) {
@@ -80,6 +81,7 @@ void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
   const auto directory = decode_record<protocol::Directory>(blobs_.add_blob(index.directory()));
   for (const protocol::Area& area : directory.areas()) {
     blobs_.add_blob(area.catalog());
+    std::ranges::for_each(area.planner_chunks(), std::bind_front(&AcknowledgedBlobs::add_blob, &blobs_));
   }
   add_layout(record.base_layout(), protocol::kNoExpiry);
   const protocol::CalibrationIndex calibration = read_calibration(record);
@@ -96,6 +98,9 @@ void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
       const grid::ElementIndex index(network_);
       grid::apply_topology_change(grid::parse_topology_change(sent.update_json, network_, index), index, network_);
     }
+  }
+  if (record.version() == record.model_version()) {
+    planner_ = grid::Planner(model_network_, planner_options_, 1, protocol::map_substation_areas(directory));
   }
   networks_[record.version()] = network_;
   const grid::NetworkPlan plan = planner_.replan_network(network_);
@@ -123,7 +128,7 @@ void EstimateChecker::add_layout(const protocol::BlobReference& layout, Snapshot
 // The operator switches only lines.
 void EstimateChecker::activate_model(const Model& model) {
   const grid::Network previous = std::exchange(network_, model.network);
-  planner_ = grid::Planner(network_, planner_options_);
+  model_network_ = model.network;
   for (grid::Line& line : network_.lines) {
     if (const auto match = std::ranges::find(previous.lines, line.id, &grid::Line::id); match != previous.lines.end()) {
       line.from_status = match->from_status;

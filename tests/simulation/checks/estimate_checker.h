@@ -51,6 +51,8 @@ class EstimateChecker {
   AcknowledgedBlobs& blobs_;
   grid::Network network_ = context_.models.front().network;
   grid::PlannerOptions planner_options_{.target_zone_size = context_.scenario.zone_size};
+  // With the states of its file.
+  grid::Network model_network_ = network_;
   grid::Planner planner_{network_, planner_options_};
   std::map<TopologyVersion, grid::Network> networks_;
   std::map<TopologyVersion, grid::NetworkPlan> plans_;

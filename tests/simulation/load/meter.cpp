@@ -12,6 +12,16 @@ std::string get_message_type(const google::protobuf::Message& message) {
   return body == fields.end() ? "empty" : std::string((*body)->name());
 }
 
+std::string describe_message(const protocol::Envelope& message) {
+  if (message.has_store()) {
+    return "store " + get_message_type(message.store());
+  }
+  if (message.range().has_result()) {
+    return message.range().result().has_certificate() ? "range certificate" : "range factor";
+  }
+  return message.has_range() ? "range " + get_message_type(message.range()) : get_message_type(message);
+}
+
 std::size_t count_written_bytes(const protocol::Transaction& transaction) {
   std::size_t byte_count = 0;
   for (const protocol::Operation& operation : transaction.on_success) {
@@ -59,9 +69,7 @@ LoadMeter::LoadMeter(protocol::Simulation& simulation) {
   protocol::FaultModel& model = simulation.get_fault_model();
   model.get_message_delays = [this](const std::string& sender, const std::string& receiver,
                                     const protocol::Envelope& message) {
-    add_message(sender, receiver,
-                message.has_store() ? "store " + get_message_type(message.store()) : get_message_type(message),
-                message.ByteSizeLong());
+    add_message(sender, receiver, describe_message(message), message.ByteSizeLong());
     return std::vector{protocol::Duration(1)};
   };
   model.get_transaction_delays = [this](const std::string& sender, const protocol::Transaction& transaction) {

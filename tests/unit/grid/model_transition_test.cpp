@@ -1,11 +1,16 @@
 #include "grid/model_transition.h"
 
 #include "grid/network_json.h"
-#include "grid/planning/incremental_planner.h"
+#include "grid/planning/element_states.h"
+#include "grid/planning/model_division.h"
 #include "unit/grid/sample_network.h"
 
 namespace gridse::grid {
 namespace {
+
+ElementStates make_states(const PlanningModel& model) {
+  return ElementStates(std::make_shared<ElementTable>(divide_model(model, 1, 1, [](Index, const PlanningModel&) {})));
+}
 
 Network make_changed_network(std::string_view update_json) {
   Network network = parse_network(kSampleNetwork);
@@ -35,24 +40,24 @@ TEST(ModelTransitionTest, RetainsNoStateThatTheNewModelCannotHold) {
 }
 
 TEST(ModelTransitionTest, CorrectedTapRangeKeepsThePositionOfTheFile) {
-  const auto create_planner = [](int position, int limit) {
+  const auto create_states = [](int position, int limit) {
     Network network = parse_network(kSampleNetwork);
     network.transformers.front().tap_pos = position;
     network.transformers.front().tap_min = -limit;
     network.transformers.front().tap_max = limit;
-    return IncrementalPlanner(make_planning_model(network, 60));
+    return make_states(make_planning_model(network, 60));
   };
-  IncrementalPlanner current = create_planner(7, 2);
-  EXPECT_THAT(create_planner(7, 9).compute_retained_states(current), testing::IsEmpty());
-  EXPECT_EQ(create_planner(0, 9).compute_retained_states(current).at(0).tap_pos, 7);
+  ElementStates current = create_states(7, 2);
+  EXPECT_THAT(create_states(7, 9).compute_retained_states(current), testing::IsEmpty());
+  EXPECT_EQ(create_states(0, 9).compute_retained_states(current).at(0).tap_pos, 7);
 
   // A stored change must be valid, so it cannot have the file's position.
-  current.apply_change(current.parse_change(R"({"transformer":[{"id":13,"from_status":0}]})"));
-  for (const auto& change : {current.get_cumulative_change(), create_planner(7, 2).compute_retained_states(current)}) {
-    EXPECT_EQ(current.parse_change(format_topology_change(change)).at(0).tap_pos, std::nullopt);
+  current.apply_change(current.get_table().parse_change(R"({"transformer":[{"id":13,"from_status":0}]})"));
+  for (const auto& change : {current.get_cumulative_change(), create_states(7, 2).compute_retained_states(current)}) {
+    EXPECT_EQ(current.get_table().parse_change(format_topology_change(change)).at(0).tap_pos, std::nullopt);
   }
-  current.apply_change(current.parse_change(R"({"transformer":[{"id":13,"tap_pos":2}]})"));
-  EXPECT_EQ(create_planner(7, 9).compute_retained_states(current).at(0).tap_pos, 2);
+  current.apply_change(current.get_table().parse_change(R"({"transformer":[{"id":13,"tap_pos":2}]})"));
+  EXPECT_EQ(create_states(7, 9).compute_retained_states(current).at(0).tap_pos, 2);
 }
 
 TEST(ModelTransitionTest, UpgradeRetainsNoTapThatTheCompiledModelHasClamped) {
@@ -65,9 +70,9 @@ TEST(ModelTransitionTest, UpgradeRetainsNoTapThatTheCompiledModelHasClamped) {
   }
   std::vector<std::string> chunks;
   encode_planning_model(released_model, [&](std::string chunk) { chunks.push_back(std::move(chunk)); });
-  const IncrementalPlanner previous(decode_planning_model([next = chunks.begin()]() mutable { return *next++; }));
-  EXPECT_THAT(IncrementalPlanner(make_planning_model(network, 60)).compute_retained_states(previous),
-              testing::IsEmpty());
+  const ElementStates previous =
+      make_states(decode_planning_model([next = chunks.begin()]() mutable { return *next++; }));
+  EXPECT_THAT(make_states(make_planning_model(network, 60)).compute_retained_states(previous), testing::IsEmpty());
 }
 
 TEST(ModelTransitionTest, FindsReorderedStreamsAndMovedSensors) {

@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "cluster/record_codec.h"
 #include "grid/network_json.h"
 #include "records/model/compiled_model.h"
 #include "records/model/topology_planner.h"
@@ -18,8 +17,8 @@ TopologyPlanner create_planner(int tap_limit) {
       {.id = 4, .from_node = 1, .to_node = 2, .u1 = 20e3, .u2 = 400, .sn = 1e6, .uk = 0.04, .pk = 1e3});
   network.transformers[0].tap_max = tap_limit;
   network.transformers[0].tap_size = 100;
-  return TopologyPlanner(
-      make_model_blobs(compile_model(grid::format_network(network), {}), describe_test_cluster().get_store_pool(), {}));
+  return TopologyPlanner(ModelParts::from_blobs(make_model_blobs(compile_model(grid::format_network(network), {}),
+                                                                 describe_test_cluster().get_store_pool(), {})));
 }
 
 std::string format_tap_change(int position) {
@@ -34,10 +33,9 @@ TEST(RestoredTapsTest, ChangeWhileTheModelLoadsOverridesTheRestoredPosition) {
     TopologyPlanner previous = create_planner(2);
     previous.set_first_version(1, "");
     previous.add_next_version(update_json);
-    const std::vector<Blob> blobs = create_planner(9).plan_activation(
-        previous, {}, {}, format_tap_change(7), 1, {}, {.stores = describe_test_cluster().get_store_pool()});
-    EXPECT_THAT(decode_record<ModelActivation>(blobs.front().content()).update_json(),
-                testing::MatchesRegex(expected_pattern));
+    const grid::TopologyChange change =
+        create_planner(9).compute_retained_states(previous, {}, {}, format_tap_change(7), 1).change;
+    EXPECT_THAT(change.empty() ? "" : grid::format_topology_change(change), testing::MatchesRegex(expected_pattern));
   }
 }
 

@@ -6,7 +6,9 @@
 #include <ranges>
 #include <set>
 
+#include "grid/planning/element_states.h"
 #include "grid/planning/incremental_planner.h"
+#include "grid/planning/model_division.h"
 #include "grid/planning/plan_codec.h"
 #include "grid/planning/planner.h"
 #include "unit/grid/planning/test_networks.h"
@@ -292,8 +294,8 @@ TEST(PlanPropertiesTest, ReplanningTheAffectedFeedersEqualsPlanningFromScratch) 
       std::set<Id> switched_ids;
       std::generate_n(std::inserter(switched_ids, switched_ids.end()), 1 + (step % 3),
                       [&] { return random.switch_random_element(); });
-      const auto effect = incremental_planner.apply_change(describe_states(random.network, switched_ids));
-      replan_feeders(incremental_planner, effect.feeder_ids, plan);
+      incremental_planner.apply_change(describe_states(random.network, switched_ids));
+      replan_feeders(incremental_planner, incremental_planner.update_feeders(), plan);
       const auto expected = hash_feeder_plans(plan_from_scratch(model, random.network));
       ASSERT_EQ(hash_feeder_plans(plan), expected);
       ASSERT_EQ(hash_feeder_plans(planner.replan_network(random.network)), expected);
@@ -305,24 +307,91 @@ TEST(PlanPropertiesTest, CumulativeChangeRestoresTheStatesAndInversesUndoThem) {
   check_random_networks([](RandomNetwork& random, const PlannerOptions& options) {
     const PlanningModel model = make_planning_model(random.network, options.target_zone_size);
     const std::vector<Shunt> shunts = random.network.shunts;
-    IncrementalPlanner planner(model);
+    ElementStates states(std::make_shared<ElementTable>(divide_model(model, 1, 1, [](Index, const PlanningModel&) {})));
     std::deque<TopologyChange> inverses;
-    while (inverses.size() < 20 || planner.get_cumulative_change().empty()) {
+    while (inverses.size() < 20 || states.get_cumulative_change().empty()) {
       const Id id = random.switch_random_element();
       random.network.shunts = shunts;  // A live change cannot set an admittance.
-      inverses.push_front(planner.apply_change(describe_states(random.network, {id})).inverse);
+      inverses.push_front(states.apply_change(describe_states(random.network, {id})));
     }
     IncrementalPlanner restored(model);
-    restored.apply_change(restored.parse_change(format_topology_change(planner.get_cumulative_change())));
+    restored.apply_change(states.get_table().parse_change(format_topology_change(states.get_cumulative_change())));
+    restored.update_feeders();
     NetworkPlan plan;
     replan_feeders(restored, restored.list_feeder_ids(), plan);
     EXPECT_EQ(hash_feeder_plans(plan), hash_feeder_plans(plan_from_scratch(model, random.network)));
 
     for (const TopologyChange& inverse : inverses) {
-      planner.apply_change(inverse);
+      states.apply_change(inverse);
     }
-    EXPECT_THAT(planner.get_cumulative_change(), testing::IsEmpty());
+    EXPECT_THAT(states.get_cumulative_change(), testing::IsEmpty());
   });
+}
+
+// Plans a network as a cluster does: each area from its own part, and first under the previous supply of its ties.
+class DividedPlanner {
+ public:
+  DividedPlanner(const PlanningModel& model, Index area_count)
+      : planners_(area_count),
+        supplies_(area_count),
+        states_(std::make_shared<ElementTable>(
+            divide_model(model, area_count, 1, [this](Index area, const PlanningModel& part) {
+              planners_[area] = std::make_unique<IncrementalPlanner>(decode_model_part(encode_model_part(part)));
+              replan_feeders(*planners_[area], planners_[area]->list_feeder_ids(), plan_);
+            }).encode_table())) {}
+
+  const NetworkPlan& replan_network(const TopologyChange& change) {
+    states_.apply_change(change);
+    std::vector<TieConnectivity> connectivities;
+    for (Index area = 0; area < planners_.size(); ++area) {
+      planners_[area]->replace_states(decode_states(states_.encode_area_states(area)));
+      replan_feeders(*planners_[area], planners_[area]->update_feeders(), plan_);
+      connectivities.push_back(decode_connectivity(encode_connectivity(planners_[area]->describe_ties())));
+    }
+    supplies_ = resolve_tie_supplies(connectivities);
+    for (Index area = 0; area < planners_.size(); ++area) {
+      planners_[area]->set_supply(decode_supply(encode_supply(supplies_[area])));
+      replan_feeders(*planners_[area], planners_[area]->update_feeders(), plan_);
+    }
+    return plan_;
+  }
+
+  [[nodiscard]] bool has_outer_reference() const {
+    return std::ranges::any_of(supplies_, [](const TieSupply& supply) { return !supply.reference_ids.empty(); });
+  }
+
+ private:
+  std::vector<std::unique_ptr<IncrementalPlanner>> planners_;
+  std::vector<TieSupply> supplies_;
+  NetworkPlan plan_;
+  ElementStates states_;
+};
+
+TEST(PlanPropertiesTest, PartsOfTheAreasHaveThePlansOfTheWholeModel) {
+  constexpr Index kAreaCount = 3;
+  int outer_reference_count = 0;
+  check_random_networks([&](RandomNetwork& random, const PlannerOptions& options) {
+    PlanningModel model = make_planning_model(random.network, options.target_zone_size);
+    std::map<Id, Index> areas;
+    for (const BaseAssignment& vertex : model.layout.vertices) {
+      areas.try_emplace(vertex.feeder.substation_id, areas.size() % kAreaCount);
+    }
+    model.layout.assign_areas(areas);
+    DividedPlanner divided(model, kAreaCount);
+    Planner whole(random.network, options, 1, areas);
+    const std::vector<Shunt> shunts = random.network.shunts;
+    for (int step = 0; step < 24; ++step) {
+      std::set<Id> switched_ids;
+      std::generate_n(std::inserter(switched_ids, switched_ids.end()), step % 4,
+                      [&] { return random.switch_random_element(); });
+      random.network.shunts = shunts;  // A live change cannot set an admittance.
+      const auto expected = hash_feeder_plans(plan_from_scratch(model, random.network));
+      ASSERT_EQ(hash_feeder_plans(divided.replan_network(describe_states(random.network, switched_ids))), expected);
+      ASSERT_EQ(hash_feeder_plans(whole.replan_network(random.network)), expected);
+      outer_reference_count += divided.has_outer_reference() ? 1 : 0;
+    }
+  });
+  EXPECT_GT(outer_reference_count, 100);
 }
 
 void expect_equal_except_sensors(const NetworkPlan& actual, const NetworkPlan& complete,

@@ -1,0 +1,62 @@
+#pragma once
+
+// The component of every element of a model, its state in the model's file, and the areas whose plans depend on it.
+// That is all that validating and recording a topology change needs. An element takes one byte, and a run of
+// consecutive IDs with the same areas twelve.
+
+#include <span>
+
+#include "grid/planning/planning_model.h"
+
+namespace gridse::grid {
+
+class ElementTable {
+ public:
+  // `area_elements` has the ascending IDs of the elements in each area's part.
+  ElementTable(const PlanningModel& model, std::span<const std::vector<Id>> area_elements);
+  // Takes the result of encode_table. Throws InputError for malformed bytes or a newer format version.
+  explicit ElementTable(std::string_view bytes);
+
+  [[nodiscard]] std::string encode_table() const;
+
+  // Returns all statuses and the tap position in the file. The state of a node has only its ID and component.
+  [[nodiscard]] std::optional<ElementChange> find_state(Id id) const;
+  // Passes that of every element, ascending by ID.
+  void visit_states(const std::function<void(const ElementChange&)>& visit) const;
+  // Requires an element other than a node. Ascending.
+  [[nodiscard]] std::span<const Index> list_areas(Id id) const;
+  // Throws InputError like parse_topology_change.
+  [[nodiscard]] TopologyChange parse_change(std::string_view json) const;
+  // Returns `state` without a tap position outside the element's range. Only a model's file can set such a position.
+  [[nodiscard]] ElementChange remove_invalid_tap(ElementChange state) const;
+
+ private:
+  // Consecutive IDs. It ends at the first row of the next.
+  struct Segment {
+    Id first_id = 0;
+    Index first_row = 0;
+    Index area_set = 0;
+  };
+
+  struct Tap {
+    Id id = 0;
+    int position = 0;
+    Index range = 0;  // index into `ranges_`
+  };
+
+  template <typename MaybeConstTable>
+  static void map_columns(MaybeConstTable& table, auto& message);
+  [[nodiscard]] std::optional<std::pair<const Segment*, Index>> find_row(Id id) const;
+  [[nodiscard]] ElementChange decode_row(Id id, Index row) const;
+  [[nodiscard]] const Tap& get_tap(Id id) const;
+
+  // Ascending by ID: the component in the low bits, and one bit per status.
+  std::string rows_;
+  std::vector<Segment> segments_;
+  std::vector<std::vector<Index>> area_sets_;
+  // Ascending by ID.
+  std::vector<Tap> taps_;
+  std::vector<TapRange> ranges_;
+};
+
+}  // namespace gridse::grid
