@@ -69,6 +69,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [The commit](commit-design.md)
 - [When to stop waiting](cutoffs.md)
 - [Waiting for a stream that may be dead](silent-streams.md)
+- [Attempts that run ahead of a cutoff](speculative-attempts.md)
 - [Twins that always run, or hedging after a delay](twins-or-hedging.md)
 - [Which hedges and feedback rules to keep](timing-mechanisms.md)
 - [What a failed worker costs](worker-failure.md)

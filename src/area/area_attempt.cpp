@@ -118,8 +118,8 @@ void AreaAttempt::send_corrections(const Solution& solution, SolveState& solve) 
     feeder_ids.push_back(feeder_id);
   }
   solve.corrections = std::make_unique<CorrectionSender>(
-      host.environment, host.last_message_times, host.hedge_delay, feeder_ids, std::move(batch),
-      host.cluster.round_trip, [this, feeder_ids](std::size_t index) { return list_workers(feeder_ids[index]); });
+      host.environment, feeder_ids, std::move(batch),
+      [this, feeder_ids](std::size_t index) { return list_workers(feeder_ids[index]); });
   solve.start_time_ms = host.get_time_ms();
   newest_solve_ = &solve;
 }
@@ -171,22 +171,25 @@ FactorSelection AreaAttempt::take_overdue_factors(std::int64_t cutoff_ms) {
   return has_timed_out_ ? FactorSelection(pending.begin(), pending.end()) : FactorSelection();
 }
 
-std::optional<Draft> AreaAttempt::collect_results(const Solution& solution) {
+std::optional<Draft> AreaAttempt::collect_results(const Solution& solution, bool is_speculative) {
   SolveState& solve = solves_[solution.solve_digest];
   if (!solve.corrections) {
     send_corrections(solution, solve);
   }
+  const RoundContext& round = get_round();
+  if (!is_speculative) {
+    solve.corrections->start_hedge(round.host.last_message_times, round.host.hedge_delay,
+                                   round.host.cluster.round_trip);
+  }
   if (solve.shards.size() < factors_.size()) {
     return std::nullopt;
   }
-  const RoundContext& round = get_round();
   Draft draft;
   if (const std::optional<Id> bus_id = solve.border_check.get_mismatched_bus_id()) {
     draft.certificate.mutable_border()->set_mismatched_bus_id(*bus_id);
     return draft;
   }
-  if (!add_streams(*draft.certificate.mutable_manifest()) ||
-      !round.add_area_manifest(round.range.first, *inputs_.layout, build_manifest(solve), draft)) {
+  if (!round.add_area_manifest(round.range.first, *inputs_.layout, build_manifest(solve), draft)) {
     return std::nullopt;
   }
   if (!round.is_root()) {

@@ -71,15 +71,14 @@ class AreaAttempt final : public Attempt {
   };
 
   std::optional<ChildFactors> collect_factors(const std::vector<Id>& stale_bus_ids) override;
-  std::optional<Draft> collect_results(const Solution& solution) override;
+  std::optional<Draft> collect_results(const Solution& solution, bool is_speculative) override;
+  bool add_streams(Manifest& manifest) const override;
   [[nodiscard]] std::string describe_missing_results() const override;
 
   void send_corrections(const Solution& solution, SolveState& solve);
   // Those that hold the pass come first, and among equals the primary.
   [[nodiscard]] std::vector<std::string> list_workers(Id feeder_id) const;
   [[nodiscard]] AreaManifest build_manifest(const SolveState& solve) const;
-  // Returns false while that must wait for the previous estimate.
-  bool add_streams(Manifest& manifest) const;
 
   const AreaInputs& inputs_;
   FactorSelection factors_;

@@ -36,7 +36,7 @@ void AreaRound::add_factor(const std::string& worker, const FactorReport& report
 }
 
 void AreaRound::add_shard(const ShardReport& report) {
-  for (AreaAttempt& attempt : attempts_) {
+  for (AreaAttempt& attempt : list_running_attempts()) {
     if (attempt.add_shard(report)) {
       round_.record_progress();
       round_.schedule_advance();
@@ -66,9 +66,10 @@ bool AreaRound::has_unfinished_child() const {
 bool AreaRound::adopt_topology() {
   const PlannedTopology& topology = round_.topology;
   attempts_.clear();
+  speculative_attempts_.clear();
   shedding_.reset();
   admitted_feeders_.clear();
-  has_passed_input_cutoff_ = has_outer_conflict_ = false;
+  has_passed_input_cutoff_ = are_notices_overdue_ = has_outer_conflict_ = is_speculating_ = false;
   inputs_.layout =
       topology.index ? round_.host.view.get_layouts().find_area(*topology.index, round_.range.first) : nullptr;
   if (inputs_.layout) {
@@ -87,6 +88,8 @@ void AreaRound::advance_selection() {
   if (attempts_.empty() ? are_all_feeders_settled() || round_.check_time_reached(round_.get_factor_cutoff_time_ms())
                         : check_next_attempt_due()) {
     start_attempt();
+  } else if (attempts_.empty() && speculative_attempts_.empty()) {
+    advance_speculation();
   }
 }
 
@@ -142,10 +145,16 @@ void AreaRound::send_due_requests() {
     unconfirmed_areas_ = find_areas_with_absent_frames();
     round_.record_activity(round_.get_resend_interval());  // The wait must not count toward the passes that start now.
     request_factors(is_pass_due);
+  }
+  // By then a gateway has decoded and announced a frame that reached it at the cutoff.
+  if (has_passed_input_cutoff_ && !are_notices_overdue_ &&
+      round_.check_time_reached(round_.snapshot_id +
+                                (round_.host.get_cutoffs().inputs + (round_.get_resend_interval() / 6)).count())) {
+    are_notices_overdue_ = true;
     query_registries();
   }
   while (round_.check_time_reached(round_.resend_time_ms)) {
-    std::ranges::for_each(attempts_, &AreaAttempt::resend_corrections);
+    std::ranges::for_each(list_running_attempts(), &AreaAttempt::resend_corrections);
     request_factors(is_pass_due);
     query_registries();
     round_.resend_time_ms = round_.host.get_time_ms() + round_.get_resend_interval().count();
@@ -154,7 +163,7 @@ void AreaRound::send_due_requests() {
 }
 
 void AreaRound::query_registries() {
-  if (has_passed_input_cutoff_ && !unconfirmed_areas_.empty()) {
+  if (are_notices_overdue_ && !unconfirmed_areas_.empty()) {
     Envelope message;
     message.mutable_frame_query()->set_snapshot_id(round_.snapshot_id);
     message.mutable_frame_query()->set_model_version(round_.topology.model_version);
@@ -192,7 +201,8 @@ void AreaRound::request_factors(const FeederPredicate& is_selected) {
     FactorRequest::Entry entry;
     *entry.mutable_feeder() = *feeder;
     for (const Index stream : feeder->streams()) {
-      if (has_passed_input_cutoff_ || inputs_.silent_streams.contains(stream)) {
+      if (has_passed_input_cutoff_ || inputs_.silent_streams.contains(stream) ||
+          (is_speculating_ && !inputs_.slots.has_frame(stream))) {
         entry.add_optional_streams(stream);
       }
       for (const std::string& gateway : inputs_.slots.get_gateways(stream)) {
@@ -261,15 +271,59 @@ bool AreaRound::exclude_unwritable_factors() {
   return has_excluded;
 }
 
-void AreaRound::start_attempt() {
+FactorSelection AreaRound::select_factors() const {
   FactorSelection selection;
   for (const FeederLayout* feeder : admitted_feeders_) {
     if (std::shared_ptr<const Factor> factor = inputs_.slots.select_factor(*feeder)) {
       selection[feeder->feeder_id()] = std::move(factor);
     }
   }
+  return selection;
+}
+
+void AreaRound::start_attempt() {
+  FactorSelection selection = select_factors();
   if (RangeOffer offer = describe_selection(round_, selection); offer.has_frames() || !round_.is_root()) {
-    select_attempt(attempts_, std::move(offer), inputs_, std::move(selection));
+    select_attempt(attempts_, speculative_attempts_, std::move(offer), inputs_, std::move(selection));
+  }
+}
+
+// A frame or a switch that arrives later wastes a downward pass and its shards, and an overloaded cluster has no time
+// for that.
+bool AreaRound::check_speculation_due() {
+  const std::int64_t margin_ms = (round_.get_resend_interval() / 2).count();
+  if (round_.host.view.get_load_shedding().is_overloaded() ||
+      !round_.check_time_reached(std::max(round_.snapshot_id + round_.host.cluster.cutoffs.get_freeze_cutoff().count(),
+                                          last_frame_time_ms_ + margin_ms))) {
+    return false;
+  }
+  Duration peak_delay{0};
+  for (const FeederLayout* feeder : admitted_feeders_) {
+    for (const Index stream : feeder->streams()) {
+      if (!inputs_.slots.has_frame(stream) && !inputs_.silent_streams.contains(stream)) {
+        peak_delay = std::max(peak_delay, round_.host.streams.get_peak_delay(round_.topology, stream));
+      }
+    }
+  }
+  return round_.check_time_reached(round_.snapshot_id + (peak_delay * 3 / 2).count() + margin_ms);
+}
+
+void AreaRound::advance_speculation() {
+  if (!is_speculating_) {
+    is_speculating_ = check_speculation_due();
+    if (!is_speculating_) {
+      return;
+    }
+    round_.record_activity(round_.get_resend_interval());
+    request_factors([this](const FeederLayout& feeder) { return !inputs_.slots.select_factor(feeder); });
+  }
+  if (has_unfinished_child()) {
+    return;
+  }
+  FactorSelection selection = select_factors();
+  if (RangeOffer offer = describe_selection(round_, selection); offer.has_frames() || !round_.is_root()) {
+    speculative_attempts_.emplace_back(round_, std::move(offer), inputs_, std::move(selection));
+    round_.record_progress();
   }
 }
 

@@ -7,6 +7,8 @@
 // worker that lacks inputs must not win against one that has them. So an incomplete factor is used at the factor
 // cutoff, or earlier if frames have ended after the input cutoff, a majority of the frame registries has answered, and
 // it has every announced frame.
+//
+// Once every awaited stream is later than it has recently been, the passes and a speculative attempt run without them.
 
 #include "area/area_attempt.h"
 #include "area/range_round.h"
@@ -31,8 +33,12 @@ class AreaRound final : public RangeRound {
 
   bool adopt_topology() override;
   void advance_selection() override;
+  [[nodiscard]] Attempt* find_speculative_attempt() override {
+    return speculative_attempts_.empty() ? nullptr : &speculative_attempts_.front();
+  }
   void add_eligible_frames(const FrameList& frames) override;
 
+  std::list<AreaAttempt>& list_running_attempts() { return attempts_.empty() ? speculative_attempts_ : attempts_; }
   void update_expectations();
   void send_due_requests();
   void query_registries();
@@ -44,10 +50,17 @@ class AreaRound final : public RangeRound {
   bool check_next_attempt_due();
   bool exclude_overdue_factors();
   bool exclude_unwritable_factors();
+  [[nodiscard]] FactorSelection select_factors() const;
   void start_attempt();
+  bool check_speculation_due();
+  void advance_speculation();
 
   AreaInputs inputs_;
   std::list<AreaAttempt> attempts_;
+  // At most one, and none after the first attempt.
+  std::list<AreaAttempt> speculative_attempts_;
+  // The passes no longer wait for the streams without a frame.
+  bool is_speculating_ = false;
   std::set<std::string> answering_registries_;
   // Empty until the next member and those of `inputs_` are valid for the topology.
   std::optional<LoadShedding> shedding_;
@@ -55,6 +68,7 @@ class AreaRound final : public RangeRound {
   // The index into `admitted_feeders_` at which the last search for an unsettled feeder stopped.
   std::size_t unsettled_index_ = 0;
   bool has_passed_input_cutoff_ = false;
+  bool are_notices_overdue_ = false;
   // Those whose streams lacked a frame at the input cutoff, until a majority of their registries has answered.
   std::set<Index> unconfirmed_areas_;
   bool have_frames_ended_ = false;

@@ -27,6 +27,7 @@ std::optional<RangeResult> Attempt::serve_request(const RangeRequest& request) {
     return result;
   }
   Descent& descent = descents_[request.solve_digest()];
+  descent.is_confirmed |= !request.is_speculative();
   if (!descent.is_expanding) {
     start_expansion(request, stale_bus_ids, descent);
   }
@@ -41,7 +42,7 @@ std::optional<RangeResult> Attempt::serve_request(const RangeRequest& request) {
                                   }));
     }
   }
-  if (!descent.is_durable) {
+  if (!descent.is_durable || !descent.has_streams) {
     return std::nullopt;
   }
   *result.mutable_certificate() = descent.draft.value().certificate;
@@ -76,7 +77,8 @@ std::shared_ptr<const Attempt::Reduced> Attempt::find_or_start_reduction(const s
 void Attempt::start_expansion(const RangeRequest& request, const std::vector<Id>& stale_bus_ids, Descent& descent) {
   Solution solution{request.solve_digest(), stale_bus_ids};
   if (!offer_.has_factor()) {
-    descent = {.is_expanding = true, .solution = std::move(solution)};
+    descent.is_expanding = true;
+    descent.solution = std::move(solution);
     return;
   }
   const std::shared_ptr<const Reduced> reduced = find_or_start_reduction(stale_bus_ids);
@@ -98,11 +100,14 @@ void Attempt::start_expansion(const RangeRequest& request, const std::vector<Id>
 }
 
 bool Attempt::advance_descent(Descent& descent) {
-  if (!descent.solution || descent.draft) {
-    return false;
+  const bool has_draft = descent.draft.has_value();
+  if (descent.solution && !has_draft) {
+    descent.draft = collect_results(*descent.solution, !descent.is_confirmed);
   }
-  descent.draft = collect_results(*descent.solution);
-  if (descent.draft) {
+  if (descent.draft && descent.is_confirmed && !descent.has_streams) {
+    descent.has_streams = add_streams(*descent.draft->certificate.mutable_manifest());
+  }
+  if (descent.draft && !has_draft) {
     descent.draft->solve_digest = descent.solution->solve_digest;
     const RangeCertificate& certificate = descent.draft->certificate;
     check_invariant(certificate.border().has_mismatched_bus_id() ||
@@ -110,14 +115,18 @@ bool Attempt::advance_descent(Descent& descent) {
                     "the {} areas from {} have {} manifests", round_.range.count, round_.range.first,
                     certificate.manifest().areas_size());
   }
-  return descent.draft.has_value();
+  return descent.draft && !has_draft;
 }
 
-void Attempt::advance_solve() {
-  if (descents_.empty()) {
-    statistics_.set_factors_ms(round_.get_elapsed_ms());
-  }
+void Attempt::advance_solve(bool is_speculative) {
   Descent& descent = descents_[Digest()];
+  was_speculative_ |= is_speculative;
+  // The stages that have ended before the confirmation delayed nothing.
+  if (!is_speculative && !std::exchange(descent.is_confirmed, true)) {
+    statistics_.set_factors_ms(round_.get_elapsed_ms());
+    statistics_.set_solve_ms(statistics_.factors_ms());
+    statistics_.set_shards_ms(statistics_.factors_ms());
+  }
   advance_descent(descent);
   if (descent.is_expanding) {
     return;
@@ -157,7 +166,7 @@ const Draft* Attempt::find_draft() const {
     return nullptr;
   }
   const std::optional<Draft>& draft = descent->second.draft;
-  return draft ? &*draft : nullptr;
+  return draft && descent->second.has_streams ? &*draft : nullptr;
 }
 
 SkipReason Attempt::describe_failure() const {

@@ -2,6 +2,8 @@
 
 // One fixed selection of a range's children, and the arithmetic on it. Below the root it reduces their factors and
 // expands the parent's corrections. At the root it solves. A subclass exchanges factors and results with the children.
+//
+// A speculative solve writes its shards and the areas' manifests, but has no certificate until it is confirmed.
 
 #include "area/round_context.h"
 
@@ -39,7 +41,9 @@ class Attempt {
   std::optional<RangeResult> serve_request(const RangeRequest& request);
 
   // The remaining methods are for the root. This one starts or continues the solve.
-  void advance_solve();
+  void advance_solve(bool is_speculative);
+  // Whether the solve began as a speculative one, so that the statistics omit a part of its work.
+  [[nodiscard]] bool was_speculative() const { return was_speculative_; }
   // Returns nullptr until every shard, and every manifest that another range writes, is durable.
   [[nodiscard]] const Draft* find_draft() const;
   // Whether a compute task of the solve is running.
@@ -51,7 +55,9 @@ class Attempt {
  protected:
   // Both are called until they return a value, and request what is missing.
   virtual std::optional<ChildFactors> collect_factors(const std::vector<Id>& stale_bus_ids) = 0;
-  virtual std::optional<Draft> collect_results(const Solution& solution) = 0;
+  virtual std::optional<Draft> collect_results(const Solution& solution, bool is_speculative) = 0;
+  // Adds what can change until the solve is confirmed. Returns false while that must wait for the previous estimate.
+  virtual bool add_streams(Manifest& /*manifest*/) const { return true; }
   // Such as "2 of 5 feeders", of the root's solve. Empty if no result is missing.
   [[nodiscard]] virtual std::string describe_missing_results() const = 0;
 
@@ -67,9 +73,11 @@ class Attempt {
   };
 
   struct Descent {
+    bool is_confirmed = false;
     bool is_expanding = false;
     std::optional<Solution> solution;
     std::optional<Draft> draft;
+    bool has_streams = false;
     bool is_durable = false;
   };
 
@@ -87,6 +95,7 @@ class Attempt {
   // By solve digest. The root has one, under an empty key.
   std::map<Digest, Descent> descents_;
   bool is_solving_ = false;
+  bool was_speculative_ = false;
   std::optional<std::string> solve_refusal_;
   PublicationStatistics statistics_;
 };

@@ -89,7 +89,7 @@ void ChildLink::send_request(const RangeRequest& request) const {
 
 const ChildLink::Answer* ChildLink::find_or_request(const RangeRequest& request) {
   const auto [entry, is_new] = requests_.try_emplace(compute_request_digest(request));
-  if (is_new) {
+  if (is_new || (!entry->second.answer && entry->second.request.is_speculative() && !request.is_speculative())) {
     entry->second = {request, round_.host.get_time_ms(), round_.host.get_time_ms()};
     send_request(request);
   }
@@ -101,7 +101,7 @@ const ChildLink::Answer* ChildLink::find_or_request(const RangeRequest& request)
 void ChildLink::send_due_requests(const Fingerprints& eligible_frames) {
   const std::int64_t interval_ms = round_.get_resend_interval().count();
   for (auto& [digest, sent] : requests_) {
-    if (!sent.answer && round_.check_time_reached(sent.last_time_ms + interval_ms)) {
+    if (sent.awaits_answer() && round_.check_time_reached(sent.last_time_ms + interval_ms)) {
       sent.last_time_ms = round_.host.get_time_ms();
       send_request(sent.request);
     }
@@ -135,6 +135,16 @@ std::vector<const RangeOffer*> ChildLink::list_current_offers() const {
   return offers;
 }
 
+std::vector<const RangeOffer*> ChildLink::list_speculative_offers() const {
+  std::vector<const RangeOffer*> offers;
+  for (const auto& [name, state] : hosts_) {
+    if (state.topology_version == round_.topology.version && state.report.has_speculative_offer()) {
+      offers.push_back(&state.report.speculative_offer());
+    }
+  }
+  return offers;
+}
+
 const OfferStatus* ChildLink::find_status(const Digest& offer_digest) const {
   const auto get_sort_key = [](const OfferStatus& status) {
     return std::tuple(get_gaps(status), status.is_better_known(), -status.confirmation());
@@ -154,7 +164,7 @@ const OfferStatus* ChildLink::find_status(const Digest& offer_digest) const {
 bool ChildLink::is_overdue(const Digest& offer_digest) const {
   return std::ranges::any_of(requests_, [&](const auto& entry) {
     const SentRequest& sent = entry.second;
-    return !sent.answer && sent.request.offer_digest() == offer_digest &&
+    return sent.awaits_answer() && sent.request.offer_digest() == offer_digest &&
            Duration(round_.host.get_time_ms() - sent.first_time_ms) >= round_.get_resend_interval();
   });
 }

@@ -22,13 +22,16 @@ class ChildLink {
   // After a change of the topology.
   void clear_requests();
 
-  // Sends the request to all hosts at the first call. Returns nullptr until one has answered.
+  // Sends the request to all hosts at the first call, and when it is no longer speculative. Returns nullptr until one
+  // has answered.
   const Answer* find_or_request(const RangeRequest& request);
   // Repeats the unanswered requests, and asks silent hosts, or those that use another frame, for their reports.
   void send_due_requests(const Fingerprints& eligible_frames);
 
   // Of the round's topology version: the last offer of each host.
   [[nodiscard]] std::vector<const RangeOffer*> list_current_offers() const;
+  // The same for the hosts that have only a speculative one.
+  [[nodiscard]] std::vector<const RangeOffer*> list_speculative_offers() const;
   // Returns the best status that any host reports for the offer, or nullptr if none has it.
   [[nodiscard]] const OfferStatus* find_status(const Digest& offer_digest) const;
   // Whether a request for the offer has been unanswered for a resend interval.
@@ -54,6 +57,8 @@ class ChildLink {
     std::int64_t first_time_ms = 0;
     std::int64_t last_time_ms = 0;
     std::optional<Answer> answer;
+
+    [[nodiscard]] bool awaits_answer() const { return !answer && !request.is_speculative(); }
   };
 
   void add_report(const RangeMessage& message, HostState& state);

@@ -7,7 +7,9 @@ void RangeRound::add_message(const std::string& sender, const RangeMessage& mess
     add_child_message(sender, message);
   } else if (!request.offer_digest().empty()) {
     PendingRequest& pending = requests_[{message.topology_version(), compute_request_digest(request)}];
-    pending.request = request;
+    if (pending.waiting_parents.empty() || !request.is_speculative()) {
+      pending.request = request;
+    }
     pending.waiting_parents.insert(sender);
   } else {
     report_time_ms_ = 0;
@@ -73,7 +75,12 @@ void RangeRound::advance_round() {
   }
   advance_selection();
   if (round_.is_root()) {
-    std::ranges::for_each(list_attempts(), &Attempt::advance_solve);
+    for (Attempt* attempt : list_attempts()) {
+      attempt->advance_solve(/*is_speculative=*/false);
+    }
+    if (Attempt* attempt = find_speculative_attempt()) {
+      attempt->advance_solve(/*is_speculative=*/true);
+    }
   } else {
     send_report();
     serve_requests();
@@ -103,6 +110,9 @@ void RangeRound::send_report() {
   for (const Attempt* attempt : list_attempts()) {
     *(*report.add_offers() = attempt->get_offer()).mutable_status() = assess_attempt(*attempt);
   }
+  if (const Attempt* attempt = find_speculative_attempt()) {
+    *(*report.mutable_speculative_offer() = attempt->get_offer()).mutable_status() = attempt->assess_gaps();
+  }
   const std::string offers = report.SerializeAsString();
   if (std::exchange(reported_offers_, offers) == offers && !round_.check_time_reached(report_time_ms_)) {
     return;
@@ -119,7 +129,10 @@ void RangeRound::send_report() {
 }
 
 void RangeRound::serve_requests() {
-  const std::vector<Attempt*> attempts = list_attempts();
+  std::vector<Attempt*> attempts = list_attempts();
+  if (Attempt* attempt = find_speculative_attempt()) {
+    attempts.push_back(attempt);
+  }
   for (auto entry = requests_.begin(); entry != requests_.end();) {
     const auto& [key, pending] = *entry;
     const auto attempt = std::ranges::find(attempts, pending.request.offer_digest(),

@@ -2,6 +2,9 @@
 
 // One host's work on one range of areas and one undecided snapshot. A subclass decides when to stop waiting for its
 // children, and adds an attempt. Below the root, this class offers the attempts to the parent and serves its requests.
+//
+// While it waits for a cutoff, a subclass may run one speculative attempt on what it has. That decides nothing: it
+// becomes an attempt only if the same selection is made when the wait ends (journal/speculative-attempts.md).
 
 #include <list>
 
@@ -30,20 +33,27 @@ class RangeRound {
   // Discards the attempts after a change of the context's topology. Returns false while a blob is loading.
   virtual bool adopt_topology() = 0;
   virtual void advance_selection() = 0;
+  [[nodiscard]] virtual Attempt* find_speculative_attempt() = 0;
   virtual void add_child_message(const std::string& /*sender*/, const RangeMessage& /*message*/) {}
   virtual void add_eligible_frames(const FrameList& frames) = 0;
 
-  // Makes the attempt with the offer's digest the last one of `attempts`, and creates it if there is none.
+  // Makes the attempt with the offer's digest the last one of `attempts`, and creates it if there is none. A
+  // speculative attempt with another digest is discarded.
   template <typename AttemptType>
-  void select_attempt(std::list<AttemptType>& attempts, RangeOffer offer, auto&&... arguments) {
-    const auto existing = std::ranges::find(attempts, offer.digest(),
-                                            [](const Attempt& attempt) { return attempt.get_offer().digest(); });
-    if (existing == attempts.end()) {
-      attempts.emplace_back(round_, std::move(offer), std::forward<decltype(arguments)>(arguments)...);
-      round_.record_progress();
-    } else {
+  void select_attempt(std::list<AttemptType>& attempts, std::list<AttemptType>& speculative_attempts, RangeOffer offer,
+                      auto&&... arguments) {
+    const auto has_digest = [&offer](const Attempt& attempt) { return attempt.get_offer().digest() == offer.digest(); };
+    if (const auto existing = std::ranges::find_if(attempts, has_digest); existing != attempts.end()) {
       attempts.splice(attempts.end(), attempts, existing);
+      return;
     }
+    if (std::ranges::any_of(speculative_attempts, has_digest)) {
+      attempts.splice(attempts.end(), speculative_attempts);
+    } else {
+      speculative_attempts.clear();
+      attempts.emplace_back(round_, std::move(offer), std::forward<decltype(arguments)>(arguments)...);
+    }
+    round_.record_progress();
   }
 
   RoundContext round_;  // NOLINT(*-non-private-member-variables-in-classes)

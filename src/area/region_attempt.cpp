@@ -101,7 +101,7 @@ std::optional<ChildFactors> RegionAttempt::collect_factors(const std::vector<Id>
   return std::ranges::count(factors, nullptr) == 0 ? std::optional(std::move(factors)) : std::nullopt;
 }
 
-std::optional<Draft> RegionAttempt::collect_results(const Solution& solution) {
+std::optional<Draft> RegionAttempt::collect_results(const Solution& solution, bool is_speculative) {
   std::vector<RangeRequest>& requests = certificate_requests_[solution.solve_digest];
   if (requests.empty()) {
     requests = make_requests(solution.stale_bus_ids);
@@ -124,13 +124,14 @@ std::optional<Draft> RegionAttempt::collect_results(const Solution& solution) {
     if (!offers_[child]) {
       certificates.push_back(add_stale_areas(link.get_range(), parts[child]) ? &parts[child].certificate : nullptr);
     } else {
+      requests[child].set_is_speculative(is_speculative);
       const ChildLink::Answer* answer = link.find_or_request(requests[child]);
       certificates.push_back(answer != nullptr ? &answer->result.certificate() : nullptr);
     }
     uncertified_count += certificates.back() == nullptr ? link.get_range().count : 0;
   }
   uncertified_area_count_ = uncertified_count;
-  if (uncertified_count > 0) {
+  if (is_speculative || uncertified_count > 0) {
     return std::nullopt;
   }
   record_child_result();

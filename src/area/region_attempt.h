@@ -35,7 +35,7 @@ class RegionAttempt final : public Attempt {
 
  private:
   std::optional<ChildFactors> collect_factors(const std::vector<Id>& stale_bus_ids) override;
-  std::optional<Draft> collect_results(const Solution& solution) override;
+  std::optional<Draft> collect_results(const Solution& solution, bool is_speculative) override;
   [[nodiscard]] std::string describe_missing_results() const override;
 
   // By child: the request for its factor.

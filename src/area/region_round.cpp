@@ -41,6 +41,7 @@ void RegionRound::add_eligible_frames(const FrameList& frames) {
 
 bool RegionRound::adopt_topology() {
   attempts_.clear();
+  speculative_attempts_.clear();
   inputs_.eligible_frames.clear();
   std::ranges::for_each(inputs_.children, &ChildLink::clear_requests);
   next_attempt_time_ms_ = 0;
@@ -97,13 +98,39 @@ void RegionRound::advance_selection() {
       has_changed |= (offer != nullptr ? offer->digest() : Digest()) != (selected ? selected->digest() : Digest());
     }
   }
+  if (!is_due && attempts_.empty() && speculative_attempts_.empty()) {
+    start_speculative_attempt(std::move(selection));
+    return;
+  }
   // Each attempt repeats the downward pass of all areas, so it waits for the offers that change at about the same time.
   if (!is_due || !has_changed || !round_.check_time_reached(next_attempt_time_ms_)) {
     return;
   }
   if (RangeOffer offer = describe_selection(round_, selection); offer.has_frames() || !round_.is_root()) {
-    select_attempt(attempts_, std::move(offer), inputs_, std::move(selection));
+    select_attempt(attempts_, speculative_attempts_, std::move(offer), inputs_, std::move(selection));
     next_attempt_time_ms_ = round_.host.get_time_ms() + (round_.get_resend_interval() / 6).count();
+  }
+}
+
+void RegionRound::start_speculative_attempt(OfferSelection selection) {
+  Fingerprints eligible_frames = inputs_.eligible_frames;
+  for (std::size_t child = 0; child < selection.size(); ++child) {
+    if (selection[child]) {
+      continue;
+    }
+    std::vector<const RangeOffer*> offers = inputs_.children[child].list_speculative_offers();
+    std::erase_if(offers, [&](const RangeOffer* offer) { return !is_eligible(*offer, eligible_frames); });
+    if (offers.empty()) {
+      return;
+    }
+    const RangeOffer* best = std::ranges::min(offers, {}, [](const RangeOffer* offer) {
+      return std::pair(get_gaps(offer->status()), std::string_view(offer->digest()));
+    });
+    add_fingerprints(best->shared_frames(), eligible_frames);
+    selection[child] = *best;
+  }
+  if (RangeOffer offer = describe_selection(round_, selection); offer.has_frames() || !round_.is_root()) {
+    speculative_attempts_.emplace_back(round_, std::move(offer), inputs_, std::move(selection));
   }
 }
 

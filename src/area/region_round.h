@@ -22,6 +22,9 @@ class RegionRound final : public RangeRound {
  private:
   bool adopt_topology() override;
   void advance_selection() override;
+  [[nodiscard]] Attempt* find_speculative_attempt() override {
+    return speculative_attempts_.empty() ? nullptr : &speculative_attempts_.front();
+  }
   void add_child_message(const std::string& sender, const RangeMessage& message) override;
   void add_eligible_frames(const FrameList& frames) override;
 
@@ -29,9 +32,13 @@ class RegionRound final : public RangeRound {
   const RangeOffer* select_offer(std::size_t child);
   // Whether a child without a usable offer is left out now.
   bool check_wait_ended(const ChildLink& link);
+  // Starts one if each child without an offer in `selection` has a speculative one.
+  void start_speculative_attempt(OfferSelection selection);
 
   RegionInputs inputs_;
   std::list<RegionAttempt> attempts_;
+  // At most one, and none after the first attempt.
+  std::list<RegionAttempt> speculative_attempts_;
   bool has_reports_ = false;
   // The cluster time before which no further attempt starts.
   std::int64_t next_attempt_time_ms_ = 0;

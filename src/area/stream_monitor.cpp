@@ -7,6 +7,7 @@ namespace {
 
 // A stream that was absent from this many consecutive estimates is silent.
 constexpr std::uint32_t kSilentEstimateCount = 3;
+constexpr int kPeakDelayDecayFrameCount = 16;
 constexpr int kReportedStreamLimit = 100;
 
 }  // namespace
@@ -26,6 +27,8 @@ void StreamMonitor::record_arrivals(const FrameNotice& notice, std::int64_t time
       if (notice.snapshot_id() > arrivals.snapshot_id) {
         arrivals.snapshot_id = notice.snapshot_id();
         arrivals.delay = delay;
+        arrivals.peak_delay = std::max(std::min(delay, cluster_.cutoffs.inputs),
+                                       arrivals.peak_delay - (arrivals.peak_delay / kPeakDelayDecayFrameCount));
       }
       if (delay <= cluster_.cutoffs.inputs) {
         arrivals.timely_time_ms = std::max(arrivals.timely_time_ms, notice.snapshot_id() + delay.count());

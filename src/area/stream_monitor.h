@@ -27,6 +27,11 @@ class StreamMonitor {
   // Lets the arrivals under this topology's model count under the next model too.
   void record_topology(const PlannedTopology& topology);
 
+  // The longest delay of the stream's recent frames.
+  [[nodiscard]] Duration get_peak_delay(const PlannedTopology& topology, Index stream) const {
+    return get_arrivals(topology, stream).peak_delay;
+  }
+
   // In both, `previous` is the manifest of the newest published estimate.
   [[nodiscard]] StreamSet find_silent_streams(const Manifest& previous, const PlannedTopology& topology,
                                               SnapshotId snapshot_id) const;
@@ -45,6 +50,8 @@ class StreamMonitor {
     // Of the newest frame.
     SnapshotId snapshot_id = 0;
     Duration delay{0};
+    // Decays with each frame.
+    Duration peak_delay{0};
     // The arrival of the last frame that preceded its input cutoff.
     std::int64_t timely_time_ms = 0;
     // The newest snapshot with such a frame, and the one that follows it at the same interval as it followed the last.

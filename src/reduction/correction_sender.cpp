@@ -4,24 +4,29 @@
 
 namespace gridse::protocol {
 
-CorrectionSender::CorrectionSender(Environment& environment, const MessageTimes& last_message_times,
-                                   HedgeDelay& hedge_delay, std::span<const Id> feeder_ids, CorrectionBatch corrections,
-                                   Duration round_trip, WorkerLookup list_workers)
+CorrectionSender::CorrectionSender(Environment& environment, std::span<const Id> feeder_ids,
+                                   CorrectionBatch corrections, WorkerLookup list_workers)
     : environment_(environment), corrections_(std::move(corrections)), list_workers_(std::move(list_workers)) {
   std::map<std::string, std::set<int>> children;
-  std::map<Id, std::string> first_workers;
-  std::size_t byte_count = 0;
   for (int index = 0; index < std::ssize(feeder_ids); ++index) {
     pending_children_[feeder_ids[index]] = index;
-    children[first_workers[feeder_ids[index]] = list_workers_(index).front()].insert(index);
-    byte_count += corrections_.entries(index).correction().size();
+    children[first_workers_[feeder_ids[index]] = list_workers_(index).front()].insert(index);
   }
   send_batches(children);
-  if (!first_workers.empty()) {
-    hedge_ = std::make_unique<CorrectionHedge>(environment, last_message_times, hedge_delay, corrections_.snapshot_id(),
-                                               std::move(first_workers), byte_count, round_trip,
-                                               std::bind_front(&CorrectionSender::send_to_all_workers, this));
+}
+
+void CorrectionSender::start_hedge(const MessageTimes& last_message_times, HedgeDelay& hedge_delay,
+                                   Duration round_trip) {
+  if (first_workers_.empty()) {
+    return;
   }
+  std::size_t byte_count = 0;
+  for (const auto& [feeder_id, index] : pending_children_) {
+    byte_count += corrections_.entries(index).correction().size();
+  }
+  hedge_ = std::make_unique<CorrectionHedge>(environment_, last_message_times, hedge_delay, corrections_.snapshot_id(),
+                                             std::exchange(first_workers_, {}), byte_count, round_trip,
+                                             std::bind_front(&CorrectionSender::send_to_all_workers, this));
 }
 
 void CorrectionSender::resend_corrections() {
@@ -33,6 +38,7 @@ bool CorrectionSender::record_shard(const ShardReport& report) {
   if (report.solve_digest() != corrections_.solve_digest() || pending_children_.erase(report.feeder_id()) == 0) {
     return false;
   }
+  first_workers_.erase(report.feeder_id());
   if (hedge_) {
     hedge_->record_shard(report.feeder_id());
   }

@@ -16,10 +16,11 @@ class CorrectionSender {
   using WorkerLookup = std::function<std::vector<std::string>(std::size_t child)>;
 
   // Sends `corrections`, which has one entry for each of `feeder_ids`.
-  CorrectionSender(Environment& environment, const MessageTimes& last_message_times, HedgeDelay& hedge_delay,
-                   std::span<const Id> feeder_ids, CorrectionBatch corrections, Duration round_trip,
+  CorrectionSender(Environment& environment, std::span<const Id> feeder_ids, CorrectionBatch corrections,
                    WorkerLookup list_workers);
 
+  // For the feeders that lack a shard. Only the first call has an effect.
+  void start_hedge(const MessageTimes& last_message_times, HedgeDelay& hedge_delay, Duration round_trip);
   // Sends the corrections of the children that lack a shard to all their workers.
   void resend_corrections();
   // Returns whether `report` is the first for this solve and one of the node's leaves.
@@ -41,7 +42,8 @@ class CorrectionSender {
   std::map<Id, int> pending_children_;
   // By feeder ID.
   std::map<Id, Duration> hedge_times_;
-  // Null without a feeder.
+  // Until start_hedge: the recipient of each correction without a shard, by feeder ID.
+  std::map<Id, std::string> first_workers_;
   std::unique_ptr<CorrectionHedge> hedge_;
 };
 

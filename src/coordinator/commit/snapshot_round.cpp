@@ -131,12 +131,13 @@ void SnapshotRound::store_manifest(const LoadedTopology& topology, const Attempt
   statistics.set_stale_zone_count(draft.certificate.stale_zone_count());
   statistics.set_missing_stream_count(manifest.missing_streams_size());
   const std::int64_t wait_ms = context_.get_time_ms() - snapshot_id_ - statistics.shards_ms();
-  auto on_written = [this, digest = attempt.get_offer().digest(), publication, statistics,
-                     wait_ms](bool is_durable) mutable {
+  auto on_written = [this, digest = attempt.get_offer().digest(), publication, statistics, wait_ms,
+                     is_timed = !attempt.was_speculative()](bool is_durable) mutable {
     if (is_durable) {
       statistics.set_manifest_ms(context_.get_time_ms() - snapshot_id_);
       *publication.mutable_statistics() = statistics;
-      proposals_[digest] = {publication, Duration(statistics.manifest_ms() - statistics.factors_ms() - wait_ms)};
+      const Duration duration(statistics.manifest_ms() - statistics.factors_ms() - wait_ms);
+      proposals_[digest] = {publication, is_timed ? std::optional(duration) : std::nullopt};
       context_.trigger.schedule_run();
     }
   };
@@ -182,7 +183,8 @@ SnapshotLoad SnapshotRound::measure_load() {
     if (const auto entry = proposals_.find(attempt->get_offer().digest());
         entry != proposals_.end() && entry->second.publication) {
       load.attempt_duration = entry->second.duration;
-      load.busy_duration = std::max(round.busy_duration, upward_duration_ + entry->second.duration);
+      load.busy_duration =
+          std::max(round.busy_duration, upward_duration_ + load.attempt_duration.value_or(Duration(0)));
       return load;
     }
   }

@@ -37,8 +37,9 @@ class SnapshotRound {
   struct Proposal {
     // Empty until the manifest is durable.
     std::optional<Publication> publication;
-    // From the start of the attempt until then, without the wait for earlier snapshots.
-    Duration duration{0};
+    // From the start of the attempt until then, without the wait for earlier snapshots. Empty if the attempt
+    // was speculative.
+    std::optional<Duration> duration;
   };
 
   std::vector<Attempt*> list_attempts();

@@ -49,7 +49,7 @@ class GeneratedCluster : public ServiceCluster {
     simulation.run_for(frame_delay);
     for (const Json& area : areas) {
       for (const std::string stream : area.at("streams")) {
-        for (const Json& url : area.at("gateways")) {
+        for (const Json& url : stream == failed_stream ? Json::array() : area.at("gateways")) {
           start_request({"POST", fmt::format("/v1/snapshots/{}/streams/{}", snapshot_id, stream), {}, frames_[stream]},
                         only_gateway.value_or(get_gateway(url)));
         }
@@ -108,6 +108,7 @@ class GeneratedCluster : public ServiceCluster {
 
   Json areas;
   Duration frame_delay{0};
+  std::string failed_stream;
 
  private:
   synthetic::SnapshotGenerator generator_;
@@ -235,6 +236,28 @@ TEST(AreasTest, TwinOfATreeNodeFinishesWithoutRetransmission) {
     EXPECT_LT(cluster.simulation.get_time_ms() - snapshot_id, cluster.cluster.cutoffs.get_resend_interval().count());
     EXPECT_EQ(cluster.read_estimate(snapshot_id, "area=1").at("buses"), expected);
   }
+}
+
+TEST(AreasTest, SlowTreeFinishesTheEstimateWithoutAFailedStreamBeforeTheInputCutoff) {
+  GeneratedCluster cluster(12, 3000);
+  cluster.publish_generated_snapshot();
+  cluster.simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
+    return Duration(name.starts_with("gateway") ? 1 : 65);
+  };
+  const auto commit_time_ms = std::make_shared<std::int64_t>();
+  cluster.simulation.get_fault_model().get_message_delays = [&cluster, commit_time_ms](auto&&, auto&&, auto&& message) {
+    *commit_time_ms = message.has_commit_notice() ? cluster.simulation.get_time_ms() : *commit_time_ms;
+    return std::vector{Duration(1)};
+  };
+  cluster.failed_stream = cluster.areas.back().at("streams").back();
+  const SnapshotId snapshot_id = cluster.send_generated_snapshot();
+  const Json estimate = cluster.read_estimate(snapshot_id, "table=zones");
+  ASSERT_EQ(estimate.value("reason", ""), "");
+  EXPECT_EQ(estimate.at("missing_streams"), Json::array({cluster.failed_stream}));
+  EXPECT_THAT(*commit_time_ms - snapshot_id - cluster.cluster.cutoffs.inputs.count(),
+              testing::AllOf(testing::Ge(0), testing::Le(100)));
+  EXPECT_EQ(cluster.count_stale_zones(snapshot_id), 0);
+  EXPECT_EQ(cluster.get_json(fmt::format("/v1/estimates/{}/audit", snapshot_id)).at("confirmed"), true);
 }
 
 TEST(AreasTest, GroupWhoseFactorNeverReachesTheTreeIsStale) {

@@ -209,6 +209,24 @@ TEST_F(FaultToleranceTest, StalledZoneAloneIsStale) {
   expect_complete_estimate(run_snapshot());
 }
 
+TEST_F(FaultToleranceTest, StalledZoneCostsNoSnapshotIfItsWritesOutlastTheTimeAfterTheFactorCutoff) {
+  std::optional<Id> stalled_zone_id;
+  bool is_task_stalled = false;
+  worker_options.before_zone_estimate = [&](SnapshotId, Id zone_id) {
+    is_task_stalled |= zone_id == stalled_zone_id;
+    return !is_task_stalled;
+  };
+  simulation.get_fault_model().get_compute_duration = [&](auto&&) {
+    return Duration(std::exchange(is_task_stalled, false) ? 3000 : 1);
+  };
+  start_cluster();
+  stalled_zone_id = read_feeder_layouts(run_snapshot().manifest.layout(), get_blob_reader()).back().zone_ids(0);
+  simulation.get_fault_model().get_disk_duration = [](auto&&) { return Duration(170); };
+  const SnapshotOutcome outcome = run_snapshot();
+  ASSERT_EQ(outcome.record.skip_reason(), "");
+  EXPECT_THAT(outcome.get_stale_zones(), ElementsAre(testing::Property(&StaleZone::zone_id, *stalled_zone_id)));
+}
+
 TEST_F(FaultToleranceTest, StalledZoneAloneIsStaleIfFramesAreLate) {
   std::optional<Id> stalled_zone_id;
   bool is_task_stalled = false;

@@ -10,14 +10,6 @@ using namespace std::chrono_literals;
 
 using KnownIssuesTest = ClusterTest;
 
-TEST_F(KnownIssuesTest, DISABLED_FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream) {
-  start_cluster();
-  simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
-    return name.starts_with("coordinator") ? 500ms : 1ms;
-  };
-  EXPECT_TRUE(is_published(run_snapshot(2).record));
-}
-
 TEST_F(KnownIssuesTest, DISABLED_SilentStreamThatReturnsBeforeTheInputCutoffIsUsed) {
   start_cluster();
   for (int count = 0; count < 4; ++count) {

@@ -104,6 +104,33 @@ TEST_F(StreamTimingTest, NewlyDeadStreamAndFailedMachineCostOnlyTheInputCutoff) 
   expect_estimate_without_last_stream(run_snapshot(2), cluster.cutoffs.inputs);
 }
 
+TEST_F(StreamTimingTest, OnlyTheCommitFollowsTheInputCutoff) {
+  start_cluster();
+  run_snapshot();
+  simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
+    return name.starts_with("gateway") ? 1ms : 150ms;
+  };
+  expect_estimate_without_last_stream(run_snapshot(2), cluster.cutoffs.inputs);
+}
+
+TEST_F(StreamTimingTest, UsesAFrameThatFollowsASpeculativeAttemptAndExpectsItsDelayAfterwards) {
+  start_cluster();
+  run_snapshot();
+  std::set<Digest> solve_digests;
+  simulation.get_fault_model().get_message_delays = [&](auto&&, auto&&, const Envelope& message) {
+    if (message.has_correction_batch()) {
+      solve_digests.insert(message.correction_batch().solve_digest());
+    }
+    return std::vector{1ms};
+  };
+  expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 900ms}), 900ms + kPromptWait);
+  EXPECT_EQ(std::exchange(solve_digests, {}).size(), 2);
+  for (const Duration delay : {900ms, 100ms, 949ms}) {
+    expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, delay}), delay + kPromptWait);
+    EXPECT_EQ(std::exchange(solve_digests, {}).size(), 1);
+  }
+}
+
 TEST_F(StreamTimingTest, BackupRunsAPassThatItsPrimaryReportedWithOtherInputs) {
   start_with_silent_stream();
   const std::vector<std::string> twins =
@@ -214,6 +241,14 @@ TEST_F(StreamTimingTest, SlowClusterStopsWaitingInTimeAndWaitsAgainOnceItIsFast)
   simulation.get_fault_model() = {};
   expect_complete_estimate(run_snapshot());
   expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 900ms}), 900ms + kPromptWait);
+}
+
+TEST_F(StreamTimingTest, FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream) {
+  start_cluster();
+  simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
+    return name.starts_with("coordinator") ? 500ms : 1ms;
+  };
+  EXPECT_TRUE(is_published(run_snapshot(2).record));
 }
 
 TEST_F(StreamTimingTest, ClusterThatBecomesSlowLosesAtMostTwoSnapshots) {

@@ -1,0 +1,10 @@
+# A snapshot that had waited for a cutoff was occasionally skipped (K76)
+
+Seen twice: once in CI, in the test of a zone that stalls on both twins, and once in 72 snapshots at 400,000 buses, in a snapshot that waited for a failed stream. Both reasons were "not durable before the cutoff".
+
+Both attempts had started at a cutoff, 300 and 450 ms before the commit cutoff. The neighbors of the second took up to 1,336 of the 1,400 ms. Standby backups and the hedge budget were suspected, but
+neither is needed: in virtual time, writes of 170 ms suffice for the first case. Thirty runs of the system test on four saturated cores did not fail, so what slowed that run of CI is unknown.
+
+The attempt now [runs ahead of the cutoff](../speculative-attempts.md). A disk that stalls for the last 300 ms still costs such a snapshot, because the manifest and the commit need it.
+
+Tests: `FaultToleranceTest.StalledZoneCostsNoSnapshotIfItsWritesOutlastTheTimeAfterTheFactorCutoff` and `AreasTest.SlowTreeFinishesTheEstimateWithoutAFailedStreamBeforeTheInputCutoff`.
