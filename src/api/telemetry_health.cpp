@@ -82,7 +82,7 @@ std::map<std::string, SourceHealth> combine_telemetry_reports(const protocol::Cl
       }
       if (source.is_connected()) {
         health.connected_gateways.push_back(gateway);
-      } else {
+      } else if (!source.is_standby()) {
         health.connection_errors[gateway] = source.last_error();
       }
     }

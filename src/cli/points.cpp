@@ -19,6 +19,7 @@ void configure_check(CLI::App& command) {
   command.add_option("--snapshots", options->snapshot_count, "How long to listen; 0 checks only the files")
       ->check(CLI::Range(0, 100))
       ->capture_default_str();
+  command.add_option("--draft", options->draft_path, "Write a row for each unmapped value to this new CSV file");
   command.add_option("--period-ms", options->period_ms, "The time between snapshots")
       ->check(CLI::Range(10, 3'600'000))
       ->capture_default_str();

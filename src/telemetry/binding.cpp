@@ -163,6 +163,8 @@ TelemetryModel build_valid_model(const TelemetryInput& input, grid::Network netw
   for (const SourceConfig& source : input.config.sources) {
     if (const auto* options = source.find_broker_options()) {
       check_broker(source.name, *options, gateway_count);
+    } else if (const auto* outstation = source.find_outstation_options(); outstation != nullptr && outstation->tls) {
+      net::TlsLoader(*outstation->tls, net::TlsSide::kClient).load_files();
     }
   }
   TelemetryModel model(input.config, IndexedNetwork(std::move(network)), input.point_map_csv);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "telemetry/outstation/dating.h"
 #include "telemetry/points/row_parser.h"
 
 namespace gridse::telemetry {
@@ -21,13 +22,22 @@ Collector::Collector(TelemetryModel& model, Timing timing, std::int64_t time_ms,
       tracker_(model, statuses_, timing.period),
       substitutes_(model, statuses_, timing.period),
       monitor_(model, statuses_, tracker_, substitutes_, timing.period),
-      assembler_(model, substitutes_, statuses_, timing, time_ms, handlers_.on_frame),
-      replicator_(model, statuses_, substitutes_, assembler_, peers, handlers_.send_to_peer, page_size) {
+      assembler_(model, substitutes_, statuses_, timing, time_ms, handlers_.on_frame, handlers_.on_stream_failure),
+      replicator_(model, statuses_, substitutes_, assembler_, peers, handlers_.send_to_peer, page_size),
+      has_peers_(!peers.empty()),
+      links_(model.config, statuses_, timing.period, peers, handlers_.send_to_peer),
+      outstations_(model, statuses_, links_, substitutes_, assembler_, replicator_, timing, handlers_.outstations) {
   for (const SourceConfig& source : model.config.sources) statuses_.emplace_back(source.name);
   if (model.max_hold.count() > 0) graph_.emplace(model.network, model.map);
 }
 
-void Collector::handle_message(Index source, const Message& message, std::int64_t arrival_time_ms) {
+void Collector::handle_messages(Index source, std::span<const Message> messages, std::int64_t arrival_time_ms) {
+  links_.record_message(source, arrival_time_ms);
+  for (const Message& message : messages) record_message(source, message, arrival_time_ms);
+  forward_reports(arrival_time_ms);
+}
+
+void Collector::record_message(Index source, const Message& message, std::int64_t arrival_time_ms) {
   if (message.is_withheld) {
     // Another gateway may have these values, so the frames must continue to wait for them.
     if (const auto group = model_.groups[source].find(message.group); group != model_.groups[source].end()) {
@@ -37,7 +47,7 @@ void Collector::handle_message(Index source, const Message& message, std::int64_
   }
   statuses_[source].increment_counter("messages");
   monitor_.record_message(source, arrival_time_ms);
-  const Delivery delivery{
+  Delivery delivery{
       {arrival_time_ms - message.max_delay.count(), arrival_time_ms}, message.is_retained, message.is_unsynchronized};
   const std::vector<PointSample> samples = matcher_.match_message(source, message, arrival_time_ms);
   // A message's points are scattered over the map, and each would otherwise stall on its own cache miss.
@@ -48,11 +58,15 @@ void Collector::handle_message(Index source, const Message& message, std::int64_
     assembler_.prefetch_point(sample.point);
   }
   aligned_snapshot_id_.reset();
+  const SourceConfig& config = model_.config.sources[source];
+  // An outstation's message has one value.
+  if (config.find_outstation_options() != nullptr && !samples.empty()) {
+    outstation::date_value(model_.map.points[samples.front().point], message.time_ms, config, timing_, delivery);
+  }
   for (const PointSample& sample : samples) handle_sample(source, sample, delivery);
-  if (aligned_snapshot_id_ && model_.config.sources[source].has_complete_messages) {
+  if (aligned_snapshot_id_ && config.has_complete_messages) {
     record_omissions(model_.groups[source].at(message.group), *aligned_snapshot_id_);
   }
-  forward_reports(arrival_time_ms);
 }
 
 void Collector::record_omissions(const PointGroup& group, std::int64_t snapshot_id) {
@@ -97,7 +111,8 @@ void Collector::handle_sample(Index source, const PointSample& sample, const Del
       status.record_error("expired_values", kExpiryError);
     }
   }
-  if (!is_early && !is_undated && !sample.is_heartbeat) add_measurement(source, sample, delivery);
+  if (!is_early && !is_undated && !sample.is_heartbeat && !model_.is_outstation_point(sample.point))
+    add_measurement(source, sample, delivery);
 }
 
 void Collector::add_switch_state(Index source, const PointSample& sample, const Delivery& delivery) {
@@ -117,7 +132,7 @@ void Collector::add_switch_state(Index source, const PointSample& sample, const 
 void Collector::add_measurement(Index source, const PointSample& sample, const Delivery& delivery) {
   const TimeRange time = delivery.get_time_range(sample);
   const Point& point = model_.map.points[sample.point];
-  const std::int64_t snapshot_id = timing_.get_next_snapshot_id(time.latest_ms - timing_.period.count() / 2);
+  const std::int64_t snapshot_id = timing_.get_nearest_snapshot_id(time.latest_ms);
   const bool is_aligned = point.is_synchronized
                               ? sample.time_ms == snapshot_id
                               : std::max(time.latest_ms - snapshot_id, snapshot_id - time.earliest_ms) <=
@@ -145,6 +160,33 @@ void Collector::add_measurement(Index source, const PointSample& sample, const D
 void Collector::handle_progress(Index source, std::int64_t progress_time_ms, std::int64_t time_ms) {
   statuses_[source].record_progress(progress_time_ms, time_ms);
   forward_reports(time_ms);
+  if (outstations_.handle_progress(source, progress_time_ms, time_ms)) release_frames(time_ms);
+}
+
+std::int64_t Collector::update_links(std::int64_t time_ms) {
+  const std::int64_t next_time_ms = links_.update_links(time_ms);
+  outstations_.update_links(/*is_cut_off=*/has_peers_ && substitutes_.are_holds_suspended(), time_ms);
+  const std::int64_t snapshot_id = timing_.get_last_snapshot_id(time_ms);
+  for (Index source = 0; source < statuses_.size(); ++source) {
+    if (links_.is_source_down(source, snapshot_id)) assembler_.complete_source(source, snapshot_id);
+  }
+  return next_time_ms;
+}
+
+void Collector::handle_peer_message(const std::string& sender, const protocol::Envelope& message,
+                                    std::int64_t time_ms) {
+  if (message.has_source_links()) {
+    links_.handle_message(sender, message.source_links(), time_ms);
+  } else if (message.held_values().request_id() != 0) {
+    replicator_.handle_message(sender, message.held_values());
+  } else if (outstations_.handle_copy(message.held_values(), time_ms)) {
+    release_frames(time_ms);
+  }
+}
+
+void Collector::release_frames(std::int64_t time_ms) {
+  end_switched_holds(time_ms);
+  assembler_.release_due_frames(time_ms);
 }
 
 void Collector::handle_stream_message(Index source, const Message& message, std::int64_t arrival_time_ms) {
@@ -158,14 +200,16 @@ std::int64_t Collector::release_due_frames(std::int64_t time_ms) {
   forward_reports(time_ms);
   end_switched_holds(time_ms);
   const std::int64_t request_time_ms = replicator_.send_due_requests(time_ms);
+  const std::int64_t link_time_ms = update_links(time_ms);
   const std::int64_t release_time_ms = assembler_.release_due_frames(time_ms);
+  outstations_.send_copies();
   if (pending_model_ &&
       Milliseconds(pending_model_->first_snapshot_id - time_ms) + timing_.get_last_release_delay() <= timing_.period) {
     rebind_points(*pending_model_->network, model_.map);
     unbound_row_number_ = find_unbound_row(*pending_model_->network, model_.map);
     pending_model_.reset();
   }
-  return std::min(request_time_ms, release_time_ms);
+  return std::min({request_time_ms, link_time_ms, release_time_ms});
 }
 
 protocol::TelemetryReport Collector::make_report(std::int64_t time_ms, bool is_detailed) const {
@@ -253,7 +297,9 @@ void Collector::end_switched_holds(std::int64_t time_ms) {
 }
 
 void Collector::end_holds(const SwitchingGraph::AffectedPoints& affected) {
-  for (const Index point : affected.points) substitutes_.record_switching(point, affected.time);
+  for (const Index point : affected.points) {
+    substitutes_.record_switching(point, outstations_.handle_switching(point, affected.time));
+  }
 }
 
 }  // namespace gridse::telemetry

@@ -3,7 +3,9 @@
 // Aligns the sources' samples to snapshots, and passes on frames and switch reports. It has no clock, does no I/O, and
 // knows no protocol. A device's time never moves the snapshots: a value that is early or late is only counted.
 
-#include "telemetry/hold_replicator.h"
+#include <span>
+
+#include "telemetry/outstation/tracker.h"
 #include "telemetry/point_matcher.h"
 #include "telemetry/source_monitor.h"
 #include "telemetry/switching_graph.h"
@@ -16,8 +18,10 @@ class Collector {
   struct Handlers {
     FrameAssembler::FrameHandler on_frame;
     std::function<void(protocol::SwitchReportBatch)> on_switch_reports;
-    HoldReplicator::MessageSender send_to_peer;
+    PeerSender send_to_peer;
     PointMatcher::Observers observers;
+    FrameAssembler::FailureHandler on_stream_failure;  // optional
+    outstation::Tracker::Handlers outstations;
   };
 
   // `model` must outlive the collector, which binds its points to each activated network. `peers` are the other
@@ -27,11 +31,17 @@ class Collector {
   Collector(const Collector&) = delete;
   Collector& operator=(const Collector&) = delete;
 
-  void handle_message(Index source, const Message& message, std::int64_t arrival_time_ms);
+  void handle_message(Index source, const Message& message, std::int64_t arrival_time_ms) {
+    handle_messages(source, {&message, 1}, arrival_time_ms);
+  }
+  void handle_messages(Index source, std::span<const Message> messages, std::int64_t arrival_time_ms);
   // Each message that the source sent before `progress_time_ms` has been delivered, or counted as an interruption.
   void handle_progress(Index source, std::int64_t progress_time_ms, std::int64_t time_ms);
   // For a source without probes, whose messages have ascending times and so are its progress.
   void handle_stream_message(Index source, const Message& message, std::int64_t arrival_time_ms);
+  // Call it when an outstation's connection has changed. Returns the time at which release_due_frames calls it.
+  std::int64_t update_links(std::int64_t time_ms);
+  void handle_peer_message(const std::string& sender, const protocol::Envelope& message, std::int64_t time_ms);
   // Call it first if a TopologyFollower calls the next function. Otherwise the states are those of the model's network.
   void await_log();
   void handle_log_update(const LogUpdate& update, std::int64_t time_ms);
@@ -46,6 +56,8 @@ class Collector {
   [[nodiscard]] protocol::TelemetryReport make_report(std::int64_t time_ms, bool is_detailed) const;
 
  private:
+  void record_message(Index source, const Message& message, std::int64_t arrival_time_ms);
+  void release_frames(std::int64_t time_ms);
   void handle_sample(Index source, const PointSample& sample, const Delivery& delivery);
   void record_omissions(const PointGroup& group, std::int64_t snapshot_id);
   void add_switch_state(Index source, const PointSample& sample, const Delivery& delivery);
@@ -77,6 +89,9 @@ class Collector {
   SourceMonitor monitor_;
   FrameAssembler assembler_;
   HoldReplicator replicator_;
+  bool has_peers_;
+  LinkTable links_;
+  outstation::Tracker outstations_;
 };
 
 }  // namespace gridse::telemetry

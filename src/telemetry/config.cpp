@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/toml_table.h"
+#include "telemetry/dnp3/link.h"
 #include "telemetry/mqtt/connection.h"
 
 namespace gridse::telemetry {
@@ -12,7 +13,7 @@ namespace fs = std::filesystem;
 
 constexpr std::int64_t kFormatVersion = 1;
 constexpr std::int64_t kMaxDurationMs = 3'600'000;
-constexpr std::int64_t kMaxStateTimeoutS = 604'800;
+constexpr std::int64_t kMaxSeconds = 604'800;
 constexpr int kMaxTopicsPerRequest = 100'000;
 constexpr double kMaxProfileFactor = 1e6;
 constexpr std::array<std::string_view, 3> kTlsKeys = {"authority", "certificate", "private_key"};
@@ -40,6 +41,11 @@ Result take_choice(toml::table& table, std::string_view key, std::initializer_li
 std::optional<Milliseconds> take_duration(toml::table& table, std::string_view key, std::int64_t minimum) {
   if (!table.contains(key)) return std::nullopt;
   return Milliseconds(take_integer(table, key, minimum, kMaxDurationMs));
+}
+
+std::optional<Milliseconds> take_seconds(toml::table& table, std::string_view key) {
+  if (!table.contains(key)) return std::nullopt;
+  return std::chrono::seconds(take_integer<std::int64_t>(table, key, 1, kMaxSeconds));
 }
 
 std::optional<TimeZone> take_time_zone(toml::table& table, std::string_view name_key, std::string_view offset_key) {
@@ -114,6 +120,52 @@ c37118::ClientOptions parse_c37118_source(toml::table& table) {
   return options;
 }
 
+std::optional<net::TlsFiles> take_tls_files(toml::table& table, const fs::path& directory) {
+  const bool has_certificate = table.contains("certificate") || table.contains("private_key");
+  if (!has_certificate && !table.contains("authority")) return std::nullopt;
+  net::TlsFiles files{directory / take_string(table, "authority")};
+  if (has_certificate) {
+    files.certificate = directory / take_string(table, "certificate");
+    files.private_key = directory / take_string(table, "private_key");
+  }
+  return files;
+}
+
+// Returns take_element(table, key) for the key's value, or for each element if that is an array.
+auto take_per_gateway(toml::table& table, std::string_view key, const auto& take_element) {
+  if (!table[key].is_array()) return std::vector{take_element(table, key)};
+  std::vector<decltype(take_element(table, key))> values;
+  for (toml::node& element : take_value<toml::array>(table, key, "an array")) {
+    toml::table single;
+    single.insert(key, std::move(element));
+    values.push_back(take_element(single, key));
+  }
+  if (values.empty()) throw InputError("{} is empty", key);
+  return values;
+}
+
+outstation::ClientOptions parse_outstation_source(outstation::Protocol protocol, toml::table& table,
+                                                  const fs::path& directory) {
+  const auto take_address = [](toml::table& parent, std::string_view key) {
+    return parse_source_address(key, take_string(parent, key), /*is_udp=*/false);
+  };
+  const auto take_link_address = [](toml::table& parent, std::string_view key) {
+    return take_integer<std::uint16_t>(parent, key, 0, dnp3::kMaxLinkAddress);
+  };
+  outstation::ClientOptions options{protocol, take_per_gateway(table, "address", take_address),
+                                    take_tls_files(table, directory)};
+  options.timeout = take_duration(table, "timeout_ms", 1000).value_or(options.timeout);
+  options.poll_interval = take_seconds(table, "poll_interval_s").value_or(options.poll_interval);
+  options.settling_time = take_duration(table, "settling_ms", 0).value_or(options.settling_time);
+  options.has_concurrent_masters = take_flag(table, "concurrent_masters");
+  options.time_zone = take_time_zone(table, "time_zone", "utc_offset_minutes").value_or(options.time_zone);
+  if (protocol == outstation::Protocol::kDnp3) {
+    options.outstation_address = take_link_address(table, "outstation_address");
+    options.master_addresses = take_per_gateway(table, "master_address", take_link_address);
+  }
+  return options;
+}
+
 mqtt::ClientOptions parse_mqtt_source(toml::table& table, const fs::path& directory) {
   mqtt::ClientOptions options{
       .address = parse_source_address("address", take_string(table, "address"), /*is_udp=*/false),
@@ -124,12 +176,7 @@ mqtt::ClientOptions parse_mqtt_source(toml::table& table, const fs::path& direct
   for (const std::string& filter : options.topic_filters) {
     if (!mqtt::is_valid_topic_filter(filter)) throw InputError("topics: {:?} is not a topic filter", filter);
   }
-  const bool has_certificate = table.contains("certificate") || table.contains("private_key");
-  if (has_certificate || table.contains("authority")) options.tls = {directory / take_string(table, "authority")};
-  if (has_certificate) {
-    options.tls->certificate = directory / take_string(table, "certificate");
-    options.tls->private_key = directory / take_string(table, "private_key");
-  }
+  options.tls = take_tls_files(table, directory);
   options.time_zone = take_time_zone(table, "time_zone", "utc_offset_minutes");
   options.status_encoding = take_choice<StatusEncoding>(table, "status_encoding", {"single_point", "double_point"});
   options.client_id = take_optional_string(table, "client_id").value_or("");
@@ -148,14 +195,19 @@ SourceConfig parse_source(const std::string& name, toml::table& table, const fs:
   }
   const std::string protocol = take_string(table, "protocol");
   if (protocol == "c37.118") return {name, parse_c37118_source(table)};
-  if (protocol != "mqtt") throw InputError("protocol is {:?}, expected c37.118 or mqtt", protocol);
-  SourceConfig source{name, parse_mqtt_source(table, directory),
-                      take_choice<TimeSource>(table, "time", {"device", "arrival"})};
-  if (const std::string_view key = "state_timeout_s"; table.contains(key)) {
-    source.state_timeout = std::chrono::seconds(take_integer<std::int64_t>(table, key, 1, kMaxStateTimeoutS));
+  SourceConfig source{name, mqtt::ClientOptions()};
+  if (protocol == "mqtt") {
+    source.options = parse_mqtt_source(table, directory);
+    source.state_timeout = take_seconds(table, "state_timeout_s");
+    source.has_complete_messages = take_flag(table, "complete_messages");
+  } else if (protocol == "iec104" || protocol == "dnp3") {
+    using enum outstation::Protocol;
+    source.options = parse_outstation_source(protocol == "dnp3" ? kDnp3 : kIec104, table, directory);
+  } else {
+    throw InputError("protocol is {:?}, expected c37.118, mqtt, iec104 or dnp3", protocol);
   }
+  source.time_source = take_choice<TimeSource>(table, "time", {"device", "arrival"});
   source.tolerance = take_duration(table, "tolerance_ms", 0).value_or(source.tolerance);
-  source.has_complete_messages = take_flag(table, "complete_messages");
   return source;
 }
 
@@ -208,7 +260,8 @@ void restore_credentials(std::string_view name, toml::table& source, const fs::p
   const std::vector<std::string> keys = take_list<std::string>(source, kLocalKeysKey, "a string");
   const toml::table local_root = load_toml_file(local_path);
   const auto local_source = local_root["sources"][name];
-  const bool has_same_address = local_source["address"].value<std::string>() == source["address"].value<std::string>();
+  const auto format_address = [](const auto& table) { return (std::ostringstream() << table["address"]).str(); };
+  const bool has_same_address = format_address(local_source) == format_address(source);
   for (const std::string& key : keys) {
     if (has_same_address && local_source[key]) continue;
     throw InputError(

@@ -6,6 +6,7 @@
 
 #include "telemetry/c37118/options.h"
 #include "telemetry/mqtt/options.h"
+#include "telemetry/outstation/options.h"
 
 namespace gridse::telemetry {
 
@@ -24,22 +25,26 @@ enum class TimeSource : std::uint8_t {
 
 struct SourceConfig {
   std::string name;
-  std::variant<c37118::ClientOptions, mqtt::ClientOptions> options;
+  std::variant<c37118::ClientOptions, mqtt::ClientOptions, outstation::ClientOptions> options;
   TimeSource time_source = TimeSource::kPerMessage;
   std::optional<Milliseconds> state_timeout;
   // A value counts as measured at a snapshot if their times differ by no more than this.
-  Milliseconds tolerance{find_broker_options() != nullptr ? 100 : 0};
+  Milliseconds tolerance{is_phasor_source() ? 0 : 100};
   // A frame does not wait for a value that its topic's message has omitted. With random dropouts, that cuts the median
   // wait from about wait_ms to the decoding time. It is off because a topic that spreads its values over several
   // messages would lose the later ones. Turn it on if no topic does (journal/telemetry-speed.md).
   bool has_complete_messages = false;
 
+  [[nodiscard]] bool is_phasor_source() const { return std::holds_alternative<c37118::ClientOptions>(options); }
+  [[nodiscard]] const outstation::ClientOptions* find_outstation_options() const {
+    return std::get_if<outstation::ClientOptions>(&options);
+  }
   [[nodiscard]] const mqtt::ClientOptions* find_broker_options() const {
     return std::get_if<mqtt::ClientOptions>(&options);
   }
   // Returns how long a switch state is known without a repetition; for ever if it is empty.
   [[nodiscard]] std::optional<Milliseconds> get_state_timeout(Milliseconds period) const {
-    return find_broker_options() != nullptr ? state_timeout : kMissedSnapshotLimit * period;
+    return is_phasor_source() ? kMissedSnapshotLimit * period : state_timeout;
   }
 };
 

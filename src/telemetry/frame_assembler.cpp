@@ -62,12 +62,13 @@ std::optional<LabelledValue> add_terms(const std::optional<LabelledValue>& first
 
 FrameAssembler::FrameAssembler(const TelemetryModel& model, const Substitutes& substitutes,
                                const std::vector<SourceStatus>& statuses, Timing timing, std::int64_t time_ms,
-                               FrameHandler on_frame)
+                               FrameHandler on_frame, FailureHandler on_failure)
     : model_(model),
       substitutes_(substitutes),
       statuses_(statuses),
       timing_(timing),
       on_frame_(std::move(on_frame)),
+      on_failure_(std::move(on_failure)),
       streams_(model.network.catalog.get_stream_names().size()),
       entries_(model.map.points.size()),
       source_states_(model.config.sources.size()),
@@ -130,6 +131,17 @@ void FrameAssembler::record_omission(Index point, std::int64_t snapshot_id) {
     --*frame.outstanding_count;
 }
 
+void FrameAssembler::complete_source(Index source, std::int64_t snapshot_id) {
+  if (is_complete(source, snapshot_id) || incomplete_sources_.contains(source)) return;
+  source_states_[source].complete_snapshot_id = snapshot_id;
+  if (model_.config.sources[source].find_outstation_options() != nullptr) return;
+  for (const auto& [name, group] : model_.groups[source]) {
+    for (const auto& [key, point] : group.points_by_key) {
+      if (model_.map.points[point].is_measurement()) record_omission(point, snapshot_id);
+    }
+  }
+}
+
 std::optional<ArrivalInterval> FrameAssembler::find_slow_interval(Index point, std::int64_t since_ms) const {
   const PointEntry& entry = entries_[point];
   if (entry.interval_ms <= timing_.period.count() || entry.last_snapshot_id + timing_.period.count() < since_ms ||
@@ -161,7 +173,9 @@ std::int64_t FrameAssembler::release_due_frames(std::int64_t time_ms) {
     for (Index stream = 0; stream < streams_.size(); ++stream) {
       PendingFrame& frame = get_pending_frame(snapshot_id, stream);
       if (frame.is_released) continue;
-      if (frame.outstanding_count == 0) frame.saved_wait = std::max(frame.saved_wait, timing_.wait - age);
+      if (!has_expected_values(snapshot_id, streams_[stream], frame)) {
+        frame.saved_wait = std::max(frame.saved_wait, timing_.wait - age);
+      }
       if (is_due(snapshot_id, age, streams_[stream], frame)) release_frame(snapshot_id, stream, frame);
     }
     if (const Milliseconds remainder = timing_.get_last_release_delay() - age; remainder.count() > 0) {
@@ -174,10 +188,10 @@ std::int64_t FrameAssembler::release_due_frames(std::int64_t time_ms) {
 }
 
 void FrameAssembler::record_outages(std::int64_t time_ms, bool was_paused) {
-  const std::int64_t snapshot_id = timing_.get_next_snapshot_id(time_ms) - timing_.period.count();
+  const std::int64_t snapshot_id = timing_.get_last_snapshot_id(time_ms);
   for (Index source = 0; source < source_states_.size(); ++source) {
     const SourceStatus& status = statuses_[source];
-    auto& [interruption_count, outage_snapshot_id] = source_states_[source];
+    auto& [interruption_count, outage_snapshot_id, complete_snapshot_id] = source_states_[source];
     const bool has_outage = was_paused || incomplete_sources_.contains(source) || !status.is_delivering() ||
                             interruption_count != status.get_interruption_count();
     // The minimum applies after the clock has been set back.
@@ -187,6 +201,7 @@ void FrameAssembler::record_outages(std::int64_t time_ms, bool was_paused) {
 }
 
 bool FrameAssembler::is_expected(Index point, std::int64_t snapshot_id) const {
+  if (model_.is_outstation_point(point)) return false;
   const std::int64_t oldest_id = snapshot_id - kMissedSnapshotLimit * entries_[point].interval_ms;
   if (entries_[point].last_snapshot_id >= oldest_id) return true;
   const std::optional<Index> source = model_.point_sources[point];
@@ -204,6 +219,19 @@ FrameAssembler::PendingFrame& FrameAssembler::get_pending_frame(std::int64_t sna
   return frame;
 }
 
+bool FrameAssembler::is_stream_complete(const Stream& stream, std::int64_t snapshot_id) const {
+  return std::ranges::all_of(stream.sources, [&](Index source) { return is_complete(source, snapshot_id); });
+}
+
+bool FrameAssembler::has_expected_values(std::int64_t snapshot_id, const Stream& stream,
+                                         const PendingFrame& frame) const {
+  if (is_stream_complete(stream, snapshot_id)) return false;
+  return frame.outstanding_count != 0 || std::ranges::any_of(stream.sources, [&](Index source) {
+           return model_.config.sources[source].find_outstation_options() != nullptr &&
+                  !is_complete(source, snapshot_id);
+         });
+}
+
 bool FrameAssembler::is_due(std::int64_t snapshot_id, Milliseconds age, const Stream& stream,
                             const PendingFrame& frame) const {
   if (stream.awaited_count == 0) return true;
@@ -212,17 +240,21 @@ bool FrameAssembler::is_due(std::int64_t snapshot_id, Milliseconds age, const St
   if (frame.arrived_count == stream.awaited_count) return true;
   if (age + frame.saved_wait < timing_.get_release_delay(FrameRank::kHeld) ||
       std::ranges::any_of(
-          stream.sources, [&](Index source) { return source_states_[source].outage_snapshot_id >= snapshot_id; })) {
+          stream.sources,
+          [&](Index source) {
+            return source_states_[source].outage_snapshot_id >= snapshot_id && !is_complete(source, snapshot_id);
+          })) {
     return false;
   }
   if (age + frame.saved_wait >= timing_.get_last_release_delay()) return true;
+  if (is_stream_complete(stream, snapshot_id)) return true;
   FrameRank rank = FrameRank::kHeld;
   for (std::size_t slot = 0; slot < stream.points.size(); ++slot) {
     const Index point = stream.points[slot];
     const std::optional<Index> source = model_.point_sources[point];
     if (frame.slots[slot].has_arrived || !source) continue;
     const std::optional<LabelledValue> substitute = substitutes_.find_substitute(point, snapshot_id);
-    if (!substitute || substitute->origin != grid::Origin::kHeld) rank = FrameRank::kIncomplete;
+    if (!substitute || substitute->origin == grid::Origin::kPseudo) rank = FrameRank::kIncomplete;
   }
   return age + frame.saved_wait >= timing_.get_release_delay(rank);
 }
@@ -251,7 +283,12 @@ void FrameAssembler::release_frame(std::int64_t snapshot_id, Index stream, Pendi
     if (value && !point.is_replaced) store_value(point, *value, updates.back());
   }
   std::erase_if(updates, std::not_fn(is_usable));
-  if (!updates.empty()) on_frame_({snapshot_id, model_.network.catalog.get_stream_names()[stream], std::move(updates)});
+  const std::string& name = model_.network.catalog.get_stream_names()[stream];
+  if (!updates.empty()) {
+    on_frame_({snapshot_id, name, std::move(updates)});
+  } else if (on_failure_ && !streams_[stream].sources.empty() && is_stream_complete(streams_[stream], snapshot_id)) {
+    on_failure_(snapshot_id, name);
+  }
 }
 
 }  // namespace gridse::telemetry

@@ -9,6 +9,8 @@
 // A point that has missed three of its intervals is not expected, and the wait ends when the expected points have
 // arrived. An outage of this gateway says nothing about a point, since the other gateway may have received it. So the
 // snapshots of an outage have the whole wait and the last rank, and a point's missed intervals count from its end.
+//
+// An outstation's points never arrive, because they are all held. A frame waits until that source is complete instead.
 
 #include "grid/frame.h"
 #include "telemetry/substitutes.h"
@@ -39,6 +41,12 @@ struct Timing {
   [[nodiscard]] std::int64_t get_next_snapshot_id(std::int64_t time_ms) const {
     return (time_ms / period.count() + 1) * period.count();
   }
+  [[nodiscard]] std::int64_t get_last_snapshot_id(std::int64_t time_ms) const {
+    return get_next_snapshot_id(time_ms) - period.count();
+  }
+  [[nodiscard]] std::int64_t get_nearest_snapshot_id(std::int64_t time_ms) const {
+    return get_next_snapshot_id(time_ms - period.count() / 2);
+  }
 };
 
 struct StreamFrame {
@@ -56,11 +64,13 @@ struct ArrivalInterval {
 class FrameAssembler {
  public:
   using FrameHandler = std::function<void(StreamFrame)>;
+  // No gateway will have a frame of the stream for that snapshot.
+  using FailureHandler = std::function<void(std::int64_t snapshot_id, const std::string& stream)>;
   enum class Outcome : std::uint8_t { kAccepted, kDuplicate, kLate };
 
   // The first three arguments must outlive this object. The first snapshot is the one after `time_ms`.
   FrameAssembler(const TelemetryModel& model, const Substitutes& substitutes, const std::vector<SourceStatus>& statuses,
-                 Timing timing, std::int64_t time_ms, FrameHandler on_frame);
+                 Timing timing, std::int64_t time_ms, FrameHandler on_frame, FailureHandler on_failure);
 
   void prefetch_point(Index point) const { __builtin_prefetch(&entries_[point]); }
   // Records that a measurement point has arrived; without `value`, as invalid. Its time is `offset` after the
@@ -71,6 +81,8 @@ class FrameAssembler {
   void record_arrival(Index point, std::int64_t snapshot_id);
   // The frame does not wait for this measurement point any more.
   void record_omission(Index point, std::int64_t snapshot_id);
+  // No gateway will know more of the source for this snapshot, so no frame waits for it.
+  void complete_source(Index source, std::int64_t snapshot_id);
   // Releases the frames that are due. Returns the time at which to call it again.
   std::int64_t release_due_frames(std::int64_t time_ms);
 
@@ -112,11 +124,18 @@ class FrameAssembler {
   struct SourceState {
     std::optional<std::uint32_t> interruption_count;  // when it was last seen; empty if it was not delivering
     std::int64_t outage_snapshot_id = 0;              // the newest snapshot whose values may have been lost
+    std::int64_t complete_snapshot_id = 0;
   };
 
   void record_outages(std::int64_t time_ms, bool was_paused);
   [[nodiscard]] bool is_expected(Index point, std::int64_t snapshot_id) const;
   PendingFrame& get_pending_frame(std::int64_t snapshot_id, Index stream);
+  [[nodiscard]] bool is_complete(Index source, std::int64_t snapshot_id) const {
+    return source_states_[source].complete_snapshot_id == snapshot_id;
+  }
+  [[nodiscard]] bool is_stream_complete(const Stream& stream, std::int64_t snapshot_id) const;
+  [[nodiscard]] bool has_expected_values(std::int64_t snapshot_id, const Stream& stream,
+                                         const PendingFrame& frame) const;
   [[nodiscard]] bool is_due(std::int64_t snapshot_id, Milliseconds age, const Stream& stream,
                             const PendingFrame& frame) const;
   void release_frame(std::int64_t snapshot_id, Index stream, PendingFrame& frame);
@@ -126,6 +145,7 @@ class FrameAssembler {
   const std::vector<SourceStatus>& statuses_;
   Timing timing_;
   FrameHandler on_frame_;
+  FailureHandler on_failure_;               // optional
   std::vector<Stream> streams_;             // by the catalog's stream index
   std::vector<PointEntry> entries_;         // by point index
   std::vector<SourceState> source_states_;  // by source index

@@ -34,7 +34,7 @@ std::string compute_row_digest(const Point& point) {
 
 HoldReplicator::HoldReplicator(const TelemetryModel& model, const std::vector<SourceStatus>& statuses,
                                Substitutes& substitutes, FrameAssembler& assembler,
-                               const std::vector<std::string>& peers, MessageSender send_message, int page_size)
+                               const std::vector<std::string>& peers, PeerSender send_message, int page_size)
     : model_(model),
       statuses_(statuses),
       substitutes_(substitutes),
@@ -46,8 +46,9 @@ HoldReplicator::HoldReplicator(const TelemetryModel& model, const std::vector<So
     const std::optional<Index> source = model.point_sources[point];
     if (!source || !model.map.points[point].is_measurement()) continue;
     const SourceConfig& config = model.config.sources[*source];
-    if (config.find_broker_options() == nullptr) continue;
-    has_holds_by_source[*source] |= model.map.points[point].hold.has_value();
+    if (config.is_phasor_source()) continue;
+    if (config.find_broker_options() != nullptr)
+      has_holds_by_source[*source] |= model.map.points[point].hold.has_value();
     auto& points = points_by_source_[config.name];
     points_by_digest_[points.emplace_back(point, compute_row_digest(model.map.points[point])).second] = point;
   }
@@ -159,6 +160,28 @@ HeldValuesMessage HoldReplicator::make_reply(const HeldValuesMessage& message) c
   }
   reply.set_next_cursor(cursor < points.size() ? cursor : 0);
   return answer;
+}
+
+void HoldReplicator::send_points(const std::string& source, std::int64_t snapshot_id,
+                                 const std::vector<std::string>& peers) {
+  if (peers.empty()) return;
+  HeldValuesMessage request;
+  request.set_source(source);
+  do {
+    protocol::Envelope envelope;
+    HeldValuesMessage& page = *envelope.mutable_held_values() = make_reply(request);
+    page.mutable_reply()->set_progress_time_ms(snapshot_id);
+    request.mutable_request()->set_cursor(page.reply().next_cursor());
+    for (const std::string& peer : peers) send_message_(peer, envelope);
+  } while (request.request().cursor() != 0);
+}
+
+void HoldReplicator::replace_points(const protocol::HeldValuesReply& reply) {
+  for (const HeldPoint& copy : reply.points()) {
+    const auto point = points_by_digest_.find(copy.row_digest());
+    if (point != points_by_digest_.end()) substitutes_.clear_register(point->second);
+  }
+  import_points(reply);
 }
 
 protocol::HeldValuesReply HoldReplicator::export_points() const {

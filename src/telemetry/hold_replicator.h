@@ -11,23 +11,20 @@
 // A pass also copies the intervals of slow points without a hold. A source without holds does not affect the ranks,
 // because every point is expected in the three snapshots after an outage.
 
-#include "cluster/schema/messages.pb.h"
 #include "telemetry/frame_assembler.h"
+#include "telemetry/link_table.h"
 
 namespace gridse::telemetry {
 
 class HoldReplicator {
  public:
-  // The message may be lost, delayed or duplicated.
-  using MessageSender = std::function<void(const std::string& peer, const protocol::Envelope&)>;
-
   static constexpr Milliseconds kTickInterval{50};
   // With one request per tick, it limits the share of a peer's time that a large transfer takes.
   static constexpr int kDefaultPageSize = 4000;
 
   // The references must outlive this object.
   HoldReplicator(const TelemetryModel& model, const std::vector<SourceStatus>& statuses, Substitutes& substitutes,
-                 FrameAssembler& assembler, const std::vector<std::string>& peers, MessageSender send_message,
+                 FrameAssembler& assembler, const std::vector<std::string>& peers, PeerSender send_message,
                  int page_size);
 
   // Returns the time at which to call it again.
@@ -36,6 +33,9 @@ class HoldReplicator {
   // They carry the values of unchanged rows from one point map to the next.
   [[nodiscard]] protocol::HeldValuesReply export_points() const;
   void import_points(const protocol::HeldValuesReply& reply);
+  // An outstation's values need no request and no merge, because a connected gateway has all of them.
+  void send_points(const std::string& source, std::int64_t snapshot_id, const std::vector<std::string>& peers);
+  void replace_points(const protocol::HeldValuesReply& reply);
 
  private:
   // What one outage of a source still needs from one peer.
@@ -68,7 +68,7 @@ class HoldReplicator {
   const std::vector<SourceStatus>& statuses_;
   Substitutes& substitutes_;
   FrameAssembler& assembler_;
-  MessageSender send_message_;
+  PeerSender send_message_;
   int page_size_;
   std::map<std::string, std::vector<std::pair<Index, std::string>>> points_by_source_;  // with their rows' digests
   boost::unordered_flat_map<std::string, Index> points_by_digest_;

@@ -5,24 +5,69 @@
 #include "common/error_context.h"
 #include "common/file_io.h"
 #include "common/parse_number.h"
+#include "telemetry/dnp3/objects.h"
+#include "telemetry/iec104/asdu.h"
 #include "telemetry/mqtt/connection.h"
 #include "telemetry/mqtt/payload.h"
 
 namespace gridse::telemetry {
 namespace {
 
-void check_c37118_point(const Point& point, const IndexedNetwork& network) {
-  const auto& [source, group, key] = *point.address;
-  if (const auto pmu_id = parse_number<std::uint16_t>(group);
-      !pmu_id || std::to_string(*pmu_id) != group || key.empty()) {
-    throw InputError("address: expected {}/PMU_ID#CHANNEL, got {:?}", source, format_point_address(*point.address));
-  }
-  if (point.hold) throw InputError("hold_s: only a point of an MQTT source can be held");
+// Without a confirmation by the link, so also the limit of a point that is only polled.
+constexpr Milliseconds kDefaultOutstationHold{300'000};
+
+// Returns nothing unless `text` is the number's usual form, which a source uses in its messages.
+template <typename Number>
+std::optional<Number> parse_address_number(std::string_view text) {
+  const std::optional<Number> number = parse_number<Number>(text);
+  return number && std::to_string(*number) == text ? number : std::nullopt;
+}
+
+void refuse_mqtt_columns(const Point& point) {
   if (const PointEncoding& encoding = point.get_encoding();
       !encoding.quality_key.empty() || !encoding.good_values.is_empty() || !encoding.time_key.empty() ||
       !encoding.exponent_key.empty()) {
     throw InputError("quality_key, good_values, time_key, exponent_key: they apply only to a point of an MQTT source");
   }
+}
+
+void refuse_rotated_magnitude(const Point& point) {
+  const bool is_magnitude = point.kind == PointKind::kVoltage || point.kind == PointKind::kCurrent;
+  if (is_magnitude && (point.is_inverted || point.angle_offset != 0)) {
+    throw InputError("sign, angle_offset_deg: neither applies to a magnitude; set angle_offset_deg in the angle's row");
+  }
+}
+
+// Adds the point's common address to `options`.
+void check_outstation_point(const Point& point, outstation::ClientOptions& options) {
+  const auto& [source, group, key] = *point.address;
+  const std::string_view prefix = std::string_view(group).substr(0, group.find('/'));
+  const auto index = prefix == group || !key.empty()
+                         ? std::nullopt
+                         : parse_address_number<std::uint32_t>(std::string_view(group).substr(prefix.size() + 1));
+  if (options.protocol == outstation::Protocol::kIec104) {
+    const auto station = parse_address_number<std::uint16_t>(prefix);
+    if (!station || station == iec104::kGlobalAddress || !index || *index > iec104::kMaxObjectAddress) {
+      throw InputError("address: expected {}/COMMON_ADDRESS/OBJECT_ADDRESS, got {:?}", source,
+                       format_point_address(*point.address));
+    }
+    options.common_addresses.insert(*station);
+  } else if (!index || std::ranges::count(dnp3::kPointTypeNames, prefix) == 0) {
+    throw InputError("address: expected {}/TYPE/INDEX with one of the types {}, got {:?}", source,
+                     fmt::join(dnp3::kPointTypeNames, ", "), format_point_address(*point.address));
+  }
+  if (point.is_synchronized) throw InputError("unit: an outstation has no synchronized angles");
+  refuse_mqtt_columns(point);
+  refuse_rotated_magnitude(point);
+}
+
+void check_c37118_point(const Point& point, const IndexedNetwork& network) {
+  const auto& [source, group, key] = *point.address;
+  if (!parse_address_number<std::uint16_t>(group) || key.empty()) {
+    throw InputError("address: expected {}/PMU_ID#CHANNEL, got {:?}", source, format_point_address(*point.address));
+  }
+  if (point.hold) throw InputError("hold_s: a point of a C37.118 source cannot be held");
+  refuse_mqtt_columns(point);
   if (point.kind == PointKind::kAngle) throw InputError("unit: a phasor's row gives its angle too; remove this row");
   if (point.kind != PointKind::kCurrent) return;
   const grid::Sensor& sensor = network.get_sensor(point.element_id).sensor;
@@ -40,10 +85,7 @@ void check_mqtt_point(const Point& point, mqtt::ClientOptions& options) {
     throw InputError("address: expected a topic without wildcards and a key other than {}, got {:?}", mqtt::kTimeKey,
                      format_point_address(*point.address));
   }
-  const bool is_magnitude = point.kind == PointKind::kVoltage || point.kind == PointKind::kCurrent;
-  if (is_magnitude && (point.is_inverted || point.angle_offset != 0)) {
-    throw InputError("sign, angle_offset_deg: neither applies to a magnitude; set angle_offset_deg in the angle's row");
-  }
+  refuse_rotated_magnitude(point);
   const PointEncoding& encoding = point.get_encoding();
   for (const std::string* key :
        {&point.address->key, &encoding.quality_key, &encoding.time_key, &encoding.exponent_key}) {
@@ -63,8 +105,14 @@ void check_point(const Point& point, TelemetryConfig& config, const IndexedNetwo
     throw InputError("profile: the configuration has no profile {:?}", point.pseudo->profile);
   }
   if (!point.address) return;
-  auto* options = std::get_if<mqtt::ClientOptions>(&config.sources[get_source_index(*point.address, config)].options);
-  options != nullptr ? check_mqtt_point(point, *options) : check_c37118_point(point, network);
+  auto& options = config.sources[get_source_index(*point.address, config)].options;
+  if (auto* broker = std::get_if<mqtt::ClientOptions>(&options)) {
+    check_mqtt_point(point, *broker);
+  } else if (auto* outstation = std::get_if<outstation::ClientOptions>(&options)) {
+    check_outstation_point(point, *outstation);
+  } else {
+    check_c37118_point(point, network);
+  }
 }
 
 void bind_point(Index point_index, TelemetryModel& model) {
@@ -80,8 +128,13 @@ void bind_point(Index point_index, TelemetryModel& model) {
   }
   model.point_sources[point_index] = source;
   group.points_by_key.emplace(point.address->key, point_index);
+  if (model.is_outstation_point(point_index) && point.is_measurement()) {
+    if (!point.hold) point.hold = {kDefaultOutstationHold, kDefaultDriftInSigmas * point.sigma, false, true};
+    point.hold->is_reported_on_change = !point.is_only_polled;
+  } else if (point.hold && point.hold->is_reported_on_change) {
+    group.on_change_points.push_back(point_index);
+  }
   if (point.hold) model.max_hold = std::max(model.max_hold, point.hold->age_limit);
-  if (point.hold && point.hold->is_reported_on_change) group.on_change_points.push_back(point_index);
 }
 
 void set_topics(const PointGroups& groups, mqtt::ClientOptions& options) {

@@ -20,8 +20,13 @@ using PointGroups = boost::unordered_flat_map<std::string, PointGroup>;  // by n
 
 // A point index is an index into map.points, and a source index one into config.sources.
 struct TelemetryModel {
-  // Subscribes each MQTT source without topic filters to its mapped topics. Throws InputError.
+  // Subscribes each MQTT source without topic filters to its mapped topics, and gives each measurement of an outstation
+  // a hold. Throws InputError.
   TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork indexed_network, std::string_view point_map_csv);
+
+  [[nodiscard]] bool is_outstation_point(Index point) const {
+    return point_sources[point] && config.sources[*point_sources[point]].find_outstation_options() != nullptr;
+  }
 
   TelemetryConfig config;
   IndexedNetwork network;

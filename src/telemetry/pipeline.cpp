@@ -8,6 +8,7 @@
 #include "common/input_error.h"
 #include "telemetry/c37118/client.h"
 #include "telemetry/mqtt/subscriber.h"
+#include "telemetry/outstation/client.h"
 
 namespace gridse::telemetry {
 namespace {
@@ -31,7 +32,7 @@ class ThreadPipeline final : public Pipeline {
     post_task([this](Collector& collector, std::int64_t /*time_ms*/) {
       for (Index source = 0; source < options_.model->config.sources.size(); ++source) {
         try {
-          sources_.push_back(make_source(source));
+          sources_[source] = make_source(source);
         } catch (const InputError& error) {
           collector.get_statuses()[source].mark_disconnected(error.what());
         }
@@ -56,9 +57,20 @@ class ThreadPipeline final : public Pipeline {
     return convert_to_ms(time) + clock_offset_ms_;
   }
 
+  template <typename Argument>
+  std::function<void(Index, Argument)> bind_to_source(void (Source::*function)(Argument)) {
+    return [this, function](Index source, Argument argument) {
+      if (const auto entry = sources_.find(source); entry != sources_.end()) {
+        std::invoke(function, *entry->second, argument);
+      }
+    };
+  }
+
   void run_thread() {
     pthread_setname_np(pthread_self(), "telemetry");
-    collector_.emplace(*options_.model, options_.timing, get_time_ms(), options_.handlers, options_.list_peers());
+    Collector::Handlers handlers = options_.handlers;
+    handlers.outstations = {bind_to_source(&Source::set_link_permitted), bind_to_source(&Source::request_poll)};
+    collector_.emplace(*options_.model, options_.timing, get_time_ms(), std::move(handlers), options_.list_peers());
     loop_.run();
   }
 
@@ -74,9 +86,17 @@ class ThreadPipeline final : public Pipeline {
   std::unique_ptr<Source> make_source(Index source) {
     const SourceConfig& config = options_.model->config.sources[source];
     SourceStatus& status = collector_->get_statuses()[source];
+    const std::size_t gateway_index =
+        std::ranges::find(options_.gateways, options_.gateway_name) - options_.gateways.begin();
+    if (const auto* options = config.find_outstation_options()) {
+      return outstation::make_source(loop_, *options, gateway_index, {options_.timing.period, config.tolerance}, status,
+                                     {{std::bind_front(&Collector::handle_messages, &*collector_, source),
+                                       std::bind_front(&Collector::handle_progress, &*collector_, source)},
+                                      [this] { collector_->update_links(get_time_ms()); },
+                                      [this] { return get_time_ms(); }});
+    }
     if (const auto* options = std::get_if<c37118::ClientOptions>(&config.options)) {
-      const auto gateway = std::ranges::find(options_.gateways, options_.gateway_name);
-      return c37118::make_source(loop_, *options, gateway - options_.gateways.begin(), options_.timing.period, status,
+      return c37118::make_source(loop_, *options, gateway_index, options_.timing.period, status,
                                  [this, source](const Message& message) {
                                    collector_->handle_stream_message(source, message, get_time_ms());
                                  });
@@ -102,7 +122,7 @@ class ThreadPipeline final : public Pipeline {
   std::atomic<std::int64_t> clock_offset_ms_ = options_.time_ms - convert_to_ms(Clock::now());
   net::EventLoop loop_;
   std::optional<Collector> collector_;
-  std::vector<std::unique_ptr<Source>> sources_;
+  std::map<Index, std::unique_ptr<Source>> sources_;
   std::deque<Task> tasks_;  // the first has run
   std::jthread thread_;     // last, so that it is joined first
 };

@@ -40,6 +40,8 @@ std::vector<PointSample> PointMatcher::match_message(Index source, const Message
 }
 
 std::optional<std::int64_t> PointMatcher::find_time_ms(const Arrival& arrival, const Point& point) const {
+  // See outstation/dating.h.
+  if (model_.config.sources[arrival.source].find_outstation_options() != nullptr) return std::nullopt;
   // A row's time_key overrides its source's declaration.
   const TimeSource time_source = point.get_encoding().time_key.empty()
                                      ? model_.config.sources[arrival.source].time_source

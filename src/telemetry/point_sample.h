@@ -27,9 +27,13 @@ struct Delivery {
   TimeRange arrival;
   bool is_fetched = false;         // see Message::is_retained
   bool is_unsynchronized = false;  // as in Message
+  // Only for an outstation's value, which has no time_ms: when it came to be, if more is known than `arrival`, and the
+  // snapshot for which it is measured.
+  std::optional<TimeRange> occurrence;
+  std::int64_t measured_snapshot_id = 0;
 
   [[nodiscard]] TimeRange get_time_range(const PointSample& sample) const {
-    return sample.time_ms ? TimeRange{*sample.time_ms, *sample.time_ms} : arrival;
+    return sample.time_ms ? TimeRange{*sample.time_ms, *sample.time_ms} : occurrence.value_or(arrival);
   }
 };
 

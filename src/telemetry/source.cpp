@@ -32,11 +32,13 @@ void SourceStatus::record_error(std::string_view counter, std::string_view error
 void SourceStatus::mark_connected() {
   if (is_connected_) return;
   is_connected_ = true;
+  is_connecting_ = false;
   spdlog::info("telemetry: {}: connected", name_);
 }
 
 void SourceStatus::mark_disconnected(std::string_view reason) {
   is_connected_ = false;
+  is_connecting_ = false;
   is_stalled_ = false;
   mark_interrupted();
   record_error("connection_failures", reason);

@@ -1,8 +1,9 @@
 #pragma once
 
-// A source is one connection to a phasor unit, a concentrator or a broker. It turns its protocol into messages, and
-// knows nothing of the network. A value's address is SOURCE/GROUP#KEY.
+// A source is one connection to a phasor unit, a concentrator, a broker or an outstation. It turns its protocol into
+// messages, and knows nothing of the network. A value's address is SOURCE/GROUP#KEY.
 
+#include <algorithm>
 #include <chrono>
 #include <deque>
 #include <functional>
@@ -17,7 +18,17 @@ using Milliseconds = std::chrono::milliseconds;
 
 inline std::int64_t get_wall_time_ms() { return std::chrono::system_clock::now().time_since_epoch() / Milliseconds(1); }
 
-enum class SampleKind : std::uint8_t { kScalar, kVoltagePhasor, kCurrentPhasor, kBoolean, kEmptyContainer };
+enum class SampleKind : std::uint8_t {
+  kScalar,
+  kVoltagePhasor,
+  kCurrentPhasor,
+  kBoolean,
+  kEmptyContainer,
+  // An outstation states these types.
+  kSinglePoint,
+  kDoublePoint,
+  kStepPosition,
+};
 
 // What the numbers of a status mean. No message shows that, because 1 is closed in one encoding and open in the other.
 enum class StatusEncoding : std::uint8_t {
@@ -42,7 +53,7 @@ struct Sample {
 std::string describe_value(const Sample& sample);
 
 struct Message {
-  std::string group;                    // a PMU ID or a topic
+  std::string group;                    // a PMU ID, a topic, or the address of an outstation's point
   std::optional<std::int64_t> time_ms;  // Unix time of the measurement; not negative
   bool is_retained = false;             // a broker stored it, so its arrival time says nothing about its age
   std::vector<Sample> samples;
@@ -61,17 +72,23 @@ class SourceStatus {
   void increment_counter(std::string_view counter, std::uint64_t amount = 1);
   // Also logs `error`, at most once in ten seconds.
   void record_error(std::string_view counter, std::string_view error);
+  // Only the client of an outstation states it.
+  void mark_connecting() { is_connecting_ = true; }
   void mark_connected();
   void mark_disconnected(std::string_view reason);
   // Records that a message may have been lost, as a disconnection also does.
   void mark_interrupted() { ++interruption_count_; }
   // A stalled connection is open, but its messages are overdue.
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
+  // Another gateway has the connection to an outstation for one master.
+  void set_standby(bool is_standby) { is_standby_ = is_standby; }
   // See ProgressHandler. It has no effect while the source is not connected.
   void record_progress(std::int64_t progress_time_ms, std::int64_t time_ms);
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] bool is_connected() const { return is_connected_; }
+  [[nodiscard]] bool is_connecting() const { return is_connecting_; }
+  [[nodiscard]] bool is_standby() const { return is_standby_ && !is_connected_; }
   [[nodiscard]] bool is_delivering() const { return is_connected_ && !is_stalled_; }
   [[nodiscard]] std::uint32_t get_interruption_count() const { return interruption_count_; }
   // Both return the last progress, or 0. The second considers only the time with that interruption count.
@@ -95,7 +112,9 @@ class SourceStatus {
   std::string name_;
   std::deque<Span> spans_;  // the last few
   bool is_connected_ = false;
+  bool is_connecting_ = false;
   bool is_stalled_ = false;
+  bool is_standby_ = false;
   std::uint32_t interruption_count_ = 0;
   std::string last_error_;
   std::chrono::steady_clock::time_point next_log_time_;
@@ -110,6 +129,11 @@ using ProgressHandler = std::function<void(std::chrono::steady_clock::time_point
 class Source {
  public:
   virtual ~Source() = default;
+
+  // Only an outstation needs these. It waits for the permission before it connects.
+  virtual void set_link_permitted(bool /*is_permitted*/) {}
+  // Its values from before the cluster time `time_ms` are obsolete.
+  virtual void request_poll(std::int64_t /*time_ms*/) {}
 };
 
 }  // namespace gridse::telemetry

@@ -27,6 +27,7 @@ int truncate_switches(google::protobuf::RepeatedPtrField<TelemetryReport::Switch
 TelemetryReport::Source describe_status(const SourceStatus& status, bool is_detailed) {
   TelemetryReport::Source source;
   source.set_is_connected(status.is_connected());
+  source.set_is_standby(status.is_standby());
   source.set_last_error(status.get_last_error());
   for (const auto& [name, count] : status.get_counters()) {
     if (is_detailed) (*source.mutable_counters())[std::string(name)] = count;

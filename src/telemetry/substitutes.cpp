@@ -34,10 +34,8 @@ void Substitutes::record_sample(const PointSample& sample, const Delivery& deliv
   Entry& entry = entries_[sample.point];
   auto& records = entry.state.records;
   // The cluster's clock has been set back.
-  if (!records.empty() && records.back().time_ms > delivery.arrival.latest_ms + period_ms_) {
-    entry.state = {};
-    entry.required_progress_ms = 0;
-  }
+  if (!records.empty() && records.back().time_ms > delivery.arrival.latest_ms + period_ms_)
+    clear_register(sample.point);
   entry.update_time_ms = delivery.arrival.latest_ms;
   if (!sample.is_heartbeat) {
     delivery.is_fetched ? record_fetched_sample(sample, delivery, entry) : record_live_sample(sample, delivery, entry);
@@ -55,7 +53,7 @@ void Substitutes::record_sample(const PointSample& sample, const Delivery& deliv
 void Substitutes::record_live_sample(const PointSample& sample, const Delivery& delivery, Entry& entry) {
   HoldRegister& state = entry.state;
   const TimeRange time = delivery.get_time_range(sample);
-  HoldRecord record{sample.get_number(), time.latest_ms, time.earliest_ms};
+  HoldRecord record{sample.get_number(), time.latest_ms, time.earliest_ms, delivery.measured_snapshot_id};
   const bool follows_untimed_value = state.device_time_ms == 0 && !state.records.empty() && state.records.back().value;
   if (record.value && sample.time_ms &&
       *sample.time_ms < (follows_untimed_value ? state.records.back().confirmation_time_ms : state.device_time_ms)) {
@@ -157,6 +155,11 @@ void Substitutes::merge_register(Index point, const HoldRegister& other) {
   }
 }
 
+void Substitutes::clear_register(Index point) {
+  entries_[point].state = {};
+  entries_[point].required_progress_ms = 0;
+}
+
 std::optional<HoldRegister> Substitutes::find_register(Index point, std::int64_t since_ms) const {
   const Entry& entry = entries_[point];
   if (entry.state.records.empty() || entry.update_time_ms < since_ms) return std::nullopt;
@@ -205,7 +208,12 @@ std::optional<LabelledValue> Substitutes::find_held_value(Index point_index, std
   const Entry& entry = entries_[point_index];
   if (entry.required_progress_ms > std::max(get_known_until_ms(point_index, entry), entry.state.arrival_time_ms))
     return std::nullopt;
-  const auto later_record = std::ranges::upper_bound(entry.state.records, snapshot_id, {}, &HoldRecord::time_ms);
+  auto later_record = std::ranges::upper_bound(entry.state.records, snapshot_id, {}, &HoldRecord::time_ms);
+  // A value from just after the snapshot counts for it, unless a switching has followed the snapshot too.
+  if (later_record != entry.state.records.end() && later_record->measured_snapshot_id == snapshot_id &&
+      entry.last_switching.earliest_ms <= snapshot_id) {
+    ++later_record;
+  }
   if (later_record == entry.state.records.begin()) return std::nullopt;
   const HoldRecord& record = *std::prev(later_record);
   if (record.confirmation_time_ms < entry.earlier_switching_time_ms ||
@@ -216,6 +224,7 @@ std::optional<LabelledValue> Substitutes::find_held_value(Index point_index, std
   }
   const std::int64_t age_ms = snapshot_id - record.confirmation_time_ms;
   if (!record.value || age_ms > point.hold->age_limit.count()) return std::nullopt;
+  if (record.measured_snapshot_id == snapshot_id) return LabelledValue{{*record.value}, point.sigma};
   // Rounded up to whole periods, so that gateways that stamped a message at slightly different times agree.
   const auto period_ms = static_cast<double>(period_ms_);
   const double rounded_age_ms = std::max(1.0, std::ceil(age_ms / period_ms)) * period_ms;

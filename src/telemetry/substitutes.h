@@ -27,6 +27,7 @@ struct HoldRecord {
   std::optional<double> value;            // empty for a withdrawal, which ends the hold
   std::int64_t time_ms = 0;               // from which it applies
   std::int64_t confirmation_time_ms = 0;  // from which it ages
+  std::int64_t measured_snapshot_id = 0;  // as in Delivery; no other gateway learns it
 };
 
 struct HoldRegister {
@@ -58,6 +59,7 @@ class Substitutes {
   void record_sample(const PointSample& sample, const Delivery& delivery);
   // `other` is from find_register of another gateway, and has a record.
   void merge_register(Index point, const HoldRegister& other);
+  void clear_register(Index point);
   // The topology changed during `time`. From its start on, the point's values from before its end are not held.
   void record_switching(Index point, TimeRange time);
   // The topology may have changed at `time_ms`, while no gateway listened. An older fetched value is not held.
@@ -71,7 +73,7 @@ class Substitutes {
   // Returns the time from which the point's last value ages, or 0 if it has none.
   [[nodiscard]] std::int64_t get_confirmation_time_ms(Index point) const;
   [[nodiscard]] std::optional<LabelledValue> find_pseudo_value(Index point, std::int64_t snapshot_id) const;
-  // Prefers a held value within its age limit to a pseudo-measurement.
+  // Prefers a held value within its age limit to a pseudo-measurement. That of an outstation may be measured.
   [[nodiscard]] std::optional<LabelledValue> find_substitute(Index point, std::int64_t snapshot_id) const;
 
  private:

@@ -71,7 +71,7 @@ ReportTime SwitchTracker::make_report_time(const PointSample& sample, const Deli
   time.set_is_fetched(delivery.is_fetched);
   time.set_sent_after_ms(get_status(sample.point).get_progress_time_ms());
   time.set_arrival_time_ms(arrival_ms);
-  TimeRange switching = delivery.arrival;
+  TimeRange switching = delivery.occurrence.value_or(delivery.arrival);
   if (sample.time_ms) {
     const std::int64_t device_ms = *sample.time_ms;
     time.set_device_time_ms(device_ms);

@@ -42,9 +42,10 @@ class TelemetryRole final : public Telemetry {
   }
 
   void handle_message(const std::string& sender, const protocol::Envelope& message) override {
-    if (!message.has_held_values() || !running_.pipeline || report_resume_time_ == Milliseconds::max()) return;
-    running_.pipeline->post_task([sender, message = message.held_values()](Collector& collector, std::int64_t) {
-      collector.get_replicator().handle_message(sender, message);
+    if (!message.has_held_values() && !message.has_source_links()) return;
+    if (!running_.pipeline || report_resume_time_ == Milliseconds::max()) return;
+    running_.pipeline->post_task([sender, message](Collector& collector, std::int64_t time_ms) {
+      collector.handle_peer_message(sender, message, time_ms);
     });
   }
 
@@ -186,6 +187,11 @@ class TelemetryRole final : public Telemetry {
     const auto on_frame = [post = bind_to_main_thread(submit_frame)](const StreamFrame& frame) {
       post(frame.snapshot_id, frame.stream, grid::encode_binary_frame(frame.updates));
     };
+    const auto declare_failure = [this](std::int64_t snapshot_id, const std::string& stream) {
+      if (ingest_.declare_stream_failed(snapshot_id, stream).status == protocol::IngestStatus::kAccepted) {
+        status_.increment_counter("failed_streams");
+      }
+    };
     const TopologyFollower::Options log_options{model->max_hold, binding.model_version};
     PipelineOptions options{
         model,
@@ -193,8 +199,10 @@ class TelemetryRole final : public Telemetry {
         get_time_ms(),
         binding.gateways,
         environment_.get_node_name(),
-        {on_frame, bind_to_main_thread(std::bind_front(send_switch_reports, std::ref(reader_))),
-         bind_to_main_thread(std::bind_front(&protocol::Environment::send_message, &environment_))}};
+        {.on_frame = on_frame,
+         .on_switch_reports = bind_to_main_thread(std::bind_front(send_switch_reports, std::ref(reader_))),
+         .send_to_peer = bind_to_main_thread(std::bind_front(&protocol::Environment::send_message, &environment_)),
+         .on_stream_failure = bind_to_main_thread(declare_failure)}};
     const std::shared_ptr<Pipeline> pipeline =
         options_.make_pipeline ? options_.make_pipeline(std::move(options)) : make_pipeline(std::move(options));
     pipeline->post_task([](Collector& collector, std::int64_t) { collector.await_log(); });

@@ -43,7 +43,7 @@ Future<net::HttpResponse> get_telemetry_status(Services& services, const Request
     json["sources"] = Json::array();
     for (const auto& [name, source] :
          std::map<std::string, TelemetryReport::Source>(report.sources().begin(), report.sources().end())) {
-      Json entry = {{"name", name}, {"connected", source.is_connected()}};
+      Json entry = {{"name", name}, {"connected", source.is_connected()}, {"standby", source.is_standby()}};
       entry.update(describe_counters(source));
       entry.update({{"missing_point_count", source.missing_point_count()},
                     {"missing_points", source.missing_points()},

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/input_error.h"
 #include "telemetry/mqtt/payload.h"
 
 namespace gridse::replay {
@@ -14,6 +15,11 @@ Devices::Publisher::Publisher(const telemetry::mqtt::ClientOptions& options)
 Devices::Devices(net::EventLoop& loop, const std::filesystem::path& config_path, const grid::Network& network,
                  telemetry::Milliseconds period)
     : model_(telemetry::load_telemetry_model(config_path, network)), encoder_(model_) {
+  for (const telemetry::SourceConfig& source : model_.config.sources) {
+    if (source.find_outstation_options() != nullptr) {
+      throw InputError("sources: {}: only C37.118 and MQTT devices can be simulated", source.name);
+    }
+  }
   for (auto& [source, topic, body] : encoder_.encode_measurements({})) {
     servers_.try_emplace(source, loop,
                          std::get<telemetry::c37118::ClientOptions>(model_.config.sources[source].options),

@@ -8,13 +8,10 @@
 #include "net/name_lookup.h"
 #include "net/udp_socket.h"
 #include "telemetry/c37118/session.h"
+#include "telemetry/reconnect_backoff.h"
 
 namespace gridse::telemetry::c37118 {
 namespace {
-
-constexpr Milliseconds kMinReconnectDelay{100};
-// Bounds the time in which a gateway takes over a device that accepts a single client.
-constexpr Milliseconds kMaxReconnectDelay{1000};
 
 // One form for all notations of an IP address. A socket that listens on IPv6 reports an IPv4 sender as mapped.
 boost::asio::ip::address_v6::bytes_type convert_ip_address(const std::string& host) {
@@ -101,11 +98,9 @@ class Client final : public Source {
   }
 
   void schedule_reconnect(const std::string& reason) {
-    if (status_.is_connected()) reconnect_delay_ = kMinReconnectDelay;
+    timer_.start(backoff_.take_delay(status_.is_connected()), [this] { start_session(); });
     status_.mark_disconnected(reason);
     close_sockets();
-    timer_.start(reconnect_delay_, [this] { start_session(); });
-    reconnect_delay_ = std::min(2 * reconnect_delay_, kMaxReconnectDelay);
   }
 
   void schedule_tick() {
@@ -143,7 +138,7 @@ class Client final : public Source {
   MessageHandler on_message_;
 
   net::Timer timer_;  // the next tick or the next connection attempt
-  Milliseconds reconnect_delay_ = kMinReconnectDelay;
+  ReconnectBackoff backoff_;
   std::shared_ptr<net::CallbackConnection> connection_;
   std::optional<net::UdpSocket> command_socket_;
   std::optional<net::UdpSocket> data_socket_;

@@ -9,6 +9,7 @@
 #include "common/file_io.h"
 #include "grid/network_json.h"
 #include "telemetry/dry_run/diagnosis.h"
+#include "telemetry/dry_run/unmapped_samples.h"
 #include "telemetry/text.h"
 
 namespace gridse::telemetry {
@@ -18,12 +19,6 @@ void print_source(const SourceStatus& status) {
   fmt::print("source {}: {}", status.get_name(), status.is_connected() ? "connected" : "not connected");
   for (const auto& [name, count] : status.get_counters()) fmt::print(", {} {}", name, count);
   fmt::print("{}{}\n", status.get_last_error().empty() ? "" : "; last error: ", status.get_last_error());
-}
-
-void print_unmapped_sample(const std::string& address, const Sample& sample) {
-  constexpr std::array kDescriptions = {"value", "voltage phasor", "current phasor", "value", "value"};
-  fmt::print("unmapped: {:?}: {} {}\n", address, kDescriptions.at(static_cast<std::size_t>(sample.kind)),
-             describe_value(sample));
 }
 
 void print_suspect_sensor(const PointMap& map, Id sensor_id, const Diagnosis& diagnosis) {
@@ -128,6 +123,9 @@ bool run_dry_run(const DryRunOptions& options) {
       load_telemetry_model(options.config_path, grid::load_network(options.network_path)));
   const TelemetryModel& model = *shared_model;
   print_map_warnings(model.map);
+  if (std::filesystem::exists(options.draft_path)) {
+    throw InputError("--draft: {} exists already", options.draft_path.string());
+  }
   Recording recording;
   if (options.snapshot_count > 0) {
     fmt::print(stderr, "Listening to {} sources for {} snapshots\n", model.config.sources.size(),
@@ -137,7 +135,7 @@ bool run_dry_run(const DryRunOptions& options) {
                                options.snapshot_count);
   }
   std::ranges::for_each(recording.statuses, print_source);
-  for (const auto& [address, sample] : recording.unmapped_samples) print_unmapped_sample(address, sample);
+  report_unmapped_samples(recording.unmapped_samples, options.draft_path);
   const std::size_t unmapped_sensor_count = print_unmapped_sensors(model);
   for (const Index index : recording.silent_points) {
     const Point& point = model.map.points[index];

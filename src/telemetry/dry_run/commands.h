@@ -12,6 +12,7 @@ void print_point_map(const std::filesystem::path& network_path, const std::files
 struct DryRunOptions {
   std::filesystem::path network_path;
   std::filesystem::path config_path;
+  std::filesystem::path draft_path;  // for the rows of the unmapped values; may be empty
   int snapshot_count = 3;
   int period_ms = 2000;
 };

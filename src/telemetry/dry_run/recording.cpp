@@ -18,7 +18,7 @@ bool are_sources_connected(Pipeline& pipeline) {
   const auto result = std::make_shared<std::promise<bool>>();
   std::future<bool> future = result->get_future();
   pipeline.post_task([result](Collector& collector, std::int64_t /*time_ms*/) {
-    result->set_value(std::ranges::all_of(collector.get_statuses(), &SourceStatus::is_connected));
+    result->set_value(std::ranges::all_of(collector.get_statuses(), &SourceStatus::is_delivering));
   });
   return future.get();
 }

@@ -47,7 +47,12 @@ double convert_tap(double value) {
   return integer;
 }
 
-const ValueSet& get_status_values(const Point& point, bool is_closed) {
+StatusEncoding get_status_encoding(const Point& point, SampleKind kind) {
+  if (kind == SampleKind::kSinglePoint) return StatusEncoding::kSinglePoint;
+  return kind == SampleKind::kDoublePoint ? StatusEncoding::kDoublePoint : point.status_encoding;
+}
+
+const ValueSet& get_status_values(const Point& point, bool is_closed, SampleKind kind = SampleKind::kScalar) {
   static const std::vector<std::string> open_words{"false", "off", "open"};
   static const std::vector<std::string> closed_words{"true", "on", "closed"};
   static const std::map<StatusEncoding, PointEncoding> source_encodings{
@@ -55,7 +60,7 @@ const ValueSet& get_status_values(const Point& point, bool is_closed) {
       {StatusEncoding::kSinglePoint, {{{0}, open_words}, {{1}, closed_words}}},
       {StatusEncoding::kDoublePoint, {{{1}, open_words}, {{2}, closed_words}}}};
   const PointEncoding& encoding =
-      point.has_status_values() ? point.get_encoding() : source_encodings.at(point.status_encoding);
+      point.has_status_values() ? point.get_encoding() : source_encodings.at(get_status_encoding(point, kind));
   return is_closed == point.is_inverted ? encoding.open_values : encoding.closed_values;
 }
 
@@ -63,8 +68,8 @@ double convert_status(const Point& point, const Sample& sample) {
   if (is_undeclared_status(point, sample)) throw InputError("{}", kUndeclaredStatusError);
   if (sample.kind == SampleKind::kBoolean && !point.has_status_values())
     return (sample.value == 1) != point.is_inverted ? 1 : 0;
-  const ValueSet& open_values = get_status_values(point, /*is_closed=*/false);
-  const ValueSet& closed_values = get_status_values(point, /*is_closed=*/true);
+  const ValueSet& open_values = get_status_values(point, /*is_closed=*/false, sample.kind);
+  const ValueSet& closed_values = get_status_values(point, /*is_closed=*/true, sample.kind);
   // Unless 0 and 1 are the two states, as they are not for a double-point switch, a payload's boolean is only a word.
   const auto is_open = [&](double number) { return open_values.contains({.value = number}); };
   const auto is_closed = [&](double number) { return closed_values.contains({.value = number}); };
@@ -81,7 +86,7 @@ PointAddress parse_point_address(std::string_view text) {
   const std::string_view path = text.substr(0, text.find('#'));
   const std::size_t slash = path.find('/');
   if (slash == 0 || slash == std::string_view::npos || slash + 1 == path.size()) {
-    throw InputError("expected SOURCE/PMU_ID#CHANNEL or SOURCE/TOPIC#KEY, got {:?}", text);
+    throw InputError("expected SOURCE/PMU_ID#CHANNEL, SOURCE/TOPIC#KEY or SOURCE/OUTSTATION_POINT, got {:?}", text);
   }
   return {std::string(path.substr(0, slash)), std::string(path.substr(slash + 1)),
           std::string(text.substr(std::min(path.size() + 1, text.size())))};
@@ -102,6 +107,13 @@ std::optional<PointValue> convert_sample(const Point& point, const Sample& sampl
   }
   if (sample.kind == SampleKind::kCurrentPhasor && point.kind != PointKind::kCurrent) {
     throw InputError("the channel is a current phasor, but the unit is not a current");
+  }
+  if ((sample.kind == SampleKind::kSinglePoint || sample.kind == SampleKind::kDoublePoint) &&
+      point.kind != PointKind::kStatus) {
+    throw InputError("the point is a single or double point, but the unit is not a status");
+  }
+  if (sample.kind == SampleKind::kStepPosition && point.kind != PointKind::kTap) {
+    throw InputError("the point is a step position, but the unit is not tap");
   }
   if (!sample.error.empty()) throw InputError("{}", sample.error);
   if (!sample.named_key.empty()) {

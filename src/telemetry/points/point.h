@@ -40,6 +40,8 @@ struct HoldRule {
   bool has_default_drift = false;
 };
 
+inline constexpr double kDefaultDriftInSigmas = 3;
+
 struct PseudoRule {
   double value = 0;
   double sigma = 0;
@@ -85,6 +87,7 @@ struct Point {
   double relative_sigma = 0;   // if the row gives the accuracy as a share of the rated voltage
   bool has_network_sigma = false;
   bool is_mapped_by_name = false;
+  bool is_only_polled = false;  // the row has on_change = no
   // Those of its element when the row was read, or null.
   std::shared_ptr<const std::string> element_name;
   std::shared_ptr<const std::string> external_id;

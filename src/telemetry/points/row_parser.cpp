@@ -38,7 +38,6 @@ constexpr auto kColumns = std::to_array<CsvColumn>({
 // They keep every product of cells, and its square, finite and nonzero.
 constexpr double kMaxMagnitude = 1e12;
 constexpr double kMinPositiveNumber = 1e-12;
-constexpr double kDefaultDriftInSigmas = 3;
 constexpr double kDefaultPseudoRelativeSigma = 0.3;
 
 template <typename Element>
@@ -357,6 +356,7 @@ void RowParser::read_measurement(const Unit& unit, Point& point) const {
     point.has_network_sigma = get_text("accuracy").empty();
   }
   point.hold = read_hold_rule(point, unit_factor);
+  point.is_only_polled = !get_text("on_change").empty() && !read_flag("on_change");
   point.pseudo = read_pseudo_rule(point, unit_factor);
 }
 

@@ -42,8 +42,9 @@ void Gateway::start_when_time_is_known() {
 
 void Gateway::handle_message(const std::string& sender, const protocol::Envelope& message) {
   reader_.blobs.handle_message(sender, message);
-  if (collector_ && message.has_held_values())
-    collector_->get_replicator().handle_message(sender, message.held_values());
+  if (collector_ && (message.has_held_values() || message.has_source_links())) {
+    collector_->handle_peer_message(sender, message, get_time_ms());
+  }
 }
 
 void Gateway::fill_report(protocol::NodeReport& report) const {

@@ -72,13 +72,14 @@ class TcpServer:
 class Link(TcpServer):
     """A TCP proxy. It holds the bytes back while `is_passing` is clear, and drops its connections unless `is_up`.
 
-    `bytes_per_s` limits the rate from the server to the client.
+    `bytes_per_s` limits the rate from the server to the client. If `chunks` is a list, it gets (is_from_server, bytes).
     """
 
     def __init__(self, server_port):
         self.server_port = server_port
         self.is_up = True
         self.bytes_per_s = math.inf
+        self.chunks = None
         self.is_passing = threading.Event()
         self.is_passing.set()
         super().__init__()
@@ -98,6 +99,8 @@ class Link(TcpServer):
                     self.is_passing.wait()
                     if not self.is_up or not (data := sender.recv(1 << 14)):
                         return
+                    if self.chunks is not None:
+                        self.chunks.append((sender is server, data))
                     receiver.sendall(data)
                     if sender is server and math.isfinite(self.bytes_per_s):
                         time.sleep(len(data) / self.bytes_per_s)

@@ -27,8 +27,13 @@ class CollectorTest : public testing::Test {
       EXPECT_TRUE(frames_.emplace(frame.snapshot_id - kSnapshotId, std::move(frame.updates)).second);
       release_times_.push_back(time_ms_);
     };
+    const auto on_failure = [this](std::int64_t snapshot_id, const std::string&) {
+      failure_times_[snapshot_id - kSnapshotId] = time_ms_;
+    };
     const auto on_reports = [this](const protocol::SwitchReportBatch& batch) { reports_.add_batch("gateway", batch); };
-    collector_.emplace(*model_, timing_, kSnapshotId + time_ms_, Collector::Handlers{on_frame, on_reports});
+    collector_.emplace(*model_, timing_, kSnapshotId + time_ms_,
+                       Collector::Handlers{on_frame, on_reports, [](const auto&, const auto&) {}, {}, on_failure},
+                       peers_);
     collector_->handle_log_update(changes_, kSnapshotId + time_ms_);
     for (SourceStatus& status : collector_->get_statuses()) status.mark_connected();
   }
@@ -120,6 +125,7 @@ class CollectorTest : public testing::Test {
     return frames_.contains(time_ms);
   }
 
+  std::vector<std::string> peers_;  // They are silent.
   std::string topic_ = "t";
   std::int64_t time_ms_ = -1500;
   std::optional<TelemetryModel> model_;
@@ -127,6 +133,7 @@ class CollectorTest : public testing::Test {
   std::optional<Collector> collector_;
   std::map<std::int64_t, std::vector<grid::SensorUpdate>> frames_;
   std::vector<std::int64_t> release_times_;
+  std::map<std::int64_t, std::int64_t> failure_times_;  // by snapshot
   protocol::ReportQueue reports_;
   protocol::SwitchTable table_;
   std::vector<protocol::TopologyRecord> records_{1};

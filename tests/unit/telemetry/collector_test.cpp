@@ -91,6 +91,7 @@ TEST_F(CollectorTest, AsymmetricVoltageNeedsOnlyOnePhase) {
 }
 
 TEST_F(CollectorTest, HeldValueWidensUntilItsAgeLimitAndThenYieldsToThePseudoMeasurement) {
+  peers_ = {"peer"};
   start_collector("hold_s,drift,pseudo", "mq/t#p,1022,W,4,40,1000\nmq/t#q,1022,var,4,40,500");
   publish_payload(0, R"({"p": 7, "q": 8})");
   advance_time(6500);
@@ -317,6 +318,7 @@ TEST_F(CollectorTest, FrameOfAReconnectedSourceHasTheLastRank) {
 }
 
 TEST_F(CollectorTest, AwaitsThePointsOfASourceAgainAfterItsOutage) {
+  peers_ = {"peer"};
   start_collector("", "pdc/1#V,20,V\nmq/t,1022,W");
   collector_->get_statuses()[kBroker].mark_disconnected("test");
   for (std::int64_t time_ms = 0; time_ms <= 8000; time_ms += 2000) send_phasors(time_ms, {{"V", 1}});
@@ -325,6 +327,39 @@ TEST_F(CollectorTest, AwaitsThePointsOfASourceAgainAfterItsOutage) {
   publish_payload(10'200, "1", 10'000);
   EXPECT_THAT(release_times_, ElementsAre(350, 2350, 4350, 6350, 8350, 10'200));
   EXPECT_EQ(frames_.at(10'000).size(), 2);
+}
+
+TEST_F(CollectorTest, LoneGatewayDoesNotAwaitADisconnectedSource) {
+  start_collector("", "pdc/1#V,20,V\nmq/t,1022,W");
+  collector_->get_statuses()[kBroker].mark_disconnected("test");
+  send_phasors(0, {{"V", 1}});
+  advance_time(100);
+  collector_->get_statuses()[kPhasorSource].mark_disconnected("test");
+  advance_time(2400);
+  EXPECT_THAT(release_times_, ElementsAre(25));
+  EXPECT_EQ(failure_times_, (std::map<std::int64_t, std::int64_t>{{2000, 2000}}));
+}
+
+TEST_F(CollectorTest, StreamFailsOnlyIfEachGatewayHasBeenDisconnectedSinceBeforeTheSnapshot) {
+  peers_ = {"peer"};
+  start_collector("", "pdc/1#V,20,V");
+  collector_->get_statuses()[kPhasorSource].mark_disconnected("test");
+  const auto state_link = [this](std::int64_t time_ms, protocol::SourceLinks::State state, std::int64_t since_ms) {
+    advance_time(time_ms);
+    protocol::Envelope message;
+    message.mutable_source_links()->set_time_ms(kSnapshotId + time_ms);
+    protocol::SourceLinks::Link& link = *message.mutable_source_links()->add_links();
+    link.set_source("pdc");
+    link.set_state(state);
+    link.set_since_ms(kSnapshotId + since_ms);
+    collector_->handle_peer_message("peer", message, kSnapshotId + time_ms);
+  };
+  state_link(1, protocol::SourceLinks::CONNECTED, -1000);
+  state_link(2001, protocol::SourceLinks::IDLE, 1990);  // It may have received the snapshot's values.
+  state_link(3990, protocol::SourceLinks::IDLE, 1990);  // It may have connected since.
+  state_link(6001, protocol::SourceLinks::IDLE, 1990);
+  advance_time(8400);
+  EXPECT_EQ(failure_times_, (std::map<std::int64_t, std::int64_t>{{6000, 6001}}));
 }
 
 TEST_F(CollectorTest, AwaitsEveryPointAgainAfterAPause) {

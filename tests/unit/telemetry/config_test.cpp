@@ -51,6 +51,20 @@ TEST_F(CredentialsTest, OtherAddressGetsNone) {
   EXPECT_EQ(activate_source("other:1", "").password, std::nullopt);
 }
 
+TEST_F(CredentialsTest, OtherListOfAddressesGetsNone) {
+  const auto make_outstation = [](std::string_view host) {
+    return fmt::format(
+        "format_version = 1\npoints = 'a.csv'\n[sources.rtu]\nprotocol = 'dnp3'\nauthority = 'ca.pem'\n"
+        "address = ['a:1', '{}:1']\noutstation_address = 10\nmaster_address = [1, 2]",
+        host);
+  };
+  write_file_atomically(local_path_, make_outstation("b"));
+  const TelemetryConfig config =
+      parse_activated_config(remove_credentials("a.toml", make_outstation("b")), local_path_);
+  EXPECT_THAT(config.sources.at(0).find_outstation_options()->master_addresses, testing::ElementsAre(1, 2));
+  EXPECT_THROW(parse_activated_config(remove_credentials("a.toml", make_outstation("c")), local_path_), InputError);
+}
+
 TEST_F(CredentialsTest, KeyThatTheLocalFileLacksIsAnError) {
   EXPECT_THROW(activate_source("broker:1", "certificate = 'secret'\nprivate_key = 'secret'"), InputError);
 }

@@ -10,8 +10,9 @@
 #include "telemetry/c37118/session.h"
 #include "telemetry/collector.h"
 #include "telemetry/mqtt/payload.h"
+#include "telemetry/outstation/master.h"
+#include "unit/telemetry/outstation_frames.h"
 #include "unit/telemetry/sample_model.h"
-#include "unit/telemetry/sample_stream.h"
 
 namespace gridse::telemetry::c37118 {
 namespace {
@@ -37,13 +38,14 @@ class FuzzTest : public testing::Test {
   }
 
   // Every frame that the collector builds must be acceptable, because one bad value would lose the whole stream.
-  Collector make_collector() {
+  Collector make_collector() { return make_collector(model_, kSnapshotId - 1); }
+  Collector make_collector(TelemetryModel& model, std::int64_t time_ms) {
     const auto on_frame = [this](const StreamFrame& frame) {
       ++frame_count_;
       EXPECT_NO_THROW(
           grid::decode_frame(model_.network.catalog, frame.stream, grid::encode_binary_frame(frame.updates)));
     };
-    return {model_, kFuzzTiming, kSnapshotId - 1, {on_frame, [](const protocol::SwitchReportBatch&) {}}};
+    return {model, kFuzzTiming, time_ms, {on_frame, [](const protocol::SwitchReportBatch&) {}}};
   }
 
   // Returns the number of iterations that threw InputError.
@@ -57,6 +59,23 @@ class FuzzTest : public testing::Test {
       }
     }
     return rejection_count;
+  }
+
+  // Passes a master each of `inputs`, 50 ms apart, and its values to a collector.
+  void run_master(TelemetryModel& model, const std::vector<std::string>& inputs) {
+    std::int64_t time_ms = kSnapshotId - 50 * std::ssize(inputs);
+    Collector collector = make_collector(model, time_ms);
+    outstation::Master master(
+        *model.config.sources[0].find_outstation_options(), 0, {kFuzzTiming.period, Milliseconds(100)},
+        collector.get_statuses()[0],
+        {std::bind_front(&Collector::handle_messages, &collector, 0),
+         std::bind_front(&Collector::handle_progress, &collector, 0)},
+        [](const std::string&) {}, time_ms);
+    for (const std::string& input : inputs) {
+      master.handle_tick(time_ms += 50);
+      master.handle_bytes(input, time_ms);
+    }
+    collector.release_due_frames(kSnapshotId + 400);
   }
 
   std::mt19937 random_{GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1U};
@@ -91,6 +110,47 @@ TEST_F(FuzzTest, C37118Stream) {
   });
   EXPECT_GT(frame_count_, kIterationCount / 10);
   EXPECT_LT(frame_count_, kIterationCount);
+}
+
+TEST_F(FuzzTest, Iec104Stream) {
+  TelemetryModel model({.sources = {{"rtu", outstation::ClientOptions()}}}, make_sample_network(),
+                       "address,sensor,unit\nrtu/47/1,20,kV\nrtu/47/2,1022,MW\nrtu/47/3,10,status\nrtu/47/4,11,tap");
+  const std::vector asdus = {decode_hex("0d 82 1400 2f00 010000 0000c03f00 ffff7f7f00"), kInterrogationEnd,
+                             decode_hex("1f 01 0300 2f00 030000 02 dc0500080f011b"),
+                             decode_hex("20 01 0300 2f00 040000 0000 dc0500080f011b")};
+  const int rejection_count = run_iterations([&] {
+    std::string bytes;
+    const std::size_t target = random_() % (asdus.size() + 1);
+    for (std::size_t index = 0; index < asdus.size(); ++index) {
+      bytes +=
+          make_information_frame(static_cast<int>(index), index == target ? mutate_bytes(asdus[index]) : asdus[index]);
+    }
+    run_master(model, {kStartConfirmation, kTestConfirmation, kTestConfirmation,
+                       target == asdus.size() ? mutate_bytes(bytes) : bytes});
+  });
+  EXPECT_GT(std::min(rejection_count, frame_count_), kIterationCount / 10);
+}
+
+TEST_F(FuzzTest, Dnp3Stream) {
+  const outstation::ClientOptions options{.protocol = outstation::Protocol::kDnp3,
+                                          .outstation_address = kLinkAddresses.outstation,
+                                          .master_addresses = {kLinkAddresses.master}};
+  TelemetryModel model({.sources = {{"rtu", options}}}, make_sample_network(),
+                       "address,sensor,unit\nrtu/analog/0,20,kV\nrtu/analog/1,1022,MW\nrtu/double_bit/0,10,status\n"
+                       "rtu/analog/2,11,tap");
+  const std::string poll_response = decode_hex(
+      "c3 81 0000 1e05 00 0000 010000c03f 1e06 01 01000100 01000000000000e07f 0301 00 0003 9a 0101 00 0009 0000"
+      "1401 00 0000 0100000000 6e02 00 0000 4142");
+  const std::string unsolicited =
+      decode_hex("f0 82 0000 3301 07 01 00505c18a301 0403 17 01 00 81 0500 2004 28 0100 0200 010000 00505c18a301");
+  const int rejection_count = run_iterations([&] {
+    // Most mutations precede the checksums, so that they reach the parsers.
+    const std::string bytes =
+        make_dnp3_frames(mutate_bytes(poll_response), 20) + make_dnp3_frames(mutate_bytes(unsolicited));
+    run_master(model, {make_dnp3_frames(decode_hex("c1 81 0000")), make_dnp3_frames(decode_hex("c2 81 0000")),
+                       random_() % 4 == 0 ? mutate_bytes(bytes) : bytes});
+  });
+  EXPECT_GT(std::min(rejection_count, frame_count_), kIterationCount / 10);
 }
 
 TEST_F(FuzzTest, MqttPayload) {

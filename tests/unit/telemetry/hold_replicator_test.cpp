@@ -67,6 +67,7 @@ class HoldSimulation {
       gateway.release_delay = Milliseconds(release_time_ms_ - frame.snapshot_id);
     };
     const auto send_message = [this, &peer](const std::string&, const protocol::Envelope& message) {
+      if (!message.has_held_values()) return;
       peer.inbox.push_back(message.held_values());
       ++message_count;
     };

@@ -74,7 +74,7 @@ TEST(PointMapTest, RejectsInvalidRows) {
       {"sign", "mq/a,20,V,2", "sign: expected 1 or -1"},
       {"sign", "mq/a,20,V,-1", "neither applies to a magnitude"},
       {"hold_s", "mq/a,20,rad,5", "valid at one instant only"},
-      {"hold_s", "pdc/1#V,20,V,5", "only a point of an MQTT source"},
+      {"hold_s", "pdc/1#V,20,V,5", "a point of a C37.118 source cannot be held"},
       {"on_change", "mq/a,20,V,yes", "hold_s: required"},
       {"pseudo", "mq/a,20,V,5", "unless the unit is a power"},
       {"pseudo", "mq/a,1022,W,50", "pseudo_accuracy: expected more than 30"},

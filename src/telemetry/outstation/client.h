@@ -1,0 +1,20 @@
+#pragma once
+
+// The connection of a Master, over TCP or TLS.
+
+#include "net/event_loop.h"
+#include "telemetry/outstation/master.h"
+
+namespace gridse::telemetry::outstation {
+
+struct ClientHandlers {
+  MasterHandlers master;
+  std::function<void()> on_link_change;  // the status has begun to connect, has connected or is disconnected
+  std::function<std::int64_t()> get_time_ms;
+};
+
+// It connects once its link is permitted. `status` must outlive it. Throws InputError if a TLS file is invalid.
+std::unique_ptr<Source> make_source(net::EventLoop& loop, const ClientOptions& options, std::size_t gateway_index,
+                                    MasterTiming timing, SourceStatus& status, ClientHandlers handlers);
+
+}  // namespace gridse::telemetry::outstation

@@ -1,0 +1,91 @@
+#pragma once
+
+// Supervises one connection to an outstation, whatever its protocol. It has no clock and does no I/O.
+//
+// It first discards the events that the outstation has buffered, because they could follow newer polled values. Then it
+// polls all values, and from then on follows the events. Probes around each snapshot's time show up to when the events
+// are complete. That is the source's progress, which confirms the unchanged values and bounds the age of the next
+// event.
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <memory>
+#include <span>
+
+#include "telemetry/outstation/options.h"
+#include "telemetry/outstation/session.h"
+
+namespace gridse::telemetry::outstation {
+
+struct MasterTiming {
+  Milliseconds period{};
+  Milliseconds tolerance{};  // as in SourceConfig
+};
+
+// All times are the cluster's.
+struct MasterHandlers {
+  std::function<void(std::span<const Message>, std::int64_t time_ms)> on_messages;
+  std::function<void(std::int64_t progress_time_ms, std::int64_t time_ms)> on_progress;
+};
+
+class Master final : private SessionListener {
+ public:
+  // The references must outlive this object. `status` is connected once the outstation has answered, and stalled until
+  // its values are complete.
+  Master(const ClientOptions& options, std::size_t gateway_index, MasterTiming timing, SourceStatus& status,
+         MasterHandlers handlers, std::function<void(std::string)> send_bytes, std::int64_t time_ms);
+
+  // Both return the time at which to call handle_tick, and throw InputError if the connection must be replaced.
+  std::int64_t handle_bytes(std::string_view bytes, std::int64_t time_ms);
+  std::int64_t handle_tick(std::int64_t time_ms);
+  // Unless a poll has begun since `time_ms`, one begins then, or a period after the last one that was requested.
+  void request_poll(std::int64_t time_ms);
+
+ private:
+  enum class State : std::uint8_t { kStarting, kDraining, kFirstPoll, kFollowing };
+  struct Request {
+    std::int64_t send_time_ms = 0;
+    std::int64_t activity_time_ms = 0;  // of its response's last part, or else send_time_ms
+  };
+
+  void send_bytes(std::string bytes) override { send_bytes_(std::move(bytes)); }
+  void handle_start() override;
+  void handle_value(Value value) override;
+  void handle_response_part() override;
+  void handle_probe_answer(bool has_backlog) override;
+  void handle_poll_end() override;
+  void handle_gap(std::string_view reason) override;
+
+  void set_state(State state);
+  void deliver_messages();
+  // Returns the time of the next check.
+  std::int64_t supervise_requests();
+  // Returns the first time after `time_ms` that precedes a multiple of `interval` by the lead.
+  [[nodiscard]] std::int64_t get_next_lead_time_ms(std::int64_t time_ms, Milliseconds interval) const;
+  [[nodiscard]] std::int64_t get_next_probe_time_ms() const;
+  [[nodiscard]] std::int64_t get_next_poll_time_ms() const;
+
+  const ClientOptions& options_;
+  MasterTiming timing_;
+  Milliseconds lead_;  // of a snapshot's first probe, and of a regular poll
+  SourceStatus& status_;
+  MasterHandlers handlers_;
+  std::function<void(std::string)> send_bytes_;
+
+  std::int64_t time_ms_;  // of the current call
+  State state_ = State::kStarting;
+  std::int64_t state_time_ms_ = time_ms_;
+  std::optional<Request> probe_;
+  std::optional<Request> poll_;
+  std::int64_t last_probe_time_ms_ = 0;  // of the last answered one
+  std::int64_t last_answer_time_ms_ = 0;
+  std::int64_t last_poll_time_ms_ = 0;
+  std::optional<std::int64_t> requested_poll_time_ms_;
+  std::int64_t earliest_requested_poll_time_ms_ = 0;
+  std::int64_t progress_time_ms_ = 0;
+  std::int64_t required_progress_ms_ = 0;
+  boost::unordered_flat_set<std::string> changed_addresses_;  // since the poll was sent
+  std::vector<Message> messages_;
+  std::unique_ptr<Session> session_;  // last, because it sends at once
+};
+
+}  // namespace gridse::telemetry::outstation

@@ -1,0 +1,348 @@
+// Two gateways and an IEC 104 outstation in simulated time. Times count from kSnapshotId.
+
+#include <deque>
+
+#include "telemetry/outstation/master.h"
+#include "unit/telemetry/collector_fixture.h"
+#include "unit/telemetry/outstation_frames.h"
+
+namespace gridse::telemetry {
+namespace {
+
+using grid::Origin;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+constexpr int kVoltageAddress = 1;
+constexpr int kBreakerAddress = 2;
+constexpr Timing kOutstationTiming{Milliseconds(2000), Milliseconds(900), Milliseconds(950)};
+
+// Answers a probe ahead of its queued events, as real ones do.
+struct SimulatedOutstation {
+  std::map<int, int> values{{kVoltageAddress, 100}, {kBreakerAddress, 1}};
+  std::deque<std::string> events;  // one leaves per millisecond
+  std::string output;
+  int sequence = 0;
+  int poll_count = 0;
+
+  static std::string encode_value(int address, int value, int cause, std::optional<std::int64_t> tag_ms = {}) {
+    const int type = address == kBreakerAddress ? (tag_ms ? 30 : 1) : (tag_ms ? 35 : 11);
+    std::string asdu = decode_hex(fmt::format("{:02x} 01 {:02x}00 2f00 {:02x}0000", type, cause, address));
+    asdu += address == kBreakerAddress ? std::string(1, static_cast<char>(value))
+                                       : encode_little_endian(static_cast<std::int16_t>(value), '\0');
+    if (!tag_ms) return asdu;
+    const std::int64_t time_of_day_ms = 8 * 3'600'000 + *tag_ms;
+    return asdu + encode_little_endian(static_cast<std::uint16_t>(time_of_day_ms % 60'000),
+                                       static_cast<char>(time_of_day_ms / 60'000 % 60),
+                                       static_cast<char>(time_of_day_ms / 3'600'000), '\x0f', '\x01', '\x1b');
+  }
+
+  void set_value(int address, int value, std::optional<std::int64_t> tag_ms = {}) {
+    events.push_back(encode_value(address, values[address] = value, 3, tag_ms));
+  }
+  void send_asdu(const std::string& asdu) { output += make_information_frame(sequence++, asdu); }
+
+  void handle_frame(const std::string& frame) {
+    if (frame == decode_hex("6804 07000000")) output += kStartConfirmation;
+    if (frame == kTestActivation) output += kTestConfirmation;
+    if (frame.size() == kTestActivation.size()) return;
+    ++poll_count;
+    for (const auto& [address, value] : values) send_asdu(encode_value(address, value, 20));
+    send_asdu(kInterrogationEnd);
+  }
+};
+
+struct OutstationFrame {
+  double value = 0;
+  Origin origin = Origin::kHeld;
+  std::int64_t delay_ms = 0;
+};
+
+struct OutstationGateway {
+  std::optional<TelemetryModel> model;
+  std::optional<Collector> collector;
+  std::optional<outstation::Master> master;
+  bool is_permitted = false;
+  bool is_paused = false;
+  std::vector<protocol::Envelope> inbox;
+  std::map<std::int64_t, OutstationFrame> frames;
+  std::set<std::int64_t> failures;
+
+  SourceStatus& get_status() { return collector->get_statuses().front(); }
+};
+
+class OutstationTest : public testing::Test {
+ protected:
+  void start_gateways(std::string_view voltage_cells = "") {
+    for (std::size_t index = 0; index < gateways_.size(); ++index) {
+      OutstationGateway& gateway = gateways_.at(index);
+      gateway.model.emplace(
+          TelemetryConfig{.sources = {{"rtu", options_, time_source_}}}, make_sample_network(),
+          fmt::format("address,sensor,unit,on_change\nrtu/47/1,20,V,{}\nrtu/47/2,10,from_status", voltage_cells));
+      gateway.collector.emplace(*gateway.model, kOutstationTiming, get_time_ms(),
+                                make_handlers(gateway, gateways_.at(1 - index)), std::vector<std::string>{"peer"});
+    }
+    advance_time(-100);
+  }
+
+  // The first gateway connects if both may. The outstation then closes its previous connection.
+  void advance_time(std::int64_t time_ms) {
+    for (; time_ms_ < time_ms; ++time_ms_) {
+      for (OutstationGateway& gateway : gateways_) {
+        if (!gateway.is_paused) run_gateway(gateway);
+      }
+      if (connected_gateway_ != nullptr && !outstation_.events.empty()) {
+        outstation_.send_asdu(outstation_.events.front());
+        outstation_.events.pop_front();
+      }
+    }
+  }
+
+  void set_value_at(std::int64_t time_ms, int address, int value, std::optional<std::int64_t> tag_ms = {}) {
+    advance_time(time_ms);
+    outstation_.set_value(address, value, tag_ms);
+  }
+
+  // Returns the voltage in a gateway's frame, and its origin.
+  std::pair<double, Origin> read_frame(std::int64_t snapshot_ms, std::size_t gateway = 0) {
+    advance_time(snapshot_ms + 1000);
+    const auto frame = gateways_.at(gateway).frames.find(snapshot_ms);
+    if (frame == gateways_.at(gateway).frames.end()) return {0, Origin::kPseudo};
+    return {frame->second.value, frame->second.origin};
+  }
+
+  void disconnect_gateway(OutstationGateway& gateway) {
+    gateway.master.reset();
+    gateway.get_status().mark_disconnected("test");
+    if (connected_gateway_ == &gateway) connected_gateway_ = nullptr;
+  }
+
+  outstation::ClientOptions options_{.poll_interval = Milliseconds(604'800'000)};
+  TimeSource time_source_ = TimeSource::kPerMessage;
+  SimulatedOutstation outstation_;
+  bool is_reachable_ = true;
+  bool is_link_stalled_ = false;
+  std::array<OutstationGateway, 2> gateways_;
+  OutstationGateway* connected_gateway_ = nullptr;
+  std::vector<std::pair<int, std::int64_t>> switchings_;  // the logged states, and their effective times
+  std::int64_t time_ms_ = -1000;
+
+ private:
+  [[nodiscard]] std::int64_t get_time_ms() const { return kSnapshotId + time_ms_; }
+
+  Collector::Handlers make_handlers(OutstationGateway& gateway, OutstationGateway& peer) {
+    const auto on_frame = [this, &gateway](const StreamFrame& frame) {
+      gateway.frames[frame.snapshot_id - kSnapshotId] = {*frame.updates[0].phases[0].measured[0],
+                                                         frame.updates[0].origin, get_time_ms() - frame.snapshot_id};
+    };
+    const auto on_poll_request = [&gateway](Index, std::int64_t time_ms) {
+      if (gateway.master) gateway.master->request_poll(time_ms);
+    };
+    return {on_frame,
+            [this](const protocol::SwitchReportBatch& batch) { reports_.add_batch("gateway", batch); },
+            [&peer](const std::string&, const protocol::Envelope& message) { peer.inbox.push_back(message); },
+            {},
+            [&gateway](std::int64_t id, const std::string&) { gateway.failures.insert(id - kSnapshotId); },
+            {[&gateway](Index, bool is_permitted) { gateway.is_permitted = is_permitted; }, on_poll_request}};
+  }
+
+  void connect_gateway(OutstationGateway& gateway) {
+    gateway.get_status().mark_connecting();
+    gateway.collector->update_links(get_time_ms());
+    if (!is_reachable_) {
+      disconnect_gateway(gateway);
+      return;
+    }
+    connected_gateway_ = &gateway;
+    outstation_.output.clear();
+    outstation_.sequence = 0;
+    const auto send_bytes = [this, &gateway](const std::string& frame) {
+      if (connected_gateway_ == &gateway) outstation_.handle_frame(frame);
+    };
+    Collector* collector = &*gateway.collector;
+    const SourceConfig& source = gateway.model->config.sources.front();
+    gateway.master.emplace(*source.find_outstation_options(), 0,
+                           outstation::MasterTiming{kOutstationTiming.period, source.tolerance}, gateway.get_status(),
+                           outstation::MasterHandlers{std::bind_front(&Collector::handle_messages, collector, 0),
+                                                      std::bind_front(&Collector::handle_progress, collector, 0)},
+                           send_bytes, get_time_ms());
+  }
+
+  void run_gateway(OutstationGateway& gateway) {
+    for (const protocol::Envelope& message : std::exchange(gateway.inbox, {})) {
+      gateway.collector->handle_peer_message("peer", message, get_time_ms());
+    }
+    gateway.collector->release_due_frames(get_time_ms());
+    if (gateway.master && !gateway.is_permitted) disconnect_gateway(gateway);
+    if (!gateway.master && gateway.is_permitted && (time_ms_ + 1000) % 200 == (&gateway == &gateways_[0] ? 10 : 110)) {
+      connect_gateway(gateway);
+    }
+    try {
+      const bool has_input = connected_gateway_ == &gateway && !is_link_stalled_;
+      if (gateway.master)
+        gateway.master->handle_bytes(has_input ? std::exchange(outstation_.output, {}) : "", get_time_ms());
+    } catch (const InputError&) {
+      disconnect_gateway(gateway);
+    }
+    for (const auto& request : reports_.make_requests(table_, 1, get_time_ms() + 2000)) {
+      record_ = make_next_record(record_, request, {}, {}, get_time_ms());
+      const protocol::LoggedChange change = protocol::parse_logged_change(record_);
+      table_.apply_change(change);
+      switchings_.emplace_back(table_.get_state({10, 0}).value(), change.effective_time_ms - kSnapshotId);
+      for (OutstationGateway& reader : gateways_)
+        reader.collector->handle_log_update(std::vector{change}, get_time_ms());
+    }
+  }
+
+  protocol::ReportQueue reports_;
+  protocol::SwitchTable table_;
+  protocol::TopologyRecord record_;
+};
+
+TEST_F(OutstationTest, LinkConfirmsAnUnchangedValueAndTheFrameLeavesWithTheConfirmation) {
+  start_gateways();
+  EXPECT_THAT(read_frame(400'000), Pair(100, Origin::kHeld));
+  EXPECT_LT(gateways_[0].frames.at(400'000).delay_ms, 60);
+  EXPECT_THAT(read_frame(400'000, 1), Pair(100, Origin::kHeld));
+  EXPECT_GT(gateways_[1].frames.at(400'000).delay_ms, 900);
+  EXPECT_TRUE(gateways_[1].get_status().is_standby());
+  EXPECT_EQ(outstation_.poll_count, 1);
+}
+
+TEST_F(OutstationTest, PointThatIsOnlyPolledExpires) {
+  start_gateways("no");
+  EXPECT_THAT(read_frame(298'000), Pair(100, Origin::kHeld));
+  EXPECT_THAT(read_frame(300'000), Pair(0, Origin::kPseudo));
+}
+
+TEST_F(OutstationTest, ValueIsMeasuredOnlyIfTheLinkAndItsTagAgree) {
+  start_gateways();
+  set_value_at(1980, kVoltageAddress, 101);
+  EXPECT_THAT(read_frame(2000), Pair(101, Origin::kMeasured));
+  set_value_at(4020, kVoltageAddress, 102, 4020);
+  EXPECT_THAT(read_frame(4000), Pair(102, Origin::kMeasured));
+  set_value_at(5980, kVoltageAddress, 103, 5000);
+  EXPECT_THAT(read_frame(6000), Pair(103, Origin::kHeld));
+  set_value_at(7200, kVoltageAddress, 104, 8000);
+  EXPECT_THAT(read_frame(8000), Pair(104, Origin::kHeld));
+  is_link_stalled_ = true;
+  set_value_at(9200, kVoltageAddress, 105, 9990);
+  advance_time(9995);
+  is_link_stalled_ = false;
+  EXPECT_THAT(read_frame(10'000), Pair(105, Origin::kHeld));
+}
+
+TEST_F(OutstationTest, PollAtEachSnapshotGivesMeasuredValues) {
+  options_.poll_interval = Milliseconds(1000);
+  start_gateways();
+  EXPECT_THAT(read_frame(4000), Pair(100, Origin::kMeasured));
+  EXPECT_THAT(read_frame(6000), Pair(100, Origin::kMeasured));
+}
+
+TEST_F(OutstationTest, BacklogDelaysTheConfirmationAndIsNotMeasured) {
+  start_gateways();
+  advance_time(1700);
+  for (int value = 1; value <= 290; ++value) outstation_.set_value(kVoltageAddress, value);
+  EXPECT_THAT(read_frame(2000), Pair(290, Origin::kHeld));
+  for (int value = 1; value <= 5000; ++value) outstation_.set_value(kVoltageAddress, value);
+  EXPECT_THAT(read_frame(6000), Pair(3000, Origin::kHeld));
+  EXPECT_THAT(gateways_[0].frames.at(6000).delay_ms, testing::AllOf(testing::Gt(400), testing::Lt(600)));
+}
+
+TEST_F(OutstationTest, BufferedEventsPrecedeTheFirstPollAndAreDiscarded) {
+  for (int index = 0; index <= 300; ++index) outstation_.set_value(kBreakerAddress, 1 - index % 2, -60'000 + index);
+  start_gateways();
+  advance_time(3000);
+  EXPECT_THAT(switchings_, IsEmpty());
+  EXPECT_EQ(gateways_[0].get_status().get_counters().at("discarded_values"), 301);
+}
+
+TEST_F(OutstationTest, ConnectionOrdersTheSwitchingsWhateverTheirTags) {
+  start_gateways();
+  set_value_at(500, kBreakerAddress, 0, 499);
+  set_value_at(700, kBreakerAddress, 1, 3'600'000);
+  set_value_at(900, kBreakerAddress, 0, -3'600'000);
+  set_value_at(1100, kBreakerAddress, 1);
+  advance_time(1300);
+  EXPECT_THAT(switchings_, ElementsAre(Pair(0, 499), Pair(1, 701), Pair(0, 901), Pair(1, 1101)));
+}
+
+TEST_F(OutstationTest, DeclaredClockDatesALateSwitching) {
+  time_source_ = TimeSource::kDevice;
+  start_gateways();
+  set_value_at(2500, kBreakerAddress, 0, 1500);
+  advance_time(2600);
+  EXPECT_THAT(switchings_, ElementsAre(Pair(0, 1500)));
+}
+
+TEST_F(OutstationTest, SwitchingTriggersAPollOnceTheValuesHaveSettled) {
+  options_.settling_time = Milliseconds(700);
+  start_gateways();
+  set_value_at(1500, kBreakerAddress, 0);
+  advance_time(2100);
+  outstation_.values[kVoltageAddress] = 90;
+  EXPECT_THAT(read_frame(2000), Pair(0, Origin::kPseudo));
+  EXPECT_THAT(read_frame(4000), Pair(90, Origin::kHeld));
+  EXPECT_EQ(outstation_.poll_count, 2);
+}
+
+TEST_F(OutstationTest, ValueAfterASwitchingJustAfterTheSnapshotWaitsForTheNextOne) {
+  start_gateways();
+  set_value_at(2020, kBreakerAddress, 0, 2020);
+  outstation_.set_value(kVoltageAddress, 90);
+  EXPECT_THAT(read_frame(2000), Pair(100, Origin::kHeld));
+  set_value_at(4010, kBreakerAddress, 1, 3995);
+  outstation_.set_value(kVoltageAddress, 101);
+  EXPECT_THAT(read_frame(4000), Pair(101, Origin::kMeasured));
+}
+
+TEST_F(OutstationTest, LostLinkEndsTheHoldsAtBothGatewaysAndFailsTheStream) {
+  start_gateways();
+  advance_time(3000);
+  is_reachable_ = false;
+  disconnect_gateway(gateways_[0]);
+  advance_time(5000);
+  for (OutstationGateway& gateway : gateways_) {
+    EXPECT_EQ(gateway.frames.rbegin()->first, 2000);
+    EXPECT_THAT(gateway.failures, ElementsAre(4000));
+  }
+}
+
+TEST_F(OutstationTest, StalledLinkMakesTheStatesUnknownAndThenEndsTheHolds) {
+  start_gateways();
+  advance_time(1000);
+  is_link_stalled_ = true;
+  advance_time(3200);
+  const auto report = gateways_[0].collector->make_report(kSnapshotId + time_ms_, /*is_detailed=*/false);
+  EXPECT_EQ(report.sources().at("rtu").unknown_switch_count(), 1);
+  advance_time(11'000);
+  EXPECT_EQ(gateways_[0].frames.rbegin()->first, 4000);
+  EXPECT_EQ(gateways_[1].frames.rbegin()->first, 6000);
+}
+
+// The outstation tells the paused gateway nothing, so that one would go on to confirm its values.
+TEST_F(OutstationTest, StandbyBridgesAPauseAndTheDisplacedGatewayYields) {
+  start_gateways();
+  advance_time(1900);
+  gateways_[0].is_paused = true;
+  outstation_.set_value(kBreakerAddress, 0);
+  EXPECT_THAT(read_frame(2000, 1), Pair(100, Origin::kHeld));
+  outstation_.set_value(kVoltageAddress, 90);
+  advance_time(3500);
+  EXPECT_THAT(switchings_, ElementsAre(Pair(0, testing::Lt(3000))));
+  gateways_[0].is_paused = false;
+  EXPECT_THAT(read_frame(4000, 1), Pair(90, Origin::kHeld));
+  EXPECT_THAT(read_frame(4000, 0), Pair(90, Origin::kHeld));
+  EXPECT_TRUE(gateways_[0].get_status().is_standby());
+}
+
+TEST_F(OutstationTest, GatewayThatIsCutOffFromTheLogLeavesTheLink) {
+  start_gateways();
+  gateways_[0].collector->handle_log_update(false, kSnapshotId + time_ms_);
+  advance_time(500);
+  EXPECT_EQ(connected_gateway_, &gateways_[1]);
+}
+
+}  // namespace
+}  // namespace gridse::telemetry
