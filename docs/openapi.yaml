@@ -620,6 +620,7 @@ paths:
                       properties:
                         name: {type: string}
                         connected: {type: boolean}
+                        standby: {type: boolean, description: Another gateway has the connection to this outstation}
                         last_error: *last_error
                         counters: *counters
                         missing_point_count: {type: integer}

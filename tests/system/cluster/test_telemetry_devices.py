@@ -179,7 +179,7 @@ def test_broker_connection_uses_mutual_tls_and_copied_files(start_cluster, run_g
         ("stream_id = 7", "stream_id = 7\nrate = 5", 'pmu: unknown key "rate"'),
         ('"mqtt"', '"mqtt"\nclient_id = "gridse"', "must contain {gateway}"),
         ('"mqtt"', '"mqtt"\nstatus_encoding = "dpi"', 'status_encoding is "dpi", expected single_point'),
-        ('"mqtt"', '"dnp3"', 'protocol is "dnp3"'),
+        ('"mqtt"', '"modbus"', 'protocol is "modbus"'),
         ("sources.pmu", "sources.pdc", 'row 2: address: the configuration has no source "pmu"'),
         ("points =", "wait_ms = 948\npoints =", "inputs cutoff is 950 ms"),
         ("points =", 'gateways = ["worker-0"]\npoints =', 'no gateway "worker-0"'),
