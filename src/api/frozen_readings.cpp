@@ -1,6 +1,6 @@
 #include "api/frozen_readings.h"
 
-#include "api/report/selected_zone.h"
+#include "cluster/readings/slices.h"
 #include "cluster/timeouts.h"
 
 namespace gridse::api {
@@ -9,12 +9,16 @@ namespace {
 // A read that keeps failing, as for a lost blob, succeeds with a later estimate.
 constexpr protocol::Duration kVerdictRetryDelay{1000};
 
-std::map<Id, grid::Reading> collect_frozen_readings(const protocol::Estimate& estimate) {
-  std::map<Id, grid::Reading> readings;
-  for (const SelectedZone& zone : select_zones(estimate, {})) {
-    for (std::size_t index = 0; index < zone.readings.size(); ++index) {
-      if (zone.readings[index].qualifier == grid::Qualifier::kFrozen) {
-        readings.emplace(zone.plan->sensors[index].id, zone.readings[index]);
+grid::FrozenReadings collect_frozen_readings(const protocol::Estimate& estimate) {
+  grid::FrozenReadings readings;
+  for (const protocol::FeederEstimate& feeder : estimate.feeders) {
+    if (!feeder.inputs) continue;
+    const std::vector<grid::Reading> received =
+        protocol::assemble_received_readings(*feeder.inputs, feeder.plan->zones);
+    for (auto reading = received.begin(); const grid::ZonePlan& zone : feeder.plan->zones) {
+      for (std::size_t index = 0; index < zone.sensors.size(); ++index, ++reading) {
+        const Index offset = zone.couplings ? zone.couplings->channels[index].get_reading_offset() : 0;
+        if (reading->qualifier == grid::Qualifier::kFrozen) readings[{zone.sensors[index].id, offset}] = *reading;
       }
     }
   }

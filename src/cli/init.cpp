@@ -67,6 +67,7 @@ void configure_init(CLI::App& command) {
   command.add_flag("--disks-never-restored", options->are_disks_never_restored,
                    "Declare that no disk is ever restored from a copy, so that two of three machines can start alone");
   command.add_option("--network", options->network_path, "The network, as PGM JSON")->required();
+  command.add_flag("--three-phase", options->is_three_phase, "Estimate per phase, as if gridse.three_phase were true");
   command.add_option("--telemetry", options->telemetry_path, "Phasor units, MQTT brokers and the point map, as TOML");
   command.add_option("--output", options->output_directory, "A new or empty directory")->required();
   command.add_option("--retention", options->retention, "How long estimates are kept, such as 12h or 90d, or forever")

@@ -1,4 +1,5 @@
 #include "cli/subcommand.h"
+#include "common/input_error.h"
 #include "node/layout.h"
 #include "node/local_cluster.h"
 
@@ -18,6 +19,7 @@ void configure_up(CLI::App& command) {
   auto* demo_flag = command.add_flag("--demo")->description("Generate the Cuvara preset and stream its measurements");
   command.add_option("--network", options->network_path, "The network, as PGM JSON; optional when resuming")
       ->excludes(demo_flag);
+  command.add_flag("--three-phase", options->is_three_phase, "Estimate per phase, as if gridse.three_phase were true");
   command.add_option("--telemetry", options->telemetry_path, "Phasor units, MQTT brokers and the point map, as TOML")
       ->excludes(demo_flag);
   command.add_option("--data-dir", options->directory, "Default: gridse-data, or gridse-demo with --demo");
@@ -61,7 +63,10 @@ void configure_up(CLI::App& command) {
                                         {name, command.get_option(name)->get_default_str()});
         }
       }
+      if (options->is_three_phase) demo->preset_arguments.emplace_back("--three-phase");
       options->demo = *demo;
+    } else if (options->is_three_phase && !options->network_path) {
+      throw InputError("--three-phase requires --network or --demo; a resumed cluster keeps the mode of its model");
     }
     if (options->directory.empty()) {
       options->directory = options->demo ? "gridse-demo" : "gridse-data";

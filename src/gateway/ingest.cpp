@@ -160,7 +160,7 @@ class GatewayIngest final : public Ingest {
 
   void await_frozen_readings() override { frozen_readings_deadline_.reset(); }
 
-  void restore_frozen_readings(std::map<Id, grid::Reading> readings) override {
+  void restore_frozen_readings(grid::FrozenReadings readings) override {
     frozen_readings_deadline_ = Duration(0);
     routers_.restore_frozen_readings(std::move(readings));
   }

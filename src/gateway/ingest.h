@@ -13,7 +13,7 @@
 #include "cluster/cluster.h"
 #include "cluster/schema/messages.pb.h"
 #include "grid/element_matching.h"
-#include "grid/reading.h"
+#include "grid/freeze_detector.h"
 #include "grid/types.h"
 
 namespace gridse::protocol {
@@ -81,7 +81,7 @@ class Ingest : public Role {
   // Lets the first frames wait briefly for the next call.
   virtual void await_frozen_readings() = 0;
   // `readings`, by sensor ID, are frozen in the newest estimate. Each stays so until its sensor delivers another value.
-  virtual void restore_frozen_readings(std::map<Id, grid::Reading> readings) = 0;
+  virtual void restore_frozen_readings(grid::FrozenReadings readings) = 0;
   // Returns why a snapshot sent to this gateway now would not be published, or std::nullopt if it would.
   [[nodiscard]] virtual std::optional<std::string> find_unready_reason() const = 0;
   // Empty until a coordinator has answered.

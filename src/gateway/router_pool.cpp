@@ -161,7 +161,7 @@ void RouterPool::handle_overdue_values(const std::string& sender, const Envelope
   }
 }
 
-void RouterPool::restore_frozen_readings(std::map<Id, grid::Reading> readings) {
+void RouterPool::restore_frozen_readings(grid::FrozenReadings readings) {
   restored_readings_ = std::move(readings);
   for (const auto& [key, model] : models_) {
     restore_verdicts(*model.catalog, model.freezes->get_detector());
@@ -169,9 +169,11 @@ void RouterPool::restore_frozen_readings(std::map<Id, grid::Reading> readings) {
 }
 
 void RouterPool::restore_verdicts(const grid::SensorCatalog& catalog, grid::FreezeDetector& detector) const {
-  for (const auto& [sensor_id, reading] : restored_readings_) {
-    if (const std::optional<Index> sensor = catalog.find_sensor(sensor_id)) {
-      detector.restore_verdict(catalog.get_readings_per_sensor() * *sensor, reading);
+  for (const auto& [key, reading] : restored_readings_) {
+    const auto [sensor_id, offset] = key;
+    if (const std::optional<Index> sensor = catalog.find_sensor(sensor_id);
+        sensor && offset < catalog.get_readings_per_sensor()) {
+      detector.restore_verdict((catalog.get_readings_per_sensor() * *sensor) + offset, reading);
     }
   }
 }

@@ -43,7 +43,7 @@ class RouterPool {
   void update_routers(const OutdatedFrameHandler& on_outdated_frame);
 
   // Passes frozen readings, by sensor ID, to the models that are loaded now or later.
-  void restore_frozen_readings(std::map<Id, grid::Reading> readings);
+  void restore_frozen_readings(grid::FrozenReadings readings);
 
   // Ignores the values of an area that is not loaded.
   void handle_overdue_values(const std::string& sender, const Envelope& message) const;
@@ -75,7 +75,7 @@ class RouterPool {
   std::map<std::pair<TopologyVersion, Index>, AreaModel> models_;
   // The keys of the areas that load_own_areas loaded last.
   std::optional<std::vector<std::pair<TopologyVersion, Index>>> own_keys_;
-  std::map<Id, grid::Reading> restored_readings_;
+  grid::FrozenReadings restored_readings_;
   bool was_ready_ = false;
 };
 

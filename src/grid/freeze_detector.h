@@ -8,12 +8,16 @@
 // needs fewer repetitions if its steps show a resolution far below its noise. A value within the noise of 0 is never
 // frozen: meters clamp it, and it is the evidence of an outage.
 
+#include <map>
 #include <span>
 #include <vector>
 
 #include "grid/frame.h"
 
 namespace gridse::grid {
+
+// By sensor ID, and index among the readings of that sensor.
+using FrozenReadings = std::map<std::pair<Id, Index>, Reading>;
 
 // A value that is frozen, or has repeated more often than any recent one of its sensor. The members are those of the
 // sensor's history.

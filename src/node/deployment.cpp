@@ -12,6 +12,7 @@
 #include "node/config_watcher.h"
 #include "node/logging.h"
 #include "node/model_directory.h"
+#include "node/network_file.h"
 #include "node/resources.h"
 #include "node/site.h"
 #include "node/supervisor.h"
@@ -40,10 +41,11 @@ Deployment create_deployment(const DeploymentOptions& options) {
     config.tls = {
         .authority = kAuthorityFileName, .certificate = kCertificateFileName, .private_key = kPrivateKeyFileName};
   }
-  const std::string network_json = read_file(options.network_path);
+  std::string network_json = read_file(options.network_path);
   const unsigned thread_count = std::thread::hardware_concurrency();
   protocol::CompiledModel model = call_with_error_context(options.network_path.string(), [&] {
     grid::check_unique_root_keys(network_json);
+    if (options.is_three_phase) network_json = enable_three_phase(std::move(network_json));
     return protocol::compile_model(network_json, {.target_area_size = config.area_size}, thread_count);
   });
   config.nodes = lay_out_nodes(options.layout, model.directory.areas_size());

@@ -123,7 +123,8 @@ std::optional<std::string> read_requested_network(net::EventLoop& loop, const Lo
     fs::remove_all(output_directory);
     return network_json;
   }
-  return options.network_path ? std::optional(read_valid_network(*options.network_path)) : std::nullopt;
+  return options.network_path ? std::optional(read_valid_network(*options.network_path, options.is_three_phase))
+                              : std::nullopt;
 }
 
 void check_local_ports(const std::vector<NodeConfig>& nodes) {

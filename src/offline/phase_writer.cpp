@@ -5,55 +5,10 @@
 #include "power_flow/output.h"
 #include "results/bus_values.h"
 #include "results/status_names.h"
+#include "results/zone_phasors.h"
 
 namespace gridse::offline {
 namespace {
-
-constexpr Complex kUnknown{NAN, NAN};
-
-// The voltages and currents of one zone. They are NaN where the estimate does not determine them.
-class ZonePhasors {
- public:
-  explicit ZonePhasors(const ZoneEstimate& zone) : plan_(zone.plan), result_(zone.result) {}
-
-  [[nodiscard]] Complex get_voltage(Index bus) const {
-    const estimation::BusEstimate& estimate = result_.buses[bus];
-    return results::has_magnitude(estimate) ? std::polar(estimate.u_pu, estimate.u_angle) : kUnknown;
-  }
-
-  [[nodiscard]] Complex sum_voltages(const grid::PlanTerms& terms) const {
-    Complex sum;
-    for (const auto& [bus, coefficient] : terms) sum += coefficient * get_voltage(bus);
-    return sum;
-  }
-
-  [[nodiscard]] Complex compute_pin_current(const grid::PlanPin& pin) const {
-    Complex current = sum_voltages(pin.admittances);
-    for (const auto& [branch, coefficient] : pin.currents) current += coefficient * compute_wire_current(branch);
-    return current;
-  }
-
-  [[nodiscard]] Complex compute_consumed_power(Index appliance) const {
-    const grid::PlanLeg& leg = plan_.couplings->legs[appliance];
-    const Complex voltage = sum_voltages(leg.voltage);
-    const Complex admittance = plan_.appliances[appliance].admittance;
-    return (voltage * std::conj((admittance * voltage) + sum_voltages(leg.admittances))) -
-           result_.leg_powers[appliance];
-  }
-
- private:
-  [[nodiscard]] Complex compute_wire_current(Index index) const {
-    const auto has_voltage = [&](const grid::BranchEnd& end) {
-      return results::has_magnitude(result_.buses[*end.bus]);
-    };
-    const bool is_determined = std::ranges::all_of(plan_.branches[index].ends, has_voltage) &&
-                               std::ranges::count(result_.undetermined_branches, index) == 0;
-    return is_determined ? result_.wire_currents[index] : kUnknown;
-  }
-
-  const grid::ZonePlan& plan_;
-  const estimation::ZoneResult& result_;
-};
 
 struct SensorOutput {
   bool is_energized = false;
@@ -71,7 +26,7 @@ class PhaseWriter {
     for (const power_flow::Port& port : circuit_.ports) {
       const Index conductor = port.conductors[0];
       const bool is_live = port.is_closed && conductor != power_flow::kGroundIndex && circuit_.is_energized[conductor];
-      state_.currents.push_back(is_live ? kUnknown : 0);
+      state_.currents.push_back(is_live ? results::kUnknownPhasor : 0);
     }
     const std::vector<ZoneEstimate> zones = estimate.list_zones();
     for (const ZoneEstimate& zone : zones) add_voltages(zone);
@@ -102,18 +57,19 @@ class PhaseWriter {
 
  private:
   void add_voltages(const ZoneEstimate& zone) {
+    const results::ZonePhasors phasors(zone.plan, zone.result);
     for (Index bus = 0; bus < zone.plan.owned_bus_count; ++bus) {
       const Index index =
           conductors::find_circuit_conductor(circuit_, network_.get_index().get_element(zone.plan.buses[bus].id),
                                              zone.plan.couplings->conductors[bus].number);
-      state_.voltages[index] = zone.result.buses.empty() ? kUnknown : ZonePhasors(zone).get_voltage(bus);
+      state_.voltages[index] = phasors.get_voltage(bus);
       if (!zone.result.buses.empty()) buses_[index] = zone.result.buses[bus];
       state_.hides_angle[index] = !results::has_angle(buses_[index]);
     }
   }
 
   void add_currents(const ZoneEstimate& zone) {
-    const ZonePhasors phasors(zone);
+    const results::ZonePhasors phasors(zone.plan, zone.result);
     for (const grid::PlanPin& pin : zone.plan.couplings->pins) {
       if (pin.bus >= zone.plan.owned_bus_count || pin.terminal == grid::PlanPin::kNoTerminal) continue;
       const grid::ElementLocation element = network_.get_index().get_element(pin.element_id);

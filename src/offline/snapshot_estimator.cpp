@@ -4,6 +4,7 @@
 
 #include "common/parallel_for.h"
 #include "conductors/conductor_plan.h"
+#include "results/phase_values.h"
 
 namespace gridse::offline {
 namespace {
@@ -12,7 +13,7 @@ std::size_t count_nodes(const grid::NetworkPlan& plan, std::span<const std::size
   std::size_t node_count = 0;
   for (const std::size_t index : feeder_indices) {
     for (const grid::ZonePlan& zone : plan.feeders[index].plan->zones) {
-      node_count += zone.get_owned_nodes().size();
+      results::visit_node_conductors(zone.get_owned_nodes(), [&](auto) { ++node_count; });
     }
   }
   return node_count;

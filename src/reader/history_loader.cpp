@@ -18,18 +18,26 @@ ElementFilter make_filter(std::initializer_list<int> field_numbers, Id element_i
 
 struct HistoryLoader::BusLocation {
   BusLocation(Id bus_id, Digest digest, const SelectedPlan& selected)
-      : layout_digest(std::move(digest)), feeder(selected.get_layout()) {
+      : layout_digest(std::move(digest)), feeder(selected.get_layout()), group(selected.plan) {
     const EstimateFilter filter{.bus_ids = {bus_id}};
     const auto& zones = selected.plan->zones;
-    const auto zone = std::ranges::find_if(zones, std::bind_front(&EstimateFilter::matches_zone, &filter));
-    zone_id = (*zone).id;
-    bus_index = std::ranges::find((*zone).nodes, bus_id, &grid::PlanNode::id)->bus;
+    zone = &*std::ranges::find_if(zones, std::bind_front(&EstimateFilter::matches_zone, &filter));
+    const auto first = std::ranges::find(zone->nodes, bus_id, &grid::PlanNode::id);
+    nodes = {first, first + std::ranges::count(zone->nodes, bus_id, &grid::PlanNode::id)};
+  }
+
+  // `buses` are those of the zone's result, so a stale zone has none.
+  [[nodiscard]] BusValues select_values(const std::vector<estimation::BusEstimate>& buses) const {
+    if (zone->couplings) return results::collect_phases(*zone, nodes, buses);
+    return buses.empty() ? estimation::BusEstimate{.status = estimation::BusStatus::kStale} : buses.at(nodes[0].bus);
   }
 
   Digest layout_digest;
   FeederLayout feeder;
-  Id zone_id = 0;
-  Index bus_index = 0;
+  std::shared_ptr<const GroupPlan> group;
+  // These point into `group`.
+  const grid::ZonePlan* zone = nullptr;
+  std::span<const grid::PlanNode> nodes;
 };
 
 // The path from one publication to the bus. It ends without `bus` unless `location` is known to be valid there.
@@ -49,18 +57,14 @@ struct HistoryLoader::Lookup {
     if (const FeederManifest& feeder = manifest.feeders(0); feeder.has_shard()) {
       next_blob = feeder.shard();
     } else if (has_same_layout()) {
-      bus = {.status = estimation::BusStatus::kStale};
+      bus = location->select_values({});
     }
   }
 
   void visit_shard(std::string_view content) {
     const auto shard = decode_record<Shard>(content);
     if (has_same_layout() || shard.plan_digest() == location->feeder.plan().digest()) {
-      const estimation::FeederResult result = results::decode_feeder_result(shard.result());
-      const estimation::ZoneResult& zone = result.zones.at(0);
-      bus = zone.status == estimation::ZoneStatus::kStale
-                ? estimation::BusEstimate{.status = estimation::BusStatus::kStale}
-                : zone.buses.at(location->bus_index);
+      bus = location->select_values(results::decode_feeder_result(shard.result()).zones.at(0).buses);
     }
   }
 
@@ -74,7 +78,7 @@ struct HistoryLoader::Lookup {
   std::map<std::pair<Digest, Id>, std::string> contents;
   std::shared_ptr<const BusLocation> location;
   std::optional<BlobReference> next_blob;
-  std::optional<estimation::BusEstimate> bus;
+  std::optional<BusValues> bus;
 };
 
 Future<HistoryLoader::BusEstimates> HistoryLoader::load_bus_estimates(Id bus_id,
@@ -99,7 +103,7 @@ Future<HistoryLoader::BusEstimates> HistoryLoader::run_lookups(Id bus_id, const 
     }
     const ElementFilter feeder_filter = make_filter({AreaManifest::kFeedersFieldNumber}, location->feeder.feeder_id());
     const ElementFilter zone_filter =
-        make_filter({Shard::kResultFieldNumber, results::stored::FeederResult::kZonesFieldNumber}, location->zone_id);
+        make_filter({Shard::kResultFieldNumber, results::stored::FeederResult::kZonesFieldNumber}, location->zone->id);
     return advance_lookups(&Lookup::visit_manifest, std::nullopt, lookups)
         .then(std::bind_front(&HistoryLoader::advance_lookups, this, &Lookup::visit_area_manifest, feeder_filter))
         .then(std::bind_front(&HistoryLoader::advance_lookups, this, &Lookup::visit_shard, zone_filter));

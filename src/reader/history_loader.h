@@ -5,14 +5,19 @@
 // Each switch creates a new layout, which is far larger than the other blobs of a row. So the bus is located in one
 // layout, and that location is used for every estimate whose shard names the same plan (journal/history.md).
 
+#include <variant>
+
 #include "cluster/cluster.h"
 #include "reader/plan_loader.h"
+#include "results/phase_values.h"
 
 namespace gridse::protocol {
 
 class HistoryLoader {
  public:
-  using BusEstimates = std::map<SnapshotId, estimation::BusEstimate>;
+  // The second is that of a per-phase estimate.
+  using BusValues = std::variant<estimation::BusEstimate, results::NodePhases>;
+  using BusEstimates = std::map<SnapshotId, BusValues>;
 
   HistoryLoader(BlobClient& blobs, TaskQueue& tasks, PlanLoader& plans) : blobs_(blobs), tasks_(tasks), plans_(plans) {}
 

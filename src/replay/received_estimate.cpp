@@ -23,10 +23,27 @@ std::vector<Id> read_id_column(grid::JsonValue columns, std::string_view name) {
   return ids;
 }
 
-std::vector<ReceivedBus> decode_json_buses(grid::JsonValue columns) {
-  const std::vector<Id> zone_ids = read_id_column(columns, "zone_id");
-  std::vector<ReceivedBus> buses;
-  for (const Id id : read_id_column(columns, "id")) buses.push_back({.id = id, .zone_id = zone_ids.at(buses.size())});
+// `numbers` are the zone IDs of the table `buses`, or the phases of the table `phases`.
+std::vector<ReceivedBus> create_rows(std::span<const Id> ids, const std::vector<Id>& numbers, bool are_phases) {
+  std::vector<ReceivedBus> rows(ids.size());
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    rows[row] = are_phases ? ReceivedBus{.id = ids[row], .phase = numbers.at(row) - 1}
+                           : ReceivedBus{.id = ids[row], .zone_id = numbers.at(row)};
+  }
+  return rows;
+}
+
+// Both tables are ascending by bus ID.
+void copy_zone_ids(ReceivedEstimate& estimate) {
+  for (std::size_t row = 0; ReceivedBus & phase : estimate.phases) {
+    while (estimate.buses.at(row).id != phase.id) ++row;
+    phase.zone_id = estimate.buses[row].zone_id;
+  }
+}
+
+std::vector<ReceivedBus> decode_json_buses(grid::JsonValue columns, bool are_phases) {
+  std::vector<ReceivedBus> buses = create_rows(read_id_column(columns, are_phases ? "bus_id" : "id"),
+                                               read_id_column(columns, are_phases ? "phase" : "zone_id"), are_phases);
   for (std::size_t row = 0; const grid::JsonValue status : read_member<grid::JsonArray>(columns, "status")) {
     buses.at(row++).is_inferred =
         grid::require_type<std::string_view>(status, "buses.status", "a string") == "inferred";
@@ -60,22 +77,27 @@ ReceivedEstimate decode_json_estimate(std::string_view body) {
   for (const grid::JsonValue stream : read_member<grid::JsonArray>(root, "missing_streams")) {
     estimate.missing_streams.emplace_back(grid::require_type<std::string_view>(stream, "missing_streams", "a string"));
   }
-  estimate.buses = decode_json_buses(read_member<grid::JsonValue>(root, "buses"));
+  estimate.buses = decode_json_buses(read_member<grid::JsonValue>(root, "buses"), /*are_phases=*/false);
+  if (const auto phases = grid::find_member(root, "phases"))
+    estimate.phases = decode_json_buses(*phases, /*are_phases=*/true);
   return estimate;
 }
 
 std::vector<ReceivedBus> decode_binary_buses(const api::Table& table) {
-  const auto& ids = table.get_column<api::IdColumn>("id");
-  const auto& zone_ids = table.get_column<api::IdColumn>("zone_id");
+  const bool are_phases = table.name == "phases";
   const auto& statuses = table.get_column<api::LabelColumn>("status");
   const auto& magnitudes = table.get_column<api::NumberColumn>("u_pu");
   const auto& angles = table.get_column<api::NumberColumn>("u_angle");
   const auto& sigmas = table.get_column<api::NumberColumn>("u_sigma_pu");
   const auto decode_number = [](double value) { return std::isnan(value) ? std::nullopt : std::optional(value); };
-  std::vector<ReceivedBus> buses(table.row_count);
+  std::vector<ReceivedBus> buses =
+      create_rows(table.get_column<api::IdColumn>(are_phases ? "bus_id" : "id"),
+                  table.get_column<api::IdColumn>(are_phases ? "phase" : "zone_id"), are_phases);
   for (std::size_t row = 0; row < buses.size(); ++row) {
-    buses[row] = {ids[row],      decode_number(magnitudes[row]), decode_number(angles[row]), decode_number(sigmas[row]),
-                  zone_ids[row], statuses[row] == "inferred"};
+    buses[row].u_pu = decode_number(magnitudes[row]);
+    buses[row].u_angle = decode_number(angles[row]);
+    buses[row].u_sigma_pu = decode_number(sigmas[row]);
+    buses[row].is_inferred = statuses[row] == "inferred";
   }
   return buses;
 }
@@ -97,6 +119,9 @@ ReceivedEstimate decode_binary_estimate(std::string_view body) {
     count_zone(zone_ids[row], statuses[row].value_or(""), suspect_flags[row], estimate);
   }
   estimate.buses = decode_binary_buses(report.get_table("buses"));
+  if (std::ranges::count(report.tables, "phases", &api::Table::name) > 0) {
+    estimate.phases = decode_binary_buses(report.get_table("phases"));
+  }
   return estimate;
 }
 
@@ -107,7 +132,9 @@ std::string_view get_estimate_media_type(WireFormat format) {
 }
 
 ReceivedEstimate decode_estimate(std::string_view body, WireFormat format) {
-  return format == WireFormat::kJson ? decode_json_estimate(body) : decode_binary_estimate(body);
+  ReceivedEstimate estimate = format == WireFormat::kJson ? decode_json_estimate(body) : decode_binary_estimate(body);
+  copy_zone_ids(estimate);
+  return estimate;
 }
 
 }  // namespace gridse::replay

@@ -16,6 +16,8 @@ struct ReceivedBus {
   std::optional<double> u_pu, u_angle, u_sigma_pu;
   Id zone_id = 0;
   bool is_inferred = false;
+  // Only in ReceivedEstimate::phases, from 0.
+  std::optional<Index> phase;
 };
 
 // What the replayer uses of the answer to GET /v1/estimates/{id}.
@@ -27,6 +29,7 @@ struct ReceivedEstimate {
   Index stale_zone_count = 0;
   std::set<Id> suspect_zone_ids;
   std::vector<ReceivedBus> buses;
+  std::vector<ReceivedBus> phases;  // only of a per-phase estimate
   std::vector<std::string> missing_streams;
 };
 

@@ -18,6 +18,13 @@ std::optional<Index> find_node(const grid::ElementIndex& index, Id id) {
   return element && element->component == grid::Component::kNode ? std::optional(element->index) : std::nullopt;
 }
 
+// In a loop of their own, the cache misses of the lookups overlap.
+std::vector<std::optional<Index>> find_nodes(std::span<const ReceivedBus> buses, const grid::ElementIndex& index) {
+  std::vector<std::optional<Index>> nodes(buses.size());
+  std::ranges::transform(buses, nodes.begin(), [&](const ReceivedBus& bus) { return find_node(index, bus.id); });
+  return nodes;
+}
+
 // A cluster that loses a reading still publishes magnitudes from its priors, so a magnitude alone does not prove a hit.
 bool is_withheld(const ReceivedBus& bus, const SnapshotTruth& truth) {
   return !bus.u_pu || (truth.has_all_readings && (bus.is_inferred || !bus.u_angle));
@@ -123,15 +130,17 @@ SnapshotRecord assess_estimate(const ReceivedEstimate& estimate, double wait_ms,
                         .stale_zone_count = estimate.stale_zone_count,
                         .suspect_zone_count = static_cast<Index>(estimate.suspect_zone_ids.size()),
                         .bus_count = static_cast<Index>(estimate.buses.size())};
-  // In a loop of their own, the cache misses of the lookups overlap.
-  std::vector<std::optional<Index>> nodes(estimate.buses.size());
-  std::ranges::transform(estimate.buses, nodes.begin(), [&](const auto& bus) { return find_node(index, bus.id); });
-  for (const auto& [bus, node] : boost::combine(estimate.buses, nodes)) {
-    if (is_withheld(bus, truth)) ++record.withheld_bus_count;
+  const std::vector<std::optional<Index>> nodes = find_nodes(estimate.buses, index);
+  const std::vector<std::optional<Index>> phase_nodes = find_nodes(estimate.phases, index);
+  record.withheld_bus_count = static_cast<Index>(
+      std::ranges::count_if(estimate.buses, [&](const ReceivedBus& bus) { return is_withheld(bus, truth); }));
+  for (const auto& [bus, node] :
+       estimate.phases.empty() ? boost::combine(estimate.buses, nodes) : boost::combine(estimate.phases, phase_nodes)) {
     if (bus.u_pu > 0.0) record.suspect_share.add_sample(estimate.suspect_zone_ids.contains(bus.zone_id));
     if (!node) continue;
     if (bus.u_pu > 0.0 && bus.u_sigma_pu) record.published_sigmas.add_sample(*bus.u_sigma_pu);
-    if (!truth.voltages.empty()) add_voltage_errors(bus, truth.voltages[*node], record);
+    const Index conductor = bus.phase ? (grid::kPhaseCount * *node) + *bus.phase : *node;
+    if (!truth.voltages.empty()) add_voltage_errors(bus, truth.voltages.at(conductor), record);
   }
   if (record.withheld_bus_count > 0) {
     record.unmeasured_bus_count = count_unmeasured_buses(estimate.buses, nodes, truth);

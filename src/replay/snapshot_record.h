@@ -57,7 +57,7 @@ struct SnapshotRecord {
   Index unmeasured_bus_count = 0;  // withheld, and undetermined or in a zone without any reading
   bool has_lost_frame = false;     // the estimate lacks one of SnapshotTruth::timely_streams
 
-  // Over the energized buses, in per unit.
+  // Over the energized buses, or over their phases, in per unit.
   ErrorStatistics magnitude_errors;
   ErrorStatistics phasor_errors;
   ErrorStatistics published_sigmas;
@@ -74,7 +74,7 @@ struct HitCriteria {
 
 // Each vector is by node index, or empty if unknown.
 struct SnapshotTruth {
-  std::vector<Complex> voltages;
+  std::vector<Complex> voltages;         // of a per-phase network, three for each node
   std::vector<bool> lacks_reading;       // no reading of a terminal at this node was sent before the deadline
   bool has_all_readings = false;         // every replayed sensor's reading was sent without a delay
   std::set<std::string> timely_streams;  // those whose frame was sent before the default input cutoff

@@ -3,7 +3,6 @@
 #include "common/file_io.h"
 #include "common/input_error.h"
 #include "grid/network_json.h"
-#include "grid/wiring_validation.h"
 #include "replay/truth_file.h"
 #include "synthetic/generator/snapshot_generator.h"
 
@@ -13,9 +12,7 @@ namespace {
 class GeneratedSource final : public SnapshotSource {
  public:
   GeneratedSource(const synthetic::GeneratorOptions& options, std::optional<synthetic::Part> part)
-      : generator_(options, part.value_or(synthetic::Part{})), is_part_(part.has_value()) {
-    grid::require_balanced_network(generator_.get_network());
-  }
+      : generator_(options, part.value_or(synthetic::Part{})), is_part_(part.has_value()) {}
 
   [[nodiscard]] const grid::Network& get_network() const override { return generator_.get_network(); }
   [[nodiscard]] std::optional<std::uint64_t> get_cycle_length() const override { return std::nullopt; }

@@ -26,10 +26,20 @@ std::vector<Complex> read_voltages(grid::JsonValue scenario, const std::vector<s
   for (const grid::Node& node : network.nodes) {
     const auto entry = elements.find(node.id);
     if (entry == elements.end()) throw InputError("node {} is missing", node.id);
-    voltages.push_back(call_with_error_context(fmt::format("node {}", node.id), [&] {
-      return read_attribute<double>(entry->second, columns, "u_pu") *
-             synthetic::make_unit_phasor(read_attribute<double>(entry->second, columns, "u_angle"));
-    }));
+    call_with_error_context(fmt::format("node {}", node.id), [&] {
+      const auto read_values = [&](std::string_view name) {
+        if (!network.is_three_phase) return std::vector{read_attribute<double>(entry->second, columns, name)};
+        std::vector<double> values;
+        for (const grid::JsonValue value : read_attribute<grid::JsonArray>(entry->second, columns, name))
+          values.push_back(grid::get_as<double>(value).value_or(0));
+        if (values.size() != grid::kPhaseCount)
+          throw InputError("{}: expected three values, got {}", name, values.size());
+        return values;
+      };
+      std::ranges::transform(
+          read_values("u_pu"), read_values("u_angle"), std::back_inserter(voltages),
+          [](double magnitude, double angle) { return magnitude * synthetic::make_unit_phasor(angle); });
+    });
   }
   return voltages;
 }

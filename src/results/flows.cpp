@@ -4,6 +4,7 @@
 
 #include "grid/planning/branch_model.h"
 #include "results/link_flows.h"
+#include "results/phase_flows.h"
 #include "results/zone_state.h"
 
 namespace gridse::results {
@@ -135,15 +136,19 @@ ZoneFlows convert_branches(const grid::ZonePlan& plan, const ZoneState& state) {
 }  // namespace
 
 bool reports_loading(const grid::ZonePlan& plan, const grid::PlanBranch& branch) {
-  return is_owned(plan, get_reporting_end(branch)) && (branch.rating || branch.kind != BranchKind::kLine);
+  const bool is_reported =
+      plan.couplings ? reports_wired_branch(plan, branch) : is_owned(plan, get_reporting_end(branch));
+  return is_reported && (branch.rating || branch.kind != BranchKind::kLine);
 }
 
 ZoneFlows compute_branch_flows(const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
+  if (plan.couplings) return compute_phase_flows(plan, result, /*includes_terminals=*/false);
   return convert_branches(plan, compute_branch_state(plan, result));
 }
 
 ZoneFlows compute_flows(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
                         std::span<const grid::Reading> readings) {
+  if (plan.couplings) return compute_phase_flows(plan, result, /*includes_terminals=*/true);
   const ZoneState state = compute_zone_state(plan, result, readings);
   ZoneFlows flows = convert_branches(plan, state);
   for (Index link = 0; const OptionalComplex& power : compute_link_powers(plan, result, state)) {

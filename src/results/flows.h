@@ -62,13 +62,24 @@ struct AppliancePower {
   std::optional<TerminalFlow> flow;  // positive if a load or shunt consumes, or a source or generator produces
 };
 
+// One phase of a terminal of a branch, or the leg of an appliance that starts at that phase.
+struct PhaseFlow {
+  Id id = 0;
+  std::uint8_t terminal = 0;  // from 0, in the order of the element's statuses
+  std::uint8_t conductor = 0;
+  std::optional<TerminalFlow> flow;
+};
+
+// For a per-phase plan, a TerminalFlow outside `phases` has the total powers and the largest current.
 struct ZoneFlows {
   // Lines, links (merged or not), generic branches and two-winding transformers. Merged links divide a flow as if
   // they had equal impedances.
   std::vector<BranchFlow> branches;
   std::vector<ThreeWindingFlow> three_winding_transformers;
-  std::vector<NodeInjection> nodes;        // one per node of an owned bus: a prefix of ZonePlan::nodes
-  std::vector<AppliancePower> appliances;  // one per ZonePlan::appliances
+  std::vector<NodeInjection> nodes;        // one per node of an owned bus
+  std::vector<AppliancePower> appliances;  // one per appliance
+  // Only for a per-phase plan: the closed terminals at owned buses.
+  std::vector<PhaseFlow> phases;
 };
 
 // Whether the flows of `plan` include `branch`, with a loading whenever its flow is known.

@@ -1,5 +1,6 @@
 #include "api/report/flow_tables.h"
 
+#include "api/report/phase_tables.h"
 #include "api/report/sort_by_id.h"
 #include "results/flows.h"
 
@@ -80,6 +81,16 @@ Table make_appliance_table(const std::vector<AppliancePower>& rows) {
   return table.take_table();
 }
 
+Table make_phase_flow_table(std::vector<results::PhaseFlow> rows) {
+  std::ranges::stable_sort(rows, {}, [](const auto& row) { return std::tuple(row.id, row.terminal, row.conductor); });
+  TableBuilder table("phases", rows);
+  table.add_column("id", &results::PhaseFlow::id);
+  table.add_column("terminal", [](const auto& row) { return Id{row.terminal} + 1; });
+  table.add_column("phase", [](const auto& row) { return Id{row.conductor}; });
+  add_terminal_columns(table, "", &results::PhaseFlow::flow);
+  return table.take_table();
+}
+
 }  // namespace
 
 std::vector<Table> make_flow_tables(const std::vector<SelectedZone>& zones,
@@ -88,10 +99,13 @@ std::vector<Table> make_flow_tables(const std::vector<SelectedZone>& zones,
   std::ranges::transform(zones, flows.begin(), [](const SelectedZone& zone) {
     return results::compute_flows(*zone.plan, *zone.result, zone.readings);
   });
-  return list_tables(make_branch_table(merge_rows(flows, &ZoneFlows::branches)),
-                     make_three_winding_table(merge_rows(flows, &ZoneFlows::three_winding_transformers)),
-                     make_injection_table(merge_rows(flows, &ZoneFlows::nodes)),
-                     make_appliance_table(merge_rows(flows, &ZoneFlows::appliances)));
+  std::vector<Table> tables =
+      list_tables(make_branch_table(merge_rows(flows, &ZoneFlows::branches)),
+                  make_three_winding_table(merge_rows(flows, &ZoneFlows::three_winding_transformers)),
+                  make_injection_table(merge_rows(flows, &ZoneFlows::nodes)),
+                  make_appliance_table(merge_rows(flows, &ZoneFlows::appliances)));
+  if (has_phases(zones)) tables.push_back(make_phase_flow_table(merge_rows(flows, &ZoneFlows::phases)));
+  return tables;
 }
 
 }  // namespace gridse::api

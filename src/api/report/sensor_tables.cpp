@@ -1,7 +1,8 @@
 #include "api/report/sensor_tables.h"
 
+#include "api/report/phase_tables.h"
 #include "api/report/sort_by_id.h"
-#include "api/report/voltage_tables.h"
+#include "grid/couplings.h"
 #include "results/residuals.h"
 #include "results/status_names.h"
 
@@ -13,7 +14,19 @@ struct SensorRow {
   Id id = 0;
   Id zone_id = 0;
   Details details;
+  // Only in a per-phase estimate: from 1, or 0 for a symmetric sensor.
+  std::optional<Id> phase;
 };
+
+template <typename Details = std::monostate>
+SensorRow<Details> make_sensor_row(const SelectedZone& zone, Index sensor, Details details = {}) {
+  SensorRow<Details> row{zone.plan->sensors.at(sensor).id, zone.plan->id, details};
+  if (zone.plan->couplings) {
+    const grid::PlanChannel& channel = zone.plan->couplings->channels[sensor];
+    row.phase = channel.is_symmetric && !channel.voltage.empty() ? 0 : channel.phase + 1;
+  }
+  return row;
+}
 
 struct InputValue {
   std::string_view quantity;
@@ -23,22 +36,25 @@ struct InputValue {
 };
 
 template <typename Row>
-TableBuilder<Row> start_sensor_table(std::string name, std::vector<Row>& rows, JsonLayout json_layout) {
+TableBuilder<Row> start_sensor_table(std::string name, std::vector<Row>& rows, JsonLayout json_layout,
+                                     bool has_phase_column = false) {
   sort_by_id(rows);
   TableBuilder table(std::move(name), rows, json_layout);
   table.add_column("id", &Row::id);
   table.add_column("zone_id", &Row::zone_id);
+  if (has_phase_column) table.add_column("phase", [](const Row& row) { return row.phase.value(); });
   return table;
 }
 
 Table make_rejected_table(const std::vector<SelectedZone>& zones) {
   std::vector<SensorRow<results::RejectedMeasurement>> rows;
   for (const SelectedZone& zone : zones) {
-    for (const results::RejectedMeasurement& value : results::convert_rejected_values(*zone.plan, *zone.result)) {
-      rows.push_back({value.sensor_id, zone.plan->id, value});
+    for (auto stored = zone.result->rejected_values.begin();
+         const results::RejectedMeasurement& value : results::convert_rejected_values(*zone.plan, *zone.result)) {
+      rows.push_back(make_sensor_row(zone, stored++->sensor, value));
     }
   }
-  TableBuilder table = start_sensor_table("rejected", rows, JsonLayout::kRows);
+  TableBuilder table = start_sensor_table("rejected", rows, JsonLayout::kRows, has_phases(zones));
   table.add_column("quantity", [](const auto& row) { return row.details.quantity; });
   table.add_column("measured", [](const auto& row) { return row.details.measured; });
   table.add_column("expected", [](const auto& row) { return row.details.expected; });
@@ -64,10 +80,10 @@ Table make_unchecked_table(const std::vector<SelectedZone>& zones) {
   std::vector<SensorRow<std::monostate>> rows;
   for (const SelectedZone& zone : zones) {
     for (const Index sensor : zone.result->unchecked_sensors) {
-      rows.push_back({zone.plan->sensors.at(sensor).id, zone.plan->id});
+      rows.push_back(make_sensor_row(zone, sensor));
     }
   }
-  return start_sensor_table("unchecked", rows, JsonLayout::kColumns).take_table();
+  return start_sensor_table("unchecked", rows, JsonLayout::kColumns, has_phases(zones)).take_table();
 }
 
 // By component of a grid::Reading.
@@ -90,14 +106,14 @@ Table make_reading_table(const std::vector<SelectedZone>& zones) {
       for (const std::size_t component : {0, 1}) {
         if (const grid::Reading& reading = zone.readings[index]; reading.is_usable(component)) {
           const std::string_view quantity = get_quantity_names(sensor.kind, reading)[component];
-          rows.push_back({sensor.id,
-                          zone.plan->id,
-                          {quantity, reading.value[component], reading.variance[component], reading.origin}});
+          rows.push_back(make_sensor_row(
+              zone, index,
+              InputValue{quantity, reading.value[component], reading.variance[component], reading.origin}));
         }
       }
     }
   }
-  TableBuilder table = start_sensor_table("readings", rows, JsonLayout::kColumns);
+  TableBuilder table = start_sensor_table("readings", rows, JsonLayout::kColumns, has_phases(zones));
   table.add_column("quantity", [](const auto& row) { return row.details.quantity; });
   table.add_column("value", [](const auto& row) { return row.details.value; });
   table.add_column("variance", [](const auto& row) { return row.details.variance; });
@@ -110,11 +126,11 @@ Table make_frozen_table(const std::vector<SelectedZone>& zones) {
   for (const SelectedZone& zone : zones) {
     for (std::size_t index = 0; index < zone.readings.size(); ++index) {
       if (zone.readings[index].qualifier == grid::Qualifier::kFrozen) {
-        rows.push_back({zone.plan->sensors[index].id, zone.plan->id});
+        rows.push_back(make_sensor_row(zone, index));
       }
     }
   }
-  return start_sensor_table("frozen", rows, JsonLayout::kColumns).take_table();
+  return start_sensor_table("frozen", rows, JsonLayout::kColumns, has_phases(zones)).take_table();
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "api/report/voltage_tables.h"
 
+#include "api/report/phase_tables.h"
 #include "api/report/sort_by_id.h"
 
 namespace gridse::api {
@@ -68,6 +69,7 @@ Table make_zone_table(const std::vector<SelectedZone>& zones) {
 }
 
 std::vector<Table> make_voltage_tables(const std::vector<SelectedZone>& zones, const protocol::EstimateFilter& filter) {
+  if (has_phases(zones)) return make_phase_tables(zones, filter, /*includes_overlap=*/false);
   std::vector<BusRow> rows;
   rows.reserve(std::transform_reduce(zones.begin(), zones.end(), std::size_t{0}, std::plus(),
                                      [](const SelectedZone& zone) { return zone.plan->nodes.size(); }));
@@ -85,6 +87,7 @@ std::vector<Table> make_voltage_tables(const std::vector<SelectedZone>& zones, c
 
 std::vector<Table> make_overlap_tables(const std::vector<SelectedZone>& zones,
                                        const protocol::EstimateFilter& /*filter*/) {
+  if (has_phases(zones)) return make_phase_tables(zones, {}, /*includes_overlap=*/true);
   std::vector<OverlapRow> rows;
   for (const SelectedZone& zone : zones) {
     for (const grid::PlanNode& node : zone.plan->nodes) {

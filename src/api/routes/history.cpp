@@ -1,5 +1,6 @@
 #include <deque>
 
+#include "api/report/phase_tables.h"
 #include "api/routes/routes.h"
 
 namespace gridse::api {
@@ -17,8 +18,13 @@ constexpr int kConcurrentHistoryLimit = 32;
 struct HistoryRow {
   SnapshotId snapshot_id = 0;
   std::optional<protocol::TopologyVersion> topology_version;  // empty if the snapshot was skipped
-  estimation::BusEstimate bus;
-  bool is_absent = false;  // the version's model lacks the bus
+  bool is_absent = false;                                     // the version's model lacks the bus
+  // A balanced estimate has only summary.bus.
+  results::NodePhases node;
+  results::PhaseSummary summary;
+
+  void set_values(const estimation::BusEstimate& bus) { summary.bus = bus; }
+  void set_values(const results::NodePhases& phases) { summary = results::summarize_phases(node = phases); }
 };
 
 // By model version: whether the model has the bus.
@@ -109,7 +115,8 @@ class HistoryScan : public std::enable_shared_from_this<HistoryScan> {
                                   std::move(publications)))
         .then([rows = std::move(rows)](const protocol::HistoryLoader::BusEstimates& estimates) mutable {
           for (const auto& [snapshot_id, bus] : estimates) {
-            std::ranges::lower_bound(rows, snapshot_id, {}, &HistoryRow::snapshot_id)->bus = bus;
+            HistoryRow& row = *std::ranges::lower_bound(rows, snapshot_id, {}, &HistoryRow::snapshot_id);
+            std::visit([&row](const auto& values) { row.set_values(values); }, bus);
           }
           return std::move(rows);
         });
@@ -125,7 +132,8 @@ class HistoryScan : public std::enable_shared_from_this<HistoryScan> {
   Future<HistoryRows> result_;
 };
 
-Report make_history_report(Id bus_id, const std::vector<HistoryRow>& rows) {
+Report make_history_report(Id bus_id, const std::vector<HistoryRow>& rows,
+                           const std::optional<std::string>& table_name) {
   TableBuilder table("history", rows);
   table.add_column("snapshot_id", &HistoryRow::snapshot_id);
   table.add_column("topology_version", &HistoryRow::topology_version);
@@ -133,10 +141,15 @@ Report make_history_report(Id bus_id, const std::vector<HistoryRow>& rows) {
     if (row.is_absent) {
       return "absent";
     }
-    return row.topology_version ? results::get_status_name(row.bus.status) : "skipped";
+    return row.topology_version ? results::get_status_name(row.summary.bus.status) : "skipped";
   });
-  add_voltage_columns(table, &HistoryRow::bus);
-  return {{{"bus_id", bus_id}}, list_tables(table.take_table())};
+  add_voltage_columns(table, [](const HistoryRow& row) -> auto& { return row.summary.bus; });
+  Table phases = make_conductor_table(rows, "snapshot_id", &HistoryRow::snapshot_id);
+  if (phases.row_count > 0) add_extreme_phase_columns(table);
+  Report report{{{"bus_id", bus_id}}, list_tables(table.take_table())};
+  if (phases.row_count > 0 || table_name == phases.name) report.tables.push_back(std::move(phases));
+  if (table_name) report.tables = {report.get_table(*table_name)};
+  return report;
 }
 
 Future<bool> check_bus_exists(Services& services, Id bus_id, const protocol::TopologyRecord& record) {
@@ -211,9 +224,10 @@ Future<HistoryRows> read_history(Services& services, Id bus_id, std::optional<st
 Future<net::HttpResponse> get_history(Services& services, const Request& request) {
   const auto bus_id = static_cast<Id>(request.find_integer("bus_id", kIdRange).value());
   const ReportFormat format = negotiate_format(request.message.headers);
-  const auto encode_rows = [&services, bus_id, format](const HistoryRows& rows) {
+  const auto encode_rows = [&services, bus_id, format,
+                            table_name = request.find_text("table")](const HistoryRows& rows) {
     return services.reader.bulk_tasks.run_task(
-        [=] { return net::share_bytes(format.encode_report(make_history_report(bus_id, *rows))); });
+        [=] { return net::share_bytes(format.encode_report(make_history_report(bus_id, *rows, table_name))); });
   };
   return respond_with_body(
       read_history(services, bus_id, request.find_integer("from"), request.find_integer("to")).then(encode_rows),
@@ -227,7 +241,7 @@ void add_history_routes(Router& router, Services& services) {
       {"GET",
        "/v1/buses/{bus_id}/history",
        AccessRole::kViewer,
-       {"from", "to"},
+       {"from", "to", "table"},
        limit_concurrency(kConcurrentHistoryLimit, bind_services(get_history, services), /*has_reserve=*/true)});
 }
 

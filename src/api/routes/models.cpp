@@ -63,6 +63,17 @@ Future<grid::Renumbering> load_renumbering(Services& services, const ModelFile& 
                              [](const protocol::LostVersionsError&) { return grid::Renumbering(); });
 }
 
+// Otherwise the file of a cluster that was created with --three-phase would make it balanced.
+void check_phase_mode_stated(std::string_view json) {
+  const grid::JsonDocument document(json);
+  const auto extension = grid::find_member(document.get_root(), "gridse");
+  if (!extension || !grid::find_member(*extension, "three_phase")) {
+    throw InputError(
+        "gridse.three_phase: missing, although the active model is per phase; set it to true, or to false for "
+        "balanced estimates");
+  }
+}
+
 // Compiles with the zone and area sizes of the model of `base`.
 Future<std::vector<protocol::Blob>> compile_model_blobs(Services& services, const ModelFile& file,
                                                         const TopologyRecord& base,
@@ -72,6 +83,7 @@ Future<std::vector<protocol::Blob>> compile_model_blobs(Services& services, cons
         const grid::PlannerOptions options{active_model->target_zone_size(), active_model->target_area_size()};
         return services.reader.bulk_tasks.run_task([=, stores = services.cluster.get_store_pool()] {
           if (!file.earlier_model_version) grid::check_unique_root_keys(*file.json);
+          if (!file.earlier_model_version && active_model->is_three_phase()) check_phase_mode_stated(*file.json);
           return protocol::make_model_blobs(protocol::compile_model(*file.json, options), stores, unwritable_stores);
         });
       });

@@ -12,7 +12,6 @@
 #include "grid/network_json.h"
 #include "grid/planning/feeder_builder.h"
 #include "grid/planning/model_division.h"
-#include "grid/wiring_validation.h"
 #include "records/model/area_planner.h"
 #include "records/model/network_division.h"
 
@@ -23,7 +22,6 @@ namespace {
 std::tuple<grid::PlanningModel, grid::SensorCatalog, grid::FixedTolerances, std::unique_ptr<grid::PlanExpander>>
 analyze_network(std::string_view network_json, Index target_zone_size, unsigned thread_count) {
   const grid::Network network = grid::parse_network(network_json, grid::ViolationList::kDefaultLimit, thread_count);
-  grid::require_balanced_network(network);
   auto catalog = std::async(get_launch_policy(thread_count), [&network] { return grid::SensorCatalog(network); });
   return {grid::make_planning_model(network, target_zone_size), catalog.get(), network.tolerances,
           network.is_three_phase ? conductors::make_plan_expander(network) : nullptr};

@@ -36,6 +36,7 @@ FeederContents::Member describe_member(const grid::PlannedFeeder& feeder, std::s
     std::ranges::transform(zone.get_owned_nodes(), std::back_inserter(node_ids), &grid::PlanNode::id);
   }
   std::ranges::sort(node_ids);
+  node_ids.erase(std::ranges::unique(node_ids).begin(), node_ids.end());  // A per-phase plan repeats them.
   for (std::uint32_t previous_id = 0; const std::uint32_t node_id : node_ids) {
     member.add_node_id_deltas(node_id - std::exchange(previous_id, node_id));
   }

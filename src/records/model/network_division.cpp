@@ -6,6 +6,7 @@
 #include "common/parallel_for.h"
 #include "grid/planning/graph_bisection.h"
 #include "grid/sensor_catalog_codec.h"
+#include "results/phase_values.h"
 
 namespace gridse::protocol {
 namespace {
@@ -31,7 +32,7 @@ SubstationGraph build_substation_graph(const grid::NetworkPlan& plan) {
     substations.ids.push_back(substation_id);
     substations.graph.emplace_back();
     for (const grid::ZonePlan* zone : zones) {
-      substations.graph[vertex].weight += std::ssize(zone->get_owned_nodes());
+      results::visit_node_conductors(zone->get_owned_nodes(), [&](auto) { ++substations.graph[vertex].weight; });
       for (const grid::PlanBranch& branch : zone->branches) {
         const Index other = first_holders.try_emplace(branch.id, vertex).first->second;
         if (other != vertex && branch.is_closed()) {
