@@ -62,7 +62,7 @@ class FeederCalibrator::State {
   State(CalibratorState state, const CalibratorOptions& options) : state_(std::move(state)), options_(options) {}
 
   std::optional<Proposal> add_sample(const Sample& sample) {
-    if (sample.zones.empty() ||
+    if (sample.zones.empty() || sample.zones[0].couplings ||
         std::ranges::count(sample.results, estimation::ZoneStatus::kStale, &estimation::ZoneResult::status) > 0)
       return std::nullopt;
     ++state_.unaveraged_count;

@@ -68,9 +68,11 @@ TEST(Wiring, NamesTheElementOfEachViolation) {
   }
 }
 
-TEST(Wiring, IsRefusedByThePlannerOfACluster) {
-  EXPECT_THAT([] { return make_planning_model(parse_network(kWiredNetwork), 60); },
-              throws_input_error("gridse.three_phase"));
+TEST(Wiring, KeepsLinksAsBranchesInTheStoredPlanningModel) {
+  std::vector<std::string> chunks;
+  encode_planning_model(make_planning_model(parse_network(kWiredNetwork), 60),
+                        [&](std::string chunk) { chunks.push_back(std::move(chunk)); });
+  EXPECT_FALSE(decode_planning_model([&, index = 0U]() mutable { return chunks.at(index++); }).graph.merges_links);
 }
 
 }  // namespace
