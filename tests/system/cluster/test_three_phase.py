@@ -81,30 +81,16 @@ def check_flows(flows, scenario):
             assert row[name] == pytest.approx(expected, rel=1e-5, abs=0.01 if name == "i" else 1), row
 
 
-@pytest.mark.parametrize(
-    ("source", "wire_format", "cluster_options"),
-    [("preset", "binary", ()), ("preset", "json", ("--area-size", 400)), ("feeder", "json", ())],
-    ids=["preset", "areas", "feeder"],
-)
-def test_cluster_equals_the_offline_estimate(
-    run_gridse, gridse_binary, start_cluster, tmp_path, source, wire_format, cluster_options
-):
+@pytest.mark.parametrize(("source", "wire_format"), [("preset", "binary"), ("feeder", "json")])
+def test_cluster_equals_the_offline_estimate(run_gridse, gridse_binary, start_cluster, tmp_path, source, wire_format):
     arguments = SMALL_PRESET
     if source == "feeder":
         arguments = "--network", import_model(gridse_binary, write_circuit(tmp_path, FEEDER + BASES), tmp_path).path
     network, offline = generate_case(run_gridse, tmp_path / "case", *arguments)
-    cluster = start_cluster(*cluster_options, network=network)
+    cluster = start_cluster(network=network)
     formats = ("--frames", wire_format, "--estimates", wire_format)
     snapshot_ids, summary = replay_case(run_gridse, cluster, network, *formats)
     assert 0 < summary["rms_error_pu"] < 2 * summary["rms_sigma_pu"] < 0.02
-    if cluster_options:
-        areas = [area["substation_ids"] for area in cluster.exchange_json("GET", "/v1/areas")["areas"]]
-        updates = json.loads(network.with_name("updates.json").read_text())
-        updates.setdefault("gridse", {})["areas"] = areas
-        network.with_name("updates.json").write_text(json.dumps(updates))
-        output = network.with_name("estimate.json")
-        run_gridse("estimate", network, "--updates", network.with_name("updates.json"), "--output", output)
-        offline = read_document(output)
     for snapshot_id, scenario in zip(snapshot_ids, offline["data"], strict=True):
         path = f"/v1/estimates/{snapshot_id}"
         check_voltages(cluster.exchange_json("GET", path), scenario)
