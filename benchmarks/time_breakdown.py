@@ -101,6 +101,7 @@ def start_cluster(options: argparse.Namespace, network: Path, stack: contextlib.
 def run_job(options: argparse.Namespace, replay_options: list[str]) -> range:
     """Return the IDs of the snapshots after the warm-up."""
     preset = ["--preset", "cuvara", "--scale", options.scale, "--conditions", options.conditions]
+    preset += ["--three-phase"] * options.three_phase
     network = options.network or generate_network(options.gridse, preset, options.output)
     with contextlib.ExitStack() as stack:
         supervisor_pids = start_cluster(options, network, stack)
@@ -148,6 +149,7 @@ def main() -> None:
     parser.add_argument("--base-port", default="7400")
     parser.add_argument("--scale", default="1")
     parser.add_argument("--conditions", default="field")
+    parser.add_argument("--three-phase", action="store_true")
     parser.add_argument("--network", type=Path, help="the input.json of that scale, if it is already generated")
     parser.add_argument("--init", default="--tls", help="further options of `gridse init`")
     parser.add_argument("--snapshots", type=int, default=30)
