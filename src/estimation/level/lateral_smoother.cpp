@@ -1,14 +1,63 @@
 #include "estimation/level/lateral_smoother.h"
 
-#include "estimation/level/lateral_node.h"
+#include <boost/container/static_vector.hpp>
+#include <ranges>
 
 namespace gridse::estimation {
 namespace {
 
-// The last register of an array may reach this far beyond its end. Those lanes have arbitrary values.
-constexpr std::size_t kPadding = 8;
+constexpr std::size_t kLargestSize = kUnknownsPerConductor * kLargestConductorCount;
+// Of a conductor's multiplier in n, and of its current in b.
+constexpr std::size_t kSecond = kUnknownsPerVariable;
 
-// Unlike reserve_entries, it leaves no lane uninitialized.
+// A matrix of any node, with kLargestSize as its stride. The entries beyond its size are arbitrary.
+struct alignas(64) WideMatrix {
+  std::array<double, get_state_size(kLargestConductorCount)> entries;
+
+  double* operator[](std::size_t row) { return entries.data() + (row * kLargestSize); }
+  const double* operator[](std::size_t row) const { return entries.data() + (row * kLargestSize); }
+  [[nodiscard]] StridedMatrix get_view() const { return {entries.data(), kLargestSize}; }
+};
+
+// An observation of a flow at the node's end couples V and J. Substituting `shear` b for b removes that term.
+struct Coupling {
+  WideMatrix parent;  // F
+  WideMatrix shear;
+  bool is_sheared;
+};
+
+// A row's covariance, and its product with the transposed map from the row's error to that of the node's equation.
+struct RowError {
+  Matrix2 covariance;
+  Matrix2 response;
+
+  // The row's multiplier is -map' times the equation's, whose covariance is minus its `block` of the inverse matrix.
+  [[nodiscard]] RowStatistics compute_statistics(const Matrix2& block, Vector2 multiplier) const {
+    return {covariance + response.transform_covariance(block), -(response * multiplier)};
+  }
+};
+
+struct Workspace {
+  // Each has the layout of the states.
+  Buffer<double> states;
+  Buffer<double> branches;  // B and c
+  Buffer<double> gains;     // N', and c - B k
+  Buffer<double> messages;  // K N, and N' (k - K c)
+  // By conductor.
+  Buffer<RowError> balances;
+  Buffer<RowError> drops;
+  Buffer<Complex> current_factors;               // from J to the branch's variable
+  Buffer<std::pair<Matrix2, Vector2>> voltages;  // by voltage row: its derivative and its residual
+  Buffer<Coupling> couplings;
+  Buffer<WideMatrix> temporaries;
+};
+
+[[gnu::noinline]] Workspace& get_workspace() {
+  thread_local Workspace workspace;
+  return workspace;
+}
+
+// Unlike reserve_entries, it initializes all. A wide row may be read from any state.
 template <typename Record>
 Record* reserve_records(Buffer<Record>& buffer, std::size_t count) {
   if (buffer.size() < count) [[unlikely]] {
@@ -17,394 +66,504 @@ Record* reserve_records(Buffer<Record>& buffer, std::size_t count) {
   return buffer.data();
 }
 
-// An observation of a flow at the bus's end couples V and J. Substituting `shear` b for b removes that term.
-struct Coupling {
-  Matrix4<Matrix2> parent;  // F
-  Matrix4<Matrix2> shear;
+// The derivatives of a flow by the voltages at its end and by J, each with the offset of its unknowns.
+struct FlowDerivatives {
+  using Blocks = boost::container::static_vector<std::pair<std::size_t, Matrix2>, kLargestConductorCount>;
+  Vector2 residual;
+  bool is_at_node = false;
+  Blocks voltages;
+  Blocks currents;
 };
 
-NodeState transform_state(const Matrix4<Matrix2>& map, const NodeState& state) {
-  return {map * state.matrix * map.transpose(), map * state.vector};
+// Returns the sum of the products left * block * right' over the blocks of `matrix`.
+Matrix2 multiply_blocks(const FlowDerivatives::Blocks& left, const double* matrix, std::size_t stride,
+                        const FlowDerivatives::Blocks& right) {
+  Matrix2 sum{};
+  for (const auto& [row, first] : left) {
+    for (const auto& [column, second] : right)
+      sum += first * load_block(matrix + (row * stride) + column, stride) * second.transpose();
+  }
+  return sum;
 }
 
-// A row's statistics, and the step of a variable.
-template <typename Block>
-struct alignas(64) RowOutput {
-  Block covariance;
-  Block::Vector residual;
-  Block::Vector step;
-};
-
-// One Record for each node, with an array for each of its fields. A register holds consecutive nodes.
-template <template <typename> typename Record>
-class NodeColumns {
- public:
-  NodeColumns(Buffer<double>& storage, std::size_t node_count)
-      : stride_(round_up(node_count, 2 * kPadding) + kPadding), entries_(reserve_records(storage, kSize * stride_)) {}
-
-  template <typename Block, typename Real = Block::Scalar>
-  [[nodiscard]] Record<Block> load_records(std::size_t node) const {
-    Record<Block> record;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-    visit_unrolled<kSize>([&](std::size_t index) {
-      *static_cast<Real*>(get_writable_field<Real>(record, index)) =
-          load_lanes<Real>(entries_ + (index * stride_) + node);
-    });
-    return record;
+// Adds left' * weight * right to `matrix`.
+void add_products(const FlowDerivatives::Blocks& left, const Matrix2& weight, const FlowDerivatives::Blocks& right,
+                  double* matrix, std::size_t stride) {
+  for (const auto& [row, first] : left) {
+    for (const auto& [column, second] : right)
+      add_block(first.transpose() * weight * second, matrix + (row * stride) + column, stride);
   }
-
-  template <typename Block, typename Real = Block::Scalar>
-  void store_records(std::size_t node, const Record<Block>& record) const {
-    visit_unrolled<kSize>([&](std::size_t index) {
-      store_lanes(*static_cast<const Real*>(get_field<Real>(record, index)), entries_ + (index * stride_) + node);
-    });
-  }
-
- private:
-  static constexpr std::size_t kSize = sizeof(Record<Matrix2>) / sizeof(double);
-
-  std::size_t stride_;
-  double* entries_;
-};
-
-struct Workspace {
-  Buffer<PackedState<double>> states;
-  Buffer<Complex> child_currents;
-  Buffer<NodeInput<Vector2>> nodes;
-  Buffer<double> extra_resistances;
-  Buffer<VoltageInput<Vector2>> voltages;
-  Buffer<RowOutput<Matrix2>> outputs;
-  std::array<Buffer<double>, 4> columns;
-  std::vector<Coupling> couplings;
-  std::vector<NodeState> junctions;
-};
-
-[[gnu::noinline]] Workspace& get_workspace() {
-  thread_local Workspace workspace;
-  return workspace;
 }
 
-// Scalar loops copy between the problem and the workspace. Only the recurrence goes by waves; all other arithmetic
-// fills every lane.
+void add_information(const FlowDerivatives::Blocks& blocks, const Matrix2& weight, Vector2 residual,
+                     const LateralNode& node, double* state) {
+  add_products(blocks, weight, blocks, state, node.get_stride());
+  for (const auto& [row, derivative] : blocks)
+    add_vector(derivative.transpose() * (weight * residual), state + (node.get_size() * node.get_stride()) + row);
+}
+
 template <std::size_t kLaneCount>
 class Smoother {
  public:
   Smoother(const Problem& problem, const Partition& partition)
       : problem_(problem),
         partition_(partition),
-        nodes_(partition.nodes),
+        laterals_(partition.laterals),
         workspace_(get_workspace()),
-        states_(reserve_records(workspace_.states, partition.get_state_count() + kPadding)),
-        voltages_(reserve_records(workspace_.voltages, partition.voltage_rows.size() + kPadding)),
-        outputs_(reserve_records(workspace_.outputs,
-                                 std::max(2 * nodes_.size(), partition.voltage_rows.size()) + (2 * kPadding))),
-        branches_(workspace_.columns[0], nodes_.size()),
-        conditionals_(workspace_.columns[1], nodes_.size()),
-        balances_(workspace_.columns[2], nodes_.size()),
-        drops_(workspace_.columns[3], nodes_.size()) {}
+        rows_(problem.rows.data()),
+        values_(problem.values.data()),
+        states_(reserve_records(workspace_.states, laterals_.state_size + kLargestSize)),
+        branches_(reserve_records(workspace_.branches, laterals_.state_size + kLargestSize)),
+        gains_(reserve_records(workspace_.gains, laterals_.state_size + kLargestSize)),
+        messages_(reserve_records(workspace_.messages, laterals_.state_size + kLargestSize)),
+        balances_(reserve_records(workspace_.balances, laterals_.conductors.size())),
+        drops_(reserve_records(workspace_.drops, laterals_.conductors.size())),
+        current_factors_(reserve_records(workspace_.current_factors, laterals_.conductors.size())),
+        voltages_(reserve_records(workspace_.voltages, laterals_.voltage_rows.size())),
+        couplings_(reserve_records(workspace_.couplings, laterals_.couplings.size())),
+        temporaries_(reserve_records(workspace_.temporaries, kTemporaryCount)) {}
 
   void eliminate_nodes() const {
-    linearize_nodes();
-    std::fill(states_ + nodes_.size(), states_ + partition_.get_state_count(), PackedState<double>{});
+    visit_nodes(laterals_.nodes, [&]<std::size_t kCount>(const LateralNode& node) { linearize_bus<kCount>(node); });
+    visit_nodes(laterals_.get_inner_nodes(),
+                [&]<std::size_t kCount>(const LateralNode& node) { linearize_branch<kCount>(node); });
     add_voltage_rows();
-    workspace_.couplings.clear();
-    for (const CoupledNode& coupled : partition_.coupled_nodes) workspace_.couplings.push_back(add_flow_rows(coupled));
-    std::size_t coupled = 0;
-    for (std::size_t wave = 1; wave < partition_.wave_starts.size(); ++wave) {
-      const std::size_t end = partition_.wave_starts[wave];
-      for (std::size_t first = partition_.wave_starts[wave - 1]; first < end; first += kLaneCount)
-        eliminate_batch(first, end);
-      for (; coupled < workspace_.couplings.size() && partition_.coupled_nodes[coupled].node < end; ++coupled) {
-        const Index node = partition_.coupled_nodes[coupled].node;
-        add_state(pack_state(transform_state(workspace_.couplings[coupled].parent, get_state(partition_.ports[node]))),
-                  nodes_[node].parent);
-      }
-    }
-    workspace_.junctions.clear();
-    for (const auto& packed : std::span(states_, partition_.get_state_count()).last(partition_.junction_count))
-      workspace_.junctions.push_back(unpack_state<Matrix2>(packed));
+    for (std::size_t index = 0; index < laterals_.couplings.size(); ++index)
+      couple_branch(laterals_.couplings[index], couplings_[index]);
+    visit_nodes(laterals_.get_inner_nodes(),
+                [&]<std::size_t kCount>(const LateralNode& node) { eliminate_node<kCount>(node); });
   }
 
-  void solve_nodes(std::span<const NodeState> junctions, Detail detail, Posterior& posterior) const {
-    std::ranges::transform(junctions, states_ + partition_.get_state_count() - junctions.size(),
-                           [](const NodeState& state) { return pack_state(state); });
-    std::size_t coupled = workspace_.couplings.size();
-    for (std::size_t wave = partition_.wave_starts.size(); --wave > 0;) {
-      std::size_t first = partition_.wave_starts[wave - 1];
-      while (coupled > 0 && partition_.coupled_nodes[coupled - 1].node >= first) {
-        const Index node = partition_.coupled_nodes[--coupled].node;
-        states_[partition_.ports[node]] = pack_state(
-            transform_state(workspace_.couplings[coupled].parent.transpose(), get_state(nodes_[node].parent)));
-      }
-      for (const std::size_t end = partition_.wave_starts[wave]; first < end; first += kLaneCount)
-        solve_batch(first, end);
+  void solve_nodes(Detail detail, Posterior& posterior) const {
+    visit_nodes(std::views::reverse(laterals_.get_inner_nodes()),
+                [&]<std::size_t kCount>(const LateralNode& node) { solve_node<kCount>(node, detail, posterior); });
+    visit_nodes(laterals_.nodes,
+                [&]<std::size_t kCount>(const LateralNode& node) { report_bus<kCount>(node, posterior); });
+    for (const auto* input = voltages_; const VoltageEntry& entry : laterals_.voltage_rows) {
+      const auto& [derivative, residual] = *input++;
+      posterior.rows[entry.index] = {
+          derivative.transform_covariance(load_block(states_ + entry.block_offset, entry.stride)),
+          residual - (derivative * load_vector(states_ + entry.vector_offset))};
     }
-    solve_balances(posterior);
-    if (detail == Detail::kAll) solve_drops(posterior);
-    solve_voltage_rows(posterior);
-    for (const CoupledNode& node : partition_.coupled_nodes)
-      solve_coupled_branch(node, workspace_.couplings[coupled++], posterior);
   }
 
  private:
-  using Real = Lanes<kLaneCount>;
-  using Pair = LanePair<Real>;
-  using Block = LaneMatrix<Real>;
-  using State = BasicNodeState<Block>;
+  template <std::size_t kCount>
+  using Kernel = BlockKernel<kLaneCount, kUnknownsPerConductor * kCount>;
+  using Wide = Kernel<kLargestConductorCount>;
+  using Quad = typename Kernel<1>::Row;
 
-  template <typename LaneRecord, typename Record>
-  static LaneRecord load_records(const Record* records) {
-    return gather_records<Real, LaneRecord>([&](std::size_t lane) -> const Record& { return records[lane]; });
-  }
-  [[nodiscard]] State load_buses(std::size_t first) const {
-    return unpack_state<Block>(load_records<PackedState<Real>>(states_ + first));
-  }
-  [[nodiscard]] State load_ports(std::size_t first) const {
-    return unpack_state<Block>(gather_records<Real, PackedState<Real>>(
-        [&](std::size_t lane) -> const auto& { return states_[partition_.ports[first + lane]]; }));
-  }
-  [[nodiscard]] NodeState get_state(std::size_t index) const { return unpack_state<Matrix2>(states_[index]); }
-  void add_state(const PackedState<double>& state, std::size_t index) const {
-    using Entries = Panel<kLaneCount, std::tuple_size_v<PackedState<double>>>;
-    (Entries::load(states_[index].data()) + Entries::load(state.data())).store(states_[index].data());
-  }
-  [[nodiscard]] std::span<const Index> get_flow_rows(const CoupledNode& node) const {
-    return {partition_.flow_rows.data() + node.first_flow_row, node.end_flow_row - node.first_flow_row};
-  }
+  enum Temporary : std::uint8_t { kProduct, kTransposed, kTransformed, kInput, kRemainder, kBranch, kTemporaryCount };
 
-  [[nodiscard]] const NodeInput<Vector2>* collect_inputs() const {
-    NodeInput<Vector2>* const inputs = reserve_records(workspace_.nodes, nodes_.size() + kPadding);
-    Complex* const child_currents = reserve_records(workspace_.child_currents, partition_.get_state_count());
-    std::fill_n(child_currents, partition_.get_state_count(), Complex());
-    double* const resistances = reserve_records(workspace_.extra_resistances, nodes_.size() + kPadding);
-    const grid::Tolerances& tolerances = problem_.settings.tolerances;
-    const auto get_error_variance = [&](const Row& row, std::size_t index) {
-      return row.error_sizes[index] * square(tolerances[row.error_classes[index]]);
-    };
-    const Row* const rows = problem_.rows.data();
-    const Complex* const values = problem_.values.data();
-    for (std::size_t index = 0; const LateralNode& node : nodes_) {
-      const Row& balance = rows[node.balance_row];
-      const Row& drop = rows[node.drop_row];
-      const Complex voltage = values[node.voltage];
-      const Complex current = values[node.current];
-      child_currents[node.parent] -= std::conj(node.parent_coefficient) * current;
-      Complex voltages = (node.own_coefficient * voltage) + (node.parent_coefficient * values[node.parent_voltage]);
-      if (to_complex(drop.value) != Complex()) [[unlikely]]
-        voltages -= to_complex(drop.value) / std::conj(values[node.to_voltage]);
-      inputs[index] = {
-          to_vector(voltage),
-          to_vector(node.admittance),
-          to_vector(child_currents[index] + (node.admittance * voltage) - (std::conj(node.own_coefficient) * current)),
-          problem_.settings.is_plain ? problem_.compute_plain_target(balance) : balance.get_target(),
-          balance.total_variance,
-          to_vector(node.own_coefficient),
-          to_vector(values[node.to_voltage]),
-          to_vector(voltages),
-          to_vector(node.impedance),
-          to_vector(current),
-          drop.total_variance,
-          Vector2{get_error_variance(drop, 0), get_error_variance(drop, 1)}};
-      resistances[index] = drop.is_transformer() ? 0 : node.impedance.real() * tolerances[grid::Tolerance::kResistance];
-      ++index;
+  template <typename Nodes, typename Visitor>
+  static void visit_nodes(const Nodes& nodes, const Visitor& visit) {
+    for (const LateralNode& node : nodes) {
+      if (node.conductor_count == 1) {
+        visit.template operator()<1>(node);
+      } else if (node.conductor_count == 3) {
+        visit.template operator()<3>(node);
+      } else if (node.conductor_count == 2) {
+        visit.template operator()<2>(node);
+      } else {
+        visit.template operator()<kLargestConductorCount>(node);
+      }
     }
-    return inputs;
   }
 
-  void linearize_nodes() const {
-    const NodeInput<Vector2>* const inputs = collect_inputs();
-    for (std::size_t first = 0; first < nodes_.size(); first += kLaneCount) {
-      const auto input = load_records<NodeInput<Pair>>(inputs + first);
-      RowError<Block> error{};
-      scatter_records<Real>(pack_state(linearize_bus(input, error)), states_ + first);
-      balances_.store_records(first, error);
-      branches_.store_records(first,
-                              linearize_branch(input, load_lanes<Real>(&workspace_.extra_resistances[first]), error));
-      drops_.store_records(first, error);
+  template <std::size_t kCount>
+  static void clear_state(double* state) {
+    using Row = typename Kernel<kCount>::Row;
+    // Unlike a loop, this cannot become a call of memset.
+    visit_unrolled<(kUnknownsPerConductor * kCount) + 1>(
+        [&](std::size_t row) { Row().store(state + (row * Kernel<kCount>::kStride)); });
+  }
+
+  // Stores a block, and its transpose across the diagonal.
+  template <std::size_t kStride>
+  static void store_blocks(const Matrix2& block, double* state, std::size_t row, std::size_t column) {
+    store_block(block, state + (row * kStride) + column, kStride);
+    store_block(block.transpose(), state + (column * kStride) + row, kStride);
+  }
+
+  [[nodiscard]] std::size_t get_offset(const Term& term) const {
+    return kUnknownsPerConductor * laterals_.slots[term.variable];
+  }
+
+  // Writes K and k without the observations.
+  template <std::size_t kCount>
+  void linearize_bus(const LateralNode& node) const {
+    constexpr std::size_t kStride = Kernel<kCount>::kStride;
+    double* const state = states_ + node.offset;
+    clear_state<kCount>(state);
+    for (std::size_t slot = 0; slot < kCount; ++slot) {
+      const Row& row = rows_[laterals_.conductors[node.first_conductor + slot].balance_row];
+      const auto terms = problem_.get_all_terms(row);
+      const Complex current = sum_terms(terms, problem_.values);
+      const Matrix2 map = get_current_map(get_row_voltage(row, terms, problem_.values));
+      const Matrix2 covariance = Matrix2::create_diagonal(row.total_variance);
+      const RowError& error = balances_[node.first_conductor + slot] = {covariance, covariance * map};
+      Matrix2 derivative = Matrix2::create_product(to_vector(terms[0].coefficient));
+      if (!row.is_neutral) derivative += Matrix2::create_conjugate_product(map * to_vector(std::conj(current)));
+      const std::size_t own = kUnknownsPerConductor * slot;
+      store_blocks<kStride>(derivative, state, own + kSecond, own);
+      store_block(-(map * error.response), state + ((own + kSecond) * (kStride + 1)), kStride);
+      store_vector((map * problem_.compute_balance_target(row)) - to_vector(current),
+                   state + (kUnknownsPerConductor * kCount * kStride) + own + kSecond);
+      for (const Term& term : terms.subspan(kCount == 1 ? terms.size() : row.term_count)) {
+        store_blocks<kStride>(Matrix2::create_product(to_vector(term.coefficient)), state, own + kSecond,
+                              get_offset(term));
+      }
+    }
+  }
+
+  // Writes B and c without the observations.
+  template <std::size_t kCount>
+  void linearize_branch(const LateralNode& node) const {
+    constexpr std::size_t kStride = Kernel<kCount>::kStride;
+    double* const branch = branches_ + node.offset;
+    const LateralConductor* const conductors = &laterals_.conductors[node.first_conductor];
+    Complex* const factors = current_factors_ + node.first_conductor;
+    clear_state<kCount>(branch);
+    for (std::size_t slot = 0; slot < kCount; ++slot) {
+      const Complex own = problem_.get_terms(rows_[conductors[slot].drop_row])[conductors[slot].own_term].coefficient;
+      factors[slot] = node.coupling == kNoIndex ? -own : -own / compute_squared_magnitude(own);
+    }
+    for (std::size_t slot = 0; slot < kCount; ++slot) {
+      const Row& row = rows_[conductors[slot].drop_row];
+      const auto terms = problem_.get_all_terms(row);
+      const Complex inverse = -std::conj(factors[slot]);
+      const Complex voltage = get_row_voltage(row, terms, problem_.values);
+      const double resistance_error =
+          row.is_transformer() ? 0 : problem_.settings.tolerances[grid::Tolerance::kResistance];
+      const std::size_t own = kUnknownsPerConductor * slot;
+      Complex sum = sum_terms(terms, problem_.values);
+      for (const Term& term : terms.subspan(2, kCount == 1 ? 1 : 1 + row.mutual_count)) {
+        const double extra_resistance = term.coefficient.real() * resistance_error;
+        const std::size_t other = kCount == 1 ? 0 : laterals_.slots[term.variable];
+        sum += values_[term.variable] * extra_resistance;
+        store_blocks<kStride>(
+            Matrix2::create_product(to_vector(inverse * (term.coefficient + extra_resistance) * factors[other])),
+            branch, own, (kUnknownsPerConductor * other) + kSecond);
+      }
+      const Matrix2 map =
+          Matrix2::create_product(to_vector(inverse * voltage * (1 / compute_squared_magnitude(voltage))));
+      const Matrix2 covariance = problem_.compute_covariance(row);
+      const RowError& error = drops_[node.first_conductor + slot] = {covariance, covariance * map.transpose()};
+      store_block(-(map * error.response), branch + (own * (kStride + 1)), kStride);
+      store_vector((map * row.get_target()) - to_vector(inverse * sum),
+                   branch + (kUnknownsPerConductor * kCount * kStride) + own);
     }
   }
 
   void add_voltage_rows() const {
-    for (VoltageInput<Vector2>* input = voltages_; const auto [index, variable, node] : partition_.voltage_rows) {
-      const Row& row = problem_.rows[index];
-      const Complex voltage = problem_.values[variable];
-      *input++ = {to_vector(voltage), Vector2{row.fallback[0], compute_angle_residual(row, voltage)},
-                  row.total_variance};
+    for (auto* input = voltages_; const VoltageEntry& entry : laterals_.voltage_rows) {
+      const Row& row = rows_[entry.index];
+      const Linearization voltage = linearize_voltage(row, values_[problem_.get_terms(row)[0].variable]);
+      const Matrix2 weighted = voltage.by_voltage.transpose() * Matrix2::create_diagonal(1 / row.total_variance);
+      add_block(weighted * voltage.by_voltage, states_ + entry.block_offset, entry.stride);
+      add_vector(weighted * voltage.residual, states_ + entry.vector_offset);
+      *input++ = {voltage.by_voltage, voltage.residual};
     }
-    for (std::size_t first = 0; first < partition_.voltage_rows.size(); first += kLaneCount) {
-      const auto input = load_records<VoltageInput<Pair>>(voltages_ + first);
-      const auto [residual, derivative] = input.linearize();
-      const Block weighted =
-          derivative.transpose().scale_columns({1 / input.variance.first, 1 / input.variance.second});
-      const Block information = weighted * derivative;
-      const Pair gradient = weighted * residual;
-      scatter_records<Real>(
-          std::array<Real, 8>{information(0, 0), information(0, 1), information(1, 1), gradient.first, gradient.second},
-          outputs_ + first);
-    }
-    for (const RowOutput<Matrix2>* output = outputs_; const LateralVoltageRow& row : partition_.voltage_rows) {
-      using Entries = Panel<kLaneCount, 8>;
-      double* const state = states_[row.node].data();
-      (Entries::load(state) + Entries::load(static_cast<const double*>(get_field<double>(*output++, 0)))).store(state);
+    for (const VoltageEntry& entry : partition_.lateral_priors) {
+      add_block(Matrix2::create_identity() * square(1 / partition_.get_step_sigma(problem_, entry.index)),
+                states_ + entry.block_offset, entry.stride);
     }
   }
 
-  [[nodiscard]] Coupling add_flow_rows(const CoupledNode& coupled) const {
-    const LateralNode& node = nodes_[coupled.node];
-    const Matrix2 ratio =
-        Matrix2::create_product(to_vector(node.get_current_factor() * std::conj(node.parent_coefficient)));
-    Coupling coupling{{ratio, Matrix2{}, Matrix2{}, ratio}, Matrix4<Matrix2>::create_identity()};
-    if (get_flow_rows(coupled).empty()) return coupling;
-    NodeState branch = branches_.load_records<Matrix2>(coupled.node);
-    for (const Index index : get_flow_rows(coupled)) {
-      const Row& row = problem_.rows[index];
-      const auto terms = problem_.get_terms(row);
-      const Linearization flow = problem_.linearize(row);
-      const Matrix2 weight = problem_.compute_weight(row);
-      const Matrix2 by_voltage = flow.differentiate(terms, 0);
-      const Matrix2 by_current =
-          flow.differentiate(terms, 1) * Matrix2::create_product(to_vector(node.get_current_factor()));
-      const bool is_at_bus = terms[0].variable == node.voltage;
-      const Matrix2 weighted = by_voltage.transpose() * weight;
-      add_state(pack_state(NodeState{{weighted * by_voltage, Matrix2{}, Matrix2{}, Matrix2{}},
-                                     {weighted * flow.residual, Vector2{}}}),
-                is_at_bus ? coupled.node : node.parent);
-      branch.matrix.bottom_right += by_current.transpose().transform_covariance(weight);
-      branch.vector.bottom += by_current.transpose() * (weight * flow.residual);
-      (is_at_bus ? coupling.shear : coupling.parent).top_right += -(weighted * by_current);
+  // Returns left * right, where `right` has `inner_count` rows.
+  WideMatrix& multiply_wide(StridedMatrix left, const double* right, std::size_t right_stride, std::size_t row_count,
+                            std::size_t inner_count, Temporary target) const {
+    WideMatrix& product = temporaries_[target];
+    Wide::multiply_matrices(
+        left, right, [&](std::size_t index, const auto& row) { row.store(product[index]); }, row_count, inner_count,
+        right_stride);
+    return product;
+  }
+
+  // Returns the state map' * matrix * map and map' * vector. `map` has `size` rows and `new_size` columns.
+  WideMatrix& transform_state(const double* state, std::size_t stride, std::size_t size, const WideMatrix& map,
+                              std::size_t new_size) const {
+    const WideMatrix& product = multiply_wide({state, stride}, map[0], kLargestSize, size, size, kProduct);
+    WideMatrix& result =
+        multiply_wide(map.get_view().transpose(), product[0], kLargestSize, new_size, size, kTransformed);
+    Wide::multiply_vector(state + (size * stride), map[0], size).store(result[new_size]);
+    return result;
+  }
+
+  const WideMatrix& transpose_map(const WideMatrix& map, std::size_t row_count, std::size_t column_count) const {
+    WideMatrix& result = temporaries_[kTransposed];
+    for (std::size_t row = 0; row < row_count; row += 2) {
+      for (std::size_t column = 0; column < column_count; column += 2)
+        store_block(load_block(map[row] + column, kLargestSize).transpose(), result[column] + row, kLargestSize);
     }
-    branches_.store_records(coupled.node, transform_state(coupling.shear.transpose(), branch));
-    return {coupling.parent * coupling.shear, coupling.shear};
+    return result;
   }
 
-  // The lanes from `end` overwrite the conditionals of later waves.
-  void eliminate_batch(std::size_t first, std::size_t end) const {
-    const auto conditional =
-        NodeConditional<Block>::eliminate_node(load_buses(first), branches_.load_records<Block>(first));
-    std::array<PackedState<double>, kLaneCount> outputs;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-    scatter_records<Real>(pack_state(State{conditional.admittance, conditional.branch_offset}), outputs.data());
-    for (std::size_t lane = 0; lane < std::min(kLaneCount, end - first); ++lane)
-      add_state(outputs[lane], partition_.ports[first + lane]);
-    conditionals_.store_records(first, conditional);
-  }
-
-  void solve_batch(std::size_t first, std::size_t end) const {
-    const State bus =
-        conditionals_.load_records<Block>(first).solve_bus(load_ports(first), branches_.load_records<Block>(first));
-    std::array<PackedState<double>, kLaneCount> outputs;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-    scatter_records<Real>(pack_state(bus), outputs.data());
-    for (std::size_t lane = 0; lane < std::min(kLaneCount, end - first); ++lane)
-      Panel<kLaneCount, 16>::load(outputs[lane].data()).store(states_[first + lane].data());
-  }
-
-  // Also gives the steps.
-  void solve_balances(Posterior& posterior) const {
-    for (std::size_t first = 0; first < nodes_.size(); first += kLaneCount) {
-      const State bus = load_buses(first);
-      const State branch = conditionals_.load_records<Block>(first).solve_branch(load_ports(first));
-      const auto error = balances_.load_records<Block>(first);
-      scatter_records<Real>(RowOutput<Block>{error.compute_covariance(bus.matrix.bottom_right),
-                                             error.compute_residual(bus.vector.bottom), branch.vector.bottom},
-                            outputs_ + first);
-    }
-    for (std::size_t index = 0; const LateralNode& node : nodes_) {
-      posterior.steps[node.voltage] = get_state(index).vector.top;
-      // Only a coupled node has a coefficient other than 1 or -1.
-      posterior.steps[node.current] = outputs_[index].step * -node.own_coefficient.real();
-      posterior.rows[node.balance_row] = {outputs_[index].covariance, outputs_[index].residual};
-      ++index;
+  // Calls visit(row of the state, row of `wide`) for each four columns of the state of `node`.
+  template <typename Visitor>
+  static void visit_quads(const LateralNode& node, double* state, const WideMatrix& wide, const Visitor& visit) {
+    for (std::size_t row = 0; row <= node.get_size(); ++row) {
+      for (std::size_t column = 0; column < node.get_size(); column += kUnknownsPerConductor)
+        visit(state + (row * node.get_stride()) + column, Quad::load(wide[row] + column));
     }
   }
 
-  // Also gives the covariances of the variables.
-  void solve_drops(Posterior& posterior) const {
-    RowOutput<Matrix2>* const currents = outputs_ + nodes_.size() + kPadding;
-    for (std::size_t first = 0; first < nodes_.size(); first += kLaneCount) {
-      const State branch = conditionals_.load_records<Block>(first).solve_branch(load_ports(first));
-      const auto error = drops_.load_records<Block>(first);
-      scatter_records<Real>(RowOutput<Block>{error.compute_covariance(branch.matrix.top_left.mirror_triangle()),
-                                             error.compute_residual(branch.vector.top), Pair()},
-                            outputs_ + first);
-      scatter_records<Real>(branch.matrix.bottom_right.mirror_triangle(), currents + first);
+  static void copy_state(const WideMatrix& source, const LateralNode& node, double* state) {
+    visit_quads(node, state, source, [](double* target, const Quad& entries) { entries.store(target); });
+  }
+
+  [[nodiscard]] FlowDerivatives differentiate_flow(const LateralNode& node, const Row& row) const {
+    const auto terms = problem_.get_all_terms(row);
+    const Linearization flow = problem_.linearize(row);
+    FlowDerivatives result{flow.residual};
+    for (std::size_t index = 0; index < terms.size(); ++index) {
+      const std::size_t slot = laterals_.slots[terms[index].variable];
+      const Matrix2 derivative = flow.differentiate(terms, index);
+      const LateralConductor& conductor = laterals_.conductors[node.first_conductor + slot];
+      if (slot < node.conductor_count && conductor.current == terms[index].variable) {
+        result.currents.emplace_back(
+            get_offset(terms[index]) + kSecond,
+            derivative * Matrix2::create_product(to_vector(current_factors_[node.first_conductor + slot])));
+      } else {
+        result.is_at_node = conductor.voltage == terms[index].variable && slot < node.conductor_count;
+        result.voltages.emplace_back(get_offset(terms[index]), derivative);
+      }
     }
-    for (std::size_t index = 0; const LateralNode& node : nodes_) {
-      posterior.covariances[node.voltage] = get_state(index).matrix.top_left;
-      posterior.covariances[node.current] = currents[index].covariance;
-      posterior.rows[node.drop_row] = {outputs_[index].covariance, outputs_[index].residual};
-      ++index;
+    return result;
+  }
+
+  // Sets F, and adds the observations of the branch.
+  void couple_branch(const LateralCoupling& source, Coupling& coupling) const {
+    const LateralNode& node = laterals_.nodes[source.node];
+    const LateralNode& parent = laterals_.nodes[node.parent];
+    const std::size_t size = node.get_size();
+    std::fill_n(coupling.parent[0], parent.get_size() * kLargestSize, 0.0);
+    for (std::size_t slot = 0; const LateralConductor& conductor : laterals_.get_conductors(node)) {
+      const Row& row = rows_[conductor.drop_row];
+      const auto terms = problem_.get_all_terms(row);
+      const auto add_ratio = [&](const Term& term) {
+        const Matrix2 ratio = Matrix2::create_product(
+            to_vector(current_factors_[node.first_conductor + slot] * std::conj(term.coefficient)));
+        double* const block = coupling.parent[get_offset(term)] + (kUnknownsPerConductor * slot);
+        store_block(ratio, block, kLargestSize);
+        store_block(ratio, block + (kSecond * (kLargestSize + 1)), kLargestSize);
+      };
+      add_ratio(terms[1 - conductor.own_term]);
+      std::ranges::for_each(terms.subspan(row.term_count + row.mutual_count), add_ratio);
+      ++slot;
+    }
+    coupling.is_sheared = false;
+    double* const branch = branches_ + node.offset;
+    for (const Index index : laterals_.get_flow_rows(source)) {
+      if (rows_[index].is_weightless()) continue;
+      const FlowDerivatives flow = differentiate_flow(node, rows_[index]);
+      const Matrix2 weight = problem_.compute_weight(rows_[index]);
+      const LateralNode& end = flow.is_at_node ? node : parent;
+      add_information(flow.voltages, weight, flow.residual, end, states_ + end.offset);
+      add_information(flow.currents, weight, flow.residual, node, branch);
+      if (flow.is_at_node && !std::exchange(coupling.is_sheared, true)) {
+        for (std::size_t row = 0; row < size; ++row) Wide::load_unit_row(row).store(coupling.shear[row]);
+      }
+      add_products(flow.voltages, -weight, flow.currents, (flow.is_at_node ? coupling.shear : coupling.parent)[0],
+                   kLargestSize);
+    }
+    if (!coupling.is_sheared) return;
+    copy_state(transform_state(branch, node.get_stride(), size, coupling.shear, size), node, branch);
+    const WideMatrix& product =
+        multiply_wide(coupling.parent.get_view(), coupling.shear[0], kLargestSize, parent.get_size(), size, kProduct);
+    std::copy_n(product[0], parent.get_size() * kLargestSize, coupling.parent[0]);
+  }
+
+  // Calls visit(offset in the state of `node`, that in the parent's) for each four entries of an uncoupled node.
+  template <std::size_t kCount, typename Visitor>
+  void visit_parent_entries(const LateralNode& node, const Visitor& visit) const {
+    constexpr std::size_t kStride = Kernel<kCount>::kStride;
+    const LateralNode& parent = laterals_.nodes[node.parent];
+    const std::size_t stride = parent.get_stride();
+    std::array<std::size_t, kCount> offsets{};
+    for (std::size_t slot = 0; slot < kCount; ++slot)
+      offsets[slot] = kUnknownsPerConductor * laterals_.conductors[node.first_conductor + slot].parent_slot;
+    const auto visit_row = [&](std::size_t row, std::size_t parent_row) {
+      visit_unrolled<kCount>([&](std::size_t slot) {
+        visit((row * kStride) + (kUnknownsPerConductor * slot), parent.offset + (parent_row * stride) + offsets[slot]);
+      });
+    };
+    for (std::size_t slot = 0; slot < kCount; ++slot) {
+      visit_unrolled<kUnknownsPerConductor>(
+          [&](std::size_t row) { visit_row((kUnknownsPerConductor * slot) + row, offsets[slot] + row); });
+    }
+    visit_row(kUnknownsPerConductor * kCount, parent.get_size());
+  }
+
+  template <std::size_t kCount>
+  void eliminate_node(const LateralNode& node) const {
+    using Own = Kernel<kCount>;
+    using Row = typename Own::Row;
+    constexpr std::size_t kStride = Own::kStride;
+    constexpr std::size_t kVector = kUnknownsPerConductor * kCount * kStride;
+    const double* const bus = states_ + node.offset;
+    const double* const branch = branches_ + node.offset;
+    double* const gain = gains_ + node.offset;
+    double* const message = messages_ + node.offset;
+    Own::multiply_matrices({bus, kStride}, branch, [&](std::size_t index, const Row& row) {
+      (Own::load_unit_row(index) - row).store(gain + (index * kStride));
+    });
+    (Row::load(branch + kVector) - Own::multiply_vector(bus + kVector, branch)).store(gain + kVector);
+    double* const difference = temporaries_[kInput][0];
+    (Row::load(bus + kVector) - Own::multiply_vector(branch + kVector, bus)).store(difference);
+    Own::invert_matrix(gain);
+    Own::multiply_matrices({gain, kStride}, bus,
+                           [&](std::size_t index, const Row& row) { row.store(message + (index * kStride)); });
+    Own::multiply_column(gain, difference, message + kVector);
+    const auto add_entries = [](double* target, const Quad& entries) { (Quad::load(target) + entries).store(target); };
+    if (node.coupling == kNoIndex) {
+      return visit_parent_entries<kCount>(
+          node, [&](std::size_t own, std::size_t other) { add_entries(states_ + other, Quad::load(message + own)); });
+    }
+    const LateralNode& parent = laterals_.nodes[node.parent];
+    const WideMatrix& map = transpose_map(couplings_[node.coupling].parent, parent.get_size(), node.get_size());
+    visit_quads(parent, states_ + parent.offset,
+                transform_state(message, kStride, node.get_size(), map, parent.get_size()), add_entries);
+  }
+
+  // With P and p for the parent's state as the node's equations see it:
+  //   node:    N (P N' - B)           N (p + c - B k)
+  //   branch:  -K N (1 - P K N)       N' (k - K c) - K N p
+  template <std::size_t kCount>
+  void solve_node(const LateralNode& node, Detail detail, Posterior& posterior) const {
+    using Own = Kernel<kCount>;
+    using Row = typename Own::Row;
+    constexpr std::size_t kStride = Own::kStride;
+    constexpr std::size_t kVector = kUnknownsPerConductor * kCount * kStride;
+    double* const bus = states_ + node.offset;
+    const double* const gain = gains_ + node.offset;
+    const double* const message = messages_ + node.offset;
+    double* const input = temporaries_[kInput][0];
+    double* const product = temporaries_[kRemainder][0];
+    double* const branch = temporaries_[kBranch][0];
+    if (node.coupling == kNoIndex) {
+      visit_parent_entries<kCount>(
+          node, [&](std::size_t own, std::size_t other) { Quad::load(states_ + other).store(input + own); });
+    } else {
+      const LateralNode& parent = laterals_.nodes[node.parent];
+      copy_state(transform_state(states_ + parent.offset, parent.get_stride(), parent.get_size(),
+                                 couplings_[node.coupling].parent, node.get_size()),
+                 node, input);
+    }
+    Own::multiply_matrices({input, kStride}, gain, [&](std::size_t index, const Row& row) {
+      (row - Row::load(branches_ + node.offset + (index * kStride))).store(product + (index * kStride));
+    });
+    Own::multiply_matrices({gain, 1, kStride}, product,
+                           [&](std::size_t index, const Row& row) { row.store(bus + (index * kStride)); });
+    (Row::load(input + kVector) + Row::load(gain + kVector)).store(product + kVector);
+    Own::multiply_vector(product + kVector, gain).store(bus + kVector);
+    (Row::load(message + kVector) - Own::multiply_vector(input + kVector, message)).store(branch + kVector);
+    const LateralConductor* const conductors = &laterals_.conductors[node.first_conductor];
+    for (std::size_t slot = 0; slot < kCount; ++slot) {
+      posterior.steps[conductors[slot].current] =
+          to_vector(current_factors_[node.first_conductor + slot] *
+                    to_complex(load_vector(branch + kVector + (kUnknownsPerConductor * slot) + kSecond)));
+    }
+    if (detail == Detail::kFaultTests && node.coupling == kNoIndex) return;
+    Own::multiply_matrices({input, kStride}, message, [&](std::size_t index, const Row& row) {
+      (row - Own::load_unit_row(index)).store(product + (index * kStride));
+    });
+    Own::multiply_matrices({message, kStride}, product,
+                           [&](std::size_t index, const Row& row) { row.store(branch + (index * kStride)); });
+    if (node.coupling != kNoIndex) solve_flows(node, posterior);
+    for (std::size_t slot = 0; slot < kCount; ++slot) {
+      const double* const block = branch + (kUnknownsPerConductor * slot * (kStride + 1));
+      posterior.rows[conductors[slot].drop_row] = drops_[node.first_conductor + slot].compute_statistics(
+          load_block(block, kStride), load_vector(branch + kVector + (kUnknownsPerConductor * slot)));
+      posterior.covariances[conductors[slot].current] =
+          Matrix2::create_product(to_vector(current_factors_[node.first_conductor + slot]))
+              .transform_covariance(load_block(block + (kSecond * (kStride + 1)), kStride));
     }
   }
 
-  void solve_voltage_rows(Posterior& posterior) const {
-    const std::span rows(partition_.voltage_rows);
-    for (std::size_t first = 0; first < rows.size(); first += kLaneCount) {
-      const auto [residual, derivative] = load_records<VoltageInput<Pair>>(voltages_ + first).linearize();
-      const auto state = gather_records<Real, std::array<Real, 5>>(
-          [&](std::size_t lane) -> const auto& { return states_[rows[std::min(first + lane, rows.size() - 1)].node]; });
-      scatter_records<Real>(
-          RowOutput<Block>{derivative.transform_covariance(Block::create_symmetric(state[0], state[1], state[2])),
-                           residual - derivative * Pair{state[3], state[4]}, Pair()},
-          outputs_ + first);
+  // Requires P K N - 1 in kRemainder, and the branch's state in kBranch, from which it removes the shear.
+  void solve_flows(const LateralNode& node, Posterior& posterior) const {
+    const Coupling& coupling = couplings_[node.coupling];
+    const LateralNode& parent = laterals_.nodes[node.parent];
+    const std::size_t size = node.get_size();
+    const std::size_t stride = node.get_stride();
+    double* const branch = temporaries_[kBranch][0];
+    // Minus the block of the inverse matrix for n at one end and b.
+    const WideMatrix* cross = nullptr;
+    bool is_at_node = false;
+    for (const Index index : laterals_.get_flow_rows(laterals_.couplings[node.coupling])) {
+      const FlowDerivatives flow = differentiate_flow(node, rows_[index]);
+      const LateralNode& end = flow.is_at_node ? node : parent;
+      const double* const state = states_ + end.offset;
+      if (std::exchange(is_at_node, flow.is_at_node) != flow.is_at_node || cross == nullptr) {
+        if (is_at_node) {
+          cross = &multiply_wide({gains_ + node.offset, 1, stride}, temporaries_[kRemainder][0], stride, size, size,
+                                 kTransformed);
+        } else {
+          const WideMatrix& product = multiply_wide({state, end.get_stride()}, coupling.parent[0], kLargestSize,
+                                                    end.get_size(), end.get_size(), kProduct);
+          cross =
+              &multiply_wide(product.get_view(), messages_ + node.offset, stride, end.get_size(), size, kTransformed);
+        }
+      }
+      const Matrix2 mixed = multiply_blocks(flow.voltages, (*cross)[0], kLargestSize, flow.currents);
+      RowStatistics& statistics = posterior.rows[index] = {
+          multiply_blocks(flow.voltages, state, end.get_stride(), flow.voltages) +
+              multiply_blocks(flow.currents, branch, stride, flow.currents) - mixed - mixed.transpose(),
+          flow.residual};
+      for (const auto& [offset, derivative] : flow.voltages)
+        statistics.residual -= derivative * load_vector(state + (end.get_size() * end.get_stride()) + offset);
+      for (const auto& [offset, derivative] : flow.currents)
+        statistics.residual -= derivative * load_vector(branch + (size * stride) + offset);
     }
-    for (std::size_t index = 0; index < rows.size(); ++index)
-      posterior.rows[rows[index].row] = {outputs_[index].covariance, outputs_[index].residual};
+    if (coupling.is_sheared)
+      copy_state(transform_state(branch, stride, size, transpose_map(coupling.shear, size, size), size), node, branch);
   }
 
-  void solve_coupled_branch(const CoupledNode& coupled, const Coupling& coupling, Posterior& posterior) const {
-    const LateralNode& node = nodes_[coupled.node];
-    const auto conditional = conditionals_.load_records<Matrix2>(coupled.node);
-    const NodeState input = get_state(partition_.ports[coupled.node]);
-    NodeState branch = conditional.solve_branch(input);
-    if (!get_flow_rows(coupled).empty()) branch = transform_state(coupling.shear, branch);
-    const Matrix2 current_map = Matrix2::create_product(to_vector(node.get_current_factor()));
-    posterior.steps[node.current] = current_map * branch.vector.bottom;
-    posterior.covariances[node.current] = current_map.transform_covariance(branch.matrix.bottom_right);
-    const auto error = drops_.load_records<Matrix2>(coupled.node);
-    posterior.rows[node.drop_row] = {error.compute_covariance(branch.matrix.top_left),
-                                     error.compute_residual(branch.vector.top)};
-    for (const Index row : get_flow_rows(coupled)) {
-      const auto terms = problem_.get_terms(problem_.rows[row]);
-      const bool is_at_bus = terms[0].variable == node.voltage;
-      const NodeState end = get_state(is_at_bus ? coupled.node : node.parent);
-      const Matrix2 cross = is_at_bus ? (conditional.gain * conditional.compute_remainder(input)).top_right
-                                      : -(end.matrix * coupling.parent * conditional.admittance).top_right;
-      const Linearization flow = problem_.linearize(problem_.rows[row]);
-      const Matrix2 by_voltage = flow.differentiate(terms, 0);
-      const Matrix2 by_current = flow.differentiate(terms, 1) * current_map;
-      const Matrix2 mixed = by_voltage * cross * by_current.transpose();
-      posterior.rows[row] = {by_voltage.transform_covariance(end.matrix.top_left) +
-                                 by_current.transform_covariance(branch.matrix.bottom_right) + mixed +
-                                 mixed.transpose(),
-                             flow.residual - (by_voltage * end.vector.top) - (by_current * branch.vector.bottom)};
+  template <std::size_t kCount>
+  void report_bus(const LateralNode& node, Posterior& posterior) const {
+    constexpr std::size_t kStride = Kernel<kCount>::kStride;
+    for (std::size_t slot = 0; slot < kCount; ++slot) {
+      const LateralConductor& conductor = laterals_.conductors[node.first_conductor + slot];
+      const double* const block = states_ + node.offset + (kUnknownsPerConductor * slot * (kStride + 1));
+      const double* const vector = states_ + node.offset + (kUnknownsPerConductor * ((kCount * kStride) + slot));
+      posterior.steps[conductor.voltage] = load_vector(vector);
+      posterior.covariances[conductor.voltage] = load_block(block, kStride);
+      posterior.rows[conductor.balance_row] = balances_[node.first_conductor + slot].compute_statistics(
+          load_block(block + (kSecond * (kStride + 1)), kStride), load_vector(vector + kSecond));
     }
   }
 
   const Problem& problem_;
   const Partition& partition_;
-  std::span<const LateralNode> nodes_;
+  const Laterals& laterals_;
   Workspace& workspace_;
-  PackedState<double>* states_;
-  VoltageInput<Vector2>* voltages_;
-  RowOutput<Matrix2>* outputs_;
-  NodeColumns<BasicNodeState> branches_;
-  NodeColumns<NodeConditional> conditionals_;
-  NodeColumns<RowError> balances_;
-  NodeColumns<RowError> drops_;
+  const Row* rows_;
+  const Complex* values_;
+  double* states_;
+  double* branches_;
+  double* gains_;
+  double* messages_;
+  RowError* balances_;
+  RowError* drops_;
+  Complex* current_factors_;
+  std::pair<Matrix2, Vector2>* voltages_;
+  Coupling* couplings_;
+  WideMatrix* temporaries_;
 };
 
 }  // namespace
 
-std::span<const NodeState> eliminate_laterals(const Problem& problem, const Partition& partition) {
-  if (partition.nodes.empty()) return {};
+double* eliminate_laterals(const Problem& problem, const Partition& partition) {
+  if (partition.laterals.nodes.empty()) return nullptr;
   run_vectorized([&]<std::size_t kLaneCount>() { Smoother<kLaneCount>(problem, partition).eliminate_nodes(); });
-  return get_workspace().junctions;
+  return get_workspace().states.data();
 }
 
-void solve_laterals(const Problem& problem, const Partition& partition, std::span<const NodeState> junctions,
-                    Detail detail, Posterior& posterior) {
-  if (partition.nodes.empty()) return;
-  run_vectorized([&]<std::size_t kLaneCount>() {
-    Smoother<kLaneCount>(problem, partition).solve_nodes(junctions, detail, posterior);
-  });
+void solve_laterals(const Problem& problem, const Partition& partition, Detail detail, Posterior& posterior) {
+  if (partition.laterals.nodes.empty()) return;
+  run_vectorized(
+      [&]<std::size_t kLaneCount>() { Smoother<kLaneCount>(problem, partition).solve_nodes(detail, posterior); });
 }
 
 }  // namespace gridse::estimation

@@ -377,9 +377,9 @@ LevelSolution Level::solve(const Correction& correction) const {
   };
   run_vectorized<4>([&]<std::size_t>() {
     std::ranges::for_each(partition.trunk_variables, solve_variable);
-    for (const LateralNode& node : partition.nodes) {
-      solve_variable(node.voltage);
-      solve_variable(node.current);
+    for (const LateralConductor& conductor : partition.laterals.get_inner_conductors()) {
+      solve_variable(conductor.voltage);
+      solve_variable(conductor.current);
     }
   });
   turn_variables(rotors, solution.variables);

@@ -25,13 +25,14 @@ class LinearSystem {
   [[nodiscard]] const std::vector<double>& get_border_rows() const { return elimination_.get_border_rows(); }
 
  private:
-  void append_row(const Problem& problem, const Row& row, const NodeState* laterals, MatrixList<double>& blocks);
+  void append_row(const Problem& problem, const Row& row, MatrixList<double>& blocks);
 
   std::shared_ptr<const Partition> partition_;
   Elimination elimination_;
-  // The unweighted blocks of the trunk's rows. A junction's include its laterals, and so does its weight.
+  // The unweighted blocks of the trunk's rows, and then the whitened balances of the junctions.
   MatrixList<double> jacobians_;
-  std::vector<Matrix2> junction_weights_;
+  UninitializedVector<Matrix2> whitenings_;
+  double* states_ = nullptr;  // from eliminate_laterals
 };
 
 }  // namespace gridse::estimation

@@ -21,6 +21,8 @@ bool is_measured(const Row& row, int component) {
          !row.is_weightless();
 }
 
+bool has_several_parents(const Row& row) { return row.kind == RowKind::kDrop && row.coupling_count > row.mutual_count; }
+
 Residue to_residue(int value) {
   const Residue magnitude{static_cast<std::uint64_t>(std::abs(value))};
   return value < 0 ? -magnitude : magnitude;
@@ -48,13 +50,17 @@ void Observability::number_variables(const Problem& problem, const Partition& pa
     positions_[variable] = ordered_variables_.size();
     ordered_variables_.push_back(variable);
   };
-  std::vector<bool> carries_current(partition.get_state_count());
-  for (std::size_t index = 0; const LateralNode& node : partition.nodes) {
-    const Row& balance = problem.rows[node.balance_row];
-    if (!carries_current[index++] && is_measured(balance, 0) && is_measured(balance, 1)) continue;
-    carries_current[node.parent] = true;
-    append_variable(node.voltage);
-    append_variable(node.current);
+  std::vector<bool> carries_current(problem.variables.size());  // by voltage
+  const auto conductors = partition.laterals.get_inner_conductors();
+  for (const LateralConductor& conductor : conductors) {
+    const Row& balance = problem.rows[conductor.balance_row];
+    const Row& drop = problem.rows[conductor.drop_row];
+    const bool has_current =
+        carries_current[conductor.voltage] || drop.is_neutral || !is_measured(balance, 0) || !is_measured(balance, 1);
+    if (has_current || has_several_parents(drop)) append_variable(conductor.voltage);
+    if (!has_current) continue;
+    append_variable(conductor.current);
+    for (const Term& term : problem.get_all_terms(drop)) carries_current[term.variable] = true;
   }
   for (const Front& front : partition.tree->fronts) {
     for (const FrontMember& member : partition.tree->get_members(front).first(front.pivot_count)) {
@@ -63,8 +69,10 @@ void Observability::number_variables(const Problem& problem, const Partition& pa
     }
   }
   std::ranges::for_each(partition.get_columns(), append_variable);
-  for (const LateralNode& node : std::views::reverse(partition.nodes)) {
-    if (positions_[node.voltage] == kNoIndex) positions_[node.voltage] = positions_[node.parent_voltage];
+  for (const LateralConductor& conductor : std::views::reverse(conductors)) {
+    if (positions_[conductor.voltage] != kNoIndex) continue;
+    positions_[conductor.voltage] =
+        positions_[problem.get_terms(problem.rows[conductor.drop_row])[1 - conductor.own_term].variable];
   }
 }
 
@@ -132,7 +140,7 @@ Observability::Observability(const Problem& problem, const Partition& partition)
   const auto has_position = [&](const Term& term) { return positions_[term.variable] != kNoIndex; };
   for (const Row& row : problem.rows) {
     if (row.is_deferred) continue;
-    if (row.is_observation() || row.is_neutral ||
+    if (row.is_observation() || row.is_neutral || has_several_parents(row) ||
         std::ranges::any_of(problem.get_terms(row).subspan(row.kind == RowKind::kDrop ? 2 : 1), has_position))
       add_row(problem, row);
   }

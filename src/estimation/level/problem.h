@@ -80,8 +80,11 @@ struct Problem {
   }
 
   // For a balance: the target that gives it the residual of `linearize`.
-  [[nodiscard, gnu::noinline]] Vector2 compute_plain_target(const Row& row) const {
-    return row.get_target() + (linearize(row).residual - linearize_row(row, get_terms(row), values).residual);
+  [[nodiscard]] Vector2 compute_balance_target(const Row& row) const {
+    if (!settings.is_plain && row.load_factor == kNoIndex) return row.get_target();
+    return [&]() __attribute__((noinline)) {
+      return row.get_target() + (linearize(row).residual - linearize_row(row, get_terms(row), values).residual);
+    }();
   }
 
   [[nodiscard]] Matrix2 compute_covariance(const Row& row) const {

@@ -183,26 +183,33 @@ class FrontRoot {
     for (const FrontMember& member : members_.first(front_->pivot_count)) record_covariance(member);
   }
 
-  // Also adds to `cross`, unless it is null.
-  [[nodiscard]] Matrix2 compute_row_covariance(MatrixView<const double> rows, std::span<const Index> positions,
-                                               Matrix2* cross) const {
+  [[nodiscard]] Matrix2 compute_row_covariance(MatrixView<const double> rows, std::span<const Index> positions) const {
     RowProducts products;
-    const auto multiply = [](const Row& left, const Row& right) { return (left * right).sum_entries(); };
     const std::size_t error_count = members_.empty() ? 0 : members_[0].root_width;
-    for (std::size_t first = 0; first < error_count; first += kRowPanelSize) {
-      RowPair sums;
-      for (std::size_t variable = 0; variable < positions.size(); ++variable) {
-        add_variable_terms(members_[positions[variable]], first, rows[0] + (kUnknownsPerVariable * variable),
-                           rows[1] + (kUnknownsPerVariable * variable), sums);
-      }
-      products.add_panel(sums);
-      if (cross == nullptr) continue;
-      const double* const root = roots_ + members_[positions[0]].root_offset + first;
-      const RowPair own{Row::load(root), Row::load(root + length_)};
-      *cross += {Matrix2::Entries{multiply(sums.first, own.first), multiply(sums.second, own.first),
-                                  multiply(sums.first, own.second), multiply(sums.second, own.second)}};
-    }
+    for (std::size_t first = 0; first < error_count; first += kRowPanelSize)
+      products.add_panel(multiply_rows(rows, 0, positions, first));
     return products.sum_entries();
+  }
+
+  void compute_joint_covariance(MatrixView<const double> rows, std::span<const Index> positions,
+                                MatrixView<double> covariance) const {
+    const std::size_t length = round_up(members_[0].root_width, kRowPanelSize);
+    const MatrixView<double> root{reserve_entries(get_workspace().row_copies, covariance.row_count * length), 0,
+                                  length};
+    for (std::size_t row = 0; row < rows.row_count; row += kUnknownsPerVariable) {
+      const double* const own = roots_ + members_[positions[row / kUnknownsPerVariable]].root_offset;
+      for (std::size_t first = 0; first < length; first += kRowPanelSize) {
+        const RowPair sums = multiply_rows(rows, row, positions, first);
+        Row::load(own + first).store(root[2 * row] + first);
+        Row::load(own + length_ + first).store(root[(2 * row) + 1] + first);
+        sums.first.store(root[(2 * row) + 2] + first);
+        sums.second.store(root[(2 * row) + 3] + first);
+      }
+    }
+    for (std::size_t row = 0; row < covariance.row_count; ++row) {
+      for (std::size_t column = 0; column <= row; ++column)
+        covariance[row][column] = covariance[column][row] = multiply_vectors<Row>(root[row], root[column], length);
+    }
   }
 
   [[nodiscard]] std::vector<double> compute_block_root(std::span<const Index> positions) const {
@@ -274,6 +281,17 @@ class FrontRoot {
     }
   }
 
+  // Returns the panel from column `first` of the root of the rows `row` and `row` + 1 of a block.
+  [[nodiscard]] RowPair multiply_rows(MatrixView<const double> rows, std::size_t row, std::span<const Index> positions,
+                                      std::size_t first) const {
+    RowPair sums;
+    for (std::size_t variable = 0; variable < positions.size(); ++variable) {
+      add_variable_terms(members_[positions[variable]], first, rows[row] + (kUnknownsPerVariable * variable),
+                         rows[row + 1] + (kUnknownsPerVariable * variable), sums);
+    }
+    return sums;
+  }
+
   const Front* front_;
   std::span<const FrontMember> members_;
   std::size_t length_;
@@ -286,11 +304,14 @@ class FrontRoot {
 Covariance::Covariance(const Elimination& elimination, std::span<const double> border_root,
                        const MatrixList<double>& blocks, BlockRanges ranges)
     : variable_covariances_(elimination.get_tree().variable_count),
-      row_covariances_(ranges.first_factor - ranges.first_measurement),
-      cross_covariances_(ranges.cross_count, Matrix2{}),
+      row_covariances_(ranges.first_joint - ranges.first_measurement),
       block_roots_(elimination.get_tree().pattern.block_variables.size() - ranges.first_factor) {
   const EliminationTree& tree = elimination.get_tree();
   const std::span roots(reserve_entries(get_workspace().roots, tree.root_size), tree.root_size);
+  for (std::size_t block = ranges.first_joint; block < ranges.first_factor; ++block) {
+    const std::size_t size = 2 * blocks[block - ranges.first_measurement].row_count;
+    joint_covariances_.append_matrix(size, size);
+  }
   const auto propagate_to_front = [&](Index index, auto root) {
     root.compute_rows(elimination, border_root);
     for (const Index entry : tree.front_blocks[index]) {
@@ -298,11 +319,12 @@ Covariance::Covariance(const Elimination& elimination, std::span<const double> b
       if (block < ranges.first_measurement || !is_top) continue;
       const auto positions = tree.positions_in_front[entry];
       if (block < ranges.first_factor) {
-        const std::size_t first_cross = ranges.first_factor - ranges.cross_count;
-        const MatrixView<const double> rows = blocks[block - ranges.first_measurement];
-        row_covariances_[block - ranges.first_measurement] =
-            root.compute_row_covariance(get_part_rows(tree, entry, rows), positions,
-                                        block < first_cross ? nullptr : &cross_covariances_[block - first_cross]);
+        const auto rows = get_part_rows(tree, entry, blocks[block - ranges.first_measurement]);
+        if (block < ranges.first_joint) {
+          row_covariances_[block - ranges.first_measurement] = root.compute_row_covariance(rows, positions);
+        } else {
+          root.compute_joint_covariance(rows, positions, joint_covariances_[block - ranges.first_joint]);
+        }
       } else if (ranges.needs_factor_roots) {
         block_roots_[block - ranges.first_factor] = root.compute_block_root(positions);
       }

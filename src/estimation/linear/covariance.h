@@ -10,13 +10,13 @@
 
 namespace gridse::estimation {
 
-// Blocks below `first_measurement` are skipped. Those from there to `first_factor` have two rows, and get the
-// covariance of their left sides; the last `cross_count` of them also get that of the left sides with their first
-// variable. Each of the others gets a square root for its variables.
+// Blocks below `first_measurement` are skipped. Those from there to `first_joint` have two rows, and get the covariance
+// of their left sides. One from there to `first_factor` has n rows, and gets the joint covariance of its first n
+// unknowns and its left sides, in alternating pairs. Each of the others gets a square root for its variables.
 struct BlockRanges {
   std::size_t first_measurement = 0;
+  std::size_t first_joint = 0;
   std::size_t first_factor = 0;
-  std::size_t cross_count = 0;
   bool needs_factor_roots = true;
 };
 
@@ -33,13 +33,15 @@ class Covariance {
     return variable_covariances_[variable];
   }
   [[nodiscard]] const Matrix2& get_row_covariance(std::size_t index) const { return row_covariances_[index]; }
-  [[nodiscard]] const Matrix2& get_cross_covariance(std::size_t index) const { return cross_covariances_[index]; }
+  [[nodiscard]] MatrixView<const double> get_joint_covariance(std::size_t index) const {
+    return joint_covariances_[index];
+  }
   std::vector<double> take_factor_root(std::size_t index) { return std::move(block_roots_[index]); }
 
  private:
   UninitializedVector<Matrix2> variable_covariances_;
   UninitializedVector<Matrix2> row_covariances_;
-  UninitializedVector<Matrix2> cross_covariances_;
+  MatrixList<double> joint_covariances_;
   std::vector<std::vector<double>> block_roots_;
 };
 

@@ -66,13 +66,11 @@ class MatrixList {
     return append_entries(row_count, column_count);
   }
 
-  // Extends the last matrix, and returns the new rows.
-  MatrixView<Scalar> append_zero_rows(std::size_t row_count) {
+  // Extends the last matrix, and returns the new rows. Their entries are unspecified.
+  MatrixView<Scalar> append_rows(std::size_t row_count) {
     shapes_.back().row_count += row_count;
     largest_row_count_ = std::max<std::size_t>(largest_row_count_, shapes_.back().row_count);
-    const MatrixView<Scalar> rows = append_entries(row_count, shapes_.back().column_count);
-    std::ranges::fill(rows.get_entries(), Scalar{});
-    return rows;
+    return append_entries(row_count, shapes_.back().column_count);
   }
 
   MatrixView<Scalar> operator[](std::size_t index) {

@@ -3,23 +3,27 @@
 // SIMD arithmetic on a panel: a fixed number of consecutive doubles. The order of all operations depends on the panel's
 // size and not on the number of lanes per register, so every CPU computes the same bits.
 
+#include <algorithm>
+#include <bit>
 #include <cstddef>
 
 namespace gridse::estimation {
 
-// A panel is two halves rather than an array, so that the compiler keeps it in registers.
+// A panel is two halves rather than an array, so that the compiler keeps it in registers. If its size is no power of
+// two, the high half is the smaller one.
 template <std::size_t kLaneCount, std::size_t kSize>
 struct Panel {
   static constexpr std::size_t kEntryCount = kSize;
-  using Half = Panel<kLaneCount, kSize / 2>;
-
+  static constexpr std::size_t kLowSize = std::bit_ceil(kSize) / 2;
+  using Half = Panel<kLaneCount, kLowSize>;
+  using Rest = Panel<std::min(kLaneCount, kSize - kLowSize), kSize - kLowSize>;
   Half low;
-  Half high;
+  Rest high;
 
-  static Panel load(const double* source) { return {Half::load(source), Half::load(source + (kSize / 2))}; }
+  static Panel load(const double* source) { return {Half::load(source), Rest::load(source + kLowSize)}; }
   void store(double* target) const {
     low.store(target);
-    high.store(target + (kSize / 2));
+    high.store(target + kLowSize);
   }
   [[nodiscard]] double sum_entries() const { return (low + high).sum_entries(); }
 
@@ -40,6 +44,7 @@ struct Register {
 
 template <std::size_t kLaneCount>
 struct Panel<kLaneCount, kLaneCount> {
+  static constexpr std::size_t kEntryCount = kLaneCount;
   using UnalignedLanes = typename Register<kLaneCount>::UnalignedLanes;
 
   typename Register<kLaneCount>::Lanes lanes{};

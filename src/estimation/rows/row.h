@@ -210,14 +210,16 @@ LaneMatrix<Real> differentiate_polar_form(const LanePair<Real>& voltage, const R
   return {{unit.first, -unit.second * scale}, {unit.second, unit.first * scale}};
 }
 
+inline Linearization linearize_voltage(const Row& row, Complex voltage) {
+  const double magnitude = compute_magnitude(voltage);
+  return {Vector2{row.fallback[0] - magnitude, compute_angle_residual(row, voltage)}, Matrix2{},
+          to_matrix(differentiate_polar_form({voltage.real(), voltage.imag()}, magnitude))};
+}
+
 inline Linearization linearize_row(const Row& row, std::span<const Term> terms, std::span<const Complex> values) {
   const Complex voltage = get_row_voltage(row, terms, values);
   const Vector2 target = row.get_target();
-  if (row.kind == RowKind::kVoltage) {
-    const double magnitude = compute_magnitude(voltage);
-    return {Vector2{target[0] - magnitude, compute_angle_residual(row, voltage)}, Matrix2{},
-            to_matrix(differentiate_polar_form({voltage.real(), voltage.imag()}, magnitude))};
-  }
+  if (row.kind == RowKind::kVoltage) return linearize_voltage(row, voltage);
   const Complex sum = sum_terms(add_couplings(row, terms), values);
   switch (row.kind) {
     case RowKind::kLocalCurrent: {

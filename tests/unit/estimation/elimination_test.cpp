@@ -32,7 +32,9 @@ struct RandomSystem {
       for (Index& variable : members) variable %= variable_count;
       pattern.block_variables.append_list(members);
       blocks.append_matrix(0, (2 * members.size()) + 1);
-      double* values = blocks.append_zero_rows(2).data;
+      const MatrixView<double> rows = blocks.append_rows(2);
+      std::ranges::fill(rows.get_entries(), 0.0);
+      double* values = rows.data;
       for (std::size_t column = 0; column < 2 * members.size(); ++column) {
         values[column] = static_cast<double>(random() % 5);
         matrix(block, static_cast<Eigen::Index>(get_unknown(members, column))) = values[column];
@@ -62,7 +64,7 @@ Solution solve_system(const RandomSystem& system) {
   Elimination elimination;
   elimination.eliminate_interior(tree, system.blocks);
   const std::size_t block_count = system.pattern.block_variables.size();
-  const Covariance covariance(elimination, {}, system.blocks, {0, block_count});
+  const Covariance covariance(elimination, {}, system.blocks, {0, block_count, block_count});
   Solution solution{elimination.substitute_back({})};
   for (std::size_t variable = 0; variable < system.pattern.variable_count; ++variable) {
     for (const int part : {0, 1})

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <Eigen/Dense>
 #include <random>
 
 #include "common/input_error.h"
@@ -10,110 +9,13 @@
 #include "estimation/error_model/learning.h"
 #include "estimation/factor_codec.h"
 #include "estimation/median.h"
+#include "unit/estimation/random_problem.h"
 
 namespace gridse::estimation {
 namespace {
 
-// A random tree with transformers and one loop. Flows are measured at either end of some branches.
-Problem create_random_problem(unsigned seed) {
-  constexpr Index kBusCount = 30;
-  std::mt19937 random(seed);
-  const auto draw = [&] { return std::uniform_real_distribution(-1.0, 1.0)(random); };
-  const auto draw_complex = [&](double size) { return size * Complex{draw(), draw()}; };
-  const auto terms = std::make_shared<std::vector<Term>>();
-  Problem problem{.fragments = {{true, true}}, .level_sigmas = {1e3}, .terms = terms};
-  problem.settings.tolerances.values[static_cast<std::size_t>(grid::Tolerance::kResistance)] = 0.2;
-  const auto add_row = [&](RowKind kind, const std::vector<Term>& row_terms, Complex value, Vector2 variance) {
-    problem.rows.push_back({.value = to_vector(value),
-                            .variance = variance,
-                            .total_variance = variance,
-                            .error_sizes = {1, static_cast<float>(random() % 2)},
-                            .kind = kind,
-                            .first_term = static_cast<Index>(terms->size()),
-                            .term_count = static_cast<Index>(row_terms.size())});
-    terms->insert(terms->end(), row_terms.begin(), row_terms.end());
-  };
-  std::vector<std::vector<Term>> balances;
-  for (Index bus = 0; bus < kBusCount; ++bus) {
-    problem.variables.push_back({static_cast<Id>(bus)});
-    problem.values.push_back(std::polar(1.0, 0.7) + draw_complex(0.05));
-    balances.push_back({{bus, {}, draw_complex(0.1)}});
-    if (bus % 3 != 1) add_row(RowKind::kVoltage, {{bus}}, {1, 0.7}, Vector2{1e-4, bus % 5 == 0 ? 1e-4 : kInfinity});
-  }
-  for (Index branch = 1; branch <= kBusCount; ++branch) {
-    std::array<Index, 2> ends{std::min(branch, kBusCount - 1),
-                              static_cast<Index>(random() % std::min(branch, kBusCount - 1))};
-    std::ranges::shuffle(ends, random);
-    const auto current = static_cast<Index>(problem.variables.size());
-    problem.variables.push_back({static_cast<Id>(current), VariableKind::kBranchCurrent});
-    problem.values.push_back(draw_complex(0.5));
-    const Complex ratio = branch % 4 == 0 ? 1.0 + draw_complex(0.05) : 1;
-    add_row(RowKind::kDrop, {{ends[1], {}, 1}, {ends[0], {}, -1.0 / ratio}, {current, {}, draw_complex(0.05)}}, 0,
-            Vector2{1e-6, 1e-6});
-    balances[ends[0]].push_back({current, {}, 1.0 / std::conj(ratio)});
-    balances[ends[1]].push_back({current, {}, -1});
-    for (const Index end : ends) {
-      if (random() % 4 == 0)
-        add_row(RowKind::kPower, {{end, {}, draw_complex(0.1)}, balances[end].back()}, draw_complex(0.5),
-                Vector2{1e-2, 2e-2});
-    }
-  }
-  for (const auto& balance : balances) add_row(RowKind::kInjection, balance, draw_complex(0.2), Vector2{1e-2, 3e-3});
-  return problem;
-}
-
-Eigen::Matrix2d convert_matrix(const Matrix2& matrix) {
-  return Eigen::Matrix2d{{matrix(0, 0), matrix(0, 1)}, {matrix(1, 0), matrix(1, 1)}};
-}
-Eigen::Vector2d convert_vector(Vector2 vector) { return {vector[0], vector[1]}; }
-
-TEST(LinearSystem, MatchesDenseLeastSquaresAndCovariances) {
-  for (unsigned seed = 0; seed < 20; ++seed) {
-    const Problem problem = create_random_problem(seed);
-    const auto size = 2 * std::ssize(problem.variables);
-    std::vector<Eigen::MatrixXd> jacobians;
-    Eigen::MatrixXd information = Eigen::MatrixXd::Zero(size, size);
-    Eigen::VectorXd gradient = Eigen::VectorXd::Zero(size);
-    for (const Row& row : problem.rows) {
-      Eigen::MatrixXd& jacobian = jacobians.emplace_back(Eigen::MatrixXd::Zero(2, size));
-      for (std::size_t index = 0; const Term& term : problem.get_terms(row)) {
-        jacobian.middleCols<2>(2L * term.variable) =
-            convert_matrix(problem.linearize(row).differentiate(problem.get_terms(row), index++));
-      }
-      const Eigen::MatrixXd weighted = jacobian.transpose() * convert_matrix(problem.compute_weight(row));
-      information += weighted * jacobian;
-      gradient += weighted * convert_vector(problem.linearize(row).residual);
-    }
-    const Eigen::MatrixXd covariance = information.inverse();
-    const Eigen::VectorXd steps = covariance * gradient;
-
-    const auto partition = std::make_shared<const Partition>(problem, Scope::kLocal);
-    ASSERT_GT(partition->nodes.size(), 10);
-    LinearSystem system;
-    system.eliminate(problem, partition);
-    Posterior posterior;
-    system.solve(problem, {}, Detail::kAll, posterior);
-
-    // The tolerances cover the prior of the root's angle.
-    for (Eigen::Index index = 0; index < size / 2; ++index) {
-      EXPECT_LT((convert_vector(posterior.steps[index]) - steps.segment<2>(2 * index)).norm(), 1e-5);
-      EXPECT_TRUE(
-          convert_matrix(posterior.covariances[index]).isApprox(covariance.block<2, 2>(2 * index, 2 * index), 1e-4));
-    }
-    for (std::size_t index = 0; const Eigen::MatrixXd& jacobian : jacobians) {
-      const Eigen::Vector2d residual =
-          convert_vector(problem.linearize(problem.rows[index]).residual) - jacobian * steps;
-      EXPECT_LT((convert_vector(posterior.rows[index].residual) - residual).norm(), 1e-5) << "row " << index;
-      EXPECT_TRUE(
-          convert_matrix(posterior.rows[index].covariance).isApprox(jacobian * covariance * jacobian.transpose(), 1e-4))
-          << "row " << index;
-      ++index;
-    }
-  }
-}
-
 TEST(DeferRows, FlowLimitKeepsTheFlowsWithTheLargestExpectedErrorAndAllVoltages) {
-  Problem problem = create_random_problem(1);
+  Problem problem = RandomProblem(1, 1).get_problem();
   problem.rows.back().kind = RowKind::kBoundary;
   const Index boundary_current = problem.get_terms(problem.rows.back()).back().variable;
   std::vector<Index> flows;
