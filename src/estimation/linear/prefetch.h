@@ -1,19 +1,20 @@
 #pragma once
 
+#include <cstddef>
 #include <span>
 
 namespace gridse::estimation {
 
-// Starts loading contiguous containers into the cache. A zone's arrays are too short for the hardware to do that, and
-// the other zones evict them between two uses.
+// Loads contiguous containers into the cache. The other zones evict a zone's arrays between two uses, and its loops
+// would then wait for one line at a time. Prefetch instructions do not serve, since a CPU drops them once its queue is
+// full.
 template <typename... Containers>
 void prefetch_arrays(const Containers&... containers) {
   constexpr std::size_t kCacheLineSize = 64;
   for (const std::span<const std::byte> bytes : {std::as_bytes(std::span(containers))...}) {
-    for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineSize)
-      __builtin_prefetch(&bytes[offset], 0, 2);
+    const volatile std::byte* const data = bytes.data();
+    for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineSize) [[maybe_unused]] const std::byte unused = data[offset];
   }
-  asm volatile("");  // g++ removes a call whose only effect is a prefetch
 }
 
 }  // namespace gridse::estimation
