@@ -24,6 +24,9 @@ class Incidence {
     return {values_.data() + offsets_[group], values_.data() + offsets_[group + 1]};
   }
 
+  // In the order of their groups.
+  [[nodiscard]] std::span<const Value> get_values() const { return values_; }
+
  private:
   std::vector<Index> offsets_;
   std::vector<Value> values_;

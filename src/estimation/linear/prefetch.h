@@ -13,7 +13,8 @@ void prefetch_arrays(const Containers&... containers) {
   constexpr std::size_t kCacheLineSize = 64;
   for (const std::span<const std::byte> bytes : {std::as_bytes(std::span(containers))...}) {
     const volatile std::byte* const data = bytes.data();
-    for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineSize) [[maybe_unused]] const std::byte unused = data[offset];
+    for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineSize) [[maybe_unused]]
+      const std::byte unused = data[offset];
   }
 }
 

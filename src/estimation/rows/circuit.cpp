@@ -79,6 +79,10 @@ class CircuitBuilder {
     // Loops over rows of equal kinds have predictable branches.
     std::ranges::stable_sort(circuit_.rows, {},
                              [](const RowSource& row) { return std::pair(row.kind, row.sensor == kNoIndex); });
+    for (Index index = 0; index < circuit_.rows.size(); ++index) {
+      if (circuit_.rows[index].kind == RowKind::kDrop && circuit_.rows[index].branch == kNoIndex)
+        circuit_.terminal_drops.push_back(index);
+    }
   }
 
  private:

@@ -51,7 +51,8 @@ struct Circuit {
 
   std::vector<Variable> variables;
   std::vector<Term> terms;
-  std::vector<RowSource> rows;  // ordered by kind
+  std::vector<RowSource> rows;        // ordered by kind
+  std::vector<Index> terminal_drops;  // the rows that define the voltages of the terminals
   Index fragment_count = 0;
   Index appliance_count = 0;  // of the rows of loads and generators
   // The last two terms are those of the load factors that a snapshot may add (rows/load_prior.h).

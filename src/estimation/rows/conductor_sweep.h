@@ -15,67 +15,90 @@ namespace gridse::estimation {
 
 class ConductorSweep {
  public:
+  // A linear form in the voltages of the tree's vertices.
+  using Form = std::span<const grid::PlanTerm>;
+
   // The power that one leg injects.
   struct Injection {
-    Index zone = 0;
-    Index appliance = 0;
+    Form voltage;
     Complex power;
   };
 
   struct State {
     std::vector<Complex> voltages;  // by vertex of the tree
-    std::vector<Complex> currents;  // by wire
+    std::vector<Complex> currents;  // by wire, and then one that is 0
   };
 
-  // Both arguments must outlive the sweep.
   ConductorSweep(const grid::FeederPlan& plan, const FeederTree& tree);
 
   // The loads beyond a root have turned its phases against each other. `load_level` is their fraction of the specified
   // powers.
   [[nodiscard]] State create_state(double load_level) const;
+
   // Computes the currents at the voltages of `state`, and from them the voltages of all nodes but the roots.
   // `extra_powers` is empty, or has a further injection to ground for each vertex.
   void run_sweep(std::span<const Injection> injections, std::span<const Complex> extra_powers, State& state) const;
 
-  // Returns the voltage of a form over the buses of `zone`.
-  [[nodiscard]] Complex sum_voltages(Index zone, const grid::PlanTerms& terms, const State& state) const;
+  [[nodiscard]] Form get_leg_voltage(Index zone, Index appliance) const {
+    return get_form(zones_[zone].first_leg + appliance);
+  }
+  [[nodiscard]] Form get_channel_voltage(Index zone, Index sensor) const {
+    return get_form(zones_[zone].first_channel + sensor);
+  }
   [[nodiscard]] Complex get_current(Index zone, Index branch, const State& state) const {
-    return wire_indices_[zone][branch] == kNoIndex ? 0 : state.currents[wire_indices_[zone][branch]];
+    return state.currents[zones_[zone].wires[branch]];
+  }
+  // By vertex: the first vertex whose branch is a wire of the same element.
+  [[nodiscard]] std::span<const Index> get_first_wires() const { return first_wires_; }
+
+  static Complex sum_terms(Form form, std::span<const Complex> values) {
+    Complex sum;
+    for (const auto& [index, coefficient] : form) sum += coefficient * values[index];
+    return sum;
   }
 
  private:
+  class Compiler;
+
+  // The forms of wire w are those from kFormsPerWire * w on.
+  enum WireForm : std::uint8_t {
+    kSupply,  // from the currents that leave its node to the one that it supplies
+    kParentCoil,
+    kChildCoil,
+    kImpedances,  // over wires
+    kFormsPerWire,
+  };
+
+  // One that is in the tree.
   struct Wire {
-    Index zone = 0;
-    Index branch = 0;
-    Index child_end = 0;  // if it is in the tree
+    double squared_impedance = 0;
+    bool is_child_at_to_end = false;
+    bool ends_block = false;
   };
 
-  struct Node {
-    std::vector<Index> vertices;
-    std::vector<Index> wires;  // to its parent
-    // The pseudo-inverse of the map from its voltages to those of its coils, with one row per vertex.
-    std::vector<Complex> inverse;
+  struct Zone {
+    Index first_leg = 0;
+    Index first_channel = 0;
+    std::vector<Index> wires;  // by branch
   };
 
-  [[nodiscard]] const grid::PlanWire& get_wire(const Wire& wire) const {
-    return plan_->zones[wire.zone].couplings->wires[wire.branch];
+  [[nodiscard]] Form get_form(std::size_t index) const {
+    return {terms_.data() + form_starts_[index], terms_.data() + form_starts_[index + 1]};
   }
-  // Returns the node of each vertex, or kNoIndex.
-  std::vector<Index> collect_nodes();
-  void collect_wires();
-  void span_nodes(std::span<const Index> vertex_nodes);
-  void invert_coils(Node& node) const;
-  void add_admittance_currents(Index zone, const State& state, std::span<Complex> currents) const;
-  void update_currents(const Node& node, std::span<Complex> leaving_currents, State& state) const;
-  void update_voltages(const Node& node, State& state) const;
+  [[nodiscard]] Form get_form(std::size_t wire, WireForm form) const { return get_form((kFormsPerWire * wire) + form); }
+  void update_currents(std::span<Complex> leaving_currents, State& state) const;
+  void update_voltages(State& state) const;
 
-  const grid::FeederPlan* plan_;
-  const FeederTree* tree_;
-  std::vector<Complex> no_load_voltages_;  // by vertex; 0 for a neutral
-  std::vector<double> load_angles_;        // by vertex
-  std::vector<Wire> wires_;
-  std::vector<std::vector<Index>> wire_indices_;  // by zone and branch
-  std::vector<Node> nodes_;                       // parents before children
+  grid::PlanTerms terms_;
+  std::vector<Index> form_starts_{0};
+  std::vector<Wire> wires_;  // parents before children
+  std::vector<Zone> zones_;
+  // By vertex. Both are 0 for a neutral.
+  std::vector<Complex> no_load_voltages_;
+  std::vector<Complex> ground_admittances_;
+  std::vector<Index> first_wires_;
+  grid::PlanTerms shunts_;                             // the form of each one's voltage, with its admittance
+  std::vector<std::pair<Index, double>> root_angles_;  // by which the specified powers turn the vertices of the roots
 };
 
 }  // namespace gridse::estimation

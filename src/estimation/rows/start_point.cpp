@@ -1,8 +1,7 @@
 #include "estimation/rows/start_point.h"
 
-#include <map>
-
 #include "estimation/error_model/constants.h"
+#include "estimation/linear/incidence.h"
 #include "estimation/median.h"
 
 namespace gridse::estimation {
@@ -207,38 +206,46 @@ void start_balanced_feeder(const FeederModel& model, std::span<Problem> problems
   for (std::size_t zone = 0; zone < problems.size(); ++zone) set_zone_values(model, zone, states, problems[zone]);
 }
 
+struct ChannelReading {
+  ConductorSweep::Form voltage;
+  double squared_magnitude = 0;
+  Complex rotor;  // 0 without an angle
+};
+
 // Scales and turns the root of each phase to the median of that phase's voltage readings, or else of all of them.
-void fit_roots(const FeederModel& model, std::span<Problem> problems, ConductorSweep::State& state) {
-  struct Samples {
-    std::vector<double> squared_scales;
-    std::vector<Complex> rotors;
-  };
-  Samples all;
-  std::map<Index, Samples> by_root;
-  visit_rows(model, problems, [&](const Row& row, const RowSource& source, Index zone) {
-    if (source.kind != RowKind::kVoltage || row.is_weightless()) return;
-    const Complex voltage = model.conductor_sweep->sum_voltages(
-        zone, model.plan->zones[zone].couplings->channels[source.sensor].voltage, state);
-    const Index root = model.tree.vertices[model.tree.bus_vertices[zone][source.bus]].root;
-    for (Samples* const samples : {&all, &by_root[root]}) {
-      samples->squared_scales.push_back(square(row.value[0]) / compute_squared_magnitude(voltage));
-      if (row.is_phasor()) samples->rotors.push_back(create_rotor(row.value[1]) * std::conj(normalize(voltage)));
+// `readings` is by root.
+void fit_roots(const FeederTree& tree, const Incidence<ChannelReading>& readings, ConductorSweep::State& state) {
+  std::vector<double> squared_scales;
+  squared_scales.reserve(readings.get_values().size());
+  std::vector<Complex> rotors;
+  for (const ChannelReading& reading : readings.get_values()) {
+    const Complex voltage = ConductorSweep::sum_terms(reading.voltage, state.voltages);
+    squared_scales.push_back(reading.squared_magnitude / compute_squared_magnitude(voltage));
+    if (reading.rotor != Complex()) rotors.push_back(reading.rotor * std::conj(normalize(voltage)));
+  }
+  std::vector<double> own_scales = squared_scales;
+  const double common_scale = select_scale(own_scales);
+  const Complex common_rotor = compute_median_rotor(rotors);
+  auto next_scale = squared_scales.begin();
+  auto next_rotor = rotors.begin();
+  const auto fit_root = [&](Index root) {
+    own_scales.clear();
+    std::vector<Complex> own_rotors;
+    for (const ChannelReading& reading : readings[root]) {
+      const double squared_scale = *next_scale++;
+      // A faulty sensor or a wrong phase label must not distort the phases.
+      if (!(std::abs(std::sqrt(squared_scale) - common_scale) > kVoltageLevelSigma))
+        own_scales.push_back(squared_scale);
+      if (reading.rotor == Complex()) continue;
+      if (!(compute_magnitude(*next_rotor - common_rotor) > kVoltageLevelSigma)) own_rotors.push_back(*next_rotor);
+      ++next_rotor;
     }
-  });
-  const double common_scale = select_scale(all.squared_scales);
-  const Complex common_rotor = compute_median_rotor(all.rotors);
+    return (own_scales.empty() ? common_scale : std::sqrt(compute_median(own_scales))) *
+           (own_rotors.empty() ? common_rotor : compute_median_rotor(own_rotors));
+  };
   Complex factor;
   for (Index vertex = 0; vertex < state.voltages.size(); ++vertex) {
-    if (model.tree.vertices[vertex].parent == kNoIndex) {
-      // A faulty sensor or a wrong phase label must not distort the phases.
-      Samples& own = by_root[vertex];
-      std::erase_if(own.squared_scales,
-                    [&](double value) { return std::abs(std::sqrt(value) - common_scale) > kVoltageLevelSigma; });
-      std::erase_if(own.rotors,
-                    [&](Complex rotor) { return compute_magnitude(rotor - common_rotor) > kVoltageLevelSigma; });
-      factor = (own.squared_scales.empty() ? common_scale : std::sqrt(compute_median(own.squared_scales))) *
-               (own.rotors.empty() ? common_rotor : compute_median_rotor(own.rotors));
-    }
+    if (tree.vertices[vertex].parent == kNoIndex) factor = fit_root(vertex);
     state.voltages[vertex] *= factor;
   }
 }
@@ -255,47 +262,51 @@ void set_conductor_values(const FeederModel& model, const ConductorSweep::State&
       if (variable != kNoIndex) problem.values[variable] = model.conductor_sweep->get_current(zone, branch, state);
       ++branch;
     }
-    for (const Row& row : problem.rows) {
-      const auto terms = problem.get_all_terms(row);
-      if (row.kind == RowKind::kDrop && problem.variables[terms[0].variable].kind == VariableKind::kTerminalVoltage)
-        problem.values[terms[0].variable] = -sum_terms(terms.subspan(1), problem.values);
+    for (const Index index : circuit.terminal_drops) {
+      const auto terms = problem.get_all_terms(problem.rows[index]);
+      problem.values[terms[0].variable] = -sum_terms(terms.subspan(1), problem.values);
     }
     ++zone;
   }
 }
 
 // A wire also carries the currents of the loads between phases that the trees of the other wires have.
-void share_wire_variances(const FeederTree& tree, std::span<VertexState> states) {
-  std::map<std::pair<Id, grid::BranchKind>, double> variances;
-  for (const bool is_summed : {false, true}) {
-    for (std::size_t index = 0; index < states.size(); ++index) {
-      const grid::PlanBranch* const branch = tree.vertices[index].branch;
-      if (branch == nullptr) continue;
-      double& variance = variances[{branch->id, branch->kind}];
-      variance = std::max(variance, states[index].injection.variance);
-      if (is_summed) states[index].injection.variance = variance;
-    }
+void share_wire_variances(std::span<const Index> first_wires, std::span<VertexState> states) {
+  for (std::size_t index = 0; index < states.size(); ++index) {
+    double& variance = states[first_wires[index]].injection.variance;
+    variance = std::max(variance, states[index].injection.variance);
   }
+  for (std::size_t index = 0; index < states.size(); ++index)
+    states[index].injection.variance = states[first_wires[index]].injection.variance;
 }
 
 // Sweeps of currents give the voltages. The smoother then divides what the readings of flows show beyond them.
 void start_conductors(const FeederModel& model, std::span<Problem> problems, std::span<VertexState> states) {
+  const ConductorSweep& sweep = *model.conductor_sweep;
   std::vector<ConductorSweep::Injection> injections;
+  injections.reserve(states.size());
+  std::vector<std::pair<Index, ChannelReading>> readings;
+  readings.reserve(states.size());
   double load = 0;
   double specified_load = 0;
   visit_rows(model, problems, [&](const Row& row, const RowSource& source, Index zone) {
+    if (source.kind == RowKind::kVoltage && !row.is_weightless()) {
+      readings.emplace_back(model.tree.vertices[model.tree.bus_vertices[zone][source.bus]].root,
+                            ChannelReading{sweep.get_channel_voltage(zone, source.sensor), square(row.value[0]),
+                                           row.is_phasor() ? create_rotor(row.value[1]) : 0});
+    }
     if (source.appliance_kind.value_or(grid::ApplianceKind::kShunt) != grid::ApplianceKind::kShunt)
-      injections.push_back({zone, source.appliance, to_complex(row.get_target())});
+      injections.push_back({sweep.get_leg_voltage(zone, source.appliance), to_complex(row.get_target())});
     if (source.appliance_kind != grid::ApplianceKind::kLoad || !source.has_specified_power) return;
     load += row.get_target()[0];
     specified_load += source.specified_power.real();
   });
-  ConductorSweep::State state =
-      model.conductor_sweep->create_state(specified_load == 0 ? kDefaultLoadLevel : load / specified_load);
+  const Incidence<ChannelReading> readings_by_root(states.size(), readings);
+  ConductorSweep::State state = sweep.create_state(specified_load == 0 ? kDefaultLoadLevel : load / specified_load);
   const auto run_sweeps = [&](std::span<const Complex> extra_powers) {
     for (int count = 0; count < kStartSweepCount; ++count) {
-      if (count > 0) fit_roots(model, problems, state);
-      model.conductor_sweep->run_sweep(injections, extra_powers, state);
+      if (count > 0) fit_roots(model.tree, readings_by_root, state);
+      sweep.run_sweep(injections, extra_powers, state);
     }
     set_conductor_values(model, state, problems);
   };
@@ -309,7 +320,7 @@ void start_conductors(const FeederModel& model, std::span<Problem> problems, std
       extra_powers[parent] -= states[index].power.mean;
   }
   run_sweeps(extra_powers);
-  share_wire_variances(model.tree, states);
+  share_wire_variances(sweep.get_first_wires(), states);
 }
 
 }  // namespace
