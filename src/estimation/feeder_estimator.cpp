@@ -48,6 +48,9 @@ namespace {
 constexpr std::size_t kDeferredFlowLimit = 16;
 // The tolerances of a zone's branches are relative to its currents, which a load factor scales.
 constexpr double kLinearFactorStep = 0.5;
+// Only a phasor shows a feeder the angles between its phases. If those turn by t, the couplings have an error of about
+// 0.15 t^2, which this keeps below 1e-5 pu.
+constexpr double kLinearPhaseStep = 0.007;
 
 // Returns how far the voltages of a child are from its linearization point, apart from a common factor.
 double compute_distortion(const Problem& problem, const Child& child) {
@@ -107,7 +110,11 @@ std::optional<HypothesisTable> build_table(const FeederModel& model, const Feede
 // A factor holds only near its linearization point. A zone in a heavily loaded mesh may not have found that by itself.
 void combine_zones(const FeederModel& model, FeederPass& pass, bool must_stack_rows) {
   Problem problem = solve_borders(pass, model.feeder_partitions);
-  const auto is_distant = [&](const Child& child) { return compute_distortion(problem, child) > kLinearStep; };
+  const bool measures_phase_angles =
+      model.is_per_phase() && std::ranges::any_of(problem.fragments, &Fragment::has_phasor);
+  const auto is_distant = [&](const Child& child) {
+    return compute_distortion(problem, child) > (measures_phase_angles ? kLinearPhaseStep : kLinearStep);
+  };
   if (must_stack_rows || std::ranges::any_of(problem.children, is_distant)) {
     for (const Level& zone : pass.zones) pass.stacked_zones.push_back(defer_all_rows(zone.get_problem()));
     problem = solve_borders(pass, model.feeder_partitions);
