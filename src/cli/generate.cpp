@@ -37,7 +37,7 @@ void configure_generate(CLI::App& command) {
           ->default_val(replay::kDefaultTelemetryPort)
           ->needs(telemetry);
   add_generator_options(command, *generator_options)->require_option(1);
-  telemetry->needs("--preset")->excludes("--three-phase");
+  telemetry->needs("--preset");
   add_part_option(command, options->part)->excludes(telemetry);
   command.callback([=] {
     const synthetic::NetworkSize size = synthetic::write_dataset(*generator_options, *options);

@@ -6,10 +6,15 @@
 namespace gridse::cli {
 namespace {
 
+constexpr const char* kThreePhaseHelp = "As if the network's gridse.three_phase were true";
+
 void configure_list(CLI::App& command) {
   const CLI::Option* network = command.add_option("network", "The network, as PGM JSON")->required();
   const CLI::Option* points = command.add_option("points", "The point map, as CSV")->required();
-  command.callback([=] { telemetry::print_point_map(network->as<std::string>(), points->as<std::string>()); });
+  const CLI::Option* three_phase = command.add_flag("--three-phase", kThreePhaseHelp);
+  command.callback([=] {
+    telemetry::print_point_map(network->as<std::string>(), three_phase->as<bool>(), points->as<std::string>());
+  });
 }
 
 void configure_check(CLI::App& command) {
@@ -19,6 +24,7 @@ void configure_check(CLI::App& command) {
   command.add_option("--snapshots", options->snapshot_count, "How long to listen; 0 checks only the files")
       ->check(CLI::Range(0, 100))
       ->capture_default_str();
+  command.add_flag("--three-phase", options->is_three_phase, kThreePhaseHelp);
   command.add_option("--draft", options->draft_path, "Write a row for each unmapped value to this new CSV file");
   command.add_option("--period-ms", options->period_ms, "The time between snapshots")
       ->check(CLI::Range(10, 3'600'000))

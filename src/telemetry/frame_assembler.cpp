@@ -35,18 +35,15 @@ void store_value(const Point& point, const LabelledValue& labelled, grid::Sensor
   }
 }
 
-bool is_usable(const grid::SensorUpdate& update) {
-  const auto has_part = [&update](std::size_t part) {
-    return std::ranges::all_of(update.phases, [part](const auto& values) { return values.measured[part].has_value(); });
+// A balanced network needs a power or a current in all phases.
+bool is_usable(const grid::SensorUpdate& update, bool is_three_phase) {
+  const grid::Quantity quantity = grid::get_quantity(update.component);
+  const auto has_part = [&](std::size_t part) {
+    const auto has_value = [part](const grid::SensorValues& values) { return values.measured[part].has_value(); };
+    return is_three_phase || quantity == grid::Quantity::kVoltage ? std::ranges::any_of(update.phases, has_value)
+                                                                  : std::ranges::all_of(update.phases, has_value);
   };
-  switch (grid::get_quantity(update.component)) {
-    case grid::Quantity::kVoltage:
-      return std::ranges::any_of(update.phases, [](const auto& values) { return values.measured[0].has_value(); });
-    case grid::Quantity::kPower:
-      return has_part(0) || has_part(1);
-    default:
-      return has_part(0);
-  }
+  return has_part(0) || (quantity == grid::Quantity::kPower && has_part(1));
 }
 
 // Returns nothing unless both terms exist.
@@ -282,7 +279,8 @@ void FrameAssembler::release_frame(std::int64_t snapshot_id, Index stream, Pendi
     }
     if (value && !point.is_replaced) store_value(point, *value, updates.back());
   }
-  std::erase_if(updates, std::not_fn(is_usable));
+  std::erase_if(updates,
+                [this](const auto& update) { return !is_usable(update, model_.network.catalog.is_three_phase()); });
   const std::string& name = model_.network.catalog.get_stream_names()[stream];
   if (!updates.empty()) {
     on_frame_({snapshot_id, name, std::move(updates)});

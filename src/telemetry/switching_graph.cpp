@@ -11,12 +11,6 @@ using grid::Component;
 constexpr Index kRoot = 0;
 constexpr Index kUnreached = std::numeric_limits<Index>::max();
 
-std::size_t get_terminal_index(grid::TerminalType type) {
-  using enum grid::TerminalType;
-  if (type == kSide3) return 2;
-  return type == kBranchTo || type == kSide2 ? 1 : 0;
-}
-
 bool is_voltage_dependent(Component component) {
   return component == Component::kSource || component == Component::kShunt;
 }
@@ -25,7 +19,7 @@ bool is_voltage_dependent(Component component) {
 
 SwitchingGraph::SwitchingGraph(const IndexedNetwork& network, const PointMap& map) {
   for (const grid::Node& node : network.network.nodes) add_vertex(node.id, Component::kNode);
-  grid::visit_equipment(network.network, [this](Component component, const auto& elements) {
+  grid::visit_equipment(network.network, [&](Component component, const auto& elements) {
     if (component == Component::kNode) return;
     for (const auto& element : elements) {
       const Index vertex = add_vertex(element.id, component);
@@ -40,6 +34,9 @@ SwitchingGraph::SwitchingGraph(const IndexedNetwork& network, const PointMap& ma
         }
       }
       if constexpr (requires { element.tap_pos; }) vertices_[vertex].tap = element.tap_pos.value_or(element.tap_nom);
+      if (const grid::Wiring* wiring = network.network.wirings.find_wiring(element.id)) {
+        for (const std::vector<grid::Leg>& legs : wiring->terminals) vertices_[vertex].phases &= list_leg_phases(legs);
+      }
       if (component == Component::kSource) add_edge(vertex, kRoot, /*is_closed=*/true);
     }
   });
@@ -160,8 +157,9 @@ SwitchingGraph::AffectedPoints SwitchingGraph::find_affected_points(const Change
     time.latest_ms = std::max(time.latest_ms, time_ms);
   }
   if (std::ranges::count(is_changed, true) == 0) return {.time = time};
-  const Regions regions = find_regions(search_tree(is_switched, /*is_switched_closed=*/true), is_changed);
-  const Tree always_energized = search_tree(is_switched, /*is_switched_closed=*/false);
+  const Tree tree = search_tree(is_switched, /*is_switched_closed=*/true);
+  const Regions regions = find_regions(tree, is_changed);
+  const std::vector<bool> is_always_energized = find_energized_vertices(tree, is_switched);
   const auto is_passive = [&](const Edge& edge) {
     return (!edge.is_closed && !is_switched[edge.element]) || regions.is_passive[edge.element] ||
            regions.is_passive[edge.node];
@@ -174,7 +172,7 @@ SwitchingGraph::AffectedPoints SwitchingGraph::find_affected_points(const Change
   std::vector<Index> points;
   for (const HeldPoint& held : held_points_) {
     if (!held.sensor || !regions.is_in_changed_island[held.node]) continue;
-    const bool is_unaffected = held.is_power && always_energized.parents[held.node] != kUnreached &&
+    const bool is_unaffected = held.is_power && is_always_energized[held.node] &&
                                (held.edge ? is_passive(edges_[*held.edge])
                                           : std::ranges::all_of(vertices_[held.node].edges, has_passive_injection));
     if (!is_unaffected) points.push_back(held.point);
@@ -216,6 +214,27 @@ SwitchingGraph::Tree SwitchingGraph::search_tree(const std::vector<bool>& is_swi
     }
   }
   return tree;
+}
+
+// A parallel path replaces a switched element only in the phases that it has.
+std::vector<bool> SwitchingGraph::find_energized_vertices(const Tree& tree,
+                                                          const std::vector<bool>& is_switched) const {
+  std::set<std::vector<bool>> open_sets;  // one, unless a cycle has an element that lacks a phase
+  for (std::size_t phase = 0; phase < grid::kPhaseCount; ++phase) {
+    std::vector<bool> is_open = is_switched;
+    for (const Index vertex : tree.order) {
+      if (!vertices_[vertex].phases.test(phase) && !tree.is_behind_bridge[vertex]) is_open[vertex] = true;
+    }
+    open_sets.insert(std::move(is_open));
+  }
+  std::vector<bool> is_energized(vertices_.size(), true);
+  for (const std::vector<bool>& is_open : open_sets) {
+    const std::vector<Index> parents = search_tree(is_open, /*is_switched_closed=*/false).parents;
+    for (Index vertex = 0; vertex < parents.size(); ++vertex) {
+      if (parents[vertex] == kUnreached) is_energized[vertex] = false;
+    }
+  }
+  return is_energized;
 }
 
 SwitchingGraph::Regions SwitchingGraph::find_regions(const Tree& tree, const std::vector<bool>& is_changed) const {

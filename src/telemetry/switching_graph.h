@@ -14,6 +14,7 @@
 #include "cluster/switch_table.h"
 #include "telemetry/model.h"
 #include "telemetry/point_sample.h"
+#include "telemetry/points/sensor_phases.h"
 
 namespace gridse::telemetry {
 
@@ -49,8 +50,9 @@ class SwitchingGraph {
   struct Vertex {
     Id id = 0;
     grid::Component component = grid::Component::kNode;
-    std::vector<Index> edges;  // an element's are in the order of its statuses
-    std::optional<int> tap;    // of a transformer
+    std::vector<Index> edges;            // an element's are in the order of its statuses
+    std::optional<int> tap;              // of a transformer
+    PhaseSet phases = PhaseSet().set();  // those that all of its terminals have
 
     [[nodiscard]] bool has_ratio() const { return tap || component == grid::Component::kGenericBranch; }
   };
@@ -81,6 +83,8 @@ class SwitchingGraph {
   void record_differences(const SwitchingGraph& first, const SwitchingGraph& second, std::int64_t time_ms);
   [[nodiscard]] std::vector<std::pair<Id, bool>> list_terminals(Index element) const;
   [[nodiscard]] Tree search_tree(const std::vector<bool>& is_switched, bool is_switched_closed) const;
+  // `tree` takes the switched elements as closed.
+  [[nodiscard]] std::vector<bool> find_energized_vertices(const Tree& tree, const std::vector<bool>& is_switched) const;
   [[nodiscard]] Regions find_regions(const Tree& tree, const std::vector<bool>& is_changed) const;
 
   std::vector<Vertex> vertices_{1};

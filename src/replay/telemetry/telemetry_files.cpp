@@ -6,34 +6,59 @@
 #include "common/file_io.h"
 #include "common/input_error.h"
 #include "telemetry/config.h"
+#include "telemetry/points/sensor_phases.h"
 
 namespace gridse::replay {
 namespace {
 
 constexpr std::string_view kTopicPrefix = "broker/cuvara/";
 
-void append_row(std::string& csv, std::string_view group, std::string_view key, Id id, std::string_view unit) {
-  fmt::format_to(std::back_inserter(csv), "{}#{},{},{},1,1,\n", group, key, id, unit);
+void append_row(std::string& csv, std::string_view group, std::string_view key, Id id, std::string_view unit,
+                std::string_view phase = "") {
+  fmt::format_to(std::back_inserter(csv), "{}#{}{},{},{},1,1,{}{}\n", group, key, phase, id, unit,
+                 phase.empty() ? "" : ",", phase);
+}
+
+// Returns a sensor's component, and the names of its phases. That of a symmetric sensor is empty.
+using SensorLookup = std::function<std::pair<grid::Component, std::vector<std::string_view>>(Id)>;
+
+SensorLookup make_sensor_lookup(const grid::Network& network) {
+  return [&network, index = grid::ElementIndex(network), phases = telemetry::SensorPhases(network)](Id id) {
+    const grid::Sensor& sensor = network.sensors[index.get_element(id).index];
+    const std::string_view letters = grid::is_asymmetric_sensor(sensor.component) ? "abc" : "";
+    std::vector<std::string_view> names;
+    for (std::size_t phase = 0; phase < grid::kPhaseCount; ++phase) {
+      if (phases.list_phases(sensor).test(phase)) names.push_back(letters.substr(phase, 1));
+    }
+    return std::pair(sensor.component, names);
+  };
 }
 
 // The generator lists a bus's current phasor directly after its voltage phasor.
 void append_phasor_rows(std::string& csv, const std::string& stream, const std::vector<Id>& ids,
-                        const grid::ElementIndex& index) {
+                        const SensorLookup& find_sensor) {
   for (int pmu_id = 0; const Id id : ids) {
-    const bool is_voltage = index.get_element(id).component == grid::Component::kSymVoltageSensor;
+    const auto [component, phases] = find_sensor(id);
+    const bool is_voltage = grid::get_quantity(component) == grid::Quantity::kVoltage;
     if (is_voltage) ++pmu_id;
-    append_row(csv, fmt::format("{}/{}", stream, pmu_id), is_voltage ? "V1" : "I1", id, is_voltage ? "V_LN" : "A");
+    for (const std::string_view phase : phases) {
+      append_row(csv, fmt::format("{}/{}", stream, pmu_id),
+                 fmt::format("{}{}", is_voltage ? "V" : "I", phase.empty() ? "1" : ""), id, is_voltage ? "V_LN" : "A",
+                 phase);
+    }
   }
 }
 
 void append_meter_rows(std::string& csv, const std::string& stream, const std::vector<Id>& ids,
-                       const grid::ElementIndex& index) {
+                       const SensorLookup& find_sensor) {
   const std::string group = fmt::format("{}{}", kTopicPrefix, stream);
   for (const Id id : ids) {
+    const auto sensor = find_sensor(id);
     const auto append_value = [&](std::string_view name, std::string_view unit) {
-      append_row(csv, group, fmt::format("{}{}", name, id), id, unit);
+      for (const std::string_view phase : sensor.second)
+        append_row(csv, group, fmt::format("{}{}", name, id), id, unit, phase);
     };
-    switch (grid::get_quantity(index.get_element(id).component)) {
+    switch (grid::get_quantity(sensor.first)) {
       case grid::Quantity::kVoltage:
         append_value("u", "V");
         break;
@@ -66,8 +91,9 @@ void append_switch_rows(std::string& csv, const std::vector<synthetic::Switching
 
 void write_telemetry_files(const synthetic::SyntheticGrid& grid, int base_port,
                            const std::filesystem::path& output_directory) {
-  const grid::ElementIndex index(grid.network);
-  std::string csv = "address,sensor,unit,ratio,sign,accuracy\n";
+  const SensorLookup find_sensor = make_sensor_lookup(grid.network);
+  std::string csv =
+      fmt::format("address,sensor,unit,ratio,sign,accuracy{}\n", grid.network.is_three_phase ? ",phase" : "");
   std::string toml = fmt::format(
       "format_version = 1\npoints = \"{}\"\n\n[sources.broker]\nprotocol = \"mqtt\"\n"
       "address = \"127.0.0.1:{}\"\ntime = \"device\"\ncomplete_messages = true\ntopics = [\"cuvara/#\"]\n",
@@ -78,9 +104,9 @@ void write_telemetry_files(const synthetic::SyntheticGrid& grid, int base_port,
       ++stream_id;
       toml += fmt::format("\n[sources.{}]\nprotocol = \"c37.118\"\naddress = \"127.0.0.1:{}\"\nstream_id = {}\n",
                           stream, base_port + stream_id, stream_id);
-      append_phasor_rows(csv, stream, ids, index);
+      append_phasor_rows(csv, stream, ids, find_sensor);
     } else {
-      append_meter_rows(csv, stream, ids, index);
+      append_meter_rows(csv, stream, ids, find_sensor);
     }
   }
   if (base_port + stream_id > std::numeric_limits<std::uint16_t>::max()) {

@@ -15,6 +15,12 @@
 namespace gridse::telemetry {
 namespace {
 
+grid::Network load_network(const std::filesystem::path& path, bool is_three_phase) {
+  grid::Network network = grid::load_network(path);
+  network.is_three_phase |= is_three_phase;
+  return network;
+}
+
 void print_source(const SourceStatus& status) {
   fmt::print("source {}: {}", status.get_name(), status.is_connected() ? "connected" : "not connected");
   for (const auto& [name, count] : status.get_counters()) fmt::print(", {} {}", name, count);
@@ -110,8 +116,9 @@ std::size_t print_unmapped_sensors(const TelemetryModel& model) {
 
 }  // namespace
 
-void print_point_map(const std::filesystem::path& network_path, const std::filesystem::path& point_map_path) {
-  const IndexedNetwork network(grid::load_network(network_path));
+void print_point_map(const std::filesystem::path& network_path, bool is_three_phase,
+                     const std::filesystem::path& point_map_path) {
+  const IndexedNetwork network(load_network(network_path, is_three_phase));
   const std::string csv = read_file(point_map_path);
   const PointMap map = call_with_error_context(point_map_path.string(), [&] { return parse_point_map(csv, network); });
   print_map_warnings(map);
@@ -120,7 +127,7 @@ void print_point_map(const std::filesystem::path& network_path, const std::files
 
 bool run_dry_run(const DryRunOptions& options) {
   const auto shared_model = std::make_shared<TelemetryModel>(
-      load_telemetry_model(options.config_path, grid::load_network(options.network_path)));
+      load_telemetry_model(options.config_path, load_network(options.network_path, options.is_three_phase)));
   const TelemetryModel& model = *shared_model;
   print_map_warnings(model.map);
   if (std::filesystem::exists(options.draft_path)) {

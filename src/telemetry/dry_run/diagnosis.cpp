@@ -7,6 +7,7 @@
 
 #include "offline/snapshot_estimator.h"
 #include "results/residuals.h"
+#include "telemetry/points/sensor_phases.h"
 
 namespace gridse::telemetry {
 namespace {
@@ -48,15 +49,17 @@ std::optional<Hypothesis> find_hypothesis(Complex measured, Complex expected) {
 }
 
 // Corrects or removes the voltages that it diagnoses, so that they do not distort the estimate.
-std::map<Id, Diagnosis> diagnose_voltages(const grid::SensorCatalog& catalog, std::vector<grid::Reading>& readings) {
+std::map<Id, Diagnosis> diagnose_voltages(const IndexedNetwork& network, std::vector<grid::Reading>& readings) {
+  const SensorPhases phases(network.network);
   std::map<Id, Diagnosis> diagnoses;
   for (Index index = 0; index < readings.size(); ++index) {
-    const grid::Sensor& sensor = catalog.get_entries()[index].sensor;
+    const grid::Sensor& sensor = network.catalog.get_reading_entry(index).sensor;
     if (grid::get_quantity(sensor.component) != grid::Quantity::kVoltage || !readings[index].is_usable(0)) continue;
-    double& magnitude = readings[index].value[0];
+    const double rated = phases.is_between_phases(sensor, index % grid::kPhaseCount) ? sqrt3 : 1;
+    const double magnitude = readings[index].value[0] / rated;
     if (const std::optional<Hypothesis> hypothesis = find_hypothesis(magnitude, 1)) {
       diagnoses[sensor.id] = {hypothesis->cause, fmt::format("measured {:.4g} pu", magnitude)};
-      magnitude /= hypothesis->factor.real();
+      readings[index].value[0] /= hypothesis->factor.real();
     } else if (magnitude > kDeenergizedVoltagePu && std::abs(magnitude - 1) >= Hypothesis().misfit_limit) {
       diagnoses[sensor.id] = {kVoltageCause, fmt::format("measured {:.4g} pu", magnitude)};
       readings[index] = {};
@@ -95,16 +98,18 @@ std::map<Id, Diagnosis> diagnose_snapshot(const IndexedNetwork& network, const R
                                           offline::SnapshotEstimator& estimator) {
   std::vector<grid::Reading> readings =
       grid::compute_snapshot_readings(network.catalog, snapshot.updates, grid::UnlistedValues::kDrop);
-  std::map<Id, Diagnosis> diagnoses = diagnose_voltages(network.catalog, readings);
+  std::map<Id, Diagnosis> diagnoses = diagnose_voltages(network, readings);
   estimator.set_topology(snapshot.topology, network.index);
   const offline::SnapshotEstimate estimate = estimator.estimate_snapshot(readings);
-  std::map<Id, std::vector<results::RejectedMeasurement>> rejections;
   for (const offline::ZoneEstimate& zone : estimate.list_zones()) {
-    for (const results::RejectedMeasurement& value : results::convert_rejected_values(zone.plan, zone.result)) {
-      rejections[value.sensor_id].push_back(value);
+    std::map<Index, std::vector<results::RejectedMeasurement>> rejections;  // by the plan's sensor, which is one phase
+    for (auto rejected = zone.result.rejected_values.begin();
+         const results::RejectedMeasurement& value : results::convert_rejected_values(zone.plan, zone.result)) {
+      rejections[rejected++->sensor].push_back(value);
     }
+    for (const auto& [sensor, values] : rejections)
+      diagnoses.try_emplace(values[0].sensor_id, diagnose_rejection(values));
   }
-  for (const auto& [sensor_id, values] : rejections) diagnoses.try_emplace(sensor_id, diagnose_rejection(values));
   return diagnoses;
 }
 

@@ -82,9 +82,10 @@ struct Point {
   std::size_t row_number = 0;
   StatusEncoding status_encoding = StatusEncoding::kUndeclared;  // of its source
   double angle_offset = 0;
-  std::string_view unit_name;  // static storage
-  double angle_sigma = 0;      // the network's, for a current phasor
-  double relative_sigma = 0;   // if the row gives the accuracy as a share of the rated voltage
+  std::string_view unit_name;      // static storage
+  double angle_sigma = 0;          // the network's, for a current phasor
+  double relative_sigma = 0;       // if the row gives the accuracy as a share of the rated voltage
+  bool is_between_phases = false;  // a voltage of an asymmetric sensor
   bool has_network_sigma = false;
   bool is_mapped_by_name = false;
   bool is_only_polled = false;  // the row has on_change = no

@@ -66,9 +66,12 @@ std::vector<Target> list_targets(const Point& point) {
 
 using TargetPoints = boost::unordered_flat_map<Target, const Point*>;
 
-void check_sensor_complete(const Point& point, const TargetPoints& targets, grid::ViolationList& errors) {
-  const bool is_asymmetric = grid::is_asymmetric_sensor(point.component);
-  for (std::size_t phase = 0; phase < (is_asymmetric ? grid::kPhaseCount : 1); ++phase) {
+// A balanced network combines a sensor's phases, so it needs all of them.
+void check_sensor_complete(const Point& point, const TargetPoints& targets, bool is_three_phase,
+                           grid::ViolationList& errors) {
+  const bool is_asymmetric = grid::is_asymmetric_sensor(point.component) && !is_three_phase;
+  for (std::size_t phase = 0; phase < grid::kPhaseCount; ++phase) {
+    if (!is_asymmetric && phase != point.phase) continue;
     if (targets.contains({point.element_id, phase, point.is_power() ? point.get_part() : 0})) continue;
     add_error(errors, point.row_number,
               fmt::format("sensor: {} needs a row for {}{}", point.element_id,
@@ -81,7 +84,7 @@ bool can_be_added(const Point& first, const Point& second) {
   return first.is_power() && first.address && second.address && first.pseudo.has_value() == second.pseudo.has_value();
 }
 
-void check_targets(const std::vector<Point>& points, grid::ViolationList& errors) {
+void check_targets(const std::vector<Point>& points, bool is_three_phase, grid::ViolationList& errors) {
   TargetPoints targets(points.size());
   for (const Point& point : points) {
     for (const Target& target : list_targets(point)) {
@@ -95,7 +98,7 @@ void check_targets(const std::vector<Point>& points, grid::ViolationList& errors
     }
   }
   for (const Point& point : points) {
-    if (point.is_measurement()) check_sensor_complete(point, targets, errors);
+    if (point.is_measurement()) check_sensor_complete(point, targets, is_three_phase, errors);
   }
 }
 
@@ -122,7 +125,7 @@ PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, co
   }
   errors.throw_if_any();
   check_addresses(map.points, errors);
-  check_targets(map.points, errors);
+  check_targets(map.points, network.network.is_three_phase, errors);
   errors.throw_if_any();
   std::ranges::sort(map.points, {}, [](const Point& point) {
     return std::tuple(point.element_id, point.phase, point.kind, point.row_number);

@@ -23,8 +23,9 @@ struct IndexedNetwork {
 };
 
 struct PointMap {
-  // Ascending by element ID, phase and kind. No two share an address, and only powers share a target: they add up. A
-  // mapped sensor has its magnitude, or each of its mapped powers, in all of its phases.
+  // Ascending by element ID, phase and kind. No two share an address, and only powers share a target: they add up. An
+  // angle has its magnitude. In a balanced network, a sensor's mapped magnitude or power is mapped in all of its
+  // phases.
   std::vector<Point> points;
   std::vector<std::string> ignored_columns;
   std::vector<std::size_t> commented_row_numbers;  // of points whose first cell may be a name that starts with '#'

@@ -81,8 +81,9 @@ std::optional<double> find_network_sigma(const grid::Sensor& sensor, const Point
   return first.sigma ? std::optional(*first.sigma / std::numbers::sqrt2) : std::nullopt;
 }
 
-double get_rated_voltage(const grid::SensorCatalog::Entry& entry) {
-  return entry.u_rated / (grid::is_asymmetric_sensor(entry.sensor.component) ? std::numbers::sqrt3 : 1);
+double get_rated_voltage(const grid::SensorCatalog::Entry& entry, const Point& point) {
+  return entry.u_rated /
+         (grid::is_asymmetric_sensor(point.component) && !point.is_between_phases ? std::numbers::sqrt3 : 1);
 }
 
 std::shared_ptr<const std::string> find_shared_text(const std::map<Id, std::string>& texts, Id id) {
@@ -126,7 +127,7 @@ void rebind_points(const IndexedNetwork& network, PointMap& map) {
     point.angle_sigma = sensor.phases.front().component_sigma[1].value_or(point.angle_sigma);
     if (point.has_network_sigma) point.sigma = find_network_sigma(sensor, point).value_or(point.sigma);
     if (point.relative_sigma > 0)
-      point.sigma = point.relative_sigma * get_rated_voltage(network.get_sensor(point.element_id));
+      point.sigma = point.relative_sigma * get_rated_voltage(network.get_sensor(point.element_id), point);
     if (point.hold && point.hold->has_default_drift) point.hold->drift = kDefaultDriftInSigmas * point.sigma;
   }
 }
@@ -257,12 +258,17 @@ bool RowParser::read_inversion() const {
   return sign < 0;
 }
 
-std::uint8_t RowParser::read_phase() const {
-  const std::string text = normalize_keyword(get_text("phase"));
-  if (text != "a" && text != "b" && text != "c") {
+std::uint8_t RowParser::read_phase(const grid::Sensor& sensor) const {
+  constexpr auto kNames = std::to_array<std::string_view>({"a", "b", "c", "1", "2", "3", "l1", "l2", "l3"});
+  const PhaseSet phases = phases_.list_phases(sensor);
+  if (get_text("phase").empty() && phases.count() == 1) return std::countr_zero(phases.to_ulong());
+  const auto* name = std::ranges::find(kNames, normalize_keyword(get_text("phase")));
+  if (name == kNames.end()) {
     throw InputError("phase: expected a, b or c for an asymmetric sensor, got {:?}", get_text("phase"));
   }
-  return text.front() - 'a';
+  const std::uint8_t phase = (name - kNames.begin()) % grid::kPhaseCount;
+  if (!phases.test(phase)) throw InputError("phase: sensor {} has no phase {} in the network", sensor.id, *name);
+  return phase;
 }
 
 ValueSet RowParser::read_value_set(std::string_view column, bool permits_fractions) const {
@@ -332,7 +338,11 @@ void RowParser::read_measurement(const Unit& unit, Point& point) const {
   point.angle_type = entry.sensor.angle_measurement_type;
   const bool is_asymmetric = grid::is_asymmetric_sensor(point.component);
   if (is_asymmetric) {
-    point.phase = read_phase();
+    point.phase = read_phase(entry.sensor);
+    point.is_between_phases = phases_.is_between_phases(entry.sensor, point.phase);
+    if (point.is_between_phases && unit.is_line_to_neutral) {
+      throw InputError("unit: sensor {} measures between phases, so {} does not apply", point.element_id, unit.name);
+    }
   } else {
     require_empty({"phase"}, "for a symmetric sensor");
   }
@@ -367,7 +377,7 @@ void RowParser::read_sigma(const grid::SensorCatalog::Entry& entry, double unit_
                        get_text("accuracy"));
     }
     point.relative_sigma = *read_positive_number("accuracy", "%") / 100;
-    point.sigma = point.relative_sigma * get_rated_voltage(entry);
+    point.sigma = point.relative_sigma * get_rated_voltage(entry, point);
   } else if (const std::optional<double> accuracy = read_positive_number("accuracy")) {
     point.sigma = *accuracy * unit_factor;
   } else if (const std::optional<double> sigma = find_network_sigma(entry.sensor, point)) {

@@ -4,6 +4,7 @@
 
 #include "telemetry/points/csv_table.h"
 #include "telemetry/points/point_map.h"
+#include "telemetry/points/sensor_phases.h"
 #include "telemetry/points/units.h"
 
 namespace gridse::telemetry {
@@ -41,7 +42,7 @@ class RowParser {
   [[nodiscard]] bool is_unit_applicable(Id id) const;
   [[nodiscard]] Id read_element_id() const;
   [[nodiscard]] bool read_inversion() const;
-  [[nodiscard]] std::uint8_t read_phase() const;
+  [[nodiscard]] std::uint8_t read_phase(const grid::Sensor& sensor) const;
   [[nodiscard]] ValueSet read_value_set(std::string_view column, bool permits_fractions = false) const;
   [[nodiscard]] std::shared_ptr<const PointEncoding> read_encoding(const Point& point) const;
   void read_switch(const Unit& unit, Point& point) const;
@@ -52,6 +53,7 @@ class RowParser {
 
   const CsvTable& table_;
   const IndexedNetwork& network_;
+  SensorPhases phases_{network_.network};
   std::multimap<std::string_view, Id> ids_by_name_;
   const CsvRow* row_ = nullptr;
 };

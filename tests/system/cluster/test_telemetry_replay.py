@@ -101,6 +101,26 @@ def test_tshark_accepts_the_frames_and_the_dry_run_finds_mapping_errors(
     assert_frames_match(decode_bytes(gridse_binary, b"".join(frames)), tmp_path / "capture")
 
 
+def test_per_phase_network_is_fed_per_phase_and_the_dry_run_finds_swapped_phases(
+    start_cluster, run_gridse, broker, tmp_path
+):
+    telemetry_options = ("--telemetry", "--telemetry-port", broker.port)
+    run_gridse("generate", *SMALL_PRESET, "--three-phase", "--snapshots", 0, *telemetry_options, "--output", tmp_path)
+    network, config_file, points_file = (tmp_path / name for name in ("input.json", "telemetry.toml", "points.csv"))
+    cluster = start_cluster("--telemetry", config_file, network=network)
+    dry_run = ["points", "check", network, "--telemetry", config_file, "--snapshots", 1]
+    with cluster.start_replay("--three-phase", "--telemetry", config_file, "--switch-every", 2) as replayer:
+        for _ in range(3):
+            line = replayer.stdout.readline()
+            assert " hit " in line
+            assert float(re.search(r"error (\S+) pu", line)[1]) < 1e-3
+        assert "0 silent; 0 unmapped addresses; 0 sensors without a row; 0 suspect" in run_gridse(*dry_run).stdout
+        text = points_file.read_text()
+        row = re.findall(r"^(\S+#Va,(\d+),.*),a\n(\S+#Vb,.*),b$", text, re.MULTILINE)[2]
+        points_file.write_text(text.replace(f"{row[0]},a\n{row[2]},b", f"{row[0]},b\n{row[2]},a"))
+        assert re.search(f"sensor {row[1]}: the angle l.* by 120 degrees", run_gridse(*dry_run, check=False).stdout)
+
+
 def test_gateways_receive_unsolicited_udp_and_udp_commanded_over_tcp(start_cluster, config_file, broker):
     first, second = (
         f"listen = {[f'127.0.0.1:{broker.port + offset + index}' for index in (0, 1)]}" for offset in (5, 7)

@@ -111,5 +111,18 @@ TEST_F(SwitchingGraphTest, LateReportIsEvaluatedWithTheChangesThatFollowedIt) {
   EXPECT_THAT(affected.time, testing::FieldsAre(500, time_ms_));
 }
 
+TEST_F(SwitchingGraphTest, OpeningOnePoleOfASwitchAffectsTheLoadsBehindIt) {
+  network_.lines.insert(network_.lines.end(), {{15, 3, 4}, {16, 3, 4}});
+  const auto make_pole = [](grid::Conductor phase) { return grid::Wiring{{{{phase}}, {{phase}}}}; };
+  network_.wirings = grid::WiringTable({{12, make_pole(1)}, {15, make_pole(2)}, {16, make_pole(3)}});
+  graph_.emplace(IndexedNetwork(network_), map_);
+  const std::vector<Id> ids = apply_change({15, grid::Component::kLine, {false}});
+  EXPECT_THAT(ids, testing::Contains(24));
+  EXPECT_THAT(ids, testing::Not(testing::Contains(23)));
+  // Each phase still reaches the load while another line is switched.
+  graph_.emplace(IndexedNetwork(network_), map_);
+  EXPECT_THAT(apply_change({13, grid::Component::kLine, {false}}), testing::Not(testing::Contains(24)));
+}
+
 }  // namespace
 }  // namespace gridse::telemetry
