@@ -81,11 +81,11 @@ SnapshotId Committer::get_expired_snapshot_id() const {
                    pending_skips_.empty() ? 0 : pending_skips_.rbegin()->first});
 }
 
-// After an election, the append of a publication may fail only because a later snapshot's topology change went first.
-// The round outlasts its commit cutoff so that it can be appended again.
+// A finished estimate that only etcd has held up is better late than skipped. Its round lasts until the next
+// snapshot's commit cutoff, so that it can be appended again after an election.
 std::int64_t Committer::get_expiry_time_ms(SnapshotId snapshot_id) const {
-  const Cutoffs& cutoffs = context_.cluster.cutoffs;
-  return snapshot_id + (snapshot_id == appended_publication_id_ ? cutoffs.get_deadline() : cutoffs.commit).count();
+  const Duration extension = snapshot_id == appended_publication_id_ ? context_.cluster.period : Duration(0);
+  return snapshot_id + (context_.cluster.cutoffs.commit + extension).count();
 }
 
 void Committer::advance_committer() {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "cluster/log_keys.h"
 #include "cluster/placement/placement.h"
 #include "cluster/scheduling.h"
@@ -465,7 +463,6 @@ TEST_F(FaultToleranceTest, DecidesEverySnapshotAfterAnEtcdOutage) {
   EXPECT_LT(read_commit_log().size(), 25);
 }
 
-// Known issue K20, so the check is expected to fail.
 TEST_F(FaultToleranceTest, LongElectionCostsNoSnapshot) {
   start_cluster();
   const SnapshotId snapshot_id = begin_snapshot();
@@ -475,8 +472,9 @@ TEST_F(FaultToleranceTest, LongElectionCostsNoSnapshot) {
   send_frames(snapshot_id);
   simulation.run_for(cluster.period);
   simulation.get_fault_model() = {};
-  const bool has_estimate = is_published(wait_for_outcome(snapshot_id).record);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_estimate), "has_estimate");
+  send_frames(snapshot_id + cluster.period.count());
+  expect_complete_estimate(wait_for_outcome(snapshot_id), cluster.period + kPromptWait);
+  expect_complete_estimate(wait_for_outcome(snapshot_id + cluster.period.count()), cluster.cutoffs.commit);
 }
 
 TEST_F(FaultToleranceTest, CoordinatorStopsIfEtcdLosesARecord) {
