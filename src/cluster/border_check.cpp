@@ -17,15 +17,15 @@ BorderCheck::Words encode_words(const estimation::BusEstimate& bus, std::uint64_
 
 }  // namespace
 
-BorderReport make_border_report(const grid::FeederPlan& plan, const std::unordered_set<Id>& shared_bus_ids,
+BorderReport make_border_report(const grid::PlanView& plan, const std::unordered_set<Id>& shared_bus_ids,
                                 const estimation::FeederResult& result) {
   BorderReport report;
   BorderCheck check;
   for (std::size_t zone = 0; zone < plan.zones.size(); ++zone) {
     const std::vector<estimation::BusEstimate>& estimates = result.zones[zone].buses;
-    const auto& couplings = plan.zones[zone].couplings;
+    const auto& couplings = plan.zones[zone].get().couplings;
     for (std::size_t index = 0; index < estimates.size(); ++index) {
-      const grid::PlanBus& bus = plan.zones[zone].buses[index];
+      const grid::PlanBus& bus = plan.zones[zone].get().buses[index];
       // A feeder without a finite solution is left out of the border solve, so it has no value to compare.
       if (estimates[index].reason == estimation::StatusReason::kDiverged) {
         continue;

@@ -10,12 +10,12 @@
 
 #include "cluster/schema/messages.pb.h"
 #include "estimation/result.h"
-#include "grid/plan.h"
+#include "grid/plan_view.h"
 
 namespace gridse::protocol {
 
 // `shared_bus_ids` includes every bus that another plan holds.
-BorderReport make_border_report(const grid::FeederPlan& plan, const std::unordered_set<Id>& shared_bus_ids,
+BorderReport make_border_report(const grid::PlanView& plan, const std::unordered_set<Id>& shared_bus_ids,
                                 const estimation::FeederResult& result);
 
 class BorderCheck {

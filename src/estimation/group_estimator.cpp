@@ -14,7 +14,7 @@ struct GroupPass {
 namespace {
 
 // Returns the angle references, and the ends of the closed branches that leave the buses that `plan` owns.
-std::unordered_set<Id> find_border_ids(const grid::FeederPlan& plan) {
+std::unordered_set<Id> find_border_ids(const grid::PlanView& plan) {
   std::unordered_set<Id> owned_ids;
   std::unordered_set<Id> border_ids;
   for (const grid::ZonePlan& zone : plan.zones) {
@@ -38,22 +38,20 @@ std::unordered_set<Id> find_border_ids(const grid::FeederPlan& plan) {
 }  // namespace
 
 GroupEstimator::GroupEstimator(std::shared_ptr<const grid::FeederPlan> plan, const EstimatorOptions& options)
-    : plan_(std::move(plan)),
-
-      feeders_{{FeederEstimator(plan_, options)}},
+    : feeders_{{FeederEstimator(std::move(plan), options)}},
       sensor_count_(feeders_.front().estimator.get_sensor_count()),
-      border_ids_(find_border_ids(*plan_)) {}
+      border_ids_(find_border_ids(plan_)) {}
 
 GroupEstimator::GroupEstimator(std::span<const std::shared_ptr<const GroupEstimator>> members)
-    : partitions_(std::make_shared<PartitionCache>()) {
-  grid::FeederPlan plan{members.front()->plan_->id};
-  for (const std::shared_ptr<const GroupEstimator>& member : members) {
+    : feeders_(members.front()->feeders_),
+      sensor_count_(members.front()->sensor_count_),
+      partitions_(std::make_shared<PartitionCache>()) {
+  for (const std::shared_ptr<const GroupEstimator>& member : members.subspan(1)) {
     feeders_.push_back({member->feeders_.front().estimator, sensor_count_});
-    std::ranges::copy(member->plan_->zones, std::back_inserter(plan.zones));
+    plan_.append_zones(member->plan_);
     sensor_count_ += member->sensor_count_;
   }
-  border_ids_ = find_border_ids(plan);
-  plan_ = std::make_shared<const grid::FeederPlan>(std::move(plan));
+  border_ids_ = find_border_ids(plan_);
 }
 
 std::shared_ptr<const GroupPass> GroupEstimator::estimate_zones(std::span<const grid::Reading> readings,
@@ -76,7 +74,7 @@ std::shared_ptr<const GroupPass> GroupEstimator::estimate_zones(std::span<const 
 FeederResult GroupEstimator::apply_correction(const GroupPass& pass, const Correction& correction) const {
   if (!pass.reduction) return feeders_.front().estimator.apply_correction(*pass.feeders.front(), correction);
   const std::vector<Correction> corrections = pass.reduction->expand_correction(correction);
-  FeederResult result{plan_->id};
+  FeederResult result{plan_.id};
   for (std::size_t index = 0; index < feeders_.size(); ++index) {
     FeederResult member = feeders_[index].estimator.apply_correction(*pass.feeders[index], corrections[index]);
     std::ranges::move(member.zones, std::back_inserter(result.zones));

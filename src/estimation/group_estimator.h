@@ -10,6 +10,7 @@
 #include <unordered_set>
 
 #include "estimation/feeder_estimator.h"
+#include "grid/plan_view.h"
 
 namespace gridse::estimation {
 
@@ -24,7 +25,7 @@ class GroupEstimator {
   explicit GroupEstimator(std::span<const std::shared_ptr<const GroupEstimator>> members);
 
   // These have the contracts of FeederEstimator's methods.
-  [[nodiscard]] const grid::FeederPlan& get_plan() const { return *plan_; }
+  [[nodiscard]] const grid::PlanView& get_plan() const { return plan_; }
   [[nodiscard]] std::shared_ptr<const GroupPass> estimate_zones(std::span<const grid::Reading> readings,
                                                                 const grid::Tolerances& tolerances,
                                                                 std::span<const Id> stale_zone_ids = {},
@@ -42,9 +43,8 @@ class GroupEstimator {
     std::size_t first_sensor = 0;
   };
 
-  std::shared_ptr<const grid::FeederPlan> plan_;
-
   std::vector<Feeder> feeders_;
+  grid::PlanView plan_{feeders_.front().estimator.get_plan()};
   std::size_t sensor_count_ = 0;
   std::unordered_set<Id> border_ids_;
   std::shared_ptr<PartitionCache> partitions_;

@@ -75,12 +75,13 @@ std::optional<CalibrationOutput> CalibrationComputation::run_step() {
 }
 
 void CalibrationComputation::decode_sources() {
+  plan_ = sources_.estimator->get_plan().copy_plan();
   calibration_ = merge_selected_proposals(sources_.selection.proposals);
   readings_.reserve(sources_.shards.size());
   results_.reserve(sources_.shards.size());
   for (const auto& [shard, input_bytes] : std::exchange(sources_.shards, {})) {
     if (shard.plan_digest() == sources_.job.plan().digest()) {
-      add_samples(shard, input_bytes, sources_.estimator->get_plan());
+      add_samples(shard, input_bytes, plan_);
     } else if (const auto earlier = sources_.earlier_plans.find(shard.plan_digest());
                earlier != sources_.earlier_plans.end()) {
       add_samples(shard, input_bytes, decode_group_plan(earlier->second));
@@ -98,13 +99,12 @@ void CalibrationComputation::add_samples(const Shard& shard, const std::string& 
   const auto inputs = decode_record<FeederInputs>(input_bytes);
   readings_.push_back(assemble_received_readings(inputs, plan.zones));
   results_.push_back(results::decode_feeder_result(shard.result()));
-  const grid::FeederPlan& current = sources_.estimator->get_plan();
   for (calibration::Sample& sample : calibration::split_samples(
            shard.snapshot_id(), plan, readings_.back(), results_.back(), decode_tolerances(inputs.tolerances()))) {
     const Id feeder_id = sample.zones.front().feeder_id;
     const std::span<const grid::ZonePlan> zones =
-        std::ranges::equal_range(current.zones, feeder_id, {}, &grid::ZonePlan::feeder_id);
-    if (&plan == &current ||
+        std::ranges::equal_range(plan_.zones, feeder_id, {}, &grid::ZonePlan::feeder_id);
+    if (&plan == &plan_ ||
         std::ranges::equal(calibration::remove_calibration({feeder_id, {zones.begin(), zones.end()}}).zones,
                            sample.zones)) {
       sample.zones = zones;
@@ -131,7 +131,7 @@ void CalibrationComputation::calibrate_feeder(Id feeder_id, const std::vector<ca
 }
 
 void CalibrationComputation::list_selection(CalibrationReport& report) const {
-  const std::vector<Id> element_ids = list_plan_elements(sources_.estimator->get_plan());
+  const std::vector<Id> element_ids = list_plan_elements(plan_);
   for (std::size_t index = 0; const BlobReference& reference : sources_.selection.references) {
     report.add_selected_digests(reference.digest());
     if (std::ranges::includes(element_ids, list_proposal_elements(*sources_.selection.proposals[index++]))) {
@@ -142,13 +142,12 @@ void CalibrationComputation::list_selection(CalibrationReport& report) const {
 
 void CalibrationComputation::add_entry(CalibrationOutput& output) {
   const CalibrationJob& job = sources_.job;
-  const grid::FeederPlan& plan = sources_.estimator->get_plan();
   Proposals proposals;
   calibration::Calibration own;
   const auto apply_proposals = [&](std::span<const calibration::Proposal> changes) {
     calibration::Calibration merged = calibration_;
     calibration::merge_proposals(changes, merged);
-    proposals = split_calibration(merged, plan);
+    proposals = split_calibration(merged, plan_);
     own = {};
     calibration::merge_proposals(proposals, own);
   };
@@ -164,7 +163,7 @@ void CalibrationComputation::add_entry(CalibrationOutput& output) {
     apply_proposals({&withdrawal, 1});
   }
 
-  CalibrationIndex::Entry& entry = *output.report.mutable_entry() = make_entry(plan);
+  CalibrationIndex::Entry& entry = *output.report.mutable_entry() = make_entry(plan_);
   const auto add_blob = [&](std::string content) {
     return output.blobs.emplace_back(make_blob(std::move(content), kPermanentSnapshotId, sources_.stores)).reference();
   };

@@ -48,6 +48,8 @@ class CalibrationComputation {
   void add_entry(CalibrationOutput& output);
 
   CalibrationSources sources_;
+  // That of sources_.estimator.
+  grid::FeederPlan plan_;
   // The merged sources_.selection.
   calibration::Calibration calibration_;
   // The samples point into these two.

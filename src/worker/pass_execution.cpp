@@ -35,7 +35,7 @@ struct UpwardResult {
 UpwardResult run_upward_pass(const estimation::GroupEstimator& estimator, const FeederInputs& inputs,
                              const std::vector<std::string>& stores, std::span<const Id> stale_zone_ids,
                              const estimation::ZoneCallback& before_zone) {
-  const grid::FeederPlan& plan = estimator.get_plan();
+  const grid::PlanView& plan = estimator.get_plan();
   const std::vector<grid::Reading> readings = assemble_readings(inputs, plan.zones);
   auto pass = estimator.estimate_zones(readings, decode_tolerances(inputs.tolerances()), stale_zone_ids, before_zone);
   if (!pass) {

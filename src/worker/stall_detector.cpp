@@ -18,7 +18,7 @@ std::shared_ptr<StallDetector::CurrentZone> StallDetector::track_task() {
   return current_zone;
 }
 
-std::vector<Id> StallDetector::list_stalled_zones(const grid::FeederPlan& plan, bool is_urgent) const {
+std::vector<Id> StallDetector::list_stalled_zones(const grid::PlanView& plan, bool is_urgent) const {
   std::vector<Id> zone_ids;
   for (const Id zone_id : is_urgent ? slow_zone_ids_ : stalled_zone_ids_) {
     if (std::ranges::count(plan.zones, zone_id, &grid::ZonePlan::id) > 0) {

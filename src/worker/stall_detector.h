@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "cluster/scheduling.h"
-#include "grid/plan.h"
+#include "grid/plan_view.h"
 
 namespace gridse::protocol {
 
@@ -24,7 +24,7 @@ class StallDetector {
   // The task is sampled until it releases the result.
   std::shared_ptr<CurrentZone> track_task();
   // In ascending order. If `is_urgent`, there is no time to confirm a stall, so a much shorter one counts.
-  [[nodiscard]] std::vector<Id> list_stalled_zones(const grid::FeederPlan& plan, bool is_urgent) const;
+  [[nodiscard]] std::vector<Id> list_stalled_zones(const grid::PlanView& plan, bool is_urgent) const;
 
  private:
   struct TrackedTask {

@@ -5,7 +5,7 @@
 namespace gridse::protocol {
 namespace {
 
-std::set<Id> list_feeder_ids(const grid::FeederPlan& plan) {
+std::set<Id> list_feeder_ids(const grid::PlanView& plan) {
   std::set<Id> ids;
   std::ranges::transform(plan.zones, std::inserter(ids, ids.end()), &grid::ZonePlan::feeder_id);
   return ids;
@@ -21,7 +21,7 @@ struct BranchIds {
   std::set<Id> tie_ids;
 };
 
-BranchIds classify_branches(const grid::FeederPlan& plan) {
+BranchIds classify_branches(const grid::PlanView& plan) {
   std::unordered_set<Id> node_ids;
   for (const grid::ZonePlan& zone : plan.zones) {
     std::ranges::transform(zone.get_owned_nodes(), std::inserter(node_ids, node_ids.end()), &grid::PlanNode::id);
@@ -49,7 +49,7 @@ bool remove_entries(CalibrationIndex& index, const auto& is_removed) {
 
 }  // namespace
 
-CalibrationIndex::Entry make_entry(const grid::FeederPlan& plan) {
+CalibrationIndex::Entry make_entry(const grid::PlanView& plan) {
   const std::set<Id> tie_ids = classify_branches(plan).tie_ids;
   const std::set<Id> feeder_ids = list_feeder_ids(plan);
   CalibrationIndex::Entry entry;
@@ -88,7 +88,7 @@ std::uint64_t count_findings(const CalibrationIndex& index) {
   return count;
 }
 
-std::vector<int> list_nearby_entries(const CalibrationIndex& index, const grid::FeederPlan& plan) {
+std::vector<int> list_nearby_entries(const CalibrationIndex& index, const grid::PlanView& plan) {
   const std::set<Id> feeder_ids = list_feeder_ids(plan);
   const std::set<Id> inner_ids = classify_branches(plan).inner_ids;
   std::vector<int> indices;

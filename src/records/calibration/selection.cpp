@@ -46,7 +46,7 @@ bool remove_listed_ids(const Proposals& proposals, std::vector<Id>& ids) {
 
 }  // namespace
 
-std::map<Id, std::vector<Id>> list_feeder_elements(const grid::FeederPlan& plan) {
+std::map<Id, std::vector<Id>> list_feeder_elements(const grid::PlanView& plan) {
   std::map<Id, std::vector<Id>> ids;
   for (const grid::ZonePlan& zone : plan.zones) {
     append_zone_elements(zone, ids[zone.feeder_id]);
@@ -55,7 +55,7 @@ std::map<Id, std::vector<Id>> list_feeder_elements(const grid::FeederPlan& plan)
   return ids;
 }
 
-std::vector<Id> list_plan_elements(const grid::FeederPlan& plan) {
+std::vector<Id> list_plan_elements(const grid::PlanView& plan) {
   std::vector<Id> ids;
   for (const grid::ZonePlan& zone : plan.zones) {
     append_zone_elements(zone, ids);
@@ -73,7 +73,7 @@ std::vector<Id> list_proposal_elements(const Proposals& proposals) {
   return ids;
 }
 
-ProposalSelector::ProposalSelector(std::shared_ptr<const CalibrationIndex> index, const grid::FeederPlan& plan)
+ProposalSelector::ProposalSelector(std::shared_ptr<const CalibrationIndex> index, const grid::PlanView& plan)
     : index_(std::move(index)),
       element_ids_(list_plan_elements(plan)),
       candidates_(list_nearby_entries(*index_, plan)) {}
@@ -108,7 +108,7 @@ std::optional<ProposalSelection> ProposalSelector::select_proposals(const Select
   return selection;
 }
 
-ProposalSelection select_proposals(const CalibrationIndex& index, const grid::FeederPlan& plan,
+ProposalSelection select_proposals(const CalibrationIndex& index, const grid::PlanView& plan,
                                    const SelectedProposals& proposals) {
   ProposalSelector selector({std::shared_ptr<void>(), &index}, plan);
   while (true) {

@@ -11,8 +11,8 @@ namespace gridse::protocol {
 
 // Returns, by feeder ID, the ascending IDs of the elements whose entries calibration::apply_calibration can use,
 // energized or not. Under one topology version, no two feeders have an element in common.
-std::map<Id, std::vector<Id>> list_feeder_elements(const grid::FeederPlan& plan);
-std::vector<Id> list_plan_elements(const grid::FeederPlan& plan);
+std::map<Id, std::vector<Id>> list_feeder_elements(const grid::PlanView& plan);
+std::vector<Id> list_plan_elements(const grid::PlanView& plan);
 // Ascending.
 std::vector<Id> list_proposal_elements(const Proposals& proposals);
 
@@ -28,7 +28,7 @@ struct ProposalSelection {
 // the entries of the plan's feeders and of their neighbors. They suffice if they are current and list every element.
 class ProposalSelector {
  public:
-  ProposalSelector(std::shared_ptr<const CalibrationIndex> index, const grid::FeederPlan& plan);
+  ProposalSelector(std::shared_ptr<const CalibrationIndex> index, const grid::PlanView& plan);
 
   [[nodiscard]] std::vector<const BlobReference*> list_candidates() const;
   [[nodiscard]] const std::vector<int>& get_candidate_indices() const { return candidates_; }
@@ -43,7 +43,7 @@ class ProposalSelector {
 };
 
 // Runs a ProposalSelector. `proposals` has those of every entry.
-ProposalSelection select_proposals(const CalibrationIndex& index, const grid::FeederPlan& plan,
+ProposalSelection select_proposals(const CalibrationIndex& index, const grid::PlanView& plan,
                                    const SelectedProposals& proposals);
 
 // Returns the part of `merged` that concerns `element_ids`, which are ascending.

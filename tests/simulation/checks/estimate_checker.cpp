@@ -296,7 +296,7 @@ grid::NetworkPlan EstimateChecker::group_substations(const grid::NetworkPlan& pl
   grid::NetworkPlan grouped;
   for (const auto& [substation_id, estimators] : members) {
     const estimation::GroupEstimator group(estimators);
-    const auto group_plan = std::make_shared<grid::FeederPlan>(group.get_plan());
+    const auto group_plan = std::make_shared<grid::FeederPlan>(group.get_plan().copy_plan());
     grouped.feeders.push_back({group_plan->id, grid::FeederKind::kSubstation, substation_id, group_plan,
                                std::make_shared<std::vector<Index>>(sensor_indices[substation_id])});
   }
