@@ -126,11 +126,13 @@ void AreaRound::update_expectations() {
       admitted_feeders_.push_back(&feeder);
     }
   }
-  request_factors([this](const FeederLayout& feeder) {
+  const auto needs_request = [this](const FeederLayout& feeder) {
     return feeder.streams().empty() || std::ranges::any_of(feeder.streams(), [this](Index stream) {
              return inputs_.silent_streams.contains(stream);
            });
-  });
+  };
+  // The slices of the frames that have just been announced are still in flight.
+  request_factors(needs_request, /*names_sources=*/false);
 }
 
 void AreaRound::send_due_requests() {
@@ -192,7 +194,7 @@ bool AreaRound::needs_factor_request(const FeederLayout& feeder) const {
          (factor->workers.size() == 1 && !attempts_.empty() && attempts_.back().is_overdue(feeder.feeder_id()));
 }
 
-void AreaRound::request_factors(const FeederPredicate& is_selected) {
+void AreaRound::request_factors(const FeederPredicate& is_selected, bool names_sources) {
   std::map<std::string, Envelope> messages;
   for (const FeederLayout* feeder : admitted_feeders_) {
     if (!is_selected(*feeder) || !needs_factor_request(*feeder)) {
@@ -205,7 +207,7 @@ void AreaRound::request_factors(const FeederPredicate& is_selected) {
           (is_speculating_ && !inputs_.slots.has_frame(stream))) {
         entry.add_optional_streams(stream);
       }
-      for (const std::string& gateway : inputs_.slots.get_gateways(stream)) {
+      for (const std::string& gateway : names_sources ? inputs_.slots.get_gateways(stream) : std::set<std::string>()) {
         FactorRequest::FrameSource& source = *entry.add_sources();
         source.set_stream(stream);
         source.set_gateway(gateway);

@@ -44,7 +44,8 @@ class AreaRound final : public RangeRound {
   void query_registries();
   [[nodiscard]] std::set<Index> find_areas_with_absent_frames() const;
   [[nodiscard]] bool needs_factor_request(const FeederLayout& feeder) const;
-  void request_factors(const FeederPredicate& is_selected);
+  // With `names_sources`, a worker asks the gateways for the slices that it lacks.
+  void request_factors(const FeederPredicate& is_selected, bool names_sources = true);
   [[nodiscard]] bool is_settled(const FeederLayout& feeder) const;
   bool are_all_feeders_settled();
   bool check_next_attempt_due();

@@ -46,6 +46,12 @@ void FeederTask::add_correction(const std::string& parent, const Digest& solve_d
 }
 
 void FeederTask::advance_task() {
+  const Callback on_computed = [this] {
+    if (--queue_.computing_shard_count == 0) {
+      context_.shard_writes.flush_items();
+      context_.shard_copies.flush_items();
+    }
+  };
   const Callback on_shard = [this] {
     check_invariant(queue_.pending_shard_count > 0, "feeder {} finished a shard that was not pending",
                     feeder_.feeder_id());
@@ -58,8 +64,10 @@ void FeederTask::advance_task() {
       ++entry;
     } else {
       const auto& [parent, solve_digest] = entry->first;
-      queue_.pending_shard_count +=
-          pass->apply_correction(parent, solve_digest, entry->second.correction(), gateways_, on_shard) ? 1 : 0;
+      if (pass->apply_correction(parent, solve_digest, entry->second.correction(), gateways_, on_computed, on_shard)) {
+        ++queue_.pending_shard_count;
+        ++queue_.computing_shard_count;
+      }
       entry = pending_corrections_.erase(entry);
     }
   }
@@ -89,7 +97,8 @@ void FeederTask::enqueue_pass_if_due() {
   if (is_due && have_inputs_changed_ && !is_pass_pending_ &&
       stalled_zone_ids_.size() < estimator_->get_plan().zones.size() && check_pass_needed()) {
     is_pass_pending_ = true;
-    queue_.waiting_tasks.emplace(std::pair(get_priority(), context_.environment.generate_random_number()), this);
+    const std::uint64_t rank = queue_.is_overloaded ? context_.environment.generate_random_number() : ~feeder_.cost();
+    queue_.waiting_tasks.emplace(std::pair(get_priority(), rank), this);
     queue_.trigger.schedule_run();
   }
   if (is_pass_pending_ && have_inputs_changed_ && !is_backup_) {

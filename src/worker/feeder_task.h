@@ -24,13 +24,17 @@ struct PassQueue {
   // Runs the worker's scheduler.
   Trigger& trigger;
   Standby standby;
-  // The random number lets an overloaded worker serve other feeders in each snapshot.
+  // The longest pass starts first, so that all threads finish together. An overloaded worker draws a random order
+  // instead, so that it serves other feeders in each snapshot.
+  bool is_overloaded = false;
   std::multimap<std::pair<TaskPriority, std::uint64_t>, FeederTask*> waiting_tasks;
   std::size_t running_count = 0;
   // They have started a pass or are backups, so no batch of reports waits for them.
   std::set<const FeederTask*> unawaited_tasks;
   // Shards that are being computed or written. The commit waits for them, so no pass starts meanwhile.
   std::size_t pending_shard_count = 0;
+  // Those of them that are being computed.
+  std::size_t computing_shard_count = 0;
 };
 
 class FeederTask {

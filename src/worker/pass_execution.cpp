@@ -135,7 +135,7 @@ void PassExecution::report_factor(Index area, Index area_count) {
 
 bool PassExecution::apply_correction(const std::string& parent, const Digest& solve_digest,
                                      const std::string& correction, const std::set<std::string>& gateways,
-                                     Callback on_shard) {
+                                     Callback on_computed, Callback on_shard) {
   check_invariant(has_factor(), "feeder {} corrects a pass without a factor", estimator_->get_plan().id);
   const auto [entry, is_new] = shards_.try_emplace(solve_digest);
   entry->second.waiting_parents[parent] = context_.keepalives.acquire_token(parent);
@@ -151,13 +151,16 @@ bool PassExecution::apply_correction(const std::string& parent, const Digest& so
         const auto result = estimator->apply_correction(*feeder_pass, estimation::decode_correction(correction));
         return encode_shard(*estimator, result, plan_digest, solve_digest, inputs);
       },
-      [this, gateways, on_shard = std::move(on_shard)](std::pair<Blob, ShardReport> shard) {
+      [this, gateways, on_computed = std::move(on_computed),
+       on_shard = std::move(on_shard)](std::pair<Blob, ShardReport> shard) {
         const Callback on_durable = scope_.guard_callback([this, on_shard, report = std::move(shard.second)] {
           shards_.at(report.solve_digest()).report = report;
           report_shard(report.solve_digest());
           on_shard();
         });
-        context_.shard_writes.add_item({std::move(shard.first), on_durable, gateways});
+        context_.shard_copies.add_item({shard.first.content(), gateways});
+        context_.shard_writes.add_item({std::move(shard.first), on_durable});
+        on_computed();
       });
   return true;
 }

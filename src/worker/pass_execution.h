@@ -23,10 +23,10 @@ class PassExecution {
   void store_inputs();
   // Requires has_factor().
   void report_factor(Index area, Index area_count);
-  // Writes the shard, copies it to `gateways`, reports it to `parent`, and then calls `on_shard`. For a repeated
-  // correction it only repeats the report, and returns false.
+  // Computes the shard, calls `on_computed`, writes it, copies it to `gateways`, reports it to `parent`, and then calls
+  // `on_shard`. For a repeated correction it only repeats the report, and returns false.
   bool apply_correction(const std::string& parent, const Digest& solve_digest, const std::string& correction,
-                        const std::set<std::string>& gateways, Callback on_shard);
+                        const std::set<std::string>& gateways, Callback on_computed, Callback on_shard);
 
   [[nodiscard]] bool has_factor() const { return feeder_pass_ != nullptr; }
   // Whether the feeder is too densely meshed.

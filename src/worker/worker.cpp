@@ -1,5 +1,6 @@
 #include "worker/worker.h"
 
+#include "cluster/idle_phase.h"
 #include "worker/calibration_job_runner.h"
 #include "worker/feeder_task.h"
 
@@ -24,6 +25,7 @@ class Worker final : public Role {
 
   void start() override {
     run_periodically(context_.environment, kHeartbeatInterval, [this] { send_heartbeat(); });
+    refresh_plans();
   }
 
   void handle_message(const std::string& sender, const Envelope& message) override {
@@ -70,7 +72,8 @@ class Worker final : public Role {
     SnapshotState(Worker& worker, SnapshotId snapshot_id)
         : queue{worker.pass_trigger_,
                 {worker.context_.environment, worker.context_.cluster, worker.standby_delay_, snapshot_id,
-                 [this](const Digest& plan_digest) { tasks.at(plan_digest).advance_task(); }}} {}
+                 [this](const Digest& plan_digest) { tasks.at(plan_digest).advance_task(); }},
+                worker.is_overloaded_} {}
 
     PassQueue queue;
     // The fields that all feeders share.
@@ -184,7 +187,9 @@ class Worker final : public Role {
 
   void handle_heartbeat_reply(const HeartbeatReply& reply) {
     expired_snapshot_id_ = std::max(expired_snapshot_id_, reply.expired_snapshot_id());
-    snapshots_.erase(snapshots_.begin(), snapshots_.upper_bound(expired_snapshot_id_));
+    while (!snapshots_.empty() && snapshots_.begin()->first <= expired_snapshot_id_) {
+      is_overloaded_ = !snapshots_.extract(snapshots_.begin()).mapped().queue.waiting_tasks.empty();
+    }
   }
 
   void load_assigned_plans() {
@@ -196,9 +201,15 @@ class Worker final : public Role {
     has_loaded_plans_ |= is_loaded;
   }
 
-  void send_heartbeat() {
+  // Keeps the assigned plans in the cache, and frees the others between two snapshots.
+  void refresh_plans() {
     load_assigned_plans();
     estimators_.evict_idle_entries();
+    set_idle_phase_timer(context_.environment, context_.cluster.period, kCacheIdleTimeout / 4,
+                         [this] { refresh_plans(); });
+  }
+
+  void send_heartbeat() {
     Envelope message;
     message.mutable_heartbeat()->set_assignment_digest(assignment_.digest());
     context_.costs.report_costs(context_.options.core_count, *message.mutable_heartbeat());
@@ -232,17 +243,13 @@ class Worker final : public Role {
   // A batch waits only while another report is expected.
   void flush_final_reports() {
     bool has_pending_pass = false;
-    bool has_pending_shard = false;
     for (const auto& [snapshot_id, snapshot] : snapshots_) {
       const std::size_t task_count = std::max<std::size_t>(snapshot.tasks.size(), assignment_.plans_size());
       has_pending_pass |= snapshot.queue.running_count > 0 || snapshot.queue.unawaited_tasks.size() < task_count;
-      has_pending_shard |= snapshot.queue.pending_shard_count > 0;
     }
     if (!has_pending_pass) {
       context_.factor_reports.flush_items();
-    }
-    if (!has_pending_shard) {
-      context_.shard_reports.flush_items();
+      context_.input_writes.flush_items();
     }
   }
 
@@ -268,6 +275,8 @@ class Worker final : public Role {
   Assignment assignment_;
   bool has_loaded_plans_ = false;
   bool has_write_progress_ = false;
+  // The last expired snapshot still had waiting passes.
+  bool is_overloaded_ = false;
   SnapshotId expired_snapshot_id_ = 0;
   std::map<SnapshotId, SnapshotState> snapshots_;
 };

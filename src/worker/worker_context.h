@@ -19,7 +19,11 @@ struct BlobWrite {
   Blob blob;
   // Not called if the write fails.
   Callback on_durable;
-  // They receive a copy of a shard, which saves their readers a request to the stores.
+};
+
+struct ShardCopy {
+  std::string content;
+  // The copy saves their readers a request to the stores.
   std::set<std::string> gateways;
 };
 
@@ -55,6 +59,7 @@ struct WorkerContext {
   Batcher<std::pair<std::string, ShardReport>> shard_reports;
   Batcher<BlobWrite> input_writes;
   Batcher<BlobWrite> shard_writes;
+  Batcher<ShardCopy> shard_copies;
 };
 
 }  // namespace gridse::protocol
