@@ -18,10 +18,10 @@ namespace gridse::cli {
 namespace {
 
 // Huge pages speed up `gridse estimate` by a tenth. Nodes go without, because each allocator arena would hold
-// megabytes. They share an arena among four cores, so that a thread reuses the pages that another has freed, and keep
+// megabytes. They share an arena among 16 cores, so that a thread reuses the pages that another has freed, and keep
 // large blocks for the next snapshot too (journal/data-path.md).
 void configure_allocator(int argument_count, char** arguments, char** /*environment*/) {
-  constexpr int kCoresPerArena = 4;
+  constexpr int kCoresPerArena = 16;
   static std::array<char, 64> options{};
   const std::string_view command = argument_count > 1 ? arguments[1] : "";
   if (command == "estimate") {

@@ -145,6 +145,11 @@ const FrameRouter::Receivers* FrameRouter::find_receivers(SnapshotId undecided_s
 }
 
 void FrameRouter::load_routes(const Receivers& receivers) {
+  const Duration time = environment_.get_monotonic_time();
+  const std::pair basis(receivers.layout_digest, view_.get_placement_revision());
+  if (basis == loaded_basis_ && time - load_time_ < kCacheIdleTimeout / 4) {
+    return;
+  }
   const auto is_own_stream = [this](Index stream) {
     return directory_->stream_areas(static_cast<int>(stream)) == area_;
   };
@@ -158,6 +163,10 @@ void FrameRouter::load_routes(const Receivers& receivers) {
     }
   }
   is_ready_ |= are_all_loaded;
+  if (are_all_loaded) {
+    loaded_basis_ = basis;
+    load_time_ = time;
+  }
   routes_.evict_idle_entries();
 }
 

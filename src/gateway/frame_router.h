@@ -107,6 +107,9 @@ class FrameRouter {
   std::map<std::pair<SnapshotId, Index>, FrameState> frames_;
   std::size_t byte_count_ = 0;
   bool is_ready_ = false;
+  // The layout and placement revision whose routes were all in the cache at the monotonic `load_time_`.
+  std::pair<Digest, std::int64_t> loaded_basis_;
+  Duration load_time_{0};
 };
 
 }  // namespace gridse::protocol

@@ -101,14 +101,15 @@ Future<TopologyVersion> find_last_restored_version(Environment& environment, Top
 
 }  // namespace
 
-void LogFollower::start_polling(Duration poll_interval) {
+void LogFollower::start_polling(Duration poll_interval, Duration period) {
   run_periodically(environment_, kPollsPerBarrier * poll_interval, [this] {
     if (recent_.empty() || !waiters_.empty()) {
       read_heads();
     }
   });
-  run_periodically(environment_, poll_interval, [this] {
-    if (!waiters_.empty() || observed_id_ > get_followed_id()) {
+  run_periodically(environment_, poll_interval, [this, period] {
+    const Duration age(environment_.get_wall_time_ms() - get_followed_id());
+    if ((!waiters_.empty() && (age < Duration(0) || age >= period)) || observed_id_ > get_followed_id()) {
       fetch_next_commits();
     }
   });

@@ -19,7 +19,8 @@ class LogFollower {
   LogFollower(Environment& environment, BlobClient& blobs)
       : environment_(environment), log_reader_(environment, blobs) {}
 
-  void start_polling(Duration poll_interval = Duration(100));
+  // No poll runs during the `period` after the followed snapshot's time, in which no other can be decided.
+  void start_polling(Duration poll_interval = Duration(100), Duration period = Duration(0));
   void handle_message(const Envelope& message);
   // `observer` receives each record after the one that was the head at the start, in order and before any reader.
   void set_commit_observer(std::function<void(const CommitRecord&)> observer) {

@@ -9,7 +9,7 @@
 namespace gridse::protocol {
 
 void Reader::start() {
-  log.start_polling(cluster.get_etcd_poll_interval());
+  log.start_polling(cluster.get_etcd_poll_interval(), cluster.period);
 
   preload_initial_plans();
 }
