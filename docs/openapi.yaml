@@ -319,6 +319,30 @@ paths:
             application/vnd.gridse.columns: {}
         default: *problem
 
+  /v1/aggregates:
+    get:
+      operationId: getAggregates
+      summary: The statistics of the complete intervals that start in an inclusive range
+      parameters:
+        - {name: from, in: query, schema: {type: integer}}
+        - {name: to, in: query, schema: {type: integer}}
+        - *area
+        - *feeder
+        - {name: zone, in: query, explode: false, schema: *ids}
+        - {name: bus, in: query, explode: false, schema: *ids}
+        - {name: branch, in: query, explode: false, schema: *ids}
+        - {name: table, in: query, schema: {enum: [aggregates, phases, loadings]}}
+        - {name: part, in: query, schema: {type: integer}}
+        - {name: part_count, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: One table of aggregates.md
+          content:
+            application/json: {schema: {type: object}}
+            text/csv: {}
+            application/vnd.gridse.columns: {}
+        default: *problem
+
   /v1/topology/changes:
     post:
       operationId: postTopologyChange

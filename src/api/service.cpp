@@ -19,6 +19,7 @@ class RoutedService final : public Service {
     services_.access.set_tokens(tokens);
     environment.get_membership().track_nodes(services_.cluster);
     add_ingest_routes(router_, services_);
+    add_aggregate_routes(router_, services_);
     add_alarm_routes(router_, services_);
     add_backup_routes(router_, services_);
     add_calibration_routes(router_, services_);
@@ -47,6 +48,7 @@ class RoutedService final : public Service {
       services_.telemetry->start();
     }
     services_.alarm_monitor.schedule_poll();
+    services_.aggregator.schedule_poll();
     restore_frozen_readings(services_.reader, *services_.ingest);
   }
 

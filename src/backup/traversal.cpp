@@ -5,6 +5,8 @@
 #include <unordered_set>
 
 #include "cluster/log_keys.h"
+#include "records/aggregate_keys.h"
+#include "records/aggregates.pb.h"
 
 namespace gridse::backup {
 namespace {
@@ -160,6 +162,9 @@ void traverse_blobs(const Checkpoint& checkpoint, const BlobVisitor& visitor,
   for (const Checkpoint::Entry& entry : checkpoint.entries()) {
     if (entry.key() == protocol::kCalibrationKey) {
       add_record_references(protocol::CalibrationProgress::descriptor(), entry.value(), references);
+    }
+    if (entry.key().starts_with(protocol::kAggregateStatePrefix)) {
+      add_record_references(protocol::AggregateState::descriptor(), entry.value(), references);
     }
     for (const protocol::LogKeys& log : {protocol::kCommitLog, protocol::kTopologyLog}) {
       if (log.is_archive_key(entry.key())) {

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <sstream>
 
+#include "cli/aggregate_options.h"
 #include "cli/subcommand.h"
 #include "cluster/round_trip.h"
 #include "common/file_io.h"
@@ -72,6 +73,7 @@ void configure_init(CLI::App& command) {
   command.add_option("--output", options->output_directory, "A new or empty directory")->required();
   command.add_option("--retention", options->retention, "How long estimates are kept, such as 12h or 90d, or forever")
       ->required();
+  add_aggregate_options(command, options->aggregates);
   command.add_flag("--await-restore", options->should_await_restore,
                    "Create a cluster that stays empty until `gridse backup restore`");
   command.add_option("--base-port", options->layout.base_port, "The first port on each host")

@@ -1,3 +1,4 @@
+#include "cli/aggregate_options.h"
 #include "cli/subcommand.h"
 #include "common/input_error.h"
 #include "node/layout.h"
@@ -39,6 +40,7 @@ void configure_up(CLI::App& command) {
                   std::string("How long estimates are kept, such as 12h or 90d. Default: forever, or with --demo ") +
                       node::kDemoRetention)
       ->each(node::parse_retention);
+  add_aggregate_options(command, options->aggregates);
   command.add_flag("--pin-threads", options->should_pin_threads,
                    "Give each node of a new cluster its own CPU, if there are two per node");
   command

@@ -103,7 +103,7 @@ SnapshotId compute_retention_midpoint(const CommitRecord& record) {
 }
 
 void advance_expiry(const ClusterDescription& cluster, Retention retention, const CommitRecord& previous,
-                    CommitRecord& record) {
+                    CommitRecord& record, SnapshotId expiry_limit) {
   Gaps gaps(previous.publication_gaps().begin(), previous.publication_gaps().end());
   SnapshotId first_retained_id = previous.first_retained_snapshot_id();
   if (is_published(record)) {
@@ -119,7 +119,7 @@ void advance_expiry(const ClusterDescription& cluster, Retention retention, cons
     const std::int64_t time_ms = compute_oldest_time_ms(record.last_publication().snapshot_id(), *retention, gaps);
     // Among the unscanned records, an unlisted gap of any duration may follow `time_ms`.
     if (time_ms > get_last_unscanned_id(previous)) {
-      first_retained_id = cluster.round_up_to_snapshot(std::max(first_retained_id, time_ms));
+      first_retained_id = cluster.round_up_to_snapshot(std::max(first_retained_id, std::min(time_ms, expiry_limit)));
     }
   }
   std::erase_if(gaps, [&](const PublicationGap& gap) { return gap.next_snapshot_id() <= first_retained_id; });

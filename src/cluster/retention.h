@@ -6,6 +6,7 @@
 // clocks expires anything, and the stores hold as many estimates as without it
 // (journal/bugs/retention-after-outage.md).
 
+#include <limits>
 #include <optional>
 #include <string>
 #include <vector>
@@ -38,8 +39,8 @@ void add_scanned_gaps(const CommitRecord& scanned, CommitRecord& record);
 SnapshotId compute_retention_midpoint(const CommitRecord& record);
 
 // Sets the first_retained_snapshot_id, publication_gaps and last_unscanned_snapshot_id of `record`, which follows
-// `previous`.
+// `previous`. No further estimate from `expiry_limit` on expires.
 void advance_expiry(const ClusterDescription& cluster, Retention retention, const CommitRecord& previous,
-                    CommitRecord& record);
+                    CommitRecord& record, SnapshotId expiry_limit = std::numeric_limits<SnapshotId>::max());
 
 }  // namespace gridse::protocol

@@ -31,6 +31,7 @@ class Coordinator final : public Role {
   void start() override {
     context_.store_monitor.probe_stores();
     context_.retention.record_setting();
+    context_.retention.poll_aggregates();
     run_periodically(context_.environment, kPollInterval, [this] { context_.view.refresh_view(); });
     run_periodically(context_.environment, kHeartbeatInterval, [this] { start_interval(); });
     run_periodically(context_.environment, kProbeTimeout, [this] { complete_membership_changes(context_); });

@@ -168,7 +168,7 @@ void append_commit(CoordinatorContext& context, CommitRecord record, Callback ca
     context.gap_scanner.complete_gaps(previous);
   }
   context.omissions.apply_expiry(previous);
-  advance_expiry(context.cluster, retention, previous, record);
+  advance_expiry(context.cluster, retention, previous, record, context.retention.get_expiry_limit());
   check_successor(context.cluster, context.view.get_heads(), record);
   const std::optional<TopologyEntry>& topology = context.view.get_heads().topology;
   const bool compares_topology = !topology || topology->record.effective_snapshot_id() <= record.snapshot_id();

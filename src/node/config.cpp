@@ -10,6 +10,17 @@
 namespace gridse::node {
 namespace {
 
+std::optional<protocol::Duration> parse_duration(const std::string& text) {
+  using namespace std::chrono_literals;
+  const std::map<std::string_view, protocol::Duration> units = {{"s", 1s}, {"m", 1min}, {"h", 1h}, {"d", 24h}};
+  int count = 0;
+  const char* unit = std::from_chars(text.data(), text.data() + text.size(), count).ptr;
+  return count > 0 && units.contains(unit) ? std::optional(count * units.at(unit)) : std::nullopt;
+}
+
+}  // namespace
+namespace {
+
 std::string format_url(bool uses_tls, const net::Address& address) {
   return (uses_tls ? "https://" : "http://") + net::format_address(address);
 }
@@ -60,17 +71,26 @@ std::vector<api::AccessToken> ClusterConfig::list_tokens() const {
 }
 
 std::optional<protocol::Duration> parse_retention(const std::string& text) {
-  using namespace std::chrono_literals;
-  if (text == kUnlimitedRetention) {
-    return std::nullopt;
-  }
-  const std::map<std::string_view, protocol::Duration> units = {{"s", 1s}, {"m", 1min}, {"h", 1h}, {"d", 24h}};
-  int count = 0;
-  const char* unit = std::from_chars(text.data(), text.data() + text.size(), count).ptr;
-  if (count <= 0 || !units.contains(unit)) {
+  const std::optional<protocol::Duration> duration = parse_duration(text);
+  if (!duration && text != kUnlimitedRetention) {
     throw InputError("retention is {:?}, expected forever or a positive integer followed by s, m, h or d", text);
   }
-  return count * units.at(unit);
+  return duration;
+}
+
+protocol::Duration parse_aggregate_interval(const std::string& text) {
+  const std::optional<protocol::Duration> duration = parse_duration(text);
+  if (!duration || *duration > std::chrono::days(1)) {
+    throw InputError("aggregate_interval is {:?}, expected a positive integer followed by s, m or h, up to 24h", text);
+  }
+  return *duration;
+}
+
+void ClusterConfig::apply_aggregate_options(const AggregateOptions& options) {
+  aggregate_interval = options.interval.value_or(aggregate_interval);
+  aggregate_retention = options.retention.value_or(aggregate_retention);
+  parse_aggregate_interval(aggregate_interval);
+  call_with_error_context("aggregate_retention", [&] { return parse_retention(aggregate_retention); });
 }
 
 protocol::Duration ClusterConfig::get_round_trip() const {
@@ -83,6 +103,8 @@ protocol::ClusterDescription ClusterConfig::describe_cluster() const {
       .period = period,
       .cutoffs = cutoffs.value_or(protocol::allow_for_round_trip(protocol::scale_cutoffs(period), get_round_trip())),
       .retention = parse_retention(retention),
+      .aggregate_interval = parse_aggregate_interval(aggregate_interval),
+      .aggregate_retention = parse_retention(aggregate_retention),
       .tolerated_failures = tolerated_failures,
       .round_trip = get_round_trip()};
   // A cluster on one host has only one file, which no outdated copy replaces.

@@ -66,6 +66,14 @@ struct ZoneStall {
 // Parses "forever", which gives std::nullopt, or a positive number of seconds, minutes, hours or days such as "90d".
 // Throws InputError.
 std::optional<protocol::Duration> parse_retention(const std::string& text);
+// The same for the length of an interval, which is at most a day.
+protocol::Duration parse_aggregate_interval(const std::string& text);
+
+// The options of `init` and `up`. An empty one leaves its setting as it is.
+struct AggregateOptions {
+  std::optional<std::string> interval;
+  std::optional<std::string> retention;
+};
 
 struct ClusterConfig {
   std::filesystem::path path;  // The file that the configuration was loaded from.
@@ -85,6 +93,8 @@ struct ClusterConfig {
   // The `retention` of `gridse init`. Empty if the site is of an earlier release, so that its former values are
   // unknown.
   std::string initial_retention;
+  std::string aggregate_interval = "10m";
+  std::string aggregate_retention = kUnlimitedRetention;
   Index area_size = grid::PlannerOptions().target_area_size;
   // The logs come from a backup, so the coordinators do not create them from `network_path`.
   bool should_await_restore = false;
@@ -110,6 +120,8 @@ struct ClusterConfig {
   [[nodiscard]] std::vector<api::AccessToken> list_tokens() const;
   // Returns `round_trip`, or its default, which depends on whether there are several sites.
   [[nodiscard]] protocol::Duration get_round_trip() const;
+  // Throws InputError for an invalid one.
+  void apply_aggregate_options(const AggregateOptions& options);
   [[nodiscard]] protocol::ClusterDescription describe_cluster() const;
 };
 

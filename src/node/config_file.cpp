@@ -133,6 +133,12 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
     config.retention = take_string(root, "retention");
     parse_retention(config.retention);
   }
+  if (root.contains("aggregate_interval")) {
+    config.apply_aggregate_options({.interval = take_string(root, "aggregate_interval")});
+  }
+  if (root.contains("aggregate_retention")) {
+    config.apply_aggregate_options({.retention = take_string(root, "aggregate_retention")});
+  }
   if (root.contains("initial_retention")) {
     config.initial_retention = take_string(root, "initial_retention");
     call_with_error_context("initial_retention", [&] { return parse_retention(config.initial_retention); });
@@ -230,6 +236,8 @@ void save_config(const fs::path& path, const ClusterConfig& config) {
                    {"period_ms", config.period.count()},
                    {"tolerated_failures", static_cast<std::int64_t>(config.tolerated_failures)},
                    {"retention", config.retention},
+                   {"aggregate_interval", config.aggregate_interval},
+                   {"aggregate_retention", config.aggregate_retention},
                    {"area_size", config.area_size},
                    {"network", config.network_path.string()},
                    {"data_directory", config.data_directory.string()},

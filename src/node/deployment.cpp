@@ -29,6 +29,7 @@ Deployment create_deployment(const DeploymentOptions& options) {
   ClusterConfig config = create_cluster_config(protocol::Duration(options.period_ms));
   parse_retention(options.retention);
   config.retention = config.initial_retention = options.retention;
+  config.apply_aggregate_options(options.aggregates);
   config.area_size = options.area_size.value_or(config.area_size);
   if (options.round_trip_ms) {
     config.round_trip = protocol::Duration(*options.round_trip_ms);

@@ -17,6 +17,7 @@ struct DeploymentOptions {
   std::filesystem::path output_directory;  // Must be absent or empty.
   std::int64_t period_ms = protocol::kDefaultPeriod.count();
   std::string retention = kUnlimitedRetention;
+  AggregateOptions aggregates;
   std::optional<Index> area_size;
   std::optional<std::int64_t> round_trip_ms;
   bool is_three_phase = false;  // as if the network set gridse.three_phase

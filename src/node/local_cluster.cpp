@@ -149,6 +149,7 @@ void create_cluster(const LocalClusterOptions& options, const std::string& netwo
   ClusterConfig config =
       create_cluster_config(protocol::Duration(options.period_ms.value_or(protocol::kDefaultPeriod.count())));
   config.retention = options.retention.value_or(options.demo ? kDemoRetention : kUnlimitedRetention);
+  config.apply_aggregate_options(options.aggregates);
   config.area_size = options.area_size.value_or(config.area_size);
   config.should_await_restore = options.should_await_restore;
   config.should_pin_threads = options.should_pin_threads;
@@ -254,7 +255,9 @@ bool resume_cluster(const LocalClusterOptions& options, const std::optional<std:
     install_telemetry(options, read_file(network_path), config);
   }
   config.retention = select_retention(options, config.retention);
-  if (std::exchange(config.nodes, nodes) != nodes || options.retention || options.telemetry_path ||
+  config.apply_aggregate_options(options.aggregates);
+  if (std::exchange(config.nodes, nodes) != nodes || options.retention || options.aggregates.interval ||
+ options.aggregates.retention || options.telemetry_path ||
       have_paths_changed) {
     save_config(options.directory / kConfigFileName, config);
   }

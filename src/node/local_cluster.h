@@ -29,6 +29,7 @@ struct LocalClusterOptions {
   std::optional<int> base_port;
   std::optional<std::int64_t> period_ms;
   std::optional<std::string> retention;
+  AggregateOptions aggregates;
   std::optional<std::uint32_t> area_size;
   bool is_three_phase = false;        // as if the network set gridse.three_phase
   bool should_await_restore = false;  // This and the next apply only to a new cluster.

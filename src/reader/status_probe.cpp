@@ -7,7 +7,6 @@
 #include "cluster/schema/messages.pb.h"
 
 namespace gridse::protocol {
-namespace {
 
 SnapshotRange parse_accepted_loss(const KeyValue& entry) {
   const std::string ids = entry.key.substr(std::string_view(kAcceptedLossKeyPrefix).size());
@@ -16,8 +15,6 @@ SnapshotRange parse_accepted_loss(const KeyValue& entry) {
   range.set_last_snapshot_id(std::stoll(ids.substr(ids.find('-') + 1)));
   return range;
 }
-
-}  // namespace
 
 std::optional<std::size_t> ClusterStatus::count_workers_per_feeder(const ClusterDescription& cluster) const {
   if (!placement) {

@@ -2,6 +2,7 @@
 
 // The routes of docs/openapi.yaml, one file per resource.
 
+#include "aggregates/aggregator.h"
 #include "alarms/monitor.h"
 #include "api/estimate_encoder.h"
 #include "api/metrics/outcome_recorder.h"
@@ -32,6 +33,8 @@ struct Services {
   EstimateEncoder encoder{reader, bodies};
   alarms::AlarmStore alarm_store{reader.environment};
   alarms::Monitor alarm_monitor{reader, *ingest, alarm_store, cluster.period};
+  aggregates::Aggregator aggregator{reader};
+  aggregates::BlockStore aggregate_blocks{reader};
   AccessControl access;
   std::unique_ptr<telemetry::Telemetry> telemetry;
 };
@@ -74,6 +77,7 @@ Future<protocol::TopologyRecord> submit_topology_change(Services& services,
                                                         const protocol::TopologyChangeRequest& change);
 
 void add_ingest_routes(Router& router, Services& services);
+void add_aggregate_routes(Router& router, Services& services);
 void add_alarm_routes(Router& router, Services& services);
 void add_backup_routes(Router& router, Services& services);
 void add_calibration_routes(Router& router, Services& services);

@@ -266,6 +266,7 @@ std::vector<std::string> list_warnings(const Services& services, const ClusterSt
   std::vector<std::string> warnings = list_token_warnings(status);
   std::ranges::move(list_setting_warnings(services.cluster, status), std::back_inserter(warnings));
   std::ranges::move(list_telemetry_warnings(status), std::back_inserter(warnings));
+  std::ranges::move(services.aggregator.list_warnings(), std::back_inserter(warnings));
   if (!has_publication_stopped(status)) {
     std::ranges::move(list_stalled_tasks(status), std::back_inserter(warnings));
   }

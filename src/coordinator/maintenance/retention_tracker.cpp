@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/timeouts.h"
+#include "records/aggregate_keys.h"
 #include "records/log_reader.h"
 
 namespace gridse::protocol {
@@ -70,6 +71,20 @@ void RetentionTracker::write_setting(const CommitRecord& head) {
   environment_.run_transaction({.comparisons = {{kRetentionKey, std::max<std::int64_t>(revision_, 0)}},
                                 .on_success = {PutOperation{kRetentionKey, encode_record(settings)}}},
                                [this](const std::optional<TransactionResult>& /*result*/) { record_setting(); });
+}
+
+void RetentionTracker::poll_aggregates() {
+  // Gateways save at least once per half of the retention, so expiry normally does not wait for a poll.
+  const Duration interval = std::clamp(cluster_.retention.value_or(Duration(0)) / 8, kResendDelay, kSlowPollInterval);
+  const auto apply_cursors = [this, interval](const std::optional<TransactionResult>& result) {
+    if (result) {
+      expiry_limit_ = find_saved_time(result->ranges.at(0)).value_or(std::numeric_limits<SnapshotId>::max());
+    }
+    environment_.set_timer(interval, [this] { poll_aggregates(); });
+  };
+  if (cluster_.retention) {
+    environment_.run_transaction({.on_success = {make_prefix_range(kAggregateCursorPrefix)}}, apply_cursors);
+  }
 }
 
 void RetentionTracker::apply_read(const std::vector<KeyValue>& pairs) {

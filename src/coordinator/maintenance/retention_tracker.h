@@ -24,6 +24,10 @@ class RetentionTracker {
   // The longest of this coordinator's setting and the recorded ones. It holds if get_comparison() does.
   [[nodiscard]] Retention get_retention() const;
   [[nodiscard]] Comparison get_comparison() const;
+  // Reads the cursors of the aggregates again and again, while any estimate can expire.
+  void poll_aggregates();
+  // Later estimates must not expire, because their aggregates may not be saved yet.
+  [[nodiscard]] SnapshotId get_expiry_limit() const { return expiry_limit_; }
   void fill_report(NodeReport& report) const;
 
  private:
@@ -37,6 +41,7 @@ class RetentionTracker {
   RetentionSettings settings_;
   // No key has the initial value, so that a commit with get_comparison() fails until the key exists.
   std::int64_t revision_ = -1;
+  SnapshotId expiry_limit_ = 0;
 };
 
 }  // namespace gridse::protocol

@@ -31,7 +31,7 @@ from .results import (
     decode_report,
 )
 from .subscription import Subscription
-from .transport import Transport
+from .transport import HEDGE_DELAY_S, Transport
 
 DEFAULT_PERIOD_MS = 2000
 DEFAULT_TIMEOUT_S = 10
@@ -39,9 +39,10 @@ GATEWAYS_PER_AREA = 2
 LONG_POLL_S = 5
 MODEL_WAIT_S = 120
 MODEL_HEDGE_DELAY_S = 15
-STUDY_HEDGE_DELAY_S = 2
+BULK_HEDGE_DELAY_S = 2
 
 View: TypeAlias = Literal["voltages", "flows", "sensors", "states", "inputs", "frozen"]
+AggregateTable: TypeAlias = Literal["aggregates", "phases", "loadings"]
 # A power-grid-model input dataset, the path of one, or a topology version whose model is activated again.
 Model: TypeAlias = Mapping[str, Any] | str | os.PathLike[str] | int
 
@@ -176,6 +177,27 @@ class Client:
         history = tables["history"].reset_index().astype({"snapshot_id": "int64", "topology_version": "Int64"})
         return history.set_index(pd.to_datetime(history["snapshot_id"], unit="ms", utc=True).rename("time"))
 
+    def get_aggregates(
+        self,
+        from_ms: int | None = None,
+        to_ms: int | None = None,
+        table: AggregateTable = "aggregates",
+        *,
+        part: tuple[int, int] = (0, 1),
+        **filters: int | Collection[int],
+    ) -> pd.DataFrame:
+        """Return the complete intervals that start in the inclusive range (docs/aggregates.md).
+
+        The filters are area, feeder, zone, and bus or branch. `part` is an index and a count. The result's `attrs` have
+        `interval_ms` and `complete_time_ms`.
+        """
+        parameters = {"from": from_ms, "to": to_ms, "table": table, "part": part[0], "part_count": part[1], **filters}
+        body = self._fetch_resource("/v1/aggregates", parameters, BINARY_MEDIA_TYPE, hedge_delay_s=BULK_HEDGE_DELAY_S)
+        metadata, tables = decode_report(body)
+        rows = tables[table].reset_index().astype({"start_time_ms": "int64"})
+        rows.attrs.update(metadata)
+        return rows
+
     def change_topology(
         self, update: Mapping[str, Any], *, effective_time_ms: int | None = None, request_id: str | None = None
     ) -> TopologyChange:
@@ -194,7 +216,7 @@ class Client:
             f"/v1/estimates/{snapshot_id}/studies",
             json.dumps({"update": update}, default=_convert_numpy_value).encode(),
             response_media_type=BINARY_MEDIA_TYPE,
-            hedge_delay_s=STUDY_HEDGE_DELAY_S,
+            hedge_delay_s=BULK_HEDGE_DELAY_S,
         )
         metadata, tables = decode_report(body)
         return Study.from_json(metadata | {"tables": tables})
@@ -328,7 +350,7 @@ class Client:
                 raise
             return Expired(int(snapshot), error.detail)
 
-    def _fetch_resource(self, path: str, parameters: Mapping[str, Any], media_type: str, wait_s: float = 0) -> bytes:
+    def _fetch_resource(self, path: str, parameters: Mapping[str, Any], media_type: str, wait_s: float = 0, hedge_delay_s: float = HEDGE_DELAY_S) -> bytes:
         """GET `path`. With `wait_s`, this is a long poll on two gateways."""
         query = {name: _format_parameter(value) for name, value in parameters.items() if value is not None}
         if wait_s:
@@ -340,6 +362,7 @@ class Client:
             response_media_type=media_type,
             copy_count=2 if wait_s else 1,
             wait_s=wait_s,
+            hedge_delay_s=hedge_delay_s,
             preferred_urls=self._areas.find_gateways(int(area)) if area.isdecimal() else (),
         )
 

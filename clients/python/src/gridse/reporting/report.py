@@ -1,0 +1,90 @@
+"""A self-contained HTML page with the worst buses of a time range."""
+
+import base64
+import io
+from pathlib import Path
+
+import jinja2
+import pandas as pd
+from matplotlib.axes import Axes
+from matplotlib.dates import AutoDateLocator, ConciseDateFormatter
+from matplotlib.figure import Figure
+
+from gridse.client import AggregateTable
+from gridse.errors import GridseError
+from gridse.reporting.compliance import compute_compliance, find_level_limits
+from gridse.reporting.source import AggregateSource
+from gridse.reporting.voltage_limits import VoltageLimits
+
+_LISTED_ROW_COUNT = 50
+_PLOTTED_ROW_COUNT = 5
+
+
+def _create_axes() -> Axes:
+    return Figure(figsize=(9, 2.6), layout="constrained").add_subplot()
+
+
+def _encode_plot(axes: Axes) -> str:
+    """Return a data URL."""
+    image = io.BytesIO()
+    axes.figure.savefig(image, format="png", dpi=120)  # type: ignore[union-attr]
+    return "data:image/png;base64," + base64.b64encode(image.getvalue()).decode()
+
+
+def _plot_distribution(compliance: pd.DataFrame) -> str:
+    axes = _create_axes()
+    for column, label in (("lowest_pu", "Lowest mean"), ("highest_pu", "Highest mean")):
+        axes.hist(compliance[column].dropna(), bins=80, alpha=0.6, label=label)
+    axes.set(xlabel="Voltage, pu", ylabel="Count")
+    axes.legend()
+    return _encode_plot(axes)
+
+
+def _plot_trend(rows: pd.DataFrame, interval_ms: int, limits_pu: list[float]) -> str:
+    rows = rows.set_index("start_time_ms")
+    # A missing interval is a gap.
+    rows = rows.reindex(rows.index.union(range(rows.index.min(), rows.index.max(), interval_ms)))
+    times = pd.to_datetime(rows.index, unit="ms")
+    axes = _create_axes()
+    axes.fill_between(times, rows["u_min_pu"], rows["u_max_pu"], alpha=0.3, label="Minimum to maximum")
+    axes.plot(times, rows["u_mean_pu"], linewidth=1, label="Mean")
+    for limit_pu in limits_pu:
+        axes.axhline(limit_pu, color="firebrick", linestyle="dashed", linewidth=0.8)
+    axes.xaxis.set_major_formatter(ConciseDateFormatter(AutoDateLocator()))  # type: ignore[no-untyped-call]
+    axes.set(ylabel="Voltage, pu")
+    axes.legend(loc="upper right", ncols=2)
+    return _encode_plot(axes)
+
+
+def write_report(source: AggregateSource, limits: VoltageLimits, from_ms: int, to_ms: int, path: Path) -> pd.DataFrame:
+    """Cover the intervals that start in the inclusive range, and return the result of compute_compliance."""
+    table: AggregateTable = "phases" if source.is_three_phase else "aggregates"
+    compliance = compute_compliance(source.read_parts(table, from_ms, to_ms), source.buses, limits)
+    first_time, last_time = (pd.Timestamp(time_ms, unit="ms", tz="UTC") for time_ms in (from_ms, to_ms))
+    if compliance.empty:
+        raise GridseError(f"the cluster has no aggregate from {first_time} to {last_time}")
+    bus_limits = find_level_limits(limits, source.buses["u_rated"])
+    worst = compliance.head(_LISTED_ROW_COUNT)
+    listed_rows = worst.astype(object).where(worst.notna(), None).to_dict("records")
+    for row in listed_rows[:_PLOTTED_ROW_COUNT]:
+        rows = source.client.get_aggregates(from_ms, to_ms, table, bus=row["bus_id"])
+        ranges = pd.concat(limit.reindex([row["bus_id"]]) for limit in bus_limits.values()).dropna()
+        limits_pu = [*ranges["low_pu"], *ranges["high_pu"]]
+        row["plot"] = _plot_trend(
+            rows[rows["phase"] == row["phase"]] if row["phase"] else rows, source.interval_ms, limits_pu
+        )
+    environment = jinja2.Environment(loader=jinja2.PackageLoader(__package__, "."), autoescape=True)
+    page = environment.get_template("report.html").render(
+        limits=limits,
+        range_names=list(bus_limits),
+        first_time=first_time,
+        last_time=last_time,
+        interval_hours=source.interval_ms / 3_600_000,
+        rows=listed_rows,
+        bus_count=compliance["bus_id"].nunique(),
+        violating_bus_count=compliance.loc[compliance["is_violated"], "bus_id"].nunique(),
+        unknown_bus_count=len(source.buses.index.difference(compliance["bus_id"].tolist())),
+        distribution=_plot_distribution(compliance),
+    )
+    path.write_text(page, "utf-8")
+    return compliance

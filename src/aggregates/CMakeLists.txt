@@ -1,0 +1,1 @@
+gridse_add_module(aggregates UNITY gridse_reader)

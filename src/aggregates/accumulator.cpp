@@ -1,0 +1,65 @@
+#include "aggregates/accumulator.h"
+
+#include "results/bus_values.h"
+#include "results/flows.h"
+#include "results/phase_values.h"
+
+namespace gridse::aggregates {
+
+void Accumulator::add_estimate(const protocol::Estimate& estimate) {
+  for (const protocol::FeederEstimate& feeder : estimate.feeders) {
+    for (std::size_t index = 0; const grid::ZonePlan& plan : feeder.plan->zones) {
+      const estimation::ZoneResult& result = feeder.shard->result.zones.at(index++);
+      if (result.status == estimation::ZoneStatus::kStale) continue;
+      add_voltages(plan, result);
+      add_loadings(plan, result);
+    }
+  }
+}
+
+void Accumulator::add_rows(const std::vector<Row>& rows) {
+  for (const Row& row : rows) series_[{row.element_id, row.channel}].merge(row.statistics);
+}
+
+std::vector<Row> Accumulator::list_rows(std::int64_t start_time_ms) const {
+  std::vector<Row> rows;
+  rows.reserve(series_.size());
+  for (const auto& [key, statistics] : series_) rows.push_back({key.first, key.second, start_time_ms, statistics});
+  return rows;
+}
+
+void Accumulator::add_voltages(const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
+  const auto add_voltage = [&](Id id, Channel channel, const estimation::BusEstimate& bus) {
+    if (results::has_magnitude(bus)) add_sample(id, channel, bus.u_pu, result);
+  };
+  if (!plan.couplings) {
+    for (const grid::PlanNode& node : plan.get_owned_nodes()) {
+      add_voltage(node.id, Channel::kVoltage, result.buses.at(node.bus));
+    }
+    return;
+  }
+  results::visit_node_conductors(plan.get_owned_nodes(), [&](std::span<const grid::PlanNode> conductors) {
+    const results::NodePhases node = results::collect_phases(plan, conductors, result.buses);
+    add_voltage(conductors.front().id, Channel::kVoltage, results::summarize_phases(node).bus);
+    for (auto channel = static_cast<int>(Channel::kPhaseA); const auto& phase : node.phases) {
+      if (phase) add_voltage(conductors.front().id, static_cast<Channel>(channel), *phase);
+      ++channel;
+    }
+  });
+}
+
+void Accumulator::add_loadings(const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
+  const results::ZoneFlows flows = results::compute_branch_flows(plan, result);
+  for (const results::BranchFlow& flow : flows.branches) {
+    if (flow.loading && flow.kind != grid::BranchKind::kLink) add_sample(flow.id, Channel::kLoading, *flow.loading, result);
+  }
+  for (const results::ThreeWindingFlow& flow : flows.three_winding_transformers) {
+    if (flow.loading) add_sample(flow.id, Channel::kLoading, *flow.loading, result);
+  }
+}
+
+void Accumulator::add_sample(Id element_id, Channel channel, double value, const estimation::ZoneResult& result) {
+  series_[{element_id, channel}].merge(Statistics::from_sample(value, result.suspicion.has_value()));
+}
+
+}  // namespace gridse::aggregates

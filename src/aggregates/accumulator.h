@@ -1,0 +1,28 @@
+#pragma once
+
+// The statistics of one area's published values during one interval.
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "aggregates/rows.h"
+#include "reader/estimate.h"
+
+namespace gridse::aggregates {
+
+class Accumulator {
+ public:
+  void add_estimate(const protocol::Estimate& estimate);
+  void add_rows(const std::vector<Row>& rows);
+
+  [[nodiscard]] bool is_empty() const { return series_.empty(); }
+  [[nodiscard]] std::vector<Row> list_rows(std::int64_t start_time_ms) const;
+
+ private:
+  void add_voltages(const grid::ZonePlan& plan, const estimation::ZoneResult& result);
+  void add_loadings(const grid::ZonePlan& plan, const estimation::ZoneResult& result);
+  void add_sample(Id element_id, Channel channel, double value, const estimation::ZoneResult& result);
+
+  boost::unordered_flat_map<std::pair<Id, Channel>, Statistics> series_;
+};
+
+}  // namespace gridse::aggregates

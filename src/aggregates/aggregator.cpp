@@ -1,0 +1,46 @@
+#include "aggregates/aggregator.h"
+
+#include "cluster/areas.h"
+
+namespace gridse::aggregates {
+
+void Aggregator::schedule_poll() {
+  // By the middle of a period its estimate is normally delivered.
+  const protocol::Duration period = reader_.cluster.period;
+  const protocol::Duration phase = (protocol::Duration(reader_.environment.get_wall_time_ms()) + (period / 2)) % period;
+  reader_.environment.set_timer(period - phase, [this] {
+    poll_areas();
+    schedule_poll();
+  });
+}
+
+void Aggregator::poll_areas() {
+  const std::vector<protocol::NodeDescription> gateways = reader_.cluster.get_nodes(protocol::NodeRole::kGateway);
+  const auto is_this_gateway = [&](std::size_t index) {
+    return gateways[index].name == reader_.environment.get_node_name();
+  };
+  polled_areas_.clear();
+  for (const Id area : reader_.plans.get_own_areas()) {
+    const std::vector<std::size_t> twins =
+        protocol::select_area_gateways(gateways, area, reader_.cluster.get_quorums().twin_count);
+    const std::size_t rank = std::ranges::find_if(twins, is_this_gateway) - twins.begin();
+    const auto poll_area = [&](Index polled_area) {
+      polled_areas_.push_back(polled_area);
+      get_area(polled_area).poll(rank);
+    };
+    poll_area(area);
+    for (Index former = reader_.plans.get_area_count(); area == 0 && former < get_area(0).get_area_count(); ++former) {
+      poll_area(former);
+    }
+  }
+}
+
+std::vector<std::string> Aggregator::list_warnings() const {
+  std::vector<std::string> warnings;
+  for (const Index area : polled_areas_) {
+    if (std::optional<std::string> error = areas_.at(area).find_lasting_error()) warnings.push_back(*std::move(error));
+  }
+  return warnings;
+}
+
+}  // namespace gridse::aggregates

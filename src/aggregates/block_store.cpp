@@ -1,0 +1,185 @@
+#include "aggregates/block_store.h"
+
+#include "cluster/placement/placement.h"
+#include "cluster/record_codec.h"
+
+namespace gridse::aggregates {
+namespace {
+
+using protocol::AggregateIndex;
+using protocol::AggregatePage;
+using protocol::Blob;
+using protocol::BlobContents;
+using protocol::BlobReference;
+using protocol::SnapshotId;
+
+// A bucket of 40,000 buses has up to 500 kB, and a read has kForegroundTransferTimeout.
+constexpr std::size_t kBucketsPerRead = 48;
+
+std::string_view require_content(const BlobContents& contents, std::size_t index, const BlobReference& reference) {
+  if (!contents[index]) protocol::throw_missing_blob(reference);
+  return *contents[index];
+}
+
+std::shared_ptr<AggregateIndex> make_empty_index(Index bucket_count) {
+  const auto index = std::make_shared<AggregateIndex>();
+  for (Index bucket = 0; bucket < bucket_count; ++bucket) index->add_buckets();
+  return index;
+}
+
+AggregateBlock make_block(std::int64_t first_start_ms, std::int64_t last_start_ms, const BlobReference& index) {
+  AggregateBlock block;
+  block.set_first_start_ms(first_start_ms);
+  block.set_last_start_ms(last_start_ms);
+  *block.mutable_index() = index;
+  return block;
+}
+
+std::vector<BlobReference> select_buckets(const AggregateIndex& index, const std::set<Index>& merged_buckets) {
+  std::set<int> buckets;
+  for (const Index bucket : merged_buckets) buckets.insert(static_cast<int>(bucket) % index.buckets_size());
+  std::vector<BlobReference> references;
+  for (const int bucket : buckets) {
+    if (!index.buckets(bucket).digest().empty()) references.push_back(index.buckets(bucket));
+  }
+  return references;
+}
+
+}  // namespace
+
+std::set<Index> list_part_buckets(Index part, Index part_count) {
+  std::set<Index> buckets;
+  for (Index bucket = part; bucket < kMergedBucketCount; bucket += part_count) buckets.insert(bucket);
+  return buckets;
+}
+
+Future<AggregateBlock> BlockStore::write_interval(std::function<std::vector<Row>()> list_rows,
+                                                  std::int64_t start_time_ms, SnapshotId expiry_id) {
+  const SharedIndex index = make_empty_index(kIntervalBucketCount);
+  return write_buckets(std::move(list_rows), index, expiry_id)
+      .then([this, index, expiry_id](std::monostate) { return write_record(protocol::encode_record(*index), expiry_id); })
+      .then(std::bind_front(make_block, start_time_ms, start_time_ms));
+}
+
+Future<AggregateBlock> BlockStore::merge_blocks(const Blocks& blocks, SnapshotId expiry_id) {
+  const SharedIndex index = make_empty_index(kMergedBucketCount);
+  const auto [first, last] = std::ranges::minmax(blocks, {}, &AggregateBlock::first_start_ms);
+  return merge_parts(blocks, 0, index, expiry_id)
+      .then([this, index, expiry_id](std::monostate) { return write_record(protocol::encode_record(*index), expiry_id); })
+      .then(std::bind_front(make_block, first.first_start_ms(), last.last_start_ms()));
+}
+
+// One part at a time, which bounds the memory.
+Future<std::monostate> BlockStore::merge_parts(const Blocks& blocks, Index part, const SharedIndex& index,
+                                               SnapshotId expiry_id) {
+  if (part == kIntervalBucketCount) return Future(std::monostate());
+  return read_rows(blocks, {.buckets = list_part_buckets(part, kIntervalBucketCount)})
+      .then([=, this](const SharedRows& rows) {
+        return write_buckets([rows] { return std::move(*rows); }, index, expiry_id);
+      })
+      .then([=, this](std::monostate) { return merge_parts(blocks, part + 1, index, expiry_id); });
+}
+
+Future<BlobReference> BlockStore::write_page(const AggregatePage& page) {
+  SnapshotId expiry_id = page.earlier_page().snapshot_id();
+  for (const AggregateBlock& block : page.blocks()) expiry_id = std::max(expiry_id, block.index().snapshot_id());
+  return write_record(protocol::encode_record(page), expiry_id);
+}
+
+Future<std::monostate> BlockStore::write_buckets(std::function<std::vector<Row>()> list_rows, const SharedIndex& index,
+                                                 SnapshotId expiry_id) {
+  const auto encode_buckets = [list_rows = std::move(list_rows), index, expiry_id, stores = select_random_stores()] {
+    std::vector<std::vector<Row>> buckets(index->buckets_size());
+    for (const Row& row : list_rows()) buckets[get_bucket(row.element_id, buckets.size())].push_back(row);
+    std::vector<Blob> blobs;
+    for (int bucket = 0; bucket < index->buckets_size(); ++bucket) {
+      if (buckets[bucket].empty()) continue;
+      normalize_rows(buckets[bucket]);
+      blobs.push_back(protocol::make_blob(encode_bucket(buckets[bucket]), expiry_id, stores));
+      *index->mutable_buckets(bucket) = blobs.back().reference();
+    }
+    return blobs;
+  };
+  return reader_.bulk_tasks.run_task(encode_buckets).then(std::bind_front(&BlockStore::write_blobs, this));
+}
+
+Future<BlobReference> BlockStore::write_record(std::string content, SnapshotId expiry_id) {
+  const Blob blob = protocol::make_blob(std::move(content), expiry_id, select_random_stores());
+  return write_blobs({blob}).then([reference = blob.reference()](std::monostate) { return reference; });
+}
+
+Future<std::monostate> BlockStore::write_blobs(std::vector<Blob> blobs) {
+  if (blobs.empty()) return Future(std::monostate());
+  const Future<bool> written;
+  reader_.blobs.put_blobs(std::move(blobs), protocol::kBackgroundTransferTimeout,
+                          [written](bool is_durable) { written.set_result(is_durable); });
+  return written.then([](bool is_durable) {
+    if (!is_durable) throw protocol::UnavailableError("no majority of the stores has saved the aggregates");
+    return std::monostate();
+  });
+}
+
+std::vector<std::string> BlockStore::select_random_stores() const {
+  const auto key = static_cast<std::int64_t>(reader_.environment.generate_random_number() >> 1U);
+  return protocol::select_stores(reader_.cluster.get_store_pool(), key);
+}
+
+Future<Blocks> BlockStore::list_blocks(const AggregatePage& page, const RowFilter& filter, Blocks blocks) {
+  std::ranges::copy_if(page.blocks(), std::back_inserter(blocks), [&](const AggregateBlock& block) {
+    return block.last_start_ms() >= filter.first_start_ms && block.first_start_ms() <= filter.last_start_ms &&
+           !has_expired(block.index());
+  });
+  if (!page.has_earlier_page() || has_expired(page.earlier_page()) ||
+      (!page.blocks().empty() && page.blocks(0).first_start_ms() < filter.first_start_ms)) {
+    return Future(std::move(blocks));
+  }
+  const auto decode_page = [reference = page.earlier_page()](const BlobContents& contents) {
+    return protocol::decode_record<AggregatePage>(require_content(contents, 0, reference));
+  };
+  return read_and_decode_blobs(reader_.blobs, reader_.bulk_tasks, {page.earlier_page()}, decode_page)
+      .then([this, filter, blocks](const AggregatePage& earlier) { return list_blocks(earlier, filter, blocks); });
+}
+
+Future<SharedRows> BlockStore::read_rows(const Blocks& blocks, const BlockQuery& query) {
+  if (blocks.empty()) return Future(std::make_shared<std::vector<Row>>());
+  std::vector<BlobReference> indices(blocks.size());
+  std::ranges::transform(blocks, indices.begin(), &AggregateBlock::index);
+  const auto list_buckets = [indices, buckets = query.buckets](const BlobContents& contents) {
+    const auto references = std::make_shared<std::vector<BlobReference>>();
+    for (std::size_t block = 0; block < contents.size(); ++block) {
+      const auto index = protocol::decode_record<AggregateIndex>(require_content(contents, block, indices[block]));
+      std::ranges::move(select_buckets(index, buckets), std::back_inserter(*references));
+    }
+    return References(references);
+  };
+  return read_and_decode_blobs(reader_.blobs, reader_.bulk_tasks, indices, list_buckets)
+      .then([this, query](const References& references) {
+        return read_buckets(references, 0, query, std::make_shared<std::vector<Row>>());
+      });
+}
+
+Future<SharedRows> BlockStore::read_buckets(const References& references, std::size_t offset, const BlockQuery& query,
+                                            const SharedRows& rows) {
+  if (rows->size() > query.row_limit) {
+    throw InputError("the response would have over {} rows; select a shorter range, fewer buses or a part",
+                     query.row_limit);
+  }
+  if (offset == references->size()) return Future(rows);
+  const std::span batch = std::span(*references).subspan(offset, std::min(kBucketsPerRead, references->size() - offset));
+  std::optional<protocol::ElementFilter> element_filter;
+  if (query.element_id) {
+    element_filter.emplace().add_field_numbers(protocol::AggregateBucket::kSeriesFieldNumber);
+    element_filter->set_element_id(*query.element_id);
+  }
+  const auto decode_buckets = [references, offset, query, rows](const BlobContents& contents) {
+    for (std::size_t index = 0; index < contents.size() && rows->size() <= query.row_limit; ++index) {
+      decode_bucket(require_content(contents, index, (*references)[offset + index]), query.filter, *rows);
+    }
+    return offset + contents.size();
+  };
+  return read_and_decode_blobs(reader_.blobs, reader_.bulk_tasks, {batch.begin(), batch.end()}, decode_buckets,
+                               element_filter)
+      .then([=, this](std::size_t next_offset) { return read_buckets(references, next_offset, query, rows); });
+}
+
+}  // namespace gridse::aggregates

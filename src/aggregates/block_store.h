@@ -1,0 +1,71 @@
+#pragma once
+
+// Writes and reads the blobs of blocks. A block has the rows of one area for one interval, or for many once they are
+// merged. It is divided into buckets by element, so that the years of one bus take few reads.
+
+#include "aggregates/rows.h"
+#include "reader/reader.h"
+#include "records/aggregates.pb.h"
+
+namespace gridse::aggregates {
+
+using protocol::AggregateBlock;
+using protocol::Future;
+using Blocks = std::vector<AggregateBlock>;
+// Shared, because a Future copies its value into each Future that is chained to it.
+using SharedRows = std::shared_ptr<std::vector<Row>>;
+
+inline constexpr Index kIntervalBucketCount = 16;
+inline constexpr Index kMergedBucketCount = 256;
+
+struct BlockQuery {
+  RowFilter filter;
+  // Indices among kMergedBucketCount. They contain every series that `filter` matches.
+  std::set<Index> buckets;
+  // If `filter` matches only this element, the stores return only its series.
+  std::optional<Id> element_id;
+  // A read of more rows fails with InputError.
+  std::size_t row_limit = std::numeric_limits<std::size_t>::max();
+};
+
+// Returns the buckets of one of `part_count` equal parts of the elements, which is a power of two.
+std::set<Index> list_part_buckets(Index part, Index part_count);
+
+// Each operation fails with UnavailableError if the stores do not complete it.
+class BlockStore {
+ public:
+  explicit BlockStore(protocol::Reader& reader) : reader_(reader) {}
+
+  // The blobs expire with the snapshot `expiry_id`.
+  Future<AggregateBlock> write_interval(std::function<std::vector<Row>()> list_rows, std::int64_t start_time_ms,
+                                        protocol::SnapshotId expiry_id);
+  Future<AggregateBlock> merge_blocks(const Blocks& blocks, protocol::SnapshotId expiry_id);
+  Future<protocol::BlobReference> write_page(const protocol::AggregatePage& page);
+
+  // Returns the unexpired blocks of `page` and of the earlier ones that have an interval of `filter`.
+  Future<Blocks> list_blocks(const protocol::AggregatePage& page, const RowFilter& filter, Blocks blocks = {});
+  // The rows have no order.
+  Future<SharedRows> read_rows(const Blocks& blocks, const BlockQuery& query);
+
+  [[nodiscard]] bool has_expired(const protocol::BlobReference& reference) const {
+    return reference.snapshot_id() < reader_.log.get_first_retained_id();
+  }
+
+ private:
+  using References = std::shared_ptr<const std::vector<protocol::BlobReference>>;
+  using SharedIndex = std::shared_ptr<protocol::AggregateIndex>;
+
+  Future<std::monostate> write_buckets(std::function<std::vector<Row>()> list_rows, const SharedIndex& index,
+                                       protocol::SnapshotId expiry_id);
+  Future<std::monostate> merge_parts(const Blocks& blocks, Index part, const SharedIndex& index,
+                                     protocol::SnapshotId expiry_id);
+  Future<protocol::BlobReference> write_record(std::string content, protocol::SnapshotId expiry_id);
+  Future<std::monostate> write_blobs(std::vector<protocol::Blob> blobs);
+  Future<SharedRows> read_buckets(const References& references, std::size_t offset, const BlockQuery& query,
+                                  const SharedRows& rows);
+  [[nodiscard]] std::vector<std::string> select_random_stores() const;
+
+  protocol::Reader& reader_;
+};
+
+}  // namespace gridse::aggregates

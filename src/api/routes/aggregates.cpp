@@ -1,0 +1,171 @@
+#include <bit>
+
+#include "aggregates/query.h"
+#include "api/report/selected_zone.h"
+#include "api/routes/routes.h"
+
+namespace gridse::api {
+namespace {
+
+using aggregates::Channel;
+using aggregates::kResolution;
+using aggregates::Row;
+
+constexpr std::size_t kAggregateRowLimit = 2'000'000;
+constexpr int kConcurrentAggregateLimit = 32;
+
+struct AggregateTable {
+  std::string_view name;
+  Channel first_channel;
+  Channel last_channel;
+  // The parameter that lists its elements.
+  const char* id_parameter;
+};
+
+constexpr std::array kAggregateTables = {AggregateTable{"aggregates", Channel::kVoltage, Channel::kVoltage, "bus"},
+                                         AggregateTable{"phases", Channel::kPhaseA, Channel::kPhaseC, "bus"},
+                                         AggregateTable{"loadings", Channel::kLoading, Channel::kLoading, "branch"}};
+
+using ElementIds = std::optional<std::set<Id>>;
+
+const AggregateTable& select_aggregate_table(const Request& request) {
+  const std::string name = request.find_text("table").value_or("aggregates");
+  const auto* table = std::ranges::find(kAggregateTables, name, &AggregateTable::name);
+  if (table == kAggregateTables.end()) {
+    throw InputError("table: expected one of aggregates, phases, loadings, got \"{}\"", name);
+  }
+  const char* other_parameter = table->first_channel == Channel::kLoading ? "bus" : "branch";
+  if (request.parameters.contains(other_parameter)) {
+    throw InputError("{}: the table {} takes {} instead", other_parameter, name, table->id_parameter);
+  }
+  return *table;
+}
+
+std::set<Index> select_part_buckets(const Request& request) {
+  const auto count = static_cast<Index>(request.find_integer("part_count", {1, aggregates::kMergedBucketCount}).value_or(1));
+  if (!std::has_single_bit(count)) throw InputError("part_count: expected a power of two, got {}", count);
+  return aggregates::list_part_buckets(request.find_integer("part", {0, count - 1}).value_or(0), count);
+}
+
+Future<protocol::PlanList> load_newest_plans(protocol::Reader& reader, const protocol::EstimateFilter& filter) {
+  return reader.log.read_latest_publication().then([&reader, filter](const protocol::Publication& publication) {
+    return reader.plans.load_plans(publication.layout(), filter);
+  });
+}
+
+// The filters area, feeder and zone select their elements in the newest estimate.
+Future<ElementIds> select_elements(protocol::Reader& reader, const Request& request, const AggregateTable& table) {
+  const std::set<Id> listed_ids = request.get_ids(table.id_parameter);
+  const protocol::EstimateFilter filter{
+      .feeder_ids = request.get_ids("feeder"), .zone_ids = request.get_ids("zone"), .area_ids = request.get_ids("area")};
+  if (filter.feeder_ids.empty() && filter.zone_ids.empty() && filter.area_ids.empty()) {
+    return Future(listed_ids.empty() ? ElementIds() : listed_ids);
+  }
+  const auto list_ids = [filter, listed_ids, is_loading = table.first_channel == Channel::kLoading](
+                            const protocol::PlanList& plans) {
+    std::set<Id> ids;
+    const auto add_ids = [&](const auto& elements) {
+      for (const auto& element : elements) {
+        if (listed_ids.empty() || listed_ids.contains(element.id)) ids.insert(element.id);
+      }
+    };
+    for (const protocol::SelectedPlan& selected : plans) {
+      for (const grid::ZonePlan& zone : selected.plan->zones) {
+        if (filter.matches_zone(zone)) is_loading ? add_ids(zone.branches) : add_ids(zone.get_owned_nodes());
+      }
+    }
+    return ElementIds(std::move(ids));
+  };
+  return load_newest_plans(reader, filter).then([&reader, list_ids](const protocol::PlanList& plans) {
+    return reader.bulk_tasks.run_task(std::bind_front(list_ids, plans));
+  });
+}
+
+aggregates::BlockQuery restrict_query(aggregates::BlockQuery query, const AggregateTable& table, const ElementIds& ids) {
+  if (ids) {
+    std::set<Index> buckets;
+    for (const Id id : *ids) buckets.insert(aggregates::get_bucket(id, aggregates::kMergedBucketCount));
+    std::erase_if(query.buckets, [&](Index bucket) { return !buckets.contains(bucket); });
+    query.element_id = ids->size() == 1 ? std::optional(*ids->begin()) : std::nullopt;
+  }
+  query.filter.matches_series = [table, shared_ids = std::make_shared<const ElementIds>(ids), buckets = query.buckets](
+                                    Id id, Channel channel) {
+    return channel >= table.first_channel && channel <= table.last_channel &&
+           (!*shared_ids || (*shared_ids)->contains(id)) &&
+           buckets.contains(aggregates::get_bucket(id, aggregates::kMergedBucketCount));
+  };
+  return query;
+}
+
+Table make_aggregate_table(const AggregateTable& description, std::vector<Row>& rows) {
+  aggregates::normalize_rows(rows);
+  const bool is_loading = description.first_channel == Channel::kLoading;
+  const auto get_maximum = [](const Row& row) { return static_cast<double>(row.statistics.maximum) * kResolution; };
+  TableBuilder table(std::string(description.name), rows);
+  table.add_column("start_time_ms", &Row::start_time_ms);
+  table.add_column(is_loading ? "branch_id" : "bus_id", &Row::element_id);
+  if (description.first_channel == Channel::kPhaseA) {
+    table.add_column("phase", [](const Row& row) {
+      return std::string_view("abc").substr(static_cast<int>(row.channel) - static_cast<int>(Channel::kPhaseA), 1);
+    });
+  }
+  table.add_column("sample_count", [](const Row& row) { return static_cast<Id>(row.statistics.sample_count); });
+  table.add_column("suspect_count", [](const Row& row) { return static_cast<Id>(row.statistics.suspect_count); });
+  if (is_loading) {
+    table.add_column("loading_max", get_maximum);
+    return table.take_table();
+  }
+  table.add_column("u_mean_pu", [](const Row& row) {
+    return static_cast<double>(row.statistics.sum) / row.statistics.sample_count * kResolution;
+  });
+  table.add_column("u_min_pu", [](const Row& row) { return static_cast<double>(row.statistics.minimum) * kResolution; });
+  table.add_column("u_max_pu", get_maximum);
+  return table.take_table();
+}
+
+Future<net::HttpResponse> get_aggregates(Services& services, const Request& request) {
+  const ReportFormat format = negotiate_format(request.message.headers);
+  const AggregateTable& table = select_aggregate_table(request);
+  aggregates::BlockQuery query{.buckets = select_part_buckets(request), .row_limit = kAggregateRowLimit};
+  query.filter.first_start_ms = request.find_integer("from").value_or(query.filter.first_start_ms);
+  query.filter.last_start_ms = request.find_integer("to").value_or(query.filter.last_start_ms);
+  if (query.filter.first_start_ms > query.filter.last_start_ms) {
+    throw InputError("from: expected at most the value of to, {}, got {}", query.filter.last_start_ms,
+                     query.filter.first_start_ms);
+  }
+  protocol::Reader& reader = services.reader;
+  const auto encode_result = [&reader, &table, format](const aggregates::QueryResult& result) {
+    const Json metadata = {{"interval_ms", reader.cluster.aggregate_interval.count()},
+                           {"complete_time_ms", result.complete_time_ms}};
+    return reader.bulk_tasks.run_task([&table, format, metadata, rows = result.rows] {
+      return net::share_bytes(format.encode_report({metadata, list_tables(make_aggregate_table(table, *rows))}));
+    });
+  };
+  // A bus without rows may be a mistyped one.
+  const auto check_buses = [&reader, ids = request.get_ids("bus")](const aggregates::QueryResult& result) {
+    if (ids.empty() || !result.rows->empty() || result.complete_time_ms == 0) return Future(result);
+    return load_newest_plans(reader, {.bus_ids = ids}).then([result](const protocol::PlanList&) { return result; });
+  };
+  const auto read_body = [=, &services, &reader, &table](const ElementIds& ids) {
+    const auto start_read = [=, &services, &reader, &table] {
+      return query_aggregates(reader, services.aggregate_blocks, restrict_query(query, table, ids))
+          .then(check_buses)
+          .then(encode_result);
+    };
+    return reader.bulk_reads.run_read(start_read, request.client_name);
+  };
+  return respond_with_body(select_elements(reader, request, table).then(read_body), format.media_type);
+}
+
+}  // namespace
+
+void add_aggregate_routes(Router& router, Services& services) {
+  router.add_route(
+      {"GET",
+       "/v1/aggregates",
+       AccessRole::kViewer,
+       {"from", "to", "area", "feeder", "zone", "bus", "branch", "table", "part", "part_count"},
+       limit_concurrency(kConcurrentAggregateLimit, bind_services(get_aggregates, services), /*has_reserve=*/true)});
+}
+
+}  // namespace gridse::api
