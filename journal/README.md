@@ -131,6 +131,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 
 ## Interfaces and operation
 
+- [Aggregates](aggregates.md)
 - [Studies](studies.md)
 - [The gateway's read path](read-path.md)
 - [Response formats](response-formats.md)

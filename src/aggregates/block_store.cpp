@@ -40,7 +40,7 @@ std::vector<BlobReference> select_buckets(const AggregateIndex& index, const std
   for (const Index bucket : merged_buckets) buckets.insert(static_cast<int>(bucket) % index.buckets_size());
   std::vector<BlobReference> references;
   for (const int bucket : buckets) {
-    if (!index.buckets(bucket).digest().empty()) references.push_back(index.buckets(bucket));
+    if (index.buckets(bucket).has_rows()) references.push_back(index.buckets(bucket).rows());
   }
   return references;
 }
@@ -57,7 +57,8 @@ Future<AggregateBlock> BlockStore::write_interval(std::function<std::vector<Row>
                                                   std::int64_t start_time_ms, SnapshotId expiry_id) {
   const SharedIndex index = make_empty_index(kIntervalBucketCount);
   return write_buckets(std::move(list_rows), index, expiry_id)
-      .then([this, index, expiry_id](std::monostate) { return write_record(protocol::encode_record(*index), expiry_id); })
+      .then(
+          [this, index, expiry_id](std::monostate) { return write_record(protocol::encode_record(*index), expiry_id); })
       .then(std::bind_front(make_block, start_time_ms, start_time_ms));
 }
 
@@ -65,7 +66,8 @@ Future<AggregateBlock> BlockStore::merge_blocks(const Blocks& blocks, SnapshotId
   const SharedIndex index = make_empty_index(kMergedBucketCount);
   const auto [first, last] = std::ranges::minmax(blocks, {}, &AggregateBlock::first_start_ms);
   return merge_parts(blocks, 0, index, expiry_id)
-      .then([this, index, expiry_id](std::monostate) { return write_record(protocol::encode_record(*index), expiry_id); })
+      .then(
+          [this, index, expiry_id](std::monostate) { return write_record(protocol::encode_record(*index), expiry_id); })
       .then(std::bind_front(make_block, first.first_start_ms(), last.last_start_ms()));
 }
 
@@ -96,7 +98,7 @@ Future<std::monostate> BlockStore::write_buckets(std::function<std::vector<Row>(
       if (buckets[bucket].empty()) continue;
       normalize_rows(buckets[bucket]);
       blobs.push_back(protocol::make_blob(encode_bucket(buckets[bucket]), expiry_id, stores));
-      *index->mutable_buckets(bucket) = blobs.back().reference();
+      *index->mutable_buckets(bucket)->mutable_rows() = blobs.back().reference();
     }
     return blobs;
   };
@@ -165,7 +167,8 @@ Future<SharedRows> BlockStore::read_buckets(const References& references, std::s
                      query.row_limit);
   }
   if (offset == references->size()) return Future(rows);
-  const std::span batch = std::span(*references).subspan(offset, std::min(kBucketsPerRead, references->size() - offset));
+  const std::span batch =
+      std::span(*references).subspan(offset, std::min(kBucketsPerRead, references->size() - offset));
   std::optional<protocol::ElementFilter> element_filter;
   if (query.element_id) {
     element_filter.emplace().add_field_numbers(protocol::AggregateBucket::kSeriesFieldNumber);

@@ -11,7 +11,7 @@
 
 namespace gridse::aggregates {
 
-// The numeric values are stored.
+// The numeric values are stored. That of a phase is its number.
 enum class Channel : std::uint8_t { kVoltage, kPhaseA, kPhaseB, kPhaseC, kLoading };
 
 // Values are integers in this unit, so that a sum does not depend on how its samples were divided.

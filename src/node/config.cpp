@@ -90,7 +90,7 @@ void ClusterConfig::apply_aggregate_options(const AggregateOptions& options) {
   aggregate_interval = options.interval.value_or(aggregate_interval);
   aggregate_retention = options.retention.value_or(aggregate_retention);
   parse_aggregate_interval(aggregate_interval);
-  call_with_error_context("aggregate_retention", [&] { return parse_retention(aggregate_retention); });
+  parse_retention(aggregate_retention);
 }
 
 protocol::Duration ClusterConfig::get_round_trip() const {

@@ -42,7 +42,8 @@ const AggregateTable& select_aggregate_table(const Request& request) {
 }
 
 std::set<Index> select_part_buckets(const Request& request) {
-  const auto count = static_cast<Index>(request.find_integer("part_count", {1, aggregates::kMergedBucketCount}).value_or(1));
+  const auto count =
+      static_cast<Index>(request.find_integer("part_count", {1, aggregates::kMergedBucketCount}).value_or(1));
   if (!std::has_single_bit(count)) throw InputError("part_count: expected a power of two, got {}", count);
   return aggregates::list_part_buckets(request.find_integer("part", {0, count - 1}).value_or(0), count);
 }
@@ -56,13 +57,14 @@ Future<protocol::PlanList> load_newest_plans(protocol::Reader& reader, const pro
 // The filters area, feeder and zone select their elements in the newest estimate.
 Future<ElementIds> select_elements(protocol::Reader& reader, const Request& request, const AggregateTable& table) {
   const std::set<Id> listed_ids = request.get_ids(table.id_parameter);
-  const protocol::EstimateFilter filter{
-      .feeder_ids = request.get_ids("feeder"), .zone_ids = request.get_ids("zone"), .area_ids = request.get_ids("area")};
+  const protocol::EstimateFilter filter{.feeder_ids = request.get_ids("feeder"),
+                                        .zone_ids = request.get_ids("zone"),
+                                        .area_ids = request.get_ids("area")};
   if (filter.feeder_ids.empty() && filter.zone_ids.empty() && filter.area_ids.empty()) {
     return Future(listed_ids.empty() ? ElementIds() : listed_ids);
   }
-  const auto list_ids = [filter, listed_ids, is_loading = table.first_channel == Channel::kLoading](
-                            const protocol::PlanList& plans) {
+  const auto list_ids = [filter, listed_ids,
+                         is_loading = table.first_channel == Channel::kLoading](const protocol::PlanList& plans) {
     std::set<Id> ids;
     const auto add_ids = [&](const auto& elements) {
       for (const auto& element : elements) {
@@ -81,7 +83,8 @@ Future<ElementIds> select_elements(protocol::Reader& reader, const Request& requ
   });
 }
 
-aggregates::BlockQuery restrict_query(aggregates::BlockQuery query, const AggregateTable& table, const ElementIds& ids) {
+aggregates::BlockQuery restrict_query(aggregates::BlockQuery query, const AggregateTable& table,
+                                      const ElementIds& ids) {
   if (ids) {
     std::set<Index> buckets;
     for (const Id id : *ids) buckets.insert(aggregates::get_bucket(id, aggregates::kMergedBucketCount));
@@ -105,9 +108,7 @@ Table make_aggregate_table(const AggregateTable& description, std::vector<Row>& 
   table.add_column("start_time_ms", &Row::start_time_ms);
   table.add_column(is_loading ? "branch_id" : "bus_id", &Row::element_id);
   if (description.first_channel == Channel::kPhaseA) {
-    table.add_column("phase", [](const Row& row) {
-      return std::string_view("abc").substr(static_cast<int>(row.channel) - static_cast<int>(Channel::kPhaseA), 1);
-    });
+    table.add_column("phase", [](const Row& row) { return static_cast<Id>(row.channel); });
   }
   table.add_column("sample_count", [](const Row& row) { return static_cast<Id>(row.statistics.sample_count); });
   table.add_column("suspect_count", [](const Row& row) { return static_cast<Id>(row.statistics.suspect_count); });
@@ -118,7 +119,8 @@ Table make_aggregate_table(const AggregateTable& description, std::vector<Row>& 
   table.add_column("u_mean_pu", [](const Row& row) {
     return static_cast<double>(row.statistics.sum) / row.statistics.sample_count * kResolution;
   });
-  table.add_column("u_min_pu", [](const Row& row) { return static_cast<double>(row.statistics.minimum) * kResolution; });
+  table.add_column("u_min_pu",
+                   [](const Row& row) { return static_cast<double>(row.statistics.minimum) * kResolution; });
   table.add_column("u_max_pu", get_maximum);
   return table.take_table();
 }

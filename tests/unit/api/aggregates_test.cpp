@@ -25,8 +25,13 @@ class AggregatesTest : public testing::Test, public SubstationCluster {
   void publish_and_record(int count) {
     for (int index = 0; index < count; ++index) {
       faulty_meter_ids = {get_meter_id(0, 0, 1 + static_cast<int>(random() % (kBusesPerFeeder - 1)))};
-      const SnapshotId snapshot_id = publish_snapshots(1);
-      record_estimate(snapshot_id);
+      const SnapshotId last_id = publish_snapshots(1);
+      // An activation publishes snapshots too.
+      for (SnapshotId id = recorded_id_ == 0 ? last_id : recorded_id_ + cluster.period.count(); id <= last_id;
+           id += cluster.period.count()) {
+        record_estimate(id);
+      }
+      recorded_id_ = last_id;
     }
   }
 
@@ -79,6 +84,7 @@ class AggregatesTest : public testing::Test, public SubstationCluster {
     return get_json("/v1/aggregates?" + query).at("aggregates").at("bus_id").size();
   }
 
+  SnapshotId recorded_id_ = 0;
   Expectations voltages_;
   Expectations loadings_;
 };
@@ -128,14 +134,16 @@ TEST_F(AggregatesTest, EstimatesExpireOnlyAfterTheirAggregatesAreSaved) {
   publish_and_record(20);
   const auto get_retained_time = [this] {
     const Json range = get_json("/v1/snapshots");
-    return Duration(range.at("last_snapshot_id").get<SnapshotId>() - range.at("first_retained_snapshot_id").get<SnapshotId>());
+    return Duration(range.at("last_snapshot_id").get<SnapshotId>() -
+                    range.at("first_retained_snapshot_id").get<SnapshotId>());
   };
   EXPECT_EQ(get_retained_time(), 8s);
 
   bool are_aggregates_lost = true;
   lose_messages([&](const std::string& /*receiver*/, const protocol::Envelope& message) {
     const auto& blobs = message.store().put_request().blobs();
-    return are_aggregates_lost && !blobs.empty() && blobs[0].reference().snapshot_id() % 60'000 == 0;
+    return are_aggregates_lost && !blobs.empty() &&
+           blobs[0].reference().snapshot_id() > recorded_id_ + cluster.period.count();
   });
   publish_and_record(40);
   EXPECT_GT(get_retained_time(), 60s);
@@ -188,11 +196,12 @@ TEST_F(AggregatesTest, ExpireAfterTheirOwnRetention) {
 }
 
 TEST_F(AggregatesTest, EarlierPagesAreRead) {
-  start_with_interval(1s, {0});
+  start_with_interval(50ms, {0});
   for (int block = 0; block < 135; ++block) {
     publish_and_record(1);
-    simulation.run_for(146s);
+    simulation.run_for(8s);
   }
+  wait_for_aggregates();
 
   expect_recorded_aggregates();
 }

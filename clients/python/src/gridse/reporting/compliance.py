@@ -26,7 +26,7 @@ def _summarize_part(rows: pd.DataFrame, bus_limits: dict[str, pd.DataFrame]) -> 
     mean = rows["u_mean_pu"].where(rows["u_min_pu"] > 0)
     columns = {
         "bus_id": rows["bus_id"],
-        "phase": rows["phase"].astype(str) if "phase" in rows else "",
+        "phase": rows.get("phase", 0),
         "interval_count": mean.notna(),
         "interrupted_count": mean.isna(),
         "suspect_count": (rows["suspect_count"] > 0) & mean.notna(),

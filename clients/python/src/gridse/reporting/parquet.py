@@ -18,8 +18,6 @@ def write_parquet(source: AggregateSource, table: AggregateTable, from_ms: int, 
 
     def convert_part(frame: pd.DataFrame) -> pa.Table:
         frame.insert(0, "start_time", pd.to_datetime(frame.pop("start_time_ms"), unit="ms", utc=True))
-        if "phase" in frame:
-            frame["phase"] = frame["phase"].astype("string")
         return pa.Table.from_pandas(frame.join(elements, on=id_column), preserve_index=False)
 
     parts = map(convert_part, source.read_parts(table, from_ms, to_ms))
