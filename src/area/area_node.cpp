@@ -1,7 +1,9 @@
 #include "area/area_node.h"
 
 #include "area/heartbeat_collector.h"
+#include "area/report_relay.h"
 #include "area/round_set.h"
+#include "area/store_watcher.h"
 #include "cluster/membership/membership.h"
 
 namespace gridse::protocol {
@@ -30,15 +32,22 @@ class AreaNode final : public Role {
  public:
   AreaNode(Environment& environment, const ClusterDescription& cluster)
       : context_(environment, cluster, std::bind_front(&AreaNode::handle_message, this), [this] { advance_parts(); }),
-        parents_(context_.tree.list_parents(cluster, environment.get_node_name())),
         area_children_(context_.tree.list_area_children(environment.get_node_name())) {}
 
   void start() override {
     run_periodically(context_.environment, kHeartbeatInterval, [this] { send_heartbeat(); });
+    // Workers learn from it that they have a parent.
+    run_periodically(context_.environment, kPollInterval, [this] {
+      for (const auto& [worker, time] : workers_) {
+        context_.environment.send_message(worker, context_.make_heartbeat_reply(expired_snapshot_id_));
+      }
+    });
+    store_watcher_.probe_stores();
   }
 
   void handle_message(const std::string& sender, const Envelope& message) override {
     context_.blobs.handle_message(sender, message);
+    report_relay_.handle_message(sender, message);
     switch (message.body_case()) {
       case Envelope::kProposedPublication:
         if (forward_notice(message, gateways_)) {
@@ -96,7 +105,7 @@ class AreaNode final : public Role {
     Envelope message;
     *message.mutable_heartbeat() = heartbeats_.take_summary();
     message.mutable_heartbeat()->set_probe_id(context_.clock.start_probe());
-    broadcast_message(context_.environment, parents_, message);
+    broadcast_message(context_.environment, parents_.get_recipients(), message);
     for (Subscribers* subscribers : {&gateways_, &workers_}) {
       std::erase_if(*subscribers, [this](const auto& entry) { return get_time() - entry.second > kCacheIdleTimeout; });
     }
@@ -131,6 +140,7 @@ class AreaNode final : public Role {
 
   void handle_heartbeat_reply(const std::string& parent, const HeartbeatReply& reply) {
     if (reply.probe_id() != 0) {
+      parents_.record_message(parent);
       parent_statuses_[parent] = {get_time(), reply.unready_reason()};
       if (reply.has_cluster_time_ms()) {
         context_.clock.add_reply(reply.probe_id(), parent, reply.cluster_time_ms());
@@ -198,9 +208,11 @@ class AreaNode final : public Role {
   }
 
   AreaNodeContext context_;
-  std::vector<std::string> parents_;
+  ParentLink parents_{context_.environment, context_.cluster, context_.tree, kProbedParentTimeout};
   std::vector<std::string> area_children_;
   HeartbeatCollector heartbeats_{context_.environment, context_.cluster};
+  StoreWatcher store_watcher_{context_, std::bind_front(&HeartbeatCollector::add_changed_store, &heartbeats_)};
+  ReportRelay report_relay_{context_.environment, context_.tree};
   Subscribers gateways_;
   Subscribers workers_;
   std::map<std::string, ParentStatus> parent_statuses_;

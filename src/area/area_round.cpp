@@ -79,6 +79,11 @@ bool AreaRound::adopt_topology() {
   return inputs_.layout != nullptr;
 }
 
+bool AreaRound::is_substitute() const {
+  const std::vector<std::string>& hosts = round_.host.tree.get_hosts(round_.range, round_.get_area_count());
+  return std::ranges::count(hosts, round_.host.environment.get_node_name()) == 0;
+}
+
 void AreaRound::advance_selection() {
   update_expectations();
   send_due_requests();
@@ -127,7 +132,7 @@ void AreaRound::update_expectations() {
     }
   }
   const auto needs_request = [this](const FeederLayout& feeder) {
-    return feeder.streams().empty() || std::ranges::any_of(feeder.streams(), [this](Index stream) {
+    return is_substitute() || feeder.streams().empty() || std::ranges::any_of(feeder.streams(), [this](Index stream) {
              return inputs_.silent_streams.contains(stream);
            });
   };
@@ -137,7 +142,7 @@ void AreaRound::update_expectations() {
 
 void AreaRound::send_due_requests() {
   const auto is_pass_due = [this](const FeederLayout& feeder) {
-    return has_passed_input_cutoff_ || std::ranges::all_of(feeder.streams(), [this](Index stream) {
+    return has_passed_input_cutoff_ || is_substitute() || std::ranges::all_of(feeder.streams(), [this](Index stream) {
              return inputs_.slots.has_frame(stream) || inputs_.silent_streams.contains(stream);
            });
   };

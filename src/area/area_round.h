@@ -39,6 +39,8 @@ class AreaRound final : public RangeRound {
   void add_eligible_frames(const FrameList& frames) override;
 
   std::list<AreaAttempt>& list_running_attempts() { return attempts_.empty() ? speculative_attempts_ : attempts_; }
+  // A substitute for the hosts of the area receives no frame notices, and only the factors that it requests.
+  [[nodiscard]] bool is_substitute() const;
   void update_expectations();
   void send_due_requests();
   void query_registries();

@@ -8,6 +8,8 @@
 namespace gridse::protocol {
 namespace {
 
+constexpr int kUnansweredPollLimit = 2;
+
 // Adds those of `eligible_frames` of which `offer` uses another frame.
 void add_conflicts(const RangeOffer& offer, const Fingerprints& eligible_frames, Fingerprints& conflicts) {
   const FrameList& frames = offer.shared_frames();
@@ -30,9 +32,12 @@ bool is_eligible(const RangeOffer& offer, const Fingerprints& eligible_frames) {
 void ChildLink::add_message(const std::string& sender, const RangeMessage& message) {
   HostState& state = hosts_[sender];
   state.message_time_ms = round_.host.get_time_ms();
+  if (!round_.topology.index || std::ranges::count(list_hosts(), sender) > 0) {
+    unanswered_poll_count_ = 0;
+  }
   if (message.has_report()) {
     add_report(message, state);
-  } else if (message.topology_version() == round_.topology.version) {
+  } else if (message.topology_version() == round_.topology.version || !message.result().has_certificate()) {
     add_result(sender, message.result());
   }
 }
@@ -56,12 +61,12 @@ void ChildLink::add_report(const RangeMessage& message, HostState& state) {
 }
 
 void ChildLink::add_result(const std::string& sender, const RangeResult& result) {
-  const auto entry = requests_.find(result.request_digest());
-  if (entry == requests_.end() || entry->second.answer) {
+  if (const auto entry = requests_.find(result.request_digest());
+      entry == requests_.end() ? result.has_certificate() : entry->second.answer.has_value()) {
     return;
   }
   Answer answer{result};
-  if (entry->second.request.solve_digest().empty()) {
+  if (!result.has_certificate()) {
     try {
       answer.factor = std::make_shared<estimation::BorderFactor>(estimation::decode_factor(result.factor()));
       answer.factor_digest = compute_digest(result.factor());
@@ -70,12 +75,12 @@ void ChildLink::add_result(const std::string& sender, const RangeResult& result)
       return;
     }
   }
-  entry->second.answer = std::move(answer);
+  requests_[result.request_digest()].answer = std::move(answer);
   round_.record_activity();
 }
 
 void ChildLink::clear_requests() {
-  requests_.clear();
+  std::erase_if(requests_, [](const auto& entry) { return !entry.second.answer || !entry.second.answer->factor; });
   poll_time_ms_.reset();
   sent_frames_.clear();
 }
@@ -83,15 +88,23 @@ void ChildLink::clear_requests() {
 void ChildLink::send_request(const RangeRequest& request) const {
   RangeMessage message;
   *message.mutable_request() = request;
-  round_.send_message(range_, std::move(message));
+  std::vector<std::string> hosts = list_hosts();
+  if (is_substituted_) {
+    hosts.push_back(round_.host.environment.get_node_name());
+  }
+  round_.send_message(range_, std::move(message), hosts);
   round_.schedule_advance(round_.get_resend_interval());
 }
 
-const ChildLink::Answer* ChildLink::find_or_request(const RangeRequest& request) {
+const ChildLink::Answer* ChildLink::find_or_request(const RangeRequest& request, bool is_pushed) {
   const auto [entry, is_new] = requests_.try_emplace(compute_request_digest(request));
   if (is_new || (!entry->second.answer && entry->second.request.is_speculative() && !request.is_speculative())) {
     entry->second = {request, round_.host.get_time_ms(), round_.host.get_time_ms()};
-    send_request(request);
+    if (is_pushed) {
+      round_.schedule_advance(round_.get_resend_interval());
+    } else {
+      send_request(request);
+    }
   }
   const std::optional<Answer>& answer = entry->second.answer;
   return answer ? &*answer : nullptr;
@@ -110,13 +123,17 @@ void ChildLink::send_due_requests(const Fingerprints& eligible_frames) {
   for (const RangeOffer* offer : list_current_offers()) {
     add_conflicts(*offer, eligible_frames, conflicts);
   }
-  const bool is_silent = hosts_.size() < round_.host.list_hosts(range_, round_.get_area_count()).size() || !is_alive();
+  const bool is_silent = hosts_.size() < list_hosts().size() || !is_alive();
   if (conflicts.empty() && !is_silent) {
     return;
   }
   const std::int64_t due_time_ms =
       poll_time_ms_ ? *poll_time_ms_ + interval_ms : round_.adoption_time_ms + (interval_ms / 6);
-  if (conflicts != sent_frames_ || round_.check_time_reached(due_time_ms)) {
+  const bool is_due = round_.check_time_reached(due_time_ms);
+  if (is_due && unanswered_poll_count_++ == kUnansweredPollLimit) {
+    is_substituted_ = std::ranges::count(list_hosts(), round_.host.environment.get_node_name()) == 0;
+  }
+  if (is_due || conflicts != sent_frames_) {
     poll_time_ms_ = round_.host.get_time_ms();
     sent_frames_ = conflicts;
     RangeRequest request;

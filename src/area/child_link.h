@@ -2,6 +2,8 @@
 
 // What a region's round knows of one child range: the newest report of each of its hosts, and the answers to requests.
 // Offers and answers are addressed by digest and nothing is accumulated, so duplicates and their order have no effect.
+//
+// If all hosts of the child leave two polls unanswered, this host runs the child too, as their substitute.
 
 #include "area/round_context.h"
 
@@ -19,12 +21,12 @@ class ChildLink {
   ChildLink(RoundContext& round, AreaRange range) : round_(round), range_(range) {}
 
   void add_message(const std::string& sender, const RangeMessage& message);
-  // After a change of the topology.
+  // After a change of the topology. It keeps the factors, which depend only on their offers.
   void clear_requests();
 
   // Sends the request to all hosts at the first call, and when it is no longer speculative. Returns nullptr until one
-  // has answered.
-  const Answer* find_or_request(const RangeRequest& request);
+  // has answered. If the answer `is_pushed`, only its absence for a resend interval causes a request.
+  const Answer* find_or_request(const RangeRequest& request, bool is_pushed = false);
   // Repeats the unanswered requests, and asks silent hosts, or those that use another frame, for their reports.
   void send_due_requests(const Fingerprints& eligible_frames);
 
@@ -38,9 +40,7 @@ class ChildLink {
   [[nodiscard]] bool is_overdue(const Digest& offer_digest) const;
   // Whether any host has sent a message recently.
   [[nodiscard]] bool is_alive() const;
-  [[nodiscard]] bool have_all_hosts_offered() const {
-    return list_current_offers().size() >= round_.host.list_hosts(range_, round_.get_area_count()).size();
-  }
+  [[nodiscard]] bool have_all_hosts_offered() const { return list_current_offers().size() >= list_hosts().size(); }
   [[nodiscard]] AreaRange get_range() const { return range_; }
 
  private:
@@ -63,6 +63,9 @@ class ChildLink {
 
   void add_report(const RangeMessage& message, HostState& state);
   void add_result(const std::string& sender, const RangeResult& result);
+  [[nodiscard]] std::vector<std::string> list_hosts() const {
+    return round_.host.list_hosts(range_, round_.get_area_count());
+  }
   void send_request(const RangeRequest& request) const;
 
   RoundContext& round_;
@@ -73,6 +76,8 @@ class ChildLink {
   // The cluster time of the last request for reports, and the frames that it named.
   std::optional<std::int64_t> poll_time_ms_;
   Fingerprints sent_frames_;
+  int unanswered_poll_count_ = 0;
+  bool is_substituted_ = false;
 };
 
 // Whether `offer` uses no other frame of any stream of `eligible_frames`.

@@ -23,8 +23,15 @@ void HeartbeatCollector::add_summary(const Heartbeat& summary) {
   index_.add_workers(summary.heard_workers(), *summary_.mutable_heard_workers());
   index_.add_workers(summary.loaded_workers(), *summary_.mutable_loaded_workers());
   add_busy_snapshots(summary);
+  std::ranges::for_each(summary.changed_stores(), std::bind_front(&HeartbeatCollector::add_changed_store, this));
   for (const auto& [worker, heartbeat] : summary.worker_heartbeats()) {
     forward_if_new(worker, heartbeat, kCacheIdleTimeout / 2);
+  }
+}
+
+void HeartbeatCollector::add_changed_store(const std::string& store) {
+  if (std::ranges::count(summary_.changed_stores(), store) == 0) {
+    summary_.add_changed_stores(store);
   }
 }
 

@@ -15,8 +15,12 @@ class HeartbeatCollector {
 
   void add_worker_heartbeat(const std::string& worker, const Heartbeat& heartbeat);
   void add_summary(const Heartbeat& summary);
+  void add_changed_store(const std::string& store);
   // Of the heartbeats since the previous call.
-  Heartbeat take_summary() { return std::exchange(summary_, {}); }
+  Heartbeat take_summary() {
+    summary_.mutable_loaded_workers();
+    return std::exchange(summary_, {});
+  }
 
  private:
   struct ForwardedState {

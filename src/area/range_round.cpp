@@ -13,11 +13,22 @@ void RangeRound::add_message(const std::string& sender, const RangeMessage& mess
     pending.waiting_parents.insert(sender);
   } else {
     report_time_ms_ = 0;
+    if (is_adopted_ && std::ranges::count(list_parents(round_.get_area_count()), sender) == 0) {
+      pushed_offers_.clear();
+    }
+    polling_hosts_.insert(sender);
     if (is_adopted_ && message.topology_version() == round_.topology.version) {
       add_eligible_frames(request.eligible_frames());
     }
   }
   round_.schedule_advance();
+}
+
+std::vector<std::string> RangeRound::list_parents(Index area_count) const {
+  std::set<std::string> parents = polling_hosts_;
+  std::ranges::copy(round_.host.list_hosts(find_parent_range(round_.range, area_count), area_count),
+                    std::inserter(parents, parents.end()));
+  return {parents.begin(), parents.end()};
 }
 
 bool RangeRound::update_topology() {
@@ -29,6 +40,7 @@ bool RangeRound::update_topology() {
   if (topology->version != round_.topology.version || !is_adopted_) {
     round_.topology = *std::move(topology);
     is_adopted_ = adopt_topology();
+    pushed_offers_.clear();
     round_.adoption_time_ms = round_.host.get_time_ms();
     round_.record_progress();
     round_.busy_duration = Duration(0);
@@ -58,7 +70,7 @@ void RangeRound::announce_round() {
   message.set_area_count(parent.count);
   message.set_sender_first_area(round_.range.first);
   message.mutable_report();
-  for (const std::string& name : host.list_hosts(parent, index->areas_size())) {
+  for (const std::string& name : list_parents(index->areas_size())) {
     host.send_to_host(name, envelope);
   }
   report_time_ms_ = host.get_time_ms() + round_.get_resend_interval().count();
@@ -104,14 +116,30 @@ OfferStatus RangeRound::assess_attempt(const Attempt& attempt) {
   return status;
 }
 
+// The borders of stale or shed zones would stay open, and make the factor large.
+void RangeRound::add_offer(const Attempt& attempt, const OfferStatus& status, RangeOffer& offer) {
+  offer = attempt.get_offer();
+  *offer.mutable_status() = status;
+  if (offer.has_factor() && !get_gaps(status).has_stale_zone() &&
+      round_.host.view.get_load_shedding().shed_fraction() == 0 && pushed_offers_.insert(offer.digest()).second) {
+    RangeRequest request;
+    request.set_offer_digest(offer.digest());
+    PendingRequest& pending = requests_[{round_.topology.version, compute_request_digest(request)}];
+    pending.request = request;
+    std::ranges::copy(list_parents(round_.get_area_count()),
+                      std::inserter(pending.waiting_parents, pending.waiting_parents.end()));
+  }
+  offer.set_is_factor_pushed(pushed_offers_.contains(offer.digest()));
+}
+
 void RangeRound::send_report() {
   RangeMessage message;
   RangeReport& report = *message.mutable_report();
   for (const Attempt* attempt : list_attempts()) {
-    *(*report.add_offers() = attempt->get_offer()).mutable_status() = assess_attempt(*attempt);
+    add_offer(*attempt, assess_attempt(*attempt), *report.add_offers());
   }
   if (const Attempt* attempt = find_speculative_attempt()) {
-    *(*report.mutable_speculative_offer() = attempt->get_offer()).mutable_status() = attempt->assess_gaps();
+    add_offer(*attempt, attempt->assess_gaps(), *report.mutable_speculative_offer());
   }
   const std::string offers = report.SerializeAsString();
   if (std::exchange(reported_offers_, offers) == offers && !round_.check_time_reached(report_time_ms_)) {
@@ -123,7 +151,8 @@ void RangeRound::send_report() {
   report.set_sequence(report_sequence_);
   report.set_busy_duration_ms(round_.busy_duration.count());
   report.set_frames_ms(round_.frame_time.count());
-  round_.send_message(find_parent_range(round_.range, round_.get_area_count()), std::move(message));
+  round_.send_message(find_parent_range(round_.range, round_.get_area_count()), std::move(message),
+                      list_parents(round_.get_area_count()));
   report_time_ms_ = round_.host.get_time_ms() + round_.get_resend_interval().count();
   round_.schedule_advance(round_.get_resend_interval());
 }

@@ -2,6 +2,7 @@
 
 // One host's work on one range of areas and one undecided snapshot. A subclass decides when to stop waiting for its
 // children, and adds an attempt. Below the root, this class offers the attempts to the parent and serves its requests.
+// If it lacks no zone, the parent will hardly name stale buses, so the factor follows the offer without a request.
 //
 // While it waits for a cutoff, a subclass may run one speculative attempt on what it has. That decides nothing: it
 // becomes an attempt only if the same selection is made when the wait ends (journal/speculative-attempts.md).
@@ -67,6 +68,8 @@ class RangeRound {
   // Returns whether the snapshot's topology is adopted.
   bool update_topology();
   void announce_round();
+  [[nodiscard]] std::vector<std::string> list_parents(Index area_count) const;
+  void add_offer(const Attempt& attempt, const OfferStatus& status, RangeOffer& offer);
   void serve_requests();
   void send_report();
 
@@ -74,6 +77,10 @@ class RangeRound {
   bool is_adopted_ = false;
   // By topology version and request digest.
   std::map<std::pair<TopologyVersion, Digest>, PendingRequest> requests_;
+  // Those that have asked for a report. They may substitute for the hosts of the parent range.
+  std::set<std::string> polling_hosts_;
+  // The digests of the offers whose factor is or will be sent without a request.
+  std::set<Digest> pushed_offers_;
   std::string reported_offers_;
   std::int64_t report_sequence_ = 0;
   // The cluster time at which the report is repeated.

@@ -94,7 +94,8 @@ std::optional<ChildFactors> RegionAttempt::collect_factors(const std::vector<Id>
   ChildFactors factors;
   for (std::size_t child = 0; child < offers_.size(); ++child) {
     if (const std::optional<RangeOffer>& offer = offers_[child]; offer && offer->has_factor()) {
-      const ChildLink::Answer* answer = inputs_.children[child].find_or_request(requests[child]);
+      const ChildLink::Answer* answer = inputs_.children[child].find_or_request(
+          requests[child], offer->is_factor_pushed() && requests[child].stale_bus_ids().empty());
       factors.push_back(answer != nullptr ? answer->factor : nullptr);
     }
   }

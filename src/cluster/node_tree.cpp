@@ -64,11 +64,12 @@ const std::vector<std::string>& NodeTree::get_twins(Index key) const {
 
 std::vector<std::string> NodeTree::list_parents(const ClusterDescription& cluster, const std::string& name) const {
   const auto node = std::ranges::find(cluster.nodes, name, &NodeDescription::name);
-  if (!has_area_nodes() || node == cluster.nodes.end()) {
+  if (!has_area_nodes() || node == cluster.nodes.end() || node->role == NodeRole::kCoordinator ||
+      node->role == NodeRole::kConsensus) {
     return coordinators_;
   }
   const std::size_t index = std::ranges::count(cluster.nodes.begin(), node, node->role, &NodeDescription::role);
-  return node->role == NodeRole::kArea ? list_area_parents(index) : get_twins(index / twin_count_);
+  return node->role == NodeRole::kArea ? list_area_parents(index) : get_leaf_parents(index);
 }
 
 // The parents precede the node, so there is no cycle.
@@ -80,6 +81,11 @@ std::vector<std::string> NodeTree::list_area_parents(std::size_t index) const {
   const NodeList parents = select_twins(std::span(area_nodes_).first(set * kSiblingCount), set - 1, twin_count_);
   const NodeList best = select_twins(area_nodes_, 0, twin_count_);
   return are_twins_separate(parents, best, twin_count_) ? list_node_names(parents) : coordinators_;
+}
+
+int NodeTree::count_levels_to(const std::string& name) const {
+  const auto node = std::ranges::find(area_nodes_, name, &NodeDescription::name);
+  return node == area_nodes_.end() ? 0 : 1 + count_levels_to(list_area_parents(node - area_nodes_.begin()).front());
 }
 
 std::vector<std::string> NodeTree::list_area_children(const std::string& parent) const {

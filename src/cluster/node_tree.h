@@ -25,8 +25,15 @@ class NodeTree {
   [[nodiscard]] bool has_area_nodes() const { return !area_nodes_.empty(); }
   // The coordinators run the root. Each set of twins among the area nodes runs as many regions as areas at most.
   [[nodiscard]] const std::vector<std::string>& get_hosts(AreaRange range, Index area_count) const;
-  // Returns the recipients of a node's heartbeats.
+  // Returns the recipients of a node's heartbeats and reports.
   [[nodiscard]] std::vector<std::string> list_parents(const ClusterDescription& cluster, const std::string& name) const;
+  // Returns those of the gateway, worker or store with this index in its role. Requires area nodes.
+  [[nodiscard]] const std::vector<std::string>& get_leaf_parents(std::size_t index) const {
+    return get_twins(index / twin_count_);
+  }
+  [[nodiscard]] const std::vector<std::string>& get_coordinators() const { return coordinators_; }
+  // Returns the number of levels of area nodes from the coordinators down to `name`, which is 0 for a coordinator.
+  [[nodiscard]] int count_levels_to(const std::string& name) const;
   // Returns the area nodes that have `parent` among their parents.
   [[nodiscard]] std::vector<std::string> list_area_children(const std::string& parent) const;
 

@@ -1,5 +1,6 @@
 #include "coordinator/coordinator.h"
 
+#include "area/report_relay.h"
 #include "cluster/membership/membership.h"
 #include "cluster/timeouts.h"
 #include "coordinator/commit/committer.h"
@@ -7,7 +8,6 @@
 #include "coordinator/maintenance/estimate_scrubber.h"
 #include "coordinator/maintenance/hint_delivery.h"
 #include "coordinator/maintenance/log_archiver.h"
-#include "coordinator/maintenance/report_relay.h"
 #include "coordinator/placement/membership_monitor.h"
 #include "coordinator/placement/worker_pool.h"
 #include "coordinator/topology/model_upgrader.h"
@@ -58,6 +58,7 @@ class Coordinator final : public Role {
     } else if (message.has_store()) {
       context_.clock.add_reply(message.store().request_id(), sender, message.store().store_time_ms());
     } else if (message.has_heartbeat()) {
+      context_.record_heartbeat(sender, message.heartbeat());
       worker_pool_.record_heartbeat(sender, message.heartbeat());
       committer_.record_heartbeat(message.heartbeat());
       // Only gateways and area nodes probe the clock. Workers get a reply whenever a snapshot expires.
@@ -185,7 +186,7 @@ class Coordinator final : public Role {
   CalibrationScheduler calibration_scheduler_{context_, topology_writer_};
   Committer committer_;
   WorkerPool worker_pool_;
-  ReportRelay report_relay_{context_.environment, context_.cluster};
+  ReportRelay report_relay_{context_.environment, context_.tree};
   // Set once the membership, the cluster time and the log heads are known.
   bool has_started_ = false;
   bool has_loaded_areas_ = false;

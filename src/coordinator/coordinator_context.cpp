@@ -34,8 +34,27 @@ bool CoordinatorContext::is_time_confirmed() const {
          cluster.period + cluster.cutoffs.commit + kUnconfirmedTimeLimit;
 }
 
+void CoordinatorContext::record_heartbeat(const std::string& sender, const Heartbeat& heartbeat) {
+  std::ranges::for_each(heartbeat.changed_stores(), std::bind_front(&StoreMonitor::request_probe, &store_monitor));
+  if (!tree.has_area_nodes() || std::ranges::count(area_children, sender) + std::ranges::count(peers, sender) > 0) {
+    return;
+  }
+  const auto [entry, is_new] = adopted_nodes_.try_emplace(sender);
+  if (const auto node = is_new ? std::ranges::find(cluster.nodes, sender, &NodeDescription::name) : cluster.nodes.end();
+      node != cluster.nodes.end()) {
+    entry->second.role = node->role;
+  }
+  entry->second.heartbeat_time = environment.get_monotonic_time();
+}
+
 void CoordinatorContext::send_to_role(NodeRole role, const Envelope& message) const {
   broadcast_message(environment, tree.has_area_nodes() ? area_children : cluster.get_node_names(role), message);
+  for (const auto& [name, node] : adopted_nodes_) {
+    if ((node.role == role || node.role == NodeRole::kArea) &&
+        environment.get_monotonic_time() - node.heartbeat_time <= kFailureTimeout) {
+      environment.send_message(name, message);
+    }
+  }
 }
 
 void CoordinatorContext::broadcast_notice(const Envelope& notice) const {

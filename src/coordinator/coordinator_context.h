@@ -23,6 +23,8 @@ struct CoordinatorContext final : HostContext {
   [[nodiscard]] std::set<std::string> get_unwritable_stores() const override {
     return store_monitor.get_unwritable_stores();
   }
+  // Adopts a sender whose parents have failed, and passes the changed stores to the monitor.
+  void record_heartbeat(const std::string& sender, const Heartbeat& heartbeat);
   // To the gateways or the workers, through the area nodes if there are any.
   void send_to_role(NodeRole role, const Envelope& message) const;
   // To the peers and the gateways.
@@ -33,7 +35,7 @@ struct CoordinatorContext final : HostContext {
   // The other coordinators.
   std::vector<std::string> peers;
   std::vector<std::string> area_children;
-  StoreMonitor store_monitor{environment, cluster, blobs,
+  StoreMonitor store_monitor{environment, cluster, blobs, tree.has_area_nodes(),
                              [this](const Envelope& notice) { send_to_role(NodeRole::kWorker, notice); }};
   // The newest snapshot of which a frame is known.
   SnapshotId newest_frame_id = 0;
@@ -41,6 +43,15 @@ struct CoordinatorContext final : HostContext {
   RetentionTracker retention{environment, cluster};
   GapScanner gap_scanner{cluster, view.get_log_reader()};
   OmissionTracker omissions{environment};
+
+ private:
+  struct AdoptedNode {
+    NodeRole role = NodeRole::kWorker;
+    Duration heartbeat_time{0};  // monotonic
+  };
+
+  // By name.
+  std::map<std::string, AdoptedNode> adopted_nodes_;
 };
 
 }  // namespace gridse::protocol

@@ -9,7 +9,7 @@
 #include "cluster/cluster_clock.h"
 #include "cluster/frame_registry.h"
 #include "cluster/membership/membership.h"
-#include "cluster/node_tree.h"
+#include "cluster/parent_link.h"
 #include "cluster/readings/frame_list.h"
 #include "cluster/timeouts.h"
 #include "common/invariant.h"
@@ -91,7 +91,7 @@ class GatewayIngest final : public Ingest {
     run_periodically(environment_, kHeartbeatInterval, [this] {
       Envelope message;
       message.mutable_heartbeat()->set_probe_id(clock_.start_probe());
-      broadcast_message(environment_, parents_, message);
+      broadcast_message(environment_, parents_.get_recipients(), message);
     });
   }
 
@@ -204,6 +204,7 @@ class GatewayIngest final : public Ingest {
   };
 
   void handle_heartbeat_reply(const std::string& coordinator, const HeartbeatReply& reply) {
+    parents_.record_message(coordinator);
     coordinator_statuses_[coordinator] = {environment_.get_monotonic_time(), reply.unready_reason()};
     if (reply.has_cluster_time_ms()) {
       clock_.add_reply(reply.probe_id(), coordinator, reply.cluster_time_ms());
@@ -471,8 +472,7 @@ class GatewayIngest final : public Ingest {
   Environment& environment_;
   ClusterDescription cluster_;
   NodeTree tree_{cluster_};
-  // The recipients of heartbeats.
-  std::vector<std::string> parents_ = tree_.list_parents(cluster_, environment_.get_node_name());
+  ParentLink parents_{environment_, cluster_, tree_, kProbedParentTimeout};
   ClockConflict clock_conflict_;
   StorePool stores_ = cluster_.get_store_pool();
   BlobClient blobs_;

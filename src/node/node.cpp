@@ -6,6 +6,7 @@
 
 #include "api/gateway.h"
 #include "area/area_node.h"
+#include "area/report_relay.h"
 #include "blob_store/store_role.h"
 #include "cluster/idle_phase.h"
 #include "cluster/membership/membership_follower.h"
@@ -14,7 +15,6 @@
 #include "cluster/timeouts.h"
 #include "common/file_io.h"
 #include "coordinator/coordinator.h"
-#include "coordinator/maintenance/report_relay.h"
 #include "net/file_descriptors.h"
 #include "net/tls_loader.h"
 #include "node/config_watcher.h"
@@ -154,8 +154,8 @@ class Node {
 
   void start_role() {
     role_->start();
-    protocol::start_node_reports(environment_, cluster_, [this] { return make_report(); });
-    environment_.set_timer(protocol::get_report_lifetime(cluster_), [this] { has_sent_reports_ = true; });
+    protocol::start_node_reports(environment_, parents_, [this] { return make_report(); });
+    environment_.set_timer(protocol::kReportLifetime, [this] { has_sent_reports_ = true; });
     membership_follower_->start();
   }
 
@@ -181,6 +181,7 @@ class Node {
   }
 
   void handle_message(const std::string& sender, const protocol::Envelope& message) {
+    parents_.record_message(sender);
     if (message.has_ping()) {
       protocol::Envelope reply;
       reply.mutable_pong()->set_nonce(message.ping());
@@ -227,6 +228,7 @@ class Node {
 
   protocol::ClusterDescription cluster_;
   ProcessEnvironment environment_;
+  protocol::ParentLink parents_{environment_, cluster_, protocol::NodeTree(cluster_), protocol::kQuietParentTimeout};
   std::unique_ptr<protocol::Role> role_;
   std::optional<net::TlsLoader> tls_;
   Digest failure_domains_digest_ = protocol::compute_failure_domains_digest(cluster_);

@@ -71,7 +71,9 @@ void write_estimates(const grid::Network& network, const std::vector<grid::Scena
   const std::launch policy = get_launch_policy(options.solver.thread_count);
   auto pending_catalog = std::async(policy, [&] { return grid::SensorCatalog(network); });
   auto pending_index = std::async(policy, [&] { return grid::ElementIndex(network); });
-  SnapshotEstimator estimator(network, options.solver);
+  SolverOptions solver = options.solver;
+  solver.areas = scenarios.empty() ? grid::AreaSubstations() : scenarios.front().areas;
+  SnapshotEstimator estimator(network, solver);
   estimation::check_pass_cost(estimator.get_plan().get_feeder_plans(), options.solver.thread_count);
   if (options.calibration_path) {
     calibration::CalibrationFile file = calibration::load_calibration(*options.calibration_path);
@@ -92,7 +94,7 @@ void write_estimates(const grid::Network& network, const std::vector<grid::Scena
     const Clock::time_point solve_start = Clock::now();
     estimator.set_topology(scenario.topology_change, index);
     const SnapshotEstimate estimate =
-        estimator.estimate_snapshot(compute_readings(catalog, scenario, scenario_index, options), scenario.areas);
+        estimator.estimate_snapshot(compute_readings(catalog, scenario, scenario_index, options));
     solve_ms.push_back(compute_elapsed_ms(solve_start));
     report_divergence(estimate, scenario_index);
 

@@ -19,14 +19,22 @@ std::size_t count_nodes(const grid::NetworkPlan& plan, std::span<const std::size
   return node_count;
 }
 
+std::map<Id, Index> map_substation_areas(const grid::AreaSubstations& areas) {
+  std::map<Id, Index> substation_areas;
+  for (Index area = 0; area < areas.size(); ++area) {
+    std::ranges::for_each(areas[area], [&](Id id) { substation_areas[id] = area; });
+  }
+  return substation_areas;
+}
+
 // Returns the groups of a cluster with `areas`. A substation that no area lists belongs to area 0.
 estimation::AreaLayout build_area_layout(const grid::NetworkPlan& plan, const grid::AreaSubstations& areas) {
   if (areas.size() < 2) {
     return {};
   }
   std::map<Id, estimation::AreaLayout::Group> substations;
-  for (Index area = 0; area < areas.size(); ++area) {
-    std::ranges::for_each(areas[area], [&](Id id) { substations[id].area = area; });
+  for (const auto& [id, area] : map_substation_areas(areas)) {
+    substations[id].area = area;
   }
   for (std::size_t index = 0; index < plan.feeders.size(); ++index) {
     substations[plan.feeders[index].substation_id].factor_indices.push_back(index);
@@ -65,7 +73,7 @@ std::vector<ZoneEstimate> SnapshotEstimate::list_zones() const {
 SnapshotEstimator::SnapshotEstimator(const grid::Network& network, const SolverOptions& options)
     : loaded_network_(&network),
       options_(options),
-      planner_(network, options.planner, options.thread_count),
+      planner_(network, options.planner, options.thread_count, map_substation_areas(options.areas)),
       conductor_network_(network.is_three_phase ? std::make_shared<conductors::ConductorNetwork>(network) : nullptr),
       plan_(expand_plan()),
       estimator_(get_plan().get_feeder_plans(), options.estimator, options.thread_count),
@@ -122,9 +130,8 @@ void SnapshotEstimator::update_plans() {
   estimator_.update_plans(plan_.get_feeder_plans());
 }
 
-SnapshotEstimate SnapshotEstimator::estimate_snapshot(std::span<const grid::Reading> readings,
-                                                      const grid::AreaSubstations& areas) {
-  const estimation::AreaLayout layout = build_area_layout(get_plan(), areas);
+SnapshotEstimate SnapshotEstimator::estimate_snapshot(std::span<const grid::Reading> readings) {
+  const estimation::AreaLayout layout = build_area_layout(get_plan(), options_.areas);
   std::vector<grid::Reading> used_readings(readings.begin(), readings.end());
   if (options_.estimator.reject_bad_data) {
     freeze_detector_.mark_snapshot(used_readings);

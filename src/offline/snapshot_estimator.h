@@ -13,6 +13,8 @@ namespace gridse::offline {
 
 struct SolverOptions {
   grid::PlannerOptions planner;
+  // With several, the plans and the estimate are those of a cluster that has these areas.
+  grid::AreaSubstations areas;
   estimation::EstimatorOptions estimator;
   unsigned thread_count = 1;
   // Repeats the pass until it reaches the centralized optimum.
@@ -55,10 +57,8 @@ class SnapshotEstimator {
 
   // `readings` is from grid::compute_snapshot_readings. Consecutive calls are
   // consecutive snapshots, which reveal frozen values. The tolerances are learned from every call for the next one. The
-  // first call has no earlier one to learn from, so it repeats its pass until they have settled. `areas` has no effect
-  // with `converge`.
-  [[nodiscard]] SnapshotEstimate estimate_snapshot(std::span<const grid::Reading> readings,
-                                                   const grid::AreaSubstations& areas = {});
+  // first call has no earlier one to learn from, so it repeats its pass until they have settled.
+  [[nodiscard]] SnapshotEstimate estimate_snapshot(std::span<const grid::Reading> readings);
 
   [[nodiscard]] const grid::NetworkPlan& get_plan() const { return plan_; }
 

@@ -200,11 +200,16 @@ std::shared_ptr<const ModelActivation> ClusterView::find_activation(const Topolo
                                  : std::make_shared<const ModelActivation>();
 }
 
+const FeederPlacement* ClusterView::find_placement(Id feeder_id) const {
+  const FeederPlacement* placed = find_feeder_placement(placement_, feeder_id);
+  return placed != nullptr || placement_.feeders().empty()
+             ? placed
+             : &placement_.feeders(static_cast<int>(hash_key(feeder_id) % placement_.feeders_size()));
+}
+
 std::vector<std::string> ClusterView::get_workers(Id feeder_id) const {
-  if (find_feeder_placement(placement_, feeder_id) == nullptr && !placement_.feeders().empty()) {
-    feeder_id = placement_.feeders(static_cast<int>(hash_key(feeder_id) % placement_.feeders_size())).feeder_id();
-  }
-  return find_placed_workers(placement_, feeder_id);
+  const FeederPlacement* placed = find_placement(feeder_id);
+  return placed != nullptr ? find_placed_workers(placement_, placed->feeder_id()) : std::vector<std::string>();
 }
 
 void ClusterView::apply_commit(const CommitEntry& entry) {

@@ -96,6 +96,8 @@ class ClusterView {
   // 0 until a placement exists.
   [[nodiscard]] std::int64_t get_placement_revision() const { return placement_revision_; }
   // A feeder that a switch has just created runs on the workers of another until the placement lists it.
+  // Without any placement the result is nullptr or empty.
+  [[nodiscard]] const FeederPlacement* find_placement(Id feeder_id) const;
   [[nodiscard]] std::vector<std::string> get_workers(Id feeder_id) const;
 
   LayoutCache& get_layouts() { return layouts_; }

@@ -23,12 +23,20 @@ void FeederTask::add_slice(const std::string& gateway, const SliceBatch::Entry& 
   }
 }
 
-void FeederTask::request_factor(const google::protobuf::RepeatedField<Index>& optional_streams) {
+std::vector<std::string> FeederTask::list_hosts() const {
+  std::set<std::string> hosts = requesting_hosts_;
+  std::ranges::copy(context_.tree.get_hosts({feeder_.area(), 1}, area_count_), std::inserter(hosts, hosts.end()));
+  return {hosts.begin(), hosts.end()};
+}
+
+void FeederTask::request_factor(const std::string& host,
+                                const google::protobuf::RepeatedField<Index>& optional_streams) {
+  requesting_hosts_.insert(host);
   optional_streams_.insert(optional_streams.begin(), optional_streams.end());
   is_pass_requested_ |= queue_.standby.has_primary_reported(compute_input_fingerprint());
   const auto passes = std::views::reverse(passes_);
   if (const auto pass = std::ranges::find_if(passes, &PassExecution::has_factor); pass != passes.end()) {
-    pass->report_factor(feeder_.area(), area_count_);
+    pass->report_factor(feeder_.area(), list_hosts());
     context_.factor_reports.flush_items();
   }
   advance_task();
@@ -144,7 +152,7 @@ bool FeederTask::start_pass() {
 
 void FeederTask::finish_pass(PassExecution& pass) {
   if (pass.has_factor()) {
-    pass.report_factor(feeder_.area(), area_count_);
+    pass.report_factor(feeder_.area(), list_hosts());
     context_.costs.add_pass(feeder_, pass.get_cpu_timer());
     if (!is_backup_) {
       pass.store_inputs();

@@ -61,7 +61,7 @@ class FeederTask {
   }
   [[nodiscard]] std::int64_t get_cost() const { return static_cast<std::int64_t>(feeder_.cost()); }
   // Repeats the newest factor, if there is one.
-  void request_factor(const google::protobuf::RepeatedField<Index>& optional_streams);
+  void request_factor(const std::string& host, const google::protobuf::RepeatedField<Index>& optional_streams);
   // The hosts of this area receive the factors. Switching can move a feeder to another area and leave its plan.
   void set_area(Index area, Index area_count) {
     feeder_.set_area(area);
@@ -75,6 +75,8 @@ class FeederTask {
   bool start_pass();
 
  private:
+  // The recipients of its factors.
+  [[nodiscard]] std::vector<std::string> list_hosts() const;
   [[nodiscard]] bool is_on_standby() const { return is_backup_ && !is_pass_requested_ && pending_corrections_.empty(); }
   [[nodiscard]] bool check_pass_needed() {
     return !is_on_standby() || queue_.standby.check_pass_due(feeder_.plan().digest(), compute_input_fingerprint());
@@ -92,6 +94,8 @@ class FeederTask {
   const FeederInputs& common_inputs_;
   FeederLayout feeder_;
   Index area_count_ = 1;
+  // They may substitute for the hosts of the area.
+  std::set<std::string> requesting_hosts_;
 
   EstimatorCache::Pointer estimator_;
   std::map<Index, Slice> slices_;

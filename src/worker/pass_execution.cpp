@@ -126,11 +126,11 @@ void PassExecution::store_inputs() {
   context_.input_writes.add_item({std::move(blob), on_durable});
 }
 
-void PassExecution::report_factor(Index area, Index area_count) {
+void PassExecution::report_factor(Index area, std::vector<std::string> hosts) {
   check_invariant(has_factor(), "feeder {} reports a pass without a factor", estimator_->get_plan().id);
   FactorReport report = factor_report_;
   report.set_area(area);
-  context_.factor_reports.add_item({area_count, std::move(report)});
+  context_.factor_reports.add_item({std::move(hosts), std::move(report)});
 }
 
 bool PassExecution::apply_correction(const std::string& parent, const Digest& solve_digest,

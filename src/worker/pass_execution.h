@@ -22,7 +22,7 @@ class PassExecution {
   // Requires has_factor(). Idempotent, and implied by a correction.
   void store_inputs();
   // Requires has_factor().
-  void report_factor(Index area, Index area_count);
+  void report_factor(Index area, std::vector<std::string> hosts);
   // Computes the shard, calls `on_computed`, writes it, copies it to `gateways`, reports it to `parent`, and then calls
   // `on_shard`. For a repeated correction it only repeats the report, and returns false.
   bool apply_correction(const std::string& parent, const Digest& solve_digest, const std::string& correction,

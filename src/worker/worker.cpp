@@ -34,7 +34,7 @@ class Worker final : public Role {
         handle_slices(sender, message.slice_batch());
         break;
       case Envelope::kFactorRequest:
-        handle_factor_request(message.factor_request());
+        handle_factor_request(sender, message.factor_request());
         break;
       case Envelope::kCorrectionBatch:
         handle_corrections(sender, message.correction_batch());
@@ -43,6 +43,7 @@ class Worker final : public Role {
         handle_progress_notice(message.progress_notice());
         break;
       case Envelope::kHeartbeatReply:
+        context_.parents.record_message(sender);
         handle_heartbeat_reply(message.heartbeat_reply());
         break;
       case Envelope::kAssignment:
@@ -135,7 +136,7 @@ class Worker final : public Role {
     }
   }
 
-  void handle_factor_request(const FactorRequest& request) {
+  void handle_factor_request(const std::string& sender, const FactorRequest& request) {
     if (!admit_snapshot(request.snapshot_id(), request.model_version(), request.tolerances())) {
       return;
     }
@@ -143,7 +144,7 @@ class Worker final : public Role {
     for (const FactorRequest::Entry& entry : request.entries()) {
       FeederTask& task = get_task(request.snapshot_id(), entry.feeder());
       task.set_area(entry.feeder().area(), request.area_count());
-      task.request_factor(entry.optional_streams());
+      task.request_factor(sender, entry.optional_streams());
       for (const FactorRequest::FrameSource& source : entry.sources()) {
         if (!task.has_slice(source.stream())) {
           lost_frames.emplace(source.gateway(), source.stream());
@@ -220,7 +221,7 @@ class Worker final : public Role {
         message.mutable_heartbeat()->add_busy_snapshot_ids(snapshot_id);
       }
     }
-    broadcast_message(context_.environment, context_.parents, message);
+    broadcast_message(context_.environment, context_.parents.get_recipients(), message);
   }
 
   // Older snapshots go first, except those that a coordinator has already solved without the remaining passes.

@@ -12,11 +12,11 @@ namespace {
 constexpr Duration kMessageLinger{4};
 constexpr Duration kWriteLinger{20};
 
-void send_factor_reports(WorkerContext& context, std::vector<std::pair<Index, FactorReport>> reports) {
+void send_factor_reports(WorkerContext& context,
+                         std::vector<std::pair<std::vector<std::string>, FactorReport>> reports) {
   std::map<std::vector<std::string>, Envelope> messages;
-  for (auto& [area_count, report] : reports) {
-    Envelope& message = messages[context.tree.get_hosts({report.area(), 1}, area_count)];
-    *message.mutable_factor_batch()->add_reports() = std::move(report);
+  for (auto& [hosts, report] : reports) {
+    *messages[hosts].mutable_factor_batch()->add_reports() = std::move(report);
   }
   for (const auto& [hosts, message] : messages) {
     broadcast_message(context.environment, hosts, message);

@@ -6,7 +6,7 @@
 
 #include "blob_store/blob_client.h"
 #include "cluster/density_monitor.h"
-#include "cluster/node_tree.h"
+#include "cluster/parent_link.h"
 #include "cluster/scheduling.h"
 #include "cluster/schema/messages.pb.h"
 #include "worker/cost_meter.h"
@@ -43,7 +43,7 @@ struct WorkerContext {
   Duration unwritable_stores_time{};
   NodeTree tree{cluster};
   // The recipients of heartbeats.
-  std::vector<std::string> parents = tree.list_parents(cluster, environment.get_node_name());
+  ParentLink parents{environment, cluster, tree, kQuietParentTimeout};
   BlobClient blobs;
   CostMeter costs;
   StallDetector stalls;
@@ -53,8 +53,8 @@ struct WorkerContext {
   DensityMonitor density{environment, cluster};
 
   // Each batch becomes one message per peer.
-  // Each with the number of areas of its model.
-  Batcher<std::pair<Index, FactorReport>> factor_reports;
+  // Each with its recipients.
+  Batcher<std::pair<std::vector<std::string>, FactorReport>> factor_reports;
   // Each with the sender of the correction that it answers.
   Batcher<std::pair<std::string, ShardReport>> shard_reports;
   Batcher<BlobWrite> input_writes;

@@ -1,7 +1,7 @@
 #include "cluster/membership/membership_follower.h"
 
 #include "cluster/membership/membership.h"
-#include "cluster/node_tree.h"
+#include "cluster/parent_link.h"
 #include "cluster/record_codec.h"
 #include "cluster/scheduling.h"
 #include "cluster/schema/messages.pb.h"
@@ -16,7 +16,7 @@ class MembershipFollower final : public Role {
       : environment_(environment),
         membership_(environment.get_membership()),
         configured_cluster_(cluster),
-        parents_(NodeTree(cluster).list_parents(cluster, environment.get_node_name())),
+        parents_(environment, cluster, NodeTree(cluster), kFailureTimeout),
         is_coordinator_(role == NodeRole::kCoordinator) {}
 
   void start() override {
@@ -74,7 +74,12 @@ class MembershipFollower final : public Role {
     if (record) {
       request.set_known_version(record->version());
     }
-    environment_.send_message(parents_[request_count_++ % parents_.size()], message);
+    // Only a newer record is answered, and the coordinators push that too. So they are asked only for the first.
+    if (record) {
+      parents_.record_message(parents_.get_recipients().front());
+    }
+    const std::vector<std::string>& recipients = parents_.get_recipients();
+    environment_.send_message(recipients[request_count_++ % recipients.size()], message);
     const Duration interval = record ? kSlowPollInterval : kRetryDelayLimit;
     environment_.set_timer(interval - draw_random_phase(environment_, interval / 2), [this] { request_record(); });
   }
@@ -82,7 +87,7 @@ class MembershipFollower final : public Role {
   Environment& environment_;
   Membership& membership_;
   ClusterDescription configured_cluster_;
-  std::vector<std::string> parents_;
+  ParentLink parents_;
   bool is_coordinator_;
   std::size_t request_count_ = 0;
 };

@@ -36,18 +36,34 @@ std::string encode_freshness_part(std::span<const Id> zone_ids, const ZonesById&
 }  // namespace
 
 void FreshnessWriter::add_proposal(const Publication& publication, const NetworkLayout& layout,
-                                   const google::protobuf::RepeatedPtrField<StaleZone>& listed_zones) {
-  std::vector<std::vector<Id>> zone_ids(std::min(layout.areas.size(), kFreshnessPartLimit));
-  for (const FeederLayout& feeder : layout.merged.feeders()) {
-    std::ranges::copy(feeder.zone_ids(), std::back_inserter(zone_ids[feeder.area() % kFreshnessPartLimit]));
-  }
+                                   const RangeCertificate& certificate) {
   ZonesById zones;
-  for (const StaleZone& zone : listed_zones) {
+  for (const StaleZone& zone : certificate.listed_zones()) {
     zones[zone.zone_id()] = &zone;
   }
-  std::vector<std::string> parts(zone_ids.size());
-  std::ranges::transform(zone_ids, parts.begin(),
-                         [&](const std::vector<Id>& ids) { return encode_freshness_part(ids, zones); });
+  std::vector<Part> parts(std::min(layout.areas.size(), kFreshnessPartLimit));
+  for (std::size_t index = 0; index < parts.size(); ++index) {
+    std::string digests;
+    bool is_fresh = true;
+    for (std::size_t area = index; area < layout.areas.size(); area += kFreshnessPartLimit) {
+      digests += layout.index->areas(static_cast<int>(area)).layout().digest();
+      is_fresh &= !certificate.manifest().areas(static_cast<int>(area)).lists_zones();
+    }
+    if (is_fresh && fresh_parts_[index].first == digests) {
+      parts[index] = fresh_parts_[index].second;
+      continue;
+    }
+    std::vector<Id> zone_ids;
+    for (std::size_t area = index; area < layout.areas.size(); area += kFreshnessPartLimit) {
+      for (const FeederLayout& feeder : layout.areas[area]->feeders()) {
+        std::ranges::copy(feeder.zone_ids(), std::back_inserter(zone_ids));
+      }
+    }
+    parts[index] = std::make_shared<const std::string>(encode_freshness_part(zone_ids, zones));
+    if (is_fresh) {
+      fresh_parts_[index] = {std::move(digests), parts[index]};
+    }
+  }
   // The proposals of the last earlier snapshot may include the newest publication.
   if (const auto first = proposals_.lower_bound({publication.snapshot_id(), Digest()}); first != proposals_.begin()) {
     proposals_.erase(proposals_.begin(), proposals_.lower_bound({std::prev(first)->first.first, Digest()}));
@@ -57,7 +73,7 @@ void FreshnessWriter::add_proposal(const Publication& publication, const Network
 
 std::vector<PutOperation> FreshnessWriter::make_freshness_writes(const Publication& previous,
                                                                  const Publication& publication) const {
-  const std::vector<std::string>& parts = proposals_.at({publication.snapshot_id(), publication.manifest().digest()});
+  const std::vector<Part>& parts = proposals_.at({publication.snapshot_id(), publication.manifest().digest()});
   ZoneFreshness freshness;
   freshness.set_snapshot_id(publication.snapshot_id());
   freshness.set_part_count(parts.size());
@@ -65,8 +81,8 @@ std::vector<PutOperation> FreshnessWriter::make_freshness_writes(const Publicati
   // Equal manifests have equal parts, whichever coordinator committed them.
   const auto stored = proposals_.find({previous.snapshot_id(), previous.manifest().digest()});
   for (std::size_t index = 0; index < parts.size(); ++index) {
-    if (stored == proposals_.end() || index >= stored->second.size() || stored->second[index] != parts[index]) {
-      writes.push_back({get_freshness_part_key(index), parts[index]});
+    if (stored == proposals_.end() || index >= stored->second.size() || *stored->second[index] != *parts[index]) {
+      writes.push_back({get_freshness_part_key(index), *parts[index]});
     }
   }
   return writes;

@@ -125,7 +125,6 @@ void SnapshotRound::store_manifest(const LoadedTopology& topology, const Attempt
   }
   *publication.mutable_manifest() = blob.reference();
   *publication.mutable_layout() = topology.layout_reference;
-  context_.freshness.add_proposal(publication, *topology.network, draft.certificate.listed_zones());
 
   PublicationStatistics statistics = attempt.get_statistics();
   statistics.set_stale_zone_count(draft.certificate.stale_zone_count());
@@ -144,6 +143,7 @@ void SnapshotRound::store_manifest(const LoadedTopology& topology, const Attempt
   context_.blobs.put_blobs(std::move(draft.blobs), context_.cluster.get_frame_lead_limit(),
                            proposal_scope_.guard_callback(std::move(on_written)));
   context_.send_to_role(NodeRole::kGateway, message);
+  context_.freshness.add_proposal(publication, *topology.network, draft.certificate);
 }
 
 // The ranks divide the time from the factor cutoff to the commit cutoff, so they order the attempts of coordinators

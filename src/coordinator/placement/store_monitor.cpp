@@ -10,18 +10,37 @@
 
 namespace gridse::protocol {
 
+// The stores that are probed in turn cover those whose area nodes have all failed.
+std::vector<std::string> StoreMonitor::select_probed_stores() {
+  constexpr std::size_t kRotatingProbeCount = 8;
+  std::vector<std::string> stores = cluster_.get_node_names(NodeRole::kStore);
+  std::erase_if(statuses_, [all = std::set(stores.begin(), stores.end())](const auto& entry) {
+    return !all.contains(entry.first);
+  });
+  std::set<std::string> selected = std::exchange(requested_stores_, {});
+  if (!are_stores_watched_) {
+    return stores;
+  }
+  for (std::size_t count = 0; count < kRotatingProbeCount; ++count) {
+    selected.insert(stores[next_store_index_++ % stores.size()]);
+  }
+  std::erase_if(stores, [&](const std::string& store) {
+    return statuses_.contains(store) && !selected.contains(store) && !unwritable_stores_.contains(store);
+  });
+  return stores;
+}
+
 void StoreMonitor::probe_stores() {
-  const std::vector<std::string> stores = cluster_.get_node_names(NodeRole::kStore);
+  const std::vector<std::string> stores = select_probed_stores();
   blobs_.get_store_statuses(stores, kProbeTimeout, [this, stores](const std::map<std::string, StoreStatus>& statuses) {
     record_statuses(stores, statuses);
-    if (!unwritable_stores_.empty() && stores.size() > cluster_.get_quorums().copy_count) {
+    if (!unwritable_stores_.empty() && cluster_.get_store_pool().nodes.size() > cluster_.get_quorums().copy_count) {
       Envelope notice;
       notice.mutable_store()->mutable_unwritable_stores()->mutable_names()->Add(unwritable_stores_.begin(),
                                                                                 unwritable_stores_.end());
       notify_workers_(notice);
     }
-    // At most 100 probes per second.
-    environment_.set_timer(std::max(kPollInterval, Duration(10) * std::ssize(stores)), [this] { probe_stores(); });
+    environment_.set_timer(kPollInterval, [this] { probe_stores(); });
   });
 }
 
@@ -29,7 +48,10 @@ void StoreMonitor::probe_stores() {
 void StoreMonitor::record_statuses(const std::vector<std::string>& stores,
                                    const std::map<std::string, StoreStatus>& statuses) {
   const std::set<std::string> previously_silent = std::exchange(silent_stores_, {});
-  statuses_ = statuses;
+  for (const std::string& store : stores) {
+    statuses_.erase(store);
+  }
+  statuses_.insert(statuses.begin(), statuses.end());
   unwritable_stores_.clear();
   for (const std::string& store : stores) {
     const auto status = statuses.find(store);

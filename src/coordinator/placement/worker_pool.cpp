@@ -55,7 +55,7 @@ void WorkerPool::record_heartbeat(const std::string& sender, const Heartbeat& he
       send_assignment(sender);
     }
   }
-  const bool is_from_peer = std::ranges::count(context_.area_children, sender) == 0;
+  const bool is_from_peer = !heartbeat.has_loaded_workers();
   index_.visit_workers(heartbeat.heard_workers(), [&](const std::string& name) {
     WorkerState& worker = workers_.at(name);
     worker.missed_count = is_from_peer ? worker.missed_count : 0;
@@ -90,11 +90,17 @@ void WorkerPool::start_interval() {
 
   is_placement_check_due_ = true;
   if (const std::optional<LoadedTopology> topology = context_.view.find_newest_topology()) {
-    is_ready_ = std::ranges::all_of(topology->layout->feeders(), [this](const FeederLayout& feeder) {
-      return std::ranges::any_of(context_.view.get_workers(feeder.feeder_id()), [this](const std::string& name) {
-        return workers_.contains(name) && workers_[name].has_loaded_plans &&
-               workers_[name].missed_count <= kMissedHeartbeatLimit;
-      });
+    const Placement& placement = context_.view.get_placement();
+    std::vector<bool> are_ready;
+    for (const std::string& name : placement.workers()) {
+      const auto worker = workers_.find(name);
+      are_ready.push_back(worker != workers_.end() && worker->second.has_loaded_plans &&
+                          worker->second.missed_count <= kMissedHeartbeatLimit);
+    }
+    is_ready_ = std::ranges::all_of(topology->layout->feeders(), [&](const FeederLayout& feeder) {
+      const FeederPlacement* placed = context_.view.find_placement(feeder.feeder_id());
+      return placed != nullptr &&
+             std::ranges::any_of(placed->workers(), [&](Index worker) { return are_ready.at(worker); });
     });
   }
 }

@@ -11,7 +11,11 @@
 namespace gridse::protocol {
 namespace {
 
-// Each vertex is a substation with its number of buses, and each edge a closed branch.
+// A closed branch between two areas adds variables to their factors, and an open one only a few values. Without the
+// open ones, substations that have their own sources would be grouped at random.
+constexpr int kClosedBranchEdgeCount = 8;
+
+// Each vertex is a substation with its number of buses. A branch between two is one or several edges.
 struct SubstationGraph {
   std::vector<Id> ids;  // ascending
   grid::WeightedGraph graph;
@@ -35,9 +39,9 @@ SubstationGraph build_substation_graph(const grid::NetworkPlan& plan) {
       results::visit_node_conductors(zone->get_owned_nodes(), [&](auto) { ++substations.graph[vertex].weight; });
       for (const grid::PlanBranch& branch : zone->branches) {
         const Index other = first_holders.try_emplace(branch.id, vertex).first->second;
-        if (other != vertex && branch.is_closed()) {
-          substations.graph[vertex].neighbors.push_back(other);
-          substations.graph[other].neighbors.push_back(vertex);
+        if (const int count = branch.is_closed() ? kClosedBranchEdgeCount : 1; other != vertex) {
+          std::fill_n(std::back_inserter(substations.graph[vertex].neighbors), count, other);
+          std::fill_n(std::back_inserter(substations.graph[other].neighbors), count, vertex);
         }
       }
     }

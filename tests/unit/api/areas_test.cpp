@@ -45,7 +45,7 @@ class GeneratedCluster : public ServiceCluster {
 
   // Sends each frame to the gateways of its area, or else to `only_gateway`.
   SnapshotId send_generated_snapshot(std::optional<int> only_gateway = std::nullopt) {
-    const SnapshotId snapshot_id = begin_snapshot();
+    const SnapshotId snapshot_id = last_snapshot_id_ = begin_snapshot();
     simulation.run_for(frame_delay);
     for (const Json& area : areas) {
       for (const std::string stream : area.at("streams")) {
@@ -101,6 +101,15 @@ class GeneratedCluster : public ServiceCluster {
     publish_generated_snapshot();
   }
 
+  void open_line_in_area(int area) {
+    const std::set<Id> bus_ids = read_estimate(last_snapshot_id_, fmt::format("area={}", area))["buses"]["id"];
+    const auto lines = std::views::reverse(generator_.get_network().lines);
+    open_line(std::ranges::find_if(lines, [&](const grid::Line& line) {
+                return line.from_status && line.to_status && bus_ids.contains(line.from_node) &&
+                       bus_ids.contains(line.to_node);
+              })->id);
+  }
+
   std::ptrdiff_t count_stale_zones(SnapshotId snapshot_id) {
     const Json zones = read_estimate(snapshot_id, "table=zones").at("zones");
     return std::count_if(zones.begin(), zones.end(), [](const Json& zone) { return zone.at("status") == "stale"; });
@@ -112,6 +121,7 @@ class GeneratedCluster : public ServiceCluster {
 
  private:
   synthetic::SnapshotGenerator generator_;
+  SnapshotId last_snapshot_id_ = 0;
   std::map<std::string, net::SharedBytes> frames_;
 };
 
@@ -221,13 +231,13 @@ TEST(AreasTest, TwinOfATreeNodeFinishesWithoutRetransmission) {
   const Json expected = cluster.read_estimate(cluster.publish_generated_snapshot(), "area=1").at("buses");
   for (const bool is_correction : {false, true}) {
     SCOPED_TRACE(is_correction);
-    // The first area node to which a coordinator sends such a request is cut off.
+    // The first area node that sends a factor, or to which a coordinator sends a correction, is cut off.
     const auto failed_node = std::make_shared<std::string>();
     cluster.simulation.get_fault_model().get_message_delays = [=](const auto& sender, const auto& receiver,
                                                                   const Envelope& message) {
-      const protocol::RangeRequest& request = message.range().request();
-      if (failed_node->empty() && !request.offer_digest().empty() && request.solve_digest().empty() != is_correction) {
-        *failed_node = receiver;
+      if (failed_node->empty() &&
+          !(is_correction ? message.range().request().solve_digest() : message.range().result().factor()).empty()) {
+        *failed_node = is_correction ? receiver : sender;
       }
       return std::vector(sender == *failed_node || receiver == *failed_node ? 0 : 1, Duration(1));
     };
@@ -282,14 +292,39 @@ TEST(AreasTest, GroupWhoseFactorNeverReachesTheTreeIsStale) {
   EXPECT_EQ(cluster.get_json(fmt::format("/v1/estimates/{}/audit", snapshot_id)).at("confirmed"), true);
 }
 
-TEST(AreasTest, AreaWithoutHostsIsStaleAndLeavesTheOthersFresh) {
+// Each pair runs an area, and is the parent of gateways, workers and stores. The first is also the parent of eight
+// other area nodes, and the others also run the region above their area.
+TEST(AreasTest, RangesWhoseHostsHaveAllFailedStayFreshAndFollowSwitching) {
+  for (const int pair : {0, 1, 7}) {
+    SCOPED_TRACE(pair);
+    GeneratedCluster cluster(12, 3000);
+    ASSERT_EQ(cluster.areas.size(), 12);
+    cluster.publish_generated_snapshot();
+    for (const int twin : {0, 1}) {
+      cluster.simulation.get_node(fmt::format("area-{}", (2 * pair) + twin)).kill();
+    }
+    cluster.publish_generated_snapshot();
+    cluster.open_line_in_area(pair);
+    cluster.publish_generated_snapshot();
+    const SnapshotId snapshot_id = cluster.publish_generated_snapshot();
+    EXPECT_EQ(cluster.get_json(fmt::format("/v1/estimates/{}/audit", snapshot_id)).at("confirmed"), true);
+    EXPECT_EQ(cluster.send_request({.target = "/readyz"}, 2 * pair).status, 200);
+  }
+}
+
+TEST(AreasTest, AreaThatNoNodeCanRunIsStaleAndLeavesTheOthersFresh) {
   GeneratedCluster cluster(4, 4000);
   ASSERT_GE(cluster.areas.size(), 3);
   const SnapshotId fresh_id = cluster.publish_generated_snapshot();
-  // They run area 2.
+  // They run area 2, and their substitutes get none of its factors.
   for (const char* name : {"area-4", "area-5"}) {
     cluster.simulation.get_node(name).kill();
   }
+  cluster.simulation.get_fault_model().get_message_delays = [](auto&&, auto&&, const protocol::Envelope& message) {
+    return std::vector(
+        std::ranges::count(message.factor_batch().reports(), 2U, &protocol::FactorReport::area) > 0 ? 0 : 1,
+        Duration(1));
+  };
   for (int count = 0; count < 2; ++count) {
     const SnapshotId snapshot_id = cluster.send_generated_snapshot();
     const Json zones = cluster.read_estimate(snapshot_id, "table=zones&area=2").at("zones");

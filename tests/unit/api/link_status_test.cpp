@@ -1,4 +1,4 @@
-#include "coordinator/maintenance/report_relay.h"
+#include "area/report_relay.h"
 #include "unit/api/service_fixture.h"
 
 namespace gridse::api {
@@ -8,8 +8,10 @@ using testing::HasSubstr;
 using LinkStatusTest = ServiceTest;
 
 TEST_F(LinkStatusTest, NodeThatOnlyACoordinatorCannotHearIsAProblem) {
+  std::deque<protocol::ParentLink> links;
   for (const std::string name : {"coordinator-0", "store-2"}) {
-    protocol::start_node_reports(simulation.get_node(name), cluster, [name] {
+    links.emplace_back(simulation.get_node(name), cluster, protocol::NodeTree(cluster), protocol::kQuietParentTimeout);
+    protocol::start_node_reports(simulation.get_node(name), links.back(), [name] {
       protocol::NodeReport report;
       report.set_release(name);
       report.set_has_sent_reports(true);
