@@ -107,8 +107,12 @@ Future<PlanList> PlanLoader::select_plans(const BlobReference& layout, const Est
     const std::set<Id> hinted = get_hinted_areas(filter);
     return load_areas(*index, [&hinted](Id area) { return hinted.empty() || hinted.contains(area); })
         .then([=, this](const Areas& areas) {
-          return update_hints(areas, filter) ? load_areas(*index, [](Id) { return true; }).then(search_all_areas)
-                                             : Future(list_matching_plans(filter, areas));
+          // Other areas can then neither add an entry nor make the read fail.
+          const bool is_confined = !filter.area_ids.empty() && filter.allows_absent_ids &&
+                                   (filter.allows_absent_buses || filter.bus_ids.empty());
+          return update_hints(areas, filter) && !is_confined
+                     ? load_areas(*index, [](Id) { return true; }).then(search_all_areas)
+                     : Future(list_matching_plans(filter, areas));
         });
   });
 }

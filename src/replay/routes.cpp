@@ -11,11 +11,13 @@ namespace {
 
 constexpr std::size_t kMaxIdsPerFilter = 1000;
 
-std::vector<std::string> format_read_queries(std::span<const Id> feeder_ids) {
+// Without `area`, a gateway would search all areas for a feeder that switching has dissolved.
+std::vector<std::string> format_read_queries(Id area_id, std::span<const Id> feeder_ids) {
   std::vector<std::string> queries;
   while (!feeder_ids.empty()) {
     const std::size_t count = std::min(feeder_ids.size(), kMaxIdsPerFilter);
-    queries.push_back(fmt::format("&allow_absent=true&feeder={}", fmt::join(feeder_ids.first(count), ",")));
+    queries.push_back(
+        fmt::format("&allow_absent=true&area={}&feeder={}", area_id, fmt::join(feeder_ids.first(count), ",")));
     feeder_ids = feeder_ids.subspan(count);
   }
   return queries;
@@ -44,7 +46,7 @@ std::vector<Route> plan_routes(std::string_view areas_json, const synthetic::Par
         feeder_ids.insert(feeder_ids.end(), entry.mapped().begin(), entry.mapped().end());
       }
     }
-    route.read_queries = format_read_queries(feeder_ids);
+    route.read_queries = format_read_queries(area.at("id"), feeder_ids);
     if (!route.streams.empty() || !route.read_queries.empty()) routes.push_back(std::move(route));
   }
   if (!unrouted_streams.empty()) throw InputError("the cluster's network has no stream {}", *unrouted_streams.begin());

@@ -385,6 +385,23 @@ TEST(AreasTest, AnyGatewayServesEveryArea) {
   EXPECT_EQ(cluster.read_estimate(snapshot_id, "area=99&allow_absent=true").at("status"), 404);
 }
 
+TEST(AreasTest, ReadOfAnAbsentFeederInOneAreaLoadsNoOtherArea) {
+  GeneratedCluster cluster(4, 4000);
+  const SnapshotId snapshot_id = cluster.publish_generated_snapshot();
+  const int gateway = cluster.get_gateway(cluster.areas.front().at("gateways").front());
+  int request_count = 0;
+  cluster.simulation.get_fault_model().get_message_delays = [&](const std::string& sender, const std::string&,
+                                                                const protocol::Envelope& message) {
+    request_count += sender == fmt::format("gateway-{}", gateway) && message.store().has_get_request() ? 1 : 0;
+    return std::vector{Duration(1)};
+  };
+  EXPECT_EQ(cluster.read_estimate(snapshot_id, "area=0&allow_absent=true&feeder=-1", gateway).at("zones"),
+            Json::array());
+  EXPECT_EQ(request_count, 0);
+  EXPECT_EQ(cluster.read_estimate(snapshot_id, "area=0&feeder=-1", gateway).at("status"), 404);
+  EXPECT_GT(request_count, 0);
+}
+
 TEST(AreasTest, EachAreaRaisesItsOwnAlarms) {
   // Each of 11 to 20 areas is synchronized with etcd in every second period.
   GeneratedCluster cluster(20, 2000);

@@ -208,14 +208,15 @@ TEST(StreamTiming, AddsTheDelayAndTheJitterOfEachMatchingPattern) {
 
 TEST(Routes, FollowTheAreasOfThePartsSubstations) {
   constexpr std::string_view kAreas = R"({"areas": [
-      {"gateways": ["a", "b"], "substation_ids": [1, 2], "streams": ["one", "two"]},
-      {"gateways": ["c", "d"], "substation_ids": [3], "streams": ["three"]},
-      {"gateways": ["e", "f"], "substation_ids": [4], "streams": ["four"]}]})";
+      {"id": 0, "gateways": ["a", "b"], "substation_ids": [1, 2], "streams": ["one", "two"]},
+      {"id": 1, "gateways": ["c", "d"], "substation_ids": [3], "streams": ["three"]},
+      {"id": 2, "gateways": ["e", "f"], "substation_ids": [4], "streams": ["four"]}]})";
   using Strings = std::vector<std::string>;
-  EXPECT_THAT(plan_routes(kAreas, {.substations = {{2, {2, 20}, {"two"}}, {4, {4}, {"four"}}}}),
-              testing::ElementsAre(
-                  testing::FieldsAre(Strings{"a", "b"}, Strings{"two"}, Strings{"&allow_absent=true&feeder=2,20"}),
-                  testing::FieldsAre(Strings{"e", "f"}, Strings{"four"}, Strings{"&allow_absent=true&feeder=4"})));
+  EXPECT_THAT(
+      plan_routes(kAreas, {.substations = {{2, {2, 20}, {"two"}}, {4, {4}, {"four"}}}}),
+      testing::ElementsAre(
+          testing::FieldsAre(Strings{"a", "b"}, Strings{"two"}, Strings{"&allow_absent=true&area=0&feeder=2,20"}),
+          testing::FieldsAre(Strings{"e", "f"}, Strings{"four"}, Strings{"&allow_absent=true&area=2&feeder=4"})));
   EXPECT_THROW(plan_routes(kAreas, {.substations = {{2, {2}, {"five"}}}}), InputError);
 }
 
