@@ -1,28 +1,34 @@
 #include "gateway/cause_writer.h"
 
+#include "cluster/areas.h"
 #include "cluster/placement/placement.h"
 #include "cluster/record_codec.h"
 
 namespace gridse::protocol {
 namespace {
 
-// Sets the blob of `change`, unless `causes` is empty. Each call chooses the stores anew, so a repetition avoids
-// those that have failed.
-Future<CalibrationChange> store_causes(Reader& reader, const KeptCauses& causes) {
+// Sets the blob of `change`, unless `causes` is empty. Every worker reads it within the next snapshot, and is connected
+// to the stores of kManifestKey. If those fail, random ones take it.
+Future<CalibrationChange> store_causes(Reader& reader, const KeptCauses& causes, std::int64_t key = kManifestKey) {
   CalibrationChange change;
   change.set_action(CalibrationChange::REPLACE_CAUSES);
   if (causes.groups().empty() && causes.archives().empty()) {
     return Future(change);
   }
-  const auto key = static_cast<std::int64_t>(reader.environment.generate_random_number() >> 1U);
   const Blob blob =
       make_blob(encode_record(causes), kPermanentSnapshotId, select_stores(reader.cluster.get_store_pool(), key));
   *change.mutable_calibration() = blob.reference();
   const Future<bool> written;
   reader.blobs.put_blobs({blob}, kBackgroundTransferTimeout,
                          [written](bool is_durable) { written.set_result(is_durable); });
-  return written.then([change](bool is_durable) {
-    return is_durable ? change : throw UnavailableError("no majority of the stores has saved the kept causes");
+  return written.then([&reader, causes, key, change](bool is_durable) {
+    if (is_durable) {
+      return Future(change);
+    }
+    if (key != kManifestKey) {
+      throw UnavailableError("no majority of the stores has saved the kept causes");
+    }
+    return store_causes(reader, causes, static_cast<std::int64_t>(reader.environment.generate_random_number() >> 1U));
   });
 }
 

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <future>
 
+#include "cluster/areas.h"
+#include "cluster/placement/placement.h"
 #include "cluster/round_trip.h"
 #include "cluster/schema/messages.pb.h"
 #include "node/cpu_affinity.h"
@@ -133,6 +135,13 @@ ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig
   for (const NodeConfig& peer : config.nodes) {
     if (should_connect_in_advance(node.role, peer.role, config.nodes.size())) {
       transport_.connect_peer(peer.name);
+    }
+  }
+  // These stores have the kept causes and the calibration's index, which all workers and gateways read at once.
+  if (node.role == NodeRole::kWorker || node.role == NodeRole::kGateway) {
+    for (const std::string& store :
+         protocol::select_stores(config.describe_cluster().get_store_pool(), protocol::kManifestKey)) {
+      transport_.connect_peer(store);
     }
   }
 }
