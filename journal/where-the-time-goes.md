@@ -81,3 +81,33 @@ No node exceeded the others by more than 2 ms in any activity.
 
 One machine has two thirds of the CPU time that 4 million buses need, so it cannot answer these questions: do the area nodes keep the coordinators from saturating, which phase grows with
 100 areas, and what do slow machines, switching and failures add to the tail? 450 one-core machines have enough CPU time for that, at about 300 ms per worker.
+
+Commit `cdf27a85`, which already plans each area on its own hosts. 500 machines were the most available: 449 one-core servers, 50 one-core replayers and one for `init`.
+They are VMs 2 ms apart, whose speeds differ by up to a factor of 2, and whose network is a tunnel that uses their cores. `init --stores 100 --gateways 100` left 242 workers, with roles in host order.
+`init` took 89 s and 10 GB on 8 cores, and the gateways were ready 26 s after the start. A coordinator needed 17 s and 950 MB for its model.
+
+**No snapshot was a hit, and the machines were idle for 93% of the time.** Of 30 snapshots, 9 were skipped, and the others had 43% to 93% of their zones stale. A second replay without failing streams did no better: 8 of 26 skipped.
+So I gave up the runs with bursts and failures. The limit is 142 ms times 100 over 449 cores, plus 100 ms for [the tree's arithmetic](../docs/sizing.md) and 20 ms: **150 ms**.
+
+The table is of snapshots 12 to 25 of the second replay, in which about a quarter of the feeders were admitted. The median wait of the published ones was 930 ms.
+
+| Phase | Nodes | Half | 90% | Last | Time of the first 90% | The last node's excess, ms |
+|---|---|---|---|---|---|---|
+| Ingest | 100 gateways | 115 | 168 | 256 | Run queue 60%, messages 24%, computing 12%, waiting 4% | Run queue 95, messages 26; its machine was 1.2 times as slow |
+| Upward pass | 204 workers | 167 | 306 | 765 | Waiting for slices 39%, for a factor request 19%, for a blob 9%; computing 17%, run queue 7% | Waiting for a timer 287, for a factor request 139 |
+| Reduction | 100 area nodes | 368 | 416 | 538 | Waiting for factors, requests, notices and reports 79%, run queue 13% | Waiting for reports 166, messages 94: it hosts a top region |
+| Root solve | 2 coordinators | 533 | 554 | 554 | Waiting for the regions 65%, messages 18%, run queue 13%, computing 2% | Run queue 26, messages 21 |
+| Corrections | 100 area nodes | 571 | 650 | 723 | Waiting 87%, messages 6% | Run queue 37, waiting for reports 28 |
+| Downward pass and storing | 189 workers | 593 | 624 | 728 | Waiting for corrections 88%, computing 4%, waiting for the stores' disks 4% | Run queue 39 |
+| Certificates | 100 area nodes | 632 | 679 | 746 | Waiting for shards 49%, for stores 9%; run queue 15%, messages 14% | Messages 14, waiting for its children 12 |
+| Commit | 2 coordinators | 967 | 990 | 990 | Waiting for the regions 39%, messages 30%, run queue 17%, etcd 15% | Messages 22 |
+| Reader, without the skipped ones | 50 replayers | 865 | 886 | 937 | | |
+
+They mostly waited, so the coordination had to change. The traces of one published and one skipped snapshot show for what:
+
+1. **One blob that every worker needs.** The kept causes of all alarms are one blob of 3 kB, and with 100 areas some gateway replaces it in most periods, on three random stores. All 242 workers then opened a TLS connection to each of them, at 3 to 5 ms of the
+   store's CPU time, and repeated their reads 1,170 times. Each store answered 20 reads per 100 ms, and the last passes started at 1,400 ms. At 20 areas nothing of this is visible.
+2. **Shedding without overload.** Two such skips halved the admitted feeders, because waiting counted as work. Stale zones enlarge the reports and make the commit wait for a better attempt, so it never recovered.
+3. **The factors of the top regions** have 0.8 to 1 MB. Both twins sent them to both parents, and again on each repeated request: 80 MB in the published snapshot, 230 MB in the skipped one, of which 19 MB queued at the root.
+4. **A read of a feeder that switching had dissolved** made its gateway search the layouts of all 100 areas. That was 2.9 GB at the first reads, and up to 23 MB per snapshot at a gateway whose cache they exceeded. The longest wait, 2.7 s, was one of those.
+5. The stores used 65 ms per area and the workers 540, but the default layout gave them 40% and 36% of 449 hosts.

@@ -33,7 +33,6 @@ constexpr std::size_t kMaxNodesPerRoleAndHost = 16;
 constexpr std::size_t kMinDedicatedHostsPerArea = 3;
 // A node handles all its messages on one thread, so a large host gets one node per role for this many areas.
 constexpr std::size_t kAreasPerSharedNode = 4;
-constexpr std::size_t kMaxStoresPerArea = 4;
 // With more areas or gateways, each gateway gets an area node on its host.
 constexpr std::size_t kMaxAreasWithoutAreaNodes = 8;
 
@@ -152,8 +151,7 @@ NodeCounts choose_default_counts(std::size_t host_count, std::size_t area_count)
   }
   // The pair of gateways with the most areas determines the wait. Gateways take up to a quarter of the hosts.
   const std::size_t areas_per_pair = divide_rounding_up(area_count, std::max<std::size_t>(host_count / 8, 1));
-  return {2 * divide_rounding_up(area_count, areas_per_pair),
-          std::clamp(kMaxStoresPerArea * area_count, base_count, 2 * base_count)};
+  return {2 * divide_rounding_up(area_count, areas_per_pair), base_count};
 }
 
 std::vector<NodeConfig> assign_roles(const LayoutOptions& options, std::size_t area_count, const NodeList& servers,

@@ -39,8 +39,8 @@ TEST(LayoutTest, ScalesRolesWithHostCount) {
 }
 
 TEST(LayoutTest, GivesEachAreaItsOwnGatewaysOnManyHosts) {
-  EXPECT_EQ(count_roles(lay_out_hosts(900, 100)), (std::vector{200, 333, 2, 360, 5}));
-  EXPECT_EQ(count_roles(lay_out_hosts(500, 100)), (std::vector{100, 193, 2, 200, 5}));
+  EXPECT_EQ(count_roles(lay_out_hosts(900, 100)), (std::vector{200, 513, 2, 180, 5}));
+  EXPECT_EQ(count_roles(lay_out_hosts(500, 100)), (std::vector{100, 293, 2, 100, 5}));
 }
 
 TEST(LayoutTest, GivesEachGatewayOfALargeClusterAnAreaNode) {
