@@ -177,6 +177,21 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     });
   }
 
+  // Returns the keys of the open alarms that need trusted sensors.
+  std::set<FeederKey> record_local_violations() {
+    std::set<FeederKey> keys;
+    for (const Alarm& alarm : state_.open_alarms() | std::views::filter(&Alarm::needs_trusted_sensors)) {
+      keys.emplace(alarm.feeder_id(), alarm.kind());
+    }
+    std::set<FeederKey>& local_keys = context_.history->local_violations;
+    std::erase_if(local_keys, [&](const FeederKey& key) { return !keys.contains(key); });
+    for (const Observation& value :
+         std::views::values(observations_.values) | std::views::filter(&Observation::is_trusted)) {
+      local_keys.emplace(value.feeder_id, value.kind);
+    }
+    return keys;
+  }
+
   // Readings of other substations can reveal a violation, so only the full scope shows that there is none. But that is
   // rare and costly, so it has a budget of its own.
   void add_doubt_jobs() {
@@ -186,11 +201,12 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
         return entry.first.second != Reach::kAll || !observations_.doubts.contains(entry.first.first);
       });
     }
+    const std::set<FeederKey> trusted_keys = record_local_violations();
     for (const auto& [key, doubt] : observations_.doubts) {
-      if (std::ranges::any_of(state_.open_alarms(), [&](const Alarm& alarm) {
-            return alarm.needs_trusted_sensors() && FeederKey(alarm.feeder_id(), alarm.kind()) == key;
-          })) {
-        examiner_.add_job(Urgency::kRequired, std::bind_front(&Evaluator::examine_doubt, this, key, Reach::kAll));
+      const bool is_local = context_.history->local_violations.contains(key);
+      if (trusted_keys.contains(key)) {
+        examiner_.add_job(Urgency::kRequired, std::bind_front(&Evaluator::examine_doubt, this, key,
+                                                              is_local ? Reach::kNeighbors : Reach::kAll));
         continue;
       }
       for (const auto& [urgency, reach] :
@@ -208,11 +224,17 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     const auto examine_scope = [=, this](const Scope& scope, Reach reach) -> Conclusion {
       const std::vector<Observation> violations = find_trusted_violations(scope.later, key.first, settings_);
       const bool is_violated = std::ranges::count(violations, key.second, &Observation::kind) > 0;
-      if (!is_violated && reach != last_reach) {
+      if (!is_violated && reach != Reach::kAll &&
+          (reach != last_reach || !has_voltmeter(collect_inputs(scope.later)))) {
         return nullptr;
       }
       return [=, this] {
         context_.history->doubt_bounds[{key, last_reach}] = is_violated ? estimation::kInfinity : doubt.bound.first;
+        if (is_violated && reach == Reach::kAll) {
+          context_.history->local_violations.erase(key);
+        } else if (is_violated) {
+          context_.history->local_violations.insert(key);
+        }
         for (const Observation& violation : violations) {
           observations_.add_trusted_value(violation, settings_);
         }
@@ -310,7 +332,10 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
   }
 
   Future<std::size_t> examine_recovery(Alarm& alarm) {
-    const std::set<std::int64_t> earlier_ids = list_reference_ids(alarm, *context_.kept_causes);
+    // The present readings of a lone sensor decide its delay, so no earlier ones are loaded.
+    const bool has_lone_delay = !alarm.has_id() && alarm.needs_trusted_sensors() && alarm.has_lone_sensor_id();
+    const std::set<std::int64_t> earlier_ids =
+        has_lone_delay ? std::set{snapshot_id_} : list_reference_ids(alarm, *context_.kept_causes);
     Recovery recovery{.alarm = alarm, .needs_new_values = has_causes(alarm)};
     for (const Id element_id : alarm.element_ids()) {
       if (const auto element = unverified_elements_.find({alarm.kind(), element_id});
@@ -338,13 +363,17 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     const KeptCauses::Archive* const archive = earlier_id < context_.expiring_ids.first
                                                    ? find_entry(context_.kept_causes->archives(), alarm, earlier_id)
                                                    : nullptr;
+    const bool is_violation_local = !alarm.needs_trusted_sensors() ||
+                                    context_.history->local_violations.contains({alarm.feeder_id(), alarm.kind()});
     const auto examine_scope = [=, this](const Scope& scope, Reach reach) -> Conclusion {
       std::optional<LossEffect> effect = check_trusted_sensors(scope, reach, recovery.alarm, settings_);
       if (!effect && reach == Reach::kAll) {
         effect = compute_loss_effect(archive == nullptr ? scope.earlier : decode_archive(*archive, scope.later),
                                      scope.later, recovery, settings_);
-      } else if (!effect && shows_recovery(scope, recovery, settings_)) {
+      } else if (!effect && !recovery.needs_new_values && shows_recovery(scope, recovery, settings_)) {
         effect = {.has_shift = true};
+      } else if (!effect && reach == Reach::kNeighbors && is_violation_local) {
+        effect = compute_local_loss_effect(scope, recovery, settings_);
       }
       return effect ? std::bind_front(use_effect, effect) : Conclusion();
     };
@@ -354,7 +383,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
         use_effect(std::nullopt);
       }
     };
-    const bool may_be_local = archive == nullptr && !recovery.needs_new_values && !recovery.candidate_ids.empty();
+    const bool may_be_local = archive == nullptr && !has_causes(alarm) && !recovery.candidate_ids.empty();
     return {archive == nullptr ? earlier_id : snapshot_id_, list_node_ids(alarm),
             may_be_local ? Reach::kOwners : Reach::kAll, examine_scope, handle_absence};
   }

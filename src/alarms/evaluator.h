@@ -10,6 +10,8 @@ namespace gridse::alarms {
 struct ExaminationHistory : ExaminationLoad {
   // Doubt::bound at the last examination with that reach, if it has found no violation.
   std::map<std::pair<FeederKey, Reach>, double> doubt_bounds;
+  // The violations that need trusted sensors, and were last found within Reach::kNeighbors.
+  std::set<FeederKey> local_violations;
   // By feeder ID: those whose examination is outstanding.
   std::map<Id, Interruption> interruptions;
   // The groups and archives that a later topology version must have. A group without causes withdraws one.

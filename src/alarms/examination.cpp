@@ -40,9 +40,13 @@ grid::Tolerances get_tolerances(const PublishedFeeders& feeders, bool trusts_sen
 // Estimates the elements of an alarm in variants of some feeders' inputs. It omits the elements without a value.
 class ElementSolver {
  public:
-  ElementSolver(const PublishedFeeders& feeders, const Alarm& alarm, const Settings& settings,
+  ElementSolver(const PublishedFeeders& published, const Alarm& alarm, const Settings& settings,
                 bool trusts_sensors = false)
-      : feeders_(feeders), alarm_(alarm), settings_(settings), solver_(get_tolerances(feeders, trusts_sensors)) {
+      : feeders(published),
+        inputs(collect_inputs(published)),
+        alarm_(alarm),
+        settings_(settings),
+        solver_(get_tolerances(feeders, trusts_sensors)) {
     ElementSet elements;
     elements.add_elements(alarm);
     for (const auto& [feeder_id, feeder] : feeders) {
@@ -53,8 +57,8 @@ class ElementSolver {
     }
   }
 
-  Values compute_values(const Case& inputs) { return read_values(solver_.solve_case(inputs, reported_ids_)); }
-  CaseResults compute_results(const Case& inputs) { return solver_.solve_case(inputs); }
+  Values compute_values(const Case& variant) { return read_values(solver_.solve_case(variant, reported_ids_)); }
+  CaseResults compute_results(const Case& variant) { return solver_.solve_case(variant); }
 
   [[nodiscard]] Values read_values(const CaseResults& results) const {
     Values values;
@@ -64,11 +68,27 @@ class ElementSolver {
     return values;
   }
 
+  // Returns the results of `inputs`, which are solved once.
+  const CaseResults& get_complete_results() {
+    return complete_results_ ? *complete_results_ : complete_results_.emplace(compute_results(inputs));
+  }
+
+  // Whether the feeders' own readings give each element its published value, to half of the deadband.
+  bool reproduces_published_values() {
+    const Values values = read_values(get_complete_results());
+    return std::ranges::all_of(published_values, [&](const Values::value_type& entry) {
+      return values.contains(entry.first) &&
+             std::abs(values.at(entry.first).value - entry.second.value) <= get_deadband(settings_, alarm_.kind()) / 2;
+    });
+  }
+
+  const PublishedFeeders& feeders;
+  const Case inputs;
   Values published_values;
 
  private:
   void add_values(Id feeder_id, std::span<const estimation::ZoneResult> zones, Values& values) const {
-    for (auto zone = zones.begin(); const grid::ZonePlan& plan : feeders_.at(feeder_id).inputs.plan->zones) {
+    for (auto zone = zones.begin(); const grid::ZonePlan& plan : feeders.at(feeder_id).inputs.plan->zones) {
       observe_zone(plan, *zone++, settings_, Kinds().set(alarm_.kind()), [&](const Observation& value) {
         if (std::ranges::binary_search(alarm_.element_ids(), value.element_id)) {
           keep_worse_value(values, value.element_id, value, settings_.significance_sigmas());
@@ -77,11 +97,11 @@ class ElementSolver {
     }
   }
 
-  const PublishedFeeders& feeders_;
   const Alarm& alarm_;
   const Settings& settings_;
   CaseSolver solver_;
   std::vector<Id> reported_ids_;
+  std::optional<CaseResults> complete_results_;
 };
 
 Alarm make_alarm(Kind kind, const std::set<Id>& element_ids) {
@@ -227,15 +247,15 @@ bool cover_shifts(ElementSolver& solver, const CaseResults& complete_results, co
 
 // Sets all but `hidden_element_ids`. That gets only the elements whose shift no causes cover.
 // `present` are the later values without any causes.
-LossEffect find_loss(const PublishedFeeders& earlier, const PublishedFeeders& later, const Alarm& alarm,
-                     const Values& present, const Settings& settings) {
-  const Case complete = collect_inputs(earlier);
+LossEffect find_loss(ElementSolver& solver, const PublishedFeeders& later, const Alarm& alarm, const Values& present,
+                     const Settings& settings) {
+  const PublishedFeeders& earlier = solver.feeders;
+  const Case& complete = solver.inputs;
   if (calibration::reduce_case(earlier, later, {}) == complete) {
     return {.has_cost_precision = false};
   }
   const double deadband = get_deadband(settings, alarm.kind());
-  ElementSolver solver(earlier, alarm, settings);
-  const CaseResults complete_results = solver.compute_results(complete);
+  const CaseResults& complete_results = solver.get_complete_results();
   const Case reduced = calibration::reduce_case(earlier, later, complete_results);
   const Values reduced_values = solver.compute_values(reduced);
   // Whether the remaining sensors show a wrong state depends on their noise, so one snapshot says little about it.
@@ -276,12 +296,12 @@ bool is_inside_limit(const Alarm& alarm, Observation value, Settings settings, b
 
 // The buses of a feeder share their voltage level. One that is far from every voltmeter may be within its margin in
 // normal operation too, so the bus that showed the violation most significantly decides for it.
-bool has_voltage_level_recovered(const PublishedFeeders& earlier, const PublishedFeeders& later, const Alarm& alarm,
+bool has_voltage_level_recovered(ElementSolver& earlier, ElementSolver& later, const Alarm& alarm,
                                  const Settings& settings) {
   ElementSet elements;
   elements.add_elements(alarm);
   std::set<Id> node_ids;
-  for (const auto& [feeder_id, feeder] : earlier) {
+  for (const auto& [feeder_id, feeder] : earlier.feeders) {
     if (elements.remove_elements_of(*feeder.inputs.plan).none()) {
       continue;
     }
@@ -290,11 +310,12 @@ bool has_voltage_level_recovered(const PublishedFeeders& earlier, const Publishe
     }
   }
   const Alarm extended = make_alarm(alarm.kind(), node_ids);
-  const Values violations = ElementSolver(earlier, extended, settings).compute_values(collect_inputs(earlier));
+  const Values violations =
+      ElementSolver(earlier.feeders, extended, settings).read_values(earlier.get_complete_results());
   const auto leading = std::ranges::max_element(violations, {}, [&](const Values::value_type& entry) {
     return entry.second.compute_significant_excess(settings.significance_sigmas());
   });
-  const Values values = ElementSolver(later, extended, settings).compute_values(collect_inputs(later));
+  const Values values = ElementSolver(later.feeders, extended, settings).read_values(later.get_complete_results());
   return leading != violations.end() && values.contains(leading->first) &&
          is_inside_limit(alarm, values.at(leading->first), settings, /*counts_growth=*/false);
 }
@@ -314,14 +335,6 @@ std::map<Id, bool> list_trusted_sensors(const PublishedFeeders& feeders, const A
   return sensors;
 }
 
-bool has_voltmeter(const Case& feeders) {
-  bool is_found = false;
-  visit_readings(feeders, [&](const auto&, const grid::PlanSensor& sensor, const grid::Reading& reading) {
-    is_found |= sensor.kind == grid::SensorKind::kVoltage && reading.is_usable(0);
-  });
-  return is_found;
-}
-
 bool has_wrong_state(const calibration::PublishedFeeder& feeder) {
   return std::ranges::any_of(feeder.zones, [](const estimation::ZoneResult& zone) {
     return !zone.rejected_states.empty() || std::ranges::any_of(zone.causes, [](const estimation::Cause& cause) {
@@ -330,14 +343,49 @@ bool has_wrong_state(const calibration::PublishedFeeder& feeder) {
   });
 }
 
+LossEffect compare_snapshots(ElementSolver& earlier, ElementSolver& later, const Recovery& recovery,
+                             const Settings& settings) {
+  const Alarm& alarm = recovery.alarm;
+  Values values = recovery.needs_new_values ? later.read_values(later.get_complete_results()) : later.published_values;
+  LossEffect effect = find_loss(earlier, later.feeders, alarm, values, settings);
+  if (!effect.causes.empty()) {
+    values = later.compute_values(calibration::apply_causes(later.inputs, effect.causes));
+  } else if (!effect.has_shift && !recovery.needs_new_values) {
+    return effect;
+  }
+  const bool counts_growth = effect.has_cost_precision || alarm.data_missing();
+  const bool may_be_uncertain = alarm.kind() != OVERLOAD && alarm.has_id() && !effect.has_cost_precision;
+  for (const Id id : alarm.element_ids()) {
+    const auto value = values.find(id);
+    if (value == values.end() || !is_inside_limit(alarm, value->second, settings, counts_growth)) {
+      const bool is_uncertain = may_be_uncertain && value != values.end() && value->second.get_excess() < 0;
+      (is_uncertain ? effect.uncertain_element_ids : effect.hidden_element_ids).insert(id);
+    }
+  }
+  if (!effect.uncertain_element_ids.empty() &&
+      !(effect.hidden_element_ids.empty() && has_voltage_level_recovered(earlier, later, alarm, settings))) {
+    effect.hidden_element_ids.insert(effect.uncertain_element_ids.begin(), effect.uncertain_element_ids.end());
+    effect.uncertain_element_ids.clear();
+  }
+  return effect;
+}
+
 }  // namespace
+
+bool has_voltmeter(const Case& feeders) {
+  bool is_found = false;
+  visit_readings(feeders, [&](const auto&, const grid::PlanSensor& sensor, const grid::Reading& reading) {
+    is_found |= sensor.kind == grid::SensorKind::kVoltage && reading.is_usable(0);
+  });
+  return is_found;
+}
 
 std::optional<LossEffect> check_trusted_sensors(const Scope& scope, Reach reach, const Alarm& alarm,
                                                 const Settings& settings) {
   std::map<Id, bool> sensors;
   if (alarm.needs_trusted_sensors() && alarm.has_lone_sensor_id()) {
     sensors[alarm.lone_sensor_id()] = true;
-  } else if (reach == Reach::kAll) {
+  } else if (reach != Reach::kOwners) {
     sensors = list_trusted_sensors(scope.earlier, alarm, settings);
   }
   bool is_lost = false;
@@ -382,31 +430,25 @@ bool shows_recovery(const Scope& scope, const Recovery& recovery, const Settings
 
 LossEffect compute_loss_effect(const PublishedFeeders& earlier, const PublishedFeeders& later, const Recovery& recovery,
                                const Settings& settings) {
-  const Alarm& alarm = recovery.alarm;
-  const Case inputs = collect_inputs(later);
-  ElementSolver solver(later, alarm, settings);
-  Values values = recovery.needs_new_values ? solver.compute_values(inputs) : solver.published_values;
-  LossEffect effect = find_loss(earlier, later, alarm, values, settings);
-  if (!effect.causes.empty()) {
-    values = solver.compute_values(calibration::apply_causes(inputs, effect.causes));
-  } else if (!effect.has_shift && !recovery.needs_new_values) {
-    return effect;
+  ElementSolver earlier_solver(earlier, recovery.alarm, settings);
+  ElementSolver later_solver(later, recovery.alarm, settings);
+  return compare_snapshots(earlier_solver, later_solver, recovery, settings);
+}
+
+// If the other feeders have moved no element in either snapshot, then neither has a loss of their readings.
+std::optional<LossEffect> compute_local_loss_effect(const Scope& scope, Recovery recovery, const Settings& settings) {
+  ElementSolver earlier(scope.earlier, recovery.alarm, settings);
+  ElementSolver later(scope.later, recovery.alarm, settings);
+  if (!has_voltmeter(later.inputs) || !later.reproduces_published_values() || !earlier.reproduces_published_values()) {
+    return std::nullopt;
   }
-  const bool counts_growth = effect.has_cost_precision || alarm.data_missing();
-  const bool may_be_uncertain = alarm.kind() != OVERLOAD && alarm.has_id() && !effect.has_cost_precision;
-  for (const Id id : alarm.element_ids()) {
-    const auto value = values.find(id);
-    if (value == values.end() || !is_inside_limit(alarm, value->second, settings, counts_growth)) {
-      const bool is_uncertain = may_be_uncertain && value != values.end() && value->second.get_excess() < 0;
-      (is_uncertain ? effect.uncertain_element_ids : effect.hidden_element_ids).insert(id);
-    }
+  recovery.needs_new_values = true;
+  const LossEffect effect = compare_snapshots(earlier, later, recovery, settings);
+  const auto is_hidden = [&](Id id) { return effect.hidden_element_ids.contains(id); };
+  if (effect.has_shift || std::ranges::any_of(recovery.candidate_ids, is_hidden)) {
+    return std::nullopt;
   }
-  if (!effect.uncertain_element_ids.empty() &&
-      !(effect.hidden_element_ids.empty() && has_voltage_level_recovered(earlier, later, alarm, settings))) {
-    effect.hidden_element_ids.insert(effect.uncertain_element_ids.begin(), effect.uncertain_element_ids.end());
-    effect.uncertain_element_ids.clear();
-  }
-  return effect;
+  return {{.has_shift = true, .uncertain_element_ids = effect.uncertain_element_ids}};
 }
 
 std::vector<Observation> find_trusted_violations(const PublishedFeeders& feeders, Id feeder_id,

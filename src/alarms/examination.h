@@ -32,6 +32,8 @@ struct LossEffect {
   std::set<Id> uncertain_element_ids;
 };
 
+bool has_voltmeter(const calibration::Case& feeders);
+
 // If the estimate lacked a violation that doubted sensors showed, only one of them can end it. Returns the effect if
 // their state decides it.
 std::optional<LossEffect> check_trusted_sensors(const Scope& scope, Reach reach, const Alarm& alarm,
@@ -43,6 +45,9 @@ bool shows_recovery(const Scope& scope, const Recovery& recovery, const Settings
 // Compares the readings of a violation with those of a later snapshot.
 LossEffect compute_loss_effect(const PublishedFeeders& earlier, const PublishedFeeders& later, const Recovery& recovery,
                                const Settings& settings);
+
+// The same within a scope that may lack relevant feeders. It returns only an effect that releases all candidates.
+std::optional<LossEffect> compute_local_loss_effect(const Scope& scope, Recovery recovery, const Settings& settings);
 
 // Returns the violations in one feeder if every sensor is right that no other reading refutes, and the loadings that
 // the ammeters of all `feeders` read.
