@@ -24,7 +24,7 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 using boost::system::error_code;
 
-using ReadBuffer = std::array<char, std::size_t{64} << 10>;
+using ReadBuffer = std::array<char, TlsStream::kReadOffset + (std::size_t{64} << 10)>;
 constexpr std::size_t kMaxBuffersPerWrite = 64;
 // The granularity of write progress, and of the turns that the connections of one thread take.
 constexpr std::size_t kMaxBytesPerWrite = std::size_t{256} << 10;
@@ -121,7 +121,7 @@ struct Connection::Socket {
   }
 
   void enable_tls(const TlsContext& context) {
-    tls_stream.emplace(tcp_socket, context->load_files().context->native_handle());
+    tls_stream.emplace(tcp_socket, context->load_files().context->native_handle(), *read_buffer);
   }
 
   void connect_next_endpoint(std::deque<tcp::endpoint> endpoints, Duration timeout) {
@@ -162,9 +162,8 @@ struct Connection::Socket {
       start_read();
     });
     if (tls_stream) {
-      start_operation(
-          [this, side](auto handler) { tls_stream->start_handshake(side, *read_buffer, std::move(handler)); },
-          std::move(complete));
+      start_operation([this, side](auto handler) { tls_stream->start_handshake(side, std::move(handler)); },
+                      std::move(complete));
     } else {
       complete({}, 0);
     }
@@ -182,7 +181,7 @@ struct Connection::Socket {
     });
     const auto read = [this](auto handler) {
       if (tls_stream) {
-        tls_stream->start_read(*read_buffer, std::move(handler));
+        tls_stream->start_read(std::move(handler));
       } else {
         tcp_socket.async_read_some(asio::buffer(*read_buffer), std::move(handler));
       }

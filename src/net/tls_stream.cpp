@@ -19,41 +19,69 @@ constexpr std::size_t kRecordOverheadBytes = 32;
 
 }  // namespace
 
-TlsStream::TlsStream(asio::ip::tcp::socket& socket, SSL_CTX* context)
-    : socket_(socket), session_(SSL_new(context), SSL_free) {
-  if (!session_) {
+TlsStream::TlsStream(asio::ip::tcp::socket& socket, SSL_CTX* context, std::span<char> read_buffer)
+    : socket_(socket), session_(SSL_new(context), SSL_free), read_buffer_(read_buffer) {
+  BIO* const bio = session_ ? BIO_new(get_bio_method()) : nullptr;
+  if (bio == nullptr) {
     throw std::bad_alloc();
   }
-  SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  BIO_set_data(bio, this);
+  SSL_set_bio(session_.get(), bio, bio);
   SSL_set_mode(session_.get(), SSL_MODE_RELEASE_BUFFERS);
   // Without renegotiation, a write never needs input, and the output of a read can wait for the next write.
   SSL_set_options(session_.get(), SSL_OP_NO_RENEGOTIATION);
 }
 
-void TlsStream::start_handshake(TlsSide side, std::span<char> buffer, Handler handler) {
+const BIO_METHOD* TlsStream::get_bio_method() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* const method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "TlsStream");
+    BIO_meth_set_read(method, [](BIO* bio, char* data, int size) {
+      std::string_view& input = static_cast<TlsStream*>(BIO_get_data(bio))->input_;
+      BIO_clear_retry_flags(bio);
+      if (input.empty()) {
+        BIO_set_retry_read(bio);
+        return -1;
+      }
+      const std::size_t byte_count = input.copy(data, size);
+      input.remove_prefix(byte_count);
+      return static_cast<int>(byte_count);
+    });
+    BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
+      static_cast<TlsStream*>(BIO_get_data(bio))->output_.append(data, size);
+      return size;
+    });
+    // NOLINTNEXTLINE(google-runtime-int)
+    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return method;
+  }();
+  return kMethod;
+}
+
+void TlsStream::start_handshake(TlsSide side, Handler handler) {
   (side == TlsSide::kClient ? SSL_set_connect_state : SSL_set_accept_state)(session_.get());
-  continue_handshake(buffer, std::move(handler));
+  continue_handshake(std::move(handler));
 }
 
 // After a failure, the output is the alert that tells the peer why.
-void TlsStream::continue_handshake(std::span<char> buffer, Handler handler) {
+void TlsStream::continue_handshake(Handler handler) {
   ERR_clear_error();
   const int result = SSL_do_handshake(session_.get());
-  send_ciphertext({}, [this, buffer, result, error = get_error(result),
-                       handler = std::move(handler)](error_code send_error) mutable {
+  send_output([this, result, error = get_error(result), handler = std::move(handler)](error_code send_error) mutable {
     if (error || send_error || result == 1) {
       handler(error ? error : send_error, 0);
     } else {
-      receive_ciphertext(buffer, std::move(handler), &TlsStream::continue_handshake);
+      receive_ciphertext(std::move(handler), &TlsStream::continue_handshake);
     }
   });
 }
 
-void TlsStream::start_read(std::span<char> buffer, Handler handler) {
+// Reads until the session has consumed `input_`.
+void TlsStream::start_read(Handler handler) {
   std::size_t byte_count = 0;
   ERR_clear_error();
-  while (!read_error_ && byte_count < buffer.size()) {
-    const int result = SSL_read(session_.get(), &buffer[byte_count], static_cast<int>(buffer.size() - byte_count));
+  while (!read_error_ && !input_.empty()) {
+    const int result =
+        SSL_read(session_.get(), &read_buffer_[byte_count], static_cast<int>(read_buffer_.size() - byte_count));
     if (result <= 0) {
       read_error_ = get_error(result);
       break;
@@ -61,7 +89,7 @@ void TlsStream::start_read(std::span<char> buffer, Handler handler) {
     byte_count += result;
   }
   if (byte_count == 0 && !read_error_) {
-    receive_ciphertext(buffer, std::move(handler), &TlsStream::start_read);
+    receive_ciphertext(std::move(handler), &TlsStream::start_read);
   } else {
     asio::post(socket_.get_executor(),
                std::bind_front(std::move(handler), byte_count == 0 ? read_error_ : error_code(), byte_count));
@@ -70,25 +98,27 @@ void TlsStream::start_read(std::span<char> buffer, Handler handler) {
 
 void TlsStream::start_write(std::span<const asio::const_buffer> buffers, Handler handler) {
   const std::size_t byte_count = asio::buffer_size(buffers);
-  std::string ciphertext;
-  ciphertext.reserve(byte_count + ((byte_count / kRecordBytes + 1) * kRecordOverheadBytes));
+  output_.reserve(output_.size() + byte_count + ((byte_count / kRecordBytes + 1) * kRecordOverheadBytes));
   boost::beast::buffers_suffix remaining_buffers(buffers);
-  std::array<char, kRecordBytes> record;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  std::array<char, kRecordBytes> gathered;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   ERR_clear_error();
-  while (const std::size_t record_size = asio::buffer_copy(asio::buffer(record), remaining_buffers)) {
+  for (std::size_t offset = 0; offset < byte_count; offset += kRecordBytes) {
+    const std::size_t record_size = std::min(byte_count - offset, kRecordBytes);
+    asio::const_buffer record = *remaining_buffers.begin();
+    if (record.size() < record_size) {
+      record = asio::buffer(gathered, asio::buffer_copy(asio::buffer(gathered), remaining_buffers));
+    }
     if (SSL_write(session_.get(), record.data(), static_cast<int>(record_size)) <= 0) {
       asio::post(socket_.get_executor(), std::bind_front(std::move(handler), error_code(asio::error::broken_pipe), 0));
       return;
     }
     remaining_buffers.consume(record_size);
-    append_output(ciphertext);
   }
-  send_ciphertext(std::move(ciphertext),
-                  [byte_count, handler = std::move(handler)](error_code error) { handler(error, byte_count); });
+  send_output([byte_count, handler = std::move(handler)](error_code error) { handler(error, byte_count); });
 }
 
-void TlsStream::receive_ciphertext(std::span<char> buffer, Handler handler,
-                                   void (TlsStream::*resume)(std::span<char>, Handler)) {
+void TlsStream::receive_ciphertext(Handler handler, void (TlsStream::*resume)(Handler)) {
+  const std::span<char> buffer = read_buffer_.subspan(kReadOffset);
   auto on_received = [this, buffer, resume, handler = std::move(handler)](error_code error,
                                                                           std::size_t byte_count) mutable {
     if (error) {
@@ -96,15 +126,14 @@ void TlsStream::receive_ciphertext(std::span<char> buffer, Handler handler,
       handler(error == asio::error::eof ? asio::ssl::error::stream_truncated : error, 0);
       return;
     }
-    BIO_write(SSL_get_rbio(session_.get()), buffer.data(), static_cast<int>(byte_count));
-    std::invoke(resume, this, buffer, std::move(handler));
+    input_ = {buffer.data(), byte_count};
+    std::invoke(resume, this, std::move(handler));
   };
   socket_.async_read_some(asio::buffer(buffer.data(), buffer.size()), std::move(on_received));
 }
 
-void TlsStream::send_ciphertext(std::string ciphertext, std::function<void(error_code)> on_sent) {
-  append_output(ciphertext);
-  auto bytes = std::make_unique<std::string>(std::move(ciphertext));
+void TlsStream::send_output(std::function<void(error_code)> on_sent) {
+  auto bytes = std::make_unique<std::string>(std::exchange(output_, {}));
   const asio::const_buffer buffer = asio::buffer(*bytes);
   // The default would send 64 KB at a time.
   const auto get_next_size = [buffer](error_code error, std::size_t /*sent_bytes*/) {
@@ -113,14 +142,6 @@ void TlsStream::send_ciphertext(std::string ciphertext, std::function<void(error
   asio::async_write(
       socket_, buffer, get_next_size,
       [bytes = std::move(bytes), on_sent = std::move(on_sent)](error_code error, std::size_t) { on_sent(error); });
-}
-
-void TlsStream::append_output(std::string& ciphertext) {
-  BIO* const output = SSL_get_wbio(session_.get());
-  char* data = nullptr;
-  const auto size = static_cast<std::size_t>(BIO_get_mem_data(output, &data));
-  ciphertext.append(data, size);
-  std::ignore = BIO_reset(output);
 }
 
 error_code TlsStream::get_error(int result) {

@@ -23,27 +23,38 @@ class TlsStream {
   // Receives the number of plaintext bytes.
   using Handler = std::function<void(boost::system::error_code, std::size_t)>;
 
-  TlsStream(boost::asio::ip::tcp::socket& socket, SSL_CTX* context);
+  // Ciphertext is received behind this many bytes of the read buffer, and decrypted to its start. They suffice for the
+  // record of which the session has read a part earlier, so the plaintext never reaches the unread ciphertext.
+  static constexpr std::size_t kReadOffset = SSL3_RT_MAX_ENCRYPTED_LENGTH;
+
+  // `read_buffer` must be longer than kReadOffset.
+  TlsStream(boost::asio::ip::tcp::socket& socket, SSL_CTX* context, std::span<char> read_buffer);
+  TlsStream(const TlsStream&) = delete;
+  TlsStream& operator=(const TlsStream&) = delete;
 
   SSL* get_session() { return session_.get(); }
 
-  // `buffer` is scratch space.
-  void start_handshake(TlsSide side, std::span<char> buffer, Handler handler);
-  void start_read(std::span<char> buffer, Handler handler);
+  void start_handshake(TlsSide side, Handler handler);
+  // The plaintext is at the start of the read buffer.
+  void start_read(Handler handler);
   void start_write(std::span<const boost::asio::const_buffer> buffers, Handler handler);
 
  private:
-  void continue_handshake(std::span<char> buffer, Handler handler);
-  // Passes the next received bytes to the session, and then calls `resume`.
-  void receive_ciphertext(std::span<char> buffer, Handler handler, void (TlsStream::*resume)(std::span<char>, Handler));
-  // Sends `ciphertext` and all further output of the session.
-  void send_ciphertext(std::string ciphertext, std::function<void(boost::system::error_code)> on_sent);
-  void append_output(std::string& ciphertext);
+  // Returns the methods of a BIO that reads `input_` and appends to `output_`.
+  static const BIO_METHOD* get_bio_method();
+  void continue_handshake(Handler handler);
+  // Sets `input_` to the next received bytes, and then calls `resume`.
+  void receive_ciphertext(Handler handler, void (TlsStream::*resume)(Handler));
+  void send_output(std::function<void(boost::system::error_code)> on_sent);
   // Interprets the result of an OpenSSL call. A lack of input is no error.
   boost::system::error_code get_error(int result);
 
   boost::asio::ip::tcp::socket& socket_;
   std::unique_ptr<SSL, decltype(&SSL_free)> session_;
+  std::span<char> read_buffer_;
+  // The ciphertext that the session has not read, and that which has not been passed to the socket.
+  std::string_view input_;
+  std::string output_;
   // Reported once the plaintext before it has been read.
   boost::system::error_code read_error_;
 };
