@@ -14,6 +14,7 @@ constexpr std::string_view kAreaKeyPrefix = "gridse/alarms/area/";
 // A backup omits these keys.
 constexpr std::string_view kClaimKeyPrefix = "gridse/alarm_claims/";
 constexpr std::string_view kExchangeKeyPrefix = "gridse/alarm_exchanges/";
+constexpr std::string_view kProgressKeyPrefix = "gridse/alarm_progress/";
 // A transaction has at most 128 operations.
 constexpr std::size_t kRelatedAreaLimit = 32;
 
@@ -88,6 +89,8 @@ void copy_acknowledgements(const AlarmState& source, AlarmState& target) {
 
 std::string get_area_key(std::int64_t area) { return format_key(kAreaKeyPrefix, area); }
 
+std::string get_progress_key(std::int64_t area) { return format_key(kProgressKeyPrefix, area); }
+
 Future<StoredState> AlarmStore::read_state(const std::string& key, Consistency consistency) {
   return read_ranges(environment_,
                      {protocol::RangeOperation{key}, protocol::RangeOperation{kSettingsKey},
@@ -132,7 +135,11 @@ Future<ClaimResult> AlarmStore::claim_alarms(std::int64_t area, const AlarmState
 }
 
 Future<AlarmState> AlarmStore::store_evaluation(std::int64_t area, const StoredState& stored, const AlarmState& state) {
-  const Operations end_claim{protocol::DeleteOperation{format_key(kClaimKeyPrefix, area)}};
+  AlarmState progress;
+  progress.set_evaluated_snapshot_id(state.evaluated_snapshot_id());
+  progress.set_evaluator_id(state.evaluator_id());
+  const Operations operations{protocol::DeleteOperation{format_key(kClaimKeyPrefix, area)},
+                              protocol::PutOperation{get_progress_key(area), protocol::encode_record(progress)}};
   const auto merge_states = [state, evaluated_id = stored.state.evaluated_snapshot_id(),
                              evaluator_id = stored.state.evaluator_id()](AlarmState& current) {
     if (current.evaluated_snapshot_id() != evaluated_id || current.evaluator_id() != evaluator_id) {
@@ -140,8 +147,8 @@ Future<AlarmState> AlarmStore::store_evaluation(std::int64_t area, const StoredS
     }
     copy_acknowledgements(std::exchange(current, state), current);
   };
-  return replace_state(get_area_key(area), stored.revision, state, end_claim).then([=, this](bool is_replaced) {
-    return is_replaced ? Future(state) : update_state(get_area_key(area), merge_states, end_claim);
+  return replace_state(get_area_key(area), stored.revision, state, operations).then([=, this](bool is_replaced) {
+    return is_replaced ? Future(state) : update_state(get_area_key(area), merge_states, operations);
   });
 }
 

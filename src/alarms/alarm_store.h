@@ -19,6 +19,8 @@ inline constexpr const char* kSettingsKey = "gridse/alarms/settings";
 inline constexpr std::int64_t kAlarmIdsPerArea = 10'000'000'000;
 
 std::string get_area_key(std::int64_t area);
+// Its state has only the evaluated_snapshot_id and the evaluator_id of the area's. Releases up to 0.3.0 lack it.
+std::string get_progress_key(std::int64_t area);
 
 // By area.
 using AreaStates = std::map<std::int64_t, AlarmState>;

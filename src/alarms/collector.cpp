@@ -1,7 +1,5 @@
 #include "alarms/collector.h"
 
-#include <boost/container_hash/hash.hpp>
-
 #include "alarms/settings.h"
 #include "grid/sensor_location.h"
 
@@ -48,18 +46,35 @@ std::set<Id> list_zero_sensors(const protocol::Estimate& estimate) {
   return sensor_ids;
 }
 
-// Does not depend on their order.
-std::uint64_t hash_nodes(const protocol::Estimate& estimate, Index area) {
-  std::uint64_t sum = 0;
+std::set<const grid::FeederPlan*> list_plans(const protocol::Estimate& estimate, Index area) {
+  std::set<const grid::FeederPlan*> plans;
   for (const protocol::FeederEstimate& group : estimate.feeders) {
-    for (const grid::ZonePlan& zone : group.plan->zones) {
-      for (const grid::PlanNode& node :
-           group.area == area ? zone.get_owned_nodes() : std::span<const grid::PlanNode>()) {
-        sum += boost::hash<std::pair<Id, Id>>()({node.id, 0});
+    for (const auto& member : group.plan->members) {
+      if (group.area == area) {
+        plans.insert(member.get());
       }
     }
   }
-  return sum;
+  return plans;
+}
+
+// Returns the nodes of the plans that `others` lacks, ascending.
+std::vector<Id> list_replanned_nodes(const std::set<const grid::FeederPlan*>& plans,
+                                     const std::set<const grid::FeederPlan*>& others) {
+  std::vector<Id> node_ids;
+  for (const grid::FeederPlan* const plan : plans) {
+    for (const grid::ZonePlan& zone : others.contains(plan) ? std::span<const grid::ZonePlan>() : plan->zones) {
+      std::ranges::transform(zone.get_owned_nodes(), std::back_inserter(node_ids), &grid::PlanNode::id);
+    }
+  }
+  std::ranges::sort(node_ids);
+  return node_ids;
+}
+
+bool has_other_nodes(const protocol::Estimate& earlier, const protocol::Estimate& later, Index area) {
+  const auto earlier_plans = list_plans(earlier, area);
+  const auto later_plans = list_plans(later, area);
+  return list_replanned_nodes(earlier_plans, later_plans) != list_replanned_nodes(later_plans, earlier_plans);
 }
 
 class ObservationCollector {
@@ -171,7 +186,7 @@ Observations collect_observations(const protocol::Estimate& estimate, Index area
   collector.remove_needless_doubts();
   observations.has_exchange = previous.manifest &&
                               previous.manifest->layout().digest() != estimate.manifest->layout().digest() &&
-                              hash_nodes(previous, area) != hash_nodes(estimate, area);
+                              has_other_nodes(previous, estimate, area);
   return observations;
 }
 

@@ -370,7 +370,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
       if (!effect && reach == Reach::kAll) {
         effect = compute_loss_effect(archive == nullptr ? scope.earlier : decode_archive(*archive, scope.later),
                                      scope.later, recovery, settings_);
-      } else if (!effect && !recovery.needs_new_values && shows_recovery(scope, recovery, settings_)) {
+      } else if (!effect && shows_recovery(scope, recovery, settings_)) {
         effect = {.has_shift = true};
       } else if (!effect && reach == Reach::kNeighbors && is_violation_local) {
         effect = compute_local_loss_effect(scope, recovery, settings_);
@@ -383,7 +383,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
         use_effect(std::nullopt);
       }
     };
-    const bool may_be_local = archive == nullptr && !has_causes(alarm) && !recovery.candidate_ids.empty();
+    const bool may_be_local = archive == nullptr && !recovery.needs_new_values && !recovery.candidate_ids.empty();
     return {archive == nullptr ? earlier_id : snapshot_id_, list_node_ids(alarm),
             may_be_local ? Reach::kOwners : Reach::kAll, examine_scope, handle_absence};
   }

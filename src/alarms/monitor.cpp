@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/areas.h"
 #include "cluster/record_codec.h"
 #include "cluster/retention.h"
 #include "gateway/cause_writer.h"
@@ -30,6 +31,15 @@ void log_failure(const Future<bool>& poll) {
   } catch (const std::exception& error) {
     spdlog::error("alarm evaluation failed: {}", error.what());
   }
+}
+
+// Clients read an area there, so its shards are decoded only once.
+bool is_first_gateway(const protocol::Reader& reader, Id area) {
+  const auto gateways = reader.cluster.get_nodes(protocol::NodeRole::kGateway);
+  const Index served_area = area < reader.plans.get_area_count() ? area : 0;
+  const std::size_t first =
+      select_area_gateways(gateways, served_area, reader.cluster.get_quorums().twin_count).front();
+  return gateways[first].name == reader.environment.get_node_name();
 }
 
 std::ptrdiff_t count_active_alarms(const AlarmState& state) {
@@ -131,6 +141,13 @@ void Monitor::schedule_poll() {
   });
 }
 
+std::set<Id> Monitor::list_evaluated_areas() const {
+  std::set<Id> areas;
+  std::ranges::copy_if(reader_.plans.get_own_areas(), std::inserter(areas, areas.end()),
+                       [this](Id area) { return areas_.contains(area) && areas_.at(area).estimate.manifest; });
+  return areas;
+}
+
 void Monitor::poll_removed_areas() {
   store_.read_areas(reader_.plans.get_area_count(), Consistency::kSerializable)
       .then([this](const AreaStates& states) {
@@ -151,10 +168,16 @@ void Monitor::poll_area(Id area) {
   }
   const bool is_due =
       (poll_count_ + area) % ((reader_.plans.get_area_count() + kAreasPerPoll - 1) / kAreasPerPoll) == 0;
-  (is_due ? synchronize_area(area) : evaluate_without_etcd(area)).on_ready([this, &progress](const Future<bool>& poll) {
+  const Future<bool> evaluation = !is_due                 ? evaluate_without_etcd(area)
+                                  : progress.stored_state ? synchronize_area(area)
+                                                          : watch_evaluator(area);
+  evaluation.on_ready([this, area, &progress](const Future<bool>& poll) {
     log_failure(poll);
     progress.is_polling = false;
     write_causes(progress);
+    if (std::exchange(progress.has_backlog, false) && progress.stored_state) {
+      poll_area(area);
+    }
   });
 }
 
@@ -192,10 +215,22 @@ Future<bool> Monitor::evaluate_without_etcd(Id area) {
       });
 }
 
-Future<bool> Monitor::synchronize_area(Id area) {
+Future<bool> Monitor::watch_evaluator(Id area) {
+  return store_.read_state(get_progress_key(area), Consistency::kSerializable)
+      .then([this, area](const StoredState& stored) {
+        const bool is_known = stored.revision != 0;
+        if (!is_known || should_evaluate(area, stored)) {
+          return synchronize_area(area, is_known);
+        }
+        areas_[area].estimate = {};
+        return Future(false);
+      });
+}
+
+Future<bool> Monitor::synchronize_area(Id area, bool is_taking_over) {
   AreaProgress& progress = areas_[area];
   return store_.read_state(get_area_key(area), Consistency::kSerializable)
-      .then([this, area, &progress](const StoredState& stored) {
+      .then([this, area, is_taking_over, &progress](const StoredState& stored) {
         // After an acknowledgement or new settings, the snapshots since the stored state are evaluated again.
         const std::optional<AlarmState> own_state = std::exchange(progress.stored_state, std::nullopt);
         const bool is_unchanged = own_state && own_state->SerializeAsString() == stored.state.SerializeAsString();
@@ -207,7 +242,13 @@ Future<bool> Monitor::synchronize_area(Id area) {
             return true;
           });
         };
-        if (!should_evaluate(stored, progress)) {
+        if (is_taking_over ? stored.state.evaluated_snapshot_id() != progress.last_polled_id
+                           : !should_evaluate(area, stored)) {
+          if (is_unchanged) {
+            progress.stored_state = own_state;
+          } else {
+            progress.estimate = {};
+          }
           return Future(false);
         }
         if (stored.state.evaluator_id() != evaluator_id_ && stored.state.evaluated_snapshot_id() != 0) {
@@ -243,13 +284,15 @@ Future<AlarmState> Monitor::remove_replaced_alarms(Id area, const AlarmState& st
   });
 }
 
-bool Monitor::should_evaluate(const StoredState& stored, AreaProgress& progress) const {
+bool Monitor::should_evaluate(Id area, const StoredState& stored) {
+  AreaProgress& progress = areas_[area];
   const protocol::SnapshotId evaluated_id = stored.state.evaluated_snapshot_id();
   const bool is_behind = evaluated_id < stored.decided_snapshot_id;
   const bool has_advanced = std::exchange(progress.last_polled_id, evaluated_id) != evaluated_id;
   progress.stalled_poll_count = is_behind && !has_advanced ? progress.stalled_poll_count + 1 : 0;
-  return is_behind && (evaluated_id == 0 || stored.state.evaluator_id() == evaluator_id_ ||
-                       progress.stalled_poll_count >= kTakeoverPollCount);
+  return is_behind &&
+         ((evaluated_id == 0 && is_first_gateway(reader_, area)) || stored.state.evaluator_id() == evaluator_id_ ||
+          progress.stalled_poll_count >= kTakeoverPollCount);
 }
 
 Future<AlarmState> Monitor::evaluate_with_other_areas(Id area, const AlarmState& initial,
@@ -295,11 +338,17 @@ Future<AlarmState> Monitor::evaluate_backlog(Id area, const AlarmState& initial,
   const protocol::SnapshotId after_id =
       std::max(initial.evaluated_snapshot_id(), decided_id - (kBacklogSnapshotLimit * period_.count()));
   const auto apply_records = [this, area, initial](const std::vector<protocol::CommitRecord>& records) {
+    // Slow examinations must not withhold the alarms that the earlier snapshots have raised.
+    const Duration end_time = reader_.environment.get_monotonic_time() + std::max(period_, kMinPollInterval);
     Future state(initial);
     auto remaining_count = std::ranges::count_if(records, protocol::is_published);
     for (const protocol::CommitRecord& record : records) {
       remaining_count -= protocol::is_published(record) ? 1 : 0;
-      state = state.then(std::bind_front(&Monitor::apply_record, this, area, record, remaining_count > 0));
+      state = state.then([=, this](const AlarmState& last) {
+        const bool is_interrupted = reader_.environment.get_monotonic_time() > end_time;
+        areas_[area].has_backlog = is_interrupted;
+        return is_interrupted ? Future(last) : apply_record(area, record, remaining_count > 0, last);
+      });
     }
     return state;
   };
@@ -340,6 +389,7 @@ Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& 
   const Future<protocol::Estimate> previous = load_previous_estimate(area, previous_id);
   return load_alarm_estimate(reader_, record.last_publication(), area, state, areas_[area].host_feeder_ids)
       .then([=, this](const protocol::Estimate& estimate) {
+        areas_[area].estimate = estimate;
         return previous.then([=, this](const auto& loaded) { return apply_estimate(context, state, loaded, estimate); })
             .then([this, area, is_removed = area >= estimate.manifest->areas_size()](AlarmState next_state) {
               write_causes(areas_[area]);
@@ -352,6 +402,10 @@ Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& 
 Future<protocol::Estimate> Monitor::load_previous_estimate(Id area, protocol::SnapshotId snapshot_id) {
   if (snapshot_id == 0 || snapshot_id < reader_.log.get_first_retained_id()) {
     return Future(protocol::Estimate());
+  }
+  if (const protocol::Estimate& last = areas_[area].estimate;
+      last.manifest && last.manifest->snapshot_id() == snapshot_id) {
+    return Future(last);
   }
   Future<protocol::Estimate> previous;
   reader_.log.read_commits(snapshot_id, 1)

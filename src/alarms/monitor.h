@@ -1,7 +1,7 @@
 #pragma once
 
-// Applies each published estimate to the stored alarms of this gateway's areas, in order. Of an area's gateways, the
-// one that evaluated last continues, and the other takes over when the stored state stops following the commit log.
+// Applies each published estimate to the stored alarms of this gateway's areas, in order. The area's first gateway
+// begins, the one that evaluated last continues, and another takes over when the state stops following the commit log.
 // The gateways of area 0 also evaluate the areas of earlier models, until their alarms have cleared.
 
 #include "alarms/alarm_store.h"
@@ -17,6 +17,8 @@ class Monitor {
 
   // Schedules the next poll, which schedules the one after it.
   void schedule_poll();
+  // Returns those of its own areas that this gateway evaluates.
+  [[nodiscard]] std::set<Id> list_evaluated_areas() const;
 
  private:
   struct AreaProgress {
@@ -24,12 +26,16 @@ class Monitor {
     // Consecutive polls that found the stored state behind the commit log, at last_polled_id.
     int stalled_poll_count = 0;
     bool is_polling = false;
+    // The last evaluation has run out of time, so the next follows at once.
+    bool has_backlog = false;
     // The state that this gateway stored last, and the result of the evaluations since then.
     std::optional<AlarmState> stored_state;
     AlarmState current_state;
     // As last read, and empty while they cover no violation of this area.
     std::shared_ptr<const ForeignAlarms> foreign = std::make_shared<const ForeignAlarms>();
     RelatedAreas related;
+    // The last one that was evaluated.
+    protocol::Estimate estimate;
     // For load_alarm_estimate.
     std::set<Id> host_feeder_ids;
     std::shared_ptr<ExaminationHistory> history = std::make_shared<ExaminationHistory>();
@@ -38,11 +44,13 @@ class Monitor {
 
   void poll_removed_areas();
   void poll_area(Id area);
-  bool should_evaluate(const StoredState& stored, AreaProgress& progress) const;
+  bool should_evaluate(Id area, const StoredState& stored);
   // Both return whether a state was stored. The first stores it only if an alarm was raised or cleared,
   // or has gained an element.
   Future<bool> evaluate_without_etcd(Id area);
-  Future<bool> synchronize_area(Id area);
+  Future<bool> synchronize_area(Id area, bool is_taking_over = false);
+  // Reads the area's alarms only if their evaluation has stalled.
+  Future<bool> watch_evaluator(Id area);
   // Releases up to 0.2.0 hid the alarms of a removed area, and raised them again in another. Returns `state` without
   // those.
   Future<AlarmState> remove_replaced_alarms(Id area, const AlarmState& state);

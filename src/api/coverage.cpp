@@ -46,9 +46,13 @@ void CoverageMonitor::record_commit(const protocol::CommitRecord& record) {
   if (!is_published(record) || is_counting_ || (start_time_ && time - *start_time_ < kCoverageInterval)) {
     return;
   }
+  const std::set<Id> area_ids = alarms_.list_evaluated_areas();
+  if (area_ids.empty()) {
+    return;
+  }
   start_time_ = time;
   is_counting_ = true;
-  reader_.environment.set_timer(reader_.cluster.period / 4, [this, publication = record.last_publication()] {
+  reader_.environment.set_timer(reader_.cluster.period / 4, [this, area_ids, publication = record.last_publication()] {
     const auto count_buses = [this](const protocol::Estimate& estimate) {
       return reader_.bulk_tasks.run_task([estimate] {
         Areas areas;
@@ -60,9 +64,8 @@ void CoverageMonitor::record_commit(const protocol::CommitRecord& record) {
         return areas;
       });
     };
-    const std::set<Id>& area_ids = reader_.plans.get_own_areas();
-    (area_ids.empty() ? protocol::Future(Areas())
-                      : reader_.estimates.load_estimate(publication, {.area_ids = area_ids}).then(count_buses))
+    reader_.estimates.load_estimate(publication, {.area_ids = area_ids})
+        .then(count_buses)
         .on_ready([this](const protocol::Future<Areas>& areas) {
           is_counting_ = false;
           if (!areas.get_error()) {

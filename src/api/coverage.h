@@ -1,16 +1,16 @@
 #pragma once
 
 // How much of the network the estimates give a voltage. Every node and every source can be healthy while they give
-// almost none. Each gateway counts the buses of its own areas, and the status adds them up.
+// almost none. A gateway counts the areas whose shards it decodes for the alarms, and the status adds them up.
 
-#include "reader/reader.h"
+#include "alarms/monitor.h"
 
 namespace gridse::api {
 
 class CoverageMonitor {
  public:
-  // `reader` must outlive this object.
-  explicit CoverageMonitor(protocol::Reader& reader) : reader_(reader) {}
+  // Both must outlive this object.
+  CoverageMonitor(protocol::Reader& reader, const alarms::Monitor& alarms) : reader_(reader), alarms_(alarms) {}
 
   // Counts one estimate every few seconds, once its readers have had it.
   void record_commit(const protocol::CommitRecord& record);
@@ -20,6 +20,7 @@ class CoverageMonitor {
   using Areas = std::map<Index, protocol::CoverageReport>;
 
   protocol::Reader& reader_;
+  const alarms::Monitor& alarms_;
   Areas areas_;
   std::optional<protocol::Duration> start_time_;  // of the last count; monotonic
   protocol::Duration count_time_{};               // likewise, of `areas_`

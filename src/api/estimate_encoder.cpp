@@ -150,6 +150,9 @@ void EstimateEncoder::prefetch_estimate(const protocol::Publication& publication
     return;
   }
   newest_snapshot_id_ = publication.snapshot_id();
+  live_bodies_.set_idle_timeout(reader_.get_live_cache_timeout());
+  live_bodies_.set_capacity(kLiveBodyBytes + (kLiveBodyBytesPerCost * reader_.plans.get_own_cost()));
+  reader_.shard_decoding_time = reads_own_areas() ? protocol::DecodingTime::kNow : protocol::DecodingTime::kAtFirstRead;
   // No request holds a quota for a prefetch, so they must not accumulate.
   const bool has_backlog = pending_prefetch_count_ > 0;
   for (const auto& [key, live_query] : std::exchange(live_queries_, {})) {
@@ -178,6 +181,20 @@ bool EstimateEncoder::is_standard(const EstimateQuery& query) const {
          std::ranges::includes(reader_.plans.get_own_areas(), filter.area_ids);
 }
 
+BodyCache& EstimateEncoder::select_cache(const protocol::Publication& publication) {
+  return is_live(publication.snapshot_id()) ? live_bodies_ : bodies_;
+}
+
+bool EstimateEncoder::reads_own_areas() const {
+  std::set<Id> unread_areas = reader_.plans.get_own_areas();
+  for (const auto& [key, live_query] : live_queries_) {
+    if (const std::set<Id>& areas = live_query.query.filter.area_ids; is_standard(live_query.query)) {
+      areas.empty() ? unread_areas.clear() : static_cast<void>(unread_areas.erase(*areas.begin()));
+    }
+  }
+  return unread_areas.empty();
+}
+
 bool EstimateEncoder::is_live(protocol::SnapshotId snapshot_id) const {
   return reader_.log.get_followed_id() - snapshot_id < kBulkReadAgeMs;
 }
@@ -201,7 +218,7 @@ Future<net::SharedBytes> EstimateEncoder::find_or_encode(const protocol::Publica
 Future<net::SharedBytes> EstimateEncoder::find_or_encode_standard(const protocol::Publication& publication,
                                                                   const EstimateQuery& query,
                                                                   IfSuperseded if_superseded) {
-  const bool is_cached = bodies_.contains(make_body_key(publication, query));
+  const bool is_cached = select_cache(publication).contains(make_body_key(publication, query));
   if (!is_cached && is_superseded(publication) && if_superseded == IfSuperseded::kFail) {
     throw SupersededError();
   }
@@ -220,7 +237,7 @@ Future<net::SharedBytes> EstimateEncoder::find_or_encode_standard(const protocol
 
 Future<net::SharedBytes> EstimateEncoder::find_or_load_body(const protocol::Publication& publication,
                                                             const EstimateQuery& query, bool is_urgent) {
-  return bodies_.find_or_load(make_body_key(publication, query), [&] {
+  return select_cache(publication).find_or_load(make_body_key(publication, query), [&] {
     const bool is_bulk = !is_live(publication.snapshot_id()) || (is_superseded(publication) && reader_.is_behind());
     const auto load = [&reader = reader_, publication, query, is_bulk, is_urgent] {
       return check_areas(reader.plans, publication, query.filter)

@@ -81,12 +81,18 @@ class EstimateEncoder {
   };
 
   static constexpr std::size_t kPrefetchedQueryLimit = 256;
+  static constexpr std::size_t kLiveBodyBytes = std::size_t{32} << 20;
+  // Per unit of FeederLayout.cost of this gateway's areas. One estimate takes about 60 in all three formats.
+  static constexpr std::size_t kLiveBodyBytesPerCost = 256;
   static constexpr int kRunningCustomReadLimit = 16;
   static constexpr int kPrefetchesPerIteration = 8;
 
   // The voltages of the network, or of one of this gateway's areas. There are few such queries, so they need no queue.
   [[nodiscard]] bool is_standard(const EstimateQuery& query) const;
   [[nodiscard]] bool is_live(protocol::SnapshotId snapshot_id) const;
+  BodyCache& select_cache(const protocol::Publication& publication);
+  // Whether the standard queries of the next prefetch need all areas of this gateway.
+  [[nodiscard]] bool reads_own_areas() const;
   Future<net::SharedBytes> find_or_encode(const protocol::Publication& publication, const EstimateQuery& query,
                                           IfSuperseded if_superseded);
   Future<net::SharedBytes> find_or_encode_standard(const protocol::Publication& publication, const EstimateQuery& query,
@@ -95,7 +101,9 @@ class EstimateEncoder {
                                              bool is_urgent);
 
   protocol::Reader& reader_;
+  // Of the bulk reads, and of the live estimates.
   BodyCache& bodies_;
+  BodyCache live_bodies_{reader_.environment, kLiveBodyBytes};
   BurstLimiter prefetch_limiter_{reader_.environment, kPrefetchesPerIteration};
   protocol::SnapshotId published_snapshot_id_ = 0;
   // The newest proposed snapshot, and the queries that readers have made of live estimates since its proposal.

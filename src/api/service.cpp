@@ -95,7 +95,7 @@ class RoutedService final : public Service {
  private:
   Services services_;
   Router router_;
-  CoverageMonitor coverage_{services_.reader};
+  CoverageMonitor coverage_{services_.reader, services_.alarm_monitor};
 };
 
 }  // namespace

@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kManifestCacheBytes = std::size_t{4} << 20;
 constexpr std::size_t kShardCacheBytes = std::size_t{16} << 20;
 constexpr std::size_t kInputCacheBytes = std::size_t{8} << 20;
+// Per unit of FeederLayout.cost. The shards of one estimate take about 5, and per phase 20.
+constexpr std::size_t kShardBytesPerCost = 64;
 
 DecodedShard decode_shard(std::string_view bytes) {
   const auto shard = decode_record<Shard>(bytes);
@@ -69,6 +71,12 @@ EstimateLoader::EstimateLoader(Environment& environment, BlobClient& blobs, Task
       area_manifests_(environment, blobs, tasks, decode_record<AreaManifest>, kManifestCacheBytes),
       shards_(environment, blobs, tasks, decode_shard, kShardCacheBytes),
       inputs_(environment, blobs, tasks, decode_record<FeederInputs>, kInputCacheBytes) {}
+
+void EstimateLoader::size_caches(std::size_t plan_cost, Duration idle_timeout) {
+  shards_.set_capacity(kShardCacheBytes + (kShardBytesPerCost * plan_cost));
+  shards_.set_idle_timeout(idle_timeout);
+  area_manifests_.set_idle_timeout(idle_timeout);
+}
 
 Future<Estimate> EstimateLoader::load_estimate(const Publication& publication, const EstimateFilter& filter) {
   const auto manifest = manifests_.load_blob(publication.manifest());

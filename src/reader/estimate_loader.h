@@ -13,7 +13,9 @@ class EstimateLoader {
 
   // Reads only the shards of the feeders that `filter` can match.
   Future<Estimate> load_estimate(const Publication& publication, const EstimateFilter& filter);
-  void cache_shards(BlobContents contents) { shards_.cache_blobs(std::move(contents)); }
+  void cache_shard(std::string content, DecodingTime time) { shards_.cache_blob(std::move(content), time); }
+  // Keeps the blobs for `idle_timeout`, with space for those of the plans whose FeederLayout.cost is `plan_cost`.
+  void size_caches(std::size_t plan_cost, Duration idle_timeout);
   // Returns `estimate` with the inputs of each feeder that has a shard.
   Future<Estimate> add_inputs(const Estimate& estimate);
   // Returns `estimate` with its stale_border_bus_ids. Reads only the plans that own its border buses.

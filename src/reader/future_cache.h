@@ -1,7 +1,7 @@
 #pragma once
 
 // A least-recently-used cache of immutable values. Concurrent requests for one key share one load, and a failed load
-// is not cached. Entries are evicted when their total size exceeds the capacity, and after kIdleTimeout without use.
+// is not cached. Entries are evicted when their total size exceeds the capacity, and after a time without use.
 
 #include <list>
 #include <string>
@@ -27,12 +27,24 @@ class FutureCache {
   FutureCache(Environment& environment, std::size_t capacity_bytes)
       : environment_(environment), capacity_bytes_(capacity_bytes) {}
 
-  // A smaller one applies from the next insertion.
+  // Smaller limits apply from the next insertion.
+  void set_idle_timeout(Duration timeout) { idle_timeout_ = timeout; }
   void set_capacity(std::size_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
 
   // Also true while the value is loading.
   [[nodiscard]] bool contains(const std::string& key) const {
     return entries_by_key_.contains(key) || pending_loads_.contains(key);
+  }
+
+  // Removes a value that has been loaded, and returns it.
+  std::optional<Value> take_value(const std::string& key) {
+    const auto found = entries_by_key_.find(key);
+    if (found == entries_by_key_.end() || !found->second->future.is_ready()) {
+      return std::nullopt;
+    }
+    std::optional<Value> value = found->second->future.get_value();
+    remove_entry(found->second);
+    return value;
   }
 
   // `load` returns a Future<SizedValue<Value>>. It is called inside this call or not at all.
@@ -68,14 +80,18 @@ class FutureCache {
     Duration last_use_time{};
   };
 
+  void remove_entry(typename std::list<Entry>::iterator entry) {
+    total_bytes_ -= entry->byte_count;
+    entries_by_key_.erase(entry->key);
+    entries_.erase(entry);
+  }
+
   void insert_entry(Entry entry) {
     const Duration now = entry.last_use_time = environment_.get_monotonic_time();
     total_bytes_ += entry.byte_count;
     while (!entries_.empty() &&
-           (total_bytes_ > capacity_bytes_ || now - entries_.front().last_use_time > kIdleTimeout)) {
-      total_bytes_ -= entries_.front().byte_count;
-      entries_by_key_.erase(entries_.front().key);
-      entries_.pop_front();
+           (total_bytes_ > capacity_bytes_ || now - entries_.front().last_use_time > idle_timeout_)) {
+      remove_entry(entries_.begin());
     }
     const auto inserted = entries_.insert(entries_.end(), std::move(entry));
     entries_by_key_.emplace(inserted->key, inserted);
@@ -83,6 +99,7 @@ class FutureCache {
 
   Environment& environment_;
   std::size_t capacity_bytes_;
+  Duration idle_timeout_ = kIdleTimeout;
   std::size_t total_bytes_ = 0;
   std::list<Entry> entries_;  // least recently used first
   std::unordered_map<std::string_view, typename std::list<Entry>::iterator> entries_by_key_;

@@ -11,6 +11,8 @@ constexpr std::size_t kIndexCacheBytes = std::size_t{4} << 20;
 constexpr std::size_t kLayoutCacheBytes = std::size_t{32} << 20;
 // Per unit of FeederLayout.cost, which is a bus or a sensor. A plan takes about 100.
 constexpr std::size_t kPlanBytesPerCost = 256;
+// A layout takes about 1.
+constexpr std::size_t kLayoutBytesPerCost = 4;
 
 IndexedLayout decode_indexed_layout(std::string_view bytes) {
   IndexedLayout indexed{decode_record<Layout>(bytes)};
@@ -126,11 +128,12 @@ Future<PlanList> PlanLoader::load_own_plans(const BlobReference& layout) {
     return Future(PlanList());
   }
   return select_plans(layout, {.area_ids = own_areas_}).then([this](const PlanList& selected) {
-    std::size_t capacity_bytes = spare_plan_bytes_;
+    own_cost_ = 0;
     for (const SelectedPlan& entry : selected) {
-      capacity_bytes += kPlanBytesPerCost * entry.get_layout().cost();
+      own_cost_ += entry.get_layout().cost();
     }
-    plans_.set_capacity(capacity_bytes);
+    plans_.set_capacity(spare_plan_bytes_ + (kPlanBytesPerCost * own_cost_));
+    layouts_.set_capacity(kLayoutCacheBytes + (kLayoutBytesPerCost * own_cost_));
     return attach_plans(selected);
   });
 }

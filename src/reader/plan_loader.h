@@ -47,6 +47,10 @@ class PlanLoader {
     own_areas_ = std::move(areas);
     area_count_ = area_count;
   }
+  // Each switch gives its area another layout.
+  void set_layout_timeout(Duration idle_timeout) { layouts_.set_idle_timeout(idle_timeout); }
+  // The sum of FeederLayout.cost at the last load_own_plans.
+  [[nodiscard]] std::size_t get_own_cost() const { return own_cost_; }
   [[nodiscard]] int get_area_count() const { return area_count_; }
   [[nodiscard]] const std::set<Id>& get_own_areas() const { return own_areas_; }
 
@@ -73,6 +77,7 @@ class PlanLoader {
   BlobLoader<IndexedLayout> layouts_;
   BlobLoader<grid::FeederPlan> plans_;
   std::size_t spare_plan_bytes_;
+  std::size_t own_cost_ = 0;
   std::set<Id> own_areas_;
   int area_count_ = 1;
   // By kind of kIdFilters and ID: the area in which it was last found, under any topology version.

@@ -10,7 +10,7 @@ namespace gridse::protocol {
 
 void Reader::start() {
   log.start_polling(cluster.get_etcd_poll_interval(), cluster.period);
-
+  plans.set_layout_timeout(2 * get_live_cache_timeout());
   preload_initial_plans();
 }
 
@@ -22,8 +22,10 @@ void Reader::handle_message(const std::string& sender, const Envelope& message) 
     blobs.cache_blob(message.proposed_publication().manifest());
   } else if (message.has_manifest_copy()) {
     blobs.cache_blob(message.manifest_copy());
-  } else if (message.has_shard_copies() && !is_behind()) {
-    estimates.cache_shards({message.shard_copies().contents().begin(), message.shard_copies().contents().end()});
+  } else if (message.has_shard_copies()) {
+    for (const std::string& content : message.shard_copies().contents()) {
+      estimates.cache_shard(content, is_behind() ? DecodingTime::kAtFirstRead : shard_decoding_time);
+    }
   } else if (message.has_topology_notice()) {
     if (const auto record = decode_record<TopologyRecord>(message.topology_notice().record());
         get_base_layout_version(record) == record.version()) {
@@ -66,6 +68,7 @@ Future<std::monostate> Reader::preload_plans(const BlobReference& layout) {
     for (const SelectedPlan& entry : loaded) {
       open_connections(environment, entry.get_layout().plan().stores());
     }
+    estimates.size_caches(plans.get_own_cost(), get_live_cache_timeout());
     has_preloaded_plans = true;
     return std::monostate();
   });

@@ -27,6 +27,8 @@ struct Reader final : Role {
   Future<std::monostate> preload_plans(const BlobReference& layout);
   // The same for the newest topology version. Retries until it succeeds.
   void preload_initial_plans();
+  // How long the blobs and responses of a live estimate stay cached after their last use.
+  [[nodiscard]] Duration get_live_cache_timeout() const { return std::max(cluster.period * 3 / 2, Duration(1500)); }
   // Whether the live reads have a backlog, which only the newest estimate may then add to.
   [[nodiscard]] bool is_behind() const { return tasks.get_urgent_wait() > cluster.cutoffs.get_resend_interval(); }
 
@@ -53,6 +55,8 @@ struct Reader final : Role {
   // Returns the bytes that the process can still allocate.
   std::function<std::uint64_t()> probe_memory = std::numeric_limits<std::uint64_t>::max;
   bool has_preloaded_plans = false;
+  // Unless all of this gateway's areas have readers, a shard copy is decoded only when something reads it.
+  DecodingTime shard_decoding_time = DecodingTime::kAtFirstRead;
 };
 
 }  // namespace gridse::protocol

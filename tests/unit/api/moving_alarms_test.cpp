@@ -191,6 +191,7 @@ TEST_P(MovingAlarmsTest, AreRaisedWithoutReadingOtherAreasUnlessNodesHaveMoved) 
   transfer_section(3, 1, true);
   EXPECT_EQ(settle_alarms().size(), 2);
   EXPECT_EQ(read_count, 0);
+  activate_model(make_network({0, 2, 3, 4}));
   idle_stream_names.clear();
   EXPECT_GT(settle_alarms().size(), 2);
   EXPECT_GT(read_count, 0);
