@@ -51,7 +51,8 @@ void ChildLink::add_report(const RangeMessage& message, HostState& state) {
   if (message.topology_version() == round_.topology.version &&
       report.busy_duration_ms() > state.report.busy_duration_ms()) {
     round_.activity_time_ms = round_.host.get_time_ms();
-    round_.busy_duration = std::max(round_.busy_duration, Duration(report.busy_duration_ms()));
+    round_.area_busy_duration = std::max(round_.area_busy_duration, Duration(report.busy_duration_ms()));
+    round_.busy_duration = std::max(round_.busy_duration, round_.area_busy_duration);
   }
   if (requests_.empty()) {
     round_.frame_time = std::max(round_.frame_time, Duration(report.frames_ms()));

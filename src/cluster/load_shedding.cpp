@@ -16,6 +16,8 @@ constexpr std::uint32_t kUnconfirmedCountLimit = 30;
 // the fraction grows only by kCautiousGrowth.
 constexpr int kRepeatedRecoveryMargin = 2;
 constexpr double kCautiousGrowth = 1.15;
+// For a slow snapshot whose areas were busy for at most half of the commit cutoff.
+constexpr double kIdleAreaGrowth = 1.3;
 constexpr double kMinimumAdmittedFraction = 1.0 / 16;
 // Feeders differ a hundredfold in cost, so a single range can be far from the admitted cost.
 constexpr int kCandidateRangeCount = 4;
@@ -48,7 +50,8 @@ CandidateRange fill_range(const Layout& area, int first_index, double admitted_c
 
 LoadShedding update_load_shedding(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs) {
   const Duration work_duration = load.busy_duration;
-  const bool is_saturated = load.was_interrupted && work_duration > cutoffs.commit / 2;
+  const bool are_areas_busy = work_duration - load.tree_duration > cutoffs.commit / 2;
+  const bool is_saturated = load.was_interrupted && are_areas_busy;
   const bool is_shedding = state.shed_fraction() > 0;
 
   LoadShedding next_state;
@@ -63,6 +66,8 @@ LoadShedding update_load_shedding(const LoadShedding& state, const SnapshotLoad&
     fraction *= std::min(compute_growth(work_duration, cutoffs), 0.5);
   } else if (!is_shedding || next_state.unconfirmed_count() >= kUnconfirmedCountLimit) {
     fraction = 1;
+  } else if (!are_areas_busy && work_duration > cutoffs.commit / 2) {
+    fraction *= kIdleAreaGrowth;
   } else if (!load.is_unfinished) {
     const Duration limit = state.has_tried_recovery() ? cutoffs.commit / kRepeatedRecoveryMargin : cutoffs.commit;
     const bool is_recovering = work_duration / fraction <= limit;

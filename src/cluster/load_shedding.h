@@ -13,6 +13,8 @@ namespace gridse::protocol {
 struct SnapshotLoad {
   // The time during which its work made progress, since its last restart.
   Duration busy_duration{0};
+  // The part of it in which only regions and the root worked. Shedding does not shorten that.
+  Duration tree_duration{0};
   // It was decided before its work had ended, so it shows no spare capacity.
   bool is_unfinished = false;
   // The commit cutoff ended work that was still making progress. An outage stops the work earlier.

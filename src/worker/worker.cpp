@@ -80,6 +80,8 @@ class Worker final : public Role {
     // The fields that all feeders share.
     FeederInputs common_inputs;
     bool has_corrections = false;
+    // Sampled at each heartbeat.
+    Duration busy_duration{0};
     // By plan digest.
     std::map<Digest, FeederTask> tasks;
   };
@@ -216,8 +218,12 @@ class Worker final : public Role {
     context_.costs.report_costs(context_.options.core_count, *message.mutable_heartbeat());
     message.mutable_heartbeat()->set_has_loaded_plans(has_loaded_plans_);
     const bool has_progress = std::exchange(has_write_progress_, false) || context_.task_token.use_count() > 1;
-    for (const auto& [snapshot_id, snapshot] : snapshots_) {
-      if (snapshot.queue.running_count > 0 || (snapshot.queue.pending_shard_count > 0 && has_progress)) {
+    // Among hundreds of workers one is always busy, which is no sign of an overload.
+    for (auto& [snapshot_id, snapshot] : snapshots_) {
+      const PassQueue& queue = snapshot.queue;
+      snapshot.busy_duration += queue.running_count + queue.pending_shard_count > 0 ? kHeartbeatInterval : Duration(0);
+      if ((queue.running_count > 0 || (queue.pending_shard_count > 0 && has_progress)) &&
+          snapshot.busy_duration >= context_.cluster.cutoffs.commit / 4) {
         message.mutable_heartbeat()->add_busy_snapshot_ids(snapshot_id);
       }
     }

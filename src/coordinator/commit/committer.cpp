@@ -44,7 +44,7 @@ void Committer::record_message(const std::string& sender, const Envelope& messag
 void Committer::record_heartbeat(const Heartbeat& heartbeat) {
   for (auto& [snapshot_id, round] : rounds_) {
     if (std::ranges::count(heartbeat.busy_snapshot_ids(), snapshot_id) > 0) {
-      round.record_activity();
+      round.record_busy_worker();
     }
   }
 }

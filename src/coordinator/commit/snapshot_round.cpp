@@ -178,6 +178,10 @@ SnapshotLoad SnapshotRound::measure_load() {
   }
   const RoundContext& round = root->get_context();
   SnapshotLoad load{.busy_duration = round.busy_duration};
+  const auto measure_tree_duration = [&] {
+    return round.range.count == 1 || has_busy_worker_ ? Duration(0) : load.busy_duration - round.area_busy_duration;
+  };
+  load.tree_duration = measure_tree_duration();
   const std::vector<Attempt*> attempts = root->list_attempts();
   for (const Attempt* attempt : attempts) {
     if (const auto entry = proposals_.find(attempt->get_offer().digest());
@@ -185,6 +189,7 @@ SnapshotLoad SnapshotRound::measure_load() {
       load.attempt_duration = entry->second.duration;
       load.busy_duration =
           std::max(round.busy_duration, upward_duration_ + load.attempt_duration.value_or(Duration(0)));
+      load.tree_duration = measure_tree_duration();
       return load;
     }
   }

@@ -22,6 +22,11 @@ class SnapshotRound {
   void add_peer_attempt(const std::string& peer, const AttemptNotice& notice);
   // This coordinator or a worker has been busy since the last activity.
   void record_activity();
+  // One worker has been busy for a quarter of the commit cutoff, and still is.
+  void record_busy_worker() {
+    has_busy_worker_ = true;
+    record_activity();
+  }
 
   void advance_round();
   // Only for the oldest undecided snapshot, directly after advance_round().
@@ -60,6 +65,7 @@ class SnapshotRound {
   Digest announced_digest_;
   // The busy duration at the start of the first attempt.
   Duration upward_duration_{0};
+  bool has_busy_worker_ = false;
   // Of the attempt that each peer announced last, by topology version and peer.
   std::map<TopologyVersion, std::map<std::string, Gaps>> peer_gaps_;
   // Of each peer's newest notice.

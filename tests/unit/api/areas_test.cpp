@@ -5,6 +5,7 @@
 #include <cstring>
 #include <random>
 
+#include "cluster/record_codec.h"
 #include "grid/network_json.h"
 #include "records/topology_record.h"
 #include "synthetic/frame_encoder.h"
@@ -269,6 +270,30 @@ TEST(AreasTest, SlowTreeFinishesTheEstimateWithoutAFailedStreamBeforeTheInputCut
   EXPECT_EQ(cluster.count_stale_zones(snapshot_id), 0);
   EXPECT_EQ(cluster.get_json(fmt::format("/v1/estimates/{}/audit", snapshot_id)).at("confirmed"), true);
 }
+
+// Returns the shed fraction after three snapshots that are skipped because tasks take these durations.
+double measure_shedding(int worker_task_ms, int area_task_ms) {
+  GeneratedCluster cluster(4, 2000);
+  cluster.publish_generated_snapshot();
+  cluster.simulation.get_fault_model().get_compute_duration = [=](const std::string& name) {
+    return Duration(name.starts_with("worker") ? worker_task_ms : name.starts_with("area") ? area_task_ms : 1);
+  };
+  const auto record = std::make_shared<protocol::CommitRecord>();
+  cluster.simulation.get_fault_model().get_message_delays = [record](auto&&, auto&&, auto&& message) {
+    if (message.has_commit_notice()) {
+      *record = protocol::decode_record<protocol::CommitRecord>(message.commit_notice().record());
+    }
+    return std::vector{Duration(1)};
+  };
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(cluster.read_estimate(cluster.send_generated_snapshot(), "").at("status"), "skipped");
+  }
+  return record->load_shedding().shed_fraction();
+}
+
+TEST(AreasTest, SlowWorkersShedFeeders) { EXPECT_GT(measure_shedding(750, 1), 0); }
+
+TEST(AreasTest, SlowTreeShedsNoFeeder) { EXPECT_EQ(measure_shedding(140, 570), 0); }
 
 TEST(AreasTest, GroupWhoseFactorNeverReachesTheTreeIsStale) {
   GeneratedCluster cluster(4, 4000);

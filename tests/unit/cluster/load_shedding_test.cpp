@@ -32,6 +32,18 @@ TEST(LoadSheddingTest, NeitherAnOutageNorALateStartIsSaturation) {
   }
 }
 
+TEST(LoadSheddingTest, SlowTreeNeitherStartsNorProlongsShedding) {
+  const SnapshotLoad load{
+      .busy_duration = Duration(1400), .tree_duration = Duration(900), .is_unfinished = true, .was_interrupted = true};
+  EXPECT_FALSE(update_load_shedding({}, load, {}).is_overloaded());
+  LoadShedding state;
+  state.set_shed_fraction(0.5);
+  for (int count = 0; count < 3; ++count) {
+    state = update_load_shedding(state, load, {});
+  }
+  EXPECT_EQ(state.shed_fraction(), 0);
+}
+
 TEST(LoadSheddingTest, UnfinishedSnapshotWithoutEvidenceChangesNothing) {
   LoadShedding state;
   state.set_shed_fraction(0.75);
