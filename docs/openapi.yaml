@@ -244,7 +244,7 @@ paths:
       summary: A power flow of a changed network that starts from this estimate. It records nothing
       parameters:
         - *snapshot
-        - {name: table, in: query, schema: {enum: [buses, branches, violations]}}
+        - {name: table, in: query, schema: {enum: [buses, branches, violations, phases]}}
       requestBody:
         required: true
         content:

@@ -1,1 +1,1 @@
-gridse_add_module(offline gridse_calibration gridse_conductors gridse_estimation gridse_power_flow gridse_results)
+gridse_add_module(offline gridse_calibration gridse_study)

@@ -6,6 +6,7 @@
 #include "results/bus_values.h"
 #include "results/status_names.h"
 #include "results/zone_phasors.h"
+#include "study/phase_state.h"
 
 namespace gridse::offline {
 namespace {
@@ -29,9 +30,11 @@ class PhaseWriter {
       state_.currents.push_back(is_live ? results::kUnknownPhasor : 0);
     }
     const std::vector<ZoneEstimate> zones = estimate.list_zones();
-    for (const ZoneEstimate& zone : zones) add_voltages(zone);
+    const study::PhaseStateBuilder builder{circuit_, network_.get_index(), state_, buses_};
+    for (const ZoneEstimate& zone : zones) builder.add_voltages(zone.plan, zone.result);
     for (const ZoneEstimate& zone : zones) {
-      if (zone.result.status == estimation::ZoneStatus::kFresh) add_currents(zone);
+      builder.add_currents(zone.plan, zone.result);
+      if (zone.result.status == estimation::ZoneStatus::kFresh) add_loading_sigmas(zone);
       add_sensors(zone);
     }
   }
@@ -56,36 +59,7 @@ class PhaseWriter {
   }
 
  private:
-  void add_voltages(const ZoneEstimate& zone) {
-    const results::ZonePhasors phasors(zone.plan, zone.result);
-    for (Index bus = 0; bus < zone.plan.owned_bus_count; ++bus) {
-      const Index index =
-          conductors::find_circuit_conductor(circuit_, network_.get_index().get_element(zone.plan.buses[bus].id),
-                                             zone.plan.couplings->conductors[bus].number);
-      state_.voltages[index] = phasors.get_voltage(bus);
-      if (!zone.result.buses.empty()) buses_[index] = zone.result.buses[bus];
-      state_.hides_angle[index] = !results::has_angle(buses_[index]);
-    }
-  }
-
-  void add_currents(const ZoneEstimate& zone) {
-    const results::ZonePhasors phasors(zone.plan, zone.result);
-    for (const grid::PlanPin& pin : zone.plan.couplings->pins) {
-      if (pin.bus >= zone.plan.owned_bus_count || pin.terminal == grid::PlanPin::kNoTerminal) continue;
-      const grid::ElementLocation element = network_.get_index().get_element(pin.element_id);
-      const grid::Conductor number = zone.plan.couplings->conductors[pin.bus].number;
-      const Index port = element.component == grid::Component::kShunt
-                             ? circuit_.get_range(element).first_port + pin.terminal
-                             : conductors::find_circuit_port(circuit_, element, {pin.terminal, number});
-      state_.currents[port] = phasors.compute_pin_current(pin);
-    }
-    for (Index index = 0; const grid::PlanLeg& leg : zone.plan.couplings->legs) {
-      const grid::ElementLocation element = network_.get_index().get_element(zone.plan.appliances[index].id);
-      const Index port = circuit_.get_range(element).first_port + leg.number - 1;
-      const Complex voltage = power_flow::compute_voltage(circuit_.ports[port].conductors, state_.voltages);
-      state_.currents[port] = voltage == 0.0 ? 0 : std::conj(phasors.compute_consumed_power(index) / voltage);
-      ++index;
-    }
+  void add_loading_sigmas(const ZoneEstimate& zone) {
     for (Index index = 0; const grid::PlanBranch& branch : zone.plan.branches) {
       const double sigma = zone.result.branch_errors[index++].current_sigma / estimation::compute_rated_power(branch);
       if (std::isfinite(sigma)) loading_sigmas_[branch.id] = std::max(loading_sigmas_[branch.id], sigma);

@@ -1,1 +1,1 @@
-gridse_add_module(study gridse_power_flow gridse_results)
+gridse_add_module(study gridse_conductors gridse_results)

@@ -33,11 +33,12 @@ struct BaseCase {
   // power, which may be NaN.
   power_flow::Inputs inputs;
 
-  // By conductor of a node.
+  // By conductor of `circuit`, up to the last phase of a node.
   std::vector<estimation::BusEstimate> buses;
+  std::vector<bool> is_neutral;
   std::vector<Id> zone_ids;  // by node index
-  // The conductors at which a phasor was read.
-  std::vector<Index> phasor_conductors;
+  // The indices of the nodes at which a phasor was read.
+  std::vector<Index> phasor_nodes;
 };
 
 // `zones` are all those of an estimate of `network`. Throws StudyError.

@@ -10,7 +10,7 @@ namespace gridse::study {
 void apply_shunt_statuses(std::span<const EstimatedZone> zones, const grid::ElementIndex& index,
                           grid::Network& network);
 
-// Sets `state`, with NaN for all that the estimate leaves open, and `buses`, `zone_ids` and `phasor_conductors`.
+// Sets `state`, with NaN for all that the estimate leaves open, and the members that follow `inputs`.
 void set_estimated_state(std::span<const EstimatedZone> zones, const grid::ElementIndex& index, BaseCase& base);
 
 }  // namespace gridse::study

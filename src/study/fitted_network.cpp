@@ -118,6 +118,7 @@ class NetworkFitter {
 }  // namespace
 
 grid::Network fit_network(const BaseCase& base, const grid::ElementIndex& index) {
+  if (base.network.is_three_phase) throw StudyError("only a balanced estimate has a fitted network");
   const NetworkFitter fitter(base, index);
   grid::Network network = base.network;
   grid::visit_equipment(network, [&](grid::Component component, auto& elements) {

@@ -36,19 +36,27 @@ void add_element_error(const BaseCase& base, const ElementRange& range, Circuit&
 // estimate come from specified powers. A shunt takes the remainder.
 void add_conductor_errors(const BaseCase& base, Circuit& circuit) {
   std::vector<Complex> remainders(base.circuit.get_conductor_count());
-  for (Index index = 0; const Port& port : base.circuit.ports) {
-    const Complex current = base.state.currents[index++];
-    if (port.conductors[0] != kGroundIndex) remainders[port.conductors[0]] -= current;
-    if (port.conductors[1] != kGroundIndex) remainders[port.conductors[1]] += current;
+  // Switching renumbers the neutrals and star points, but not the ports.
+  std::vector<Index> new_conductors(remainders.size(), kGroundIndex);
+  std::iota(new_conductors.begin(), new_conductors.begin() + std::ssize(base.buses), 0);
+  for (Index index = 0; index < base.circuit.ports.size(); ++index) {
+    const Port& port = base.circuit.ports[index];
+    for (const Index end : {0, 1}) {
+      if (port.conductors[end] == kGroundIndex) continue;
+      remainders[port.conductors[end]] += (end == 0 ? -1.0 : 1.0) * base.state.currents[index];
+      if (port.is_closed == circuit.ports[index].is_closed) {
+        new_conductors[port.conductors[end]] = circuit.ports[index].conductors[end];
+      }
+    }
   }
   std::vector<ElementRange>& shunts = circuit.elements[static_cast<std::size_t>(grid::Component::kShunt)];
-  for (Index conductor = 0; conductor < base.buses.size(); ++conductor) {
+  for (Index conductor = 0; conductor < remainders.size(); ++conductor) {
     const Complex voltage = base.state.voltages[conductor];
-    if (std::norm(voltage) < kMinVoltageNorm) continue;
+    if (std::norm(voltage) < kMinVoltageNorm || new_conductors[conductor] == kGroundIndex) continue;
     shunts.push_back({.first_port = static_cast<Index>(circuit.ports.size()),
                       .port_count = 1,
                       .first_value = static_cast<Index>(circuit.admittances.size())});
-    circuit.ports.push_back({.conductors = {conductor, kGroundIndex}});
+    circuit.ports.push_back({.conductors = {new_conductors[conductor], kGroundIndex}});
     circuit.admittances.push_back(remainders[conductor] * std::conj(voltage) / std::norm(voltage));
   }
 }

@@ -27,7 +27,11 @@ std::vector<ConnectedSource> list_connected_sources(const BaseCase& base, const 
   const std::vector<Index> base_islands = find_islands(base.circuit);
   const std::vector<Index> islands = find_islands(circuit);
   std::vector<bool> has_phasor(base_islands.size());
-  for (const Index conductor : base.phasor_conductors) has_phasor[base_islands[conductor]] = true;
+  for (const Index node : base.phasor_nodes) {
+    for (const Index island : std::span(base_islands).subspan(node * circuit.phase_count, circuit.phase_count)) {
+      has_phasor[island] = true;
+    }
+  }
   std::vector<ConnectedSource> sources;
   for (Index index = 0; index < circuit.source_voltages.size(); ++index) {
     const Index conductor = get_conductor(circuit, index);

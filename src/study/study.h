@@ -18,7 +18,7 @@ struct StudyResult {
   grid::Network network;
   power_flow::Circuit circuit;
   power_flow::CircuitState state;
-  std::vector<estimation::BusEstimate> buses;  // as BaseCase::buses
+  std::vector<estimation::BusEstimate> buses;  // as in BaseCase
   LoadTotal lost_load;
   LoadTotal restored_load;
   // One sentence for each thing that the result assumes instead of taking it from the estimate.

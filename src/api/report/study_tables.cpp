@@ -1,8 +1,8 @@
 #include "api/report/study_tables.h"
 
 #include "alarms/settings.h"
+#include "api/report/phase_tables.h"
 #include "api/report/sort_by_id.h"
-#include "api/report/voltage_tables.h"
 
 namespace gridse::api {
 namespace {
@@ -13,8 +13,11 @@ struct StudyBus {
   Id id = 0;
   Id zone_id = 0;
   double u_rated = 0;
-  const BusEstimate* bus = nullptr;
-  const BusEstimate* base_bus = nullptr;
+  // A balanced bus has only the first phase.
+  results::NodePhases node;
+  results::PhaseSummary summary;
+  std::span<const BusEstimate> base_phases;
+  BusEstimate base_bus;
 };
 
 // A value is NaN if it is not known.
@@ -33,23 +36,42 @@ struct StudyViolation {
   double value = 0;
   double base_value = 0;
   double limit = 0;
+  std::optional<int> phase;
 };
 
 double get_magnitude(const BusEstimate& bus) { return results::has_magnitude(bus) ? bus.u_pu : NAN; }
 
-std::vector<StudyBus> list_study_buses(const study::BaseCase& base, const study::StudyResult& result) {
-  std::vector<StudyBus> rows;
-  for (Index index = 0; const grid::Node& node : base.network.nodes) {
-    rows.push_back({node.id, base.zone_ids[index], node.u_rated, &result.buses[index], &base.buses[index]});
-    ++index;
+results::NodePhases collect_study_phases(const study::BaseCase& base, std::span<const BusEstimate> buses, Index node) {
+  results::NodePhases phases;
+  for (Index phase = 0; phase < base.circuit.phase_count; ++phase) {
+    const Index conductor = (node * base.circuit.phase_count) + phase;
+    if (base.circuit.is_present[conductor]) phases.phases[phase] = buses[conductor];
+    phases.is_neutral[phase] = base.is_neutral[conductor];
   }
-  sort_by_id(rows);
+  return phases;
+}
+
+std::vector<StudyBus> list_study_buses(const study::BaseCase& base, const study::StudyResult& result) {
+  std::vector<std::pair<Id, Index>> nodes;
+  for (const grid::Node& node : base.network.nodes) nodes.emplace_back(node.id, nodes.size());
+  std::ranges::sort(nodes);
+  std::vector<StudyBus> rows;
+  rows.reserve(nodes.size());
+  for (const auto& [id, index] : nodes) {
+    const results::NodePhases node = collect_study_phases(base, result.buses, index);
+    rows.push_back({id, base.zone_ids[index], base.network.nodes[index].u_rated, node, summarize_phases(node),
+                    std::span(base.buses).subspan(index * base.circuit.phase_count, base.circuit.phase_count),
+                    summarize_phases(collect_study_phases(base, base.buses, index)).bus});
+  }
   return rows;
 }
 
 std::vector<StudyBranch> list_study_branches(const study::BaseCase& base, const grid::ElementIndex& index,
                                              const study::StudyResult& result) {
-  const auto has_voltage = [&](Id node) { return results::has_magnitude(base.buses[index.get_element(node).index]); };
+  const auto has_voltage = [&](Id node) {
+    const results::NodePhases phases = collect_study_phases(base, base.buses, index.get_element(node).index);
+    return results::has_magnitude(summarize_phases(phases).bus);
+  };
   std::vector<StudyBranch> rows;
   grid::visit_equipment(base.network, [&](grid::Component component, const auto& elements) {
     for (Index number = 0; number < elements.size(); ++number) {
@@ -78,12 +100,17 @@ std::vector<StudyViolation> list_new_violations(const std::vector<StudyBus>& bus
   for (const StudyBus& row : buses) {
     const alarms::VoltageLevel& level = alarms::get_voltage_level(settings, row.u_rated);
     const auto is_low = [&](double magnitude) { return magnitude > 0 && magnitude < level.low_pu(); };
-    const double value = get_magnitude(*row.bus);
-    const double base_value = get_magnitude(*row.base_bus);
-    if (is_low(value) && !is_low(base_value))
-      rows.push_back({row.id, "undervoltage", value, base_value, level.low_pu()});
-    if (value > level.high_pu() && base_value <= level.high_pu()) {
-      rows.push_back({row.id, "overvoltage", value, base_value, level.high_pu()});
+    for (std::size_t phase = 0; phase < row.base_phases.size(); ++phase) {
+      if (!row.node.phases[phase] || row.node.is_neutral[phase]) continue;
+      const double value = get_magnitude(*row.node.phases[phase]);
+      const double base_value = get_magnitude(row.base_phases[phase]);
+      const auto number = row.base_phases.size() > 1 ? std::optional<int>(phase + 1) : std::nullopt;
+      if (is_low(value) && !is_low(base_value)) {
+        rows.push_back({row.id, "undervoltage", value, base_value, level.low_pu(), number});
+      }
+      if (value > level.high_pu() && base_value <= level.high_pu()) {
+        rows.push_back({row.id, "overvoltage", value, base_value, level.high_pu(), number});
+      }
     }
   }
   for (const StudyBranch& row : branches) {
@@ -96,13 +123,14 @@ std::vector<StudyViolation> list_new_violations(const std::vector<StudyBus>& bus
   return rows;
 }
 
-Table make_study_bus_table(const std::vector<StudyBus>& rows) {
+Table make_study_bus_table(const std::vector<StudyBus>& rows, bool is_three_phase) {
   TableBuilder table("buses", rows);
   table.add_column("id", &StudyBus::id);
-  table.add_column("status", [](const StudyBus& row) { return results::get_status_name(row.bus->status); });
-  add_voltage_columns(table, [](const StudyBus& row) -> auto& { return *row.bus; });
+  table.add_column("status", [](const StudyBus& row) { return results::get_status_name(row.summary.bus.status); });
+  add_voltage_columns(table, [](const StudyBus& row) -> auto& { return row.summary.bus; });
   table.add_column("zone_id", &StudyBus::zone_id);
-  table.add_column("base_u_pu", [](const StudyBus& row) { return get_magnitude(*row.base_bus); });
+  table.add_column("base_u_pu", [](const StudyBus& row) { return get_magnitude(row.base_bus); });
+  if (is_three_phase) add_extreme_phase_columns(table);
   return table.take_table();
 }
 
@@ -125,6 +153,7 @@ Table make_study_violation_table(const std::vector<StudyViolation>& rows) {
   table.add_column("value", &StudyViolation::value);
   table.add_column("base_value", &StudyViolation::base_value);
   table.add_column("limit", &StudyViolation::limit);
+  table.add_column("phase", &StudyViolation::phase);
   return table.take_table();
 }
 
@@ -144,9 +173,12 @@ void add_study(const study::BaseCase& base, const grid::ElementIndex& index, con
   report.metadata["lost_load"] = describe_load_total(result.lost_load);
   report.metadata["restored_load"] = describe_load_total(result.restored_load);
   report.metadata["assumptions"] = result.assumptions;
-  report.metadata["unknown_bus_count"] = std::ranges::count(result.buses, false, results::has_magnitude);
-  report.tables = list_tables(make_study_bus_table(buses), make_study_branch_table(branches),
-                              make_study_violation_table(list_new_violations(buses, branches, settings)));
+  report.metadata["unknown_bus_count"] =
+      std::ranges::count_if(buses, [](const StudyBus& row) { return !results::has_magnitude(row.summary.bus); });
+  report.tables =
+      list_tables(make_study_bus_table(buses, base.network.is_three_phase), make_study_branch_table(branches),
+                  make_study_violation_table(list_new_violations(buses, branches, settings)));
+  if (base.network.is_three_phase) report.tables.push_back(make_conductor_table(buses, "bus_id", &StudyBus::id));
 }
 
 }  // namespace gridse::api

@@ -1,5 +1,7 @@
 """Studies through the Python client, against an independent power flow of the true network."""
 
+import json
+
 import gridse
 import numpy as np
 import pandas as pd
@@ -9,10 +11,12 @@ from power_grid_model.utils import json_deserialize
 
 from gridse_check.reference.dataset import apply_update, write_dataset
 from gridse_check.simulation import PowerFlow
+from imported_models import BASES, FEEDER, import_model, write_circuit
 from pgm_networks import make_network
 from test_feeder_pairs import FeederPair
 
 from .harness import wait_until
+from .test_aggregates import run_report
 
 PERIOD_MS = 1000
 
@@ -183,3 +187,64 @@ def test_field_estimate_is_reproduced_by_a_study_and_by_its_export(run_gridse, s
     nodes = model.calculate_power_flow()["node"]
     errors = abs(pd.Series(nodes["u_pu"], nodes["id"])[buses.index] - buses.u_pu)
     assert (errors <= buses.u_sigma_pu).all()
+
+
+THREE_WIRE_FEEDER = """
+clear
+set defaultbasefrequency=60
+new circuit.sample basekv=69 pu=1.02
+new transformer.sub phases=3 windings=2 buses=[sourcebus head] conns=[delta delta] kvs=[69 4.8] kvas=[5000 5000] xhl=7
+new linecode.three nphases=3 units=km normamps=530 rmatrix=[0.21|0.09 0.22|0.1 0.08 0.2]
+~ xmatrix=[0.63|0.31 0.65|0.26 0.24 0.64] cmatrix=[90|0 90|0 0 90]
+new line.trunk bus1=head bus2=fork linecode=three length=2 units=km
+new line.spur bus1=fork bus2=plant linecode=three length=1 units=km
+new load.plant bus1=plant phases=3 conn=delta kv=4.8 kw=600 kvar=200
+new load.a bus1=fork.1.2 phases=1 conn=delta kv=4.8 kw=400 kvar=150
+new capacitor.bank bus1=plant phases=3 conn=delta kv=4.8 kvar=200
+"""
+
+
+@pytest.mark.parametrize("circuit", [FEEDER, THREE_WIRE_FEEDER], ids=["four_wires", "three_wires"])
+def test_per_phase_study_follows_the_power_flow(run_gridse, gridse_binary, start_cluster, tmp_path, circuit):
+    model = import_model(gridse_binary, write_circuit(tmp_path, circuit + BASES), tmp_path)
+    run_gridse("generate", "--network", model.path, "--snapshots", 1, "--output", tmp_path / "case")
+    network_file = tmp_path / "case/input.json"
+    cluster = start_cluster("--period-ms", PERIOD_MS, "--aggregate-interval", "1s", network=network_file)
+
+    def solve_power_flow(update):
+        document = json.loads(model.path.read_text())
+        document["data"] = apply_update(document["data"], update)
+        (tmp_path / "changed.json").write_text(json.dumps(document))
+        run_gridse("power-flow", tmp_path / "changed.json", "--output", tmp_path / "output.json")
+        nodes = json.loads((tmp_path / "output.json").read_text())["data"]["node"]
+        return pd.Series({(node["id"], phase): u for node in nodes for phase, u in enumerate(node["u_pu"], 1)}).dropna()
+
+    def get_magnitudes(result):
+        return result.tables["phases"].set_index("phase", append=True).u_pu.rename_axis([None, None])
+
+    with gridse.Client.from_cluster_file(cluster.cluster_file, timeout_s=60) as client:
+
+        def replay_snapshot():
+            files = network_file, "--updates", tmp_path / "case/updates.json"
+            return " hit" in run_gridse("replay", "--cluster", cluster.cluster_file, *files, check=False).stdout
+
+        wait_until(replay_snapshot, "a snapshot is a hit")
+        estimate = client.get_latest_estimate()
+        estimated = get_magnitudes(estimate)
+        np.testing.assert_allclose(get_magnitudes(client.run_study({})), estimated, rtol=0, atol=1e-6)
+        for name in ("Load.a", "Capacitor.bank", "Line.spur"):
+            element_id = model.get_id(name)
+            (component,) = (key for key, rows in model.network["data"].items() if model.get_element(name) in rows)
+            update = {component: [{"id": element_id, "from_status" if "Line" in name else "status": 0}]}
+            expected_change = (solve_power_flow(update) - solve_power_flow({})).sort_index()
+            change = get_magnitudes(client.run_study(update)) - estimated
+            # The generator varies the loads around their specified powers.
+            is_supplied = expected_change > -0.5
+            assert (change[~is_supplied] == -estimated[~is_supplied]).all()
+            assert (change - expected_change)[is_supplied].abs().max() < 0.3 * expected_change[is_supplied].abs().max()
+
+        wait_until(lambda: client.get_aggregates().attrs["complete_time_ms"] > estimate.snapshot_id, "all are saved")
+        rows = client.get_aggregates(estimate.snapshot_id, estimate.snapshot_id, "phases")
+        np.testing.assert_allclose(rows.u_mean_pu, estimated, rtol=0, atol=1e-7)
+    assert run_report(cluster, tmp_path / "report.html").returncode == 0
+    assert ", phase 3" in (tmp_path / "report.html").read_text()
