@@ -83,7 +83,7 @@ void visit_members(Record& record, const Visitor& visit) {
               record.metered_power.sigma, record.metered_power.magnitude);
   } else if constexpr (std::is_same_v<Record, Fragment>) {
     visit_all(record.has_voltage_reading, record.has_phasor, record.has_frame, record.has_level, record.source_count,
-              record.is_nonlinear);
+              record.is_nonlinear, record.has_only_voltage_reading);
   } else if constexpr (std::is_same_v<Record, Term>) {
     visit_all(record.variable, record.share.real, record.share.imaginary, record.coefficient);
   } else if constexpr (std::is_same_v<Record, Row>) {
@@ -103,12 +103,14 @@ void visit_members(Record& record, const Visitor& visit) {
               record.redundancy, record.chi_square, record.remaining_chi_square, record.error, record.error_variance,
               record.scores, record.fault_probability);
   } else if constexpr (std::is_same_v<Record, TieSide>) {
-    visit_all(record.branch_id, record.end, record.is_closed, record.feeder_id, record.path_impedance, record.has_head,
-              record.head_id, record.anchor_id, record.head_magnitude, record.head_angle, record.modes);
+    visit_all(record.branch_id, record.end, record.wire, record.is_closed, record.feeder_id, record.path_impedance,
+              record.has_head, record.head_id, record.anchor_id, record.head_conductor, record.anchor_conductor,
+              record.head_magnitude, record.head_angle, record.modes);
   } else if constexpr (std::is_same_v<Record, TieMode>) {
     visit_all(record.state, record.open_branch_id, record.log_evidence, record.port.mean, record.port.covariance);
   } else if constexpr (std::is_same_v<Record, TieFinding>) {
-    visit_all(record.branch_id, record.end, record.outcomes, record.other_side.mean, record.other_side.covariance);
+    visit_all(record.branch_id, record.end, record.wire, record.outcomes, record.other_side.mean,
+              record.other_side.covariance);
   } else if constexpr (std::is_same_v<Record, TieOutcome>) {
     visit_all(record.log_odds, record.has_open_branch, record.open_branch_id, record.port_shift, record.head_shift);
   } else if constexpr (std::is_same_v<Record, BusShift>) {

@@ -5,6 +5,7 @@ import pytest
 
 from gridse_check.estimate import get_node_column
 from gridse_check.network_builder import NetworkBuilder
+from gridse_check.reference.dataset import apply_update
 from gridse_check.simulation import PowerFlow
 from small_networks import Feeder, find_element
 
@@ -95,7 +96,22 @@ def test_error_bars_cover_the_fault_of_the_only_voltage_sensor(case, gain):
 
     assert len(errors) == len(feeder.nodes)
     assert errors.max() < 5
-    assert good[feeder.nodes[0]]["u_sigma_pu"] < 0.013
+    assert good[feeder.nodes[0]]["u_sigma_pu"] < 0.025
+
+
+@pytest.mark.parametrize(("true_voltage", "gain"), [(0.9, 1.11), (0.88, 1.14), (0.88, 1.2)])
+def test_error_bars_cover_a_sag_that_the_only_voltage_sensor_hides(case, true_voltage, gain):
+    feeder = Feeder(6)
+    sensor = feeder.add_voltage_sensor(feeder.nodes[0], 0.002)
+    true_network = apply_update(feeder.dataset, {"source": [{"id": feeder.source, "u_ref": true_voltage}]})
+    flow = PowerFlow(true_network)
+    network = apply_update(feeder.dataset, flow.simulate_readings(np.random.default_rng(1)))
+    find_element(network, sensor)["u_measured"] *= gain
+
+    errors = case.estimate_network(network).compute_normalized_errors(abs(flow.node_voltages))
+
+    assert len(errors) == len(feeder.nodes)
+    assert abs(errors).max() < 6
 
 
 @pytest.mark.parametrize("gain", [0.88, 0.94, 0.97, 1.03, 1.06])

@@ -130,24 +130,24 @@ def test_open_phase_is_not_learned_as_a_tolerance(phase_case, network):
     assert estimate.count_misleading_values() == 0
 
 
-@pytest.mark.parametrize("seed", [1, 3, 12, 17])
+@pytest.mark.parametrize("seed", [1, 3, 12, 16, 17, 31])
 def test_open_phase_above_load_meters_misleads_nobody(phase_case, network, seed):
     keep_tenth_of_voltmeters(network, seed)
     estimate, _ = estimate_open_conductors(phase_case, network, [1], seed)
     assert estimate.count_misleading_values() == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the factor of a suspect feeder keeps its weight")
 def test_open_phase_leaves_no_misleading_value_beside_its_suspect_zones(phase_case, network):
     keep_tenth_of_voltmeters(network, seed=41)
     estimate, _ = estimate_open_conductors(phase_case, network, [1], seed=41)
     assert estimate.count_misleading_values() == 0
 
 
-JOINT_PER_WIRE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no joint hypothesis has several wires")
+def test_error_bars_cover_a_busbar_that_a_joint_in_another_feeder_distorts(phase_case, network):
+    assert estimate_bad_joint(phase_case, network, seed=30).count_misleading_values() == 0
 
 
-@pytest.mark.parametrize("seed", [12, 15, 21, 25, 29, pytest.param(154, marks=JOINT_PER_WIRE)])
+@pytest.mark.parametrize("seed", [12, 15, 21, 25, 29, 112, 133, 152, 154])
 def test_error_bars_of_all_phases_cover_a_joint_above_a_rejected_voltage(phase_case, network, seed):
     keep_tenth_of_voltmeters(network, seed)
     estimate = estimate_bad_joint(phase_case, network, seed)
@@ -176,17 +176,17 @@ def test_wrong_phase_label_is_named(phase_case, network, order):
     assert estimate.count_misleading_values() == 0
 
 
-def test_common_error_of_a_voltage_sensor_makes_its_zone_suspect(phase_case, network):
+def test_common_error_of_a_voltage_sensor_is_rejected_in_all_phases(phase_case, network):
     truth = phase_case.solve_power_flow(network)
     set_exact_readings(network, truth)
     add_noise(network, np.random.default_rng(1))
     sensor = next(sensor for sensor in network["data"]["asym_voltage_sensor"] if None not in sensor["u_measured"])
     sensor["u_measured"] = [value * 1.08 for value in sensor["u_measured"]]
     estimate = phase_case.estimate_network(network, truth)
-    assert estimate.is_suspect[estimate.node_ids == sensor["measured_object"]].all()
+    assert estimate.get_rejected_channels() == {(sensor["id"], phase) for phase in (1, 2, 3)}
+    assert estimate.count_misleading_values() == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the table has no hypothesis for a lateral's phase")
 def test_lateral_on_another_phase_misleads_nobody(phase_case, network):
     flows = index_elements(phase_case.solve_power_flow(network))
     wirings = network["gridse"]["wiring"]
@@ -195,11 +195,15 @@ def test_lateral_on_another_phase_misleads_nobody(phase_case, network):
         for line in network["data"]["line"]
         if flows[line["id"]]["s_from"].count(None) == 2 and None not in flows[line["from_node"]]["u"]
     ]
+    named_count = 0
     for line_id in line_ids[:8]:
         true_network = copy.deepcopy(network)
         [[phase], _] = wirings[str(line_id)]["terminals"]
         true_network["gridse"]["wiring"][str(line_id)]["terminals"][0] = [phase % 3 + 1]
-        assert estimate_event(phase_case, network, true_network, seed=1).count_misleading_values() == 0
+        estimate = estimate_event(phase_case, network, true_network, seed=1)
+        assert estimate.count_misleading_values() == 0
+        named_count += line_id in estimate.get_named_ids()
+    assert named_count >= 4
 
 
 def build_ring_circuit(bus_count):
@@ -215,7 +219,6 @@ def build_ring_circuit(bus_count):
     return "\n".join([*commands, BASES])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the table has no hypotheses for ties between feeders")
 def test_opening_of_a_ring_of_two_feeders_misleads_nobody(phase_case, gridse_binary, tmp_path):
     model = import_model(gridse_binary, write_circuit(tmp_path, build_ring_circuit(10)), tmp_path)
     network = phase_case.add_sensors(model.path, "--seed=77")
@@ -223,7 +226,9 @@ def test_opening_of_a_ring_of_two_feeders_misleads_nobody(phase_case, gridse_bin
     index_elements(true_network["data"])[model.get_id("Line.a10")]["from_status"] = 0
     truth = phase_case.solve_power_flow(true_network)
     set_exact_readings(network, truth)
-    assert phase_case.estimate_network(network, truth, "--zone-size=6").count_misleading_values() == 0
+    estimate = phase_case.estimate_network(network, truth, "--zone-size=6")
+    assert estimate.count_misleading_values() == 0
+    assert model.get_id("Line.a10") in estimate.get_named_ids()
 
 
 def test_wrong_tap_is_named(phase_case, network):

@@ -101,7 +101,6 @@ def test_current_sensor_fits(phase_case, model, measured, angle_type):
     assert_fits(phase_case.estimate_network(network, truth, "--zone-size=3"), 1, "i_residual", 0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the table has one tree per phase")
 def test_exact_flows_of_a_coil_between_phases_are_no_sensor_fault(phase_case, model, measured):
     network, truth = measured
     network["data"]["asym_power_sensor"].append(

@@ -135,6 +135,22 @@ def test_small_section_is_suspect_only_if_its_energization_is_wrong(case, zone_o
     assert estimate.named_element_ids == ({transformer} if is_decided else set())
 
 
+@pytest.mark.parametrize("load_count", [1, 2])
+def test_error_bars_cover_the_outage_of_a_few_metered_loads(case, zone_option, load_count):
+    """Idle loads give the same readings."""
+    feeder = MeteredFeeder()
+    transformer, busbar = add_low_voltage_grid(feeder, load_count=load_count)
+    supplied = case.estimate_network(feeder.simulate_network(), zone_option)
+    network = simulate_unreported_switching(feeder, {"transformer": [{"id": transformer, "from_status": 0}]})
+
+    estimate = case.estimate_network(network, zone_option)
+
+    assert estimate.suspect_zones == []
+    assert estimate.elements[busbar]["u_pu"] < 5 * estimate.elements[busbar]["u_sigma_pu"]
+    assert max(estimate.elements[node]["u_sigma_pu"] for node in feeder.nodes) < 0.002
+    assert supplied.elements[busbar]["u_sigma_pu"] < 0.01
+
+
 def test_idle_loads_with_a_specified_power_of_zero_are_not_suspect(case, zone_option):
     feeder = MeteredFeeder()
     _, busbar = add_low_voltage_grid(feeder, flow_sigma=100)

@@ -25,7 +25,7 @@ from gridse_check.reference.problem import Problem
 from gridse_check.reference.readings import ABSENT, ComplexReading, Scalar, convert_power_sensor
 from gridse_check.reference.rows import Origin, Quantity, RowBuilder, group_power_sensors
 from gridse_check.reference.weights import BUS_LEG, NO_WEIGHT
-from gridse_check.shift_limits import compute_shift_limits
+from gridse_check.shift_limits import compute_shift_limits, find_idle_buses
 
 MEAN_TOLERANCE_SIGMAS = 0.01
 VARIANCE_TOLERANCE = 0.02
@@ -46,6 +46,7 @@ MAX_UNSUPPORTED_SHARE = 0.1
 SUSPECT_CHI_SQUARE = 40
 IGNORED_PROBABILITY = 0.05
 SHIFT_SIGMA_COUNT = 4.5
+OUTAGE_SHIFT_PU = 1
 MIN_FACTOR_VARIANCE = 1e-6
 # Of the variance that covers a voltage's fault. The shift is 1 / 4.5 of that times the chi-square of a used reading.
 MAX_COVERING_SHIFT_SIGMAS = 4
@@ -140,6 +141,7 @@ class WeightComparison:
             self._network.select_buses(node_ids) & self._listed.is_live & self._listed.has_voltage_reading
         )
         self._is_trusted = self._is_checked & ~self._network.select_buses(suspect_node_ids)
+        self._suspect_buses = set(np.flatnonzero(self._network.select_buses(suspect_node_ids)).tolist())
         self._covering_variances = reference.compute_covering_variances()
         self._factors, self._own_errors = self._split_bus_errors()
         self._faulty_ids = {item["id"] for item in iterate_elements(self._dataset, *SENSORS) if item.get("faulty")}
@@ -371,7 +373,7 @@ class WeightComparison:
         return _summarize_margins("fault probability", margins, "faulty or pseudo readings have the wrong probability")
 
     def _check_widened_buses(self) -> Deviation:
-        """A lower limit of a sigma is at most what the errors of its feeder's readings explain."""
+        """A lower limit of a sigma is at most what the errors of its feeder's readings explain, or an outage."""
         bus_by_node = self._network.bus_by_node
         sigmas = {
             node: math.sqrt(weight.reading.real.variance)
@@ -380,7 +382,12 @@ class WeightComparison:
             if self._model.feeder_by_node.get(node) not in self._incomplete_feeder_ids
         }
         rejected_ids = {key for (key, _), weight in self._weights.items() if weight.fault_probability > 0.5}
-        limits = compute_shift_limits(self._documented, self._model, self._state, rejected_ids, self._doubted_tie_ids)
+        limits = compute_shift_limits(
+            self._documented, self._model, self._state, rejected_ids, self._doubted_tie_ids, self._suspect_buses
+        )
+        readings = self._builder.collect_appliance_readings()
+        meters = ((item.bus, reading) for item in self._network.appliances for reading in readings[item.id].values())
+        limits |= dict.fromkeys(find_idle_buses(self._documented, self._model, meters), OUTAGE_SHIFT_PU)
         margins = {
             node: SHIFT_SIGMA_COUNT * sigma / (SHIFT_TOLERANCE_FACTOR * limit)
             if (limit := limits[bus_by_node[node]])

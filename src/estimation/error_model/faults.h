@@ -24,6 +24,25 @@ double compute_fault_odds(const Problem& problem, const Row& row, const Predicti
 
 Vector2 compute_injection_variance(const Row& row, double fault_probability);
 
+// A faulty voltmeter can read normal during a sag. The error bars cover so many standard deviations of its prediction.
+inline constexpr double kHiddenSagScale = 2;
+inline constexpr double kHiddenSagSigmaLimit = 0.9 * kSigmaLimit;
+
+// For a voltage reading that is used: whether it may be faulty, and nothing else shows the level of its fragment.
+// cover_voltage_fault then leaves out a hidden sag, which would widen the currents too.
+bool is_only_voltage_reading(const Row& row);
+
+// Returns the standard deviation of a magnitude in such a fragment. That alone withholds no magnitude.
+inline double cover_hidden_sag(double sigma) {
+  return std::max(sigma, std::min(kHiddenSagScale * sigma, kHiddenSagSigmaLimit));
+}
+
+// The inverse, for overloads. A sag would only raise their currents.
+inline double get_sigma_without_sag(const VariableSolution& voltage) {
+  const bool is_scaled = voltage.fragment.has_only_voltage_reading && voltage.magnitude_sigma < kHiddenSagSigmaLimit;
+  return is_scaled ? voltage.magnitude_sigma / kHiddenSagScale : voltage.magnitude_sigma;
+}
+
 // For a voltage reading that is used, before its last elimination. If no other confirms it, it may be faulty, however
 // improbable that is. So it gets the variance with which the error bars cover its error in that case, and the mean
 // with which the estimate stays the same.

@@ -35,13 +35,13 @@ class GainBounds {
 Hypothesis Anomaly::create_hypothesis() const {
   Hypothesis hypothesis{cause_, node_, -(compute_logarithm(inverse_squared_weight_) + exponent_) / 2, {}, this};
   for (std::size_t index = 0; index < equation_count_; ++index) {
-    Direction direction;
+    Direction& direction =
+        hypothesis.equations.emplace_back(Equation{{}, curvatures_[index], targets_[index]}).direction;
     for (Index component = 0; component < 2; ++component) {
       if (const double weight = directions_[index][component]; weight != 0)
         direction.push_back({get_unknown(node_, quantity_, component), weight});
     }
     if (index == 0 && injection_ != 0) direction.push_back({get_unknown(node_, kBalanceMultiplier), injection_});
-    hypothesis.equations.push_back({std::move(direction), curvatures_[index], targets_[index]});
   }
   return hypothesis;
 }

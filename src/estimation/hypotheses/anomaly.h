@@ -35,6 +35,8 @@ class Anomaly {
   [[nodiscard]] CauseKind get_kind() const { return cause_.kind; }
   [[nodiscard]] Index get_node() const { return node_; }
   [[nodiscard]] Quantity get_quantity() const { return quantity_; }
+  // Of the first amplitude of an error.
+  [[nodiscard]] double get_prior_mean() const { return targets_[0] / curvatures_[0]; }
   [[nodiscard]] Hypothesis create_hypothesis() const;
 
   // The posterior of the values of its directions.

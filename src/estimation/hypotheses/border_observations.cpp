@@ -126,7 +126,7 @@ Weighing weigh_with_borders(const FeederModel& model, HypothesisTable&& table, s
   std::vector<Member> observations;
   std::set<Index> tie_leaves;
   for (const TieFinding& finding : correction.tie_findings) {
-    const TableTie* const tie = find_tie(table.nodes, table.ties, finding.branch_id);
+    const TableTie* const tie = find_tie(table.nodes, table.ties, finding);
     if (tie == nullptr) continue;
     tie_leaves.insert(tie->leaf);
     if (table.nodes[tie->leaf].branch->is_closed() && (finding.outcomes.empty() || finding.outcomes[0].log_odds < 0))

@@ -85,7 +85,8 @@ struct PivotColumns {
   boost::container::small_vector<double, kUsualPivotCount * kUsualPivotCount / 2> lower;
 };
 
-// The equations without a column, of all members and of the arguments of one call, must be at one node.
+// The equations without a column, of all members and of the arguments of one call, must have unknowns whose covariances
+// TreeModel::get_covariance knows.
 class Fit {
  public:
   explicit Fit(const TreeModel& model, std::span<const Member> members = {});

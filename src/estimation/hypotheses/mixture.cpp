@@ -1,5 +1,6 @@
 #include "estimation/hypotheses/mixture.h"
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <set>
 
@@ -18,6 +19,7 @@ struct Shifts {
   double second_moment = 0;
   double largest = 0;
   double misleading_probability = 0;
+  bool may_be_dead = false;
 };
 
 class MixtureBuilder {
@@ -40,15 +42,21 @@ class MixtureBuilder {
     mixture_.rejected_states.resize(model.circuits.size());
   }
 
-  Mixture build_mixture(const Correction& correction) && {
+  Mixture build_mixture(const Correction& correction, bool covers_outages) && {
     for (const TieFinding& finding : correction.tie_findings) add_finding(finding);
     const double reported_probability = weigh_changes();
     for (const auto& competition : weighing_.competitions) add_anomalies(competition, reported_probability);
     for (const BusShift& shift : correction.bus_shifts) add_bus_shift(shift);
+    // The readings that contradict a busbar's feeder have also pulled the estimate of that busbar.
+    for (const auto& [border, evidence] : list_border_evidence(model_, zones_)) {
+      const TableNode& head = weighing_.nodes[border->foreign_vertex];
+      if (head.parent == kNoIndex && evidence.has_contradicted_side) add_bus_shift({head.bus_id, kHeadDistortion, 1});
+    }
     for (const Shifts& shifts : shifts_)
       mixture_.sigmas.push_back(std::min(
           std::min(std::sqrt(shifts.second_moment / kCoveredProbability), shifts.largest) / kAlternativeSigmaCount,
           kSigmaLimit));
+    if (covers_outages) cover_outages();
     mark_shared_buses();
     for (std::vector<Cause>& causes : mixture_.causes) {
       std::erase_if(causes, [&](const Cause& cause) {
@@ -62,7 +70,7 @@ class MixtureBuilder {
 
  private:
   void add_finding(const TieFinding& finding) {
-    const TableTie* const tie = find_tie(weighing_.nodes, weighing_.ties, finding.branch_id);
+    const TableTie* const tie = find_tie(weighing_.nodes, weighing_.ties, finding);
     if (tie == nullptr) return;
     const bool is_closed = weighing_.nodes[tie->leaf].branch->is_closed();
     for (const TieOutcome& outcome : finding.outcomes) {
@@ -87,14 +95,17 @@ class MixtureBuilder {
     for (const TopologyChange& change : changes_) {
       const double probability = compute_exponential(change.log_odds - log_total);
       if (probability < kNegligibleProbability) break;
+      if (change.outage_node != kNoIndex) shifts_[change.outage_node].may_be_dead |= change.has_zero_reading;
       if (is_improbable && !change.has_zero_reading) continue;
       if (change.has_zero_reading && change.open_id) shown_outage_ids_.insert(*change.open_id);
-      if (change.has_zero_reading && probability > kCoveredProbability) has_outage[change.outage_node] = true;
+      // A zone is suspect as a whole, so a rare outage of one of its phases is left to the error bars.
+      if (change.has_zero_reading && probability > kCoveredProbability && (change.is_ganged || !model_.is_per_phase()))
+        has_outage[change.outage_node] = true;
       (change.outage_node == kNoIndex ? switch_probability : outage_probabilities[change.outage_node]) += probability;
       for (const std::optional<Id>& id : {change.open_id, change.closed_id}) {
         if (id) branch_probabilities[*id] += probability;
       }
-      if (!is_improbable) add_shifts(change.magnitudes, /*is_limited=*/false, probability);
+      if (!is_improbable) add_shifts(compute_shifts(change.magnitudes, /*is_limited=*/false), 1, probability);
       for (Index vertex = 0; change.port_shift && vertex < estimates_.size(); ++vertex)
         add_shift(vertex, *change.port_shift, probability);
     }
@@ -136,12 +147,19 @@ class MixtureBuilder {
 
   void add_anomalies(std::span<const WeighedAnomaly> competition, double reported_probability) {
     std::map<std::tuple<Id, CauseKind, std::uint8_t>, double> probabilities;
+    // If some error of the model is probable, the estimate may have absorbed the readings by another one.
+    double model_error_probability = 0;
+    for (const WeighedAnomaly& anomaly : competition)
+      model_error_probability += is_model_error(anomaly.cause.kind) ? reported_probability * anomaly.probability : 0;
     for (const WeighedAnomaly& anomaly : competition) {
       const double probability = reported_probability * anomaly.probability;
       if (probability < kNegligibleProbability) break;
       const Cause& cause = anomaly.cause;
       add_cause(anomaly.zone, cause, probability);
-      add_shifts(anomaly.magnitudes, cause.kind >= CauseKind::kSensorFault || probability <= 0.5, probability);
+      std::vector<double> shifts =
+          compute_shifts(anomaly.magnitudes, !is_model_error(cause.kind) || model_error_probability <= 0.5);
+      if (cause.kind == CauseKind::kPhaseLabel) spread_across_phases(shifts);
+      add_shifts(shifts, anomaly.shift_scale, probability);
       if (cause.kind >= CauseKind::kSensorFault) continue;
       double& sum = probabilities[{cause.element_id, cause.kind, cause.conductor}];
       const double threshold = cause.kind == CauseKind::kTapPosition ? kRejectedTapProbability : kRejectedProbability;
@@ -170,12 +188,42 @@ class MixtureBuilder {
       shifts.misleading_probability += probability;
   }
 
-  void add_shifts(std::span<const AlternativeMagnitude> magnitudes, bool is_limited, double probability) {
+  [[nodiscard]] std::vector<double> compute_shifts(std::span<const AlternativeMagnitude> magnitudes,
+                                                   bool is_limited) const {
+    std::vector<double> shifts(magnitudes.size());
     for (Index vertex = 0; vertex < magnitudes.size(); ++vertex) {
       const auto [magnitude, limit] = magnitudes[vertex];
       if (estimates_[vertex] == nullptr || std::isnan(magnitude)) continue;
       const double shift = std::abs(magnitude - compute_magnitude(estimates_[vertex]->value));
-      add_shift(vertex, is_limited && limit < shift ? limit : shift, probability);
+      shifts[vertex] = is_limited && limit < shift ? limit : shift;
+    }
+    return shifts;
+  }
+
+  // Gives each conductor the largest shift of its bus, and of those above it.
+  void spread_across_phases(std::span<double> shifts) const {
+    boost::unordered_flat_map<Id, double> bus_shifts;
+    for (Index vertex = 0; vertex < shifts.size(); ++vertex) {
+      double& shift = bus_shifts[weighing_.nodes[vertex].bus_id];
+      if (weighing_.nodes[vertex].is_energized) shift = std::max(shift, shifts[vertex]);
+    }
+    for (Index vertex = 0; vertex < shifts.size(); ++vertex) {
+      const TableNode& node = weighing_.nodes[vertex];
+      shifts[vertex] = std::max(bus_shifts[node.bus_id], node.parent == kNoIndex ? 0 : shifts[node.parent]);
+    }
+  }
+
+  void add_shifts(std::span<const double> shifts, double scale, double probability) {
+    for (Index vertex = 0; vertex < shifts.size(); ++vertex) add_shift(vertex, scale * shifts[vertex], probability);
+  }
+
+  void cover_outages() {
+    for (Index vertex = 0; vertex < estimates_.size(); ++vertex) {
+      const TableNode& node = weighing_.nodes[vertex];
+      if (node.parent != kNoIndex) shifts_[vertex].may_be_dead |= shifts_[node.parent].may_be_dead;
+      if (shifts_[vertex].may_be_dead && node.is_energized && estimates_[vertex] != nullptr &&
+          !mixture_.suspicions[node.zone])
+        mixture_.sigmas[vertex] = compute_magnitude(estimates_[vertex]->value) / kAlternativeSigmaCount;
     }
   }
 
@@ -210,8 +258,8 @@ class MixtureBuilder {
 }  // namespace
 
 Mixture compute_mixture(const FeederModel& model, const Weighing& weighing, std::span<const ZoneSolution> zones,
-                        const Correction& correction) {
-  return MixtureBuilder(model, weighing, zones).build_mixture(correction);
+                        const Correction& correction, bool covers_outages) {
+  return MixtureBuilder(model, weighing, zones).build_mixture(correction, covers_outages);
 }
 
 void report_causes(const Mixture& mixture, Index zone, ZoneResult& result) {
@@ -241,7 +289,11 @@ void widen_sigmas(const FeederTree& tree, const Mixture& mixture, ZoneSolution& 
     const double floor = mixture.sigmas[tree.bus_vertices[zone.zone][bus]];
     if (!(floor > 0)) continue;
     double& sigma = zone.variables[zone.circuit->bus_variables[bus]].magnitude_sigma;
-    if (zone.plan->buses[bus].scope != grid::BusScope::kSubstation) sigma = std::max(sigma, floor);
+    if (zone.plan->buses[bus].scope != grid::BusScope::kSubstation) {
+      // Only an outage exceeds the limit.
+      if (floor > kSigmaLimit && sigma <= kSigmaLimit) zone.idle_buses.push_back(bus);
+      sigma = std::max(sigma, floor);
+    }
     // A coordinator may have given a shared bus the same limit.
     if (weights != nullptr && bus < zone.plan->owned_bus_count && sigma == floor)
       weights->push_back({zone.plan->buses[bus].id, RowWeight::kBusLeg, {}, {static_cast<float>(square(floor))}});

@@ -15,8 +15,9 @@ struct Mixture {
   std::vector<std::vector<RejectedState>> rejected_states;
 };
 
+// With `covers_outages`, the error bars of a subtree whose readings are zero reach down to 0 pu.
 Mixture compute_mixture(const FeederModel& model, const Weighing& weighing, std::span<const ZoneSolution> zones,
-                        const Correction& correction);
+                        const Correction& correction, bool covers_outages);
 
 // Widens the standard deviations of `zone`, and appends the widened ones of its own buses to `weights` unless that is
 // null.

@@ -22,6 +22,8 @@ inline constexpr double kLowestDeclaredOdds = 1e-12;
 // The share of the faulty sensors that read 0.
 inline constexpr double kZeroFaultShare = 0.2;
 inline constexpr double kJointOdds = 3e-4;
+// That a wire of a lateral starts at one particular other conductor of its bus.
+inline constexpr double kLateralPhaseOdds = 1e-3;
 inline constexpr double kLoadChangeOdds = 0.005;
 inline constexpr double kLargeLoadOdds = 1e-4;
 // The standard deviations of a feeder's load level and of its difference from a neighbor's, and the odds of a far
@@ -50,10 +52,15 @@ inline constexpr double kPowerFloor = 1e-4;
 // A float holds these odds.
 inline constexpr double kLargestLogOdds = 60;
 
+// ---- Search
+
+// The log odds below which an anomaly is no candidate.
+inline constexpr double kAdditionLogOdds = -4.5;
+
 // ---- Publication
 
-// The error bars cover the shift of a hypothesis with this probability, and less of a rarer one's. No error bar covers
-// an outage, so one that zero readings show makes its buses suspect.
+// The error bars cover the shift of a hypothesis with this probability, and less of a rarer one's. An outage that zero
+// readings show is covered at any probability, and makes its buses suspect from this one.
 inline constexpr double kCoveredProbability = 0.01;
 inline constexpr double kListedProbability = 0.05;
 inline constexpr double kSuspectProbability = 0.2;

@@ -1,5 +1,7 @@
 #include "estimation/hypotheses/search.h"
 
+#include "estimation/hypotheses/priors.h"
+
 namespace gridse::estimation {
 namespace {
 
@@ -9,7 +11,6 @@ constexpr int kRoundLimit = 3;
 constexpr double kSmallestGain = 1e-3;
 // The log odds below which a candidate does not compete with an anomaly.
 constexpr double kCompetitorLogOdds = -7;
-constexpr double kAdditionLogOdds = -4.5;
 
 void sort_by_evidence(std::vector<ScoredCandidate>& candidates) {
   std::ranges::stable_sort(candidates, std::greater(), &ScoredCandidate::log_evidence);

@@ -1,6 +1,7 @@
 #include "estimation/hypotheses/table.h"
 
 #include "estimation/error_model/constants.h"
+#include "estimation/hypotheses/phase_anomalies.h"
 #include "estimation/hypotheses/priors.h"
 
 namespace gridse::estimation {
@@ -9,22 +10,26 @@ Hypothesis create_hypothesis(CauseKind kind, Id element_id, Index node, double o
   return {Cause{kind, element_id}, node, compute_logarithm(odds)};
 }
 
-const TableTie* find_tie(std::span<const TableNode> nodes, std::span<const TableTie> ties, Id branch_id) {
+const TableTie* find_tie(std::span<const TableNode> nodes, std::span<const TableTie> ties, const TieFinding& finding) {
   const auto tie = std::ranges::find_if(ties, [&](const TableTie& entry) {
-    return nodes[entry.leaf].branch->id == branch_id && entry.other_node == kNoIndex;
+    const TableNode& leaf = nodes[entry.leaf];
+    return leaf.branch->id == finding.branch_id && leaf.wire == finding.wire && entry.other_node == kNoIndex;
   });
   return tie == ties.end() ? nullptr : &*tie;
 }
 
-Index HypothesisTable::find_root(Index node) const {
-  while (nodes[node].parent != kNoIndex) node = nodes[node].parent;
-  return node;
+Selection HypothesisTable::explain_readings(std::vector<Member> observations) const {
+  Explanation start{std::make_shared<const Fit>(model, fixed), std::move(observations)};
+  if (!is_per_phase) return select_explanation(anomalies, level_changes, std::move(start));
+  std::vector<Hypothesis> candidates = screen_phase_anomalies(*this, start.create_fit(), kAdditionLogOdds);
+  candidates.insert(candidates.end(), level_changes.begin(), level_changes.end());
+  return select_explanation(anomalies, candidates, std::move(start));
 }
 
 std::vector<Index> HypothesisTable::list_path(const TableTie& tie) const {
   std::vector<Index> path;
   Index lower = tie.leaf;
-  Index upper = tie.other_node == kNoIndex ? find_root(lower) : tie.other_node;
+  Index upper = tie.other_node == kNoIndex ? nodes[lower].root : tie.other_node;
   // Two trees of the forest meet above their roots.
   for (; lower != upper; lower = nodes[lower].parent) {
     if (lower == kNoIndex || (upper != kNoIndex && lower < upper)) std::swap(lower, upper);
@@ -68,7 +73,7 @@ Hypothesis HypothesisTable::create_closure(const TableTie& tie, double odds) con
                        model.get_means()[get_unknown(tie.other_node, kPotential, 1)];
   closure.add_observation(create_difference(kPotential, 0), 0, square(kPotentialFloor));
   // The angles of two trees have no common frame.
-  const bool has_frame = find_root(tie.leaf) == find_root(tie.other_node);
+  const bool has_frame = nodes[tie.leaf].root == nodes[tie.other_node].root;
   closure.add_observation(create_difference(kPotential, 1), has_frame ? angle - wrap_angle(angle) : angle,
                           square(has_frame ? kPotentialFloor : kWrongPotentialSigma));
   return closure;

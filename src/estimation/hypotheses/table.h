@@ -3,6 +3,7 @@
 // The linear model of one feeder in one snapshot, with all its hypotheses (docs/hypotheses.md).
 
 #include "estimation/hypotheses/search.h"
+#include "estimation/hypotheses/tie_records.h"
 #include "estimation/rows/feeder_model.h"
 
 namespace gridse::estimation {
@@ -10,6 +11,7 @@ namespace gridse::estimation {
 // The first nodes are the vertices of the feeder's tree. Each other branch at an energized bus leads to a leaf.
 struct TableNode {
   Index parent = kNoIndex;
+  Index root = 0;
   Id bus_id = 0;
   Index zone = kNoIndex;  // the one that reports its causes
   const grid::PlanBranch* branch = nullptr;
@@ -21,7 +23,9 @@ struct TableNode {
   double squared_magnitude = 1;
   Complex export_power;
   bool is_energized = false;
-  std::uint8_t conductor = 0;  // its number in a per-phase plan
+  // The numbers of its bus and of its branch in a per-phase plan.
+  std::uint8_t conductor = 0;
+  std::uint8_t wire = 0;
 };
 
 // An open branch between energized buses, or a closed one that ends a loop or leads to another feeder.
@@ -42,6 +46,12 @@ struct SupplyReadings {
   bool has_load = false;  // an appliance that is expected to have some power, or another feeder
 };
 
+// A wire of a per-phase plan, and a conductor of its parent's bus that no wire of its branch starts at.
+struct PhaseMove {
+  Index node = 0;
+  Index other_parent = 0;
+};
+
 struct HypothesisTable {
   std::vector<TableNode> nodes;
   TreeModel model;
@@ -52,14 +62,12 @@ struct HypothesisTable {
   std::vector<Hypothesis> level_changes;  // the heavy tail of each load factor
   Member load_factor;                     // one of `fixed`, or null if no load has a prior
   std::vector<SupplyReadings> supplies;   // by node
+  bool is_per_phase = false;
+  std::vector<PhaseMove> phase_moves;
 
   // Starts from the anomalies `observations`.
-  [[nodiscard]] Selection explain_readings(std::vector<Member> observations = {}) const {
-    return select_explanation(anomalies, level_changes,
-                              {std::make_shared<const Fit>(model, fixed), std::move(observations)});
-  }
+  [[nodiscard]] Selection explain_readings(std::vector<Member> observations = {}) const;
 
-  [[nodiscard]] Index find_root(Index node) const;
   // Returns the nodes whose branches lead from the leaf of `tie` to its other node, or else to the root.
   [[nodiscard]] std::vector<Index> list_path(const TableTie& tie) const;
   // Returns the impedance of that path, as seen from the leaf.
@@ -72,8 +80,8 @@ struct HypothesisTable {
   [[nodiscard]] Hypothesis create_closure(const TableTie& tie, double odds) const;
 };
 
-// Returns the tie to another feeder through the branch `branch_id`, or null.
-const TableTie* find_tie(std::span<const TableNode> nodes, std::span<const TableTie> ties, Id branch_id);
+// Returns the tie to another feeder that `finding` refers to, or null.
+const TableTie* find_tie(std::span<const TableNode> nodes, std::span<const TableTie> ties, const TieFinding& finding);
 
 // Returns one without equations.
 Hypothesis create_hypothesis(CauseKind kind, Id element_id, Index node, double odds);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <numbers>
+#include <set>
 
 #include "estimation/error_model/constants.h"
 #include "estimation/hypotheses/priors.h"
@@ -18,14 +19,21 @@ using grid::Tolerance;
 // Each loop adds four rows to every fit, and each tie a search. The flows of further ones are unknown.
 constexpr std::size_t kLoopLimit = 6;
 constexpr std::size_t kTieLimit = 16;
-// With a smaller drop in pu, a line's joint moves no voltage by a sensor's error.
-constexpr double kSmallestJointDrop = 1e-4;
+// The drops in pu for which a joint has hypotheses. Their resistances are a geometric series of multiples of the line's
+// impedance.
+constexpr double kSmallestJointDrop = 0.002;
+constexpr double kLargeJointDrop = 0.06;
+constexpr double kSmallestJoint = 5;
+constexpr double kUsualJoint = 20;
+constexpr double kLargestJoint = 2000;
 // The linearization is no more exact than this share of a drop.
 constexpr double kSmallestImpedanceTolerance = 0.02;
 
 // The share of a coupling between phases that is uncertain, and the error that it leaves in a voltage between them.
 constexpr double kCouplingShare = 0.2;
 constexpr double kPhaseDifferenceSigma = 0.004;
+// A usual mutual impedance, relative to a wire's own.
+constexpr double kMutualImpedanceShare = 0.5;
 
 enum CommonFactor : std::uint8_t { kLoads, kGenerators, kReactivePowers, kLosses, kFactorCount };
 
@@ -83,13 +91,33 @@ Index find_backfed_bus(std::span<const LegLoading, grid::kPhaseCount> legs) {
   return bus == legs[0].buses.end() ? kNoIndex : *bus;
 }
 
+std::vector<PhaseMove> list_phase_moves(std::span<const TableNode> nodes) {
+  std::multimap<Id, Index> conductors;
+  std::set<std::pair<Id, Index>> wire_parents;
+  for (Index index = 0; index < nodes.size(); ++index) {
+    if (nodes[index].is_energized) conductors.emplace(nodes[index].bus_id, index);
+    if (nodes[index].parent != kNoIndex) wire_parents.emplace(nodes[index].branch->id, nodes[index].parent);
+  }
+  std::vector<PhaseMove> moves;
+  for (Index index = 0; index < nodes.size(); ++index) {
+    const TableNode& node = nodes[index];
+    if (node.parent == kNoIndex) continue;
+    for (auto [entry, last] = conductors.equal_range(nodes[node.parent].bus_id); entry != last; ++entry) {
+      if (nodes[entry->second].root != node.root && !wire_parents.contains({node.branch->id, entry->second}))
+        moves.push_back({index, entry->second});
+    }
+  }
+  return moves;
+}
+
 class TableBuilder {
  public:
   TableBuilder(const FeederModel& model, std::span<const Problem* const> problems, const grid::Tolerances& tolerances)
       : model_(model), problems_(problems), tolerances_(tolerances), branch_nodes_(model.tree.branch_vertices) {
     nodes_.reserve(model.tree.vertices.size() + kTieLimit);
     for (const FeederTree::Vertex& vertex : model.tree.vertices) {
-      TableNode& node = nodes_.emplace_back(TableNode{.parent = vertex.parent, .branch = vertex.branch});
+      TableNode& node = nodes_.emplace_back(
+          TableNode{.parent = vertex.parent, .root = vertex.root, .branch = vertex.branch, .wire = vertex.wire});
       if (vertex.branch == nullptr) continue;
       node.ratio = vertex.ratio;
       node.impedance = vertex.impedance;
@@ -113,6 +141,10 @@ class TableBuilder {
   HypothesisTable build_table(std::span<const grid::Reading> readings) && {
     mark_tie_paths();
     for (Index node = 0; node < nodes_.size(); ++node) add_drop(node);
+    if (model_.is_per_phase()) {
+      coupled_losses_.resize(nodes_.size());
+      visit_zones([&](Index zone) { add_drop_offsets(zone); });
+    }
     visit_zones([&](Index zone) { add_rows(zone, model_.select_readings(readings, zone)); });
     for (Index node = 0; node < nodes_.size(); ++node) {
       if (!has_balance_[node]) add_injection(node, {}, Vector2{} + square(nodes_[node].capacity));
@@ -121,7 +153,10 @@ class TableBuilder {
                           .model = TreeModel(std::move(blocks_)),
                           .ties = std::move(ties_),
                           .anomalies = std::move(anomalies_),
-                          .supplies = std::move(supplies_)};
+                          .supplies = std::move(supplies_),
+                          .is_per_phase = model_.is_per_phase()};
+    if (table.is_per_phase)
+      table.phase_moves = list_phase_moves(std::span(table.nodes).first(model_.tree.vertices.size()));
     add_load_factors(table);
     for (const TableTie& tie : table.ties) {
       if (tie.other_node != kNoIndex && table.nodes[tie.leaf].branch->is_closed())
@@ -196,8 +231,13 @@ class TableBuilder {
       return ties_[entry->second].leaf;
     }
     ties_.push_back({static_cast<Index>(nodes_.size()), other_node, end});
-    TableNode leaf{.parent = parent, .zone = zone, .branch = &branch, .capacity = compute_capacity(branch)};
+    TableNode leaf{.parent = parent,
+                   .root = nodes_[parent].root,
+                   .zone = zone,
+                   .branch = &branch,
+                   .capacity = compute_capacity(branch)};
     leaf.is_energized = true;
+    leaf.wire = wire;
     leaf.squared_magnitude = nodes_[branch.is_closed() ? other_node : parent].squared_magnitude;
     if (branch.is_closed()) {
       leaf.ratio = 1.0 / branch.get_actual_ratio();
@@ -222,12 +262,11 @@ class TableBuilder {
     std::ranges::stable_partition(ties_, [&](const TableTie& tie) { return nodes_[tie.leaf].branch->is_closed(); });
     for (const FeederBorder& border : model_.borders) {
       if (nodes_[border.foreign_vertex].parent == border.own_vertex && problems_[border.zone] != nullptr &&
+          nodes_[border.foreign_vertex].is_energized &&
           nodes_[border.foreign_vertex].branch->id == model_.circuits[border.zone].variables[border.current].id)
         ties_.push_back({border.foreign_vertex, kNoIndex, border.own_end});
     }
-    // The sides that go to a coordinator have no phase.
-    if (model_.is_per_phase()) std::erase_if(ties_, [](const TableTie& tie) { return tie.other_node == kNoIndex; });
-    ties_.resize(std::min(ties_.size(), kTieLimit));
+    ties_.resize(std::min(ties_.size(), kTieLimit * (model_.is_per_phase() ? grid::kPhaseCount : 1)));
   }
 
   void mark_tie_paths() {
@@ -305,8 +344,10 @@ class TableBuilder {
                      (is_line ? 1 : kTransformerImpedanceShare));
     // Another topology has other flows in the path to a tie. The plan has no impedance for an open branch.
     const double flow_variance = is_on_path_[index] ? square(kTypicalTieFlow * node.capacity) : 0;
+    // The trees lack the drops that those cause in the other phases.
+    const double path_tolerance = model_.is_per_phase() ? std::max(tolerance, kMutualImpedanceShare) : tolerance;
     const double variance = node.branch->is_closed()
-                                ? square(tolerance) * compute_squared_magnitude(node.impedance) * flow_variance
+                                ? square(path_tolerance) * compute_squared_magnitude(node.impedance) * flow_variance
                                 : compute_squared_magnitude(nodes_[node.parent].impedance) * flow_variance;
     const double ratio_tolerance = tolerances_[is_calibrated ? Tolerance::kCalibratedRatio : Tolerance::kRatio];
     block.branch.top_left = -to_matrix(compute_impedance_shape<double>({rise.real(), rise.imag()}, square(tolerance)))
@@ -350,9 +391,7 @@ class TableBuilder {
       if (row.kind == RowKind::kInjection) {
         add_balance(node, source, row, problem.get_terms(row)[0].coefficient, is_reading, is_measured, sensor_id);
       } else if (row.kind == RowKind::kDrop && source.branch != kNoIndex) {
-        if (source.bus >= model_.plan->zones[zone].owned_bus_count && model_.tree.vertices[node].is_owned) continue;
-        add_branch_anomalies(branch_nodes_[zone][source.branch], node, row);
-        if (row.coupling_count > 0) add_drop_offset(zone, source, row);
+        if (is_first_drop(zone, source)) add_branch_anomalies(branch_nodes_[zone][source.branch], node, row);
       } else if (!is_reading || source.is_faulty) {
         continue;
       } else if (row.kind == RowKind::kVoltage) {
@@ -361,6 +400,21 @@ class TableBuilder {
                  !row.is_weightless()) {
         add_flow(zone, source, row, sensor_id);
       }
+    }
+  }
+
+  // Two zones of the feeder can hold a branch.
+  [[nodiscard]] bool is_first_drop(Index zone, const RowSource& source) const {
+    return source.bus < model_.plan->zones[zone].owned_bus_count ||
+           !model_.tree.vertices[model_.tree.bus_vertices[zone][source.bus]].is_owned;
+  }
+
+  void add_drop_offsets(Index zone) {
+    for (const Row* next = problems_[zone]->rows.data(); const RowSource& source : model_.circuits[zone].rows) {
+      const Row& row = *next++;
+      if (row.kind == RowKind::kDrop && source.branch != kNoIndex && row.coupling_count > 0 && !row.is_neutral &&
+          is_first_drop(zone, source))
+        add_drop_offset(zone, source, row);
     }
   }
 
@@ -375,6 +429,9 @@ class TableBuilder {
     blocks_[index].branch.top_left +=
         Matrix2::create_identity() *
         -(compute_squared_magnitude(kCouplingShare * rise) + (is_between_phases ? square(kPhaseDifferenceSigma) : 0));
+    // The wire's current carries this power to the other phases.
+    const Complex losses = coupled_losses_[index] = rise * nodes_[index].export_power / nodes_[index].squared_magnitude;
+    add_injection(nodes_[index].parent, -losses, Vector2{} + compute_squared_magnitude(kCouplingShare * losses));
   }
 
   void add_voltage(Index node, const Row& row, double offset, bool is_measured, Id sensor_id) {
@@ -397,12 +454,13 @@ class TableBuilder {
   }
 
   // Returns the power that the child of the row's branch exports, by the reading alone.
-  [[nodiscard]] Complex convert_flow(Index zone, const RowSource& source, const Row& row) const {
+  [[nodiscard]] Complex convert_flow(Index zone, const RowSource& source, const Row& row, Complex offset) const {
     const Index index = branch_nodes_[zone][source.branch];
     const TableNode& node = nodes_[index];
     const bool is_at_parent = model_.tree.bus_vertices[zone][source.bus] == node.parent;
     const Complex voltage = get_voltage(zone, source.bus);
-    const Complex charging = get_equivalent(zone).compute_flow_offset(source, row);
+    const Complex charging =
+        offset + (std::conj(problems_[zone]->get_terms(row)[0].coefficient) * compute_squared_magnitude(voltage));
     const Complex expected = charging + (is_at_parent ? -node.export_power : node.export_power);
     Complex power = to_complex(row.variance < kInfinity ? row.value : to_vector(expected));
     if (row.kind == RowKind::kLocalCurrent) power *= compute_magnitude(voltage);
@@ -410,20 +468,23 @@ class TableBuilder {
       power = compute_magnitude(to_complex(row.value) * voltage) * normalize(expected);
     power -= charging;
     if (!is_at_parent) return power;
+    if (model_.is_per_phase()) power -= coupled_losses_[index];
     const double squared_current = compute_squared_magnitude(power / (node.ratio * voltage));
     return (node.impedance * std::min(squared_current, square(kHighestLoading * node.capacity))) - power;
   }
 
   void add_flow(Index zone, const RowSource& source, const Row& row, Id sensor_id) {
     const Index node = branch_nodes_[zone][source.branch];
-    const Complex power = convert_flow(zone, source, row);
+    const Complex offset = get_equivalent(zone).compute_flow_offset(source, row);
+    const Complex power = convert_flow(zone, source, row, offset);
     const double squared_power = compute_squared_magnitude(power);
     const double zero_chi_square = sum_entries(row.value * row.value / row.variance);
     const bool is_zero = zero_chi_square < square(kVisibleSigmaCount);
     // The table has no angle frame, so these currents have the direction of the linearization point.
     const double resolution = row.kind >= RowKind::kGlobalCurrent ? kStartUncertainty : kFaultResolution;
     Vector2 variances = row.variance + (square(resolution) * squared_power) +
-                        compute_squared_magnitude(kStartUncertainty * nodes_[node].impedance * squared_power);
+                        compute_squared_magnitude(kStartUncertainty * nodes_[node].impedance * squared_power) +
+                        compute_squared_magnitude(kCouplingShare * offset);
     Complex axis = 1;
     if (row.kind >= RowKind::kGlobalCurrent) {
       axis = normalize(power);
@@ -582,9 +643,11 @@ class TableBuilder {
     }
     const double size = compute_magnitude(node.impedance);
     const Complex rise = size * std::conj(node.export_power);
-    if (branch.kind != grid::BranchKind::kLine || compute_magnitude(rise) < kSmallestJointDrop) return;
-    // In multiples of the line's impedance.
-    for (const double mean : {5, 20}) {
+    const double drop = compute_magnitude(rise);
+    if (branch.kind != grid::BranchKind::kLine) return;
+    for (double mean = kSmallestJoint; mean <= kUsualJoint || (mean * drop < kLargeJointDrop && mean < kLargestJoint);
+         mean *= kUsualJoint / kSmallestJoint) {
+      if (mean * drop < kSmallestJointDrop) continue;
       add_anomaly(CauseKind::kBadJoint, branch.id, index, kDropMultiplier, kJointOdds / 2, size)
           .add_error(rise, mean, square(mean / 2))
           .set_injection(-compute_squared_magnitude(rise) / size);
@@ -607,6 +670,7 @@ class TableBuilder {
   std::vector<TableNode> nodes_;
   std::vector<TreeModel::Node> blocks_;
   std::vector<SupplyReadings> supplies_;
+  std::vector<Complex> coupled_losses_;  // empty in a balanced plan
   std::vector<bool> has_balance_;
   std::vector<bool> is_on_path_;
 };

@@ -14,7 +14,7 @@ constexpr double kModeLogRatio = 12;
 // Only a shunt makes the modes of a tie differ outside these nodes.
 std::vector<Index> list_solved_path(const HypothesisTable& table, const TableTie& tie) {
   std::vector<Index> path = table.list_path(tie);
-  path.push_back(table.find_root(tie.leaf));
+  path.push_back(table.nodes[tie.leaf].root);
   return path;
 }
 
@@ -116,7 +116,7 @@ class ModeFinder {
 Hypothesis create_port_probe(const HypothesisTable& table, const TableTie& tie) {
   const TableNode& leaf = table.nodes[tie.leaf];
   const Index port = tie.end == 1 && leaf.branch->is_closed() ? leaf.parent : tie.leaf;
-  const Index head = get_unknown(table.find_root(tie.leaf), kPotential);
+  const Index head = get_unknown(table.nodes[tie.leaf].root, kPotential);
   Hypothesis probe;
   for (const Direction& direction :
        {Direction{{head, 1}}, Direction{{get_unknown(port, kPotential), 1}, {head, -1}},
@@ -134,16 +134,19 @@ std::vector<TieSide> describe_ties(const FeederModel& model, const HypothesisTab
   for (const TableTie& tie : table.ties) {
     if (tie.other_node != kNoIndex) continue;
     const TableNode& leaf = table.nodes[tie.leaf];
-    const Index root = table.find_root(tie.leaf);
+    const Index root = table.nodes[tie.leaf].root;
     const Complex impedance = table.sum_impedances(tie) - (tie.end == 1 ? leaf.impedance : 0);
     sides.push_back({.branch_id = leaf.branch->id,
                      .end = static_cast<std::uint8_t>(tie.end),
+                     .wire = leaf.wire,
                      .is_closed = leaf.branch->is_closed(),
                      .feeder_id = model.plan->id,
                      .path_impedance = {static_cast<float>(impedance.real()), static_cast<float>(impedance.imag())},
                      .has_head = !model.tree.vertices[root].is_owned,
                      .head_id = table.nodes[root].bus_id,
                      .anchor_id = table.nodes[root].bus_id,
+                     .head_conductor = table.nodes[root].conductor,
+                     .anchor_conductor = table.nodes[root].conductor,
                      .modes = ModeFinder(table, tie, explanation).find_modes(explanation)});
   }
   return sides;

@@ -45,6 +45,7 @@ struct TieMode {
 struct TieSide {
   Id branch_id = 0;
   std::uint8_t end = 0;
+  std::uint8_t wire = 0;  // this and the conductors are numbers in a per-phase plan, and else 0
   bool is_closed = false;
   Id feeder_id = 0;
   std::array<float, 2> path_impedance{};  // R and X from the head to the port
@@ -52,6 +53,8 @@ struct TieSide {
   bool has_head = false;
   Id head_id = 0;
   Id anchor_id = 0;
+  std::uint8_t head_conductor = 0;
+  std::uint8_t anchor_conductor = 0;
   float head_magnitude = 0;
   float head_angle = 0;  // relative to the anchor
   std::vector<TieMode> modes;
@@ -71,6 +74,7 @@ struct TieOutcome {
 struct TieFinding {
   Id branch_id = 0;
   std::uint8_t end = 0;
+  std::uint8_t wire = 0;
   std::vector<TieOutcome> outcomes;
   // Of a closed tie: the other side's posterior of the port's potential, and of its angle and power.
   PackedGaussian<4> other_side;

@@ -1,10 +1,13 @@
 #include "estimation/hypotheses/tie_scoring.h"
 
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <map>
 #include <numbers>
 
 #include "estimation/error_model/significance.h"
+#include "estimation/hypotheses/ganged_switch.h"
 #include "estimation/hypotheses/priors.h"
 
 namespace gridse::estimation {
@@ -14,7 +17,16 @@ constexpr std::size_t kOutcomeLimit = 8;
 // Of the difference between the voltages at the ends of an open tie.
 constexpr double kOpenTieVoltageSigma = 0.01;
 
-using TieKey = std::pair<Id, std::uint8_t>;
+struct TieKey {
+  Id branch_id = 0;
+  std::uint8_t end = 0;
+  std::uint8_t wire = 0;
+
+  [[nodiscard]] TieKey get_other_end() const { return {branch_id, static_cast<std::uint8_t>(1 - end), wire}; }
+  auto operator<=>(const TieKey&) const = default;
+};
+
+using BusKey = std::pair<Id, std::uint8_t>;  // with the number of the conductor
 using Weights = std::initializer_list<std::pair<std::size_t, double>>;
 
 // The variables of two modes.
@@ -104,11 +116,16 @@ struct ResolvedSide {
   bool is_contradicted = false;
 };
 
-// Returns the index of each bus voltage by its ID.
-boost::unordered_flat_map<Id, Index> index_buses(const Problem& problem) {
-  boost::unordered_flat_map<Id, Index> indices;
+BusKey get_bus_key(const Variable& variable) { return {variable.id, variable.conductor}; }
+BusKey get_head_key(const TieSide& side) { return {side.head_id, side.head_conductor}; }
+BusKey get_anchor_key(const TieSide& side) { return {side.anchor_id, side.anchor_conductor}; }
+
+// Returns the index of each bus voltage.
+boost::unordered_flat_map<BusKey, Index> index_buses(const Problem& problem) {
+  boost::unordered_flat_map<BusKey, Index> indices;
   for (Index index = 0; index < problem.variables.size(); ++index) {
-    if (problem.variables[index].kind == VariableKind::kBusVoltage) indices[problem.variables[index].id] = index;
+    if (problem.variables[index].kind == VariableKind::kBusVoltage)
+      indices[get_bus_key(problem.variables[index])] = index;
   }
   return indices;
 }
@@ -117,14 +134,14 @@ std::map<TieKey, ResolvedSide> collect_sides(const Problem& problem) {
   std::map<TieKey, ResolvedSide> sides;
   for (std::size_t child = 0; child < problem.children.size(); ++child) {
     for (const TieSide& side : problem.children[child].factor->tie_sides)
-      sides[{side.branch_id, side.end}] = {&side, child};
+      sides[{side.branch_id, side.end, side.wire}] = {&side, child};
   }
   return sides;
 }
 
 void resolve_head(const VariableSolution& anchor, ResolvedSide& entry) {
   const TieSide& side = *entry.side;
-  const bool is_head = side.anchor_id == side.head_id;
+  const bool is_head = get_anchor_key(side) == get_head_key(side);
   entry.potential = (is_head ? compute_squared_magnitude(anchor.value) : square(side.head_magnitude)) / 2;
   entry.angle = compute_angle(anchor.value) + side.head_angle;
   entry.has_head = anchor.fragment.has_voltage_reading && std::isfinite(entry.potential + entry.angle);
@@ -136,73 +153,90 @@ void resolve_head(const VariableSolution& anchor, ResolvedSide& entry) {
 class TieScorer {
  public:
   TieScorer(const ResolvedSide& from, const ResolvedSide& to) : sides_{&from, &to} {
-    has_one_head_ = from.has_head && to.has_head && from.side->head_id == to.side->head_id;
+    has_one_head_ = from.has_head && to.has_head && get_head_key(*from.side) == get_head_key(*to.side);
     const bool has_angles = from.has_head && to.has_head;
     angle_difference_ = to.angle - from.angle;
     angle_variance_ = has_angles ? from.angle_variance + to.angle_variance : kInfinity;
     if (has_one_head_) angle_variance_ = square(kPotentialFloor);
+    score_modes();
   }
 
-  // The outcomes of both are in the same order, the most probable first.
-  [[nodiscard]] std::array<TieFinding, 2> score_modes() const {
-    ModePairs pairs;
-    for (const TieMode& from : sides_[0]->side->modes) {
-      for (const TieMode& to : sides_[1]->side->modes) add_mode_pair(from, to, pairs);
+  // Returns the log odds of a state against the reported one, or null if it has no pair of modes.
+  [[nodiscard]] double* find_log_odds(std::optional<Id> open_id) {
+    const auto change = changes_.find(open_id);
+    return change == changes_.end() ? nullptr : &change->second.log_odds;
+  }
+
+  // `wires` are those of one tie.
+  static void add_ganged_changes(std::span<TieScorer> wires) {
+    for (const auto& [open_id, change] : wires[0].changes_) {
+      boost::container::small_vector<double*, 3> log_odds;
+      for (TieScorer& wire : wires) log_odds.push_back(wire.find_log_odds(open_id));
+      if (std::ranges::count(log_odds, nullptr) == 0)
+        add_ganged_odds({log_odds.data(), log_odds.size()}, wires[0].compute_log_prior(open_id));
     }
-    if (!pairs.reported) return {};
-    return {build_finding(pairs, *pairs.reported, 0), build_finding(pairs, *pairs.reported, 1)};
+  }
+
+  // The outcomes of both ends are in the same order, the most probable first.
+  [[nodiscard]] TieFinding build_finding(std::uint8_t end) const {
+    const TieSide& side = *sides_[end]->side;
+    TieFinding finding{side.branch_id, end, side.wire};
+    if (!reported_) return finding;
+    const std::size_t head = (end * kPortVariableCount) + kHeadPotential;
+    for (const auto& [open_id, change] : changes_) {
+      if (change.log_odds < compute_logarithm(kNegligibleProbability)) continue;
+      const Weights port{{head + kPortRise, 1}};
+      finding.outcomes.push_back(
+          {static_cast<float>(change.log_odds), open_id.has_value(), open_id.value_or(0),
+           static_cast<float>(change.best.compute_mean(port) - reported_->compute_mean(port)),
+           static_cast<float>(sides_[end]->has_head ? change.best.compute_mean({{head, 1}}) - sides_[end]->potential
+                                                    : 0)});
+    }
+    std::ranges::stable_sort(finding.outcomes, std::greater(), &TieOutcome::log_odds);
+    finding.outcomes.resize(std::min(finding.outcomes.size(), kOutcomeLimit));
+    if (side.is_closed)
+      finding.other_side = describe_other_side(observe_heads(*reported_modes_[0], *reported_modes_[1]), end);
+    return finding;
   }
 
  private:
-  struct ModePairs {
-    // The best pair with the reported state, and the evidence of all such pairs.
-    std::optional<PairPosterior> reported;
-    std::array<const TieMode*, 2> reported_modes{};
-    double reported_evidence = -kInfinity;
-    std::map<std::optional<Id>, std::pair<double, PairPosterior>> changes;  // by the open branch
+  // The pairs of modes with one state.
+  struct Change {
+    double log_odds;  // their evidence, until all pairs are added
+    PairPosterior best;
   };
 
-  void add_mode_pair(const TieMode& from, const TieMode& to, ModePairs& pairs) const {
+  void score_modes() {
+    for (const TieMode& from : sides_[0]->side->modes) {
+      for (const TieMode& to : sides_[1]->side->modes) add_mode_pair(from, to);
+    }
+    if (!reported_) changes_.clear();
+    for (auto& [open_id, change] : changes_)
+      change.log_odds = change.log_odds + compute_log_prior(open_id) - reported_evidence_;
+  }
+
+  [[nodiscard]] double compute_log_prior(std::optional<Id> open_id) const {
+    if (sides_[0]->side->is_closed) return sides_[0]->is_contradicted ? 0 : compute_logarithm(kOpeningOdds);
+    return compute_logarithm(kClosureOdds * (open_id ? kTransferOdds : 1));
+  }
+
+  void add_mode_pair(const TieMode& from, const TieMode& to) {
     const bool is_idle = from.state == TieState::kIdle;
     if (from.state == to.state ? from.state == TieState::kSupplied : is_idle || to.state == TieState::kIdle) return;
     const PairPosterior pair = join_modes(from, to);
     if (!std::isfinite(pair.get_log_evidence())) return;
     if (from.state == to.state && is_idle != sides_[0]->side->is_closed) {
-      pairs.reported_evidence = add_logarithms(pairs.reported_evidence, pair.get_log_evidence());
-      if (pairs.reported && pairs.reported->get_log_evidence() >= pair.get_log_evidence()) return;
-      pairs.reported = pair;
-      pairs.reported_modes = {&from, &to};
+      reported_evidence_ = add_logarithms(reported_evidence_, pair.get_log_evidence());
+      if (reported_ && reported_->get_log_evidence() >= pair.get_log_evidence()) return;
+      reported_ = pair;
+      reported_modes_ = {&from, &to};
       return;
     }
     std::optional<Id> open_id = is_idle ? std::optional(sides_[0]->side->branch_id) : std::nullopt;
     if (from.state != to.state) open_id = (from.state == TieState::kSupplied ? from : to).open_branch_id;
-    auto& [log_evidence, best] = pairs.changes.try_emplace(open_id, -kInfinity, pair).first->second;
+    auto& [log_evidence, best] = changes_.try_emplace(open_id, -kInfinity, pair).first->second;
     log_evidence = add_logarithms(log_evidence, pair.get_log_evidence());
     if (pair.get_log_evidence() > best.get_log_evidence()) best = pair;
-  }
-
-  [[nodiscard]] TieFinding build_finding(const ModePairs& pairs, const PairPosterior& reported,
-                                         std::uint8_t end) const {
-    const bool is_closed = sides_[0]->side->is_closed;
-    TieFinding finding{sides_[end]->side->branch_id, end};
-    const std::size_t head = (end * kPortVariableCount) + kHeadPotential;
-    for (const auto& [open_id, change] : pairs.changes) {
-      const double odds =
-          is_closed ? (sides_[0]->is_contradicted ? 1 : kOpeningOdds) : kClosureOdds * (open_id ? kTransferOdds : 1);
-      const double log_odds = change.first + compute_logarithm(odds) - pairs.reported_evidence;
-      if (log_odds < compute_logarithm(kNegligibleProbability)) continue;
-      const Weights port{{head + kPortRise, 1}};
-      finding.outcomes.push_back(
-          {static_cast<float>(log_odds), open_id.has_value(), open_id.value_or(0),
-           static_cast<float>(change.second.compute_mean(port) - reported.compute_mean(port)),
-           static_cast<float>(sides_[end]->has_head ? change.second.compute_mean({{head, 1}}) - sides_[end]->potential
-                                                    : 0)});
-    }
-    std::ranges::stable_sort(finding.outcomes, std::greater(), &TieOutcome::log_odds);
-    finding.outcomes.resize(std::min(finding.outcomes.size(), kOutcomeLimit));
-    if (is_closed)
-      finding.other_side = describe_other_side(observe_heads(*pairs.reported_modes[0], *pairs.reported_modes[1]), end);
-    return finding;
   }
 
   [[nodiscard]] PairPosterior observe_heads(const TieMode& from, const TieMode& to) const {
@@ -287,6 +321,11 @@ class TieScorer {
   bool has_one_head_;
   double angle_difference_;  // of the to side's head, minus that of the from side's
   double angle_variance_;
+  // The best pair with the reported state, and the evidence of all such pairs.
+  std::optional<PairPosterior> reported_;
+  std::array<const TieMode*, 2> reported_modes_{};
+  double reported_evidence_ = -kInfinity;
+  std::map<std::optional<Id>, Change> changes_;  // by the open branch
 };
 
 double sum_log_odds(const TieFinding& finding) {
@@ -297,22 +336,23 @@ double sum_log_odds(const TieFinding& finding) {
 
 // An outcome competes with the other ties of the far feeder too, which its receiver does not know.
 void discount_findings(const std::map<TieKey, ResolvedSide>& sides, std::map<TieKey, TieFinding>& findings) {
-  std::multimap<Id, std::pair<Id, double>> log_odds_by_feeder;
+  std::multimap<Id, std::pair<TieKey, double>> log_odds_by_feeder;
   for (const auto& [key, finding] : findings) {
     if (!finding.outcomes.empty())
-      log_odds_by_feeder.emplace(sides.at(key).side->feeder_id, std::pair(key.first, sum_log_odds(finding)));
+      log_odds_by_feeder.emplace(sides.at(key).side->feeder_id, std::pair(key, sum_log_odds(finding)));
   }
   for (auto& [key, finding] : findings) {
-    const auto other = sides.find({key.first, 1 - key.second});
+    const auto other = sides.find(key.get_other_end());
     if (other == sides.end()) continue;
     double log_total = 0;
     for (auto [entry, last] = log_odds_by_feeder.equal_range(other->second.side->feeder_id); entry != last; ++entry) {
       // The receiver counts its own ties to that feeder.
-      const auto is_own = [&](std::uint8_t end) {
-        const auto side = sides.find({entry->second.first, end});
+      const auto is_own = [&](const TieKey& end) {
+        const auto side = sides.find(end);
         return side != sides.end() && side->second.side->feeder_id == sides.at(key).side->feeder_id;
       };
-      if (!is_own(0) && !is_own(1)) log_total = add_logarithms(log_total, entry->second.second);
+      const auto& [rival, log_odds] = entry->second;
+      if (!is_own(rival) && !is_own(rival.get_other_end())) log_total = add_logarithms(log_total, log_odds);
     }
     for (TieOutcome& outcome : finding.outcomes) outcome.log_odds -= static_cast<float>(log_total);
   }
@@ -346,13 +386,22 @@ void widen_shared_sigmas(const Problem& problem, Index head, double shift, const
 std::map<TieKey, TieFinding> collect_findings(const std::map<TieKey, ResolvedSide>& sides, const Correction& parent) {
   std::map<TieKey, TieFinding> findings;
   for (const TieFinding& finding : parent.tie_findings) {
-    if (sides.contains({finding.branch_id, finding.end})) findings[{finding.branch_id, finding.end}] = finding;
+    if (const TieKey key{finding.branch_id, finding.end, finding.wire}; sides.contains(key)) findings[key] = finding;
   }
-  for (const auto& [key, from] : sides) {
-    const auto to = sides.find({key.first, 1});
-    if (key.second != 0 || to == sides.end()) continue;
-    for (std::uint8_t end = 0; TieFinding & finding : TieScorer(from, to->second).score_modes())
-      findings[{key.first, end++}] = std::move(finding);
+  std::vector<TieScorer> wires;
+  for (auto from = sides.begin(); from != sides.end(); wires.clear()) {
+    for (const Id branch_id = from->first.branch_id; from != sides.end() && from->first.branch_id == branch_id;
+         ++from) {
+      const auto to = from->first.end == 0 ? sides.find(from->first.get_other_end()) : sides.end();
+      if (to != sides.end()) wires.emplace_back(from->second, to->second);
+    }
+    if (wires.size() > 1) TieScorer::add_ganged_changes(wires);
+    for (const TieScorer& wire : wires) {
+      for (std::uint8_t end = 0; end < 2; ++end) {
+        TieFinding finding = wire.build_finding(end);
+        findings[{finding.branch_id, end, finding.wire}] = std::move(finding);
+      }
+    }
   }
   discount_findings(sides, findings);
   return findings;
@@ -368,30 +417,29 @@ std::vector<TieSide> forward_tie_sides(const Level& level) {
   std::vector<TieSide> forwarded;
   for (const auto& [key, entry] : sides) {
     const auto is_current = [&](const Variable& variable) {
-      return !variable.is_voltage() && variable.id == key.first;
+      return !variable.is_voltage() && variable.id == key.branch_id;
     };
     // The other side of a closed branch that is no border any more is a feeder's head.
-    if (sides.contains({key.first, 1 - key.second}) ||
-        (entry.side->is_closed && std::ranges::none_of(border, is_current)))
+    if (sides.contains(key.get_other_end()) || (entry.side->is_closed && std::ranges::none_of(border, is_current)))
       continue;
     TieSide& side = forwarded.emplace_back(*entry.side);
-    side.has_head &= buses.contains(side.anchor_id);
+    side.has_head &= buses.contains(get_anchor_key(side));
     const auto is_bus = [](const Variable& variable) { return variable.kind == VariableKind::kBusVoltage; };
     if (!side.has_head || std::ranges::any_of(border, [&](const Variable& variable) {
-          return is_bus(variable) && variable.id == side.anchor_id;
+          return is_bus(variable) && get_bus_key(variable) == get_anchor_key(side);
         }))
       continue;
-    const Index old_anchor = buses.at(side.anchor_id);
+    const Index old_anchor = buses.at(get_anchor_key(side));
     const auto anchor = std::ranges::find_if(border, [&](const Variable& variable) {
       return is_bus(variable) && variable.fragment == problem.variables[old_anchor].fragment;
     });
     side.has_head = anchor != border.end();
     if (!side.has_head) continue;
-    if (side.anchor_id == side.head_id)
+    if (get_anchor_key(side) == get_head_key(side))
       side.head_magnitude = static_cast<float>(compute_magnitude(problem.values[old_anchor]));
     side.head_angle +=
-        static_cast<float>(compute_angle(problem.values[old_anchor] / problem.values[buses.at(anchor->id)]));
-    side.anchor_id = anchor->id;
+        static_cast<float>(compute_angle(problem.values[old_anchor] / problem.values[buses.at(get_bus_key(*anchor))]));
+    std::tie(side.anchor_id, side.anchor_conductor) = get_bus_key(*anchor);
   }
   return forwarded;
 }
@@ -401,10 +449,11 @@ std::vector<Correction> distribute_corrections(const Level& level, LevelSolution
   const auto buses = index_buses(problem);
   auto sides = collect_sides(problem);
   for (auto& [key, entry] : sides) {
-    const auto anchor = buses.find(entry.side->anchor_id);
+    const auto anchor = buses.find(get_anchor_key(*entry.side));
     if (entry.side->has_head && anchor != buses.end()) resolve_head(solution.variables[anchor->second], entry);
     const auto current = std::ranges::find_if(problem.variables, [&](const Variable& variable) {
-      return variable.kind == VariableKind::kBranchCurrent && variable.id == key.first;
+      return variable.kind == VariableKind::kBranchCurrent && variable.id == key.branch_id &&
+             variable.conductor == key.wire;
     });
     entry.is_contradicted =
         entry.side->is_closed && current != problem.variables.end() &&
@@ -413,14 +462,21 @@ std::vector<Correction> distribute_corrections(const Level& level, LevelSolution
   }
   std::map<TieKey, TieFinding> findings = collect_findings(sides, parent);
 
+  // A shift applies to all conductors of its bus.
+  const auto is_shifted = [&](const BusShift& shift, Index index) {
+    return problem.variables[index].kind == VariableKind::kBusVoltage && problem.variables[index].id == shift.bus_id;
+  };
   std::vector<BusShift> shifts = parent.bus_shifts;
   for (const auto& [key, finding] : findings) {
     const BusShift shift = compute_head_shift(sides.at(key).side->head_id, finding);
-    if (shift.probability > kSuspectHarmlessProbability && buses.contains(shift.bus_id)) shifts.push_back(shift);
+    if (shift.probability > kSuspectHarmlessProbability && buses.contains(get_head_key(*sides.at(key).side)))
+      shifts.push_back(shift);
   }
   for (const BusShift& shift : shifts) {
-    if (const auto bus = buses.find(shift.bus_id); bus != buses.end())
-      widen_shared_sigmas(problem, bus->second, shift.shift, level.get_factor(), solution.variables);
+    for (Index index = 0; index < problem.variables.size(); ++index) {
+      if (is_shifted(shift, index))
+        widen_shared_sigmas(problem, index, shift.shift, level.get_factor(), solution.variables);
+    }
   }
   std::vector<Correction> corrections(problem.children.size());
   for (std::size_t child = 0; child < corrections.size(); ++child)
@@ -430,9 +486,8 @@ std::vector<Correction> distribute_corrections(const Level& level, LevelSolution
       corrections[sides.at(key).child].tie_findings.push_back(std::move(finding));
   }
   for (const BusShift& shift : shifts) {
-    const auto bus = buses.find(shift.bus_id);
-    for (std::size_t child = 0; child < corrections.size() && bus != buses.end(); ++child) {
-      if (std::ranges::count(problem.children[child].variables, bus->second) > 0)
+    for (std::size_t child = 0; child < corrections.size(); ++child) {
+      if (std::ranges::any_of(problem.children[child].variables, std::bind_front(is_shifted, shift)))
         corrections[child].bus_shifts.push_back(shift);
     }
   }

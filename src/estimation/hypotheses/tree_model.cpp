@@ -67,6 +67,18 @@ TreeModel::TreeModel(std::vector<Node> nodes)
   solve_system(means_);
 }
 
+double TreeModel::compute_parent_covariance(Index bus_unknown, Index branch_unknown) const {
+  const Factor& factor = factors_[branch_unknown / kUnknownsPerNode];
+  if (factor.parent != bus_unknown / kUnknownsPerNode) return 0;
+  std::array<double, 4> values{};
+  values[bus_unknown % 4] = 1;
+  const Pair parent = multiply_pair(covariances_[factor.parent][0], load_pair(values.data()));
+  store_pair(multiply_pair(factor.message,
+                           {factor.potential_gain * parent.top, factor.export_gain.transpose() * parent.bottom}),
+             values.data());
+  return -values[branch_unknown % 4];
+}
+
 void TreeModel::eliminate_node(std::size_t node, std::span<double> values) const {
   const Factor& factor = factors_[node];
   double* const bus = &values[get_unknown(node, kPotential)];

@@ -63,8 +63,10 @@ class TreeModel {
                                          &Block::bottom_right};
     return covariances_[node][(row / 4) + (column / 4)].*kCorners[(row & 2U) + (column % 4 / 2)];
   }
-  // Returns one entry. Both unknowns must be of one node.
+  // Returns one entry. The unknowns must be of one node, of two trees, or of a branch and of its parent's bus.
   [[nodiscard]] double get_covariance(Index first, Index second) const {
+    if (first / kUnknownsPerNode != second / kUnknownsPerNode)
+      return compute_parent_covariance(std::min(first, second), std::max(first, second));
     const Index row = std::min(first, second) % kUnknownsPerNode;
     const Index column = std::max(first, second) % kUnknownsPerNode;
     return get_covariance(first / kUnknownsPerNode, row, column)(static_cast<int>(row % 2),
@@ -85,6 +87,8 @@ class TreeModel {
     Matrix2 potential_gain;
     Matrix2 export_gain;
   };
+
+  [[nodiscard]] double compute_parent_covariance(Index bus_unknown, Index branch_unknown) const;
 
   // The steps of the two sweeps. The first leaves at a bus the unknowns of its branch if its parent's are 0.
   void eliminate_node(std::size_t node, std::span<double> values) const;

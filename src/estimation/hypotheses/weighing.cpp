@@ -2,15 +2,21 @@
 
 #include <deque>
 #include <map>
+#include <numbers>
 
+#include "estimation/hypotheses/ganged_switch.h"
 #include "estimation/hypotheses/outages.h"
 #include "estimation/hypotheses/priors.h"
 
 namespace gridse::estimation {
 namespace {
 
-// Of the hypotheses that compete, only so many are solved for their voltages.
+// Of the hypotheses that compete, so many are solved for their voltages. So is each error of the model with this
+// probability, since those move different buses.
 constexpr std::size_t kSolvedLimit = 4;
+constexpr double kSolvedProbability = 0.005;
+// The trees lack the mutual impedances and the neutral, which make a load on another phase act up to so much more.
+constexpr double kCoupledShiftScale = 3;
 
 class HypothesisScorer {
  public:
@@ -25,14 +31,23 @@ class HypothesisScorer {
       if (probability < kNegligibleProbability) break;
       if (!score.candidate->cause) continue;
       WeighedAnomaly anomaly{*score.candidate->cause, table_.nodes[score.candidate->node].zone, probability};
-      const bool is_model_error = anomaly.cause.kind < CauseKind::kSensorFault;
-      if (is_model_error) anomaly.state = describe_state(score);
-      if (is_model_error || anomalies.size() < kSolvedLimit) {
+      const bool is_solved =
+          anomalies.size() < kSolvedLimit || (probability > kSolvedProbability && is_model_error(anomaly.cause.kind));
+      if (anomaly.cause.kind < CauseKind::kSensorFault) anomaly.state = describe_state(score);
+      if (anomaly.cause.kind == CauseKind::kPhaseLabel) anomaly.shift_scale = kCoupledShiftScale;
+      // Two standard deviations of its resistance.
+      if (anomaly.cause.kind == CauseKind::kBadJoint && anomaly.state)
+        anomaly.shift_scale += std::min(2 / anomaly.state->normalized_residual, 1.0);
+      if (is_solved || anomaly.cause.kind < CauseKind::kSensorFault) {
         const Fit fit = create_fit(score);
         if (anomaly.cause.kind != CauseKind::kShuntStatus)
           anomaly.cause.estimated_offset *= static_cast<float>(fit.compute_first_amplitude(fit.get_member_count() - 1));
         if (rest.empty()) rest = score.rest->create_fit().compute_potentials();
-        if (anomalies.size() < kSolvedLimit) anomaly.magnitudes = compute_magnitudes(fit, rest);
+        if (is_solved) {
+          const std::vector<double> potentials = fit.compute_potentials();
+          anomaly.magnitudes = compute_magnitudes(potentials);
+          limit_shifts(potentials, rest, anomaly.magnitudes);
+        }
       }
       anomalies.push_back(std::move(anomaly));
     }
@@ -58,7 +73,7 @@ class HypothesisScorer {
     std::vector<TopologyChange> changes;
     for (auto& [score, change] : scores_) {
       if (changes.size() < kSolvedLimit && change.log_odds > compute_logarithm(kNegligibleProbability))
-        change.magnitudes = compute_magnitudes(score.create_fit(), {}, change.outage_node);
+        change.magnitudes = compute_magnitudes(score.create_fit().compute_potentials(), change.outage_node);
       changes.push_back(std::move(change));
     }
     return changes;
@@ -69,7 +84,7 @@ class HypothesisScorer {
   [[nodiscard]] Fit create_fit(const ScoredCandidate& score) const {
     const std::vector<Member>& members = selection_.explanation.anomalies;
     const auto member = std::ranges::find(members, score.candidate->compact_form, &Hypothesis::compact_form);
-    if (member == members.end()) return score.create_fit();
+    if (member == members.end() || score.candidate->compact_form == nullptr) return score.create_fit();
     Fit fit = score.rest->create_fit();
     fit.add_member(*member);
     return fit;
@@ -80,26 +95,24 @@ class HypothesisScorer {
     scores_.emplace_back(score, std::move(change));
   }
 
-  // A switch opens all wires of its branch at the prior odds of one. Each wire has a tree of its own, so their
-  // likelihood ratios multiply. The outages of the wires share the odds of that hypothesis equally.
   void add_ganged_openings() {
-    std::map<Id, std::vector<double*>> wire_log_odds;
+    std::map<Id, std::vector<TopologyChange*>> openings;
     for (auto& [score, change] : scores_) {
-      if (change.open_id) wire_log_odds[*change.open_id].push_back(&change.log_odds);
+      if (change.open_id) openings[*change.open_id].push_back(&change);
     }
-    std::erase_if(wire_log_odds, [](const auto& entry) { return entry.second.size() < 2; });
+    std::erase_if(openings, [](const auto& entry) { return entry.second.size() < 2; });
     std::map<Id, std::size_t> wire_counts;
     for (const TableNode& node : table_.nodes) {
-      if (node.branch != nullptr && node.is_energized && wire_log_odds.contains(node.branch->id))
+      if (node.branch != nullptr && node.is_energized && openings.contains(node.branch->id))
         ++wire_counts[node.branch->id];
     }
-    const double log_prior = compute_logarithm(kOpeningOdds);
-    for (const auto& [id, wires] : wire_log_odds) {
+    for (const auto& [id, wires] : openings) {
       // A wire whose outage the readings refute has no score.
       if (wires.size() < wire_counts[id]) continue;
-      double log_share = log_prior - compute_logarithm(static_cast<double>(wires.size()));
-      for (const double* log_odds : wires) log_share += *log_odds - log_prior;
-      for (double* log_odds : wires) *log_odds = add_logarithms(*log_odds, log_share);
+      std::vector<double*> log_odds;
+      for (TopologyChange* const wire : wires) log_odds.push_back(&wire->log_odds);
+      const double log_share = add_ganged_odds(log_odds, compute_logarithm(kOpeningOdds));
+      for (TopologyChange* const wire : wires) wire->is_ganged = log_share > wire->log_odds - std::numbers::ln2;
     }
   }
 
@@ -151,16 +164,20 @@ class HypothesisScorer {
     return std::isfinite(state.estimated_offset + state.normalized_residual) ? std::optional(state) : std::nullopt;
   }
 
-  // `rest` has the potentials without the hypothesis, or is empty.
-  [[nodiscard]] std::vector<AlternativeMagnitude> compute_magnitudes(const Fit& fit, std::span<const double> rest,
-                                                                     Index outage_node = kNoIndex) const {
-    const std::vector<double> potentials = fit.compute_potentials();
-    std::vector<AlternativeMagnitude> magnitudes(model_.tree.vertices.size());
-    for (Index vertex = 0; vertex < magnitudes.size(); ++vertex) {
-      const float magnitude = std::sqrt(2 * static_cast<float>(std::max(potentials[vertex], 0.0)));
-      const double change = rest.empty() ? kInfinity : std::abs(potentials[vertex] - rest[vertex]);
-      magnitudes[vertex] = {magnitude, static_cast<float>(change) / magnitude};
+  // `rest` has the potentials without the hypothesis.
+  static void limit_shifts(std::span<const double> potentials, std::span<const double> rest,
+                           std::span<AlternativeMagnitude> magnitudes) {
+    for (std::size_t vertex = 0; vertex < magnitudes.size(); ++vertex) {
+      const double change = std::abs(potentials[vertex] - rest[vertex]);
+      magnitudes[vertex].shift_limit = static_cast<float>(change) / magnitudes[vertex].value;
     }
+  }
+
+  [[nodiscard]] std::vector<AlternativeMagnitude> compute_magnitudes(std::span<const double> potentials,
+                                                                     Index outage_node = kNoIndex) const {
+    std::vector<AlternativeMagnitude> magnitudes(model_.tree.vertices.size());
+    for (Index vertex = 0; vertex < magnitudes.size(); ++vertex)
+      magnitudes[vertex].value = std::sqrt(2 * static_cast<float>(std::max(potentials[vertex], 0.0)));
     for (Index vertex = outage_node; vertex < magnitudes.size(); ++vertex) {
       const Index parent = table_.nodes[vertex].parent;
       if (vertex == outage_node || (parent != kNoIndex && std::isnan(magnitudes[parent].value)))

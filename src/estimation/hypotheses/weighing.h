@@ -10,7 +10,8 @@ namespace gridse::estimation {
 // The magnitude of one vertex under a hypothesis.
 struct AlternativeMagnitude {
   float value = 0;  // NaN without supply
-  // Its distance from that without the hypothesis. The table is less exact than the estimate, so this limits a shift.
+  // Of an anomaly: its distance from that without the anomaly. The table is less exact than the estimate, so this
+  // limits a shift.
   float shift_limit = 0;
 };
 
@@ -22,10 +23,14 @@ struct TopologyChange {
   std::optional<Id> closed_id;
   Index outage_node = kNoIndex;
   bool has_zero_reading = false;  // see Outages
+  bool is_ganged = false;         // most of its odds are those of the opening of all wires of its branch
   // By vertex, for the most probable changes that this feeder has scored.
   std::vector<AlternativeMagnitude> magnitudes;
   std::optional<double> port_shift;  // for one that a coordinator has scored
 };
+
+// In a table, a wrong phase label is that of a lateral.
+inline bool is_model_error(CauseKind kind) { return kind < CauseKind::kSensorFault || kind == CauseKind::kPhaseLabel; }
 
 struct WeighedAnomaly {
   Cause cause;
@@ -34,6 +39,8 @@ struct WeighedAnomaly {
   // By vertex, for the most probable ones of a competition.
   std::vector<AlternativeMagnitude> magnitudes;
   std::optional<RejectedState> state;
+  // The error bars cover this multiple of its shifts, for the uncertainty of their size.
+  double shift_scale = 1;
 };
 
 struct Weighing {

@@ -144,8 +144,11 @@ class FragmentTracer {
   void add_child_fragment(const Child& child, Index fragment, Complex scale) {
     const Fragment& source = child.factor->fragments[fragment];
     Fragment& target = problem_.fragments.back();
-    target = {target.has_voltage_reading || source.has_voltage_reading, target.has_phasor || source.has_phasor,
-              target.has_frame || source.has_frame, target.has_level || source.has_level, target.source_count};
+    target.has_voltage_reading |= source.has_voltage_reading;
+    target.has_phasor |= source.has_phasor;
+    target.has_frame |= source.has_frame;
+    target.has_level |= source.has_level;
+    target.has_only_voltage_reading |= source.has_only_voltage_reading;
     target.add_sources(source.source_count);
     for (std::size_t position = 0; position < child.variables.size(); ++position) {
       Variable& variable = problem_.variables[child.variables[position]];

@@ -48,8 +48,9 @@ void add_injections(const FeederTree& tree, const Alternatives& alternatives, co
     const double scale = 1 / compute_magnitude(voltage.value);
     const Vector2 estimate{verdict.estimate[0], verdict.estimate[1]};
     const Vector2 reading = row.variance < kInfinity ? row.value : row.fallback;
-    InjectionSum power{.residual = (verdict.is_rejected ? row.fallback : reading) - estimate,
-                       .voltage_sigma = compute_magnitude(to_complex(estimate)) * voltage.magnitude_sigma * scale};
+    InjectionSum power{
+        .residual = (verdict.is_rejected ? row.fallback : reading) - estimate,
+        .voltage_sigma = compute_magnitude(to_complex(estimate)) * get_sigma_without_sag(voltage) * scale};
     if (!alternatives.shifts_voltage(vertex) && shows_high_power(source, row, verdict)) {
       const double added_probability = compute_added_probability(row, verdict.fault_probability);
       power.variance = compute_injection_variance(row, added_probability);
@@ -74,7 +75,7 @@ double compute_current_sigma(const FeederTree::Vertex& vertex, const InjectionSu
   const double variance = sum_entries(power * power * (sum.variance + (sum.residual * sum.residual))) / squared_power;
   // The injections do not include the charging currents, which depend on the voltages too.
   const double branch_variance =
-      squared_power * square(voltage.magnitude_sigma / compute_squared_magnitude(voltage.value));
+      squared_power * square(get_sigma_without_sag(voltage) / compute_squared_magnitude(voltage.value));
   return std::sqrt(compute_squared_magnitude(vertex.current_factor) *
                    (variance + std::max(square(sum.voltage_sigma), branch_variance)));
 }

@@ -19,7 +19,7 @@ double compute_metered_sigma(const MeteredPower& power, const VariableSolution& 
   const double magnitude = compute_magnitude(current.value);
   const double voltage_magnitude = compute_magnitude(voltage.value);
   return std::sqrt(square(power.sigma) + square(power.magnitude - (voltage_magnitude * magnitude)) +
-                   square(magnitude * voltage.magnitude_sigma)) /
+                   square(magnitude * get_sigma_without_sag(voltage))) /
          voltage_magnitude;
 }
 

@@ -4,7 +4,6 @@
 
 #include "estimation/error_model/constants.h"
 #include "estimation/hypotheses/priors.h"
-#include "estimation/report/alternatives.h"
 #include "grid/couplings.h"
 
 namespace gridse::estimation {
@@ -59,48 +58,6 @@ double compute_label_probability(const LabeledPhases& phases) {
   return others == -kInfinity ? 0 : compute_exponential(others - add_logarithms(others, labeled));
 }
 
-// Returns the probability that a joint in all wires causes the largest rejected error of a voltage sensor, against a
-// fault of that channel. The table has no hypothesis for several wires. The other wires carry smaller currents, so
-// their drops are from 0 to that error. `fault_probability` is near 1 if other readings refute a joint in one wire.
-double compute_common_error_probability(const LabeledPhases& phases, double fault_probability) {
-  const LabeledPhase* worst = nullptr;
-  double largest_error = 0;
-  for (const LabeledPhase& phase : phases) {
-    if (!phase.is_rejected || phase.row->kind != RowKind::kVoltage || !phase.row->is_delivered(0)) continue;
-    const double error = phase.row->value[0] - (*phase.estimate)[0];
-    if (std::abs(error) <= std::abs(largest_error)) continue;
-    worst = &phase;
-    largest_error = error;
-  }
-  if (worst == nullptr || std::abs(largest_error) > kLargestCommonError) return 0;
-  const double fault_odds = std::clamp(worst->row->prior_odds, kLowestFaultOdds, 1.0);
-  double log_odds =
-      compute_logarithm(std::min(kJointOdds / fault_odds, std::max(1 - fault_probability, kNegligibleProbability)));
-  for (const LabeledPhase& phase : phases) {
-    if (&phase == worst || phase.row == nullptr || !phase.row->is_delivered(0)) continue;
-    const double error = phase.row->value[0] - (*phase.estimate)[0];
-    const auto compute_error_log_density = [&](double mean, double extra_variance) {
-      const double variance = phase.row->variance[0] + extra_variance;
-      return -((square(error - mean) / variance) + compute_logarithm(variance)) / 2;
-    };
-    log_odds +=
-        compute_error_log_density(largest_error / 2, square(largest_error / 2)) -
-        add_logarithms(compute_error_log_density(0, 0),
-                       compute_logarithm(fault_odds) + compute_error_log_density(0, phase.row->fault_variance[0]));
-  }
-  return compute_exponential(log_odds - add_logarithms(log_odds, 0));
-}
-
-// Returns the largest probability that the table gives to a fault of a channel of the sensor `sensor_id`.
-double find_fault_probability(const ZoneResult& result, Id sensor_id) {
-  float probability = 0;
-  for (const Cause& cause : result.causes) {
-    if (cause.kind == CauseKind::kSensorFault && cause.element_id == sensor_id)
-      probability = std::max(probability, cause.probability);
-  }
-  return probability;
-}
-
 // A voltmeter to ground may also be on a conductor of its node for which it has no channel.
 void add_other_conductors(const ZoneSolution& solution, Index own_bus, LabeledPhases& phases) {
   for (Index bus = 0; bus < solution.plan->buses.size(); ++bus) {
@@ -136,11 +93,6 @@ void report_phase_labels(const ZoneSolution& solution, ZoneResult& result) {
   }
   for (const auto& [id, phases] : sensors) {
     const double probability = compute_label_probability(phases);
-    if (!(probability > kRejectedProbability) && !result.suspicion &&
-        compute_common_error_probability(phases, find_fault_probability(result, id)) > kSuspectProbability) {
-      result.suspicion = {SuspectReason::kResiduals};
-      result.rejected_states.clear();
-    }
     if (!(probability > kListedProbability)) continue;
     for (Cause& cause : result.causes) {
       if (cause.element_id == id) cause.probability *= static_cast<float>(1 - probability);

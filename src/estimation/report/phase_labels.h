@@ -8,7 +8,6 @@
 namespace gridse::estimation {
 
 // Adds a cause to `result` for each sensor of a per-phase zone whose rejected readings probably fit other phases.
-// Marks the zone as suspect if instead all phases of a voltage sensor share an error.
 void report_phase_labels(const ZoneSolution& solution, ZoneResult& result);
 
 }  // namespace gridse::estimation

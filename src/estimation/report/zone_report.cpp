@@ -17,7 +17,7 @@ constexpr double kPlainSigmaLimit = 0.2;
 // Keeps a published statistic finite.
 double limit_statistic(double value) { return std::fmax(std::fmin(value, 1e30), 0); }
 
-BusEstimate classify_bus(const VariableSolution& bus, bool is_plain) {
+BusEstimate classify_bus(const VariableSolution& bus, bool is_plain, bool is_idle) {
   const bool is_determined = bus.null_entries[0].is_zero();
   if (!is_determined) {
     if (!bus.has_live_owner) return {BusStatus::kUnobservable, StatusReason::kNoReadings};
@@ -27,7 +27,7 @@ BusEstimate classify_bus(const VariableSolution& bus, bool is_plain) {
   const double magnitude = compute_magnitude(bus.value);
   if (!std::isfinite(magnitude + bus.magnitude_sigma)) return {BusStatus::kUnobservable, StatusReason::kDiverged};
   const double determined_limit = is_plain ? kPlainSigmaLimit : kDeterminedSigmaLimit;
-  if (bus.magnitude_sigma > (is_determined ? determined_limit : kSigmaLimit))
+  if (bus.magnitude_sigma > (is_determined || is_idle ? determined_limit : kSigmaLimit))
     return {BusStatus::kUnobservable, StatusReason::kSigmaAboveLimit};
   const bool has_angle = is_determined ? bus.null_entries[1].is_zero() : bus.fragment.has_frame;
   const BusStatus status = has_angle ? BusStatus::kEstimated : BusStatus::kMagnitudeOnly;
@@ -214,7 +214,8 @@ ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& s
   for (Index bus = 0; bus < plan.buses.size(); ++bus) {
     const Index variable = solution.circuit->bus_variables[bus];
     if (variable == kNoIndex) continue;
-    result.buses[bus] = classify_bus(solution.variables[variable], settings.is_plain);
+    result.buses[bus] = classify_bus(solution.variables[variable], settings.is_plain,
+                                     std::ranges::binary_search(solution.idle_buses, bus));
     if (bus < plan.owned_bus_count && result.status != ZoneStatus::kFresh) {
       result.status =
           result.buses[bus].status == BusStatus::kUnobservable ? ZoneStatus::kUnobservable : ZoneStatus::kFresh;

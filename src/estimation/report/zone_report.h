@@ -22,6 +22,8 @@ struct ZoneSolution {
   // The rows of its load factors (rows/load_prior.h), which the circuit lacks, and their verdicts.
   std::span<const Row> factor_rows;
   std::vector<Verdict> factor_verdicts;
+  // The buses whose error bars cover an outage, which withholds no value. Ascending.
+  std::vector<Index> idle_buses;
 };
 
 using BorderEntry = std::pair<const FeederBorder*, BorderEvidence>;

@@ -39,8 +39,9 @@ Complex ScalarEquivalent::compute_drop_offset(const RowSource& source, const Row
 }
 
 Complex ScalarEquivalent::compute_flow_offset(const RowSource& source, const Row& row) const {
-  if (row.coupling_count > 0) return compute_row_power(row) - compute_series_power(source.branch, source.bus);
-  return std::conj(problem_.get_terms(row)[0].coefficient) * compute_squared_magnitude(get_voltage(source.bus));
+  if (!plan_.couplings) return 0;
+  return compute_row_power(row) - compute_series_power(source.branch, source.bus) -
+         (std::conj(problem_.get_terms(row)[0].coefficient) * compute_squared_magnitude(get_voltage(source.bus)));
 }
 
 double ScalarEquivalent::compute_magnitude_offset(const RowSource& source, const Row& row) const {

@@ -20,7 +20,8 @@ class ScalarEquivalent {
 
   // Returns V_to - V_from / N + Z I of the branch of a drop row, if that row holds.
   [[nodiscard]] Complex compute_drop_offset(const RowSource& source, const Row& row) const;
-  // Returns the power of a flow row less that of its branch's series current, which includes the charging.
+  // Returns the power of a flow row less that of its branch's series current and of its own admittance. A coil between
+  // phases gives each of its conductors only a part of its power.
   [[nodiscard]] Complex compute_flow_offset(const RowSource& source, const Row& row) const;
   // Returns the magnitude of the bus of a voltage row, less that of the row.
   [[nodiscard]] double compute_magnitude_offset(const RowSource& source, const Row& row) const;

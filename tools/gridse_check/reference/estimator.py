@@ -18,7 +18,7 @@ from gridse_check.reference.observability import (
     classify_buses,
 )
 from gridse_check.reference.problem import Problem
-from gridse_check.reference.solver import AugmentedSystem, solve_problem
+from gridse_check.reference.solver import HIDDEN_SAG_SCALE, AugmentedSystem, solve_problem
 from gridse_check.reference.weights import BUS_LEG
 
 # A covariance that depends on the state makes the convergence linear.
@@ -64,11 +64,27 @@ class ReferenceEstimate:
         systematic_sigmas = np.zeros(network.bus_count)
         for node_id, bus in sorted(network.bus_by_node.items(), reverse=True):
             systematic_sigmas[bus] = sigmas_by_node.get(node_id, 0)
+        sigmas = np.hypot(self.polar_sigmas[0], systematic_sigmas[self._buses])
+        return np.maximum(self._cover_hidden_sags(sigmas), self._listed_sigmas)
+
+    @cached_property
+    def _listed_sigmas(self) -> FloatArray:
+        network = self.problem.network
         limits = np.zeros(network.bus_count)
         for (node_id, leg), weight in (self.model.weights or {}).items():
             if leg == BUS_LEG and node_id in network.bus_by_node:
                 limits[network.bus_by_node[node_id]] = weight.reading.real.variance**0.5
-        return np.maximum(np.hypot(self.polar_sigmas[0], systematic_sigmas[self._buses]), limits[self._buses])
+        return limits[self._buses]
+
+    def _cover_hidden_sags(self, sigmas: FloatArray) -> FloatArray:
+        """Widens the `sigmas` of each island that has only one voltage reading."""
+        problem, islands = self.problem, self.problem.network.source_buses
+        if not len(problem.voltage_rows):
+            return sigmas
+        rows = problem.voltage_rows[self._system.find_only_voltage_rows()]
+        sources = {islands[problem.rows[index].bus] for index in rows}
+        widened = np.minimum(HIDDEN_SAG_SCALE * sigmas, 0.9 * INFERRED_SIGMA_LIMIT_PU)
+        return np.maximum(sigmas, widened * np.array([islands.get(bus) in sources for bus in self._buses.tolist()]))
 
     @cached_property
     def rank_statuses(self) -> StringArray:
@@ -78,7 +94,9 @@ class ReferenceEstimate:
     @property
     def sigma_limits(self) -> FloatArray:
         limit = DETERMINED_SIGMA_LIMIT_PU if self.model.has_priors else PLAIN_WLS_SIGMA_LIMIT_PU
-        return np.where(self.rank_statuses == BusStatus.INFERRED, INFERRED_SIGMA_LIMIT_PU, limit)
+        # Error bars that cover an outage withhold no value.
+        is_limited = (self.rank_statuses == BusStatus.INFERRED) & (self._listed_sigmas < 2 * INFERRED_SIGMA_LIMIT_PU)
+        return np.where(is_limited, INFERRED_SIGMA_LIMIT_PU, limit)
 
     @cached_property
     def statuses(self) -> StringArray:
