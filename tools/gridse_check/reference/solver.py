@@ -125,7 +125,8 @@ class AugmentedSystem:
     def find_only_voltage_rows(self) -> BoolArray:
         """Returns, for each of the problem's `voltage_rows`, whether it alone shows the level of its island."""
         may_be_faulty = self._problem.sensor_fault_probability >= MIN_LEARNED_PROBABILITY
-        return np.asarray(may_be_faulty & (self._voltage_precisions * UNKNOWN_LEVEL_SIGMA_PU**2 < 1))
+        variances = np.array([self._problem.rows[index].total_variance for index in self._problem.voltage_rows])
+        return np.asarray(may_be_faulty & (self._voltage_precisions * (UNKNOWN_LEVEL_SIGMA_PU**2 + 2 * variances) < 1))
 
     def compute_covering_variances(self) -> FloatArray:
         """Returns the variance with which the error bars cover a fault of each of the problem's `voltage_rows`."""
