@@ -120,11 +120,12 @@ double compute_largest_excess(const Values& values, double sigma_count) {
 }
 
 Case remove_readings(const Case& feeders, const std::set<Id>& sensor_ids) {
-  return calibration::change_readings(feeders, [&](const grid::PlanSensor& sensor, grid::Reading& reading) {
-    const bool is_removed = sensor_ids.contains(sensor.id);
-    reading = is_removed ? grid::Reading() : reading;
-    return is_removed;
-  });
+  return calibration::change_readings(feeders,
+                                      [&](const auto&, const grid::PlanSensor& sensor, grid::Reading& reading) {
+                                        const bool is_removed = sensor_ids.contains(sensor.id);
+                                        reading = is_removed ? grid::Reading() : reading;
+                                        return is_removed;
+                                      });
 }
 
 Case remove_refuted_readings(const PublishedFeeders& feeders) {

@@ -13,8 +13,7 @@ grid::FrozenReadings collect_frozen_readings(const protocol::Estimate& estimate)
   grid::FrozenReadings readings;
   for (const protocol::FeederEstimate& feeder : estimate.feeders) {
     if (!feeder.inputs) continue;
-    const std::vector<grid::Reading> received =
-        protocol::assemble_received_readings(*feeder.inputs, feeder.plan->zones);
+    const std::vector<grid::Reading> received = protocol::assemble_sensor_readings(*feeder.inputs, feeder.plan->zones);
     for (auto reading = received.begin(); const grid::ZonePlan& zone : feeder.plan->zones) {
       for (std::size_t index = 0; index < zone.sensors.size(); ++index, ++reading) {
         const Index offset = zone.couplings ? zone.couplings->channels[index].get_reading_offset() : 0;

@@ -50,15 +50,14 @@ bool is_in_feeder(const grid::FeederPlan& plan, const grid::ZonePlan& zone, Inde
 void calibrate_zone(const Calibration& calibration, const grid::FeederPlan& plan, grid::ZonePlan& zone) {
   zone.causes = select_zone_causes(calibration.causes, zone);
   for (grid::PlanBus& bus : std::span(zone.buses).first(zone.owned_bus_count)) {
-    for (const BusEntry& entry : find_entries(calibration.buses, bus.id)) bus.systematic_sigma = entry.systematic_sigma;
+    if (const BusEntry* entry = find_entry(calibration.buses, get_row_key(zone, bus)))
+      bus.systematic_sigma = entry->systematic_sigma;
   }
   for (grid::PlanBranch& branch : zone.branches) {
-    for (const BranchEntry& entry : find_entries(calibration.branches, branch.id)) {
-      if (entry.leg != get_leg(branch) || !branch.is_closed() || !is_in_feeder(plan, zone, *branch.ends[1].bus))
-        continue;
-      branch.correction =
-          adapt_correction(entry, estimation::compute_series_impedance(branch), branch.ratio, branch.tap_step);
-    }
+    const BranchEntry* const entry = find_entry(calibration.branches, get_row_key(zone, branch));
+    if (entry == nullptr || !branch.is_closed() || !is_in_feeder(plan, zone, *branch.ends[1].bus)) continue;
+    branch.correction =
+        adapt_correction(*entry, estimation::compute_series_impedance(branch), branch.ratio, branch.tap_step);
   }
   for (grid::PlanAppliance& appliance : zone.appliances) {
     if (appliance.kind != grid::ApplianceKind::kShunt) continue;
@@ -66,21 +65,20 @@ void calibrate_zone(const Calibration& calibration, const grid::FeederPlan& plan
       appliance.has_wrong_status = entry.is_connected != appliance.is_connected;
   }
   for (grid::PlanSensor& sensor : zone.sensors) {
-    for (const SensorEntry& entry : find_entries(calibration.sensors, sensor.id)) {
-      if (entry.object_id == get_object_id(zone, sensor)) sensor.correction = entry.correction;
-    }
+    const SensorEntry* const entry = find_entry(calibration.sensors, get_row_key(zone, sensor));
+    if (entry != nullptr && entry->object_id == get_object_id(zone, sensor)) sensor.correction = entry->correction;
   }
 }
 
 }  // namespace
 
 bool is_corrected(const Finding& finding, const Calibration& calibration) {
-  const auto sensors = find_entries(calibration.sensors, finding.id);
+  const SensorEntry* const sensor = find_entry(calibration.sensors, get_entry_key(finding));
   const auto branches = find_entries(calibration.branches, finding.id);
   switch (finding.kind) {
     case FindingKind::kFrozenSensor:
     case FindingKind::kNoisySensor:
-      return !sensors.empty() && sensors[0].correction.variance_factor > 1;
+      return sensor != nullptr && sensor->correction.variance_factor > 1;
     case FindingKind::kWrongTap:
       return std::ranges::any_of(branches, [](const BranchEntry& entry) { return entry.correction.tap_offset != 0; });
     case FindingKind::kWrongShuntStatus:
@@ -92,7 +90,7 @@ bool is_corrected(const Finding& finding, const Calibration& calibration) {
                0.5;
       });
     default:
-      return !sensors.empty() && sensors[0].correction.is_faulty;
+      return sensor != nullptr && sensor->correction.is_faulty;
   }
 }
 
@@ -113,12 +111,15 @@ void merge_causes(std::span<const grid::KeptCause> source, std::vector<grid::Kep
 std::vector<grid::KeptCause> select_zone_causes(std::span<const grid::KeptCause> causes, const grid::ZonePlan& zone) {
   std::vector<grid::KeptCause> selected;
   if (causes.empty()) return selected;
-  const auto select_causes = [&](grid::RowKey key) {
-    std::ranges::copy(std::ranges::equal_range(causes, key, {}, &grid::KeptCause::key), std::back_inserter(selected));
+  const auto select_causes = [&](const auto& elements) {
+    for (const auto& element : elements) {
+      std::ranges::copy(std::ranges::equal_range(causes, get_row_key(zone, element), {}, &grid::KeptCause::key),
+                        std::back_inserter(selected));
+    }
   };
-  for (const grid::PlanBranch& branch : zone.branches) select_causes({branch.id, get_leg(branch)});
-  for (const grid::PlanAppliance& appliance : zone.appliances) select_causes({appliance.id});
-  for (const grid::PlanSensor& sensor : zone.sensors) select_causes({sensor.id});
+  select_causes(zone.branches);
+  select_causes(zone.appliances);
+  select_causes(zone.sensors);
   std::ranges::sort(selected, {}, &grid::KeptCause::key);
   return selected;
 }

@@ -21,6 +21,7 @@ struct BranchEntry {
   // The series impedance in pu and the magnitude of the ratio that `correction` was fitted to.
   std::complex<float> model_impedance;
   float model_ratio = 1;
+  std::uint8_t conductor = 0;  // as in grid::RowKey, here and below
 
   bool operator==(const BranchEntry&) const = default;
 };
@@ -29,6 +30,7 @@ struct SensorEntry {
   Id id = 0;
   grid::SensorCorrection correction;
   Id object_id = 0;  // of the node, appliance or branch that it measured
+  std::uint8_t conductor = 0;
 
   bool operator==(const SensorEntry&) const = default;
 };
@@ -44,11 +46,12 @@ struct ShuntEntry {
 struct BusEntry {
   Id id = 0;
   float systematic_sigma = 0;  // pu
+  std::uint8_t conductor = 0;
 
   bool operator==(const BusEntry&) const = default;
 };
 
-// Each vector is ascending by ID. Only the legs of a transformer share an ID.
+// Each vector is ascending by ID. Only the legs of a transformer, and the conductors of an element, share an ID.
 struct Calibration {
   std::vector<BranchEntry> branches;
   std::vector<SensorEntry> sensors;
@@ -74,6 +77,22 @@ struct Proposal {
 template <typename Entry>
 std::span<const Entry> find_entries(const std::vector<Entry>& entries, Id id) {
   return std::ranges::equal_range(entries, id, {}, &Entry::id);
+}
+
+template <typename Entry>
+grid::RowKey get_entry_key(const Entry& entry) {
+  grid::RowKey key{entry.id};
+  if constexpr (requires { entry.leg; }) key.leg = entry.leg;
+  if constexpr (requires { entry.conductor; }) key.conductor = entry.conductor;
+  return key;
+}
+
+// Returns nullptr if there is none.
+template <typename Entry>
+const Entry* find_entry(const std::vector<Entry>& entries, grid::RowKey key) {
+  const std::span<const Entry> candidates = find_entries(entries, key.id);
+  const auto match = std::ranges::find(candidates, key, get_entry_key<Entry>);
+  return match == candidates.end() ? nullptr : &*match;
 }
 
 // Whether an entry of `calibration` corrects the error that `finding` reports.

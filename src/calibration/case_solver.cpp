@@ -4,12 +4,12 @@
 
 namespace gridse::calibration {
 
-Case change_readings(Case feeders, const std::function<bool(const grid::PlanSensor&, grid::Reading&)>& change_reading) {
+Case change_readings(Case feeders, const ReadingChange& change_reading) {
   for (auto& [feeder_id, feeder] : feeders) {
     std::vector<grid::Reading> readings = *feeder.readings;
     bool has_changed = false;
     for (auto reading = readings.begin(); const grid::ZonePlan& zone : feeder.plan->zones) {
-      for (const grid::PlanSensor& sensor : zone.sensors) has_changed |= change_reading(sensor, *reading++);
+      for (const grid::PlanSensor& sensor : zone.sensors) has_changed |= change_reading(zone, sensor, *reading++);
     }
     if (has_changed) feeder.readings = std::make_shared<const std::vector<grid::Reading>>(std::move(readings));
   }

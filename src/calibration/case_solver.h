@@ -30,9 +30,10 @@ void visit_readings(const Case& feeders, const auto& visit_reading) {
   }
 }
 
-// Calls `change_reading(sensor, reading)` for a copy of each reading. A feeder keeps its pointer if all calls return
-// false, so that CaseSolver reuses its pass.
-Case change_readings(Case feeders, const std::function<bool(const grid::PlanSensor&, grid::Reading&)>& change_reading);
+// Calls `change_reading(zone, sensor, reading)` for a copy of each reading. A feeder keeps its pointer if all calls
+// return false, so that CaseSolver reuses its pass.
+using ReadingChange = std::function<bool(const grid::ZonePlan&, const grid::PlanSensor&, grid::Reading&)>;
+Case change_readings(Case feeders, const ReadingChange& change_reading);
 
 class CaseSolver {
  public:

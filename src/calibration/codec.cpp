@@ -11,6 +11,13 @@ namespace {
 constexpr std::uint32_t kFormatVersion = 1;
 
 // Each map_ function writes a const value to `message`, or reads a mutable one from it.
+template <typename MaybeConstEntries>
+void map_conductors(MaybeConstEntries& entries, google::protobuf::RepeatedField<std::uint32_t>* column) {
+  const auto select_conductor = [](auto& entry) -> auto& { return entry.conductor; };
+  if (!column->empty() || std::ranges::any_of(entries, select_conductor))
+    ColumnTable("conductors", entries, std::ssize(entries)).map_column(column, select_conductor);
+}
+
 template <typename MaybeConstCalibration>
 void map_calibration(MaybeConstCalibration& calibration, stored::Calibration& message) {
   const auto select_correction = [](auto member) {
@@ -49,6 +56,10 @@ void map_calibration(MaybeConstCalibration& calibration, stored::Calibration& me
                            message.mutable_finding_normalized_residual(), &Finding::normalized_residual)
       .map_column(message.mutable_finding_snapshot_count(), &Finding::snapshot_count)
       .map_column(message.mutable_finding_effect_pu(), &Finding::effect_pu);
+  map_conductors(calibration.branches, message.mutable_branch_conductor());
+  map_conductors(calibration.sensors, message.mutable_sensor_conductor());
+  map_conductors(calibration.buses, message.mutable_bus_conductor());
+  map_conductors(calibration.findings, message.mutable_finding_conductor());
 }
 
 // `select` returns the SensorMoments of a row of `table`.

@@ -60,9 +60,13 @@ grid::FeederPlan add_tie_injections(grid::FeederPlan plan) {
     return id;
   };
   for (grid::ZonePlan& zone : plan.zones) {
+    const auto couplings = zone.couplings ? std::make_shared<grid::ZoneCouplings>(*zone.couplings) : nullptr;
+    zone.couplings = couplings;
     for (const grid::PlanBranch& branch : zone.branches) {
       for (const grid::BranchEnd& end : branch.ends) {
         if (branch.is_closed() || !end.bus || *end.bus >= zone.owned_bus_count) continue;
+        if (couplings && couplings->conductors[*end.bus].is_neutral) continue;
+        if (couplings) couplings->legs.push_back({.number = 1, .voltage = {{*end.bus, 1}}});
         zone.nodes.push_back({kAuxiliaryId, *end.bus, end.u_rated});
         zone.appliances.push_back(
             {allocate_id(), grid::ApplianceKind::kGenerator, static_cast<Index>(zone.nodes.size() - 1), true});
@@ -79,12 +83,13 @@ bool FaultProof::is_covered_by_published_sigma(std::size_t index) const {
   const grid::ZonePlan& zone = layout_.plan.zones[entry.zone];
   return zone.buses[*find_sensor_bus(zone, layout_.get_sensor(entry))].scope == grid::BusScope::kSubstation &&
          std::abs(averages_.sensors[index][0].mean) <
-             (estimation::kAlternativeSigmaCount + 1) * std::sqrt(averages_.phasors[entry.vertex].variance);
+             (estimation::kAlternativeSigmaCount + 1) * std::sqrt(averages_.phasors[entry.voltage].variance);
 }
 
 bool FaultProof::is_fault_proven(std::size_t index) {
   const grid::PlanSensor& sensor = layout_.get_sensor(layout_.sensors[index]);
-  const estimation::RowWeight* const weight = estimate_.find_weight(sensor.id);
+  const grid::RowKey key = layout_.get_key(layout_.sensors[index]);
+  const estimation::RowWeight* const weight = estimate_.find_weight(key);
   if (weight == nullptr || weight->fault_probability <= kListedFaultProbability ||
       suspects_switch_state(estimate_.zones) || estimate_.is_unproven(sensor.id))
     return false;
@@ -93,10 +98,10 @@ bool FaultProof::is_fault_proven(std::size_t index) {
            !exceeds_prior(snapshot_.readings[index], *weight);
   if (!is_flow(sensor)) return !is_covered_by_published_sigma(index);
   if (!estimate_with_ties_) estimate_with_ties_ = estimate_with_ties(layout_, snapshot_, tolerances_);
-  return estimate_with_ties_->get_fault_probability(sensor.id) > kListedFaultProbability;
+  return estimate_with_ties_->get_fault_probability(key) > kListedFaultProbability;
 }
 
-std::vector<Id> list_unproven_voltages(grid::FeederPlan plan, const Sample& sample) {
+std::vector<grid::RowKey> list_unproven_voltages(grid::FeederPlan plan, const Sample& sample) {
   const Layout layout(std::move(plan));
   const History history = start_history(layout, sample);
   MeanSnapshot snapshot(layout, history, history.window);
@@ -105,16 +110,16 @@ std::vector<Id> list_unproven_voltages(grid::FeederPlan plan, const Sample& samp
   const MeanEstimate estimate =
       estimate_mean(layout, layout.plan, snapshot, restore_fault_probabilities(sample.tolerances));
   const bool may_have_outage = suspects_switch_state(sample.results);
-  std::vector<Id> ids;
+  std::vector<grid::RowKey> keys;
   for (const LayoutSensor& entry : layout.sensors) {
     const grid::PlanSensor& sensor = layout.get_sensor(entry);
     const grid::Reading& reading = sample.readings[entry.reading];
     if (sensor.kind != grid::SensorKind::kVoltage || !reading.is_usable(0)) continue;
-    if (estimate.get_fault_probability(sensor.id) <= kListedFaultProbability || estimate.is_unproven(sensor.id) ||
-        (may_have_outage && reading.value[0] < estimation::kDeadVoltage))
-      ids.push_back(sensor.id);
+    if (estimate.get_fault_probability(layout.get_key(entry)) <= kListedFaultProbability ||
+        estimate.is_unproven(sensor.id) || (may_have_outage && reading.value[0] < estimation::kDeadVoltage))
+      keys.push_back(layout.get_key(entry));
   }
-  return ids;
+  return keys;
 }
 
 }  // namespace gridse::calibration

@@ -35,7 +35,7 @@ class FaultProof {
 bool suspects_switch_state(std::span<const estimation::ZoneResult> zones);
 
 // Returns the voltage sensors of a suspect `sample` that may be right. `plan` is its plan without a calibration.
-std::vector<Id> list_unproven_voltages(grid::FeederPlan plan, const Sample& sample);
+std::vector<grid::RowKey> list_unproven_voltages(grid::FeederPlan plan, const Sample& sample);
 
 // Returns `plan` with a generator of unknown power at each owned end of each open branch.
 grid::FeederPlan add_tie_injections(grid::FeederPlan plan);

@@ -38,9 +38,10 @@ std::optional<Proposal> withdraw_calibration(const Sample& sample) {
   }
   std::erase_if(proposal.calibration.sensors, [](const SensorEntry& entry) { return !entry.correction.is_faulty; });
   if (!proposal.calibration.sensors.empty()) {
-    const std::vector<Id> unproven_ids = list_unproven_voltages(remove_calibration(plan), sample);
-    std::erase_if(proposal.calibration.sensors,
-                  [&](const SensorEntry& entry) { return std::ranges::count(unproven_ids, entry.id) > 0; });
+    const std::vector<grid::RowKey> unproven_keys = list_unproven_voltages(remove_calibration(plan), sample);
+    std::erase_if(proposal.calibration.sensors, [&](const SensorEntry& entry) {
+      return std::ranges::count(unproven_keys, get_entry_key(entry)) > 0;
+    });
   }
   proposal.calibration.buses.clear();
   return proposal == current ? std::nullopt : std::optional(std::move(proposal));
@@ -62,7 +63,7 @@ class FeederCalibrator::State {
   State(CalibratorState state, const CalibratorOptions& options) : state_(std::move(state)), options_(options) {}
 
   std::optional<Proposal> add_sample(const Sample& sample) {
-    if (sample.zones.empty() || sample.zones[0].couplings ||
+    if (sample.zones.empty() ||
         std::ranges::count(sample.results, estimation::ZoneStatus::kStale, &estimation::ZoneResult::status) > 0)
       return std::nullopt;
     ++state_.unaveraged_count;
@@ -127,7 +128,7 @@ class FeederCalibrator::State {
     if (digest != state_.current.plan_digest) switch_topology(digest);
     const Averages& past = state_.current.history.past;
     if (digest == state_.current.plan_digest && past.sensors.size() == layout_->sensors.size() &&
-        past.phasors.size() == layout_->tree.vertices.size() + layout_->terminals.size())
+        past.phasors.size() == layout_->get_phasor_count())
       return;
     state_.current.plan_digest = digest;
     state_.current.usual_reading_count = 0;

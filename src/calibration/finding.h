@@ -37,6 +37,7 @@ struct Finding {
   std::uint32_t snapshot_count = 0;
   // About how far the error would move a voltage if it were accepted.
   float effect_pu = 0;
+  std::uint8_t conductor = 0;  // of a sensor of a per-phase network: the phase with the largest effect, from 1
 
   bool operator==(const Finding&) const = default;
 };

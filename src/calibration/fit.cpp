@@ -1,9 +1,12 @@
 #include "calibration/fit.h"
 
+#include <ranges>
+
 #include "calibration/plan_elements.h"
 #include "calibration/sensor_fit.h"
 #include "estimation/error_model/constants.h"
 #include "grid/planning/branch_model.h"
+#include "results/zone_phasors.h"
 
 namespace gridse::calibration {
 namespace {
@@ -23,6 +26,43 @@ std::vector<double> sum_impedances(const estimation::FeederTree& tree) {
     sums.push_back(vertex.parent == estimation::kNoIndex ? 0
                                                          : sums[vertex.parent] + compute_magnitude(vertex.impedance));
   return sums;
+}
+
+// The parts of a branch's row, each times the conjugate of the voltage at its to end. They add up to its residual.
+struct DropTerms {
+  Complex target;
+  Complex source;  // with the negative sign
+  Complex drop;
+};
+
+// `resistance_error` is relative. The source is 0 unless both ends have a voltage.
+DropTerms compute_balanced_drop(const grid::PlanBranch& branch, const estimation::ZoneResult& result, Index index,
+                                double resistance_error) {
+  const auto get_voltage = [&](const grid::BranchEnd& end) {
+    return result.buses[*end.bus].u_pu * estimation::create_rotor(result.buses[*end.bus].u_angle);
+  };
+  const Complex from = get_voltage(branch.ends[0]);
+  const Complex to = get_voltage(branch.ends[1]);
+  const Complex impedance = estimation::compute_series_impedance(branch);
+  const Complex current =
+      (from / branch.ratio - to) / impedance - Complex(result.branch_errors[index].current_correction);
+  return {std::norm(to), std::conj(to) * from / branch.get_actual_ratio(),
+          std::conj(to) * (impedance + (impedance.real() * resistance_error)) * current};
+}
+
+// The same for a wire. That of a neutral is not fitted.
+DropTerms compute_wire_drop(const grid::ZonePlan& zone, const results::ZonePhasors& phasors, Index index,
+                            double resistance_error) {
+  const grid::PlanBranch& branch = zone.branches[index];
+  const grid::PlanWire& wire = zone.couplings->wires[index];
+  const Complex factor = std::conj(phasors.get_voltage(*branch.ends[1].bus));
+  DropTerms terms{factor * phasors.sum_voltages(wire.coils[1]),
+                  factor * phasors.sum_voltages(wire.coils[0]) * branch.ratio / branch.get_actual_ratio()};
+  for (const auto& [other, impedance] : wire.impedances)
+    terms.drop += factor * (impedance + (impedance.real() * resistance_error)) * phasors.get_wire_current(other);
+  const auto is_neutral = [&](const grid::BranchEnd& end) { return zone.couplings->conductors[*end.bus].is_neutral; };
+  const bool is_known = !std::isnan(std::norm(terms.target + terms.source + terms.drop));
+  return is_known && std::ranges::none_of(branch.ends, is_neutral) ? terms : DropTerms();
 }
 
 class Fitter {
@@ -45,7 +85,10 @@ class Fitter {
     }
     if (!fit_.findings.empty()) repeat_estimate();
     for (Index zone = 0; zone < fit_.plan.zones.size(); ++zone) {
-      for (Index branch = 0; branch < fit_.plan.zones[zone].branches.size(); ++branch) fit_branch(zone, branch);
+      std::optional<results::ZonePhasors> phasors;
+      if (fit_.plan.zones[zone].couplings) phasors.emplace(fit_.plan.zones[zone], fit_.estimate.zones[zone]);
+      for (Index branch = 0; branch < fit_.plan.zones[zone].branches.size(); ++branch)
+        fit_branch(zone, branch, phasors);
     }
     fit_sensors(fit_);
     if (fit_.tolerances[Tolerance::kImpedance] + fit_.tolerances[Tolerance::kRatio] +
@@ -53,7 +96,10 @@ class Fitter {
         0)
       set_systematic_sigmas();
     Proposal proposal = extract_calibration(fit_.plan);
-    std::ranges::stable_sort(fit_.findings, {}, &Finding::id);
+    // Of an element's findings, the first stays, or that of the phase with the largest effect.
+    std::ranges::stable_sort(fit_.findings, {}, [](const Finding& finding) {
+      return std::pair(finding.id, finding.conductor > 0 ? -finding.effect_pu : 0);
+    });
     std::ranges::unique_copy(fit_.findings, std::back_inserter(proposal.calibration.findings), {}, &Finding::id);
     return proposal;
   }
@@ -64,20 +110,27 @@ class Fitter {
     grid::ZonePlan& zone = fit_.plan.zones[zone_index];
     if (state.attribute == estimation::StateAttribute::kStatus) {
       grid::PlanAppliance& shunt = *std::ranges::find(zone.appliances, state.element_id, &grid::PlanAppliance::id);
-      shunt.has_wrong_status = true;
+      for (grid::PlanAppliance& leg : zone.appliances) leg.has_wrong_status |= leg.id == shunt.id;
       const Index vertex = fit_.layout.tree.bus_vertices[zone_index][zone.nodes[shunt.node].bus];
       fit_.add_finding(shunt.id, FindingKind::kWrongShuntStatus, shunt.is_connected ? 1 : 0, shunt.is_connected ? 0 : 1,
                        state.normalized_residual, compute_magnitude(shunt.admittance) * fit_.path_impedances[vertex]);
       return;
     }
     // Of the legs of a three-winding transformer, one has the tap changer.
-    grid::PlanBranch& branch = *std::ranges::find_if(zone.branches, [&](const grid::PlanBranch& other) {
-      return other.id == state.element_id && other.tap_step != 0;
-    });
+    auto wires = zone.branches | std::views::filter([&](const grid::PlanBranch& other) {
+                   return other.id == state.element_id && other.tap_step != 0;
+                 });
+    const grid::PlanBranch& branch = wires.front();
     const double offset = std::round(state.estimated_offset);
     const double effect = std::abs(offset * branch.tap_step);
     if (effect > kLargestError || std::abs(offset) > INT8_MAX) return;
-    branch.correction = {.tap_offset = static_cast<std::int8_t>(offset)};
+    // All cores of a transformer have one tap position.
+    const auto agreeing_count =
+        std::ranges::count_if(fit_.estimate.zones[zone_index].rejected_states, [&](const auto& other) {
+          return other.element_id == state.element_id && std::round(other.estimated_offset) == offset;
+        });
+    if (2 * agreeing_count <= std::ranges::distance(wires)) return;
+    for (grid::PlanBranch& wire : wires) wire.correction = {.tap_offset = static_cast<std::int8_t>(offset)};
     fit_.add_finding(branch.id, FindingKind::kWrongTap, 0, offset, state.normalized_residual, effect);
   }
 
@@ -88,29 +141,23 @@ class Fitter {
   }
 
   // Divides the residual of the branch's row among its errors, in proportion to their variances.
-  void fit_branch(Index zone, Index index) {
+  void fit_branch(Index zone, Index index, const std::optional<results::ZonePhasors>& phasors) {
     grid::PlanBranch& branch = fit_.plan.zones[zone].branches[index];
     if (!is_fitted(fit_.plan.zones[zone], branch)) return;
     const estimation::ZoneResult& result = fit_.estimate.zones[zone];
-    const auto get_voltage = [&](const grid::BranchEnd& end) {
-      return result.buses[*end.bus].u_pu * estimation::create_rotor(result.buses[*end.bus].u_angle);
-    };
-    const Complex from = get_voltage(branch.ends[0]);
-    const Complex to = get_voltage(branch.ends[1]);
     const bool is_transformer = estimation::is_transformer(branch);
     const double sigma =
         fit_.tolerances[Tolerance::kImpedance] * (is_transformer ? estimation::kTransformerImpedanceShare : 1);
-    const estimation::RowWeight* const weight = fit_.estimate.find_weight(branch.id, get_leg(branch));
+    const estimation::RowWeight* const weight = fit_.estimate.find_weight(get_row_key(fit_.plan.zones[zone], branch));
     const bool has_ratio_error = is_transformer && fit_.tolerances[Tolerance::kRatio] > 0;
-    if (from * to == Complex() || weight == nullptr || (sigma == 0 && !has_ratio_error)) return;
+    if (weight == nullptr || (sigma == 0 && !has_ratio_error)) return;
 
-    const Complex impedance = estimation::compute_series_impedance(branch);
-    const Complex current =
-        (from / branch.ratio - to) / impedance - Complex(result.branch_errors[index].current_correction);
-    const double resistance = is_transformer ? 0 : impedance.real() * fit_.tolerances[Tolerance::kResistance];
-    const Complex drop = std::conj(to) * (impedance + resistance) * current;
-    const Complex source = std::conj(to) * from / branch.get_actual_ratio();
-    const Complex residual = std::norm(to) - source + drop;
+    const double resistance_error = is_transformer ? 0 : fit_.tolerances[Tolerance::kResistance];
+    const auto [target, source, drop] =
+        phasors ? compute_wire_drop(fit_.plan.zones[zone], *phasors, index, resistance_error)
+                : compute_balanced_drop(branch, result, index, resistance_error);
+    if (source == Complex()) return;
+    const Complex residual = target - source + drop;
     const auto [variance_0, covariance, variance_1] = weight->covariance;
     // The voltages are rounded, which must not pass for the error of a branch with a tiny drop.
     const double floor = square(kVoltageResolution * result.buses[*branch.ends[1].bus].u_sigma_pu);
@@ -127,7 +174,8 @@ class Fitter {
       correction.ratio_error = round_error(-remainder / (source.real() + remainder)).real();
     }
     if (std::abs(error.real()) > kReportedFactor * sigma) {
-      const double ohms = compute_magnitude(impedance) * grid::compute_base_impedance(branch.ends[1].u_rated);
+      const double ohms = compute_magnitude(estimation::compute_series_impedance(branch)) *
+                          grid::compute_base_impedance(branch.ends[1].u_rated);
       fit_.add_finding(branch.id, FindingKind::kWrongImpedance, ohms, ohms * compute_magnitude(1.0 + error),
                        std::abs(error.real()) / sigma, std::abs((error * drop).real()));
     }

@@ -3,7 +3,9 @@
 #include <utility>
 
 #include "calibration/plan_elements.h"
+#include "common/disjoint_sets.h"
 #include "estimation/error_model/constants.h"
+#include "results/zone_phasors.h"
 #include "results/zone_state.h"
 
 namespace gridse::calibration {
@@ -18,9 +20,27 @@ constexpr float kSampleLimit = 120;
 // Readings after this many have a constant weight in a sensor's change rate.
 constexpr float kRateMemory = 100;
 
+// Sets the phasors of the terminals of a per-phase plan.
+void collect_conductor_phasors(const Layout& layout, const Sample& sample, std::span<Complex> values,
+                               std::span<MeanPhasor> phasors) {
+  std::vector<results::ZonePhasors> zones;
+  zones.reserve(sample.zones.size());
+  for (const grid::ZonePlan& zone : sample.zones) zones.emplace_back(zone, sample.results[zones.size()]);
+  for (const Terminal& terminal : layout.terminals) {
+    const results::ZonePhasors& zone = zones[terminal.zone];
+    const Complex value = zone.sum_pin_currents(terminal.pins) + zone.sum_voltages(terminal.buses);
+    if (phasors[terminal.vertex].count == 0 || std::isnan(std::norm(value))) continue;
+    values[terminal.current] = value;
+    phasors[terminal.current] = phasors[terminal.vertex];
+    if (terminal.buses.empty())
+      phasors[terminal.current].variance =
+          static_cast<float>(square(sample.results[terminal.zone].branch_errors[terminal.branch].current_sigma));
+  }
+}
+
 // One snapshot's published values, indexed like Averages::phasors. The count is 0 where there is none.
 std::vector<MeanPhasor> collect_phasors(const Layout& layout, const Sample& sample, std::vector<Complex>& values) {
-  std::vector<MeanPhasor> phasors(layout.tree.vertices.size() + layout.terminals.size());
+  std::vector<MeanPhasor> phasors(layout.get_phasor_count());
   values.resize(phasors.size());
   for (std::size_t zone = 0; zone < sample.zones.size(); ++zone) {
     for (std::size_t index = 0; const estimation::BusEstimate& bus : sample.results[zone].buses) {
@@ -29,6 +49,10 @@ std::vector<MeanPhasor> collect_phasors(const Layout& layout, const Sample& samp
       values[vertex] = bus.u_pu * estimation::create_rotor(bus.u_angle);
       phasors[vertex] = {.count = 1, .variance = static_cast<float>(square(bus.u_sigma_pu))};
     }
+  }
+  if (sample.zones[0].couplings) {
+    collect_conductor_phasors(layout, sample, values, phasors);
+    return phasors;
   }
   for (const Terminal& terminal : layout.terminals) {
     const grid::PlanBranch& branch = sample.zones[terminal.zone].branches[terminal.branch];
@@ -45,24 +69,25 @@ std::vector<MeanPhasor> collect_phasors(const Layout& layout, const Sample& samp
 // Turns each tree of the snapshot into the angle frame of the earlier ones.
 void align_phasors(const Layout& layout, const History& history, std::span<const Complex> values,
                    std::span<MeanPhasor> phasors) {
-  const auto& vertices = layout.tree.vertices;
-  std::vector<Complex> rotors(vertices.size());
-  for (std::size_t index = 0; index < vertices.size(); ++index) {
+  const std::vector<Index>& frames = layout.frames;
+  std::vector<Complex> rotors(frames.size());
+  for (std::size_t index = 0; index < frames.size(); ++index) {
     const Complex earlier = history.past.phasors[index].mean + history.window.phasors[index].mean;
-    rotors[vertices[index].root] += earlier * std::conj(values[index]);
+    rotors[frames[index]] += earlier * std::conj(values[index]);
   }
-  for (std::size_t index = 0; index < vertices.size(); ++index) {
-    rotors[index] = vertices[index].root == index ? estimation::normalize(rotors[index]) : rotors[vertices[index].root];
-    phasors[index].mean = values[index] * rotors[index];
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    if (frames[index] == index) rotors[index] = estimation::normalize(rotors[index]);
   }
+  for (std::size_t index = 0; index < frames.size(); ++index)
+    phasors[index].mean = values[index] * rotors[frames[index]];
   for (const Terminal& terminal : layout.terminals)
-    phasors[terminal.current].mean = values[terminal.current] * rotors[terminal.vertex];
+    phasors[terminal.current].mean = values[terminal.current] * rotors[frames[terminal.vertex]];
 }
 
 std::array<double, 2> compute_residual(const LayoutSensor& entry, SensorKind kind, const grid::Reading& reading,
                                        std::span<const Complex> values) {
   const auto [first, second] = reading.value;
-  const Complex voltage = values[entry.vertex];
+  const Complex voltage = values[entry.voltage];
   if (kind == SensorKind::kVoltage) {
     return {first - compute_magnitude(voltage),
             reading.is_usable(1) ? estimation::wrap_angle(second - estimation::compute_angle(voltage)) : 0};
@@ -149,6 +174,30 @@ bool add_reading(const SensorSample& sample, History& history) {
   return !is_first;
 }
 
+std::vector<Index> find_frames(const grid::FeederPlan& plan, const estimation::FeederTree& tree) {
+  DisjointSets sets(tree.vertices.size());
+  for (Index vertex = 0; vertex < tree.vertices.size(); ++vertex) sets.merge_sets(tree.vertices[vertex].root, vertex);
+  for (auto vertices = tree.bus_vertices.begin(); const grid::ZonePlan& zone : plan.zones) {
+    for (Index bus = 1; bus < zone.buses.size(); ++bus) {
+      if (zone.buses[bus].id == zone.buses[bus - 1].id) sets.merge_sets((*vertices)[bus], (*vertices)[bus - 1]);
+    }
+    ++vertices;
+  }
+  std::vector<Index> frames(tree.vertices.size());
+  for (Index vertex = 0; Index & frame : frames) frame = sets.find_root(vertex++);
+  return frames;
+}
+
+// Returns the pin at one end of a wire, as a form over pins. It is empty for a neutral, which has no power.
+grid::PlanTerms find_wire_pin(const grid::ZonePlan& zone, const grid::PlanBranch& wire, std::uint8_t end) {
+  const std::vector<grid::PlanPin>& pins = zone.couplings->pins;
+  const auto pin = std::ranges::find_if(pins, [&](const grid::PlanPin& other) {
+    return other.element_id == wire.id && other.end == end && other.bus == wire.ends[end].bus;
+  });
+  if (pin == pins.end() || zone.couplings->conductors[pin->bus].is_neutral) return {};
+  return {{static_cast<Index>(pin - pins.begin()), 1}};
+}
+
 }  // namespace
 
 void Moments::add_moments(const Moments& other) {
@@ -199,36 +248,51 @@ void Averages::scale_counts(float factor) {
   }
 }
 
-Layout::Layout(grid::FeederPlan uncalibrated_plan) : plan(std::move(uncalibrated_plan)), tree(plan) {
-  const auto add_terminal = [&](Index zone, Index branch, std::uint8_t end) {
-    const Index vertex = tree.bus_vertices[zone][*plan.zones[zone].branches[branch].ends[end].bus];
-    terminals.push_back({zone, branch, end, vertex, static_cast<Index>(tree.vertices.size() + terminals.size())});
-    return terminals.back().current;
+Layout::Layout(grid::FeederPlan uncalibrated_plan)
+    : plan(std::move(uncalibrated_plan)), tree(plan), frames(find_frames(plan, tree)) {
+  const auto add_terminal = [&](Terminal terminal) {
+    terminal.current = get_phasor_count();
+    return terminals.emplace_back(std::move(terminal)).current;
   };
-  for (Index zone = 0; zone < plan.zones.size(); ++zone) {
-    for (Index index = 0; const grid::PlanBranch& branch : plan.zones[zone].branches) {
+  for (Index zone = 0; const grid::ZonePlan& zone_plan : plan.zones) {
+    for (Index index = 0; const grid::PlanBranch& branch : zone_plan.branches) {
       for (std::uint8_t end = 0; end < 2 && branch.is_closed(); ++end) {
-        const Index bus = *branch.ends[end].bus;
-        if (plan.zones[zone].buses[bus].is_energized && !tree.vertices[tree.bus_vertices[zone][bus]].is_owned)
-          add_terminal(zone, index, end);
+        Terminal terminal{zone, index, end, tree.bus_vertices[zone][*branch.ends[end].bus]};
+        if (!zone_plan.buses[*branch.ends[end].bus].is_energized || tree.vertices[terminal.vertex].is_owned) continue;
+        if (zone_plan.couplings) terminal.pins = find_wire_pin(zone_plan, branch, end);
+        if (!zone_plan.couplings || !terminal.pins.empty()) add_terminal(std::move(terminal));
       }
       ++index;
     }
+    ++zone;
   }
   boundary_count = terminals.size();
-  for (Index zone = 0, reading = 0; zone < plan.zones.size(); ++zone) {
-    for (Index index = 0; index < plan.zones[zone].sensors.size(); ++index, ++reading) {
-      const grid::PlanSensor& sensor = plan.zones[zone].sensors[index];
-      if (const auto bus = find_sensor_bus(plan.zones[zone], sensor)) {
-        sensors.push_back({zone, index, reading, tree.bus_vertices[zone][*bus],
-                           is_flow(sensor) ? add_terminal(zone, sensor.object, sensor.end) : estimation::kNoIndex});
+  for (Index zone = 0, reading = 0; const grid::ZonePlan& zone_plan : plan.zones) {
+    for (Index index = 0; index < zone_plan.sensors.size(); ++index, ++reading) {
+      const grid::PlanSensor& sensor = zone_plan.sensors[index];
+      const std::optional<Index> bus = find_sensor_bus(zone_plan, sensor);
+      if (!bus) continue;
+      const Index vertex = tree.bus_vertices[zone][*bus];
+      LayoutSensor& entry = sensors.emplace_back(LayoutSensor{zone, index, reading, vertex, vertex});
+      Terminal terminal{zone, sensor.object, sensor.end, vertex};
+      if (zone_plan.couplings) {
+        terminal.pins = zone_plan.couplings->channels[index].pins;
+        const grid::PlanTerms voltage = list_voltage_terms(zone_plan, index);
+        if (voltage.size() > 1 || voltage[0].index != *bus || voltage[0].coefficient != 1.0)
+          entry.voltage = add_terminal({.zone = zone, .vertex = vertex, .buses = voltage});
       }
+      if (is_flow(sensor)) entry.current = add_terminal(std::move(terminal));
     }
+    ++zone;
   }
 }
 
+grid::RowKey Layout::get_key(const LayoutSensor& entry) const {
+  return get_row_key(plan.zones[entry.zone], get_sensor(entry));
+}
+
 void History::clear_samples(const Layout& layout) {
-  window = past = {.phasors = std::vector<MeanPhasor>(layout.tree.vertices.size() + layout.terminals.size()),
+  window = past = {.phasors = std::vector<MeanPhasor>(layout.get_phasor_count()),
                    .sensors = std::vector<SensorMoments>(layout.sensors.size())};
   tracks.assign(layout.sensors.size(), {});
 }
@@ -246,9 +310,9 @@ bool History::add_sample(const Layout& layout, const Sample& sample) {
     const grid::PlanSensor& sensor = layout.get_sensor(entry);
     const grid::Reading& reading = sample.readings[entry.reading];
     if (!reading.is_usable(0) && !reading.is_usable(1)) continue;
-    if (phasors[is_flow(sensor) ? entry.current : entry.vertex].count == 0) continue;
+    if (phasors[is_flow(sensor) ? entry.current : entry.voltage].count == 0) continue;
     const SensorMoments value =
-        create_moments(reading, is_injection(sensor) ? convert_injection(reading, phasors[entry.vertex].mean)
+        create_moments(reading, is_injection(sensor) ? convert_injection(reading, phasors[entry.voltage].mean)
                                                      : compute_residual(entry, sensor.kind, reading, values));
     // An injection may really jump, so only the estimator can tell an outlier.
     const bool is_trusted =
@@ -292,6 +356,13 @@ History start_history(const Layout& layout, const Sample& sample) {
   history.clear_samples(layout);
   history.add_sample(layout, sample);
   return history;
+}
+
+grid::PlanTerms list_voltage_terms(const grid::ZonePlan& zone, Index sensor) {
+  const grid::PlanSensor& entry = zone.sensors[sensor];
+  if (entry.kind == SensorKind::kNodePower) return {{zone.nodes[entry.object].bus, 1}};
+  return entry.kind == SensorKind::kAppliancePower ? zone.couplings->legs[entry.object].voltage
+                                                   : zone.couplings->channels[sensor].voltage;
 }
 
 Complex compute_flow_value(SensorKind kind, Complex voltage, Complex current) {

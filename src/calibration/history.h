@@ -8,6 +8,7 @@
 
 #include "calibration/feeder_calibrator.h"
 #include "estimation/rows/feeder_tree.h"
+#include "grid/couplings.h"
 
 namespace gridse::calibration {
 
@@ -83,13 +84,16 @@ struct RepeatRate {
   void add_run(float repeat_count);
 };
 
-// The end of a branch whose current is averaged.
+// The end of a branch whose current is averaged, or in a per-phase plan a voltage between conductors.
 struct Terminal {
   Index zone = 0;
   Index branch = 0;
   std::uint8_t end = 0;
   Index vertex = 0;
   Index current = 0;  // index into Averages::phasors
+  // In a per-phase plan, its phasor is the sum of these forms.
+  grid::PlanTerms pins;
+  grid::PlanTerms buses;
 };
 
 struct LayoutSensor {
@@ -97,10 +101,12 @@ struct LayoutSensor {
   Index sensor = 0;   // index into ZonePlan::sensors
   Index reading = 0;  // index into the feeder's readings
   Index vertex = 0;
+  // Indices into Averages::phasors. The first equals `vertex` unless the sensor is between conductors.
+  Index voltage = 0;
   Index current = estimation::kNoIndex;  // of a flow sensor
 };
 
-// Averages::phasors has the voltage of each vertex of `tree`, and then the currents of `terminals`.
+// Averages::phasors has the voltage of each vertex of `tree`, and then the phasors of `terminals`.
 struct Layout {
   explicit Layout(grid::FeederPlan uncalibrated_plan);
   Layout(const Layout&) = delete;
@@ -110,10 +116,14 @@ struct Layout {
   [[nodiscard]] const grid::PlanSensor& get_sensor(const LayoutSensor& entry) const {
     return plan.zones[entry.zone].sensors[entry.sensor];
   }
+  [[nodiscard]] grid::RowKey get_key(const LayoutSensor& entry) const;
+  [[nodiscard]] std::size_t get_phasor_count() const { return tree.vertices.size() + terminals.size(); }
   [[nodiscard]] std::span<const Terminal> get_boundaries() const { return std::span(terminals).first(boundary_count); }
 
   grid::FeederPlan plan;
   estimation::FeederTree tree;
+  // By vertex: one vertex for all that share an angle frame. The trees of all phases of a node do.
+  std::vector<Index> frames;
   // The far ends of the branches that leave the feeder, and then the measured ends.
   std::vector<Terminal> terminals;
   std::size_t boundary_count = 0;
@@ -137,6 +147,9 @@ struct History {
 
 // Returns a history whose window has only `sample`.
 History start_history(const Layout& layout, const Sample& sample);
+
+// Returns the voltage that a sensor of a per-phase zone has, over its buses.
+grid::PlanTerms list_voltage_terms(const grid::ZonePlan& zone, Index sensor);
 
 // Returns what a flow sensor of `kind` measures.
 Complex compute_flow_value(grid::SensorKind kind, Complex voltage, Complex current);

@@ -1,10 +1,11 @@
 #include "calibration/lost_readings.h"
 
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <unordered_set>
 
 #include "calibration/calibration.h"
 #include "estimation/linear/complex_math.h"
+#include "grid/row_keys.h"
 
 namespace gridse::calibration {
 namespace {
@@ -20,24 +21,29 @@ constexpr double kSmallestVarianceShare = 0.25;
 constexpr double kContradictionSigmaCount = 3;
 constexpr double kChangeSigmaCount = 5;
 
-std::unordered_map<Id, Reading> index_readings(const Case& feeders) {
-  std::unordered_map<Id, Reading> readings;
-  visit_readings(feeders, [&](const grid::ZonePlan&, const grid::PlanSensor& sensor, const Reading& reading) {
-    readings[sensor.id] = reading;
+struct KeyHash {
+  std::size_t operator()(grid::RowKey key) const { return boost::hash_value(std::pair(key.id, key.conductor)); }
+};
+using Readings = boost::unordered_flat_map<grid::RowKey, Reading, KeyHash>;
+
+Readings index_readings(const Case& feeders) {
+  Readings readings;
+  visit_readings(feeders, [&](const grid::ZonePlan& zone, const grid::PlanSensor& sensor, const Reading& reading) {
+    readings[get_row_key(zone, sensor)] = reading;
   });
   return readings;
 }
 
-std::unordered_set<Id> list_rejected_sensors(const PublishedFeeders& feeders) {
-  std::unordered_set<Id> sensor_ids;
+std::set<grid::RowKey> list_rejected_sensors(const PublishedFeeders& feeders) {
+  std::set<grid::RowKey> keys;
   for (const auto& [feeder_id, feeder] : feeders) {
     for (auto zone = feeder.inputs.plan->zones.begin(); const estimation::ZoneResult& result : feeder.zones) {
       for (const estimation::RejectedValue& value : result.rejected_values)
-        sensor_ids.insert(zone->sensors[value.sensor].id);
+        keys.insert(get_row_key(*zone, zone->sensors[value.sensor]));
       ++zone;
     }
   }
-  return sensor_ids;
+  return keys;
 }
 
 std::unordered_set<Id> list_stale_nodes(const PublishedFeeders& feeders) {
@@ -55,7 +61,7 @@ std::map<grid::RowKey, const RowWeight*> index_rows(const CaseResults& results) 
   std::map<grid::RowKey, const RowWeight*> rows;
   for (const auto& [feeder_id, result] : results) {
     for (const RowWeight& row : result.row_weights) {
-      if (row.leg < RowWeight::kBusLeg) rows[{row.id, row.leg}] = &row;
+      if (row.leg < RowWeight::kBusLeg) rows[row.get_key()] = &row;
     }
   }
   return rows;
@@ -108,16 +114,17 @@ Case collect_inputs(const PublishedFeeders& feeders) {
 }
 
 Case reduce_case(const PublishedFeeders& earlier, const PublishedFeeders& later, const CaseResults& earlier_results) {
-  std::unordered_map<Id, Reading> later_readings = index_readings(collect_inputs(later));
-  const std::unordered_set<Id> rejected_ids = list_rejected_sensors(earlier);
-  for (const Id sensor_id : list_rejected_sensors(later)) {
-    if (!rejected_ids.contains(sensor_id)) later_readings.erase(sensor_id);
+  Readings later_readings = index_readings(collect_inputs(later));
+  const std::set<grid::RowKey> rejected_keys = list_rejected_sensors(earlier);
+  for (const grid::RowKey key : list_rejected_sensors(later)) {
+    if (!rejected_keys.contains(key)) later_readings.erase(key);
   }
   const auto rows = index_rows(earlier_results);
-  Case reduced = change_readings(collect_inputs(earlier), [&](const grid::PlanSensor& sensor, Reading& reading) {
-    const auto row = rows.find({sensor.id});
-    const Reading previous = std::exchange(
-        reading, reduce_reading(reading, later_readings[sensor.id], row == rows.end() ? nullptr : row->second));
+  Case reduced = change_readings(collect_inputs(earlier), [&](const auto& zone, const auto& sensor, Reading& reading) {
+    const grid::RowKey key = get_row_key(zone, sensor);
+    const auto row = rows.find(key);
+    const Reading previous =
+        std::exchange(reading, reduce_reading(reading, later_readings[key], row == rows.end() ? nullptr : row->second));
     return !has_equal_weight(previous, reading) || (reading.is_usable(0) && reading.value[0] != previous.value[0]);
   });
   const std::unordered_set<Id> stale_node_ids = list_stale_nodes(later);
@@ -133,10 +140,10 @@ Case reduce_case(const PublishedFeeders& earlier, const PublishedFeeders& later,
 }
 
 bool has_reading_changed(const Case& earlier, const Case& later) {
-  std::unordered_map<Id, Reading> readings = index_readings(earlier);
+  Readings readings = index_readings(earlier);
   bool has_changed = false;
-  visit_readings(later, [&](const grid::ZonePlan&, const grid::PlanSensor& sensor, const Reading& reading) {
-    const Reading& other = readings[sensor.id];
+  visit_readings(later, [&](const grid::ZonePlan& zone, const grid::PlanSensor& sensor, const Reading& reading) {
+    const Reading& other = readings[get_row_key(zone, sensor)];
     for (std::size_t component = 0; component < 2; ++component) {
       has_changed |= square(reading.value[component] - other.value[component]) >
                      square(kChangeSigmaCount) * (reading.variance[component] + other.variance[component]);
@@ -148,12 +155,12 @@ bool has_reading_changed(const Case& earlier, const Case& later) {
 std::vector<grid::KeptCause> find_causes(const CaseResults& complete, const Case& reduced_case,
                                          const CaseResults& reduced, double scale) {
   const auto complete_rows = index_rows(complete);
-  const std::unordered_map<Id, Reading> readings = index_readings(reduced_case);
+  const Readings readings = index_readings(reduced_case);
   std::vector<grid::KeptCause> causes;
   for (const auto& [key, row] : index_rows(reduced)) {
     const auto match = complete_rows.find(key);
     if (match == complete_rows.end()) continue;
-    const auto reading = readings.find(key.id);
+    const auto reading = readings.find(key);
     const bool is_sensor_fault = reading != readings.end() && reading->second.is_measured();
     double variance_sum = 0;
     for (std::size_t component = 0; component < 2; ++component) {
@@ -172,25 +179,25 @@ std::vector<grid::KeptCause> find_causes(const CaseResults& complete, const Case
 }
 
 std::vector<grid::KeptCause> list_rejected_states(const Case& feeders, const CaseResults& results) {
-  const std::unordered_map<Id, Reading> readings = index_readings(feeders);
+  const Readings readings = index_readings(feeders);
   std::vector<grid::KeptCause> causes;
   for (const auto& [key, row] : index_rows(results)) {
-    if (row->fault_probability > 0.5 && !readings.contains(key.id))
+    if (row->fault_probability > 0.5 && !readings.contains(key))
       causes.push_back({key, spread_variance((square(row->estimate[0]) + square(row->estimate[1])) / 2)});
   }
   return causes;
 }
 
 std::vector<grid::KeptCause> list_idle_appliances(const Case& feeders, const CaseResults& results) {
-  std::unordered_map<Id, Reading> readings = index_readings(feeders);
+  Readings readings = index_readings(feeders);
   std::vector<grid::KeptCause> causes;
   for (const auto& [feeder_id, result] : results) {
     std::map<grid::RowKey, double> sizes;
     double size_sum = 0;
     for (const RowWeight& row : result.row_weights) {
       if (const double size = std::hypot(row.mean[0], row.mean[1]);
-          size > 0 && row.leg == 0 && row.fault_probability == 0 && !is_delivered(readings[row.id]))
-        size_sum += sizes[{row.id}] = size;
+          size > 0 && row.leg == 0 && row.fault_probability == 0 && !is_delivered(readings[row.get_key()]))
+        size_sum += sizes[row.get_key()] = size;
     }
     for (const auto& [key, size] : sizes) causes.push_back({key, spread_variance(size * size_sum / 2)});
   }

@@ -33,7 +33,7 @@ std::vector<bool> find_frozen_sensors(const Layout& layout, const History& histo
 
 // Returns the sensor's value in the mean state, to which its mean residual adds.
 Complex compute_mean_estimate(const LayoutSensor& entry, SensorKind kind, const Averages& averages, bool is_complete) {
-  const Complex voltage = averages.phasors[entry.vertex].mean;
+  const Complex voltage = averages.phasors[entry.voltage].mean;
   if (kind == SensorKind::kVoltage) return {compute_magnitude(voltage), is_complete ? compute_angle(voltage) : 0};
   const Complex value = compute_flow_value(kind, voltage, averages.phasors[entry.current].mean);
   return is_complete || kind == SensorKind::kBranchPower ? value : compute_magnitude(value);
@@ -53,7 +53,7 @@ std::array<double, kSensorKindCount> estimate_constant_shares(const Layout& layo
     const auto [count, mean, scatter, stated_variance] = get_first_component(averages.sensors[index]);
     if (is_injection(sensor) || count < 2 || track.origin != Origin::kMeasured || track.repeat_count > 0) continue;
     const float noise =
-        (scatter * count / (count - 1)) + averages.phasors[is_flow(sensor) ? entry.current : entry.vertex].variance;
+        (scatter * count / (count - 1)) + averages.phasors[is_flow(sensor) ? entry.current : entry.voltage].variance;
     noise_shares[static_cast<std::size_t>(sensor.kind)].add_moments(
         {count - 1, 0, std::min(noise / stated_variance, kLargestNoiseShare)});
   }
@@ -72,7 +72,7 @@ Reading average_reading(const LayoutSensor& entry, const grid::PlanSensor& senso
   if (!is_injection(sensor)) {
     value += compute_mean_estimate(entry, sensor.kind, averages, track.is_complete);
   } else if (track.is_complete) {
-    value *= averages.phasors[entry.vertex].mean;
+    value *= averages.phasors[entry.voltage].mean;
   }
   Reading reading{.origin = track.origin};
   for (std::size_t component = 0; component < 2; ++component) {
@@ -111,7 +111,25 @@ std::array<Reading, 2> average_boundary(const Layout& layout, const Terminal& bo
            {{power.real(), power.imag()}, {current.variance, current.variance}, Origin::kPseudo}}};
 }
 
-std::pair<Id, std::uint8_t> get_key(const estimation::RowWeight& weight) { return {weight.id, weight.leg}; }
+// Adds the sensors of the boundary's voltage and power.
+void add_boundary_sensors(const Terminal& boundary, grid::ZonePlan& zone) {
+  const Index bus = *zone.branches[boundary.branch].ends[boundary.end].bus;
+  // A node of its own, without a rated voltage, keeps the instrument tolerance off this voltage.
+  zone.nodes.push_back({.bus = bus});
+  zone.sensors.push_back({kAuxiliaryId, SensorKind::kVoltage, static_cast<Index>(zone.nodes.size() - 1)});
+  zone.sensors.push_back({kAuxiliaryId, SensorKind::kBranchPower, boundary.branch, boundary.end});
+}
+
+void add_boundary_channels(const Layout& layout, Index zone_index, grid::ZonePlan& zone) {
+  std::shared_ptr<grid::ZoneCouplings> couplings;
+  for (const Terminal& boundary : layout.get_boundaries()) {
+    if (boundary.zone != zone_index) continue;
+    if (!couplings) zone.couplings = couplings = std::make_shared<grid::ZoneCouplings>(*zone.couplings);
+    const grid::PlanTerms voltage{{*zone.branches[boundary.branch].ends[boundary.end].bus, 1}};
+    couplings->channels.push_back({.number = 1, .voltage = voltage});
+    couplings->channels.push_back({.number = 1, .voltage = voltage, .pins = boundary.pins});
+  }
+}
 
 }  // namespace
 
@@ -139,13 +157,13 @@ MeanSnapshot::MeanSnapshot(const Layout& layout, const History& history, const A
     boundary_readings.push_back(average_boundary(layout, boundary, averages));
 }
 
-const estimation::RowWeight* MeanEstimate::find_weight(Id id, std::uint8_t leg) const {
-  const auto matches = std::ranges::equal_range(weights, std::pair(id, leg), {}, get_key);
+const estimation::RowWeight* MeanEstimate::find_weight(grid::RowKey key) const {
+  const auto matches = std::ranges::equal_range(weights, key, {}, &estimation::RowWeight::get_key);
   return matches.empty() ? nullptr : matches.data();
 }
 
-double MeanEstimate::get_fault_probability(Id sensor_id) const {
-  const estimation::RowWeight* const weight = find_weight(sensor_id);
+double MeanEstimate::get_fault_probability(grid::RowKey sensor) const {
+  const estimation::RowWeight* const weight = find_weight(sensor);
   return weight != nullptr ? weight->fault_probability : 0;
 }
 
@@ -161,13 +179,11 @@ MeanEstimate estimate_mean(const Layout& layout, grid::FeederPlan plan, const Me
   for (std::size_t index = 0; const LayoutSensor& entry : layout.sensors)
     zone_readings[entry.zone][entry.sensor] = snapshot.readings[index++];
   for (std::size_t index = 0; const Terminal& boundary : layout.get_boundaries()) {
-    grid::ZonePlan& zone = plan.zones[boundary.zone];
-    // A node of its own, without a rated voltage, keeps the instrument tolerance off this voltage.
-    zone.nodes.push_back({.bus = *zone.branches[boundary.branch].ends[boundary.end].bus});
-    zone.sensors.push_back({kAuxiliaryId, SensorKind::kVoltage, static_cast<Index>(zone.nodes.size() - 1)});
-    zone.sensors.push_back({kAuxiliaryId, SensorKind::kBranchPower, boundary.branch, boundary.end});
+    add_boundary_sensors(boundary, plan.zones[boundary.zone]);
     std::ranges::copy(snapshot.boundary_readings[index++], std::back_inserter(zone_readings[boundary.zone]));
   }
+  for (Index zone = 0; zone < plan.zones.size() && plan.zones[zone].couplings; ++zone)
+    add_boundary_channels(layout, zone, plan.zones[zone]);
   std::vector<Reading> readings;
   for (const std::vector<Reading>& part : zone_readings) readings.insert(readings.end(), part.begin(), part.end());
 
@@ -176,7 +192,7 @@ MeanEstimate estimate_mean(const Layout& layout, grid::FeederPlan plan, const Me
   const auto pass = estimator.estimate_zones(readings, tolerances);
   const auto corrections = estimation::solve_substation(std::array{&estimation::get_border_factor(*pass)});
   estimation::FeederResult result = estimator.apply_correction(*pass, corrections[0]);
-  std::ranges::stable_sort(result.row_weights, {}, get_key);
+  std::ranges::stable_sort(result.row_weights, {}, &estimation::RowWeight::get_key);
   return {std::move(result.zones), std::move(result.row_weights), std::move(result.unproven_sensor_ids)};
 }
 

@@ -28,12 +28,12 @@ struct MeanSnapshot {
 
 struct MeanEstimate {
   // Returns nullptr if the element has no row.
-  [[nodiscard]] const estimation::RowWeight* find_weight(Id id, std::uint8_t leg = 0) const;
-  [[nodiscard]] double get_fault_probability(Id sensor_id) const;
+  [[nodiscard]] const estimation::RowWeight* find_weight(grid::RowKey key) const;
+  [[nodiscard]] double get_fault_probability(grid::RowKey sensor) const;
   [[nodiscard]] bool is_unproven(Id sensor_id) const { return std::ranges::count(unproven_sensor_ids, sensor_id) > 0; }
 
   std::vector<estimation::ZoneResult> zones;
-  std::vector<estimation::RowWeight> weights;  // ascending by ID and leg
+  std::vector<estimation::RowWeight> weights;  // ascending by key
   std::vector<Id> unproven_sensor_ids;         // see estimation/report/alternatives.h
 };
 

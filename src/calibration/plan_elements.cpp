@@ -24,27 +24,31 @@ void extract_zone(const grid::ZonePlan& zone, std::vector<Id>& ids, Calibration&
   for (const grid::PlanBus& bus : std::span(zone.buses).first(zone.owned_bus_count)) {
     if (!bus.is_energized) continue;
     ids.push_back(bus.id);
-    if (bus.systematic_sigma > 0) calibration.buses.push_back({bus.id, bus.systematic_sigma});
+    if (bus.systematic_sigma > 0)
+      calibration.buses.push_back({bus.id, bus.systematic_sigma, get_row_key(zone, bus).conductor});
   }
   for (const grid::PlanBranch& branch : zone.branches) {
     if (!is_fitted(zone, branch)) continue;
     ids.push_back(branch.id);
     if (!branch.correction) continue;
-    calibration.branches.push_back({branch.id, get_leg(branch), *branch.correction,
+    const grid::RowKey key = get_row_key(zone, branch);
+    calibration.branches.push_back({branch.id, key.leg, *branch.correction,
                                     std::complex<float>(estimation::compute_series_impedance(branch)),
-                                    static_cast<float>(estimation::compute_magnitude(branch.ratio))});
+                                    static_cast<float>(estimation::compute_magnitude(branch.ratio)), key.conductor});
   }
   for (const grid::PlanAppliance& appliance : zone.appliances) {
     if (appliance.kind != grid::ApplianceKind::kShunt || !zone.buses[zone.nodes[appliance.node].bus].is_energized)
       continue;
     ids.push_back(appliance.id);
-    if (appliance.has_wrong_status) calibration.shunts.push_back({appliance.id, !appliance.is_connected});
+    if (appliance.has_wrong_status && (calibration.shunts.empty() || calibration.shunts.back().id != appliance.id))
+      calibration.shunts.push_back({appliance.id, !appliance.is_connected});
   }
   for (const grid::PlanSensor& sensor : zone.sensors) {
     if (!find_sensor_bus(zone, sensor)) continue;
     ids.push_back(sensor.id);
     if (sensor.correction != grid::SensorCorrection())
-      calibration.sensors.push_back({sensor.id, sensor.correction, get_object_id(zone, sensor)});
+      calibration.sensors.push_back(
+          {sensor.id, sensor.correction, get_object_id(zone, sensor), get_row_key(zone, sensor).conductor});
   }
 }
 

@@ -3,13 +3,10 @@
 // Which elements one feeder calibrates, and the way from its plan back to a calibration.
 
 #include "calibration/calibration.h"
+#include "grid/row_keys.h"
 #include "grid/sensor_location.h"
 
 namespace gridse::calibration {
-
-inline std::uint8_t get_leg(const grid::PlanBranch& branch) {
-  return std::max(static_cast<int>(branch.kind) - static_cast<int>(grid::BranchKind::kLeg1), 0);
-}
 
 // Whether `branch` carries a current, and `zone` is the one of the zones that hold it that calibrates it.
 inline bool is_fitted(const grid::ZonePlan& zone, const grid::PlanBranch& branch) {

@@ -4,7 +4,8 @@
 #include "calibration/plan_elements.h"
 #include "estimation/error_model/constants.h"
 #include "estimation/median.h"
-#include "grid/planning/branch_model.h"
+#include "results/residuals.h"
+#include "results/zone_phasors.h"
 #include "results/zone_state.h"
 
 namespace gridse::calibration {
@@ -81,15 +82,12 @@ class SensorFitter {
   // Returns the size of 1 pu in the sensor's SI unit.
   [[nodiscard]] double get_unit(const LayoutSensor& entry) const {
     const grid::ZonePlan& zone = fit_.plan.zones[entry.zone];
-    const grid::PlanSensor& sensor = zone.sensors[entry.sensor];
-    if (sensor.kind == SensorKind::kVoltage) return zone.nodes[sensor.object].u_rated;
-    if (sensor.kind < SensorKind::kLocalCurrent) return kBasePower;
-    return grid::compute_base_current(zone.branches[sensor.object].ends[sensor.end].u_rated);
+    return results::get_si_per_unit(zone, zone.sensors[entry.sensor]);
   }
 
   // Returns the variance of the estimate of what the sensor measures, in one snapshot.
   [[nodiscard]] double get_estimate_variance(const LayoutSensor& entry) const {
-    return fit_.history.past.phasors[is_flow(fit_.layout.get_sensor(entry)) ? entry.current : entry.vertex].variance;
+    return fit_.history.past.phasors[is_flow(fit_.layout.get_sensor(entry)) ? entry.current : entry.voltage].variance;
   }
 
   [[nodiscard]] double get_bias_variance(std::size_t index, Complex value) const {
@@ -117,6 +115,7 @@ class SensorFitter {
         leverage * error * (sensor.kind == SensorKind::kVoltage ? 1 : fit_.path_impedances[entry.vertex]);
     Finding& finding = fit_.add_finding(sensor.id, kind, reported * get_unit(entry), estimated * get_unit(entry),
                                         sigma_count, std::fmin(effect, 1));
+    finding.conductor = fit_.layout.get_key(entry).conductor;
     finding.since = fit_.history.tracks[index].first_snapshot_id;
     finding.snapshot_count = std::lround(get_moments(index).count);
   }
@@ -156,18 +155,23 @@ class SensorFitter {
     const grid::ZonePlan& zone = fit_.plan.zones[entry.zone];
     const estimation::ZoneResult& result = fit_.estimate.zones[entry.zone];
     const grid::PlanSensor& sensor = zone.sensors[entry.sensor];
-    if (sensor.kind == SensorKind::kVoltage) {
+    Complex value;
+    if (zone.couplings) {
+      value = result.channel_estimates[entry.sensor].value_or(results::kUnknownPhasor);
+      if (sensor.kind == SensorKind::kVoltage) return {compute_magnitude(value), estimation::compute_angle(value)};
+    } else if (sensor.kind == SensorKind::kVoltage) {
       const estimation::BusEstimate& bus = result.buses[zone.nodes[sensor.object].bus];
       return {bus.u_pu, bus.u_angle};
+    } else {
+      const grid::PlanBranch& branch = zone.branches[sensor.object];
+      std::array<Complex, 2> voltages;
+      std::ranges::transform(branch.ends, voltages.begin(), [&](const grid::BranchEnd& end) {
+        return result.buses[*end.bus].u_pu * estimation::create_rotor(result.buses[*end.bus].u_angle);
+      });
+      const Complex current = results::compute_end_current(branch, sensor.end, voltages,
+                                                           result.branch_errors[sensor.object].current_correction);
+      value = compute_flow_value(sensor.kind, voltages[sensor.end], current);
     }
-    const grid::PlanBranch& branch = zone.branches[sensor.object];
-    std::array<Complex, 2> voltages;
-    std::ranges::transform(branch.ends, voltages.begin(), [&](const grid::BranchEnd& end) {
-      return result.buses[*end.bus].u_pu * estimation::create_rotor(result.buses[*end.bus].u_angle);
-    });
-    const Complex current = results::compute_end_current(branch, sensor.end, voltages,
-                                                         result.branch_errors[sensor.object].current_correction);
-    const Complex value = compute_flow_value(sensor.kind, voltages[sensor.end], current);
     return sensor.kind == SensorKind::kBranchPower || reading.is_usable(1) ? value : compute_magnitude(value);
   }
 
@@ -201,7 +205,7 @@ class SensorFitter {
       sensor.correction.variance_factor = kFrozenVarianceFactor;
       report_frozen_sensor(index);
     }
-    const estimation::RowWeight* const weight = fit_.estimate.find_weight(sensor.id);
+    const estimation::RowWeight* const weight = fit_.estimate.find_weight(fit_.layout.get_key(entry));
     if (get_moments(index).count == 0 || weight == nullptr || reading.origin == grid::Origin::kPseudo ||
         fit_.estimate.zones[entry.zone].buses[*find_sensor_bus(zone, sensor)].u_pu == 0)
       return;

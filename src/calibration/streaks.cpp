@@ -30,11 +30,11 @@ std::optional<Proposal> extend_streaks(const grid::FeederPlan& plan, const Sampl
   const bool is_contradicted = std::ranges::any_of(sample.results, &estimation::ZoneResult::is_contradicted);
   for (const LayoutSensor& entry : layout.sensors) {
     const grid::PlanSensor& sensor = plan.zones[entry.zone].sensors[entry.sensor];
-    const auto verdicts = find_entries(fitted.calibration.sensors, sensor.id);
+    const SensorEntry* const verdict = find_entry(fitted.calibration.sensors, layout.get_key(entry));
     if (!sample.readings[entry.reading].is_usable(0)) {
       if (previous.contains(sensor.id)) streaks.insert(*previous.find(sensor.id));
     } else if (sensor.correction.is_faulty && sensor.correction.variance_factor == 1 && !is_contradicted &&
-               (verdicts.empty() || !verdicts[0].correction.is_faulty)) {
+               (verdict == nullptr || !verdict->correction.is_faulty)) {
       // One sample cannot show that a frozen sensor is repaired, nor a suspect one that any is.
       extend_streak(sensor.id);
     }

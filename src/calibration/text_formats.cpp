@@ -105,10 +105,20 @@ template <typename Entry>
 grid::RowKey get_key(const Entry& entry) {
   if constexpr (std::is_same_v<Entry, grid::KeptCause>) {
     return entry.key;
-  } else if constexpr (std::is_same_v<Entry, BranchEntry>) {
-    return {entry.id, entry.leg};
   } else {
-    return {entry.id};
+    return get_entry_key(entry);
+  }
+}
+
+// Only the entries of a per-phase network have this attribute. Returns nullptr for an Entry without it.
+template <typename Entry>
+std::uint8_t* find_conductor(Entry& entry) {
+  if constexpr (std::is_same_v<Entry, grid::KeptCause>) {
+    return &entry.key.conductor;
+  } else if constexpr (std::is_same_v<Entry, ShuntEntry>) {
+    return nullptr;
+  } else {
+    return &entry.conductor;
   }
 }
 
@@ -121,6 +131,9 @@ void read_entries(grid::JsonValue root, std::string_view list_name, std::vector<
                      [&]<typename Value>(std::string_view name, Value& value, double minimum, double maximum) {
                        value = read_value<Value>(require_member(object, name), name, minimum, maximum);
                      });
+      std::uint8_t* const conductor = find_conductor(entries.back());
+      if (const auto member = grid::find_member(object, "conductor"); member && conductor != nullptr)
+        *conductor = read_value<std::uint8_t>(*member, "conductor", 0, UINT8_MAX);
     });
   }
   std::ranges::sort(entries, {}, get_key<Entry>);
@@ -147,7 +160,12 @@ CalibrationFile parse_calibration(std::string&& text) {
 
 constexpr auto kFindingColumns =
     std::to_array<std::string_view>({"id", "kind", "feeder_id", "effect_pu", "since", "snapshot_count", "reported",
-                                     "estimated", "normalized_residual"});
+                                     "estimated", "normalized_residual", "phase"});
+
+// Only findings of sensors of a per-phase network have the last column.
+std::size_t count_columns(std::span<const Finding> findings) {
+  return kFindingColumns.size() - (std::ranges::any_of(findings, &Finding::conductor) ? 0 : 1);
+}
 
 // Returns the ranked rows, by kFindingColumns.
 std::vector<std::array<std::string, kFindingColumns.size()>> format_cells(std::span<const Finding> findings,
@@ -165,7 +183,8 @@ std::vector<std::array<std::string, kFindingColumns.size()>> format_cells(std::s
                     fmt::format("{0}{1}{0}", quote, kFindingKindNames.at(static_cast<std::size_t>(finding.kind))),
                     fmt::to_string(finding.feeder_id), format_number(finding.effect_pu), fmt::to_string(finding.since),
                     fmt::to_string(finding.snapshot_count), format_number(finding.reported),
-                    format_number(finding.estimated), format_number(finding.normalized_residual)});
+                    format_number(finding.estimated), format_number(finding.normalized_residual),
+                    finding.conductor > 0 ? fmt::to_string(finding.conductor) : std::string(null)});
   }
   return rows;
 }
@@ -192,6 +211,8 @@ std::string format_calibration_json(const CalibrationFile& file) {
         writer.write_key(name);
         writer.write_raw(fmt::format("{}", value));
       });
+      if (const std::uint8_t* conductor = find_conductor(entry); conductor != nullptr && *conductor > 0)
+        writer.write_member("conductor", int{*conductor});
       writer.end_object();
     }
     writer.end_array();
@@ -206,12 +227,13 @@ CalibrationFile load_calibration(const std::filesystem::path& path) {
 }
 
 std::string format_findings_json(std::span<const Finding> findings) {
+  const std::size_t column_count = count_columns(findings);
   JsonWriter writer;
   writer.begin_array();
   for (const auto& row : format_cells(findings, "\"", "null")) {
     writer.begin_line();
     writer.begin_object();
-    for (std::size_t column = 0; column < row.size(); ++column) {
+    for (std::size_t column = 0; column < column_count; ++column) {
       writer.write_key(kFindingColumns[column]);
       writer.write_raw(row[column]);
     }
@@ -222,8 +244,11 @@ std::string format_findings_json(std::span<const Finding> findings) {
 }
 
 std::string format_findings_csv(std::span<const Finding> findings) {
-  std::string text = fmt::format("{}\n", fmt::join(kFindingColumns, ","));
-  for (const auto& row : format_cells(findings, "", "")) text += fmt::format("{}\n", fmt::join(row, ","));
+  const auto format_row = [column_count = count_columns(findings)](const auto& row) {
+    return fmt::format("{}\n", fmt::join(std::span(row).first(column_count), ","));
+  };
+  std::string text = format_row(kFindingColumns);
+  for (const auto& row : format_cells(findings, "", "")) text += format_row(row);
   return text;
 }
 

@@ -59,13 +59,14 @@ std::vector<Id> list_contradicted_states(const Layout& layout, const grid::Feede
   }
   for (const ShuntEntry& shunt : calibration.shunts) {
     ids.erase(shunt.id);
-    const estimation::RowWeight* const weight = estimate.find_weight(shunt.id);
+    const estimation::RowWeight* const weight =
+        estimate.find_weight({shunt.id, 0, static_cast<std::uint8_t>(plan.zones[0].couplings ? 1 : 0)});
     if (weight != nullptr && weight->fault_probability < tolerances[kShuntFault] * std::exp(-kWinningChiSquare / 2))
       ids.insert(shunt.id);
   }
   // rejected_states omits the return of a tap to its reported position.
   for (const BranchEntry& branch : calibration.branches) {
-    const estimation::RowWeight* const weight = estimate.find_weight(branch.id, branch.leg);
+    const estimation::RowWeight* const weight = estimate.find_weight(get_entry_key(branch));
     if (branch.correction.tap_offset != 0 && weight != nullptr && weight->fault_probability > kListedFaultProbability)
       ids.insert(branch.id);
   }
@@ -133,11 +134,10 @@ Validation validate_candidate(const Layout& layout, const History& history, cons
     };
     // The window is short. So it confirms a fault if it makes it more probable, and a repair unless it proves the
     // fault.
-    const grid::PlanSensor& sensor = layout.get_sensor(entry);
-    const bool seems_faulty =
-        snapshot.is_frozen[index] || (get_correction(candidate_plan).is_faulty
-                                          ? winner.estimate.get_fault_probability(sensor.id) > prior[kSensorFault]
-                                          : get_correction(plan).is_faulty && proof.is_fault_proven(index));
+    const bool seems_faulty = snapshot.is_frozen[index] ||
+                              (get_correction(candidate_plan).is_faulty
+                                   ? winner.estimate.get_fault_probability(layout.get_key(entry)) > prior[kSensorFault]
+                                   : get_correction(plan).is_faulty && proof.is_fault_proven(index));
     choose_verdicts(get_correction(plan), get_correction(candidate_plan), seems_faulty,
                     get_first_component(history.window.sensors[index]), get_correction(result));
     // The moments of an injection say nothing about its noise, so only freezing changes its variance.

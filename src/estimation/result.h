@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "estimation/error_model/learning.h"
-#include "grid/types.h"
+#include "grid/corrections.h"
 
 namespace gridse::estimation {
 
@@ -183,6 +183,9 @@ struct RowWeight {
   std::array<float, 3> covariance{};  // the entries 00, 01 and 11
   float fault_probability = 0;
   std::array<double, 2> estimate{};  // of the quantity of `mean`
+  std::uint8_t conductor = 0;        // as in grid::RowKey
+
+  [[nodiscard]] grid::RowKey get_key() const { return {id, leg, conductor}; }
 };
 
 struct FeederResult {

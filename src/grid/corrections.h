@@ -35,6 +35,8 @@ struct SensorCorrection {
 struct RowKey {
   Id id = 0;
   std::uint8_t leg = 0;  // 0 to 2 in a three-winding transformer
+  // In a per-phase plan, from 1: the phase of a sensor, the leg of an appliance, or the wire of a branch.
+  std::uint8_t conductor = 0;
 
   auto operator<=>(const RowKey&) const = default;
 };

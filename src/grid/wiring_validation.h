@@ -9,6 +9,6 @@ namespace gridse::grid {
 void validate_wirings(const Network& network, const ElementIndex& index, ViolationList& violations);
 
 // Throws InputError if `network` needs per-phase calculations.
-void require_balanced_network(const Network& network, std::string_view user = "a cluster");
+void require_balanced_network(const Network& network, std::string_view user);
 
 }  // namespace gridse::grid

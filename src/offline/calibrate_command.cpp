@@ -28,7 +28,7 @@ void check_output_paths(const CalibrateOptions& options) {
   }
 }
 
-// `readings` is by sensor index, and includes the frozen values.
+// `readings` is by reading index, and includes the frozen values.
 std::vector<calibration::Proposal> sample_feeders(const SnapshotEstimate& estimate,
                                                   std::span<const grid::Reading> readings, std::int64_t snapshot_id,
                                                   const calibration::Calibration& stored, unsigned thread_count,
@@ -57,7 +57,7 @@ std::string run_calibrate(const CalibrateOptions& options) {
   const unsigned thread_count = options.solver.thread_count;
   const grid::Network network =
       grid::load_network(options.network_path, grid::ViolationList::kDefaultLimit, thread_count);
-  grid::require_balanced_network(network, "a calibration");
+  if (options.corrected_network_path) grid::require_balanced_network(network, "--corrected-network");
   const std::vector<grid::Scenario> scenarios = grid::load_scenarios(options.updates_path, network, thread_count);
   if (const std::size_t minimum = 2UL * kCalibratorOptions.window_size; scenarios.size() < minimum) {
     throw InputError("{}: a calibration needs at least {} snapshots, got {}", options.updates_path.string(), minimum,

@@ -9,7 +9,6 @@
 #include "grid/json/dataset_writer.h"
 #include "grid/network_json.h"
 #include "grid/scenario.h"
-#include "grid/wiring_validation.h"
 #include "offline/phase_writer.h"
 #include "offline/scenario_writer.h"
 #include "offline/snapshot_report.h"
@@ -116,8 +115,6 @@ void run_estimate(const EstimateOptions& options) {
   grid::Network network =
       grid::load_network(options.network_path, grid::ViolationList::kDefaultLimit, options.solver.thread_count);
   network.is_three_phase = network.is_three_phase || options.is_three_phase;
-  if (options.calibration_path) grid::require_balanced_network(network, "--calibration");
-  if (options.solver.estimator.report_weights) grid::require_balanced_network(network, "--weights");
   const std::vector<grid::Scenario> scenarios =
       options.updates_path ? grid::load_scenarios(*options.updates_path, network, options.solver.thread_count)
                            : std::vector<grid::Scenario>(1);

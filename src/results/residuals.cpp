@@ -120,6 +120,10 @@ double convert_reading_to_si(double value, double si_per_unit) {
   return std::clamp(value * si_per_unit, std::numeric_limits<double>::lowest(), std::numeric_limits<double>::max());
 }
 
+double get_si_per_unit(const grid::ZonePlan& plan, const grid::PlanSensor& sensor) {
+  return get_quantities(plan, sensor)[0].si_per_unit;
+}
+
 std::vector<SensorResidual> compute_residuals(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
                                               std::span<const grid::Reading> readings) {
   const ZoneState state = plan.couplings ? ZoneState() : compute_zone_state(plan, result, readings);

@@ -15,6 +15,9 @@ namespace gridse::results {
 // which sources send for a missing value.
 double convert_reading_to_si(double value, double si_per_unit);
 
+// Returns the size of 1 pu of the first value of a reading, in its SI unit. `sensor` is an element of plan.sensors.
+double get_si_per_unit(const grid::ZonePlan& plan, const grid::PlanSensor& sensor);
+
 // Measured minus estimated, in the sensor's own sign, with angles wrapped to (-pi, pi].
 //
 //   sensor    residual[0]   residual[1]

@@ -13,6 +13,10 @@ void write_weight_table(std::span<const estimation::FeederResult> feeders, JsonW
   writer.begin_object();
   write_column("id", &RowWeight::id);
   write_column("leg", &RowWeight::leg);
+  const auto has_conductors = [](const estimation::FeederResult& feeder) {
+    return !feeder.row_weights.empty() && feeder.row_weights[0].conductor > 0;
+  };
+  if (std::ranges::any_of(feeders, has_conductors)) write_column("conductor", &RowWeight::conductor);
   write_column("mean_0", [](const RowWeight& row) { return row.mean[0]; });
   write_column("mean_1", [](const RowWeight& row) { return row.mean[1]; });
   write_column("variance_0", [](const RowWeight& row) { return double{row.covariance[0]}; });

@@ -20,7 +20,10 @@ Complex ZonePhasors::sum_voltages(const grid::PlanTerms& terms) const {
 
 Complex ZonePhasors::compute_pin_current(const grid::PlanPin& pin) const {
   Complex current = sum_voltages(pin.admittances);
-  for (const auto& [branch, coefficient] : pin.currents) current += coefficient * get_wire_current(branch);
+  for (const auto& [branch, coefficient] : pin.currents) {
+    const auto errors = std::ranges::equal_range(result_.ratio_errors, branch, {}, &estimation::RatioError::branch);
+    current += coefficient * get_wire_current(branch) / (pin.end == 0 && !errors.empty() ? 1.0 + errors[0].error : 1);
+  }
   return current;
 }
 
@@ -28,6 +31,12 @@ Complex ZonePhasors::compute_pin_current(const grid::PlanPin& pin) const {
 Complex ZonePhasors::compute_terminal_voltage(Index appliance) const {
   const grid::PlanTerms& terms = plan_.couplings->legs[appliance].voltage;
   return terms.size() == 2 ? sum_voltages(terms) / std::abs(terms[0].coefficient) : voltages_[terms[0].index];
+}
+
+Complex ZonePhasors::sum_pin_currents(const grid::PlanTerms& terms) const {
+  Complex sum;
+  for (const auto& [pin, factor] : terms) sum += factor * compute_pin_current(plan_.couplings->pins[pin]);
+  return sum;
 }
 
 Complex ZonePhasors::compute_consumed_power(Index appliance) const {

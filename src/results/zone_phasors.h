@@ -19,15 +19,15 @@ class ZonePhasors {
 
   [[nodiscard]] Complex get_voltage(Index bus) const { return voltages_[bus]; }
   [[nodiscard]] Complex sum_voltages(const grid::PlanTerms& terms) const;
+  [[nodiscard]] Complex get_wire_current(Index branch) const;
   // Into the pin's element.
   [[nodiscard]] Complex compute_pin_current(const grid::PlanPin& pin) const;
+  [[nodiscard]] Complex sum_pin_currents(const grid::PlanTerms& terms) const;
   // Both are of a leg. That of an ungrounded star ends at ground, as in power-grid-model.
   [[nodiscard]] Complex compute_terminal_voltage(Index appliance) const;
   [[nodiscard]] Complex compute_consumed_power(Index appliance) const;
 
  private:
-  [[nodiscard]] Complex get_wire_current(Index branch) const;
-
   const grid::ZonePlan& plan_;
   const estimation::ZoneResult& result_;
   std::vector<Complex> voltages_;

@@ -51,7 +51,7 @@ class FeederRoutes {
 std::vector<grid::Reading> decode_slices(const FeederInputs& inputs, std::span<const ReadingModel> models);
 
 // Returns the reading vector of a range of grid::ZonePlan, with the frozen values.
-std::vector<grid::Reading> assemble_received_readings(const FeederInputs& inputs, const auto& zones) {
+std::vector<grid::Reading> assemble_sensor_readings(const FeederInputs& inputs, const auto& zones) {
   std::size_t sensor_count = 0;
   for (const grid::ZonePlan& zone : zones) {
     sensor_count += zone.sensors.size();
@@ -65,14 +65,20 @@ std::vector<grid::Reading> assemble_received_readings(const FeederInputs& inputs
   return decode_slices(inputs, models);
 }
 
-// The same as the estimator uses it.
-std::vector<grid::Reading> assemble_readings(const FeederInputs& inputs, const auto& zones) {
-  std::vector<grid::Reading> readings = assemble_received_readings(inputs, zones);
-  std::ranges::for_each(readings, &grid::Reading::drop_if_frozen);
+// The same, converted to the channels of a per-phase plan.
+std::vector<grid::Reading> assemble_received_readings(const FeederInputs& inputs, const auto& zones) {
+  std::vector<grid::Reading> readings = assemble_sensor_readings(inputs, zones);
   for (std::span remaining(readings); const grid::ZonePlan& zone : zones) {
     grid::convert_channel_readings(zone, remaining);
     remaining = remaining.subspan(zone.sensors.size());
   }
+  return readings;
+}
+
+// The same as the estimator uses it.
+std::vector<grid::Reading> assemble_readings(const FeederInputs& inputs, const auto& zones) {
+  std::vector<grid::Reading> readings = assemble_received_readings(inputs, zones);
+  std::ranges::for_each(readings, &grid::Reading::drop_if_frozen);
   return readings;
 }
 

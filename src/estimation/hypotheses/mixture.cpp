@@ -6,6 +6,7 @@
 
 #include "estimation/error_model/constants.h"
 #include "estimation/hypotheses/priors.h"
+#include "estimation/report/row_weights.h"
 
 namespace gridse::estimation {
 namespace {
@@ -296,7 +297,7 @@ void widen_sigmas(const FeederTree& tree, const Mixture& mixture, ZoneSolution& 
     }
     // A coordinator may have given a shared bus the same limit.
     if (weights != nullptr && bus < zone.plan->owned_bus_count && sigma == floor)
-      weights->push_back({zone.plan->buses[bus].id, RowWeight::kBusLeg, {}, {static_cast<float>(square(floor))}});
+      weights->push_back(make_bus_weight(*zone.plan, bus, floor));
   }
 }
 

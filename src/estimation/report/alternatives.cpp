@@ -3,6 +3,7 @@
 #include <map>
 
 #include "estimation/error_model/significance.h"
+#include "estimation/report/row_weights.h"
 
 namespace gridse::estimation {
 namespace {
@@ -275,8 +276,7 @@ bool cover_alternatives(const FeederTree& tree, const Alternatives& alternatives
         std::min(shift / kAlternativeSigmaCount, voltage.null_entries[0].is_zero() ? kInfinity : kSigmaLimit);
     if (zone.plan->buses[bus].scope != grid::BusScope::kSubstation && floor > sigma) {
       sigma = floor;
-      if (weights != nullptr && is_owned)
-        weights->push_back({zone.plan->buses[bus].id, RowWeight::kBusLeg, {}, {static_cast<float>(square(floor))}});
+      if (weights != nullptr && is_owned) weights->push_back(make_bus_weight(*zone.plan, bus, floor));
     }
     is_covered &= !is_owned || shift < std::max((kAlternativeSigmaCount + 1) * sigma, kNegligibleShift);
   }

@@ -1,6 +1,7 @@
 #include "estimation/report/row_weights.h"
 
 #include "estimation/rows/kept_causes.h"
+#include "grid/row_keys.h"
 
 namespace gridse::estimation {
 namespace {
@@ -12,6 +13,13 @@ constexpr std::uint8_t kGenerationFactorLeg = 5;
 constexpr std::uint8_t kTieLeg = 6;
 
 }  // namespace
+
+RowWeight make_bus_weight(const grid::ZonePlan& plan, Index bus, double lowest_sigma) {
+  return {.id = plan.buses[bus].id,
+          .leg = RowWeight::kBusLeg,
+          .covariance = {static_cast<float>(lowest_sigma * lowest_sigma)},
+          .conductor = grid::get_row_key(plan, plan.buses[bus]).conductor};
+}
 
 void append_row_weights(const ZoneSolution& solution, std::vector<RowWeight>& weights) {
   for (std::size_t index = 0; index < solution.verdicts.size(); ++index) {
@@ -28,9 +36,11 @@ void append_row_weights(const ZoneSolution& solution, std::vector<RowWeight>& we
                                 source.sign * (verdict.estimate[1] + verdict.residual[1] - shift.imag())},
                        .covariance = verdict.covariance,
                        .fault_probability = verdict.fault_probability,
-                       .estimate = {source.sign * verdict.estimate[0], source.sign * verdict.estimate[1]}});
+                       .estimate = {source.sign * verdict.estimate[0], source.sign * verdict.estimate[1]},
+                       .conductor = key->conductor});
     if (const float variance = verdict.tie_sigma * verdict.tie_sigma; variance > 0)
-      weights.push_back({.id = key->id, .leg = kTieLeg, .covariance = {variance, 0, variance}});
+      weights.push_back(
+          {.id = key->id, .leg = kTieLeg, .covariance = {variance, 0, variance}, .conductor = key->conductor});
     if (base_power == Complex()) continue;
     const std::array base{source.sign * base_power.real(), source.sign * base_power.imag()};
     weights.push_back(
@@ -38,7 +48,8 @@ void append_row_weights(const ZoneSolution& solution, std::vector<RowWeight>& we
          .leg = source.appliance_kind == grid::ApplianceKind::kLoad ? kLoadFactorLeg : kGenerationFactorLeg,
          .mean = base,
          .covariance = solution.factor_verdicts[row.load_factor - solution.circuit->variables.size()].covariance,
-         .estimate = base});
+         .estimate = base,
+         .conductor = key->conductor});
   }
 }
 

@@ -86,7 +86,7 @@ class CircuitBuilder {
   }
 
  private:
-  [[nodiscard]] ConductorTerms get_converter() const { return {*couplings_, circuit_}; }
+  [[nodiscard]] ConductorTerms get_converter() const { return {plan_, circuit_}; }
   [[nodiscard]] bool is_neutral(Index bus) const {
     return couplings_ != nullptr && couplings_->conductors[bus].is_neutral;
   }

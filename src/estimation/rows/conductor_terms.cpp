@@ -60,13 +60,22 @@ Terms ConductorTerms::convert_voltage(const grid::PlanTerms& voltage) const {
   return terms;
 }
 
+double ConductorTerms::get_ratio_factor(Index branch) const {
+  const grid::PlanBranch& wire = branches_[branch];
+  return wire.correction ? (wire.ratio / wire.get_actual_ratio()).real() : 1;
+}
+
 Terms ConductorTerms::convert_wire(Index branch) const {
   const grid::PlanWire& wire = couplings_.wires[branch];
-  const Terms from = convert_voltage(wire.coils[0]);
+  Terms from = convert_voltage(wire.coils[0]);
+  for (Term& term : from) term.coefficient *= get_ratio_factor(branch);
+  const std::optional<grid::BranchCorrection>& correction = branches_[branch].correction;
   const Terms to = convert_voltage(wire.coils[1]);
   Terms terms{to[0], negate_term(from[0])};
   for (const auto& [index, impedance] : wire.impedances)
-    terms.push_back({circuit_.branch_variables[index], {}, impedance});
+    terms.push_back({circuit_.branch_variables[index],
+                     {},
+                     correction ? impedance * (1.0 + Complex(correction->impedance_error)) : impedance});
   terms.insert(terms.end(), to.begin() + 1, to.end());
   std::transform(from.begin() + 1, from.end(), std::back_inserter(terms), negate_term);
   return terms;
@@ -77,7 +86,9 @@ void ConductorTerms::add_pin(const grid::PlanPin& pin, Complex factor, Terms& te
     const Terms coil = convert_voltage(couplings_.wires[branch].coils[pin.end]);
     const Term& own = *std::ranges::find(coil, circuit_.bus_variables[pin.bus], &Term::variable);
     const Share share = create_current_term(pin.end == 0 ? own : negate_term(own), 0).share;
-    add_term({circuit_.branch_variables[branch], share, factor * coefficient}, terms);
+    add_term({circuit_.branch_variables[branch], share,
+              factor * coefficient * (pin.end == 0 ? get_ratio_factor(branch) : 1)},
+             terms);
   }
   add_admittances(pin.admittances, factor, terms);
 }

@@ -23,8 +23,8 @@ void add_term(const Term& term, Terms& terms);
 // `circuit` must have the variables of its buses and branches.
 class ConductorTerms {
  public:
-  ConductorTerms(const grid::ZoneCouplings& couplings, const Circuit& circuit)
-      : couplings_(couplings), circuit_(circuit) {}
+  ConductorTerms(const grid::ZonePlan& plan, const Circuit& circuit)
+      : branches_(plan.branches), couplings_(*plan.couplings), circuit_(circuit) {}
 
   // Returns the terms of a form over buses, whose shares add up to a whole.
   [[nodiscard]] Terms convert_voltage(const grid::PlanTerms& voltage) const;
@@ -35,6 +35,10 @@ class ConductorTerms {
   void add_admittances(const grid::PlanTerms& admittances, Complex factor, Terms& terms) const;
 
  private:
+  // Returns the factor by which a calibration changes the coil at the from end.
+  [[nodiscard]] double get_ratio_factor(Index branch) const;
+
+  std::span<const grid::PlanBranch> branches_;
   const grid::ZoneCouplings& couplings_;
   const Circuit& circuit_;
 };

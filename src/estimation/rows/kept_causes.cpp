@@ -1,16 +1,15 @@
 #include "estimation/rows/kept_causes.h"
 
 #include "estimation/error_model/faults.h"
+#include "grid/row_keys.h"
 
 namespace gridse::estimation {
 
 std::optional<grid::RowKey> find_row_key(const grid::ZonePlan& plan, const RowSource& source) {
-  if (source.sensor != kNoIndex) return grid::RowKey{plan.sensors[source.sensor].id};
-  if (source.appliance_kind) return grid::RowKey{source.appliance_id};
+  if (source.sensor != kNoIndex) return grid::get_row_key(plan, plan.sensors[source.sensor]);
+  if (source.appliance_kind) return grid::get_row_key(plan, plan.appliances[source.appliance]);
   if (source.kind != RowKind::kDrop || source.branch == kNoIndex) return std::nullopt;
-  const grid::PlanBranch& branch = plan.branches[source.branch];
-  const int leg = static_cast<int>(branch.kind) - static_cast<int>(grid::BranchKind::kLeg1);
-  return grid::RowKey{branch.id, static_cast<std::uint8_t>(std::max(leg, 0))};
+  return grid::get_row_key(plan, plan.branches[source.branch]);
 }
 
 void apply_kept_causes(const grid::ZonePlan& plan, const Circuit& circuit, std::span<const grid::Reading> readings,

@@ -1,13 +1,24 @@
 #include "records/calibration/kept_causes.h"
 
+#include "grid/row_keys.h"
+
 namespace gridse::protocol {
+namespace {
+
+// A stored leg or origin has RowKey::conductor above its own bits.
+constexpr int kConductorShift = 8;
+
+std::uint32_t add_conductor(std::uint8_t value, grid::RowKey key) { return value | key.conductor << kConductorShift; }
+std::uint8_t get_conductor(std::uint32_t stored) { return stored >> kConductorShift; }
+
+}  // namespace
 
 void encode_causes(std::span<const grid::KeptCause> causes, KeptCauses::Group& group) {
   group.clear_causes();
   for (const grid::KeptCause& cause : causes) {
     KeptCauses::Cause& stored = *group.add_causes();
     stored.set_id(cause.key.id);
-    stored.set_leg(cause.key.leg);
+    stored.set_leg(add_conductor(cause.key.leg, cause.key));
     stored.set_first_variance(cause.variance[0]);
     stored.set_second_variance(cause.variance[1]);
     stored.set_is_sensor_fault(cause.is_sensor_fault);
@@ -17,7 +28,7 @@ void encode_causes(std::span<const grid::KeptCause> causes, KeptCauses::Group& g
 std::vector<grid::KeptCause> decode_causes(const KeptCauses::Group& group) {
   std::vector<grid::KeptCause> causes;
   for (const KeptCauses::Cause& stored : group.causes()) {
-    causes.push_back({{stored.id(), static_cast<std::uint8_t>(stored.leg())},
+    causes.push_back({{stored.id(), static_cast<std::uint8_t>(stored.leg()), get_conductor(stored.leg())},
                       {stored.first_variance(), stored.second_variance()},
                       stored.is_sensor_fault()});
   }
@@ -26,30 +37,32 @@ std::vector<grid::KeptCause> decode_causes(const KeptCauses::Group& group) {
 
 KeptCauses::Archive encode_archive(std::int64_t alarm_id, std::int64_t snapshot_id,
                                    const calibration::PublishedFeeders& feeders) {
-  std::map<Id, grid::Reading> readings;
+  std::map<grid::RowKey, grid::Reading> readings;
   calibration::visit_readings(calibration::collect_inputs(feeders),
-                              [&](const auto&, const auto& sensor, const auto& value) { readings[sensor.id] = value; });
+                              [&](const auto& zone, const auto& sensor, const auto& value) {
+                                readings[grid::get_row_key(zone, sensor)] = value;
+                              });
   KeptCauses::Archive archive;
   archive.set_alarm_id(alarm_id);
   archive.set_snapshot_id(snapshot_id);
-  for (const auto& [sensor_id, reading] : readings) {
-    archive.add_sensor_ids(sensor_id);
+  for (const auto& [key, reading] : readings) {
+    archive.add_sensor_ids(key.id);
     archive.mutable_values()->Add(reading.value.begin(), reading.value.end());
     archive.mutable_variances()->Add(reading.variance.begin(), reading.variance.end());
-    archive.add_origins(static_cast<std::uint32_t>(reading.origin));
+    archive.add_origins(add_conductor(static_cast<std::uint8_t>(reading.origin), key));
   }
   return archive;
 }
 
 calibration::PublishedFeeders decode_archive(const KeptCauses::Archive& archive,
                                              calibration::PublishedFeeders feeders) {
-  const auto restore_reading = [&](const grid::PlanSensor& sensor, grid::Reading& reading) {
-    const auto entry = std::ranges::lower_bound(archive.sensor_ids(), sensor.id);
-    const auto index = static_cast<int>(entry - archive.sensor_ids().begin());
-    if (entry != archive.sensor_ids().end() && *entry == sensor.id) {
+  const auto restore_reading = [&](const grid::ZonePlan& zone, const grid::PlanSensor& sensor, grid::Reading& reading) {
+    for (const Id& entry : std::ranges::equal_range(archive.sensor_ids(), sensor.id)) {
+      const auto index = static_cast<int>(&entry - archive.sensor_ids().data());
+      if (get_conductor(archive.origins().at(index)) != grid::get_row_key(zone, sensor).conductor) continue;
       reading = {{archive.values().at(2 * index), archive.values().at((2 * index) + 1)},
                  {archive.variances().at(2 * index), archive.variances().at((2 * index) + 1)},
-                 static_cast<grid::Origin>(archive.origins().at(index))};
+                 static_cast<grid::Origin>(static_cast<std::uint8_t>(archive.origins().at(index)))};
     }
     return true;
   };
