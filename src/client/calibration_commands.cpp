@@ -79,10 +79,14 @@ void print_findings(const CalibrationOptions& options) {
 void export_calibration(const CalibrationOptions& options) {
   ClusterClient client(options.cluster_file);
   const std::string target = fetch_version_target(client, options);
-  const std::map<std::string, std::string> files = {
-      {"calibration.json", client.fetch_body(target + "/calibration")},
-      {"corrected_network.json", client.fetch_body(target + "/corrected-network")},
-      {"findings.csv", client.fetch_body(target + "/findings", "text/csv")}};
+  std::map<std::string, std::string> files = {{"calibration.json", client.fetch_body(target + "/calibration")},
+                                              {"findings.csv", client.fetch_body(target + "/findings", "text/csv")}};
+  try {
+    files["corrected_network.json"] = client.fetch_body(target + "/corrected-network");
+  } catch (const api::HttpError& error) {
+    if (error.status != 409) throw;
+    fmt::print("No corrected_network.json: {}\n", error.what());
+  }
   std::filesystem::create_directories(options.output_directory);
   for (const auto& [name, content] : files) {
     write_file_atomically(options.output_directory / name, content);

@@ -1,5 +1,6 @@
 #include "client/case_export.h"
 
+#include <numbers>
 #include <set>
 #include <unordered_map>
 
@@ -42,39 +43,90 @@ grid::SensorValues restore_current(const grid::Reading& reading, double base_cur
           .component_sigma = {std::sqrt(magnitude_variance) * base_current, std::sqrt(angle_variance)}};
 }
 
-std::unordered_map<Id, grid::Reading> collect_readings(const api::Table& table) {
+// By sensor ID. A sensor has only the first reading, unless it is an asymmetric one of a per-phase network.
+using Readings = std::unordered_map<Id, std::array<grid::Reading, grid::kPhaseCount>>;
+
+Readings collect_readings(const api::Table& table, bool is_three_phase) {
   const auto& ids = table.get_column<api::IdColumn>("id");
   const auto& quantities = table.get_column<api::LabelColumn>("quantity");
   const auto& values = table.get_column<api::NumberColumn>("value");
   const auto& variances = table.get_column<api::NumberColumn>("variance");
   const auto& origins = table.get_column<api::LabelColumn>("origin");
-  std::unordered_map<Id, grid::Reading> readings;
+  const api::IdColumn phases = is_three_phase ? table.get_column<api::IdColumn>("phase") : api::IdColumn(ids.size());
+  Readings readings;
   for (std::size_t row = 0; row < table.row_count; ++row) {
     const auto quantity = quantities[row];
     const std::size_t component = quantity == "u_angle" || quantity == "q_pu" || quantity == "i_imag_pu" ? 1 : 0;
-    readings[ids[row]].value[component] = values[row];
-    readings[ids[row]].variance[component] = variances[row];
-    readings[ids[row]].origin = static_cast<grid::Origin>(std::ranges::find(grid::kOriginNames, origins[row].value()) -
-                                                          grid::kOriginNames.begin());
+    grid::Reading& reading = readings[ids[row]].at(std::max(phases[row] - 1, 0));
+    reading.value[component] = values[row];
+    reading.variance[component] = variances[row];
+    readings[ids[row]][0].origin = static_cast<grid::Origin>(
+        std::ranges::find(grid::kOriginNames, origins[row].value()) - grid::kOriginNames.begin());
   }
   return readings;
 }
 
-bool has_reading(const std::unordered_map<Id, grid::Reading>& readings, Id sensor_id) {
-  const auto reading = readings.find(sensor_id);
-  return reading != readings.end() && (reading->second.is_usable(0) || reading->second.is_usable(1));
+// The inverse of grid::convert_phase_update. A phase without a reading gets the sigmas of another.
+grid::Sensor restore_phases(const grid::SensorCatalog::Entry& entry, std::span<const grid::Reading> readings) {
+  grid::Sensor sensor = entry.sensor;
+  const grid::Quantity quantity = grid::get_quantity(sensor.component);
+  const double scale = quantity == grid::Quantity::kPower     ? 1.0 / grid::kPhaseCount
+                       : quantity == grid::Quantity::kVoltage ? std::numbers::inv_sqrt3
+                                                              : 1;
+  grid::SensorValues sigmas;
+  for (std::size_t phase = 0; phase < grid::kPhaseCount; ++phase) {
+    grid::Reading reading = readings[phase];
+    sensor.phases[phase] = {};
+    if (!reading.is_usable(0) && !reading.is_usable(1)) continue;
+    for (std::size_t part = 0; part < (quantity == grid::Quantity::kVoltage ? 1 : 2); ++part) {
+      reading.value[part] *= scale;
+      reading.variance[part] *= scale * scale;
+    }
+    const grid::SensorValues& values = sensor.phases[phase] =
+        restore_sensor(entry.sensor, reading, entry.u_rated).phases[0];
+    sigmas.sigma = values.sigma;
+    for (const std::size_t part : {0, 1}) {
+      if (values.component_sigma[part]) sigmas.component_sigma[part] = values.component_sigma[part];
+    }
+  }
+  for (grid::SensorValues& values : sensor.phases) {
+    // Only a power has sigmas for each phase.
+    const bool has_sigmas = quantity == grid::Quantity::kPower || &values == sensor.phases.data();
+    values.sigma = has_sigmas ? sigmas.sigma : std::nullopt;
+    for (const std::size_t part : {0, 1}) {
+      if (quantity != grid::Quantity::kPower || !values.component_sigma[part])
+        values.component_sigma[part] = has_sigmas ? sigmas.component_sigma[part] : std::nullopt;
+    }
+  }
+  return sensor;
+}
+
+// A sensor without a reading keeps only its sigmas.
+void apply_phase_readings(const Readings& readings, grid::Network& network) {
+  const grid::SensorCatalog catalog(network);
+  network.streams.clear();
+  for (auto sensor = network.sensors.begin(); const grid::SensorCatalog::Entry& entry : catalog.get_entries()) {
+    if (const auto match = readings.find(sensor->id); match == readings.end()) {
+      for (grid::SensorValues& values : sensor->phases) values.measured = {};
+    } else {
+      *sensor = grid::is_asymmetric_sensor(sensor->component)
+                    ? restore_phases(entry, match->second)
+                    : restore_sensor(*sensor, match->second[0], entry.u_rated);
+    }
+    ++sensor;
+  }
 }
 
 // PGM would use the network file's values of a sensor without a reading. A power or voltage sensor stays, with an
 // infinite sigma that PGM ignores, because its presence affects priors, merged links and the rows that a pass defers.
 // Such a current sensor would make PGM's results NaN.
-void apply_readings(const std::unordered_map<Id, grid::Reading>& readings, grid::Network& network) {
+void apply_readings(const Readings& readings, grid::Network& network) {
   const grid::SensorCatalog catalog(network);
   network.sensors.clear();
   network.streams.clear();
   for (const grid::SensorCatalog::Entry& entry : catalog.get_entries()) {
-    if (has_reading(readings, entry.sensor.id)) {
-      network.sensors.push_back(restore_sensor(entry.sensor, readings.at(entry.sensor.id), entry.u_rated));
+    if (readings.contains(entry.sensor.id)) {
+      network.sensors.push_back(restore_sensor(entry.sensor, readings.at(entry.sensor.id)[0], entry.u_rated));
     } else if (const auto quantity = grid::get_quantity(entry.sensor.component); quantity != grid::Quantity::kCurrent) {
       const bool is_power = quantity == grid::Quantity::kPower;
       grid::Sensor& sensor = network.sensors.emplace_back(entry.sensor);
@@ -91,8 +143,7 @@ void apply_readings(const std::unordered_map<Id, grid::Reading>& readings, grid:
 
 // Only an update dataset can label a reading as held or pseudo. It also has the areas, which a cluster would ignore in
 // a network file.
-std::string format_updates(const std::unordered_map<Id, grid::Reading>& readings, const grid::Network& network,
-                           const api::Json& areas) {
+std::string format_updates(const Readings& readings, const grid::Network& network, const api::Json& areas) {
   grid::Scenario scenario;
   if (areas.size() > 1) {
     for (const api::Json& area : areas) {
@@ -100,8 +151,8 @@ std::string format_updates(const std::unordered_map<Id, grid::Reading>& readings
     }
   }
   for (const grid::Sensor& sensor : network.sensors) {
-    if (has_reading(readings, sensor.id)) {
-      scenario.sensors.push_back({sensor.id, sensor.component, sensor.phases, readings.at(sensor.id).origin});
+    if (readings.contains(sensor.id)) {
+      scenario.sensors.push_back({sensor.id, sensor.component, sensor.phases, readings.at(sensor.id)[0].origin});
     }
   }
   return grid::format_scenarios({&scenario, 1});
@@ -147,24 +198,39 @@ std::vector<Id> list_stale_zones(const api::Table& zones) {
   return stale_ids;
 }
 
-std::string format_voltages(const api::Report& estimate) {
-  const api::Table& buses = estimate.get_table("buses");
+// NaN is written as null.
+api::Json describe_voltage(const api::Table& table, std::size_t row) {
+  return {{"u_pu", table.get_column<api::NumberColumn>("u_pu")[row]},
+          {"u_angle", table.get_column<api::NumberColumn>("u_angle")[row]},
+          {"u_sigma_pu", table.get_column<api::NumberColumn>("u_sigma_pu")[row]},
+          {"status", table.get_column<api::LabelColumn>("status")[row].value()}};
+}
+
+api::Json::array_t describe_nodes(const api::Report& estimate, bool is_three_phase) {
+  const api::Table& table = estimate.get_table(is_three_phase ? "phases" : "buses");
+  const auto& ids = table.get_column<api::IdColumn>(is_three_phase ? "bus_id" : "id");
   api::Json::array_t nodes;
-  for (std::size_t row = 0; row < buses.row_count; ++row) {  // NaN is written as null.
-    nodes.push_back({{"id", buses.get_column<api::IdColumn>("id")[row]},
-                     {"u_pu", buses.get_column<api::NumberColumn>("u_pu")[row]},
-                     {"u_angle", buses.get_column<api::NumberColumn>("u_angle")[row]},
-                     {"u_sigma_pu", buses.get_column<api::NumberColumn>("u_sigma_pu")[row]},
-                     {"status", buses.get_column<api::LabelColumn>("status")[row].value()}});
+  for (std::size_t row = 0; row < table.row_count; ++row) {
+    if (row == 0 || ids[row] != ids[row - 1]) nodes.push_back({{"id", ids[row]}});
+    const api::Json values = describe_voltage(table, row);
+    for (const auto& [name, value] : values.items()) {
+      api::Json& member = nodes.back()[name];
+      if (is_three_phase && member.is_null()) member = api::Json::array_t(grid::kPhaseCount);
+      (is_three_phase ? member.at(table.get_column<api::IdColumn>("phase")[row] - 1) : member) = value;
+    }
   }
+  return nodes;
+}
+
+std::string format_voltages(const api::Report& estimate, bool is_three_phase) {
   api::Json metadata = estimate.metadata;
   metadata["stale_feeder_ids"] = list_stale_feeders(estimate.get_table("zones"));
   metadata["stale_zone_ids"] = list_stale_zones(estimate.get_table("zones"));
   return api::format_json({{"version", "1.0"},
-                           {"type", "sym_output"},
+                           {"type", is_three_phase ? "asym_output" : "sym_output"},
                            {"is_batch", false},
                            {"attributes", api::Json::object()},
-                           {"data", {{"node", std::move(nodes)}}},
+                           {"data", {{"node", describe_nodes(estimate, is_three_phase)}}},
                            {"gridse", std::move(metadata)}});
 }
 
@@ -226,8 +292,8 @@ std::int64_t export_case(const BodyFetcher& fetch_body, const std::string& snaps
   const api::Json topology = api::Json::parse(fetch_text(topology_target));
   network.tolerances = read_tolerances(topology);
   const api::Report inputs = fetch_report(fmt::format("/v1/estimates/{}/inputs", snapshot_id));
-  const std::unordered_map<Id, grid::Reading> readings = collect_readings(inputs.get_table("readings"));
-  apply_readings(readings, network);
+  const Readings readings = collect_readings(inputs.get_table("readings"), network.is_three_phase);
+  network.is_three_phase ? apply_phase_readings(readings, network) : apply_readings(readings, network);
   const api::Json areas = api::Json::parse(fetch_text("/v1/areas?version=" + version)).at("areas");
   const bool is_calibrated = topology.contains("calibration_version") || topology.contains("has_kept_causes");
   const std::string calibration = is_calibrated ? fetch_text(topology_target + "/calibration") : "";
@@ -239,7 +305,8 @@ std::int64_t export_case(const BodyFetcher& fetch_body, const std::string& snaps
   std::filesystem::remove(output_directory / "calibration.json");
   write_file_atomically(output_directory / "input.json", grid::format_network(network));
   write_file_atomically(output_directory / "updates.json", format_updates(readings, network, areas));
-  write_file_atomically(output_directory / "sym_output.json", format_voltages(estimate));
+  write_file_atomically(output_directory / (network.is_three_phase ? "asym_output.json" : "sym_output.json"),
+                        format_voltages(estimate, network.is_three_phase));
   if (!fitted_network.empty()) {
     write_file_atomically(output_directory / "power_flow.json", fitted_network);
   }

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "common/disjoint_sets.h"
+#include "conductors/grounding.h"
 #include "power_flow/solver.h"
 
 namespace gridse::conductors {
@@ -180,11 +181,13 @@ void ConductorNetwork::describe_conductors(const std::vector<bool>& statuses) {
   const power_flow::Circuit circuit = power_flow::build_circuit(network_, index_);
   const std::vector<Complex> voltages = compute_no_load_voltages(network_, index_);
   const std::vector<Complex> loaded_voltages = compute_loaded_voltages(circuit);
+  const std::vector<bool> is_grounded = find_grounded_conductors(network_, index_, circuit);
   for (const Bus& bus : buses_) {
     for (grid::PlanConductor& description :
          std::span(descriptions_).subspan(bus.first_conductor, bus.conductor_count)) {
       const Index index = find_circuit_conductor(circuit, index_.get_element(bus.id), description.number);
       if (!circuit.is_energized[index] || description.no_load_voltage != 0.0) continue;
+      description.is_ungrounded = !is_grounded[index];
       description.no_load_voltage = voltages[index];
       description.load_angle = std::arg(loaded_voltages[index] * std::conj(voltages[index]));
     }

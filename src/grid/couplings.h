@@ -34,6 +34,8 @@ struct PlanConductor {
   std::uint8_t number = 0;  // as in grid/wiring.h
   // Its voltage without load is near 0, so no power or relative change refers to it.
   bool is_neutral = false;
+  // No source, winding or reactor ties its galvanic network to ground, so only voltages between phases have limits.
+  bool is_ungrounded = false;
   // It does not follow the switching, so it may lack a phase shift that all conductors of its node share.
   Complex no_load_voltage;
   // In rad: how far the specified powers turn it. It only shapes the start point.

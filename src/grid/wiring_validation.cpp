@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <bitset>
 
-#include "common/input_error.h"
 #include "grid/wiring.h"
 
 namespace gridse::grid {
@@ -164,15 +163,6 @@ void validate_wirings(const Network& network, const ElementIndex& index, Violati
     } else if (Problem problem = check_wiring(network, *location, wiring)) {
       violations.add(location->component, id, "gridse.wiring", std::move(*problem));
     }
-  }
-}
-
-void require_balanced_network(const Network& network, std::string_view user) {
-  if (network.is_three_phase) {
-    throw InputError(
-        "gridse.three_phase: the network needs per-phase calculations, and {} is balanced; "
-        "`gridse estimate` and `gridse power-flow` solve it per phase",
-        user);
   }
 }
 

@@ -9,7 +9,6 @@
 #include "estimation/pass_cost.h"
 #include "grid/network_json.h"
 #include "grid/scenario.h"
-#include "grid/wiring_validation.h"
 
 namespace gridse::offline {
 namespace {
@@ -57,7 +56,8 @@ std::string run_calibrate(const CalibrateOptions& options) {
   const unsigned thread_count = options.solver.thread_count;
   const grid::Network network =
       grid::load_network(options.network_path, grid::ViolationList::kDefaultLimit, thread_count);
-  if (options.corrected_network_path) grid::require_balanced_network(network, "--corrected-network");
+  if (options.corrected_network_path && network.is_three_phase)
+    throw InputError("--corrected-network: {}", calibration::kPerPhaseNetworkMessage);
   const std::vector<grid::Scenario> scenarios = grid::load_scenarios(options.updates_path, network, thread_count);
   if (const std::size_t minimum = 2UL * kCalibratorOptions.window_size; scenarios.size() < minimum) {
     throw InputError("{}: a calibration needs at least {} snapshots, got {}", options.updates_path.string(), minimum,

@@ -47,6 +47,7 @@ NodePhases collect_phases(const grid::ZonePlan& plan, std::span<const grid::Plan
     if (phase >= node.phases.size()) continue;
     node.phases[phase] = entry.bus < buses.size() ? buses[entry.bus] : BusEstimate{BusStatus::kStale};
     node.is_neutral[phase] = conductor.is_neutral;
+    node.is_ungrounded |= conductor.is_ungrounded;
   }
   return node;
 }

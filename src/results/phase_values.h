@@ -15,6 +15,7 @@ struct NodePhases {
   std::array<std::optional<estimation::BusEstimate>, 3> phases;
   // That conductor has no voltage without load, like the one of a grounding reactor.
   std::array<bool, 3> is_neutral{};
+  bool is_ungrounded = false;  // see grid::PlanConductor
 
   // Returns the magnitude between `phase` and the next one, on the base u_rated.
   [[nodiscard]] std::optional<double> compute_line_voltage(std::size_t phase) const;

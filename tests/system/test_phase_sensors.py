@@ -7,7 +7,7 @@ import pytest
 
 from imported_models import BASES, FEEDER, import_model, write_circuit
 from opendss_circuits import THREE_WIRE_DELTA
-from phase_cases import PhaseCase, add_noise, index_elements, set_exact_readings
+from phase_cases import PhaseCase, add_noise, index_elements, read_document, set_exact_readings
 
 SQRT3 = 3**0.5
 ROTATIONS = np.exp(-2j * np.pi / 3 * np.arange(3))
@@ -208,6 +208,14 @@ def test_result_does_not_depend_on_the_thread_count(phase_case, run_gridse, meas
     assert outputs[0] == outputs[1]
 
 
-def test_weights_are_refused(run_gridse, model, tmp_path):
-    process = run_gridse("estimate", model.path, "--weights", "--output", tmp_path / "output.json", check=False)
-    assert process.returncode == 2 and "--weights is balanced" in process.stderr
+def test_weights_name_each_phase_of_a_sensor(run_gridse, model, tmp_path):
+    network = PhaseCase(run_gridse, tmp_path).add_sensors(model.path)
+    run_gridse("estimate", tmp_path / "input.json", "--weights", "--output", tmp_path / "output.json")
+    weights = read_document(tmp_path / "output.json")["gridse"]["snapshots"][0]["weights"]
+    keys = list(zip(weights["id"], weights["leg"], weights["conductor"], strict=True))
+    means = dict(zip(keys, weights["mean_0"], strict=True))
+    nodes = index_elements(network["data"])
+    for sensor in network["data"]["asym_voltage_sensor"]:
+        base = nodes[sensor["measured_object"]]["u_rated"] / 3**0.5
+        magnitudes = [means.get((sensor["id"], 0, phase)) for phase in (1, 2, 3)]
+        assert magnitudes == [value and pytest.approx(value / base, abs=1e-3) for value in sensor["u_measured"]]

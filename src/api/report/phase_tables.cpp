@@ -58,6 +58,7 @@ std::vector<Table> make_phase_tables(const std::vector<SelectedZone>& zones, con
     table.add_column("zone_id", [](const NodeRow& row) { return row.location->zone->plan->id; });
   }
   add_extreme_phase_columns(table);
+  table.add_column("ungrounded", [](const NodeRow& row) { return row.node.is_ungrounded; });
   return list_tables(table.take_table(), make_zone_table(zones), make_conductor_table(rows, "bus_id", &NodeRow::id));
 }
 

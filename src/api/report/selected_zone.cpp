@@ -25,8 +25,9 @@ std::vector<SelectedZone> select_zones(const protocol::Estimate& estimate, const
       zones.push_back({&estimate, &feeder, &plan, &feeder.shard->result.zones.at(index++)});
     }
     if (feeder.inputs) {
-      attach_readings(protocol::assemble_readings(*feeder.inputs, feeder.plan->zones),
-                      std::span(zones).last(feeder.plan->zones.size()));
+      std::vector<grid::Reading> readings = protocol::assemble_sensor_readings(*feeder.inputs, feeder.plan->zones);
+      std::ranges::for_each(readings, &grid::Reading::drop_if_frozen);
+      attach_readings(readings, std::span(zones).last(feeder.plan->zones.size()));
     }
   }
   std::erase_if(zones, [&filter](const SelectedZone& zone) { return !filter.matches_zone(*zone.plan); });

@@ -11,7 +11,8 @@ struct SelectedZone {
   const protocol::FeederEstimate* feeder = nullptr;
   const grid::ZonePlan* plan = nullptr;
   const estimation::ZoneResult* result = nullptr;
-  // One per ZonePlan::sensors. Empty if the zone is stale or the inputs were not loaded.
+  // One per ZonePlan::sensors, before grid::convert_channel_readings. Empty if the zone is stale or the inputs were not
+  // loaded.
   std::vector<grid::Reading> readings;
 
   [[nodiscard]] bool is_stale() const { return result->status == estimation::ZoneStatus::kStale; }

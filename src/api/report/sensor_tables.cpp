@@ -14,7 +14,7 @@ struct SensorRow {
   Id id = 0;
   Id zone_id = 0;
   Details details;
-  // Only in a per-phase estimate: from 1, or 0 for a symmetric sensor.
+  // Only in a per-phase estimate: from 1, or 0 for all phases.
   std::optional<Id> phase;
 };
 
@@ -34,6 +34,17 @@ struct InputValue {
   double variance = 0;
   grid::Origin origin = grid::Origin::kMeasured;
 };
+
+// The channels of a symmetric sensor share one reading, which has the phase 0.
+template <typename Details = std::monostate>
+void add_reading_row(const SelectedZone& zone, Index sensor, std::vector<SensorRow<Details>>& rows,
+                     Details details = {}) {
+  const grid::PlanChannel* const channel = zone.plan->couplings ? &zone.plan->couplings->channels[sensor] : nullptr;
+  const bool is_symmetric = channel != nullptr && channel->is_symmetric;
+  if (is_symmetric && channel->number > 1) return;
+  rows.push_back(make_sensor_row(zone, sensor, details));
+  if (is_symmetric) rows.back().phase = 0;
+}
 
 template <typename Row>
 TableBuilder<Row> start_sensor_table(std::string name, std::vector<Row>& rows, JsonLayout json_layout,
@@ -106,9 +117,8 @@ Table make_reading_table(const std::vector<SelectedZone>& zones) {
       for (const std::size_t component : {0, 1}) {
         if (const grid::Reading& reading = zone.readings[index]; reading.is_usable(component)) {
           const std::string_view quantity = get_quantity_names(sensor.kind, reading)[component];
-          rows.push_back(make_sensor_row(
-              zone, index,
-              InputValue{quantity, reading.value[component], reading.variance[component], reading.origin}));
+          add_reading_row(zone, index, rows,
+                          InputValue{quantity, reading.value[component], reading.variance[component], reading.origin});
         }
       }
     }
@@ -126,7 +136,7 @@ Table make_frozen_table(const std::vector<SelectedZone>& zones) {
   for (const SelectedZone& zone : zones) {
     for (std::size_t index = 0; index < zone.readings.size(); ++index) {
       if (zone.readings[index].qualifier == grid::Qualifier::kFrozen) {
-        rows.push_back(make_sensor_row(zone, index));
+        add_reading_row(zone, index, rows);
       }
     }
   }

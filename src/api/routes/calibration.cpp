@@ -196,8 +196,10 @@ Future<net::SharedBytes> load_corrected_network(Services& services, const Topolo
     const double resistance = decode_tolerances(record.tolerances())[grid::Tolerance::kResistance];
     return load_all_proposals(reader, record).then([=, &reader](const SelectedProposals& selected) {
       return reader.bulk_tasks.run_task([=] {
+        grid::Network network = sources.build_network();
+        if (network.is_three_phase) throw HttpError(409, std::string(calibration::kPerPhaseNetworkMessage));
         return make_cached_body(grid::format_network(calibration::correct_network(
-            protocol::merge_selected_proposals(selected), sources.build_network(), resistance)));
+            protocol::merge_selected_proposals(selected), std::move(network), resistance)));
       });
     });
   };

@@ -51,6 +51,37 @@ def wait_for_version(client, version):
     return wait_until(read_estimate, f"a complete estimate has topology version {version}")
 
 
+def test_per_phase_calibration_is_found_exported_and_restored(start_cluster, run_gridse, tmp_path):
+    run_gridse("generate", *SMALL_PRESET, *FIELD, "--three-phase", "--snapshots", 0, "--output", tmp_path / "network")
+    cluster = start_cluster("cluster", tmp_path / "network/input.json")
+
+    def run_command(*arguments):
+        return run_gridse(*arguments, "--cluster", cluster.cluster_file).stdout
+
+    with cluster.start_replay(*REPLAY_OPTIONS, "--three-phase"), open_client(cluster) as client:
+        wait_until(lambda: client.get_calibration_status()["finding_count"], "the calibration has a finding")
+        snapshot_id = wait_for_version(client, client.freeze_calibration().topology_version).snapshot_id
+        assert set(client.get_findings()["phase"].dropna()) & {1, 2, 3}
+    assert "No corrected_network.json" in run_command("calibration", "export", "--output", tmp_path / "export")
+
+    case = tmp_path / "case"
+    run_command("export", "--snapshot", snapshot_id, "--output", case)
+    files = "--updates", case / "updates.json", "--calibration", case / "calibration.json"
+    run_gridse("estimate", case / "input.json", *files, "--output", case / "output.json")
+    (scenario,) = json.loads((case / "output.json").read_text())["data"]
+    expected = {node["id"]: pytest.approx(node["u_pu"], abs=1e-6) for node in scenario["node"]}
+    published = json.loads((case / "asym_output.json").read_text())["data"]["node"]
+    assert {node["id"]: node["u_pu"] for node in published} == expected
+
+    content = cluster.read_estimate(snapshot_id).content
+    backup = tmp_path / "backup"
+    run_command("backup", "create", backup)
+    cluster.stop_process()
+    cluster = start_cluster("restored", backup / "network.json", backup)
+    run_command("audit", snapshot_id)
+    assert cluster.read_estimate(snapshot_id).content == content
+
+
 def test_calibration_is_found_exported_restored_and_rolled_back(start_cluster, field_network, run_gridse, tmp_path):
     cluster = start_cluster("cluster", field_network)
 

@@ -98,6 +98,27 @@ def test_cluster_equals_the_offline_estimate(run_gridse, gridse_binary, start_cl
         assert cluster.exchange_json("GET", f"{path}/audit")["confirmed"]
 
 
+def test_only_buses_behind_a_delta_winding_are_ungrounded(run_gridse, gridse_binary, start_cluster, tmp_path):
+    delta = """
+new transformer.dd phases=3 windings=2 buses=[plant mill] conns=[delta delta] kvs=[12.47 0.48] kvas=[500 500] xhl=4
+new line.shop bus1=mill bus2=shop linecode=three length=0.01 units=km
+new load.shop bus1=shop phases=3 conn=delta kv=0.48 kw=100 kvar=40
+new transformer.dy phases=3 windings=2 buses=[shop office] conns=[delta wye] kvs=[0.48 0.208] kvas=[50 50] xhl=4
+new load.office bus1=office phases=3 kv=0.208 kw=10 kvar=4
+"""
+    model = import_model(gridse_binary, write_circuit(tmp_path, FEEDER + delta + BASES), tmp_path)
+    run_gridse("generate", "--network", model.path, "--snapshots", SNAPSHOT_COUNT, "--output", tmp_path / "case")
+    cluster = start_cluster(network=tmp_path / "case/input.json")
+    snapshot_ids, _ = replay_case(run_gridse, cluster, tmp_path / "case/input.json")
+    estimate = cluster.exchange_json("GET", f"/v1/estimates/{snapshot_ids[-1]}")
+    ungrounded_ids = {row["id"] for row in list_rows(estimate["buses"]) if row["ungrounded"]}
+    assert ungrounded_ids == {model.get_id("mill"), model.get_id("shop")}
+    truth = index_elements(read_document(tmp_path / "case/truth.json")["data"][-1])[model.get_id("shop")]
+    phasors = truth["u_pu"] * np.exp(1j * np.array(truth["u_angle"]))
+    magnitudes = [row["u_line_pu"] for row in list_rows(estimate["phases"]) if row["bus_id"] == model.get_id("shop")]
+    assert magnitudes == pytest.approx(abs(phasors - np.roll(phasors, -1)) / 3**0.5, abs=5e-3)
+
+
 def test_filters_zones_history_and_csv_have_the_same_phases(run_gridse, start_cluster, tmp_path):
     network, offline = generate_case(run_gridse, tmp_path / "case", *SMALL_PRESET)
     cluster = start_cluster(network=network)
