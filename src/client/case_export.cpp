@@ -301,8 +301,9 @@ std::int64_t export_case(const BodyFetcher& fetch_body, const std::string& snaps
 
   std::filesystem::create_directories(output_directory);
   // They may be those of another snapshot.
-  std::filesystem::remove(output_directory / "power_flow.json");
-  std::filesystem::remove(output_directory / "calibration.json");
+  for (const char* name : {"power_flow.json", "calibration.json", "sym_output.json", "asym_output.json"}) {
+    std::filesystem::remove(output_directory / name);
+  }
   write_file_atomically(output_directory / "input.json", grid::format_network(network));
   write_file_atomically(output_directory / "updates.json", format_updates(readings, network, areas));
   write_file_atomically(output_directory / (network.is_three_phase ? "asym_output.json" : "sym_output.json"),
