@@ -90,9 +90,7 @@ void FeederTask::enqueue_pass_if_due() {
   if (!estimator_) {
     return;
   }
-  const auto is_optional = [this](Index stream) { return optional_streams_.contains(stream); };
-  is_urgent_ |=
-      running_pass_ != nullptr && queue_.waiting_tasks.empty() && std::ranges::all_of(feeder_.streams(), is_optional);
+  is_urgent_ |= running_pass_ != nullptr && queue_.waiting_tasks.empty() && are_all_streams_optional();
   // A stalled pass goes on, because its complete factor may still be in time.
   const std::vector<Id> previous_zone_ids =
       std::exchange(stalled_zone_ids_, context_.stalls.list_stalled_zones(estimator_->get_plan(), is_urgent_));
@@ -100,8 +98,8 @@ void FeederTask::enqueue_pass_if_due() {
     have_inputs_changed_ = true;
     release_running_pass(/*is_reported=*/false);
   }
-  const bool is_due =
-      std::ranges::all_of(feeder_.streams(), [&](Index stream) { return has_slice(stream) || is_optional(stream); });
+  const bool is_due = std::ranges::all_of(
+      feeder_.streams(), [&](Index stream) { return has_slice(stream) || optional_streams_.contains(stream); });
   if (is_due && have_inputs_changed_ && !is_pass_pending_ &&
       stalled_zone_ids_.size() < estimator_->get_plan().zones.size() && check_pass_needed()) {
     is_pass_pending_ = true;
@@ -112,6 +110,19 @@ void FeederTask::enqueue_pass_if_due() {
   if (is_pass_pending_ && have_inputs_changed_ && !is_backup_) {
     queue_.standby.begin_own_pass(feeder_.plan().digest(), compute_input_fingerprint(), backups_);
   }
+}
+
+bool FeederTask::are_all_streams_optional() const {
+  return std::ranges::includes(optional_streams_, feeder_.streams());
+}
+
+bool FeederTask::check_pass_needed() {
+  if (!is_on_standby()) {
+    return true;
+  }
+  const InputFingerprint inputs = compute_input_fingerprint();
+  return has_passed_input_cutoff() ? !queue_.standby.has_primary_reported(inputs)
+                                   : queue_.standby.check_pass_due(feeder_.plan().digest(), inputs);
 }
 
 InputFingerprint FeederTask::compute_input_fingerprint() const {
@@ -129,7 +140,7 @@ bool FeederTask::start_pass() {
     return false;
   }
   running_inputs_ = compute_input_fingerprint();
-  if (is_on_standby()) {
+  if (is_on_standby() && !has_passed_input_cutoff()) {
     queue_.standby.record_hedge_start(running_inputs_);
   }
   check_invariant(is_pass_pending_ && running_pass_ == nullptr, "feeder {} starts a pass out of turn",

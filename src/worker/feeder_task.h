@@ -4,7 +4,7 @@
 // except those that a coordinator has declared optional. A slice that arrives later starts another pass.
 //
 // A backup omits the pass unless its Standby finds it due. A correction, or a request for a factor that the primary has
-// reported, starts it nevertheless.
+// reported, starts it nevertheless. After the input cutoff, only the primary's report holds it back.
 
 #include <list>
 
@@ -78,9 +78,10 @@ class FeederTask {
   // The recipients of its factors.
   [[nodiscard]] std::vector<std::string> list_hosts() const;
   [[nodiscard]] bool is_on_standby() const { return is_backup_ && !is_pass_requested_ && pending_corrections_.empty(); }
-  [[nodiscard]] bool check_pass_needed() {
-    return !is_on_standby() || queue_.standby.check_pass_due(feeder_.plan().digest(), compute_input_fingerprint());
-  }
+  // Only the input cutoff makes the streams optional that have delivered.
+  [[nodiscard]] bool has_passed_input_cutoff() const { return !slices_.empty() && are_all_streams_optional(); }
+  [[nodiscard]] bool are_all_streams_optional() const;
+  [[nodiscard]] bool check_pass_needed();
   [[nodiscard]] InputFingerprint compute_input_fingerprint() const;
   void enqueue_pass_if_due();
   void finish_pass(PassExecution& pass);

@@ -269,6 +269,19 @@ TEST_F(FaultToleranceTest, TwinCoversAStalledWorker) {
   }
 }
 
+TEST_F(FaultToleranceTest, BusyTwinCoversASlowWorkerIfFramesAreLate) {
+  start_cluster();
+  for (const std::string& worker : cluster.get_node_names(NodeRole::kWorker)) {
+    simulation.get_fault_model().get_compute_duration = [worker](const std::string& name) {
+      return Duration(name == worker ? 1000 : name.starts_with("worker") ? 100 : 1);
+    };
+    const SnapshotId snapshot_id = begin_snapshot();
+    simulation.run_for(Duration(900));
+    send_frames(snapshot_id);
+    expect_complete_estimate(wait_for_outcome(snapshot_id), cluster.cutoffs.commit);
+  }
+}
+
 TEST_F(FaultToleranceTest, FeederStalledOnBothTwinsIsStaleAndLeavesNoBacklog) {
   start_cluster();
   const SnapshotOutcome fresh = run_snapshot();
