@@ -75,7 +75,7 @@ std::optional<CalibrationOutput> CalibrationComputation::run_step() {
 }
 
 void CalibrationComputation::decode_sources() {
-  plan_ = sources_.estimator->get_plan().copy_plan();
+  plan_ = sources_.estimator->get_or_compile()->get_plan().copy_plan();
   calibration_ = merge_selected_proposals(sources_.selection.proposals);
   readings_.reserve(sources_.shards.size());
   results_.reserve(sources_.shards.size());

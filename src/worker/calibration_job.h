@@ -7,13 +7,14 @@
 #include "cluster/schema/messages.pb.h"
 #include "common/digest.h"
 #include "records/calibration/selection.h"
+#include "worker/lazy_estimator.h"
 
 namespace gridse::protocol {
 
 struct CalibrationSources {
   CalibrationJob job;
   // With the job's calibration, which consists of `selection`.
-  std::shared_ptr<const estimation::GroupEstimator> estimator;
+  std::shared_ptr<LazyEstimator> estimator;
   ProposalSelection selection;
   calibration::CalibratorOptions options;
   // Of the new blobs. The calibrators' expires with `expiry_snapshot_id`.

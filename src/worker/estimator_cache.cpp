@@ -1,26 +1,9 @@
 #include "worker/estimator_cache.h"
 
-#include <spdlog/spdlog.h>
-
-#include "cluster/readings/slices.h"
-#include "estimation/dense_mesh_error.h"
 #include "records/calibration/kept_causes.h"
 
 namespace gridse::protocol {
 namespace {
-
-// A pass without readings computes the zones' elimination orders, which the first snapshot would otherwise wait for.
-void warm_up_estimator(const estimation::GroupEstimator& estimator) {
-  try {
-    std::ignore = estimator.estimate_zones(assemble_readings({}, estimator.get_plan().zones), {});
-  } catch (const estimation::DenseMeshError& error) {
-    spdlog::warn("feeder {}: {}", estimator.get_plan().id, error.what());
-  }
-}
-
-bool are_zones_equal(const grid::ZonePlan& left, const grid::ZonePlan& right) {
-  return &left == &right || left == right;
-}
 
 std::shared_ptr<const Proposals> decode_cause_proposals(const std::string& content) {
   return make_cause_proposals(decode_record<KeptCauses>(content));
@@ -28,27 +11,19 @@ std::shared_ptr<const Proposals> decode_cause_proposals(const std::string& conte
 
 }  // namespace
 
-EstimatorCache::GroupPlan::GroupPlan(std::span<const std::shared_ptr<const GroupPlan>> feeders)
-    : GroupPlan(*feeders.front()) {
-  for (const std::shared_ptr<const GroupPlan>& feeder : feeders.subspan(1)) {
-    members.push_back(feeder->members.front());
-    view.append_zones(feeder->view);
-  }
-}
-
 EstimatorCache::EstimatorCache(Environment& environment, BlobClient& blobs, const Callback& on_load)
     : environment_(environment),
       on_load_(on_load),
       plans_(
-          environment, blobs, [](grid::FeederPlan plan) { return std::make_shared<const GroupPlan>(std::move(plan)); },
-          on_load),
+          environment, blobs,
+          [](grid::FeederPlan plan) { return std::make_shared<const DecodedPlan>(std::move(plan)); }, on_load),
       indices_(environment, blobs, decode_shared_record<CalibrationIndex>, on_load),
       proposals_(environment, blobs, decode_shared_proposals, on_load),
       causes_(environment, blobs, decode_cause_proposals, on_load) {}
 
 EstimatorCache::Pointer EstimatorCache::find_or_load(const BlobReference& plan, const BlobReference& calibration,
                                                      const BlobReference& causes) {
-  const std::shared_ptr<const GroupPlan> uncalibrated = plans_.find_or_load(plan);
+  const std::shared_ptr<const DecodedPlan> uncalibrated = plans_.find_or_load(plan);
   const bool is_calibrated = !calibration.digest().empty();
   const bool has_causes = !causes.digest().empty();
   const std::shared_ptr<const CalibrationIndex> index = is_calibrated ? indices_.find_or_load(calibration) : nullptr;
@@ -58,8 +33,8 @@ EstimatorCache::Pointer EstimatorCache::find_or_load(const BlobReference& plan, 
   }
   Selection& selection = selections_[{plan.digest(), calibration.digest(), causes.digest()}];
   selection.last_use_time = environment_.get_monotonic_time();
-  if (selection.compiled) {
-    return selection.compiled->estimator;
+  if (selection.estimator) {
+    return selection.estimator;
   }
   if (index) {
     if (!selection.selector) {
@@ -78,8 +53,8 @@ EstimatorCache::Pointer EstimatorCache::find_or_load(const BlobReference& plan, 
                                 selection.causes);
     }
   }
-  selection.compiled = find_or_compile(plan.digest(), uncalibrated, selection);
-  return selection.compiled->estimator;
+  selection.estimator = find_or_add_estimator(plan.digest(), uncalibrated, selection);
+  return selection.estimator;
 }
 
 std::optional<ProposalSelection> EstimatorCache::select_when_loaded(ProposalSelector& selector) {
@@ -97,14 +72,15 @@ std::optional<ProposalSelection> EstimatorCache::select_when_loaded(ProposalSele
   return selection;
 }
 
-std::shared_ptr<EstimatorCache::CompiledPlan> EstimatorCache::find_or_compile(
-    const Digest& plan_digest, const std::shared_ptr<const GroupPlan>& plan, const Selection& selection) {
+EstimatorCache::Pointer EstimatorCache::find_or_add_estimator(const Digest& plan_digest,
+                                                              const std::shared_ptr<const DecodedPlan>& plan,
+                                                              const Selection& selection) {
   for (auto next = selections_.lower_bound({plan_digest}); next != selections_.end() && next->first[0] == plan_digest;
        ++next) {
-    if (const Selection& other = next->second; other.compiled && other.causes == selection.causes &&
+    if (const Selection& other = next->second; other.estimator && other.causes == selection.causes &&
                                                std::ranges::equal(other.result.references, selection.result.references,
                                                                   {}, &BlobReference::digest, &BlobReference::digest)) {
-      return other.compiled;
+      return other.estimator;
     }
   }
   SelectedProposals selected = selection.result.proposals;
@@ -112,57 +88,39 @@ std::shared_ptr<EstimatorCache::CompiledPlan> EstimatorCache::find_or_compile(
     selected.push_back(
         std::make_shared<const Proposals>(1, calibration::Proposal{.calibration = {.causes = selection.causes}}));
   }
-  std::vector<Pointer> candidates;
-  for (const std::shared_ptr<const grid::FeederPlan>& member : plan->members) {
-    std::ranges::transform(compiled_feeders_[member->id], std::back_inserter(candidates), &Pointer::weak_type::lock);
-  }
-  std::erase(candidates, nullptr);
-  auto compiled = std::make_shared<CompiledPlan>();
-  run_task(
-      environment_, [plan, selected, candidates] { return compile_plan(*plan, selected, candidates); },
-      [this, compiled, candidates](CompiledPlan result) {
-        *compiled = std::move(result);
-        for (const Pointer& member : compiled->members) {
-          if (std::ranges::count(candidates, member) == 0) {
-            compiled_feeders_[member->get_plan().id].emplace_back(member);
-          }
-        }
-        on_load_();
-      });
-  return compiled;
+  return std::make_shared<LazyEstimator>(registry_, plan, std::move(selected));
 }
 
-EstimatorCache::CompiledPlan EstimatorCache::compile_plan(const GroupPlan& plan, const SelectedProposals& selected,
-                                                          const std::vector<Pointer>& candidates) {
-  const calibration::Calibration merged = merge_selected_proposals(selected);
-  CompiledPlan compiled;
-  for (const std::shared_ptr<const grid::FeederPlan>& member : plan.members) {
-    const auto calibrated = selected.empty() ? member : apply_calibration(merged, member);
-    const auto existing = std::ranges::find_if(candidates, [&calibrated](const Pointer& candidate) {
-      return std::ranges::equal(candidate->get_plan().zones, calibrated->zones, are_zones_equal);
-    });
-    if (existing != candidates.end()) {
-      compiled.members.push_back(*existing);
-      continue;
-    }
-    compiled.members.push_back(std::make_shared<const estimation::GroupEstimator>(calibrated));
-    if (calibrated != member) {
-      warm_up_estimator(*compiled.members.back());
-    }
+bool EstimatorCache::precompile_estimator(const Pointer& estimator) {
+  estimator->record_use();
+  const auto [entry, is_new] = precompiled_.try_emplace(estimator, false);
+  if (is_new) {
+    run_task(
+        environment_,
+        [estimator] {
+          estimator->compile_and_warm_up();
+          return true;
+        },
+        [this, estimator](bool) {
+          precompiled_[estimator] = true;
+          on_load_();
+        });
   }
-  compiled.estimator = compiled.members.size() == 1
-                           ? compiled.members.front()
-                           : std::make_shared<const estimation::GroupEstimator>(compiled.members);
-  return compiled;
+  return entry->second;
 }
 
 void EstimatorCache::evict_idle_entries() {
   const Duration oldest_use_time = environment_.get_monotonic_time() - kCacheIdleTimeout;
   std::erase_if(selections_, [&](const auto& selection) { return selection.second.last_use_time < oldest_use_time; });
-  for (auto& [feeder_id, estimators] : compiled_feeders_) {
-    std::erase_if(estimators, std::mem_fn(&Pointer::weak_type::expired));
+  std::set<Pointer> estimators;
+  for (const auto& [key, selection] : selections_) {
+    if (selection.estimator && estimators.insert(selection.estimator).second &&
+        selection.estimator->release_if_idle(kEvictionsPerIdleTimeout)) {
+      precompiled_.erase(selection.estimator);
+    }
   }
-  std::erase_if(compiled_feeders_, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(precompiled_, [&estimators](const auto& entry) { return !estimators.contains(entry.first); });
+  registry_->erase_expired_entries();
   plans_.evict_idle_entries();
   indices_.evict_idle_entries();
   proposals_.evict_idle_entries();

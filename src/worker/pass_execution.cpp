@@ -30,6 +30,7 @@ struct UpwardResult {
   Blob inputs;
   std::shared_ptr<const estimation::GroupPass> pass;
   FactorReport report;
+  EstimatorPointer estimator;
 };
 
 UpwardResult run_upward_pass(const estimation::GroupEstimator& estimator, const FeederInputs& inputs,
@@ -81,9 +82,9 @@ std::pair<Blob, ShardReport> encode_shard(const estimation::GroupEstimator& esti
 
 }  // namespace
 
-PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<const estimation::GroupEstimator> estimator,
-                             FeederInputs inputs, std::vector<Id> stale_zone_ids, const Callback& on_end)
-    : context_(context), estimator_(std::move(estimator)), scope_(context.environment) {
+PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<LazyEstimator> estimator, FeederInputs inputs,
+                             std::vector<Id> stale_zone_ids, const Callback& on_end)
+    : context_(context), feeder_id_(estimator->get_plan().id), scope_(context.environment) {
   inputs.set_format_version(kFormatVersionOf<FeederInputs>);
   inputs.set_estimator_version(estimation::kEstimatorVersion);
   const estimation::ZoneCallback before_zone =
@@ -93,13 +94,17 @@ PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<const estim
         return !stop_token.stop_requested() && (!zone_id || options.before_zone_estimate(snapshot_id, *zone_id));
       };
   context.density.run_task(
-      scope_, fmt::format("in feeder {}", estimator_->get_plan().id),
-      [estimator = estimator_, inputs = std::move(inputs), timer = cpu_timer_, before_zone,
-       stale_zone_ids = std::move(stale_zone_ids), stores = context.select_stores(estimator_->get_plan().id)] {
-        return timer.measure_task(
-            [&] { return run_upward_pass(*estimator, inputs, stores, stale_zone_ids, before_zone); });
+      scope_, fmt::format("in feeder {}", feeder_id_),
+      [lazy_estimator = std::move(estimator), inputs = std::move(inputs), timer = cpu_timer_, before_zone,
+       stale_zone_ids = std::move(stale_zone_ids), stores = context.select_stores(feeder_id_)] {
+        EstimatorPointer compiled = lazy_estimator->get_or_compile();
+        UpwardResult result =
+            timer.measure_task([&] { return run_upward_pass(*compiled, inputs, stores, stale_zone_ids, before_zone); });
+        result.estimator = std::move(compiled);
+        return result;
       },
       [this, on_end](UpwardResult result) {
+        estimator_ = std::move(result.estimator);
         inputs_blob_ = std::move(result.inputs);
         feeder_pass_ = std::move(result.pass);
         factor_report_ = std::move(result.report);
@@ -127,7 +132,7 @@ void PassExecution::store_inputs() {
 }
 
 void PassExecution::report_factor(Index area, std::vector<std::string> hosts) {
-  check_invariant(has_factor(), "feeder {} reports a pass without a factor", estimator_->get_plan().id);
+  check_invariant(has_factor(), "feeder {} reports a pass without a factor", feeder_id_);
   FactorReport report = factor_report_;
   report.set_area(area);
   context_.factor_reports.add_item({std::move(hosts), std::move(report)});
@@ -136,7 +141,7 @@ void PassExecution::report_factor(Index area, std::vector<std::string> hosts) {
 bool PassExecution::apply_correction(const std::string& parent, const Digest& solve_digest,
                                      const std::string& correction, const std::set<std::string>& gateways,
                                      Callback on_computed, Callback on_shard) {
-  check_invariant(has_factor(), "feeder {} corrects a pass without a factor", estimator_->get_plan().id);
+  check_invariant(has_factor(), "feeder {} corrects a pass without a factor", feeder_id_);
   const auto [entry, is_new] = shards_.try_emplace(solve_digest);
   entry->second.waiting_parents[parent] = context_.keepalives.acquire_token(parent);
   if (!is_new) {

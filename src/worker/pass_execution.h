@@ -7,7 +7,7 @@
 #include <memory>
 
 #include "common/digest.h"
-#include "estimation/group_estimator.h"
+#include "worker/lazy_estimator.h"
 #include "worker/worker_context.h"
 
 namespace gridse::protocol {
@@ -16,8 +16,8 @@ class PassExecution {
  public:
   // Starts the upward pass. `on_end` runs when it has ended. It has no factor then if it was refused, or if
   // fault injection ended it.
-  PassExecution(WorkerContext& context, std::shared_ptr<const estimation::GroupEstimator> estimator,
-                FeederInputs inputs, std::vector<Id> stale_zone_ids, const Callback& on_end);
+  PassExecution(WorkerContext& context, std::shared_ptr<LazyEstimator> estimator, FeederInputs inputs,
+                std::vector<Id> stale_zone_ids, const Callback& on_end);
 
   // Requires has_factor(). Idempotent, and implied by a correction.
   void store_inputs();
@@ -47,7 +47,9 @@ class PassExecution {
   void report_shard(const Digest& solve_digest);
 
   WorkerContext& context_;
-  std::shared_ptr<const estimation::GroupEstimator> estimator_;
+  // Null until has_factor().
+  EstimatorPointer estimator_;
+  Id feeder_id_;
   CancellationScope scope_;
   CpuTimer cpu_timer_{context_.options};
 

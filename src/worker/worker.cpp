@@ -133,6 +133,11 @@ class Worker final : public Role {
         FeederTask& task = get_task(batch.snapshot_id(), entry.feeder());
         task.set_area(entry.feeder().area(), batch.area_count());
         task.add_slice(sender, entry);
+        if (task.get_priority() == TaskPriority::kBackup) {
+          backup_feeder_ids_.insert(entry.feeder().feeder_id());
+        } else {
+          backup_feeder_ids_.erase(entry.feeder().feeder_id());
+        }
         task.advance_task();
       }
     }
@@ -198,7 +203,9 @@ class Worker final : public Role {
   void load_assigned_plans() {
     bool is_loaded = !assignment_.digest().empty();
     for (const BlobReference& plan : assignment_.plans()) {
-      is_loaded &= estimators_.find_or_load(plan, assignment_.calibration()) != nullptr;
+      const EstimatorCache::Pointer estimator = estimators_.find_or_load(plan, assignment_.calibration());
+      is_loaded &= estimator && (backup_feeder_ids_.contains(estimator->get_plan().id) ||
+                                 estimators_.precompile_estimator(estimator));
       open_connections(context_.environment, plan.stores());
     }
     has_loaded_plans_ |= is_loaded;
@@ -208,8 +215,8 @@ class Worker final : public Role {
   void refresh_plans() {
     load_assigned_plans();
     estimators_.evict_idle_entries();
-    set_idle_phase_timer(context_.environment, context_.cluster.period, kCacheIdleTimeout / 4,
-                         [this] { refresh_plans(); });
+    set_idle_phase_timer(context_.environment, context_.cluster.period,
+                         kCacheIdleTimeout / EstimatorCache::kEvictionsPerIdleTimeout, [this] { refresh_plans(); });
   }
 
   void send_heartbeat() {
@@ -280,6 +287,8 @@ class Worker final : public Role {
   EstimatorCache estimators_;
   CalibrationJobRunner calibration_jobs_{context_, estimators_, [this] { return is_snapshot_in_flight(); }};
   Assignment assignment_;
+  // According to their last slices.
+  std::set<Id> backup_feeder_ids_;
   bool has_loaded_plans_ = false;
   bool has_write_progress_ = false;
   // The last expired snapshot still had waiting passes.
