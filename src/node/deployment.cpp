@@ -74,7 +74,8 @@ Deployment create_deployment(const DeploymentOptions& options) {
   }
   if (!options.should_await_restore) {
     const protocol::StorePool stores = config.describe_cluster().get_store_pool();
-    write_model_directories(site, config, protocol::plan_initial_version(std::move(model), stores), thread_count);
+    write_model_directories(site, config, protocol::plan_initial_version(std::move(model), stores, thread_count),
+                            thread_count);
   }
   if (config.tls) {
     save_trusted_authorities(site, {}, create_authority_file(site / kSigningAuthorityFileName));

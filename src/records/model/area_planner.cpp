@@ -121,8 +121,14 @@ std::vector<Blob> plan_network(const ModelParts& parts, grid::ElementStates& sta
   LayoutIndex index;
   *index.mutable_directory() = parts.get_model().directory();
   std::vector<Blob> blobs;
-  for (std::unique_ptr<AreaPlanner>& planner : make_area_planners(parts, states, options.thread_count)) {
-    PlannedArea planned = std::exchange(planner, nullptr)->plan_all_feeders(stored_blobs, options);
+  std::vector<std::unique_ptr<AreaPlanner>> planners = make_area_planners(parts, states, options.thread_count);
+  std::vector<PlannedArea> areas(planners.size());
+  LayoutOptions area_options = options;
+  area_options.thread_count = std::max<std::size_t>(options.thread_count / areas.size(), 1);
+  visit_in_parallel(areas.size(), options.thread_count, [&](std::size_t area) {
+    areas[area] = std::exchange(planners[area], nullptr)->plan_all_feeders(stored_blobs, area_options);
+  });
+  for (PlannedArea& planned : areas) {
     *index.add_areas() = std::move(planned.entry);
     std::ranges::move(planned.blobs, std::back_inserter(blobs));
   }

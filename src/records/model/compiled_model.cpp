@@ -113,7 +113,7 @@ std::vector<Blob> make_model_blobs(CompiledModel compiled, const StorePool& stor
   return blobs;
 }
 
-InitialVersion plan_initial_version(CompiledModel compiled, const StorePool& stores) {
+InitialVersion plan_initial_version(CompiledModel compiled, const StorePool& stores, unsigned thread_count) {
   InitialVersion version;
   version.record.set_model_version(kInitialTopologyVersion);
   version.record.set_network_digest(compiled.model.network_digest());
@@ -123,7 +123,8 @@ InitialVersion plan_initial_version(CompiledModel compiled, const StorePool& sto
   *version.record.mutable_model() = version.blobs.back().reference();
   const ModelParts parts = ModelParts::from_blobs(version.blobs);
   grid::ElementStates states(parts.decode_elements());
-  std::ranges::move(plan_network(parts, states, {}, {stores}), std::back_inserter(version.blobs));
+  std::ranges::move(plan_network(parts, states, {}, {.stores = stores, .thread_count = thread_count}),
+                    std::back_inserter(version.blobs));
   *version.record.mutable_base_layout() = version.blobs.back().reference();
   return version;
 }

@@ -44,7 +44,7 @@ std::vector<Blob> make_model_blobs(CompiledModel compiled, const StorePool& stor
                                    const std::set<std::string>& unwritable_stores = {});
 
 // Plans the model with the states of its file. The last blob is the LayoutIndex.
-InitialVersion plan_initial_version(CompiledModel compiled, const StorePool& stores);
+InitialVersion plan_initial_version(CompiledModel compiled, const StorePool& stores, unsigned thread_count = 1);
 
 // Whether the network file of `model` exceeds kLoadableNetworkMib.
 bool is_too_large_to_load(const Model& model);
