@@ -111,3 +111,5 @@ They mostly waited, so the coordination had to change. The traces of one publish
 3. **The factors of the top regions** have 0.8 to 1 MB. Both twins sent them to both parents, and again on each repeated request: 80 MB in the published snapshot, 230 MB in the skipped one, of which 19 MB queued at the root.
 4. **A read of a feeder that switching had dissolved** made its gateway search the layouts of all 100 areas. That was 2.9 GB at the first reads, and up to 23 MB per snapshot at a gateway whose cache they exceeded. The longest wait, 2.7 s, was one of those.
 5. The stores used 65 ms per area and the workers 540, but the default layout gave them 40% and 36% of 449 hosts.
+
+The next question for 500 machines is whether 4 million buses hold once these five are fixed, and then what bursts and failures cost. No smaller cluster has shown the first or the third.
