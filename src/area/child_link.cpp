@@ -37,6 +37,8 @@ void ChildLink::add_message(const std::string& sender, const RangeMessage& messa
   }
   if (message.has_report()) {
     add_report(message, state);
+  } else if (message.has_accepted_request_digest()) {
+    requests_[message.accepted_request_digest()].acceptance_times_ms[sender] = state.message_time_ms;
   } else if (message.topology_version() == round_.topology.version || !message.result().has_certificate()) {
     add_result(sender, message.result());
   }
@@ -54,7 +56,7 @@ void ChildLink::add_report(const RangeMessage& message, HostState& state) {
     round_.area_busy_duration = std::max(round_.area_busy_duration, Duration(report.busy_duration_ms()));
     round_.busy_duration = std::max(round_.busy_duration, round_.area_busy_duration);
   }
-  if (requests_.empty()) {
+  if (std::ranges::none_of(std::views::values(requests_), &SentRequest::is_sent)) {
     round_.frame_time = std::max(round_.frame_time, Duration(report.frames_ms()));
   }
   state.topology_version = message.topology_version();
@@ -86,38 +88,74 @@ void ChildLink::clear_requests() {
   sent_frames_.clear();
 }
 
-void ChildLink::send_request(const RangeRequest& request) const {
-  RangeMessage message;
-  *message.mutable_request() = request;
+std::vector<std::string> ChildLink::list_recipients() const {
   std::vector<std::string> hosts = list_hosts();
   if (is_substituted_) {
     hosts.push_back(round_.host.environment.get_node_name());
   }
-  round_.send_message(range_, std::move(message), hosts);
+  return hosts;
+}
+
+void ChildLink::send_request(const RangeRequest& request, const std::vector<std::string>& hosts) const {
+  if (!hosts.empty()) {
+    RangeMessage message;
+    *message.mutable_request() = request;
+    round_.send_message(range_, std::move(message), hosts);
+  }
   round_.schedule_advance(round_.get_resend_interval());
 }
 
-const ChildLink::Answer* ChildLink::find_or_request(const RangeRequest& request, bool is_pushed) {
-  const auto [entry, is_new] = requests_.try_emplace(compute_request_digest(request));
-  if (is_new || (!entry->second.answer && entry->second.request.is_speculative() && !request.is_speculative())) {
-    entry->second = {request, round_.host.get_time_ms(), round_.host.get_time_ms()};
-    if (is_pushed) {
-      round_.schedule_advance(round_.get_resend_interval());
-    } else {
-      send_request(request);
-    }
+const ChildLink::Answer* ChildLink::find_or_request(const RangeOffer& offer, const RangeRequest& request) {
+  SentRequest& sent = requests_[compute_request_digest(request)];
+  if (sent.answer || (sent.is_sent() && (!sent.request.is_speculative() || request.is_speculative()))) {
+    return sent.answer ? &*sent.answer : nullptr;
   }
-  const std::optional<Answer>& answer = entry->second.answer;
-  return answer ? &*answer : nullptr;
+  sent.request = request;
+  sent.first_time_ms = sent.last_time_ms = round_.host.get_time_ms();
+  const std::optional<std::string> partner =
+      round_.is_large(offer) ? round_.find_partner(round_.host.environment.get_node_name(), range_) : std::nullopt;
+  sent.partner = partner && hosts_.contains(*partner) && !is_substituted_ ? partner : std::nullopt;
+  std::vector<std::string> hosts = sent.partner ? std::vector{*partner} : list_recipients();
+  if (offer.is_factor_pushed() && request.stale_bus_ids().empty() && request.solve_digest().empty() &&
+      sent.partner == partner) {
+    hosts.clear();
+  }
+  send_request(request, hosts);
+  if (sent.partner) {
+    round_.schedule_advance(round_.get_hedge_delay());
+  }
+  return nullptr;
+}
+
+// A host that has accepted the request recently does not get it again, because its answer may be in flight.
+void ChildLink::repeat_request_if_due(SentRequest& sent) {
+  const Duration interval = round_.get_resend_interval();
+  Duration delay = interval;
+  if (sent.partner && !sent.acceptance_times_ms.contains(*sent.partner)) {
+    delay = round_.get_hedge_delay();
+  } else if (sent.partner && range_.count > estimation::kAreaFanInLimit) {
+    delay = 2 * interval;
+  }
+  if (!round_.check_time_reached(sent.last_time_ms + delay.count())) {
+    return;
+  }
+  sent.last_time_ms = round_.host.get_time_ms();
+  std::vector<std::string> hosts = list_recipients();
+  std::erase_if(hosts, [&](const std::string& host) {
+    const auto acceptance = sent.acceptance_times_ms.find(host);
+    return host == sent.partner || (acceptance != sent.acceptance_times_ms.end() &&
+                                    Duration(sent.last_time_ms - acceptance->second) < interval);
+  });
+  sent.partner.reset();
+  send_request(sent.request, hosts);
 }
 
 // An area without any frame learns of the snapshot only from its parent. The others report by themselves.
 void ChildLink::send_due_requests(const Fingerprints& eligible_frames) {
   const std::int64_t interval_ms = round_.get_resend_interval().count();
   for (auto& [digest, sent] : requests_) {
-    if (sent.awaits_answer() && round_.check_time_reached(sent.last_time_ms + interval_ms)) {
-      sent.last_time_ms = round_.host.get_time_ms();
-      send_request(sent.request);
+    if (sent.awaits_answer()) {
+      repeat_request_if_due(sent);
     }
   }
   Fingerprints conflicts;
@@ -139,7 +177,7 @@ void ChildLink::send_due_requests(const Fingerprints& eligible_frames) {
     sent_frames_ = conflicts;
     RangeRequest request;
     *request.mutable_eligible_frames() = make_frame_list(conflicts);
-    send_request(request);
+    send_request(request, list_recipients());
   }
 }
 

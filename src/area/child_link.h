@@ -3,6 +3,9 @@
 // What a region's round knows of one child range: the newest report of each of its hosts, and the answers to requests.
 // Offers and answers are addressed by digest and nothing is accumulated, so duplicates and their order have no effect.
 //
+// A large factor or correction passes only between partners, the hosts with the same position among their twins. The
+// other hosts get the request if the partner does not accept it at once, or is slow (journal/tree-traffic.md).
+//
 // If all hosts of the child leave two polls unanswered, this host runs the child too, as their substitute.
 
 #include "area/round_context.h"
@@ -24,9 +27,9 @@ class ChildLink {
   // After a change of the topology. It keeps the factors, which depend only on their offers.
   void clear_requests();
 
-  // Sends the request to all hosts at the first call, and when it is no longer speculative. Returns nullptr until one
-  // has answered. If the answer `is_pushed`, only its absence for a resend interval causes a request.
-  const Answer* find_or_request(const RangeRequest& request, bool is_pushed = false);
+  // Sends a request for `offer` at the first call, unless its answer is pushed, and when it is no longer speculative.
+  // Returns nullptr until a host has answered.
+  const Answer* find_or_request(const RangeOffer& offer, const RangeRequest& request);
   // Repeats the unanswered requests, and asks silent hosts, or those that use another frame, for their reports.
   void send_due_requests(const Fingerprints& eligible_frames);
 
@@ -57,8 +60,14 @@ class ChildLink {
     std::int64_t first_time_ms = 0;
     std::int64_t last_time_ms = 0;
     std::optional<Answer> answer;
+    // Set while no other host has been asked.
+    std::optional<std::string> partner;
+    // By host: the cluster time at which it last accepted the request.
+    std::map<std::string, std::int64_t> acceptance_times_ms;
 
-    [[nodiscard]] bool awaits_answer() const { return !answer && !request.is_speculative(); }
+    // Otherwise a host has pushed the answer, or has announced that.
+    [[nodiscard]] bool is_sent() const { return !request.offer_digest().empty(); }
+    [[nodiscard]] bool awaits_answer() const { return is_sent() && !answer && !request.is_speculative(); }
   };
 
   void add_report(const RangeMessage& message, HostState& state);
@@ -66,7 +75,9 @@ class ChildLink {
   [[nodiscard]] std::vector<std::string> list_hosts() const {
     return round_.host.list_hosts(range_, round_.get_area_count());
   }
-  void send_request(const RangeRequest& request) const;
+  [[nodiscard]] std::vector<std::string> list_recipients() const;
+  void send_request(const RangeRequest& request, const std::vector<std::string>& hosts) const;
+  void repeat_request_if_due(SentRequest& sent);
 
   RoundContext& round_;
   AreaRange range_;

@@ -126,8 +126,13 @@ void RangeRound::add_offer(const Attempt& attempt, const OfferStatus& status, Ra
     request.set_offer_digest(offer.digest());
     PendingRequest& pending = requests_[{round_.topology.version, compute_request_digest(request)}];
     pending.request = request;
-    std::ranges::copy(list_parents(round_.get_area_count()),
-                      std::inserter(pending.waiting_parents, pending.waiting_parents.end()));
+    for (const std::string& parent : list_parents(round_.get_area_count())) {
+      const std::string& name = round_.host.environment.get_node_name();
+      const bool is_host = std::ranges::count(round_.host.list_hosts(round_.range, round_.get_area_count()), name) > 0;
+      if (!round_.is_large(offer) || !is_host || round_.find_partner(parent, round_.range).value_or(name) == name) {
+        pending.waiting_parents.insert(parent);
+      }
+    }
   }
   offer.set_is_factor_pushed(pushed_offers_.contains(offer.digest()));
 }
@@ -157,18 +162,43 @@ void RangeRound::send_report() {
   round_.schedule_advance(round_.get_resend_interval());
 }
 
+void RangeRound::send_to_parents(const PendingRequest& pending, RangeMessage message) const {
+  if (!pending.waiting_parents.empty()) {
+    round_.send_message(find_parent_range(round_.range, round_.get_area_count()), std::move(message),
+                        std::vector(pending.waiting_parents.begin(), pending.waiting_parents.end()));
+  }
+}
+
+// A result that takes only a moment needs no acceptance.
+void RangeRound::accept_request_if_due(const Digest& request_digest, PendingRequest& pending) {
+  const std::int64_t time_ms = round_.host.get_time_ms();
+  if (pending.acceptance_time_ms == 0) {
+    pending.acceptance_time_ms = time_ms + (round_.get_resend_interval() / 30).count();
+  }
+  if (!pending.request.is_speculative() && round_.check_time_reached(pending.acceptance_time_ms)) {
+    RangeMessage message;
+    message.set_accepted_request_digest(request_digest);
+    send_to_parents(pending, std::move(message));
+    pending.acceptance_time_ms = time_ms + (round_.get_resend_interval() / 2).count();
+    round_.schedule_advance(round_.get_resend_interval() / 2);
+  }
+}
+
 void RangeRound::serve_requests() {
   std::vector<Attempt*> attempts = list_attempts();
   if (Attempt* attempt = find_speculative_attempt()) {
     attempts.push_back(attempt);
   }
   for (auto entry = requests_.begin(); entry != requests_.end();) {
-    const auto& [key, pending] = *entry;
+    auto& [key, pending] = *entry;
     const auto attempt = std::ranges::find(attempts, pending.request.offer_digest(),
                                            [](const Attempt* candidate) { return candidate->get_offer().digest(); });
     std::optional<RangeResult> result;
     if (key.first == round_.topology.version && attempt != attempts.end()) {
       result = (*attempt)->serve_request(pending.request);
+      if (!result && round_.is_large((*attempt)->get_offer())) {
+        accept_request_if_due(key.second, pending);
+      }
     }
     if (!result) {
       ++entry;
@@ -177,8 +207,7 @@ void RangeRound::serve_requests() {
     RangeMessage message;
     result->set_request_digest(key.second);
     *message.mutable_result() = *std::move(result);
-    round_.send_message(find_parent_range(round_.range, round_.get_area_count()), std::move(message),
-                        std::vector(pending.waiting_parents.begin(), pending.waiting_parents.end()));
+    send_to_parents(pending, std::move(message));
     entry = requests_.erase(entry);
   }
 }

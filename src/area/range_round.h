@@ -63,6 +63,8 @@ class RangeRound {
   struct PendingRequest {
     RangeRequest request;
     std::set<std::string> waiting_parents;
+    // The cluster time at which they learn that it is accepted, or 0 before it has been found to be pending.
+    std::int64_t acceptance_time_ms = 0;
   };
 
   // Returns whether the snapshot's topology is adopted.
@@ -71,6 +73,8 @@ class RangeRound {
   [[nodiscard]] std::vector<std::string> list_parents(Index area_count) const;
   void add_offer(const Attempt& attempt, const OfferStatus& status, RangeOffer& offer);
   void serve_requests();
+  void send_to_parents(const PendingRequest& pending, RangeMessage message) const;
+  void accept_request_if_due(const Digest& request_digest, PendingRequest& pending);
   void send_report();
 
   TopologyVersion model_version_;

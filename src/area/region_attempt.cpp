@@ -94,8 +94,7 @@ std::optional<ChildFactors> RegionAttempt::collect_factors(const std::vector<Id>
   ChildFactors factors;
   for (std::size_t child = 0; child < offers_.size(); ++child) {
     if (const std::optional<RangeOffer>& offer = offers_[child]; offer && offer->has_factor()) {
-      const ChildLink::Answer* answer = inputs_.children[child].find_or_request(
-          requests[child], offer->is_factor_pushed() && requests[child].stale_bus_ids().empty());
+      const ChildLink::Answer* answer = inputs_.children[child].find_or_request(*offer, requests[child]);
       factors.push_back(answer != nullptr ? answer->factor : nullptr);
     }
   }
@@ -109,7 +108,8 @@ std::optional<Draft> RegionAttempt::collect_results(const Solution& solution, bo
     std::size_t correction_count = 0;
     for (std::size_t child = 0; child < offers_.size(); ++child) {
       if (const std::optional<RangeOffer>& offer = offers_[child]; offer && offer->has_factor()) {
-        requests[child].set_factor_digest(inputs_.children[child].find_or_request(requests[child])->factor_digest);
+        requests[child].set_factor_digest(
+            inputs_.children[child].find_or_request(*offer, requests[child])->factor_digest);
         requests[child].set_correction(solution.corrections.at(correction_count++));
       }
       requests[child].set_solve_digest(solution.solve_digest);
@@ -126,7 +126,7 @@ std::optional<Draft> RegionAttempt::collect_results(const Solution& solution, bo
       certificates.push_back(add_stale_areas(link.get_range(), parts[child]) ? &parts[child].certificate : nullptr);
     } else {
       requests[child].set_is_speculative(is_speculative);
-      const ChildLink::Answer* answer = link.find_or_request(requests[child]);
+      const ChildLink::Answer* answer = link.find_or_request(*offers_[child], requests[child]);
       certificates.push_back(answer != nullptr ? &answer->result.certificate() : nullptr);
     }
     uncertified_count += certificates.back() == nullptr ? link.get_range().count : 0;

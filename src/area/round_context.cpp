@@ -19,6 +19,15 @@ void RoundContext::send_message(AreaRange recipient, RangeMessage message, std::
   }
 }
 
+std::optional<std::string> RoundContext::find_partner(const std::string& parent, AreaRange child) const {
+  const std::vector<std::string> parents =
+      host.list_hosts(find_parent_range(child, get_area_count()), get_area_count());
+  const std::vector<std::string> children = host.list_hosts(child, get_area_count());
+  const std::size_t position = std::ranges::find(parents, parent) - parents.begin();
+  return position < parents.size() && children.size() > 1 ? std::optional(children[position % children.size()])
+                                                          : std::nullopt;
+}
+
 // An etcd election can delay a topology version beyond the cutoff, and its feeders still need time for one pass.
 std::int64_t RoundContext::get_factor_cutoff_time_ms() const {
   const Cutoffs cutoffs = host.get_cutoffs();

@@ -29,6 +29,14 @@ class RoundContext {
   [[nodiscard]] std::int64_t get_elapsed_ms() const { return host.get_time_ms() - snapshot_id; }
   [[nodiscard]] Duration get_resend_interval() const { return host.cluster.cutoffs.get_resend_interval(); }
   [[nodiscard]] std::int64_t get_factor_cutoff_time_ms() const;
+  // For what a working host does at once.
+  [[nodiscard]] Duration get_hedge_delay() const { return (get_resend_interval() / 6) + host.cluster.round_trip; }
+  [[nodiscard]] bool is_large(const RangeOffer& offer) const {
+    return offer.boundary_bus_ids_size() >= 2 * host.cluster.large_range_boundary_count;
+  }
+  // Returns the host of the range `child` that has the same position among its twins as `parent` has among its own.
+  // Returns std::nullopt if `parent` is a substitute, or if the child has only one host.
+  [[nodiscard]] std::optional<std::string> find_partner(const std::string& parent, AreaRange child) const;
   // Only then is the previous estimate final.
   [[nodiscard]] bool is_oldest_undecided() const {
     return host.view.get_decided_snapshot_id() + host.cluster.period.count() == snapshot_id;

@@ -96,6 +96,9 @@ struct ClusterDescription {
   // Calibration samples one snapshot in this many, and runs a round whenever it has this many samples.
   int periods_per_calibration_sample = 10;
   int samples_per_calibration_round = 6;
+  // From this many branches that leave a range, its factor and its correction take one path per twin
+  // (area/child_link.h). Such a factor has about 25 kB.
+  int large_range_boundary_count = 16;
   // The number of machines that may fail together.
   std::size_t tolerated_failures = kDefaultToleratedFailures;
   // The longest round trip between two nodes that the timeouts allow for.

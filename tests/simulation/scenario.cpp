@@ -215,6 +215,7 @@ Scenario draw_area_scenario(Random random) {
                             .closed_tie_probability = random.draw_choice({0.2, 0.7}),
                             .has_local_streams = random.draw_bernoulli(0.5)};
   scenario.area_size = random.draw_choice({1, 1, 15});
+  scenario.cluster.large_range_boundary_count = random.draw_choice({0, 1, 16});
   return scenario;
 }
 

@@ -1,5 +1,9 @@
 #include "grid/planning/element_table.h"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+#include <google/protobuf/wire_format_lite.h>
+
 #include <algorithm>
 
 #include "common/column_table.h"
@@ -10,8 +14,9 @@ namespace gridse::grid {
 namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
-constexpr unsigned kComponentBits = 5;
-static_assert(kComponentCount <= 1U << kComponentBits);
+constexpr std::size_t kRowsPerBlock = 64;
+
+using WireFormat = google::protobuf::internal::WireFormatLite;
 
 bool has_tap(Component component) {
   return component == Component::kTransformer || component == Component::kThreeWindingTransformer;
@@ -24,16 +29,30 @@ std::size_t count_statuses(Component component) {
   return is_branch(component) ? 2 : static_cast<std::size_t>(component != Component::kNode);
 }
 
-char encode_row(const ElementChange& state) {
-  auto row = static_cast<unsigned>(state.component);
+std::uint32_t encode_statuses(const ElementChange& state) {
+  std::uint32_t bits = static_cast<std::uint32_t>(state.component) << kLegCount;
   for (std::size_t side = 0; side < state.statuses.size(); ++side) {
-    row |= state.statuses[side].value_or(false) ? 1U << (kComponentBits + side) : 0;
+    bits |= state.statuses[side].value_or(false) ? 1U << side : 0;
   }
-  return static_cast<char>(row);
+  return bits;
 }
 
-Component decode_component(char row) {
-  return static_cast<Component>(static_cast<unsigned char>(row) & ((1U << kComponentBits) - 1));
+ElementChange decode_statuses(Id id, std::uint32_t bits) {
+  ElementChange state{id, static_cast<Component>(bits >> kLegCount)};
+  for (std::size_t side = 0; side < count_statuses(state.component); ++side) {
+    state.statuses[side] = (bits & (1U << side)) != 0;
+  }
+  return state;
+}
+
+// Returns the index of `value` in `values`, to which it appends a new one.
+template <typename Key, typename Value>
+Index find_or_add_value(const Key& key, const Value& value, std::map<Key, Index>& indices, std::vector<Value>& values) {
+  const auto [entry, is_new] = indices.try_emplace(key, values.size());
+  if (is_new) {
+    values.push_back(value);
+  }
+  return entry->second;
 }
 
 // Returns pairs of an element's ID and an area, ascending.
@@ -60,49 +79,46 @@ ElementTable::ElementTable(const PlanningModel& model, std::span<const std::vect
   auto next_pair = pairs.begin();
   std::map<std::vector<Index>, Index> set_indices;
   std::map<std::pair<int, int>, Index> range_indices;
+  // The sets of one area come first, so that their indices are short.
+  for (Index area = 0; area < area_elements.size(); ++area) {
+    find_or_add_value(std::vector{area}, std::vector{area}, set_indices, area_sets_);
+  }
+  google::protobuf::io::StringOutputStream sink(&rows_);
+  google::protobuf::io::CodedOutputStream stream(&sink);
   std::vector<Index> areas;
-  for (const auto& [id, component, index] : model.elements) {
-    // A node keeps the areas of its predecessor, so that it does not end a segment.
-    if (component != Component::kNode) {
-      for (areas.clear(); next_pair != pairs.end() && next_pair->first == id; ++next_pair) {
-        areas.push_back(next_pair->second);
-      }
+  std::uint32_t previous_id = 0;
+  for (std::size_t row_count = 0; const auto& [id, component, index] : model.elements) {
+    if (row_count++ % kRowsPerBlock == 0) {
+      blocks_.push_back({id, static_cast<std::uint32_t>(stream.ByteCount())});
+      previous_id = id;
     }
-    if (segments_.empty() || area_sets_[segments_.back().area_set] != areas ||
-        std::int64_t{id} - segments_.back().first_id != std::ssize(rows_) - segments_.back().first_row) {
-      const auto [entry, is_new] = set_indices.try_emplace(areas, area_sets_.size());
-      if (is_new) {
-        area_sets_.push_back(areas);
-      }
-      segments_.push_back({id, static_cast<Index>(rows_.size()), entry->second});
+    stream.WriteVarint32(id - std::exchange(previous_id, id));
+    if (component == Component::kNode) {
+      stream.WriteVarint32(encode_statuses({id, component}));
+      continue;
     }
-    const ElementChange state =
-        component == Component::kNode ? ElementChange{id, component} : model.graph.get_state({component, index});
-    rows_.push_back(encode_row(state));
+    const ElementChange state = model.graph.get_state({component, index});
+    stream.WriteVarint32(encode_statuses(state));
+    for (areas.clear(); next_pair != pairs.end() && next_pair->first == id; ++next_pair) {
+      areas.push_back(next_pair->second);
+    }
+    stream.WriteVarint32(areas.size() == 1 ? areas.front() : find_or_add_value(areas, areas, set_indices, area_sets_));
     if (state.tap_pos) {
       const Network& nameplates = model.graph.nameplates;
       const TapRange range = component == Component::kTransformer
                                  ? get_tap_range(nameplates.transformers[index])
                                  : get_tap_range(nameplates.three_winding_transformers[index]);
-      const auto [entry, is_new] = range_indices.try_emplace({range.lowest, range.highest}, ranges_.size());
-      if (is_new) {
-        ranges_.push_back(range);
-      }
-      taps_.push_back({id, *state.tap_pos, entry->second});
+      stream.WriteVarint32(WireFormat::ZigZagEncode32(*state.tap_pos));
+      stream.WriteVarint32(find_or_add_value(std::pair(range.lowest, range.highest), range, range_indices, ranges_));
     }
   }
 }
 
 template <typename MaybeConstTable>
 void ElementTable::map_columns(MaybeConstTable& table, auto& message) {
-  ColumnTable("segments", table.segments_, message.segment_first_id_size())
-      .map_column(message.mutable_segment_first_id(), &Segment::first_id)
-      .map_column(message.mutable_segment_first_row(), &Segment::first_row)
-      .map_column(message.mutable_segment_area_set(), &Segment::area_set);
-  ColumnTable("taps", table.taps_, message.tap_id_size())
-      .map_column(message.mutable_tap_id(), &Tap::id)
-      .map_column(message.mutable_tap_position(), &Tap::position)
-      .map_column(message.mutable_tap_range(), &Tap::range);
+  ColumnTable("blocks", table.blocks_, message.block_first_id_size())
+      .map_column(message.mutable_block_first_id(), &Block::first_id)
+      .map_column(message.mutable_block_offset(), &Block::offset);
   ColumnTable("ranges", table.ranges_, message.range_lowest_size())
       .map_column(message.mutable_range_lowest(), &TapRange::lowest)
       .map_column(message.mutable_range_highest(), &TapRange::highest);
@@ -128,58 +144,67 @@ std::string ElementTable::encode_table() const {
   return message.SerializeAsString();
 }
 
-std::optional<std::pair<const ElementTable::Segment*, Index>> ElementTable::find_row(Id id) const {
-  const auto next = std::ranges::upper_bound(segments_, id, {}, &Segment::first_id);
-  if (next == segments_.begin()) {
-    return std::nullopt;
-  }
-  const Segment& segment = *std::prev(next);
-  const std::int64_t row = segment.first_row + (std::int64_t{id} - segment.first_id);
-  if (row >= (next == segments_.end() ? std::ssize(rows_) : next->first_row)) {
-    return std::nullopt;
-  }
-  return std::pair(&segment, static_cast<Index>(row));
-}
-
-const ElementTable::Tap& ElementTable::get_tap(Id id) const {
-  return *std::ranges::lower_bound(taps_, id, {}, &Tap::id);
-}
-
-ElementChange ElementTable::decode_row(Id id, Index row) const {
-  ElementChange state{id, decode_component(rows_[row])};
-  for (std::size_t side = 0; side < count_statuses(state.component); ++side) {
-    state.statuses[side] = (static_cast<unsigned char>(rows_[row]) & (1U << (kComponentBits + side))) != 0;
-  }
-  if (has_tap(state.component)) {
-    state.tap_pos = get_tap(id).position;
-  }
-  return state;
-}
-
-std::optional<ElementChange> ElementTable::find_state(Id id) const {
-  const auto row = find_row(id);
-  return row ? std::optional(decode_row(id, row->second)) : std::nullopt;
-}
-
-void ElementTable::visit_states(const std::function<void(const ElementChange&)>& visit) const {
-  for (auto segment = segments_.begin(); segment != segments_.end(); ++segment) {
-    const std::size_t end_row = std::next(segment) == segments_.end() ? rows_.size() : std::next(segment)->first_row;
-    for (Index row = segment->first_row; row < end_row; ++row) {
-      visit(decode_row(static_cast<Id>(segment->first_id + std::int64_t{row - segment->first_row}), row));
+void ElementTable::visit_rows(std::size_t block, const auto& visit) const {
+  const std::size_t end = block + 1 < blocks_.size() ? blocks_[block + 1].offset : rows_.size();
+  const std::string_view bytes = std::string_view(rows_).substr(blocks_[block].offset, end - blocks_[block].offset);
+  google::protobuf::io::CodedInputStream stream(reinterpret_cast<const std::uint8_t*>(bytes.data()),
+                                                static_cast<int>(bytes.size()));
+  const auto read_number = [&stream] {
+    std::uint32_t number = 0;
+    if (!stream.ReadVarint32(&number)) {
+      throw InputError("a row of the stored element table is malformed");
+    }
+    return number;
+  };
+  for (std::uint32_t id = blocks_[block].first_id; !stream.ExpectAtEnd();) {
+    id += read_number();
+    Row row{decode_statuses(static_cast<Id>(id), read_number())};
+    row.area_set = row.state.component == Component::kNode ? 0 : read_number();
+    if (has_tap(row.state.component)) {
+      row.state.tap_pos = WireFormat::ZigZagDecode32(read_number());
+      row.range = read_number();
+    }
+    if (!visit(row)) {
+      return;
     }
   }
 }
 
-std::span<const Index> ElementTable::list_areas(Id id) const {
-  return area_sets_.at(find_row(id).value().first->area_set);
+std::optional<ElementTable::Row> ElementTable::find_row(Id id) const {
+  std::optional<Row> match;
+  if (const auto next = std::ranges::upper_bound(blocks_, id, {}, &Block::first_id); next != blocks_.begin()) {
+    visit_rows(next - blocks_.begin() - 1, [&](const Row& row) {
+      if (row.state.id == id) {
+        match = row;
+      }
+      return row.state.id < id;
+    });
+  }
+  return match;
 }
+
+std::optional<ElementChange> ElementTable::find_state(Id id) const {
+  const std::optional<Row> row = find_row(id);
+  return row ? std::optional(row->state) : std::nullopt;
+}
+
+void ElementTable::visit_states(const std::function<void(const ElementChange&)>& visit) const {
+  for (std::size_t block = 0; block < blocks_.size(); ++block) {
+    visit_rows(block, [&visit](const Row& row) {
+      visit(row.state);
+      return true;
+    });
+  }
+}
+
+std::span<const Index> ElementTable::list_areas(Id id) const { return area_sets_.at(find_row(id).value().area_set); }
 
 // The parser sees a network that has only the elements that it has looked up.
 TopologyChange ElementTable::parse_change(std::string_view json) const {
   Network network;
   std::map<Id, ElementLocation> locations;
-  const auto add_transformer = [this](Id id, auto& transformers) {
-    const TapRange range = ranges_.at(get_tap(id).range);
+  const auto add_transformer = [this](const Row& row, auto& transformers) {
+    const TapRange range = ranges_.at(row.range);
     transformers.emplace_back().tap_min = range.lowest;
     transformers.back().tap_max = range.highest;
     return static_cast<Index>(transformers.size() - 1);
@@ -189,19 +214,19 @@ TopologyChange ElementTable::parse_change(std::string_view json) const {
     if (!row) {
       return std::nullopt;
     }
-    const Component component = decode_component(rows_[row->second]);
+    const Component component = row->state.component;
     const auto [entry, is_new] = locations.try_emplace(id, component, static_cast<Index>(locations.size()));
     if (is_new && has_tap(component)) {
       entry->second.index = component == Component::kTransformer
-                                ? add_transformer(id, network.transformers)
-                                : add_transformer(id, network.three_winding_transformers);
+                                ? add_transformer(*row, network.transformers)
+                                : add_transformer(*row, network.three_winding_transformers);
     }
     return entry->second;
   });
 }
 
 ElementChange ElementTable::remove_invalid_tap(ElementChange state) const {
-  if (state.tap_pos && !ranges_.at(get_tap(state.id).range).contains(*state.tap_pos)) {
+  if (state.tap_pos && !ranges_.at(find_row(state.id).value().range).contains(*state.tap_pos)) {
     state.tap_pos.reset();
   }
   return state;

@@ -1,8 +1,8 @@
 #pragma once
 
 // The component of every element of a model, its state in the model's file, and the areas whose plans depend on it.
-// That is all that validating and recording a topology change needs. An element takes one byte, and a run of
-// consecutive IDs with the same areas twelve.
+// That is all that validating and recording a topology change needs. An element takes about three bytes, whatever its
+// ID.
 
 #include <span>
 
@@ -31,31 +31,28 @@ class ElementTable {
   [[nodiscard]] ElementChange remove_invalid_tap(ElementChange state) const;
 
  private:
-  // Consecutive IDs. It ends at the first row of the next.
-  struct Segment {
+  // A few dozen rows, which a lookup decodes in turn.
+  struct Block {
     Id first_id = 0;
-    Index first_row = 0;
-    Index area_set = 0;
+    std::uint32_t offset = 0;  // into `rows_`
   };
 
-  struct Tap {
-    Id id = 0;
-    int position = 0;
-    Index range = 0;  // index into `ranges_`
+  struct Row {
+    ElementChange state;
+    Index area_set = 0;
+    Index range = 0;
   };
 
   template <typename MaybeConstTable>
   static void map_columns(MaybeConstTable& table, auto& message);
-  [[nodiscard]] std::optional<std::pair<const Segment*, Index>> find_row(Id id) const;
-  [[nodiscard]] ElementChange decode_row(Id id, Index row) const;
-  [[nodiscard]] const Tap& get_tap(Id id) const;
+  // Stops once visit(const Row&) returns false.
+  void visit_rows(std::size_t block, const auto& visit) const;
+  [[nodiscard]] std::optional<Row> find_row(Id id) const;
 
-  // Ascending by ID: the component in the low bits, and one bit per status.
+  // As in planning_model.proto.
   std::string rows_;
-  std::vector<Segment> segments_;
+  std::vector<Block> blocks_;
   std::vector<std::vector<Index>> area_sets_;
-  // Ascending by ID.
-  std::vector<Tap> taps_;
   std::vector<TapRange> ranges_;
 };
 

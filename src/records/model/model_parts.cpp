@@ -123,6 +123,7 @@ ModelParts ModelParts::from_blobs(std::span<const Blob> model_blobs) {
 
 std::string ModelParts::join_blobs(const google::protobuf::RepeatedPtrField<BlobReference>& chunks) const {
   std::string content;
+  content.reserve(chunks.size() > 1 ? chunks.size() * kModelChunkBytes : 0);
   for (const BlobReference& chunk : chunks) {
     content += decompress_content(contents_.at(chunk.digest()));
   }

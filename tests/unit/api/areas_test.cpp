@@ -27,10 +27,12 @@ struct Traffic {
 class GeneratedCluster : public ServiceCluster {
  public:
   // Has two gateways, two stores, two area nodes and six workers for each `area_size` buses.
-  GeneratedCluster(int area_count, int area_size, std::optional<int> worker_count = std::nullopt)
+  GeneratedCluster(int area_count, int area_size, std::optional<int> worker_count = std::nullopt,
+                   int large_range_boundary_count = protocol::ClusterDescription().large_range_boundary_count)
       : generator_({.scale = static_cast<double>(area_count) * area_size / kPresetBusCount}) {
     cluster = protocol::describe_test_cluster(protocol::kDefaultPeriod, worker_count.value_or(6 * area_count),
                                               2 * area_count, std::max(3, 2 * area_count), 2 * area_count);
+    cluster.large_range_boundary_count = large_range_boundary_count;
     grid::Network network = generator_.get_network();
     network.tolerances.fill(0);
     start_services(network, {.target_area_size = static_cast<Index>(area_size)});
@@ -247,6 +249,25 @@ TEST(AreasTest, TwinOfATreeNodeFinishesWithoutRetransmission) {
     EXPECT_LT(cluster.simulation.get_time_ms() - snapshot_id, cluster.cluster.cutoffs.get_resend_interval().count());
     EXPECT_EQ(cluster.read_estimate(snapshot_id, "area=1").at("buses"), expected);
   }
+}
+
+TEST(AreasTest, EachHostOfASlowTreeReceivesEachLargeFactorAndCorrectionOnce) {
+  GeneratedCluster cluster(20, 3000, std::nullopt, /*large_range_boundary_count=*/0);
+  cluster.publish_generated_snapshot();
+  cluster.simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
+    return Duration(name.starts_with("area") ? 30 : 1);
+  };
+  const auto counts = std::make_shared<std::map<std::string, int>>();
+  cluster.simulation.get_fault_model().get_message_delays = [=](auto&&, const auto& receiver, const auto& message) {
+    const protocol::RangeMessage& body = message.range();
+    for (const std::string& content : {body.result().factor(), body.request().correction()}) {
+      (*counts)[receiver + content] += content.empty() ? 0 : 1;
+    }
+    return std::vector{Duration(1)};
+  };
+  cluster.publish_generated_snapshot();
+  EXPECT_GT(counts->size(), 100);
+  EXPECT_EQ(std::ranges::max(std::views::values(*counts)), 1);
 }
 
 TEST(AreasTest, SlowTreeFinishesTheEstimateWithoutAFailedStreamBeforeTheInputCutoff) {
