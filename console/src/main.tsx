@@ -5,7 +5,7 @@ import "./styles/map.css";
 import "./styles/widgets.css";
 import "./styles/alarms.css";
 import { render } from "preact";
-import { getToken, importFragmentToken } from "./api/token";
+import { detectSignInProxy, getToken, importFragmentToken } from "./api/token";
 import { App } from "./shell/App";
 import { startSession } from "./state/session";
 
@@ -16,4 +16,5 @@ addEventListener("hashchange", () => {
 
 importFragmentToken();
 if (getToken() !== null) void startSession();
+else void detectSignInProxy().then((isPresent) => (isPresent ? startSession() : undefined));
 render(<App />, document.body);

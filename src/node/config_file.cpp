@@ -49,12 +49,36 @@ ZoneStall parse_zone_stall(toml::table& table) {
           .snapshot_interval = take_integer<std::int64_t>(table, "snapshot_interval", 1)};
 }
 
+std::map<std::string, api::AccessRole> parse_group_roles(toml::table table, api::AccessRole token_role) {
+  if (table.empty()) {
+    throw InputError("expected at least one group");
+  }
+  std::map<std::string, api::AccessRole> roles;
+  while (!table.empty()) {
+    const std::string group(table.begin()->first.str());
+    const api::AccessRole role = roles[group] = api::parse_role_name(take_string(table, group));
+    if (group.empty() || group.find(',') != std::string::npos) {
+      throw InputError("a group's name is {:?}, expected a text without commas", group);
+    }
+    if (role == api::AccessRole::kIngest || !api::includes_role(token_role, role)) {
+      throw InputError("{} is {}, expected viewer, operator or admin, and at most the token's role, {}", group,
+                       api::get_role_name(role), api::get_role_name(token_role));
+    }
+  }
+  return roles;
+}
+
 api::AccessToken parse_access_token(toml::table& table) {
   api::AccessToken token{.secret = take_string(table, "secret", kMinSecretLength),
                          .role = api::parse_role_name(take_string(table, "role")),
                          .name = take_string(table, "name")};
   if (token.name.size() > kMaxNameLength) {
     throw InputError("name has {} bytes, expected at most {}", token.name.size(), kMaxNameLength);
+  }
+  if (table.contains("group_roles")) {
+    token.group_roles = call_with_error_context("group_roles", [&] {
+      return parse_group_roles(take_value<toml::table>(table, "group_roles", "a table"), token.role);
+    });
   }
   return token;
 }
@@ -243,10 +267,11 @@ void save_config(const fs::path& path, const ClusterConfig& config) {
                    {"data_directory", config.data_directory.string()},
                    {"node", std::move(nodes)}};
   for (const api::AccessToken& token : config.access_tokens) {
-    root.emplace<toml::array>("access_token")
-        .first->second.as_array()
-        ->push_back(
-            toml::table{{"name", token.name}, {"role", api::get_role_name(token.role)}, {"secret", token.secret}});
+    toml::table table{{"name", token.name}, {"role", api::get_role_name(token.role)}, {"secret", token.secret}};
+    for (const auto& [group, role] : token.group_roles) {
+      table.emplace<toml::table>("group_roles").first->second.as_table()->insert(group, api::get_role_name(role));
+    }
+    root.emplace<toml::array>("access_token").first->second.as_array()->push_back(std::move(table));
   }
   if (!config.initial_retention.empty()) {
     root.insert("initial_retention", config.initial_retention);

@@ -20,3 +20,11 @@ export function importFragmentToken(): boolean {
   history.replaceState(null, "", location.pathname);
   return true;
 }
+
+/** A sign-in proxy replaces the token of each request, so any will do. Returns whether the page is behind one. */
+export async function detectSignInProxy(): Promise<boolean> {
+  const response = await fetch("v1/session", { redirect: "error" }).catch(() => undefined);
+  if (!response?.ok || getToken() !== null) return false;
+  storeToken("proxy");
+  return true;
+}

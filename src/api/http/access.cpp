@@ -1,18 +1,23 @@
 #include "api/http/access.h"
 
 #include <openssl/crypto.h>
+#include <simdjson.h>
 
 #include <algorithm>
 #include <boost/beast/core/string.hpp>
 #include <set>
 
 #include "api/http/response.h"
+#include "wire/parameters.h"
 
 namespace gridse::api {
 namespace {
 
 constexpr std::string_view kScheme = "Bearer ";
 constexpr std::size_t kFingerprintLength = 16;
+constexpr std::string_view kUserHeader = "X-Forwarded-User";
+constexpr std::string_view kGroupsHeader = "X-Forwarded-Groups";
+constexpr std::size_t kMaxUserNameBytes = 256;
 
 constexpr std::array<std::string_view, 4> kRoleNames = {"viewer", "ingest", "operator", "admin"};
 
@@ -20,19 +25,51 @@ constexpr std::array<std::string_view, 4> kRoleNames = {"viewer", "ingest", "ope
   throw HttpError(401, detail, {{"WWW-Authenticate", "Bearer realm=\"gridse\""}});
 }
 
-void check_role(AccessRole granted, AccessRole required) {
-  using enum AccessRole;
-  if (granted != required && granted != kAdmin && (granted != kOperator || required != kViewer)) {
-    throw HttpError(403, fmt::format("the request requires the role {}, but the token has the role {}",
-                                     get_role_name(required), get_role_name(granted)));
+// Returns the values of all headers of that name.
+std::vector<std::string_view> list_header_values(const net::HttpHeaders& headers, std::string_view name) {
+  std::vector<std::string_view> values;
+  for (const auto& [header, value] : headers) {
+    if (boost::beast::iequals(header, name)) values.emplace_back(value);
   }
+  return values;
+}
+
+ClientIdentity identify_proxy_user(const AccessToken& token, const net::HttpHeaders& headers) {
+  // The proxy adds its token to every request with the user's cookie, including one that another site has caused.
+  const std::string_view site = net::find_header(headers, "Sec-Fetch-Site").value_or("none");
+  if (site != "same-origin" && site != "none") {
+    throw HttpError(403, "a request through a sign-in proxy must come from the console's own origin");
+  }
+  const std::vector<std::string_view> names = list_header_values(headers, kUserHeader);
+  if (names.size() != 1 || names[0].empty() || names[0].size() > kMaxUserNameBytes ||
+      !simdjson::validate_utf8(names[0].data(), names[0].size())) {
+    throw_unauthorized(fmt::format("the token of a sign-in proxy requires one header {} with 1 to {} bytes of UTF-8",
+                                   kUserHeader, kMaxUserNameBytes));
+  }
+  std::optional<AccessRole> role;
+  for (const std::string_view groups : list_header_values(headers, kGroupsHeader)) {
+    for (const std::string& group : split_text(groups, ',')) {
+      const auto entry = token.group_roles.find(group);
+      if (entry != token.group_roles.end()) role = std::max(role.value_or(entry->second), entry->second);
+    }
+  }
+  if (!role) throw HttpError(403, fmt::format("no group of the user {:?} has a role", names[0]));
+  return {std::string(names[0]), *role};
 }
 
 std::string describe_token(const AccessToken& token) {
-  return fmt::format("{:?} {:?} {}", token.secret, token.name, get_role_name(token.role));
+  std::string description = fmt::format("{:?} {:?} {}", token.secret, token.name, get_role_name(token.role));
+  for (const auto& [group, role] : token.group_roles)
+    description += fmt::format(" {:?} {}", group, get_role_name(role));
+  return description;
 }
 
 }  // namespace
+
+bool includes_role(AccessRole granted, AccessRole required) {
+  using enum AccessRole;
+  return granted == required || granted == kAdmin || (granted == kOperator && required == kViewer);
+}
 
 std::string_view get_role_name(AccessRole role) { return kRoleNames.at(static_cast<std::size_t>(role)); }
 
@@ -62,7 +99,7 @@ void AccessControl::set_tokens(const std::vector<AccessToken>& tokens) {
   tokens_by_digest_ = std::move(tokens_by_digest);
 }
 
-const AccessToken& AccessControl::authorize_client(const net::HttpHeaders& headers, AccessRole required) const {
+ClientIdentity AccessControl::authorize_client(const net::HttpHeaders& headers, AccessRole required) const {
   const std::string_view credentials = net::find_header(headers, "Authorization").value_or("");
   if (!boost::beast::iequals(credentials.substr(0, kScheme.size()), kScheme)) {
     throw_unauthorized("the request has no header \"Authorization: Bearer TOKEN\"");
@@ -78,8 +115,14 @@ const AccessToken& AccessControl::authorize_client(const net::HttpHeaders& heade
   if (granted == nullptr) {
     throw_unauthorized("the bearer token is not valid");
   }
-  check_role(granted->role, required);
-  return *granted;
+  const bool is_proxy = !granted->group_roles.empty();
+  ClientIdentity client =
+      is_proxy ? identify_proxy_user(*granted, headers) : ClientIdentity{granted->name, granted->role};
+  if (!includes_role(client.role, required)) {
+    throw HttpError(403, fmt::format("the request requires the role {}, but the {} has the role {}",
+                                     get_role_name(required), is_proxy ? "user" : "token", get_role_name(client.role)));
+  }
+  return client;
 }
 
 }  // namespace gridse::api

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -17,7 +18,16 @@ struct AccessToken {
   AccessRole role = AccessRole::kViewer;
   // Recorded as the author of changes. Several tokens may share a name.
   std::string name;
+  // If it has entries, the token is that of a sign-in proxy, whose headers name the user and the user's groups.
+  std::map<std::string, AccessRole> group_roles;
 };
+
+struct ClientIdentity {
+  std::string name;
+  AccessRole role = AccessRole::kViewer;
+};
+
+bool includes_role(AccessRole granted, AccessRole required);
 
 std::string_view get_role_name(AccessRole role);
 // Throws InputError for an unknown name.
@@ -31,9 +41,9 @@ class AccessControl {
   // Replaces the valid tokens. Throws InputError, and changes nothing, if a secret is empty.
   void set_tokens(const std::vector<AccessToken>& tokens);
 
-  // Returns the bearer token. Throws HttpError 401 if it is not valid, and 403 if its role does not include
-  // `required`. The duration does not depend on the secrets.
-  [[nodiscard]] const AccessToken& authorize_client(const net::HttpHeaders& headers, AccessRole required) const;
+  // Returns the bearer token's identity, or that of a proxy's user. Throws HttpError 401 if the token is not valid, and
+  // 403 if the role does not include `required`. The duration does not depend on the secrets.
+  [[nodiscard]] ClientIdentity authorize_client(const net::HttpHeaders& headers, AccessRole required) const;
   // Equal for equal tokens, in any order.
   [[nodiscard]] const Digest& get_token_set_digest() const { return token_set_digest_; }
 

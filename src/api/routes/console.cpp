@@ -21,11 +21,11 @@ std::vector<std::string> list_failover_urls(const Services& services) {
 }
 
 Future<net::HttpResponse> get_session(Services& services, const Request& request) {
-  const AccessToken& token = services.access.authorize_client(request.message.headers, AccessRole::kViewer);
+  const ClientIdentity client = services.access.authorize_client(request.message.headers, AccessRole::kViewer);
   const std::int64_t wall_time_ms = services.reader.environment.get_wall_time_ms();
   const protocol::Duration max_age = services.cluster.period + services.cluster.cutoffs.commit + kDeliveryTime;
-  return Future(make_json_response({{"name", token.name},
-                                    {"role", get_role_name(token.role)},
+  return Future(make_json_response({{"name", client.name},
+                                    {"role", get_role_name(client.role)},
                                     {"time_ms", services.ingest->get_cluster_time_ms().value_or(wall_time_ms)},
                                     {"period_ms", services.cluster.period.count()},
                                     {"max_age_ms", max_age.count()},
