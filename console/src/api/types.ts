@@ -12,6 +12,14 @@ export interface BusTable {
   reason: string[];
 }
 
+/** Ascending by bus ID and phase. */
+export interface PhaseTable extends Omit<BusTable, "id"> {
+  bus_id: Int32Array;
+  phase: Int32Array;
+  /** Between this phase and the next. */
+  u_line_pu: Float64Array;
+}
+
 export interface ZoneTable {
   id: Int32Array;
   feeder_id: Int32Array;
@@ -30,7 +38,8 @@ export interface Estimate {
   snapshot_id: number;
   topology_version: number;
   missing_streams: string[];
-  buses: BusTable & { zone_id: Int32Array };
+  buses: BusTable & { zone_id: Int32Array; ungrounded?: Uint8Array };
+  phases?: PhaseTable;
   zones: ZoneTable;
 }
 
@@ -42,11 +51,13 @@ export interface Skip {
 
 export interface ZoneReport {
   buses: BusTable & { owned: Uint8Array; border: Uint8Array };
+  phases?: PhaseTable;
 }
 
 export interface RejectedReading {
   id: number;
   zone_id: number;
+  phase?: number;
   quantity: string;
   measured: number;
   expected: number | null;
@@ -68,6 +79,7 @@ export interface BusHistory {
     u_pu: Float64Array;
     u_sigma_pu: Float64Array;
   };
+  phases?: Omit<PhaseTable, "bus_id"> & { snapshot_id: Float64Array };
 }
 
 /** A power-grid-model element in object form, or an update of one. */
@@ -116,6 +128,7 @@ export interface Finding {
   estimated: number | null;
   normalized_residual: number | null;
   effect_pu: number;
+  phase?: number | null;
 }
 
 /** A power-grid-model input dataset in compact form. */

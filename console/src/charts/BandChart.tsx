@@ -21,7 +21,7 @@ interface Props {
 function buildData({ x, voltages, sigmas }: Props): uPlot.AlignedData {
   const buildSeries = (sigmaCount: number) =>
     x
-      .map((_, index) => voltages[index] + sigmaCount * sigmas[index])
+      .map((_, index) => voltages[index] + (sigmaCount && sigmaCount * sigmas[index]))
       .map((value) => (Number.isFinite(value) ? value : null));
   return [x, buildSeries(0), buildSeries(-BAND_SIGMA_COUNT), buildSeries(BAND_SIGMA_COUNT)];
 }

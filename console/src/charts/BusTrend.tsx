@@ -1,7 +1,9 @@
+import { group, range } from "d3-array";
 import { useRef, useState } from "preact/hooks";
 import { getColumns } from "../api/columns";
 import type { BusHistory } from "../api/types";
 import { getBusName } from "../grid/network";
+import { formatPhase, getVoltage, type Voltage } from "../grid/phases";
 import { isVoltageStatus } from "../grid/snapshot";
 import { type BusProps, ConditionSymbol, Placeholder, Section } from "../shell/widgets";
 import { newestOutcome, periodMs } from "../state/live";
@@ -17,6 +19,13 @@ interface Sample {
   status: string;
   voltage: number;
   sigma: number;
+  phases: { phase: number; voltage: number; lineVoltage: number; sigma: number }[];
+}
+
+function selectValue(sample: Sample, { phase, isBetweenPhases }: Voltage): { voltage: number; sigma: number } {
+  const entry = sample.phases.find((candidate) => candidate.phase === phase);
+  if (!entry) return sample;
+  return isBetweenPhases ? { voltage: entry.lineVoltage, sigma: Number.NaN } : entry;
 }
 
 interface Trend {
@@ -39,7 +48,10 @@ async function loadTrend(
     : [];
   const firstMissingId = samples.length > 0 ? samples[samples.length - 1].snapshotId + periodMs.value : fromId;
   if (firstMissingId <= toId) {
-    const { history } = await getColumns<BusHistory>(`buses/${busId}/history?from=${firstMissingId}&to=${toId}`);
+    const { history, phases } = await getColumns<BusHistory>(
+      `buses/${busId}/history?from=${firstMissingId}&to=${toId}`,
+    );
+    const phaseRows = group(range(phases?.phase.length ?? 0), (row) => phases?.snapshot_id[row]);
     for (const [row, snapshotId] of history.snapshot_id.entries()) {
       samples.push({
         snapshotId,
@@ -47,6 +59,14 @@ async function loadTrend(
         status: history.topology_version[row] < modelVersion ? "absent" : history.status[row],
         voltage: history.u_pu[row],
         sigma: history.u_sigma_pu[row],
+        phases: phases
+          ? (phaseRows.get(snapshotId) ?? []).map((index) => ({
+              phase: phases.phase[index],
+              voltage: phases.u_pu[index],
+              lineVoltage: phases.u_line_pu[index],
+              sigma: phases.u_sigma_pu[index],
+            }))
+          : [],
       });
     }
   }
@@ -68,10 +88,13 @@ export function BusTrend({ model, snapshot, bus }: BusProps) {
   const samples = trend.value?.samples;
   const markedStatuses = MARKED_STATUSES.filter((status) => samples?.some((sample) => sample.status === status));
 
+  const worst = getVoltage(snapshot, bus);
+
   const note = (
     <>
       {trend.ageNote && <span>{trend.ageNote}</span>}
       {markedStatuses.length > 0 ? "At times" : getBusName(model, bus)}
+      {worst.phase && <span>Phase {formatPhase(worst.phase, worst.isBetweenPhases)}</span>}
       {markedStatuses.map((status) => (
         <ConditionSymbol key={status} condition={status} />
       ))}
@@ -94,8 +117,10 @@ export function BusTrend({ model, snapshot, bus }: BusProps) {
         <BandChart
           xLabel="Time"
           x={samples.map(({ snapshotId }) => snapshotId)}
-          voltages={samples.map(({ status, voltage }) => (isVoltageStatus(status) ? voltage : Number.NaN))}
-          sigmas={samples.map(({ sigma }) => sigma)}
+          voltages={samples.map((sample) =>
+            isVoltageStatus(sample.status) ? selectValue(sample, worst).voltage : Number.NaN,
+          )}
+          sigmas={samples.map((sample) => selectValue(sample, worst).sigma)}
         />
       ) : (
         <Placeholder error={trend.error} />

@@ -2,6 +2,7 @@ import { max, range } from "d3-array";
 import { formatCount } from "../format";
 import { buildFeederForest, type TreeNode } from "../grid/forest";
 import { getFeederName } from "../grid/network";
+import { getVoltage } from "../grid/phases";
 import { getCondition, getFeederId, hasVoltage, isInferred, type Qualifier } from "../grid/snapshot";
 import { type BusProps, ConditionSymbol, Section } from "../shell/widgets";
 import { displayedTopology } from "../state/selection";
@@ -16,9 +17,10 @@ export function FeederProfile({ model, snapshot, bus }: BusProps) {
   const path: TreeNode[] = [];
   for (let node = forest.get(bus); node; node = node.parent) path.unshift(node);
 
-  const getVoltage = (node: TreeNode) => (hasVoltage(snapshot, node.bus) ? snapshot.buses.u_pu[node.bus] : Number.NaN);
+  const getMagnitude = ({ bus: member }: TreeNode) =>
+    hasVoltage(snapshot, member) ? snapshot.extremes.worst.magnitudes[member] : Number.NaN;
   const backgroundLines = nodes
-    .map((node) => [node.parent ?? node, node].map((end): [number, number] => [end.depth, getVoltage(end)]))
+    .map((node) => [node.parent ?? node, node].map((end): [number, number] => [end.depth, getMagnitude(end)]))
     .filter((line) => line.flat().every(Number.isFinite));
   const conditions = new Set<Qualifier>(members.flatMap((member) => getCondition(snapshot, member) ?? []));
   if (path.some((node) => isInferred(snapshot, node.bus))) conditions.add("inferred");
@@ -28,6 +30,7 @@ export function FeederProfile({ model, snapshot, bus }: BusProps) {
         <ConditionSymbol key={condition} condition={condition} />
       ))}
       {getFeederName(model, feederId)} · {formatCount(members.length, "bus", "buses")}
+      {snapshot.phases && " · worst phase"}
     </>
   );
   return (
@@ -35,8 +38,8 @@ export function FeederProfile({ model, snapshot, bus }: BusProps) {
       <BandChart
         xLabel="Branches from head"
         x={range((max(nodes, ({ depth }) => depth) || 1) + 1)}
-        voltages={path.map(getVoltage)}
-        sigmas={path.map((node) => snapshot.buses.u_sigma_pu[node.bus])}
+        voltages={path.map(getMagnitude)}
+        sigmas={path.map((node) => getVoltage(snapshot, node.bus).sigma)}
         backgroundLines={backgroundLines}
       />
     </Section>

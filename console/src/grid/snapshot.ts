@@ -2,6 +2,7 @@
 
 import { range } from "d3-array";
 import type { Estimate, RejectedReading, Skip } from "../api/types";
+import { type ExtremeVoltages, findExtremeVoltages } from "./phases";
 
 /** The reasons for which a bus has no trustworthy operating voltage. */
 export const CONDITIONS = ["stale", "unobservable", "suspect", "deenergized"] as const;
@@ -14,6 +15,7 @@ export interface Snapshot extends Estimate {
   /** For each bus, its row in `zones`. */
   zoneByBus: Int32Array;
   busesByCondition: Record<Qualifier, number[]>;
+  extremes: ExtremeVoltages;
 }
 
 export type Outcome = Snapshot | Skip;
@@ -40,6 +42,7 @@ export function buildSnapshot(estimate: Estimate, rejected: RejectedReading[]): 
   const snapshot: Snapshot = {
     ...estimate,
     rejected,
+    extremes: findExtremeVoltages(estimate),
     zoneByBus: estimate.buses.zone_id.map((id) => zoneById.get(id) as number),
     busesByCondition: { stale: [], unobservable: [], suspect: [], deenergized: [], inferred: [] },
   };
@@ -51,10 +54,10 @@ export function buildSnapshot(estimate: Estimate, rejected: RejectedReading[]): 
   return snapshot;
 }
 
-/** Returns the energized buses that have a value, ascending by voltage. */
-export function sortBusesByVoltage(estimate: Estimate): number[] {
-  const { u_pu } = estimate.buses;
-  return range(u_pu.length)
-    .filter((bus) => hasVoltage(estimate, bus))
-    .sort((a, b) => u_pu[a] - u_pu[b]);
+/** Returns the energized buses that have a value, ascending by their lowest or their highest phase. */
+export function sortBusesByVoltage(snapshot: Snapshot, extreme: "lowest" | "highest"): number[] {
+  const { magnitudes } = snapshot.extremes[extreme];
+  return range(magnitudes.length)
+    .filter((bus) => hasVoltage(snapshot, bus))
+    .sort((a, b) => magnitudes[a] - magnitudes[b]);
 }

@@ -49,7 +49,9 @@ class ScenePainter {
     } else if (snapshot) {
       // A whole low-voltage grid can be smaller than a pixel.
       this.drawBuses(
-        this.visibleBuses.filter((bus) => hasVoltage(snapshot, bus) && isOutsideBand(snapshot.buses.u_pu[bus])),
+        this.visibleBuses.filter(
+          (bus) => hasVoltage(snapshot, bus) && isOutsideBand(snapshot.extremes.worst.magnitudes[bus]),
+        ),
       );
     }
     this.drawLabels();
@@ -75,7 +77,7 @@ class ScenePainter {
   private getSegmentColor([from, to]: Segment): string {
     const { snapshot } = this.scene;
     if (!snapshot || !hasVoltage(snapshot, from) || !hasVoltage(snapshot, to)) return this.noValueColor;
-    const { u_pu } = snapshot.buses;
+    const u_pu = snapshot.extremes.worst.magnitudes;
     return getVoltageColor(Math.abs(u_pu[from] - 1) > Math.abs(u_pu[to] - 1) ? u_pu[from] : u_pu[to]);
   }
 

@@ -3,6 +3,7 @@ import { useState } from "preact/hooks";
 import type { RejectedReading } from "../api/types";
 import { formatFixed, formatQuantity } from "../format";
 import { describeComponent, type Element, getBusName, getElementName, getFeederName } from "../grid/network";
+import { formatPhase } from "../grid/phases";
 import { makeMatcher } from "../grid/search";
 import { getFeederId, type Snapshot } from "../grid/snapshot";
 import { type Column, ConditionSymbol, Section, type SnapshotProps, Table } from "../shell/widgets";
@@ -64,7 +65,8 @@ function fillLayout(layout: BadSensor[], sensors: BadSensor[]): BadSensor[] {
 function makeReadingColumns({ model, snapshot }: SnapshotProps): Column<BadSensor>[] {
   const renderValues = ({ readings }: BadSensor) =>
     readings.map((reading, index) => (
-      <div key={reading?.quantity ?? index}>
+      <div key={reading ? `${reading.phase} ${reading.quantity}` : index}>
+        {reading?.phase ? <small title="Phase">{formatPhase(reading.phase)} </small> : null}
         {reading ? formatReading(reading, reading.measured) : "–"}
         <div class="detail">{reading ? formatReading(reading, reading.expected) : "–"}</div>
       </div>
@@ -72,7 +74,7 @@ function makeReadingColumns({ model, snapshot }: SnapshotProps): Column<BadSenso
   const renderResiduals = ({ id, readings, isInSuspectZone }: BadSensor) => (
     <>
       {readings.map((reading, index) => (
-        <div key={reading?.quantity ?? index}>
+        <div key={reading ? `${reading.phase} ${reading.quantity}` : index}>
           {isInSuspectZone && <ConditionSymbol condition="suspect" />} {formatFixed(reading?.normalized_residual, 1)} σ
         </div>
       ))}

@@ -3,6 +3,7 @@ import { getColumns } from "../api/columns";
 import type { ZoneReport } from "../api/types";
 import { formatFixed, formatLabel } from "../format";
 import { getFeederName } from "../grid/network";
+import { listPhaseRows } from "../grid/phases";
 import type { Snapshot } from "../grid/snapshot";
 import {
   type BusProps,
@@ -19,16 +20,26 @@ import { useSnapshotResource } from "../state/snapshotResource";
 
 const METER_RANGE_SIGMA = 8;
 
+type Values = Record<"u_pu" | "u_angle", Float64Array>;
+
+function haveEqualValues(first: Values, firstRow: number, second: Values, secondRow: number): boolean {
+  return (["u_pu", "u_angle"] as const).every((key) => Object.is(first[key][firstRow], second[key][secondRow]));
+}
+
 /** Compares what a zone reported for each of its border buses with the network-wide estimate. */
 async function compareBorderBuses(snapshot: Snapshot, zoneId: number) {
-  const { buses } = await getColumns<ZoneReport>(`estimates/${snapshot.snapshot_id}/zones/${zoneId}`);
+  const { buses, phases } = await getColumns<ZoneReport>(`estimates/${snapshot.snapshot_id}/zones/${zoneId}`);
   return range(buses.id.length)
     .filter((row) => buses.border[row])
     .map((row) => {
-      const bus = snapshot.buses.id.indexOf(buses.id[row]);
-      const isIdentical = (["u_pu", "u_angle"] as const).every((key) =>
-        Object.is(buses[key][row], snapshot.buses[key][bus]),
-      );
+      const expected = snapshot.phases;
+      // A zone may hold only some phases of another zone's bus.
+      const isIdentical =
+        phases && expected
+          ? listPhaseRows(phases, buses.id[row]).every((held) =>
+              listPhaseRows(expected, buses.id[row]).some((other) => haveEqualValues(phases, held, expected, other)),
+            )
+          : haveEqualValues(buses, row, snapshot.buses, snapshot.buses.id.indexOf(buses.id[row]));
       const comparison = Number.isNaN(buses.u_pu[row])
         ? formatLabel(buses.status[row])
         : isIdentical

@@ -1,6 +1,7 @@
 import { getJson } from "../api/client";
 import type { Finding } from "../api/types";
 import { formatCount, formatDay, formatFixed, formatLabel, formatTapOffset, formatTime } from "../format";
+import { formatPhase } from "../grid/phases";
 import { type Column, ElementLink, Placeholder, Section, Table } from "../shell/widgets";
 import { useResource } from "../state/resource";
 import { listedTopology, pausedId } from "../state/selection";
@@ -36,7 +37,10 @@ export function FindingsPanel({ model }: { model: Model }) {
       renderCell: (finding) => (
         <>
           <ElementLink model={model} id={finding.id} />
-          <div>{formatLabel(finding.kind)}</div>
+          <div>
+            {formatLabel(finding.kind)}
+            {finding.phase ? `, phase ${formatPhase(finding.phase)}` : ""}
+          </div>
           <div class="detail">{describeEvidence(finding)}</div>
         </>
       ),

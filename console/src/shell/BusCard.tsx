@@ -1,9 +1,31 @@
-import { formatFixed, formatLabel, formatQuantity, formatTimeNear } from "../format";
+import type { PhaseTable } from "../api/types";
+import { formatFixed, formatLabel, formatPerUnit, formatQuantity, formatTimeNear } from "../format";
 import { getBusName, getFeederName } from "../grid/network";
-import { getCondition, getFeederId, hasVoltage, isInferred } from "../grid/snapshot";
+import { formatPhase, listPhaseRows } from "../grid/phases";
+import { getCondition, getFeederId, hasVoltage, isInferred, isVoltageStatus } from "../grid/snapshot";
 import { type BusProps, BusVoltage, Properties } from "./widgets";
 
 const formatShare = (share: number) => (share > 0 ? `${Math.ceil(100 * share)}% of the zone` : "");
+
+const formatDegrees = (angle: number) => formatFixed((angle * 180) / Math.PI, 2);
+
+function describePhases(phases: PhaseTable, busId: number, ratedVoltage: number): Record<string, string> {
+  const rows = listPhaseRows(phases, busId);
+  const describePhase = (row: number) =>
+    isVoltageStatus(phases.status[row])
+      ? `${formatPerUnit(phases.u_pu[row])} ± ${formatPerUnit(phases.u_sigma_pu[row])} · ${formatQuantity((phases.u_pu[row] * ratedVoltage) / Math.sqrt(3), "V")}`
+      : formatLabel(phases.status[row]);
+  const lineVoltages = rows
+    .filter((row) => !Number.isNaN(phases.u_line_pu[row]))
+    .map(
+      (row) => `${formatPhase(phases.phase[row], true)} ${formatQuantity(phases.u_line_pu[row] * ratedVoltage, "V")}`,
+    );
+  return {
+    ...Object.fromEntries(rows.map((row) => [`Phase ${formatPhase(phases.phase[row])}`, describePhase(row)])),
+    "Line to line": lineVoltages.join(", "),
+    "Angles, °": rows.map((row) => formatDegrees(phases.u_angle[row])).join(", "),
+  };
+}
 
 export function BusCard({ model, snapshot, bus }: BusProps) {
   const { buses, zones } = snapshot;
@@ -13,6 +35,12 @@ export function BusCard({ model, snapshot, bus }: BusProps) {
   const [voltage, sigma, angle] = [buses.u_pu, buses.u_sigma_pu, buses.u_angle].map((column) =>
     hasVoltage(snapshot, bus) ? column[bus] : Number.NaN,
   );
+  const balancedValues = {
+    Voltage: `${formatQuantity(voltage * ratedVoltage, "V")} of ${formatQuantity(ratedVoltage, "V")}`,
+    "120 V base": formatQuantity(voltage * 120, "V"),
+    "Sigma, pu": formatFixed(sigma, 5),
+    "Angle, °": formatDegrees(angle),
+  };
   return (
     <section class="bus-card" aria-label="Selected bus">
       <h2>{getBusName(model, bus)}</h2>
@@ -27,10 +55,7 @@ export function BusCard({ model, snapshot, bus }: BusProps) {
           "Last fresh": lastFreshId ? formatTimeNear(lastFreshId, snapshot.snapshot_id) : "",
           "Held readings": formatShare(zones.held_share[zone]),
           "Load profiles": formatShare(zones.pseudo_share[zone]),
-          Voltage: `${formatQuantity(voltage * ratedVoltage, "V")} of ${formatQuantity(ratedVoltage, "V")}`,
-          "120 V base": formatQuantity(voltage * 120, "V"),
-          "Sigma, pu": formatFixed(sigma, 5),
-          "Angle, °": formatFixed((angle * 180) / Math.PI, 2),
+          ...(snapshot.phases ? describePhases(snapshot.phases, buses.id[bus], ratedVoltage) : balancedValues),
           Feeder: getFeederName(model, getFeederId(snapshot, bus)),
           "Bus ID": String(buses.id[bus]),
         }}

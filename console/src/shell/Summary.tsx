@@ -4,7 +4,13 @@ import { max } from "d3-array";
 import type { ComponentChildren } from "preact";
 import { formatFixed, formatInteger, formatLabel } from "../format";
 import { CONDITIONS } from "../grid/snapshot";
-import { busesByVoltage, displayedSnapshot, focusBuses, selectPanel } from "../state/selection";
+import {
+  busesByDescendingVoltage,
+  busesByVoltage,
+  displayedSnapshot,
+  focusBuses,
+  selectPanel,
+} from "../state/selection";
 import { HIGH_VOLTAGE_PU, isOutsideBand, LOW_VOLTAGE_PU } from "../theme";
 import { BusVoltage, ConditionSymbol } from "./widgets";
 
@@ -22,14 +28,17 @@ export function Summary() {
   const snapshot = displayedSnapshot.value;
   if (!snapshot) return <div class="summary" />;
   const sortedBuses = busesByVoltage.value;
-  const { u_pu } = snapshot.buses;
-  const outliers = sortedBuses.filter((bus) => isOutsideBand(u_pu[bus]));
-  const extremes = { "Lowest voltage": sortedBuses.slice(0, 1), "Highest voltage": sortedBuses.slice(-1) };
+  const outliers = sortedBuses.filter((bus) => isOutsideBand(snapshot.extremes.worst.magnitudes[bus]));
+  const extremes = { lowest: sortedBuses.slice(0, 1), highest: busesByDescendingVoltage.value.slice(0, 1) };
   return (
     <section class="summary" aria-label="Summary">
-      {Object.entries(extremes).map(([title, buses]) => (
-        <Figure key={title} title={title} onClick={makeFocusHandler(buses)}>
-          {buses.length > 0 ? <BusVoltage snapshot={snapshot} bus={buses[0]} unit="pu" /> : "–"}
+      {(["lowest", "highest"] as const).map((extreme) => (
+        <Figure key={extreme} title={`${formatLabel(extreme)} voltage`} onClick={makeFocusHandler(extremes[extreme])}>
+          {sortedBuses.length > 0 ? (
+            <BusVoltage snapshot={snapshot} bus={extremes[extreme][0]} extreme={extreme} unit="pu" />
+          ) : (
+            "–"
+          )}
         </Figure>
       ))}
       <Figure title={`Outside ${LOW_VOLTAGE_PU}–${HIGH_VOLTAGE_PU}`} onClick={makeFocusHandler(outliers)}>

@@ -4,6 +4,7 @@ import { type ComponentChildren, Fragment } from "preact";
 import { useState } from "preact/hooks";
 import { formatInteger, formatLabel, formatPerUnit } from "../format";
 import { getElementName } from "../grid/network";
+import { type Extreme, formatPhase, getVoltage } from "../grid/phases";
 import { getCondition, hasVoltage, isInferred, type Qualifier, type Snapshot } from "../grid/snapshot";
 import { focusBuses } from "../state/selection";
 import type { Model } from "../state/session";
@@ -76,14 +77,16 @@ export function ConditionLabel({ condition }: { condition: Qualifier }) {
 }
 
 /** The per-unit voltage with its qualifiers, or the reason why there is none. */
-export function BusVoltage({ snapshot, bus, unit }: { snapshot: Snapshot; bus: number; unit?: string }) {
+export function BusVoltage(props: { snapshot: Snapshot; bus: number; unit?: string; extreme?: Extreme }) {
+  const { snapshot, bus, unit, extreme } = props;
   const condition = getCondition(snapshot, bus);
   if (condition && !hasVoltage(snapshot, bus)) return <ConditionLabel condition={condition} />;
-  const voltage = snapshot.buses.u_pu[bus];
+  const { magnitude: voltage, phase, isBetweenPhases } = getVoltage(snapshot, bus, extreme);
   const level = voltage < LOW_VOLTAGE_PU ? "low" : voltage > HIGH_VOLTAGE_PU ? "high" : "";
   return (
     <span class={`voltage ${level}`}>
       {formatPerUnit(voltage)} {unit && <small>{unit}</small>}{" "}
+      {phase && <small title="Phase">{formatPhase(phase, isBetweenPhases)} </small>}
       {isInferred(snapshot, bus) && <ConditionSymbol condition="inferred" />}{" "}
       {condition && <ConditionSymbol condition={condition} />}
     </span>

@@ -35,8 +35,12 @@ export const displayMode = computed(() => {
 });
 
 export const busesByVoltage = computed(() =>
-  displayedSnapshot.value ? sortBusesByVoltage(displayedSnapshot.value) : [],
+  displayedSnapshot.value ? sortBusesByVoltage(displayedSnapshot.value, "lowest") : [],
 );
+export const busesByDescendingVoltage = computed(() => {
+  const snapshot = displayedSnapshot.value;
+  return (snapshot?.phases ? sortBusesByVoltage(snapshot, "highest") : busesByVoltage.value).toReversed();
+});
 
 const displayedVersion = computed(() => displayedSnapshot.value?.topology_version ?? logStart.value.version);
 export const displayedTopology = computed(

@@ -1,13 +1,15 @@
-"""Runs the Python blocks of docs/tutorial.md, whose assertions compare the estimates with pandapower's power flow."""
+"""Runs the tutorials. The assertions of docs/tutorial.md compare the estimates with pandapower's power flow."""
 
 import contextlib
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
 import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -61,3 +63,26 @@ def test_tutorial_runs(code_blocks, gridse_binary, base_port, tmp_path):
     versions, statuses = zip(*history, strict=True)
     assert (*statuses[:3], statuses[-1]) == ("estimated", "estimated", "estimated", "deenergized")
     assert int(versions[-1]) > int(versions[2]) >= int(versions[0]) == 1
+
+
+def test_feeder_tutorial_shows_the_low_phases(pytestconfig, reference_data, gridse_binary, base_port, tmp_path):
+    page = (pytestconfig.rootpath / "docs/tutorial-feeder.md").read_text()
+    commands, program = ("".join(re.findall(rf"```{name}\n(.*?)```", page, re.DOTALL)) for name in ("sh", "python"))
+    (tmp_path / "read.py").write_text(program)
+    environment = os.environ | {
+        "PATH": f"{gridse_binary.parent}:{Path(sys.executable).parent}:{os.environ['PATH']}",
+        "FEEDER": str(reference_data / "opendss/8500-Node"),
+        "BASE_PORT": str(base_port),
+        "SNAPSHOTS": "4",
+    }
+    command = ["bash", "-ec", f"trap 'kill %1; wait' EXIT\n{commands}python read.py"]
+    process = subprocess.run(command, env=environment, cwd=tmp_path, stdout=subprocess.PIPE, text=True, timeout=180)
+    shutil.rmtree(tmp_path / "data")
+    print(process.stdout)
+    assert process.returncode == 0
+    assert "hit rate: 100.00%" in process.stdout
+    rms_error, rms_sigma = map(float, re.findall(r"(?:magnitude error|published sigma): RMS (\S+) pu", process.stdout))
+    assert rms_error < 2 * rms_sigma < 4e-3
+    low_count, phase_count = map(int, re.search(r"(\d+) of (\d+) phases are below", process.stdout).groups())
+    assert low_count > 100 and phase_count == 8531
+    assert 0.89 < float(re.search(r"The lowest is at .*, at (\S+) pu", process.stdout)[1]) < 0.94

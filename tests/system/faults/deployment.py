@@ -155,7 +155,9 @@ class Deployment(ClusterClient):
                 self.wait_for_recovery()
             yield
             self.wait_for_recovery()
-        findings = check_record(self.record_path, CHECKER_PROCESS_COUNT, skips_contradicted=True).findings
+        findings = check_record(
+            self.record_path, CHECKER_PROCESS_COUNT, skips_contradicted=True, executable=self.binary
+        ).findings
         print(findings.format_report())
         assert findings.has_passed, findings.violations[:3]
         assert [situation for situation in expected_situations if not findings.coverage[situation]] == []

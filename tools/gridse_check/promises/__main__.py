@@ -87,6 +87,9 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--solve-every", type=parse_count, default=1, metavar="N", help=description)
         description = "do not solve a suspect estimate that a change was too late for"
         command.add_argument("--skip-contradicted", action="store_true", help=description)
+    for command in (run, check):
+        command.add_argument("--gridse", help="the executable that recomputes per-phase estimates (default: from PATH)")
+    parser.set_defaults(gridse=None)
     for command in (run, observe, area, check):
         command.add_argument("--jobs", type=parse_count, help="processes that check estimates (default: one per core)")
         command.add_argument("--summary", type=Path, help="the file to write the result to, for `merge`")
@@ -121,7 +124,13 @@ def run_command(arguments: argparse.Namespace) -> Findings:
     if arguments.command != "check":
         record_run(arguments)
     print(f"Checking {arguments.record}", file=sys.stderr)
-    summary = check_record(arguments.record, arguments.jobs, arguments.solve_every, arguments.skip_contradicted)
+    summary = check_record(
+        arguments.record,
+        arguments.jobs,
+        arguments.solve_every,
+        arguments.skip_contradicted,
+        arguments.gridse or "gridse",
+    )
     if arguments.summary:
         write_summary(summary, arguments.summary)
     return summary.findings

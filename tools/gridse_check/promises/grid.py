@@ -16,8 +16,8 @@ SwitchState = dict[tuple[str, int, str], int]
 """Statuses and taps by (component, element ID, attribute). An absent key has the network file's value."""
 
 
-def parse_datasets(document: Document) -> list[Dataset]:
-    return parse_scenarios({"attributes": {}} | document)
+def parse_datasets(document: Document, is_three_phase: bool = False) -> list[Dataset]:
+    return parse_scenarios({"attributes": {}} | document, is_three_phase)
 
 
 def extract_switch_state(update: Dataset) -> SwitchState:
@@ -55,8 +55,12 @@ class Grid:
 
     def __init__(self, document: Document, scope: Scope | None = None) -> None:
         self.scope = scope
-        (self.dataset,) = parse_datasets(document)
         extension = document.get("gridse", {})
+        self.is_three_phase: bool = extension.get("three_phase", False)
+        if self.is_three_phase and scope:
+            raise ValueError("a per-phase network has one area and no scope; use `run` or `observe-area`")
+        self.document = document if self.is_three_phase else None
+        (self.dataset,) = parse_datasets(document, self.is_three_phase)
         self.frequency_hz: float = extension.get("frequency_hz", 50)
         self.elements = {element["id"]: element for element in iterate_elements(self.dataset, *self.dataset)}
         self.node_ids: list[int] = [node["id"] for node in self.dataset["node"]]
@@ -79,6 +83,10 @@ class Grid:
     def get_sensor_nodes(self, sensor_id: int) -> set[int]:
         """Returns the measured node, or the nodes of the measured element."""
         return get_element_nodes(self.elements[self.elements[sensor_id]["measured_object"]])
+
+    def has_open_terminal(self, element_id: int, state: SwitchState) -> bool:
+        changes = {attribute: value for (_, key, attribute), value in state.items() if key == element_id}
+        return any(value == 0 for name, value in (self.elements[element_id] | changes).items() if "status" in name)
 
     def restrict_state(self, state: SwitchState) -> SwitchState:
         """Returns `state` without the elements that the file lacks."""

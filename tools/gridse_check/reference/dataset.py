@@ -17,22 +17,26 @@ CURRENT_SENSORS = ("sym_current_sensor", "asym_current_sensor")
 SENSORS = VOLTAGE_SENSORS + POWER_SENSORS + CURRENT_SENSORS
 
 
-def _parse_value(value: Any) -> Any:
+def _parse_value(value: Any, is_three_phase: bool) -> Any:
     if isinstance(value, list):
-        return None if None in value else [_parse_value(item) for item in value]
+        is_absent = set(value) == {None} if is_three_phase else None in value
+        return None if is_absent else [_parse_value(item, is_three_phase) for item in value]
     return float(value) if value in ("inf", "+inf", "-inf") else value
 
 
-def _parse_element(row: Element | list[Any], attribute_names: list[str]) -> Element:
+def _parse_element(row: Element | list[Any], attribute_names: list[str], is_three_phase: bool) -> Element:
     items = row.items() if isinstance(row, dict) else zip(attribute_names, row, strict=True)
-    return {name: parsed for name, value in items if (parsed := _parse_value(value)) is not None}
+    return {name: parsed for name, value in items if (parsed := _parse_value(value, is_three_phase)) is not None}
 
 
-def parse_scenarios(document: dict[str, Any]) -> list[Dataset]:
-    """Returns the scenarios of a decoded JSON document. A document that is not a batch has one."""
+def parse_scenarios(document: dict[str, Any], is_three_phase: bool = False) -> list[Dataset]:
+    """Returns the scenarios of a decoded JSON document. A document that is not a batch has one.
+
+    An attribute that lacks a phase counts as not given, unless `is_three_phase`.
+    """
     return [
         {
-            component: [_parse_element(row, document["attributes"].get(component, [])) for row in rows]
+            component: [_parse_element(row, document["attributes"].get(component, []), is_three_phase) for row in rows]
             for component, rows in scenario.items()
         }
         for scenario in (document["data"] if document["is_batch"] else [document["data"]])

@@ -172,9 +172,16 @@ class Client:
 
     def get_history(self, bus_id: int, from_ms: int | None = None, to_ms: int | None = None) -> pd.DataFrame:
         """Return one row per snapshot in the inclusive range, indexed by UTC time. The default is the last 300."""
-        body = self._fetch_resource(f"/v1/buses/{bus_id}/history", {"from": from_ms, "to": to_ms}, BINARY_MEDIA_TYPE)
-        _, tables = decode_report(body)
-        history = tables["history"].reset_index().astype({"snapshot_id": "int64", "topology_version": "Int64"})
+        return self._fetch_history(bus_id, {"from": from_ms, "to": to_ms}).astype({"topology_version": "Int64"})
+
+    def get_phase_history(self, bus_id: int, from_ms: int | None = None, to_ms: int | None = None) -> pd.DataFrame:
+        """Return one row per phase of each per-phase estimate in that range, indexed by UTC time and `phase`."""
+        history = self._fetch_history(bus_id, {"from": from_ms, "to": to_ms, "table": "phases"})
+        return history.set_index("phase", append=True)
+
+    def _fetch_history(self, bus_id: int, query: dict[str, Any]) -> pd.DataFrame:
+        _, tables = decode_report(self._fetch_resource(f"/v1/buses/{bus_id}/history", query, BINARY_MEDIA_TYPE))
+        history = tables[query.get("table", "history")].reset_index().astype({"snapshot_id": "int64"})
         return history.set_index(pd.to_datetime(history["snapshot_id"], unit="ms", utc=True).rename("time"))
 
     def get_aggregates(
@@ -350,7 +357,14 @@ class Client:
                 raise
             return Expired(int(snapshot), error.detail)
 
-    def _fetch_resource(self, path: str, parameters: Mapping[str, Any], media_type: str, wait_s: float = 0, hedge_delay_s: float = HEDGE_DELAY_S) -> bytes:
+    def _fetch_resource(
+        self,
+        path: str,
+        parameters: Mapping[str, Any],
+        media_type: str,
+        wait_s: float = 0,
+        hedge_delay_s: float = HEDGE_DELAY_S,
+    ) -> bytes:
         """GET `path`. With `wait_s`, this is a long poll on two gateways."""
         query = {name: _format_parameter(value) for name, value in parameters.items() if value is not None}
         if wait_s:

@@ -45,6 +45,13 @@ class Estimate(_Record):
     def zones(self) -> pd.DataFrame:
         return self.tables["zones"]
 
+    @property
+    def phases(self) -> pd.DataFrame:
+        """The voltages of a per-phase estimate, indexed by `bus_id` and `phase`."""
+        if "phases" not in self.tables:
+            raise GridseError(f"snapshot {self.snapshot_id} has no table of phases; its network is balanced")
+        return self.tables["phases"].set_index("phase", append=True)
+
 
 @dataclass(frozen=True)
 class Skip(_Record):

@@ -107,11 +107,25 @@ def collect_alarm_claims(record: Record, history: History, findings: Findings) -
     return dict(claims)
 
 
+def _find_lowest_magnitudes(estimate: Document) -> dict[int, float]:
+    """Returns that of each bus's energized phases, or between them if it is ungrounded."""
+    buses, phases = estimate["buses"], estimate["phases"]
+    is_ungrounded = dict(zip(buses["id"], buses["ungrounded"], strict=True))
+    lowest: dict[int, float] = {}
+    for bus_id, u_pu, u_line_pu in zip(phases["bus_id"], phases["u_pu"], phases["u_line_pu"], strict=True):
+        if magnitude := u_line_pu if is_ungrounded[bus_id] else u_pu:
+            lowest[bus_id] = min(magnitude, lowest.get(bus_id, math.inf))
+    return lowest
+
+
 def check_alarm_claims(
-    snapshot_id: int, claims: AlarmClaims, values: dict[int, BusValue], suspect_ids: set[int], findings: Findings
+    estimate: Document, claims: AlarmClaims, values: dict[int, BusValue], suspect_ids: set[int], findings: Findings
 ) -> None:
     """The workload's settings have no delay and a `significance_sigmas` of 0."""
-    prefix = f"snapshot {snapshot_id}"
+    prefix = f"snapshot {estimate['snapshot_id']}"
+    if "phases" in estimate:
+        lowest = _find_lowest_magnitudes(estimate)
+        values = {bus_id: value._replace(u_pu=lowest.get(bus_id, value.u_pu)) for bus_id, value in values.items()}
     for bus_id, value, limit in claims.values:
         # Only a violation that the estimate lacks may have the value of a doubted sensor.
         is_doubted = value < limit <= (values[bus_id].u_pu or math.inf)

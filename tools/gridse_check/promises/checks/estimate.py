@@ -9,11 +9,13 @@ from gridse_check.promises.checks.alarms import AlarmClaims, check_alarm_claims
 from gridse_check.promises.checks.calibration import read_calibration
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.inputs import (
+    FramesByStream,
     check_frozen_sensors,
     check_inputs,
     check_missing_streams,
     read_sent_frames,
 )
+from gridse_check.promises.checks.phases import compare_phase_flows, compare_phases, recompute_estimate
 from gridse_check.promises.checks.subnetwork import compare_subnetwork
 from gridse_check.promises.checks.summary import BusChecksum
 from gridse_check.promises.checks.values import (
@@ -27,6 +29,7 @@ from gridse_check.promises.checks.views import HistoryRows, check_formats, check
 from gridse_check.promises.checks.zones import check_flags, check_zone_reports, get_bus_values
 from gridse_check.promises.grid import Grid, SwitchState, read_grid
 from gridse_check.promises.record import Kind, open_record
+from gridse_check.promises.workload.requests import build_calibration_paths
 from gridse_check.reference.error_model import Tolerances
 from gridse_check.reference.solver import ConvergenceError
 
@@ -55,9 +58,43 @@ def _load_grid(record_path: Path, model_digest: str | None) -> Grid | None:
         return read_grid(record, model_digest)
 
 
-def check_publication(record_path: Path, skips_contradicted: bool, publication: Publication) -> EstimateResult:
+def _compare_with_offline_estimate(
+    record_path: Path,
+    executable: str,
+    grid: Grid,
+    publication: Publication,
+    frames: FramesByStream,
+    views: list[Document],
+    findings: Findings,
+) -> None:
+    estimate, topology, inputs, *flows = views
+    calibration = None
+    if paths := build_calibration_paths(grid, topology, [estimate]):
+        with open_record(record_path) as record:
+            reads = [
+                read for read in record.read_operations(Kind.CALIBRATION) if read.is_ok and read.path == paths[None]
+            ]
+            if not reads:
+                findings.add_violation(Check.DURABILITY, f"{paths[None]} was never readable")
+                return
+            calibration = record.read_document(reads[0].response_digest)
+    expected = recompute_estimate(
+        executable, grid, publication.switch_state, frames, estimate, inputs, topology["tolerances"], calibration
+    )
+    compare_phases(estimate, expected, findings)
+    for body in flows:
+        compare_phase_flows(body, expected, findings)
+    findings.coverage["estimates compared with the offline command, per phase"] += 1
+    findings.coverage["estimates compared under a calibration"] += calibration is not None
+
+
+def check_publication(
+    record_path: Path, skips_contradicted: bool, executable: str, publication: Publication
+) -> EstimateResult:
     grid, findings, snapshot_id = _load_grid(record_path, publication.model_digest), Findings(), publication.snapshot_id
-    required_kinds = [Kind.ESTIMATE, Kind.TOPOLOGY, *([Kind.INPUTS, Kind.SENSORS, Kind.WEIGHTS] if grid else [])]
+    required_kinds = [Kind.ESTIMATE, Kind.TOPOLOGY, *([Kind.INPUTS, Kind.SENSORS] if grid else [])]
+    if grid and not grid.is_three_phase:
+        required_kinds.append(Kind.WEIGHTS)
     with open_record(record_path) as record:
         views = [record.read_responses(kind, snapshot_id) for kind in required_kinds]
         zone_reports = record.read_responses(Kind.ZONE, snapshot_id)
@@ -80,15 +117,19 @@ def check_publication(record_path: Path, skips_contradicted: bool, publication: 
         check_formats(record, estimate, findings)
     check_history_rows(estimate, publication.history_rows, findings)
     suspect_node_ids = list_suspect_nodes(estimate)
-    check_alarm_claims(snapshot_id, publication.alarm_claims, values, suspect_node_ids, findings)
+    check_alarm_claims(estimate, publication.alarm_claims, values, suspect_node_ids, findings)
     result = EstimateResult(findings, estimate["zones"], BusChecksum(len(bus_ids), sum(bus_ids)))
     if not grid:
         return result
 
-    topology, inputs, sensors, weights = details
+    topology, inputs, sensors, *weights = details
     check_inputs(grid, frames, inputs, findings)
-    check_missing_streams(grid, frames, estimate, {*inputs["readings"]["id"], *frozen_ids}, findings)
-    if skips_contradicted and publication.has_late_change and suspect_node_ids:
+    received_ids = {*inputs["readings"]["id"], *frozen_ids}
+    check_missing_streams(grid, publication.switch_state, frames, estimate, received_ids, findings)
+    if grid.is_three_phase and is_well_formed and publication.is_solved:
+        bodies = [estimate, topology, inputs, *flows]
+        _compare_with_offline_estimate(record_path, executable, grid, publication, frames, bodies, findings)
+    elif skips_contradicted and publication.has_late_change and suspect_node_ids:
         findings.coverage["estimates not compared: suspect, and a change was too late for them"] += 1
     elif is_well_formed and publication.is_solved:
         with open_record(record_path) as record:
@@ -100,7 +141,7 @@ def check_publication(record_path: Path, skips_contradicted: bool, publication: 
         findings.coverage["estimates compared although a change was too late for them"] += publication.has_late_change
         dataset = build_dataset(grid, publication.switch_state, frames, inputs)
         tolerances = Tolerances(**topology["tolerances"])
-        model = build_error_model(dataset, tolerances, calibration, estimate, inputs, sensors, weights, values)
+        model = build_error_model(dataset, tolerances, calibration, estimate, inputs, sensors, weights[0], values)
         compare_values = (
             partial(compare_subnetwork, findings=findings) if grid.scope else partial(compare_network, flows=flows)
         )

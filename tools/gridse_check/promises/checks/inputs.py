@@ -3,20 +3,23 @@
 import cmath
 import math
 from collections import defaultdict
+from typing import Any
 from urllib.parse import unquote
 
 from gridse_check.promises.bodies import Document
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.zones import get_bus_values
-from gridse_check.promises.grid import Grid
+from gridse_check.promises.grid import Grid, SwitchState
 from gridse_check.promises.record import Kind, Record
 from gridse_check.reference.branches import BASE_POWER, NODE_ATTRIBUTE_BY_TERMINAL, get_base_current
-from gridse_check.reference.dataset import SENSORS, Dataset, Element, iterate_elements, parse_origins
+from gridse_check.reference.dataset import SENSORS, VOLTAGE_SENSORS, Dataset, Element, iterate_elements, parse_origins
 
 UNIT_CONVERSION_TOLERANCE = 1e-12
 INPUT_COLUMNS = "id", "quantity", "value"
 
 FramesByStream = dict[str, list[Dataset]]
+Channel = tuple[int, int]
+"""A sensor ID, and the phase of an asymmetric sensor in a per-phase estimate, or else 0."""
 
 
 def read_sent_frames(record: Record, snapshot_id: int) -> FramesByStream:
@@ -33,32 +36,47 @@ def read_sent_frames(record: Record, snapshot_id: int) -> FramesByStream:
     return frames
 
 
-def _list_sent_values(frames: FramesByStream, sensor_ids: set[int]) -> set[tuple[int, str]]:
+def list_channels(table: Document) -> list[Channel]:
+    return list(zip(table["id"], table.get("phase", [0] * len(table["id"])), strict=True))
+
+
+def _select_phase(value: Any, phase: int) -> Any:
+    return value[phase - 1] if phase else value
+
+
+def _list_sent_values(frames: FramesByStream, channels: set[Channel]) -> set[tuple[Channel, str]]:
     datasets = (dataset for bodies in frames.values() for dataset in bodies)
+    sensor_ids = {sensor_id for sensor_id, _ in channels}
     return {
-        (reading["id"], repr([value for key, value in reading.items() if key.endswith("_measured")]))
+        (
+            (reading["id"], phase),
+            repr([_select_phase(value, phase) for key, value in reading.items() if key.endswith("_measured")]),
+        )
         for dataset in datasets
         for reading in iterate_elements(dataset, *SENSORS)
         if reading["id"] in sensor_ids
+        for phase in range(4)
+        if (reading["id"], phase) in channels
     }
 
 
 def check_frozen_sensors(record: Record, snapshot_id: int, frames: FramesByStream, findings: Findings) -> set[int]:
     """Returns the sensors that the estimate left out as frozen. Each must have sent its value before."""
     responses = record.read_responses(Kind.FROZEN, snapshot_id)
-    frozen_ids = {sensor_id for body in responses for sensor_id in body["frozen"]["id"]}
+    channels = {channel for body in responses for channel in list_channels(body["frozen"])}
+    frozen_ids = {sensor_id for sensor_id, _ in channels}
     if not frozen_ids:
         return frozen_ids
-    values = _list_sent_values(frames, frozen_ids)
-    unproven_ids = {sensor_id for sensor_id, _ in values}
+    values = _list_sent_values(frames, channels)
+    unproven = {channel for channel, _ in values}
     sent_ids = {operation.snapshot_id or 0 for operation in record.read_operations(Kind.FRAME)}
     for earlier_id in sorted((sent_id for sent_id in sent_ids if sent_id < snapshot_id), reverse=True):
-        repeated = values & _list_sent_values(read_sent_frames(record, earlier_id), unproven_ids)
-        unproven_ids -= {sensor_id for sensor_id, _ in repeated}
-        if not unproven_ids:
+        repeated = values & _list_sent_values(read_sent_frames(record, earlier_id), unproven)
+        unproven -= {channel for channel, _ in repeated}
+        if not unproven:
             break
-    message = f"snapshot {snapshot_id}: sensors {sorted(unproven_ids)} count as frozen, but their values are new"
-    findings.add_result(Check.INPUTS, not unproven_ids, message, len(frozen_ids))
+    message = f"snapshot {snapshot_id}: sensors {sorted(unproven)} count as frozen, but their values are new"
+    findings.add_result(Check.INPUTS, not unproven, message, len(frozen_ids))
     return frozen_ids
 
 
@@ -104,13 +122,15 @@ def _get_sensor_ids(frame: Dataset) -> set[int]:
 
 
 def _contains_inputs(
-    grid: Grid, frame: Dataset, labels: set[tuple[int, str | None]], magnitudes: dict[int, float]
+    grid: Grid, frame: Dataset, labels: set[tuple[int, str | None]], magnitudes: dict[int, dict[int, float]]
 ) -> bool:
-    """`labels` has the ID of each sensor, and its origin unless it is measured."""
-    for reading in iterate_elements(frame, "sym_voltage_sensor"):
-        if (magnitude := magnitudes.get(reading["id"])) is not None:
+    """`labels` has the ID of each sensor, and its origin unless it is measured. `magnitudes` is by ID and phase."""
+    for reading in iterate_elements(frame, *(VOLTAGE_SENSORS if grid.is_three_phase else ["sym_voltage_sensor"])):
+        for phase, magnitude in magnitudes.get(reading["id"], {}).items():
             voltage = magnitude * grid.elements[grid.elements[reading["id"]]["measured_object"]]["u_rated"]
-            if not math.isclose(voltage, reading.get("u_measured", math.inf), rel_tol=UNIT_CONVERSION_TOLERANCE):
+            sent = _select_phase(reading["u_measured"], phase) if "u_measured" in reading else None
+            scale = math.sqrt(3) if phase else 1
+            if sent is None or not math.isclose(voltage, scale * sent, rel_tol=UNIT_CONVERSION_TOLERANCE):
                 return False
     return labels <= {(reading["id"], reading.get("origin")) for reading in iterate_elements(frame, *SENSORS)}
 
@@ -118,14 +138,16 @@ def _contains_inputs(
 def check_inputs(grid: Grid, frames: FramesByStream, inputs: Document, findings: Findings) -> None:
     """All inputs of a stream must come from one frame of this snapshot. The voltage magnitudes identify the frame."""
     labels_by_stream: dict[str, set[tuple[int, str | None]]] = defaultdict(set)
-    magnitudes, origins = {}, get_origins(inputs)
-    columns = (inputs["readings"][name] for name in INPUT_COLUMNS)
-    for sensor_id, quantity, value in zip(*columns, strict=True):
+    magnitudes, origins = defaultdict[int, dict[int, float]](dict), get_origins(inputs)
+    table = inputs["readings"]
+    for (sensor_id, phase), quantity, value in zip(
+        list_channels(table), table["quantity"], table["value"], strict=True
+    ):
         if grid.scope and sensor_id not in grid.stream_by_sensor:
             continue
         labels_by_stream[grid.stream_by_sensor[sensor_id]].add((sensor_id, origins.get(sensor_id)))
         if quantity == "u_pu":
-            magnitudes[sensor_id] = value
+            magnitudes[sensor_id][phase] = value
     for stream, labels in labels_by_stream.items():
         is_sent = any(_contains_inputs(grid, frame, labels, magnitudes) for frame in frames.get(stream, []))
         message = f"the inputs of stream {stream} match none of its {len(frames.get(stream, []))} frames"
@@ -134,9 +156,17 @@ def check_inputs(grid: Grid, frames: FramesByStream, inputs: Document, findings:
 
 
 def check_missing_streams(
-    grid: Grid, frames: FramesByStream, estimate: Document, received_ids: set[int], findings: Findings
+    grid: Grid,
+    state: SwitchState,
+    frames: FramesByStream,
+    estimate: Document,
+    received_ids: set[int],
+    findings: Findings,
 ) -> None:
-    """A sensor that was not received must be in a stream that the estimate names, or at a stale or de-energized bus."""
+    """A sensor that was not received must be in a stream that the estimate names, or at a stale or de-energized bus.
+
+    A per-phase estimate also stores no reading of an open terminal.
+    """
     values = get_bus_values(estimate)
     live_nodes = {bus_id for bus_id, value in values.items() if value.status not in ("stale", "deenergized")}
     expected_ids = {sensor_id for sensor_id, stream in grid.stream_by_sensor.items() if stream not in frames}
@@ -145,6 +175,7 @@ def check_missing_streams(
         grid.stream_by_sensor[sensor_id]
         for sensor_id in expected_ids - received_ids
         if grid.get_sensor_nodes(sensor_id) <= live_nodes
+        and not (grid.is_three_phase and grid.has_open_terminal(grid.elements[sensor_id]["measured_object"], state))
     }
     unreported = sorted(incomplete_streams - set(estimate["missing_streams"]))
     message = f"snapshot {estimate['snapshot_id']} lacks readings of {unreported}, which are not in missing_streams"

@@ -4,6 +4,7 @@ import gc
 import itertools
 import multiprocessing
 import random
+import shutil
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -16,7 +17,7 @@ from gridse_check.promises.checks.summary import Area, Summary
 from gridse_check.promises.checks.topology import INITIAL_VERSION, TopologyLog, check_topology
 from gridse_check.promises.checks.views import check_final_views, collect_history_rows
 from gridse_check.promises.checks.zones import check_last_fresh_ids
-from gridse_check.promises.grid import read_grid
+from gridse_check.promises.grid import Grid, read_grid
 from gridse_check.promises.record import Kind, Record, Run, open_record
 
 # The rows of an estimate are millions of objects, which the default of 700 makes the collector scan again and again.
@@ -32,8 +33,8 @@ SOLVE_CHECKS = {
 }
 
 
-def _list_optional_checks(run: Run) -> set[Check]:
-    checks = {Check.AREAS}
+def _list_optional_checks(run: Run, grid: Grid | None) -> set[Check]:
+    checks = {Check.AREAS, Check.WEIGHTS} if grid and grid.is_three_phase else {Check.AREAS}
     if run.is_filtered:
         checks |= {Check.TOPOLOGY_LOG, Check.AUDIT, Check.FLOWS, Check.HISTORIES, Check.ALARMS}
     return checks if run.network_digest else checks | SOLVE_CHECKS
@@ -51,10 +52,10 @@ def _check_audits(record: Record, findings: Findings) -> None:
 
 
 def _list_publications(
-    record: Record, history: History, log: TopologyLog, solve_interval: int, findings: Findings
+    record: Record, grid: Grid | None, history: History, log: TopologyLog, solve_interval: int, findings: Findings
 ) -> list[Publication]:
     """Every `solve_interval`-th estimate is solved, and those before and after a switching in the network file."""
-    run, grid = record.read_run(), read_grid(record)
+    run = record.read_run()
     states = {
         label.snapshot_id: grid.restrict_state(log.states[label.topology_version]) if grid else {}
         for label in sorted(publication.label for publication in history.publications)
@@ -83,28 +84,43 @@ def _list_publications(
 
 
 def check_record(
-    record_path: Path, process_count: int | None = None, solve_interval: int = 1, skips_contradicted: bool = False
+    record_path: Path,
+    process_count: int | None = None,
+    solve_interval: int = 1,
+    skips_contradicted: bool = False,
+    executable: str | Path = "gridse",
 ) -> Summary:
     """`process_count` is the number of processes that check estimates; one per core by default.
 
     `skips_contradicted` omits the solve of each suspect estimate that a change was too late for. One pass can miss the
     limits there (journal/bugs/checker-skips-suspect-estimates.md), which a test with random timing must not depend on.
+
+    `executable` recomputes the estimates of a per-phase network.
     """
     with open_record(record_path) as record:
         run, history, log = record.read_run(), History(record), TopologyLog(record)
-        findings = Findings(optional_checks=_list_optional_checks(run))
+        grid = read_grid(record)
+        findings = Findings(optional_checks=_list_optional_checks(run, grid))
         labels = [first.label for first in history.acknowledgements.values()]
         summary = Summary(findings, labels, None if run.area_id is None else _read_area(record, run.area_id))
         check_history(history, run, findings)
         check_topology(record, log, history, findings)
         _check_audits(record, findings)
         check_final_views(record, findings)
-        publications = _list_publications(record, history, log, solve_interval, findings)
+        publications = _list_publications(record, grid, history, log, solve_interval, findings)
     zones_by_snapshot = {}
     with ProcessPoolExecutor(
         process_count, multiprocessing.get_context("spawn"), gc.set_threshold, (GC_THRESHOLD,)
     ) as pool:
-        results = pool.map(partial(check_publication, record_path, skips_contradicted), publications)
+        results = pool.map(
+            partial(
+                check_publication,
+                record_path,
+                skips_contradicted,
+                str(Path(shutil.which(executable) or executable).resolve()),
+            ),
+            publications,
+        )
         for publication, result in zip(publications, results, strict=True):
             findings.merge_findings(result.findings)
             zones_by_snapshot[publication.snapshot_id] = result.zones

@@ -25,6 +25,8 @@ class _Range(NamedTuple):
 
 
 def _parse_csv_value(text: str, expected: object) -> object:
+    if isinstance(expected, bool):
+        return {"true": True, "false": False}.get(text)
     return None if not text else text if isinstance(expected, str) else float(text)
 
 

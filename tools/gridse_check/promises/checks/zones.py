@@ -1,6 +1,6 @@
 """Checks of the statuses in an estimate, and of each zone's own report against it."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from gridse_check.promises.bodies import Document
 from gridse_check.promises.checks.findings import Check, Findings
@@ -38,6 +38,12 @@ def get_bus_values(estimate: Document) -> dict[int, BusValue]:
     return {bus_id: BusValue(*values) for bus_id, *values in zip(*columns, strict=True)}
 
 
+def get_phase_values(estimate: Document) -> dict[tuple[int, int], BusValue]:
+    """Returns them by bus ID and phase. A balanced estimate has none."""
+    columns = (estimate.get("phases", {}).get(name, ()) for name in ("bus_id", "phase", *BusValue._fields))
+    return {(bus_id, phase): BusValue(*values) for bus_id, phase, *values in zip(*columns, strict=True)}
+
+
 def get_feeder_ids(estimate: Document) -> dict[int, int]:
     """Returns them by bus ID."""
     buses, feeder_by_zone = estimate["buses"], {zone["id"]: zone["feeder_id"] for zone in estimate["zones"]}
@@ -50,22 +56,35 @@ def check_flags(estimate: Document, node_ids: list[int], findings: Findings) -> 
         findings.add_violation(Check.FLAGS, f"{prefix} does not list every bus of the network exactly once")
         return
     zone_statuses = {zone["id"]: zone["status"] for zone in estimate["zones"]}
-    errors = [
-        f"bus {bus_id} of the {zone_statuses.get(zone_id)} zone {zone_id} has {value}"
-        for (bus_id, value), zone_id in zip(get_bus_values(estimate).items(), estimate["buses"]["zone_id"], strict=True)
-        if not value.matches_status
-        or value.status not in BUS_STATUSES_BY_ZONE_STATUS.get(zone_statuses.get(zone_id, ""), ())
+    zone_ids = dict(zip(estimate["buses"]["id"], estimate["buses"]["zone_id"], strict=True))
+    values = [
+        *get_bus_values(estimate).items(),
+        *((key[0], value) for key, value in get_phase_values(estimate).items()),
     ]
-    findings.add_result(Check.FLAGS, not errors, f"{prefix}: {len(errors)} buses, such as {errors[:1]}", len(node_ids))
+    errors = [
+        f"bus {bus_id} of the {zone_statuses.get(zone_ids[bus_id])} zone {zone_ids[bus_id]} has {value}"
+        for bus_id, value in values
+        if not value.matches_status
+        or value.status not in BUS_STATUSES_BY_ZONE_STATUS.get(zone_statuses.get(zone_ids[bus_id], ""), ())
+    ]
+    findings.add_result(Check.FLAGS, not errors, f"{prefix}: {len(errors)} buses, such as {errors[:1]}", len(values))
     findings.coverage["estimates with a stale zone"] += "stale" in zone_statuses.values()
     findings.coverage["estimates with an unobservable bus"] += "unobservable" in estimate["buses"]["status"]
+
+
+def _list_differences(values: dict[Any, BusValue], expected: dict[Any, BusValue]) -> list[str]:
+    return [
+        f"bus {key} as {value}; the estimate has {expected.get(key)}"
+        for key, value in values.items()
+        if value != expected.get(key)
+    ]
 
 
 def check_zone_reports(
     estimate: Document, expected_values: dict[int, BusValue], zone_reports: list[Document], findings: Findings
 ) -> None:
     """Every zone must report the estimate's own values, and so those of its neighbors. A stale zone reports none."""
-    own_ids = set(estimate["buses"]["id"])
+    own_ids, expected_phases = set(estimate["buses"]["id"]), get_phase_values(estimate)
     for report in zone_reports:
         (zone,) = report["zones"]
         prefix = f"snapshot {estimate['snapshot_id']}: zone {zone['id']}"
@@ -76,11 +95,12 @@ def check_zone_reports(
             if any(value.u_pu for value in values.values()):
                 findings.add_violation(Check.FLAGS, f"{prefix} is stale and has values")
             continue
-        errors = [
-            f"bus {bus_id} as {value}; the estimate has {expected_values.get(bus_id)}"
-            for bus_id, value in values.items()
-            if value != expected_values.get(bus_id)
-        ]
+        # A zone may hold only some phases of another zone's bus.
+        errors = (
+            _list_differences(get_phase_values(report), expected_phases)
+            if expected_phases
+            else _list_differences(values, expected_values)
+        )
         findings.add_result(Check.BORDERS, not errors, f"{prefix} reports {errors[:1]}", sum(report["buses"]["border"]))
         if foreign_ids := values.keys() - own_ids:
             findings.coverage["border values compared with another area or scope"] += len(foreign_ids)

@@ -50,12 +50,10 @@ def read_grid_details(grid: Grid, calibration_paths: set[str], estimate: Documen
     """Reads what the independent solve needs, and a sample of zones. `calibration_paths` collects those read so far."""
     path = f"/v1/topology/{estimate['topology_version']}?bus={estimate['buses']['id'][0]}"
     topology = read_body(Request(FINAL_READER, Kind.TOPOLOGY, path, estimate["snapshot_id"]))
-    with _WEIGHTS_LOCK:
-        read_body(
-            Request(
-                FINAL_READER, Kind.WEIGHTS, f"/v1/estimates/{estimate['snapshot_id']}/weights", estimate["snapshot_id"]
-            )
-        )
+    if not grid.is_three_phase:
+        path = f"/v1/estimates/{estimate['snapshot_id']}/weights"
+        with _WEIGHTS_LOCK:
+            read_body(Request(FINAL_READER, Kind.WEIGHTS, path, estimate["snapshot_id"]))
     details = [(request.kind, read_body(request)) for request in build_detail_requests(FINAL_READER, estimate)]
     views = [estimate]
     if grid.scope:

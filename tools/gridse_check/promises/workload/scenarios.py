@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from gridse_check.promises.grid import Grid, SwitchState, extract_switch_state, parse_datasets
-from gridse_check.reference.dataset import SENSORS, Dataset, iterate_elements, parse_origins
+from gridse_check.reference.dataset import SENSORS, Dataset, Element, iterate_elements, parse_origins
 
 # Large enough to identify the frame in the stored inputs, and too small to change an estimate measurably.
 CONFLICT_FACTOR = 1 + 1e-9
@@ -22,12 +22,17 @@ class Scenario(NamedTuple):
     conflicting_frames: dict[str, bytes]
 
 
+def _scale_voltage(reading: Element, factor: float) -> Element:
+    if isinstance(value := reading.get("u_measured"), list):
+        return reading | {"u_measured": [magnitude and magnitude * factor for magnitude in value]}
+    return reading if value is None else reading | {"u_measured": value * factor}
+
+
 def _encode_frame(readings: Dataset, origins: dict[int, str], voltage_factor: float) -> bytes:
-    voltages = [
-        reading | {"u_measured": reading["u_measured"] * voltage_factor} if "u_measured" in reading else reading
-        for reading in readings.get("sym_voltage_sensor", [])
-    ]
-    data = readings | {"sym_voltage_sensor": voltages} if voltages else readings
+    data = {
+        component: [_scale_voltage(reading, voltage_factor) for reading in elements]
+        for component, elements in readings.items()
+    }
     document = {"version": "1.0", "type": "update", "is_batch": False, "data": data}
     labels = defaultdict(list)
     for reading in iterate_elements(readings, *SENSORS):
@@ -56,7 +61,7 @@ def _build_scenario(grid: Grid, update: Dataset, origins: dict[int, str]) -> Sce
 
 def load_scenarios(grid: Grid, updates_path: Path) -> list[Scenario]:
     document = json.loads(updates_path.read_bytes())
-    updates, origins = parse_datasets(document), parse_origins(document)
+    updates, origins = parse_datasets(document, grid.is_three_phase), parse_origins(document)
     if len(updates) < MIN_SCENARIO_COUNT:
         raise ValueError(f"{updates_path}: expected at least {MIN_SCENARIO_COUNT} scenarios, got {len(updates)}")
     return [_build_scenario(grid, update, origins) for update in updates]

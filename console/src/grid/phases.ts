@@ -1,0 +1,64 @@
+// The voltages that stand for a bus. A balanced estimate has one, and a per-phase estimate one for each phase.
+
+import { bisectLeft, range } from "d3-array";
+import type { Estimate, PhaseTable } from "../api/types";
+
+/** The worst voltage is the one that is furthest from 1 pu. */
+export type Extreme = "lowest" | "highest" | "worst";
+
+export interface Voltage {
+  magnitude: number;
+  sigma: number;
+  /** From 1. */
+  phase?: number;
+  /** Whether it is between that phase and the next, as on a bus without a ground. */
+  isBetweenPhases?: boolean;
+}
+
+/** By bus: the extreme magnitudes, and their rows in the table of phases if there is one. */
+export type ExtremeVoltages = Record<Extreme, { magnitudes: Float64Array; rows?: Int32Array }>;
+
+export function formatPhase(phase: number, isBetweenPhases = false): string {
+  return "ABCA".slice(phase - 1, phase + Number(isBetweenPhases));
+}
+
+export function listPhaseRows({ bus_id }: PhaseTable, busId: number): number[] {
+  return range(bisectLeft(bus_id, busId), bisectLeft(bus_id, busId + 1));
+}
+
+export function findExtremeVoltages({ buses, phases }: Estimate): ExtremeVoltages {
+  const createColumns = () =>
+    phases
+      ? { magnitudes: buses.u_pu.slice(), rows: new Int32Array(buses.id.length).fill(-1) }
+      : { magnitudes: buses.u_pu };
+  const extremes: ExtremeVoltages = { lowest: createColumns(), highest: createColumns(), worst: createColumns() };
+  const offerRow = (extreme: Extreme, bus: number, row: number, magnitude: number, getRank: (u: number) => number) => {
+    const { magnitudes, rows = new Int32Array() } = extremes[extreme];
+    if (rows[bus] >= 0 && getRank(magnitude) <= getRank(magnitudes[bus])) return;
+    magnitudes[bus] = magnitude;
+    rows[bus] = row;
+  };
+  for (let row = 0, bus = 0; phases && row < phases.bus_id.length; row++) {
+    while (buses.id[bus] < phases.bus_id[row]) bus++;
+    const magnitude = (buses.ungrounded?.[bus] ? phases.u_line_pu : phases.u_pu)[row];
+    if (Number.isNaN(magnitude)) continue;
+    offerRow("lowest", bus, row, magnitude, (u) => -u);
+    offerRow("highest", bus, row, magnitude, (u) => u);
+    offerRow("worst", bus, row, magnitude, (u) => Math.abs(u - 1));
+  }
+  return extremes;
+}
+
+/** A voltage between phases has no sigma. */
+export function getVoltage(
+  { buses, phases, extremes }: Estimate & { extremes: ExtremeVoltages },
+  bus: number,
+  extreme: Extreme = "worst",
+): Voltage {
+  const { magnitudes, rows } = extremes[extreme];
+  const row = rows?.[bus] ?? -1;
+  if (!phases || row < 0) return { magnitude: magnitudes[bus], sigma: buses.u_sigma_pu[bus] };
+  const isBetweenPhases = Boolean(buses.ungrounded?.[bus]);
+  const sigma = isBetweenPhases ? Number.NaN : phases.u_sigma_pu[row];
+  return { magnitude: magnitudes[bus], sigma, phase: phases.phase[row], isBetweenPhases };
+}
