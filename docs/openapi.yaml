@@ -303,6 +303,7 @@ paths:
         - {name: bus_id, in: path, required: true, schema: {type: integer}}
         - {name: from, in: query, schema: &time {type: integer, format: int64, description: Unix milliseconds}}
         - {name: to, in: query, schema: *time}
+        - {name: table, in: query, schema: {enum: [history, phases]}}
       responses:
         "200":
           description: The history
@@ -315,6 +316,7 @@ paths:
                   history:
                     $ref: &columns "#/components/schemas/Columns"
                     required: [snapshot_id, topology_version, status, u_pu, u_angle, u_sigma_pu, reason]
+                  phases: {$ref: *columns, required: [snapshot_id, phase, status, u_pu, u_angle, u_sigma_pu, u_line_pu]}
             text/csv: {}
             application/vnd.gridse.columns: {}
         default: *problem
@@ -1109,6 +1111,12 @@ components:
             zone_id: *ids
             owned: &zone_flags {description: Only in the estimate of one zone, items: {type: boolean}}
             border: *zone_flags
+            u_min_pu: &extremes {description: Only per phase, items: *number}
+            min_phase: *extremes
+            u_max_pu: *extremes
+            max_phase: *extremes
+            ungrounded: {description: Only per phase, items: {type: boolean}}
+        phases: {$ref: *columns, required: [bus_id, phase, status, u_pu, u_angle, u_sigma_pu, reason, u_line_pu]}
 
     Flows:
       $ref: *publication
@@ -1122,6 +1130,7 @@ components:
                      loading_3, p_3, q_3, i_3, s_3]
         injections: {$ref: *columns, required: [id, p, q]}
         appliances: {$ref: *columns, required: [id, kind, energized, p, q, i, s]}
+        phases: {$ref: *columns, required: [id, terminal, phase, p, q, i, s]}
 
     Sensors:
       $ref: *publication
@@ -1135,6 +1144,7 @@ components:
             properties:
               id: {type: integer}
               zone_id: {type: integer}
+              phase: {type: integer, description: Only per phase; 0 for a whole sensor.}
               quantity:
                 enum: [u, u_angle, p, q, i_real, i_imag]
                 description: For a current without an angle, i_real is its magnitude.

@@ -40,6 +40,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Which element of a new model keeps a switch state](model-identity.md)
 - [Replacing the network model live](model-activation.md)
 - [The estimator per phase](per-phase-estimator.md)
+- [The cluster per phase](per-phase-cluster.md)
 
 ## Alarms
 

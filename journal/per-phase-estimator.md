@@ -48,4 +48,3 @@ The second column keeps a tenth of the voltage sensors. The counts include event
 - The whole preset is 3.2% suspect, against a target of 2%. Most of it is single channels that read 0 or low, where an outage is indeed probable. Widening only those conductors was not tried: an `inferred` one cannot exceed 0.05 pu.
 - Small feeders have twice the centralized error, probably because they have too few readings to learn their tolerances.
 - A snapshot of the preset takes 2.1 to 2.6 s on one busy core, and the target is 1.5 to 1.9 s. The profile is flat: QR 30%, the table 15%.
-- Weights, audits and the calibration are keyed by element, not by wire. The factor codec encodes the new members, but `validate_row` refuses couplings, and shards have no phases.
