@@ -37,9 +37,11 @@ struct Reader final : Role {
   BlobClient blobs{environment};
   LogFollower log{environment, blobs};
   StatusProbe status{environment, blobs, log};
-  TaskQueue tasks{environment, std::max(environment.get_core_count() / 2, 2), /*reserved_thread_count=*/1};
+  ResponseWindow response_window{environment, cluster.period};
+  TaskQueue tasks{environment, std::max(environment.get_core_count() / 2, 2), /*reserved_thread_count=*/1,
+                  TaskThreads::kByPriority, &response_window};
   TaskQueue bulk_tasks{environment, std::max(environment.get_core_count() / 4, 1), /*reserved_thread_count=*/0,
-                       TaskThreads::kBackground};
+                       TaskThreads::kBackground, &response_window};
   PlanLoader plans{environment, blobs, tasks};
   EstimateLoader estimates{environment, blobs, tasks, plans};
   EstimateLoader bulk_estimates{environment, blobs, bulk_tasks, plans};

@@ -8,6 +8,7 @@
 #include "cluster/environment.h"
 #include "cluster/future.h"
 #include "cluster/read_error.h"
+#include "reader/response_window.h"
 
 namespace gridse::protocol {
 
@@ -22,11 +23,12 @@ class TaskQueue {
   static constexpr std::size_t kQueuedTaskLimit = 4096;
 
   // A running task cannot be preempted, so the tasks of each priority below kCluster leave
-  // `reserved_thread_count` of the threads to the other priorities.
+  // `reserved_thread_count` of the threads to the other priorities. `window`, unless null, admits the custom responses.
   TaskQueue(Environment& environment, int thread_limit, int reserved_thread_count = 0,
-            TaskThreads threads = TaskThreads::kByPriority)
+            TaskThreads threads = TaskThreads::kByPriority, ResponseWindow* window = nullptr)
       : environment_(environment),
         threads_(threads),
+        window_(window),
         idle_thread_count_(thread_limit),
         response_task_limit_(thread_limit - reserved_thread_count) {}
 
@@ -68,6 +70,13 @@ class TaskQueue {
       return;
     }
     const ReadTaskPriority priority = entry->first;
+    if (priority == ReadTaskPriority::kCustomResponse && window_ != nullptr) {
+      if (const Duration wait = window_->compute_wait(); wait > Duration(0)) {
+        schedule_start(wait);
+        return;
+      }
+      window_->watch_task(entry->second.completion);
+    }
     --idle_thread_count_;
     ++running_counts_[priority];
     QueuedTask next = std::move(queue_.extract(entry).mapped());
@@ -81,8 +90,21 @@ class TaskQueue {
     });
   }
 
+  void schedule_start(Duration delay) {
+    if (!std::exchange(is_start_scheduled_, true)) {
+      environment_.set_timer(delay, [this] {
+        is_start_scheduled_ = false;
+        for (int remaining_count = idle_thread_count_; remaining_count > 0; --remaining_count) {
+          start_next_task();
+        }
+      });
+    }
+  }
+
   Environment& environment_;
   TaskThreads threads_;
+  ResponseWindow* window_;
+  bool is_start_scheduled_ = false;
   int idle_thread_count_;
   int response_task_limit_;
   std::map<ReadTaskPriority, int> running_counts_;
