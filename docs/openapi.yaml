@@ -1184,7 +1184,8 @@ components:
       description: alarms.md defines the fields
       properties:
         id: {type: integer}
-        kind: {enum: [undervoltage, overvoltage, overload, unreported_opening]}
+        kind: {enum: [undervoltage, overvoltage, overload, unreported_opening, unbalance]}
+        phase: {type: [integer, "null"], minimum: 1, maximum: 3}
         feeder_id: {type: integer}
         state: {enum: [active, cleared]}
         raised_snapshot_id: *snapshot_id
@@ -1221,6 +1222,8 @@ components:
         voltage_deadband_pu: {type: number, default: 0.005}
         loading_limit: {type: number, default: 1}
         loading_deadband: {type: number, default: 0.05}
+        unbalance_limit: {type: number, minimum: 0, maximum: 1, default: 0.02}
+        unbalance_deadband: {type: number, default: 0.002}
         significance_sigmas: {type: number, minimum: 0, maximum: 10, default: 4}
         delay_ms: {type: integer, default: 10000, minimum: 0, maximum: 86400000}
         version: {type: integer, description: "In a request, the version to be replaced"}

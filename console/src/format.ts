@@ -44,6 +44,7 @@ export function formatTimeNear(timeMs: number, referenceMs: number): string {
 }
 
 export function formatAlarmValue(kind: string, value: number): string {
+  if (kind === "unbalance") return `${formatFixed(100 * value, 1)}%`;
   return kind === "overload" ? `${formatFixed(100 * value, 0)}%` : `${formatFixed(value, 3)} pu`;
 }
 

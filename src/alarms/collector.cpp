@@ -1,6 +1,7 @@
 #include "alarms/collector.h"
 
 #include "alarms/settings.h"
+#include "grid/row_keys.h"
 #include "grid/sensor_location.h"
 
 namespace gridse::alarms {
@@ -34,16 +35,16 @@ std::map<Id, double> find_unrefuted_residuals(const protocol::FeederEstimate& gr
   return residuals;
 }
 
-std::set<Id> list_zero_sensors(const protocol::Estimate& estimate) {
-  std::set<Id> sensor_ids;
+SensorKeys list_zero_sensors(const protocol::Estimate& estimate) {
+  SensorKeys sensors;
   for (const protocol::FeederEstimate& group : estimate.feeders) {
     for (auto result = group.shard->result.zones.begin(); const grid::ZonePlan& zone : group.plan->zones) {
       for (const Index sensor : (result++)->zero_sensors) {
-        sensor_ids.insert(zone.sensors.at(sensor).id);
+        sensors.insert(grid::get_row_key(zone, zone.sensors.at(sensor)));
       }
     }
   }
-  return sensor_ids;
+  return sensors;
 }
 
 std::set<const grid::FeederPlan*> list_plans(const protocol::Estimate& estimate, Index area) {
@@ -84,7 +85,7 @@ class ObservationCollector {
       : settings_(complete_settings(state.settings())),
         locations_(state),
         open_elements_(locations_.absent),
-        previous_zero_ids_(list_zero_sensors(previous)),
+        previous_zero_sensors_(list_zero_sensors(previous)),
         observations_(observations) {
     locations_.add_groups(estimate.feeders);
     observations.absent = locations_.absent;
@@ -101,7 +102,8 @@ class ObservationCollector {
       observations_.feeder_node_ids[zone.feeder_id] = zone.nodes.front().id;
       const double residual = residuals[zone.feeder_id];
       const Kinds open_kinds = locations_.element_kinds[zone.feeder_id];
-      observe_zone(zone, result, settings_, residual > 0 ? Kinds().set() : open_kinds | screen_zone(result, settings_),
+      observe_zone(zone, result, settings_,
+                   residual > 0 || zone.couplings ? Kinds().set() : open_kinds | screen_zone(result, settings_),
                    [&](const Observation& value) { add_value(value, residual); });
       observe_unproven_readings(zone, result, settings_, [&](const Observation& value) { readings.push_back(value); });
       if (residual > 0 && std::ranges::count(result.buses, estimation::StatusReason::kSigmaAboveLimit,
@@ -127,7 +129,7 @@ class ObservationCollector {
   void add_value(const Observation& value, double residual) {
     if (value.compute_significant_excess(settings_.significance_sigmas()) > 0 ||
         open_elements_.contains(value.kind, value.element_id)) {
-      keep_worse_value(observations_.values, {value.kind, value.element_id}, value, settings_.significance_sigmas());
+      observations_.values[{value.kind, value.element_id}] = value;
     }
     if (value.compute_significant_excess(-residual) > (residual > 0 ? 0 : get_deadband(settings_, value.kind))) {
       const Doubt doubt{value.node_id, {value.compute_significant_excess(-4 - residual), value.sigma}};
@@ -142,8 +144,9 @@ class ObservationCollector {
           .first->second;
     };
     for (const Index sensor : result.zero_sensors) {
-      if (!previous_zero_ids_.contains(zone.sensors.at(sensor).id)) {
-        get_interruption().sensor_ids.insert(zone.sensors[sensor].id);
+      if (const grid::RowKey key = grid::get_row_key(zone, zone.sensors.at(sensor));
+          !previous_zero_sensors_.contains(key)) {
+        get_interruption().sensors.insert(key);
       }
     }
     for (const grid::PlanBranch& branch : has_opening ? zone.branches : std::span<const grid::PlanBranch>()) {
@@ -156,7 +159,7 @@ class ObservationCollector {
   Settings settings_;
   ElementLocations locations_;
   ElementSet open_elements_;
-  std::set<Id> previous_zero_ids_;
+  SensorKeys previous_zero_sensors_;
   Observations& observations_;
 };
 

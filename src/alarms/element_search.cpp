@@ -20,14 +20,18 @@ class ElementSearch : public std::enable_shared_from_this<ElementSearch> {
         host_feeder_ids_(host_feeder_ids),
         locations_(state) {}
 
-  Future<Estimate> extend_estimate(const Estimate& own) {
+  // Unless `may_have_moved`, a feeder that the area lacks has only been merged into another by switching.
+  Future<Estimate> extend_estimate(bool may_have_moved, const Estimate& own) {
     estimate_ = own;
     locations_.add_groups(own.feeders);
     std::set<Id> feeder_ids = std::exchange(host_feeder_ids_, {});
     if (locations_.absent.is_empty()) {
       feeder_ids.clear();
     }
-    feeder_ids.insert(std::views::keys(locations_.alarm_kinds).begin(), std::views::keys(locations_.alarm_kinds).end());
+    if (may_have_moved) {
+      feeder_ids.insert(std::views::keys(locations_.alarm_kinds).begin(),
+                        std::views::keys(locations_.alarm_kinds).end());
+    }
     for (const protocol::FeederEstimate& group : own.feeders) {
       std::ranges::for_each(group.plan->members, [&](const auto& member) { feeder_ids.erase(member->id); });
     }
@@ -90,10 +94,11 @@ class ElementSearch : public std::enable_shared_from_this<ElementSearch> {
 
 Kinds ElementSet::remove_elements_of(const grid::FeederPlan& plan, Kinds kinds) {
   Kinds found;
-  for (const Kind kind : {UNDERVOLTAGE, OVERVOLTAGE, OVERLOAD, UNREPORTED_OPENING}) {
+  for (int index = 0; index < Kind_ARRAYSIZE; ++index) {
+    const auto kind = static_cast<Kind>(index);
     const std::size_t count = kinds[kind] ? ids_[kind].size() : 0;
     for (auto zone = plan.zones.begin(); zone != plan.zones.end() && count > 0; ++zone) {
-      if (kind == UNDERVOLTAGE || kind == OVERVOLTAGE) {
+      if (!has_branch_elements(kind)) {
         std::ranges::for_each(zone->get_owned_nodes(), [&](const grid::PlanNode& node) { ids_[kind].erase(node.id); });
         continue;
       }
@@ -130,10 +135,18 @@ void ElementLocations::add_groups(std::span<const protocol::FeederEstimate> grou
 }
 
 Future<Estimate> load_alarm_estimate(protocol::Reader& reader, const protocol::Publication& publication, Id area,
-                                     const AlarmState& state, std::set<Id>& host_feeder_ids) {
-  const auto search = std::make_shared<ElementSearch>(reader, publication, area, state, host_feeder_ids);
-  return reader.estimates.load_estimate(publication, {.allows_absent_ids = true, .area_ids = {area}})
-      .then(std::bind_front(&ElementSearch::extend_estimate, search));
+                                     const AlarmState& state, SearchHistory& history) {
+  const auto search = std::make_shared<ElementSearch>(reader, publication, area, state, history.host_feeder_ids);
+  return reader.plans.load_index(publication.layout()).then([=, &reader, &history](const auto& index) {
+    const Digest& digest = index->directory().digest();
+    return reader.estimates.load_estimate(publication, {.allows_absent_ids = true, .area_ids = {area}})
+        .then(std::bind_front(&ElementSearch::extend_estimate, search, digest != history.directory_digest))
+        .then([&history, area, digest](const Estimate& estimate) {
+          const auto is_own = [area](const auto& group) { return static_cast<Id>(group.area) == area; };
+          history.directory_digest = std::ranges::all_of(estimate.feeders, is_own) ? digest : Digest();
+          return estimate;
+        });
+  });
 }
 
 }  // namespace gridse::alarms

@@ -38,11 +38,17 @@ struct ElementLocations {
   ElementSet absent;
 };
 
+// What one search passes to the next, because it reads the plans of one area after another.
+struct SearchHistory {
+  std::set<Id> host_feeder_ids;
+  // Of the model, if no other area had a feeder of the alarms. Only an activation moves one there.
+  Digest directory_digest;
+};
+
 // Returns the feeders of `area`, and those of other areas that have an open alarm of `state` or one of its elements.
-// `host_feeder_ids` caches the latter between calls, because a search reads the plans of one area after another. It
-// must outlive the result.
+// `history` must outlive the result.
 protocol::Future<protocol::Estimate> load_alarm_estimate(protocol::Reader& reader,
                                                          const protocol::Publication& publication, Id area,
-                                                         const AlarmState& state, std::set<Id>& host_feeder_ids);
+                                                         const AlarmState& state, SearchHistory& history);
 
 }  // namespace gridse::alarms

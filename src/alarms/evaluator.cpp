@@ -148,7 +148,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
   void add_interruption_jobs() {
     for (const auto& [feeder_id, interruption] : observations_.interruptions) {
       Interruption& outstanding = context_.history->interruptions.try_emplace(feeder_id, interruption).first->second;
-      outstanding.sensor_ids.insert(interruption.sensor_ids.begin(), interruption.sensor_ids.end());
+      outstanding.sensors.insert(interruption.sensors.begin(), interruption.sensors.end());
       outstanding.branch_ids = interruption.branch_ids;
     }
     for (const auto& [feeder_id, interruption] : context_.history->interruptions) {
@@ -158,12 +158,15 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
   }
 
   Future<std::size_t> examine_interruption(Id feeder_id, const Interruption& interruption) {
-    return find_running_sensors(context_.load_feeders, interruption).then([=, this](const std::set<Id>& ids) {
+    return find_running_sensors(context_.load_feeders, interruption).then([=, this](const SensorKeys& running) {
       const auto examine_scope = [=, this](const Scope& scope, Reach) -> Conclusion {
-        return [=, this, openings = observe_openings(scope.later, ids, interruption.branch_ids)] {
+        return [=, this, openings = observe_openings(scope.later, running, interruption.branch_ids)] {
           context_.history->interruptions.erase(feeder_id);
+          // Per phase, a branch counts with its interrupted wire.
           for (const Observation& opening : openings) {
-            observations_.values[{opening.kind, opening.element_id}] = opening;
+            Observation& kept =
+                observations_.values.try_emplace({opening.kind, opening.element_id}, opening).first->second;
+            kept = opening.compute_significant_excess(0) > kept.compute_significant_excess(0) ? opening : kept;
           }
         };
       };

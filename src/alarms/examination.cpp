@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "alarms/evaluation.h"
+#include "alarms/phase_voltages.h"
 #include "calibration/calibration.h"
 #include "estimation/rows/circuit.h"
 #include "grid/sensor_location.h"
@@ -91,7 +92,7 @@ class ElementSolver {
     for (auto zone = zones.begin(); const grid::ZonePlan& plan : feeders.at(feeder_id).inputs.plan->zones) {
       observe_zone(plan, *zone++, settings_, Kinds().set(alarm_.kind()), [&](const Observation& value) {
         if (std::ranges::binary_search(alarm_.element_ids(), value.element_id)) {
-          keep_worse_value(values, value.element_id, value, settings_.significance_sigmas());
+          values[value.element_id] = value;
         }
       });
     }
@@ -182,7 +183,11 @@ Suspects list_suspects(const Case& inputs, const Alarm& alarm) {
   visit_readings(inputs, [&](const auto&, const grid::PlanSensor& sensor, const grid::Reading& reading) {
     if (reading.origin != grid::Origin::kPseudo && reading.is_usable(0)) {
       const bool is_voltmeter = sensor.kind == grid::SensorKind::kVoltage;
-      (is_voltmeter ? voltmeter_ids : (is_flow(sensor) ? flow_ids : sensor_ids)).push_back(sensor.id);
+      std::vector<Id>& ids = is_voltmeter ? voltmeter_ids : (is_flow(sensor) ? flow_ids : sensor_ids);
+      // The channels of a per-phase sensor are consecutive.
+      if (ids.empty() || ids.back() != sensor.id) {
+        ids.push_back(sensor.id);
+      }
     }
   });
   sensor_ids.insert(sensor_ids.end(), flow_ids.begin(), flow_ids.end());
@@ -291,6 +296,7 @@ bool is_inside_limit(const Alarm& alarm, Observation value, Settings settings, b
   value.is_suspect = false;
   settings.set_voltage_deadband_pu(0);
   settings.set_loading_deadband(0);
+  settings.set_unbalance_deadband(0);
   return has_recovered(alarm, value, counts_growth ? get_violation_sigma(alarm, value.element_id) : value.sigma,
                        settings);
 }
@@ -334,6 +340,14 @@ std::map<Id, bool> list_trusted_sensors(const PublishedFeeders& feeders, const A
     }
   }
   return sensors;
+}
+
+bool reads_other_phase(const grid::ZonePlan& zone, const grid::PlanSensor& sensor, Kind kind) {
+  if (!zone.couplings || !get_phase(kind) || sensor.kind != grid::SensorKind::kVoltage) {
+    return false;
+  }
+  const std::optional<int> phase = find_measured_phase(zone, sensor);
+  return phase && phase != get_phase(kind);
 }
 
 bool has_wrong_state(const calibration::PublishedFeeder& feeder) {
@@ -391,8 +405,8 @@ std::optional<LossEffect> check_trusted_sensors(const Scope& scope, Reach reach,
   }
   bool is_lost = false;
   bool is_delivered = false;
-  visit_readings(collect_inputs(scope.later), [&](const auto&, const auto& sensor, const grid::Reading& reading) {
-    if (const auto entry = sensors.find(sensor.id); entry != sensors.end()) {
+  visit_readings(collect_inputs(scope.later), [&](const auto& zone, const auto& sensor, const grid::Reading& reading) {
+    if (const auto entry = sensors.find(sensor.id); entry != sensors.end() && !reads_other_phase(zone, sensor, alarm.kind())) {
       const bool has_value = reading.origin != grid::Origin::kPseudo && reading.is_usable(0);
       is_delivered |= has_value;
       is_lost |= !has_value && entry->second;

@@ -387,7 +387,7 @@ Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& 
       kept_causes_,
       {reader_.log.get_first_retained_id(), protocol::compute_retention_midpoint(record)}};
   const Future<protocol::Estimate> previous = load_previous_estimate(area, previous_id);
-  return load_alarm_estimate(reader_, record.last_publication(), area, state, areas_[area].host_feeder_ids)
+  return load_alarm_estimate(reader_, record.last_publication(), area, state, areas_[area].search_history)
       .then([=, this](const protocol::Estimate& estimate) {
         areas_[area].estimate = estimate;
         return previous.then([=, this](const auto& loaded) { return apply_estimate(context, state, loaded, estimate); })

@@ -36,8 +36,7 @@ class Monitor {
     RelatedAreas related;
     // The last one that was evaluated.
     protocol::Estimate estimate;
-    // For load_alarm_estimate.
-    std::set<Id> host_feeder_ids;
+    SearchHistory search_history;
     std::shared_ptr<ExaminationHistory> history = std::make_shared<ExaminationHistory>();
     bool is_writing_causes = false;
   };

@@ -1,6 +1,7 @@
 #include "alarms/observation.h"
 
 #include "alarms/settings.h"
+#include "alarms/phase_voltages.h"
 #include "estimation/report/loading_bound.h"
 #include "grid/couplings.h"
 #include "grid/sensor_location.h"
@@ -51,13 +52,31 @@ void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& resu
                        result.held_share > 0});
     }
   };
-  for (const grid::PlanNode& node : plan.get_owned_nodes()) {
-    if (const estimation::BusEstimate& bus = result.buses.at(node.bus);
-        results::has_magnitude(bus) && !(plan.couplings && plan.couplings->conductors[node.bus].is_neutral)) {
-      const bool is_energized = bus.status != estimation::BusStatus::kDeenergized;
-      const VoltageLevel& level = get_voltage_level(settings, node.u_rated);
-      add_value(UNDERVOLTAGE, node.id, bus.u_pu, bus.u_sigma_pu, level.low_pu(), is_energized);
-      add_value(OVERVOLTAGE, node.id, bus.u_pu, bus.u_sigma_pu, level.high_pu(), is_energized);
+  const auto add_voltage = [&](const grid::PlanNode& node, std::optional<int> phase, const NodeValue& voltage) {
+    const VoltageLevel& level = get_voltage_level(settings, node.u_rated);
+    add_value(add_phase(UNDERVOLTAGE, phase), node.id, voltage.value, voltage.sigma, level.low_pu(), voltage.is_energized);
+    add_value(add_phase(OVERVOLTAGE, phase), node.id, voltage.value, voltage.sigma, level.high_pu(), voltage.is_energized);
+  };
+  const auto add_phases = [&](std::span<const grid::PlanNode> conductors) {
+    const auto [magnitudes, unbalance] = compute_phase_voltages(plan, conductors, result.buses);
+    for (int phase = 0; const std::optional<NodeValue>& magnitude : magnitudes) {
+      if (magnitude) {
+        add_voltage(conductors.front(), phase, *magnitude);
+      }
+      ++phase;
+    }
+    if (unbalance) {
+      add_value(UNBALANCE, conductors.front().id, unbalance->value, unbalance->sigma, settings.unbalance_limit(),
+                unbalance->is_energized);
+    }
+  };
+  if (plan.couplings) {
+    results::visit_node_conductors(plan.get_owned_nodes(), add_phases);
+  } else if (kinds[UNDERVOLTAGE] || kinds[OVERVOLTAGE]) {
+    for (const grid::PlanNode& node : plan.get_owned_nodes()) {
+      if (const estimation::BusEstimate& bus = result.buses.at(node.bus); results::has_magnitude(bus)) {
+        add_voltage(node, std::nullopt, {bus.u_pu, bus.u_sigma_pu, bus.status != estimation::BusStatus::kDeenergized});
+      }
     }
   }
   if (!kinds[OVERLOAD]) {
@@ -85,8 +104,11 @@ void observe_reading(const grid::ZonePlan& plan, const grid::PlanSensor& sensor,
   };
   if (sensor.kind == grid::SensorKind::kVoltage) {
     const grid::PlanNode& node = plan.nodes[sensor.object];
-    add_reading(UNDERVOLTAGE, node.id, 1, get_voltage_level(settings, node.u_rated).low_pu());
-    add_reading(OVERVOLTAGE, node.id, 1, get_voltage_level(settings, node.u_rated).high_pu());
+    const VoltageLevel& level = get_voltage_level(settings, node.u_rated);
+    if (const std::optional<int> phase = plan.couplings ? find_measured_phase(plan, sensor) : std::nullopt; phase || !plan.couplings) {
+      add_reading(add_phase(UNDERVOLTAGE, phase), node.id, 1, level.low_pu());
+      add_reading(add_phase(OVERVOLTAGE, phase), node.id, 1, level.high_pu());
+    }
   } else if (const grid::PlanBranch& branch = plan.branches[sensor.object]; branch.rating) {
     add_reading(OVERLOAD, branch.id, estimation::convert_rating(branch), settings.loading_limit());
   }

@@ -2,11 +2,10 @@
 
 // The published values of one zone, beside their limits.
 
-#include <bitset>
 #include <functional>
 #include <map>
 
-#include "alarms/alarms.pb.h"
+#include "alarms/kinds.h"
 #include "estimation/error_model/constants.h"
 #include "estimation/result.h"
 #include "grid/plan.h"
@@ -31,7 +30,7 @@ struct Observation {
   // An estimate with the causes that still apply shows a recovery, which the published sigma may not.
   bool is_recovery_shown = false;
 
-  [[nodiscard]] double get_sign() const { return kind == OVERVOLTAGE || kind == OVERLOAD ? 1 : -1; }
+  [[nodiscard]] double get_sign() const { return get_base_kind(kind) == UNDERVOLTAGE || kind == UNREPORTED_OPENING ? -1 : 1; }
   // Positive beyond the limit.
   [[nodiscard]] double get_excess() const { return get_sign() * (value - limit); }
   void add_excess(double excess) { value += get_sign() * excess; }
@@ -42,6 +41,9 @@ struct Observation {
 };
 
 inline double get_deadband(const Settings& settings, Kind kind) {
+  if (kind == UNBALANCE) {
+    return settings.unbalance_deadband();
+  }
   return kind == OVERLOAD ? settings.loading_deadband() : settings.voltage_deadband_pu();
 }
 
@@ -50,28 +52,14 @@ inline bool is_unrefuted(const estimation::RejectedValue& value) {
   return value.normalized_residual < estimation::kVisibleSigmaCount;
 }
 
-using Kinds = std::bitset<Kind_ARRAYSIZE>;
 using ObservationSink = std::function<void(const Observation&)>;
 
-// Returns the kinds whose limit a value of the zone may pass. It reads no plan.
+// Returns the kinds whose limit a value of the zone may pass. It reads no plan, and requires a balanced one.
 Kinds screen_zone(const estimation::ZoneResult& result, const Settings& settings);
 
-// `settings` are complete. It includes the loadings that are not published because they depend on a prior. In a
-// per-phase plan, it gives a bus once per phase.
+// `settings` are complete. It includes the loadings that are not published because they depend on a prior.
 void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& result, const Settings& settings,
                   Kinds kinds, const ObservationSink& add_observation);
-
-// Keeps the phase of an element that is more significantly beyond its limit, else the nearer one.
-template <typename Key>
-void keep_worse_value(std::map<Key, Observation>& values, const Key& key, const Observation& value,
-                      double sigma_count) {
-  const auto rank = [=](const Observation& other) {
-    return std::pair(std::max(other.compute_significant_excess(sigma_count), 0.0),
-                     other.compute_significant_excess(-sigma_count / 2));
-  };
-  Observation& kept = values.try_emplace(key, value).first->second;
-  kept = rank(value) > rank(kept) ? value : kept;
-}
 
 // Gives the trusted values of a voltage or flow sensor that reads `magnitude`. Both numbers are per unit.
 void observe_reading(const grid::ZonePlan& plan, const grid::PlanSensor& sensor, double magnitude, double sigma,

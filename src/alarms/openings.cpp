@@ -1,6 +1,7 @@
 #include "alarms/openings.h"
 
 #include "estimation/report/zero_sections.h"
+#include "grid/row_keys.h"
 
 namespace gridse::alarms {
 namespace {
@@ -13,38 +14,38 @@ constexpr double kRunningSigmaCount = 10;
 // In a longer gap of its readings, a section's loads may well have stopped one after another.
 constexpr int kEarlierEstimateLimit = 30;
 
-// Removes the sensors that have delivered from `unseen_ids`. Returns all running sensors if one of those is.
-std::set<Id> list_running_sensors(const PublishedFeeders& feeders, std::set<Id>& unseen_ids) {
-  std::set<Id> running_ids;
+// Removes the sensors that have delivered from `unseen_sensors`. Returns all running sensors if one of those is.
+SensorKeys list_running_sensors(const PublishedFeeders& feeders, SensorKeys& unseen_sensors) {
+  SensorKeys running_sensors;
   bool has_one_stopped = false;
   calibration::visit_readings(
-      collect_inputs(feeders), [&](const auto&, const grid::PlanSensor& sensor, const grid::Reading& reading) {
+      collect_inputs(feeders), [&](const auto& zone, const grid::PlanSensor& sensor, const grid::Reading& reading) {
         if (reading.origin != grid::Origin::kPseudo && reading.is_usable(0)) {
           const bool is_running =
               estimation::compute_square_distance_from_zero(sensor, reading) > kRunningSigmaCount * kRunningSigmaCount;
-          has_one_stopped |= unseen_ids.erase(sensor.id) > 0 && is_running;
+          has_one_stopped |= unseen_sensors.erase(grid::get_row_key(zone, sensor)) > 0 && is_running;
           if (is_running) {
-            running_ids.insert(sensor.id);
+            running_sensors.insert(grid::get_row_key(zone, sensor));
           }
         }
       });
-  return has_one_stopped ? running_ids : std::set<Id>();
+  return has_one_stopped ? running_sensors : SensorKeys();
 }
 
-Future<std::set<Id>> search_estimates(const FeederLoader& load_feeders, Interruption unseen, std::set<Id> running_ids,
-                                      int remaining_count) {
-  if (unseen.sensor_ids.empty() || remaining_count == 0) {
-    return Future(running_ids);
+Future<SensorKeys> search_estimates(const FeederLoader& load_feeders, Interruption unseen, SensorKeys running_sensors,
+                                    int remaining_count) {
+  if (unseen.sensors.empty() || remaining_count == 0) {
+    return Future(running_sensors);
   }
-  const Future<std::set<Id>> result;
+  const Future<SensorKeys> result;
   load_feeders(unseen.snapshot_id - 1, {unseen.node_id}, 0).on_ready([=](const Future<PublishedFeeders>& read) mutable {
     if (read.get_error() || read.get_value().empty()) {
-      result.set_result(running_ids);
+      result.set_result(running_sensors);
       return;
     }
-    running_ids.merge(list_running_sensors(read.get_value(), unseen.sensor_ids));
+    running_sensors.merge(list_running_sensors(read.get_value(), unseen.sensors));
     unseen.snapshot_id = read.get_value().begin()->second.snapshot_id;
-    result.set_result(search_estimates(load_feeders, unseen, running_ids, remaining_count - 1));
+    result.set_result(search_estimates(load_feeders, unseen, running_sensors, remaining_count - 1));
   });
   return result;
 }
@@ -64,7 +65,23 @@ std::set<Index> find_openings(const estimation::FeederTree& tree,
   return {vertices.begin(), vertices.end()};
 }
 
-void observe_feeder(const calibration::PublishedFeeder& feeder, const std::set<Id>& running_ids,
+// Returns the branches with a wire beyond which there are sensors, but no readings.
+std::set<Id> list_silent_branches(const estimation::FeederTree& tree, const calibration::FeederCase& inputs,
+                                  const std::vector<estimation::SectionReadings>& sections) {
+  const std::vector supplied(inputs.readings->size(), grid::Reading{{1, 1}, {1e-6, 1e-6}});
+  const auto measurable = sum_section_readings(tree, *inputs.plan, supplied, [](Index, Index, Index) { return true; });
+  std::set<Id> branch_ids;
+  for (std::size_t index = 0; index < sections.size(); ++index) {
+    if (const grid::PlanBranch* const branch = tree.vertices[index].branch;
+        branch != nullptr && measurable[index].has_supply && !sections[index].has_supply &&
+        sections[index].zero_count == 0) {
+      branch_ids.insert(branch->id);
+    }
+  }
+  return branch_ids;
+}
+
+void observe_feeder(const calibration::PublishedFeeder& feeder, const SensorKeys& running_sensors,
                     const std::set<Id>& tracked_ids, std::vector<Observation>& observations) {
   const grid::FeederPlan& plan = *feeder.inputs.plan;
   const auto add_observation = [&](Id branch_id, bool has_supply) -> Observation& {
@@ -84,13 +101,17 @@ void observe_feeder(const calibration::PublishedFeeder& feeder, const std::set<I
   const estimation::FeederTree tree(plan);
   const auto sections = sum_section_readings(tree, plan, *feeder.inputs.readings, [&](Index zone, Index sensor, Index) {
     const auto refutes = [&](const auto& value) { return value.sensor == sensor && !is_unrefuted(value); };
-    return running_ids.contains(plan.zones[zone].sensors[sensor].id) &&
+    return running_sensors.contains(grid::get_row_key(plan.zones[zone], plan.zones[zone].sensors[sensor])) &&
            (feeder.zones[zone].is_contradicted() || std::ranges::none_of(feeder.zones[zone].rejected_values, refutes));
   });
   const std::set<Index> openings = find_openings(tree, sections);
+  // The supply of the other wires of such a branch does not show that of the interrupted one.
+  const std::set<Id> silent_ids =
+      tracked_ids.empty() ? std::set<Id>() : list_silent_branches(tree, feeder.inputs, sections);
   for (Index index = 0; const estimation::SectionReadings& section : sections) {
     const grid::PlanBranch* const branch = tree.vertices[index].branch;
-    if (branch != nullptr && tree.vertices[index].is_owned && (section.has_supply || section.zero_count > 0) &&
+    if (branch != nullptr && tree.vertices[index].is_owned &&
+        (section.has_supply ? !silent_ids.contains(branch->id) : section.zero_count > 0) &&
         (openings.contains(index) || tracked_ids.contains(branch->id))) {
       add_observation(branch->id, section.has_supply).lone_sensor_id =
           section.zero_count == 1 ? std::optional(section.sensor_id) : std::nullopt;
@@ -101,15 +122,15 @@ void observe_feeder(const calibration::PublishedFeeder& feeder, const std::set<I
 
 }  // namespace
 
-Future<std::set<Id>> find_running_sensors(const FeederLoader& load_feeders, const Interruption& interruption) {
+Future<SensorKeys> find_running_sensors(const FeederLoader& load_feeders, const Interruption& interruption) {
   return search_estimates(load_feeders, interruption, {}, kEarlierEstimateLimit);
 }
 
-std::vector<Observation> observe_openings(const PublishedFeeders& feeders, const std::set<Id>& running_ids,
+std::vector<Observation> observe_openings(const PublishedFeeders& feeders, const SensorKeys& running_sensors,
                                           const std::set<Id>& tracked_ids) {
   std::vector<Observation> observations;
   for (const auto& [feeder_id, feeder] : feeders) {
-    observe_feeder(feeder, running_ids, tracked_ids, observations);
+    observe_feeder(feeder, running_sensors, tracked_ids, observations);
   }
   return observations;
 }

@@ -8,23 +8,26 @@
 
 namespace gridse::alarms {
 
+// Per phase, each channel counts as a sensor.
+using SensorKeys = std::set<grid::RowKey>;
+
 // A feeder in which a section may be cut off.
 struct Interruption {
   std::int64_t snapshot_id = 0;
   Id node_id = 0;
   // Its ZoneResult::zero_sensors that the previous estimate did not list.
-  std::set<Id> sensor_ids;
+  SensorKeys sensors;
   // The elements of the open alarms.
   std::set<Id> branch_ids;
 };
 
-// Returns the sensors of the feeder that were far from zero when one of interruption.sensor_ids last was, in its last
+// Returns the sensors of the feeder that were far from zero when one of interruption.sensors last was, in its last
 // reading before the interruption. The search ends at a snapshot that cannot be read.
-protocol::Future<std::set<Id>> find_running_sensors(const FeederLoader& load_feeders, const Interruption& interruption);
+protocol::Future<SensorKeys> find_running_sensors(const FeederLoader& load_feeders, const Interruption& interruption);
 
-// Returns the branches beyond which the sensors of `running_ids` have stopped, and what is known of `tracked_ids`. The
-// value is 1 if a sensor beyond the branch shows a supply, and otherwise 0.
-std::vector<Observation> observe_openings(const calibration::PublishedFeeders& feeders, const std::set<Id>& running_ids,
-                                          const std::set<Id>& tracked_ids);
+// Returns the branches beyond which the sensors of `running_sensors` have stopped, and what is known of `tracked_ids`.
+// The value is 1 if a sensor beyond the branch shows a supply, and otherwise 0.
+std::vector<Observation> observe_openings(const calibration::PublishedFeeders& feeders,
+                                          const SensorKeys& running_sensors, const std::set<Id>& tracked_ids);
 
 }  // namespace gridse::alarms

@@ -14,7 +14,8 @@ namespace {
 constexpr std::string_view kDefaultSettings = R"({
   "voltage_levels": [{"min_u_rated": 0, "low_pu": 0.95, "high_pu": 1.05},
                      {"min_u_rated": 60000, "low_pu": 0.9, "high_pu": 1.1}],
-  "loading_limit": 1, "delay_ms": 10000, "significance_sigmas": 4})";
+  "loading_limit": 1, "unbalance_limit": 0.02, "unbalance_deadband": 0.002,
+  "delay_ms": 10000, "significance_sigmas": 4})";
 
 Settings decode_json(std::string_view json) {
   Settings settings;
@@ -46,6 +47,8 @@ void check_range(std::string_view field, double value, double minimum, double ma
 void check_settings(const Settings& settings) {
   check_range("loading_limit", settings.loading_limit(), 0, 100);
   check_range("loading_deadband", settings.loading_deadband(), 0, settings.loading_limit());
+  check_range("unbalance_limit", settings.unbalance_limit(), 0, 1);
+  check_range("unbalance_deadband", settings.unbalance_deadband(), 0, settings.unbalance_limit());
   check_range("significance_sigmas", settings.significance_sigmas(), 0, 10);
   check_range("delay_ms", settings.delay_ms(), 0, 86'400'000);
   for (int index = 0; index < settings.voltage_levels_size(); ++index) {

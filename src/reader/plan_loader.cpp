@@ -11,8 +11,8 @@ constexpr std::size_t kIndexCacheBytes = std::size_t{4} << 20;
 constexpr std::size_t kLayoutCacheBytes = std::size_t{32} << 20;
 // Per unit of FeederLayout.cost, which is a bus or a sensor. A plan takes about 100.
 constexpr std::size_t kPlanBytesPerCost = 256;
-// A layout takes about 1.
-constexpr std::size_t kLayoutBytesPerCost = 4;
+// One of 40,000 buses takes about 300 kB. The search for an absent ID reads those of all areas.
+constexpr std::size_t kLayoutBytesPerArea = std::size_t{1} << 20;
 
 IndexedLayout decode_indexed_layout(std::string_view bytes) {
   IndexedLayout indexed{decode_record<Layout>(bytes)};
@@ -133,7 +133,7 @@ Future<PlanList> PlanLoader::load_own_plans(const BlobReference& layout) {
       own_cost_ += entry.get_layout().cost();
     }
     plans_.set_capacity(spare_plan_bytes_ + (kPlanBytesPerCost * own_cost_));
-    layouts_.set_capacity(kLayoutCacheBytes + (kLayoutBytesPerCost * own_cost_));
+    layouts_.set_capacity(kLayoutCacheBytes + (kLayoutBytesPerArea * area_count_));
     return attach_plans(selected);
   });
 }

@@ -196,7 +196,8 @@ export interface ClusterStatus {
 
 export interface Alarm {
   id: number;
-  kind: "undervoltage" | "overvoltage" | "overload" | "unreported_opening";
+  kind: "undervoltage" | "overvoltage" | "overload" | "unreported_opening" | "unbalance";
+  phase: 1 | 2 | 3 | null;
   state: "active" | "cleared";
   feeder_id: number;
   raised_snapshot_id: number;

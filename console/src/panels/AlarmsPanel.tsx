@@ -19,8 +19,9 @@ import { useFrozenRows } from "./frozenRows";
 // More than a takeover by another gateway takes in the largest network that the console loads (docs/alarms.md).
 const MAX_EVALUATION_LAG_PERIODS = 10;
 
-const describeAlarm = (model: Model, alarm: Alarm) =>
-  `${formatLabel(alarm.kind)}, ${getFeederName(model, alarm.feeder_id)}`;
+const formatKind = ({ kind, phase }: Alarm) => formatLabel(kind) + (phase ? `, phase ${"abc"[phase - 1]}` : "");
+
+const describeAlarm = (model: Model, alarm: Alarm) => `${formatKind(alarm)}, ${getFeederName(model, alarm.feeder_id)}`;
 
 function renderValue(alarm: Alarm) {
   const isOpening = alarm.kind === "unreported_opening";
@@ -67,7 +68,7 @@ function AcknowledgementCell({ alarm }: { alarm: Alarm }) {
 function AlarmTable({ model, rows, emptyText }: { model: Model; rows: Alarm[]; emptyText: string }) {
   const renderSubject = (alarm: Alarm) => (
     <div title={describeAlarm(model, alarm)}>
-      <div>{formatLabel(alarm.kind)}</div>
+      <div>{formatKind(alarm)}</div>
       <div>{getFeederName(model, alarm.feeder_id)}</div>
       <div class="detail">
         <ElementLink model={model} id={alarm.element_id} />

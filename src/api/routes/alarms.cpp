@@ -17,15 +17,16 @@ using ListTasks = std::shared_ptr<protocol::TaskQueue>;
 
 constexpr std::size_t kUpdateSizeLimit = std::size_t{16} << 10;
 constexpr int kConcurrentUpdateLimit = 128;
-// By enumerator of alarms::Kind.
-constexpr std::array<std::string_view, alarms::Kind_ARRAYSIZE> kKindNames = {"undervoltage", "overvoltage", "overload",
-                                                                             "unreported_opening"};
+// By enumerator of alarms::Kind, for those without a phase.
+constexpr std::array kKindNames = {"undervoltage", "overvoltage", "overload", "unreported_opening", "unbalance"};
 
 Json make_nullable(bool is_present, Json value) { return is_present ? std::move(value) : Json(); }
 
 Json describe_alarm(const Alarm& alarm) {
+  const std::optional<int> phase = alarms::get_phase(alarm.kind());
   return {{"id", alarm.id()},
-          {"kind", kKindNames.at(alarm.kind())},
+          {"kind", kKindNames.at(alarms::get_base_kind(alarm.kind()))},
+          {"phase", make_nullable(phase.has_value(), phase.value_or(0) + 1)},
           {"feeder_id", alarm.feeder_id()},
           {"state", alarm.has_cleared_snapshot_id() ? "cleared" : "active"},
           {"raised_snapshot_id", alarm.raised_snapshot_id()},

@@ -35,17 +35,5 @@ TEST_P(ScreeningTest, OmitsNoValueBeyondItsLimit) {
   EXPECT_GT(omitted_count, estimate.list_zones().size() * 3 / 4);
 }
 
-TEST(PhaseValuesTest, WorstPhaseStandsForItsBus) {
-  std::map<Id, Observation> values;
-  for (const auto& [u_pu, sigma, kept_u_pu] : {std::tuple(0.97, 0.001, 0.97),
-                                               {1.0, 0.001, 0.97},
-                                               {0.98, 0.02, 0.98},
-                                               {0.94, 0.001, 0.94},
-                                               {0.9, 0.02, 0.94}}) {
-    keep_worse_value(values, 1, {.value = u_pu, .sigma = sigma, .limit = 0.95}, 4);
-    EXPECT_EQ(values.at(1).value, kept_u_pu);
-  }
-}
-
 }  // namespace
 }  // namespace gridse::alarms

@@ -126,7 +126,7 @@ class Alarm(_Record):
     """One feeder's violation of one kind of limit (docs/alarms.md)."""
 
     id: int
-    kind: Literal["undervoltage", "overvoltage", "overload", "unreported_opening"]
+    kind: Literal["undervoltage", "overvoltage", "overload", "unreported_opening", "unbalance"]
     feeder_id: int
     state: Literal["active", "cleared"]
     raised_snapshot_id: int
@@ -146,6 +146,7 @@ class Alarm(_Record):
     unconfirmed: bool = False
     probable_cause: dict[str, Any] | None = None
     uncertain_recovery: bool = False
+    phase: int | None = None
 
 
 @dataclass(frozen=True)
