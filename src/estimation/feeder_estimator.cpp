@@ -158,6 +158,12 @@ std::vector<ZoneSolution> solve_zones(const FeederModel& model, const FeederPass
   if (!correction.matches_factor(get_border_factor(pass))) {
     throw InputError("the correction for feeder {} does not match its factor", model.plan->id);
   }
+  prefetch_queue.clear();
+  pass.level->prefetch_data(Prefetch::kNow);
+  for (const Level& zone : pass.zones) zone.prefetch_data(Prefetch::kQueued);
+  prefetch_arrays(Prefetch::kQueued, pass.readings);
+  model.prefetch_circuits(Prefetch::kQueued);
+  model.queue_elements();
   LevelSolution feeder = pass.level->solve(correction);
   // Zones whose rows are stacked have no factor of their own, so all get the values of the feeder's.
   const auto feeder_deviation = has_stacked_rows(pass)
@@ -167,6 +173,7 @@ std::vector<ZoneSolution> solve_zones(const FeederModel& model, const FeederPass
   solutions.reserve(pass.zones.size());
   for (std::size_t child = 0; child < pass.zones.size(); ++child) {
     const Index zone = pass.zone_indices[child];
+    pass.zones[child].prefetch_data(Prefetch::kNow);
     Correction own = feeder.take_correction(pass.level->get_problem(), child);
     const auto [disagreement, linearization_distance] =
         feeder_deviation ? *feeder_deviation : compute_deviation(pass.zones[child].get_factor(), own.columns);
@@ -222,6 +229,11 @@ std::shared_ptr<const FeederPass> FeederEstimator::estimate_zones(std::span<cons
                                                                   const grid::Tolerances& tolerances,
                                                                   std::span<const Id> stale_zone_ids,
                                                                   const ZoneCallback& before_zone) const {
+  prefetch_queue.clear();
+  model_->prefetch_circuits(Prefetch::kNow);
+  for (PartitionCache& cache : model_->zone_partitions) cache.queue_partitions();
+  model_->feeder_partitions.queue_partitions();
+  model_->queue_elements();
   const auto pass = std::make_shared<FeederPass>();
   pass->readings.assign(readings.begin(), readings.end());
   for (Index zone = 0; zone < get_plan().zones.size(); ++zone) {

@@ -158,6 +158,7 @@ class Smoother {
   template <typename Nodes, typename Visitor>
   static void visit_nodes(const Nodes& nodes, const Visitor& visit) {
     for (const LateralNode& node : nodes) {
+      prefetch_queue.request_lines();
       if (node.conductor_count == 1) {
         visit.template operator()<1>(node);
       } else if (node.conductor_count == 3) {
@@ -411,6 +412,7 @@ class Smoother {
     (Row::load(branch + kVector) - Own::multiply_vector(bus + kVector, branch)).store(gain + kVector);
     double* const difference = temporaries_[kInput][0];
     (Row::load(bus + kVector) - Own::multiply_vector(branch + kVector, bus)).store(difference);
+    for (std::size_t slot = 1; slot < kCount; ++slot) prefetch_queue.request_lines();
     Own::invert_matrix(gain);
     Own::multiply_matrices({gain, kStride}, bus,
                            [&](std::size_t index, const Row& row) { row.store(message + (index * kStride)); });

@@ -79,7 +79,9 @@ struct Laterals {
     return {flow_rows.data() + coupling.first_flow_row, coupling.end_flow_row - coupling.first_flow_row};
   }
 
-  void prefetch_data() const { prefetch_arrays(nodes, conductors, slots, couplings, flow_rows, voltage_rows); }
+  void prefetch_data(Prefetch mode) const {
+    prefetch_arrays(mode, nodes, conductors, slots, couplings, flow_rows, voltage_rows);
+  }
 
   std::vector<LateralNode> nodes;  // the junctions are last
   std::size_t inner_count = 0;

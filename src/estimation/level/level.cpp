@@ -332,12 +332,17 @@ Level::Level(Problem problem, std::shared_ptr<const Partition> partition)
       discount_usual_faults(problem_, rejected_count, reading_count, problem_.is_above_feeders);
 }
 
+void Level::prefetch_data(Prefetch mode) const {
+  prefetch_arrays(mode, factor_.variables, factor_.values, factor_.matrix);
+  system_.prefetch_data(mode);
+  prefetch_arrays(mode, problem_.rows, problem_.values, *problem_.terms, problem_.variables);
+  observability_.prefetch_data(mode);
+}
+
 LevelSolution Level::solve(const Correction& correction) const {
   thread_local Posterior storage;
   Posterior& posterior = storage;
   const Partition& partition = system_.get_partition();
-  system_.prefetch_data();
-  prefetch_arrays(problem_.variables, problem_.rows, problem_.values, *problem_.terms);
   system_.solve(problem_, correction.columns, Detail::kAll, posterior);
 
   // The inverse of the map of level/frame_alignment.h.
@@ -397,6 +402,7 @@ LevelSolution Level::solve(const Correction& correction) const {
     for (std::size_t index = 0; index < problem_.rows.size(); ++index) {
       const Row& row = problem_.rows[index];
       Verdict& verdict = solution.verdicts[index];
+      prefetch_queue.request_lines();
       if (row.is_deferred) {
         verdict = *deferred++;
         verdict.is_overruled |= row.is_disputed && is_overruled(row, verdict);

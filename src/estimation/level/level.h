@@ -47,6 +47,7 @@ class Level {
   [[nodiscard]] const Problem& get_problem() const { return problem_; }
   [[nodiscard]] const BorderFactor& get_factor() const { return factor_; }
   void set_tie_sides(std::vector<TieSide> sides) { factor_.tie_sides = std::move(sides); }
+  void prefetch_data(Prefetch mode) const;
   [[nodiscard]] LevelSolution solve(const Correction& correction) const;
 
  private:

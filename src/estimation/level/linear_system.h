@@ -16,10 +16,11 @@ class LinearSystem {
   // Adds the covariances of the trunk's rows and variables that the last `solve` has left out.
   void complete_row_covariances(Posterior& posterior) const;
 
-  void prefetch_data() const {
-    partition_->prefetch_data();
-    elimination_.prefetch_data();
-    jacobians_.prefetch_data();
+  void prefetch_data(Prefetch mode) const {
+    partition_->prefetch_data(mode);
+    elimination_.prefetch_data(mode);
+    jacobians_.prefetch_data(mode);
+    prefetch_arrays(mode, whitenings_);
   }
   [[nodiscard]] const Partition& get_partition() const { return *partition_; }
   [[nodiscard]] const std::vector<double>& get_border_rows() const { return elimination_.get_border_rows(); }

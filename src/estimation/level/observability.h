@@ -19,6 +19,11 @@ class Observability {
   [[nodiscard]] std::vector<Residue> get_border_rows(const Partition& partition) const {
     return analysis_.get_border_rows(kUnknownsPerVariable * partition.get_columns().size());
   }
+  void prefetch_data(Prefetch mode) const {
+    prefetch_arrays(mode, positions_, ordered_variables_);
+    analysis_.prefetch_data(mode);
+  }
+
   // Completes the null entries of `variables`, given those of the columns.
   void extend_null_vector(const Problem& problem, const Partition& partition,
                           std::span<VariableSolution> variables) const;

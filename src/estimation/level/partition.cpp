@@ -240,6 +240,14 @@ double Partition::get_step_sigma(const Problem& problem, Index variable) const {
   return std::ranges::binary_search(boundary_conductors, variable) ? kVoltageLevelSigma : 0;
 }
 
+void PartitionCache::queue_partitions() {
+  const std::scoped_lock lock(mutex_);
+  for (std::size_t index = std::min<std::size_t>(entries_.size(), 3); index-- > 0;) {
+    prefetch_arrays(Prefetch::kQueued, entries_[index].first);
+    entries_[index].second->prefetch_data(Prefetch::kQueued);
+  }
+}
+
 std::shared_ptr<const Partition> PartitionCache::get_partition(const Problem& problem, Scope scope) {
   thread_local std::vector<std::uint64_t> key;
   describe_structure(problem, scope, key);
@@ -250,7 +258,6 @@ std::shared_ptr<const Partition> PartitionCache::get_partition(const Problem& pr
     entry = entries_.emplace(entries_.end(), key, std::make_shared<const Partition>(problem, scope));
   }
   std::rotate(entries_.begin(), entry, entry + 1);
-  entries_.front().second->prefetch_data();
   return entries_.front().second;
 }
 

@@ -28,10 +28,10 @@ struct Partition {
     return std::span(border).first(tree->pattern.border.size());
   }
 
-  void prefetch_data() const {
-    laterals.prefetch_data();
-    prefetch_arrays(trunk_variables, trunk_indices, trunk_rows, border);
-    tree->prefetch_data();
+  void prefetch_data(Prefetch mode) const {
+    laterals.prefetch_data(mode);
+    prefetch_arrays(mode, trunk_variables, trunk_indices, trunk_rows, border);
+    tree->prefetch_data(mode);
   }
 
   Laterals laterals;
@@ -56,6 +56,8 @@ struct Partition {
 class PartitionCache {
  public:
   std::shared_ptr<const Partition> get_partition(const Problem& problem, Scope scope);
+  // Queues the partitions that the last pass has used.
+  void queue_partitions();
 
  private:
   std::mutex mutex_;

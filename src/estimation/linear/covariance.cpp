@@ -315,6 +315,7 @@ Covariance::Covariance(const Elimination& elimination, std::span<const double> b
   const auto propagate_to_front = [&](Index index, auto root) {
     root.compute_rows(elimination, border_root);
     for (const Index entry : tree.front_blocks[index]) {
+      prefetch_queue.request_lines();
       const auto [block, is_top] = tree.get_part(entry);
       if (block < ranges.first_measurement || !is_top) continue;
       const auto positions = tree.positions_in_front[entry];

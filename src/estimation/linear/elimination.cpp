@@ -374,10 +374,7 @@ class WideFront {
 void Elimination::eliminate_interior(const EliminationTree& tree, const MatrixList<double>& blocks) {
   Workspace& workspace = get_workspace();
   tree_ = &tree;
-  if (conditionals_.size() != tree.conditional_size) {
-    conditionals_.resize(tree.conditional_size);
-    prefetch_data();
-  }
+  conditionals_.resize(tree.conditional_size);
   // Returns the end of the stack.
   const auto eliminate_front = [&](Index index, std::span<const StackEntry> children, auto matrix) -> std::size_t {
     matrix.assemble_rows(children, tree.front_blocks[index], blocks);
@@ -393,6 +390,7 @@ void Elimination::eliminate_interior(const EliminationTree& tree, const MatrixLi
     *top = {};
     for (Index index = 0; index < tree.fronts.size(); ++index) {
       const Front& front = tree.fronts[index];
+      prefetch_queue.request_lines();
       top -= front.child_count;
       const std::size_t offset = top->end_offset;
       const std::span children(++top, front.child_count);

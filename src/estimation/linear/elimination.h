@@ -41,7 +41,7 @@ class Elimination {
  public:
   void eliminate_interior(const EliminationTree& tree, const MatrixList<double>& blocks);
 
-  void prefetch_data() const { prefetch_arrays(conditionals_); }
+  void prefetch_data(Prefetch mode) const { prefetch_arrays(mode, conditionals_); }
   [[nodiscard]] const EliminationTree& get_tree() const { return *tree_; }
   // [R_bb | d_b], row-major.
   [[nodiscard]] const std::vector<double>& get_border_rows() const { return border_rows_; }

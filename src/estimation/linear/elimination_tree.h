@@ -65,10 +65,11 @@ struct EliminationTree {
     const Index block_count = pattern.block_variables.size();
     return entry < block_count ? BlockPart{entry, true} : parts[entry - block_count];
   }
-  void prefetch_data() const {
-    prefetch_arrays(pattern.border, fronts, members);
-    front_blocks.prefetch_data();
-    positions_in_front.prefetch_data();
+  void prefetch_data(Prefetch mode) const {
+    prefetch_arrays(mode, pattern.border, fronts, members);
+    pattern.block_variables.prefetch_data(mode);
+    front_blocks.prefetch_data(mode);
+    positions_in_front.prefetch_data(mode);
   }
 
   SparsityPattern pattern;

@@ -51,7 +51,7 @@ class MatrixList {
 
   [[nodiscard]] std::size_t get_largest_row_count() const { return largest_row_count_; }
 
-  void prefetch_data() const { prefetch_arrays(shapes_, entries_); }
+  void prefetch_data(Prefetch mode) const { prefetch_arrays(mode, shapes_, std::span(entries_).first(entry_count_)); }
 
   void reserve(std::size_t matrix_count, std::size_t entry_count) {
     shapes_.reserve(matrix_count);

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "estimation/linear/prefetch.h"
 #include "estimation/linear/residue.h"
 #include "grid/types.h"
 
@@ -34,6 +35,8 @@ class RankAnalysis {
   // `values` has a random number for each column before the last `border_count`, and a null vector's entries for those.
   // Completes that null vector.
   void extend_null_vector(std::span<Residue> values, std::size_t border_count) const;
+
+  void prefetch_data(Prefetch mode) const { prefetch_arrays(mode, pivots_); }
 
  private:
   struct Pivot {

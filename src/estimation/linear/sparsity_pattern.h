@@ -28,7 +28,7 @@ class IndexLists {
   std::span<const Index> operator[](std::size_t list) const {
     return {indices_.data() + offsets_[list], indices_.data() + offsets_[list + 1]};
   }
-  void prefetch_data() const { prefetch_arrays(offsets_, indices_); }
+  void prefetch_data(Prefetch mode) const { prefetch_arrays(mode, offsets_, indices_); }
   bool operator==(const IndexLists&) const = default;
 
  private:

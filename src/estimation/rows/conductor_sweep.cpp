@@ -237,7 +237,7 @@ ConductorSweep::ConductorSweep(const grid::FeederPlan& plan, const FeederTree& t
 }
 
 ConductorSweep::State ConductorSweep::create_state(double load_level) const {
-  prefetch_arrays(terms_, form_starts_, wires_, ground_admittances_);
+  prefetch_arrays(Prefetch::kNow, terms_, form_starts_, wires_, ground_admittances_);
   State state{no_load_voltages_, std::vector<Complex>(wires_.size() + 1)};
   for (const auto& [vertex, angle] : root_angles_) {
     if (std::abs(load_level * angle) < kNonlinearStep) state.voltages[vertex] *= create_rotor(load_level * angle);

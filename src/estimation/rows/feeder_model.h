@@ -68,6 +68,25 @@ struct FeederModel {
     return readings.subspan(first_sensors[zone], plan->zones[zone].sensors.size());
   }
 
+  // The arrays from which the problems are built.
+  void prefetch_circuits(Prefetch mode) const {
+    for (std::size_t zone = 0; const Circuit& circuit : circuits) {
+      prefetch_arrays(mode, circuit.rows, circuit.variables, circuit.variable_buses, circuit.terms,
+                      plan->zones[zone].sensors, tree.bus_vertices[zone], tree.branch_vertices[zone]);
+      ++zone;
+    }
+    prefetch_arrays(mode, tree.vertices);
+  }
+
+  // The arrays that the table of hypotheses and the reports add to those.
+  void queue_elements() const {
+    for (std::size_t zone = 0; const grid::ZonePlan& elements : plan->zones) {
+      prefetch_arrays(Prefetch::kQueued, elements.branches, elements.buses, elements.nodes, elements.appliances,
+                      circuits[zone].bus_variables, circuits[zone].branch_variables);
+      ++zone;
+    }
+  }
+
   std::shared_ptr<const grid::FeederPlan> plan;
   FeederTree tree;
   std::optional<ConductorSweep> conductor_sweep;

@@ -154,7 +154,6 @@ class ProblemBuilder {
   void fill_problem(std::size_t zone, Problem& problem) {
     const Circuit& circuit = model_.circuits[zone];
     const auto readings = model_.select_readings(readings_, zone);
-    prefetch_arrays(circuit.rows, circuit.terms, circuit.variable_buses);
     problem_ = &problem;
     zone_ = &model_.plan->zones[zone];
     problem.settings = settings_;
@@ -167,6 +166,7 @@ class ProblemBuilder {
       variable.has_live_owner = circuit.variable_buses[index++] < live_bus_count;
     const Reading absent;
     for (const RowSource& source : circuit.rows) {
+      prefetch_queue.request_lines();
       Row& row = problem.rows.emplace_back();
       row.kind = source.kind;
       row.capacity = source.capacity;
