@@ -28,17 +28,9 @@ Residue to_residue(int value) {
   return value < 0 ? -magnitude : magnitude;
 }
 
-// Returns both parts of a term's coefficient, as in a Share.
-std::array<Residue, 2> get_coefficient(const Problem& problem, const Row& row, std::size_t index) {
-  const Term& term = problem.get_all_terms(row)[index];
-  if (row.kind == RowKind::kDrop && index == 2) return draw_pair(problem.variables[term.variable], Draw::kImpedance);
-  return {to_residue(term.share.real), to_residue(term.share.imaginary)};
-}
-
-std::vector<RankAnalysis::Entry>& get_empty_row() {
-  thread_local std::vector<RankAnalysis::Entry> entries;
-  entries.clear();
-  return entries;
+RankAnalysis::Entry* reserve_row(std::size_t entry_count) {
+  thread_local Buffer<RankAnalysis::Entry> entries;
+  return reserve_entries(entries, entry_count);
 }
 
 }  // namespace
@@ -55,8 +47,8 @@ void Observability::number_variables(const Problem& problem, const Partition& pa
   for (const LateralConductor& conductor : conductors) {
     const Row& balance = problem.rows[conductor.balance_row];
     const Row& drop = problem.rows[conductor.drop_row];
-    const bool has_current =
-        carries_current[conductor.voltage] || drop.is_neutral || !is_measured(balance, 0) || !is_measured(balance, 1);
+    const bool has_current = carries_current[conductor.voltage] || drop.is_neutral || balance.is_neutral ||
+                             !is_measured(balance, 0) || !is_measured(balance, 1);
     if (has_current || has_several_parents(drop)) append_variable(conductor.voltage);
     if (!has_current) continue;
     append_variable(conductor.current);
@@ -76,53 +68,64 @@ void Observability::number_variables(const Problem& problem, const Partition& pa
   }
 }
 
-bool Observability::adds_information(const Row& row, Index voltage, int component) const {
-  return is_measured(row, component) &&
-         (row.kind != RowKind::kVoltage ||
-          !analysis_.is_determined((kUnknownsPerVariable * positions_[voltage]) + component));
-}
-
 void Observability::add_row(const Problem& problem, const Row& row) {
   const auto terms = problem.get_all_terms(row);
+  const auto get_column = [&](const Term& term, Index part) { return (2 * positions_[term.variable]) + part; };
+  if (row.kind == RowKind::kVoltage || row.is_neutral) {
+    const Term& term = terms[row.kind == RowKind::kDrop ? 2 : 0];
+    for (int component = 0; component < 2 && positions_[term.variable] != kNoIndex; ++component) {
+      if (is_measured(row, component)) analysis_.determine_column(get_column(term, component));
+    }
+    return;
+  }
+  // Of both components.
+  const std::size_t size = (2 * terms.size()) + 1;
+  RankAnalysis::Entry* const first = reserve_row(2 * size);
+  std::array ends{first, first + size};
+  for (const Term& term : terms) {
+    const bool is_impedance = row.kind == RowKind::kDrop && &term == &terms[2];
+    if (positions_[term.variable] == kNoIndex || (!is_impedance && term.share.real == 0 && term.share.imaginary == 0) ||
+        (analysis_.is_determined(get_column(term, 0)) && analysis_.is_determined(get_column(term, 1))))
+      continue;
+    const auto [real, imaginary] = is_impedance
+                                       ? draw_pair(problem.variables[term.variable], Draw::kImpedance)
+                                       : std::array{to_residue(term.share.real), to_residue(term.share.imaginary)};
+    *ends[0]++ = {get_column(term, 0), real};
+    *ends[1]++ = {get_column(term, 1), real};
+    if (imaginary.is_zero()) continue;
+    *ends[0]++ = {get_column(term, 1), -(imaginary + imaginary + imaginary)};
+    *ends[1]++ = {get_column(term, 0), imaginary};
+  }
   for (int component = 0; component < 2; ++component) {
-    if (!adds_information(row, terms[0].variable, component)) continue;
-    std::vector<RankAnalysis::Entry>& entries = get_empty_row();
-    const auto add_entry = [&](const Term& term, int part, Residue value) {
-      const Index position = positions_[term.variable];
-      if (position != kNoIndex && !value.is_zero())
-        entries.push_back({static_cast<Index>((kUnknownsPerVariable * position) + part), value});
-    };
-    if (row.kind == RowKind::kVoltage || row.is_neutral) {
-      add_entry(terms[row.kind == RowKind::kDrop ? 2 : 0], component, {1});
-    } else {
-      for (std::size_t index = 0; index < terms.size(); ++index) {
-        const auto [real, imaginary] = get_coefficient(problem, row, index);
-        add_entry(terms[index], component, real);
-        add_entry(terms[index], 1 - component, component == 0 ? -(imaginary + imaginary + imaginary) : imaginary);
-      }
-    }
+    if (!is_measured(row, component)) continue;
     // A global current turns with the voltages.
-    if (row.kind == RowKind::kGlobalCurrent) {
+    if (row.kind == RowKind::kGlobalCurrent && positions_[terms[0].variable] != kNoIndex) {
       const Term& current = problem.get_terms(row).back();
-      add_entry(
-          terms[0], 1,
-          to_residue(current.share.real) * draw_pair(problem.variables[current.variable], Draw::kCurrent)[component]);
+      *ends[component]++ = {
+          get_column(terms[0], 1),
+          to_residue(current.share.real) * draw_pair(problem.variables[current.variable], Draw::kCurrent)[component]};
     }
-    analysis_.add_row(entries);
+    const std::span entries(first + (component * size), ends[component]);
+    if (entries.size() == 1 && !entries[0].value.is_zero()) {
+      analysis_.determine_column(entries[0].column);
+    } else if (!entries.empty()) {
+      analysis_.add_row(entries);
+    }
   }
 }
 
 void Observability::add_child(const Child& child) {
   const std::span matrix(child.factor->generic_matrix);
+  RankAnalysis::Entry* const first = reserve_row(child.factor->get_unknown_count() + 1);
   for (std::size_t offset = 0; offset < matrix.size();) {
-    std::vector<RankAnalysis::Entry>& entries = get_empty_row();
+    RankAnalysis::Entry* end = first;
     for (const Index variable : child.get_columns()) {
       for (Index part = 0; part < kUnknownsPerVariable; ++part) {
-        if (const Residue value = matrix[offset++]; !value.is_zero())
-          entries.push_back({static_cast<Index>((kUnknownsPerVariable * positions_[variable]) + part), value});
+        *end = {static_cast<Index>((kUnknownsPerVariable * positions_[variable]) + part), matrix[offset]};
+        end += matrix[offset++].is_zero() ? 0 : 1;
       }
     }
-    analysis_.add_row(entries);
+    analysis_.add_row({first, end});
   }
 }
 
@@ -130,19 +133,26 @@ Observability::Observability(const Problem& problem, const Partition& partition)
   number_variables(problem, partition);
   analysis_ = RankAnalysis(kUnknownsPerVariable * ordered_variables_.size());
   for (const Index reference : problem.references) {
-    std::vector<RankAnalysis::Entry>& entries = get_empty_row();
-    if (reference != kNoIndex)
-      entries.push_back({static_cast<Index>((kUnknownsPerVariable * positions_[reference]) + 1), {1}});
-    analysis_.add_row(entries);
+    if (reference != kNoIndex) analysis_.determine_column((kUnknownsPerVariable * positions_[reference]) + 1);
   }
   // Most rows of a factor have one entry, and shorten the later rows.
   for (const Child& child : problem.children) add_child(child);
-  const auto has_position = [&](const Term& term) { return positions_[term.variable] != kNoIndex; };
-  for (const Row& row : problem.rows) {
-    if (row.is_deferred) continue;
-    if (row.is_observation() || row.is_neutral || has_several_parents(row) ||
-        std::ranges::any_of(problem.get_terms(row).subspan(row.kind == RowKind::kDrop ? 2 : 1), has_position))
-      add_row(problem, row);
+  // Those with one entry are next. The other rows of a conductor without a current say nothing.
+  const Laterals& laterals = partition.laterals;
+  for (const VoltageEntry& entry : laterals.voltage_rows) add_row(problem, problem.rows[entry.index]);
+  for (const Index row : laterals.flow_rows) add_row(problem, problem.rows[row]);
+  for (const Index row : partition.trunk_rows) {
+    if (problem.rows[row].kind != RowKind::kDrop) add_row(problem, problem.rows[row]);
+  }
+  for (const LateralConductor& conductor : laterals.conductors) {
+    const bool is_junction = conductor.current == kNoIndex;
+    const bool has_current = is_junction || positions_[conductor.current] != kNoIndex;
+    if (has_current) add_row(problem, problem.rows[conductor.balance_row]);
+    if (!is_junction && (has_current || has_several_parents(problem.rows[conductor.drop_row])))
+      add_row(problem, problem.rows[conductor.drop_row]);
+  }
+  for (const Index row : partition.trunk_rows) {
+    if (problem.rows[row].kind == RowKind::kDrop) add_row(problem, problem.rows[row]);
   }
 }
 

@@ -30,7 +30,6 @@ class Observability {
 
  private:
   void number_variables(const Problem& problem, const Partition& partition);
-  [[nodiscard]] bool adds_information(const Row& row, Index voltage, int component) const;
   void add_row(const Problem& problem, const Row& row);
   void add_child(const Child& child);
 

@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "estimation/linear/matrix_list.h"
+
 namespace gridse::estimation {
 
-void RankAnalysis::eliminate_first_entry(std::span<const Entry> row, std::span<const Entry> pivot,
-                                         std::vector<Entry>& result) const {
-  result.resize(row.size() + pivot.size());
-  auto target = result.begin();
+RankAnalysis::Entry* RankAnalysis::eliminate_first_entry(std::span<const Entry> row, std::span<const Entry> pivot,
+                                                         Entry* result) const {
+  Entry* target = result;
   const auto append_entry = [&](const Entry& entry) {
     *target = entry;
     target += is_redundant(entry) ? 0 : 1;
@@ -22,26 +23,40 @@ void RankAnalysis::eliminate_first_entry(std::span<const Entry> row, std::span<c
     append_entry({column, Residue::add_products(own, row_scale, value, pivot_scale)});
   }
   for (; left != row.end(); ++left) append_entry({left->column, left->value * row_scale});
-  result.erase(target, result.end());
+  return target;
 }
 
-void RankAnalysis::add_row(std::vector<Entry>& row) {
-  thread_local std::vector<Entry> remainder;
-  std::ranges::sort(row, {}, &Entry::column);
-  // The elimination terminates only if each step removes the first column.
-  for (std::size_t index = 1; index < row.size(); ++index) {
-    if (row[index].column == row[index - 1].column)
-      row[index].value = row[index].value + std::exchange(row[index - 1].value, {});
-  }
-  std::erase_if(row, [&](const Entry& entry) { return is_redundant(entry); });
-  for (auto *current = &row, *next = &remainder; !current->empty(); std::swap(current, next)) {
-    const auto pivot = get_pivot_row(current->front().column);
-    next->clear();
-    if (!pivot.empty()) eliminate_first_entry(*current, pivot, *next);
-    if (pivot.empty() || current->size() < pivot.size()) {
-      pivots_[current->front().column] = {static_cast<Index>(entries_.size()), static_cast<Index>(current->size())};
-      entries_.insert(entries_.end(), current->begin(), current->end());
+void RankAnalysis::add_row(std::span<Entry> row) {
+  constexpr std::size_t kShortRowSize = 16;
+  if (row.size() > kShortRowSize) std::ranges::sort(row, {}, &Entry::column);
+  // An insertion sort. The elimination terminates only if no column occurs twice.
+  auto end = row.begin();
+  bool has_sums = false;
+  for (const Entry entry : row) {
+    if (is_redundant(entry)) continue;
+    auto position = end;
+    while (position != row.begin() && position[-1].column > entry.column) --position;
+    if (position != row.begin() && position[-1].column == entry.column) {
+      position[-1].value = position[-1].value + entry.value;
+      has_sums = true;
+      continue;
     }
+    for (Entry next = entry; position <= end; ++position) std::swap(*position, next);
+    ++end;
+  }
+  if (has_sums) end = std::remove_if(row.begin(), end, [](const Entry& entry) { return entry.value.is_zero(); });
+  thread_local Buffer<Entry> storage;
+  Entry* next = reserve_entries(storage, 2 * (pivots_.size() + 1));
+  Entry* spare = next + pivots_.size() + 1;
+  for (std::span<const Entry> current(row.begin(), end); !current.empty(); std::swap(next, spare)) {
+    Pivot& pivot = pivots_[current.front().column];
+    Entry* const next_end =
+        pivot.entry_count == 0 ? next : eliminate_first_entry(current, get_pivot_row(current.front().column), next);
+    if (pivot.entry_count == 0 || current.size() < pivot.entry_count) {
+      pivot = {static_cast<Index>(entries_.size()), static_cast<Index>(current.size())};
+      for (const Entry& entry : current.first(current.size() == 1 ? 0 : current.size())) entries_.push_back(entry);
+    }
+    current = {next, next_end};
   }
 }
 
@@ -51,6 +66,7 @@ std::vector<Residue> RankAnalysis::get_border_rows(std::size_t column_count) con
   for (std::size_t column = first_column; column < pivots_.size(); ++column) {
     const std::size_t offset = rows.size();
     if (pivots_[column].entry_count > 0) rows.resize(offset + column_count);
+    if (is_determined(column)) rows[offset + column - first_column] = {1};
     for (const Entry& entry : get_pivot_row(column)) rows[offset + entry.column - first_column] = entry.value;
   }
   return rows;
