@@ -160,23 +160,27 @@ std::vector<ZoneSolution> solve_zones(const FeederModel& model, const FeederPass
   }
   prefetch_queue.clear();
   pass.level->prefetch_data(Prefetch::kNow);
-  for (const Level& zone : pass.zones) zone.prefetch_data(Prefetch::kQueued);
-  prefetch_arrays(Prefetch::kQueued, pass.readings);
-  model.prefetch_circuits(Prefetch::kQueued);
-  model.queue_elements();
+  if (!pass.zones.empty()) pass.zones.front().prefetch_data(Prefetch::kQueued);
   LevelSolution feeder = pass.level->solve(correction);
   // Zones whose rows are stacked have no factor of their own, so all get the values of the feeder's.
-  const auto feeder_deviation = has_stacked_rows(pass)
-                                    ? std::optional(compute_deviation(get_border_factor(pass), correction.columns))
-                                    : std::nullopt;
+  const auto feeder_deviation =
+      has_stacked_rows(pass) ? compute_deviation(get_border_factor(pass), correction.columns) : std::pair(0.0, 0.0);
   std::vector<ZoneSolution> solutions;
   solutions.reserve(pass.zones.size());
   for (std::size_t child = 0; child < pass.zones.size(); ++child) {
     const Index zone = pass.zone_indices[child];
-    pass.zones[child].prefetch_data(Prefetch::kNow);
+    if (child == 0) pass.zones[child].prefetch_data(Prefetch::kNow);
+    prefetch_queue.clear();
+    if (child + 1 < pass.zones.size()) {
+      pass.zones[child + 1].prefetch_data(Prefetch::kQueued);
+    } else {
+      model.prefetch_sources(Prefetch::kQueued);
+      prefetch_arrays(Prefetch::kQueued, pass.readings);
+      model.queue_elements();
+    }
     Correction own = feeder.take_correction(pass.level->get_problem(), child);
     const auto [disagreement, linearization_distance] =
-        feeder_deviation ? *feeder_deviation : compute_deviation(pass.zones[child].get_factor(), own.columns);
+        has_stacked_rows(pass) ? feeder_deviation : compute_deviation(pass.zones[child].get_factor(), own.columns);
     LevelSolution solution =
         has_stacked_rows(pass) ? LevelSolution{own.variables, own.verdicts} : pass.zones[child].solve(own);
     const std::size_t row_count = model.circuits[zone].rows.size();
@@ -230,7 +234,8 @@ std::shared_ptr<const FeederPass> FeederEstimator::estimate_zones(std::span<cons
                                                                   std::span<const Id> stale_zone_ids,
                                                                   const ZoneCallback& before_zone) const {
   prefetch_queue.clear();
-  model_->prefetch_circuits(Prefetch::kNow);
+  model_->prefetch_sources(Prefetch::kNow);
+  for (const Circuit& circuit : model_->circuits) prefetch_arrays(Prefetch::kNow, circuit.terms);
   for (PartitionCache& cache : model_->zone_partitions) cache.queue_partitions();
   model_->feeder_partitions.queue_partitions();
   model_->queue_elements();

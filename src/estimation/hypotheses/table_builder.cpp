@@ -350,7 +350,7 @@ class TableBuilder {
                                 ? square(path_tolerance) * compute_squared_magnitude(node.impedance) * flow_variance
                                 : compute_squared_magnitude(nodes_[node.parent].impedance) * flow_variance;
     const double ratio_tolerance = tolerances_[is_calibrated ? Tolerance::kCalibratedRatio : Tolerance::kRatio];
-    block.branch.top_left = -to_matrix(compute_impedance_shape<double>({rise.real(), rise.imag()}, square(tolerance)))
+    block.branch.top_left = -compute_impedance_shape(to_vector(rise), square(tolerance))
                                  .add_diagonal(Vector2{is_line ? 0 : square(ratio_tolerance), 0} + variance);
     const Complex losses = node.impedance * squared_current;
     add_injection(node.parent, losses, Vector2{} + compute_squared_magnitude(2 * tolerance * losses));

@@ -125,18 +125,21 @@ class Smoother {
 
   void eliminate_nodes() const {
     visit_nodes(laterals_.nodes, [&]<std::size_t kCount>(const LateralNode& node) { linearize_bus<kCount>(node); });
-    visit_nodes(laterals_.get_inner_nodes(),
-                [&]<std::size_t kCount>(const LateralNode& node) { linearize_branch<kCount>(node); });
+    visit_nodes(laterals_.get_inner_nodes(), [&]<std::size_t kCount>(const LateralNode& node) {
+      if (!is_terminal<kCount>(node)) linearize_branch<kCount>(node);
+    });
     add_voltage_rows();
     for (std::size_t index = 0; index < laterals_.couplings.size(); ++index)
       couple_branch(laterals_.couplings[index], couplings_[index]);
-    visit_nodes(laterals_.get_inner_nodes(),
-                [&]<std::size_t kCount>(const LateralNode& node) { eliminate_node<kCount>(node); });
+    visit_nodes(laterals_.get_inner_nodes(), [&]<std::size_t kCount>(const LateralNode& node) {
+      is_terminal<kCount>(node) ? eliminate_terminal(node) : eliminate_node<kCount>(node);
+    });
   }
 
   void solve_nodes(Detail detail, Posterior& posterior) const {
-    visit_nodes(std::views::reverse(laterals_.get_inner_nodes()),
-                [&]<std::size_t kCount>(const LateralNode& node) { solve_node<kCount>(node, detail, posterior); });
+    visit_nodes(std::views::reverse(laterals_.get_inner_nodes()), [&]<std::size_t kCount>(const LateralNode& node) {
+      is_terminal<kCount>(node) ? solve_terminal(node, detail, posterior) : solve_node<kCount>(node, detail, posterior);
+    });
     visit_nodes(laterals_.nodes,
                 [&]<std::size_t kCount>(const LateralNode& node) { report_bus<kCount>(node, posterior); });
     for (const auto* input = voltages_; const VoltageEntry& entry : laterals_.voltage_rows) {
@@ -158,7 +161,6 @@ class Smoother {
   template <typename Nodes, typename Visitor>
   static void visit_nodes(const Nodes& nodes, const Visitor& visit) {
     for (const LateralNode& node : nodes) {
-      prefetch_queue.request_lines();
       if (node.conductor_count == 1) {
         visit.template operator()<1>(node);
       } else if (node.conductor_count == 3) {
@@ -170,6 +172,13 @@ class Smoother {
       }
     }
   }
+
+  template <std::size_t kCount>
+  static bool is_terminal(const LateralNode& node) {
+    return kCount == 1 && node.is_terminal;
+  }
+
+  static void add_entries(double* target, const Quad& entries) { (Quad::load(target) + entries).store(target); }
 
   template <std::size_t kCount>
   static void clear_state(double* state) {
@@ -224,11 +233,11 @@ class Smoother {
     double* const branch = branches_ + node.offset;
     const LateralConductor* const conductors = &laterals_.conductors[node.first_conductor];
     Complex* const factors = current_factors_ + node.first_conductor;
-    clear_state<kCount>(branch);
     for (std::size_t slot = 0; slot < kCount; ++slot) {
       const Complex own = problem_.get_terms(rows_[conductors[slot].drop_row])[conductors[slot].own_term].coefficient;
       factors[slot] = node.coupling == kNoIndex ? -own : -own / compute_squared_magnitude(own);
     }
+    clear_state<kCount>(branch);
     for (std::size_t slot = 0; slot < kCount; ++slot) {
       const Row& row = rows_[conductors[slot].drop_row];
       const auto terms = problem_.get_all_terms(row);
@@ -237,14 +246,15 @@ class Smoother {
       const double resistance_error =
           row.is_transformer() ? 0 : problem_.settings.tolerances[grid::Tolerance::kResistance];
       const std::size_t own = kUnknownsPerConductor * slot;
-      Complex sum = sum_terms(terms, problem_.values);
+      Complex sum = node.coupling == kNoIndex ? values_[terms[0].variable] - values_[terms[1].variable]
+                                              : sum_terms(terms.first(2), problem_.values) +
+                                                    sum_terms(terms.subspan(3 + row.mutual_count), problem_.values);
       for (const Term& term : terms.subspan(2, kCount == 1 ? 1 : 1 + row.mutual_count)) {
-        const double extra_resistance = term.coefficient.real() * resistance_error;
+        const Complex impedance = term.coefficient + (term.coefficient.real() * resistance_error);
         const std::size_t other = kCount == 1 ? 0 : laterals_.slots[term.variable];
-        sum += values_[term.variable] * extra_resistance;
-        store_blocks<kStride>(
-            Matrix2::create_product(to_vector(inverse * (term.coefficient + extra_resistance) * factors[other])),
-            branch, own, (kUnknownsPerConductor * other) + kSecond);
+        sum += impedance * values_[term.variable];
+        store_blocks<kStride>(Matrix2::create_product(to_vector(inverse * impedance * factors[other])), branch, own,
+                              (kUnknownsPerConductor * other) + kSecond);
       }
       const Matrix2 map =
           Matrix2::create_product(to_vector(inverse * voltage * (1 / compute_squared_magnitude(voltage))));
@@ -271,23 +281,28 @@ class Smoother {
     }
   }
 
-  // Returns left * right, where `right` has `inner_count` rows.
-  WideMatrix& multiply_wide(StridedMatrix left, const double* right, std::size_t right_stride, std::size_t row_count,
-                            std::size_t inner_count, Temporary target) const {
+  // Returns left * right. `shape` has the numbers of the rows and columns of `left`, and of the columns of `right`.
+  WideMatrix& multiply_wide(StridedMatrix left, const double* right, std::size_t right_stride,
+                            std::array<std::size_t, 3> shape, Temporary target) const {
     WideMatrix& product = temporaries_[target];
-    Wide::multiply_matrices(
-        left, right, [&](std::size_t index, const auto& row) { row.store(product[index]); }, row_count, inner_count,
-        right_stride);
+    const auto store_row = [&](std::size_t index, const auto& row) { row.store(product[index]); };
+    if (shape[0] + shape[1] + shape[2] == 3 * kUnknownsPerConductor) {
+      Kernel<1>::multiply_matrices(left, right, store_row, kUnknownsPerConductor, kUnknownsPerConductor, right_stride);
+    } else {
+      Wide::multiply_matrices(left, right, store_row, shape[0], shape[1], right_stride);
+    }
     return product;
   }
 
   // Returns the state map' * matrix * map and map' * vector. `map` has `size` rows and `new_size` columns.
   WideMatrix& transform_state(const double* state, std::size_t stride, std::size_t size, const WideMatrix& map,
                               std::size_t new_size) const {
-    const WideMatrix& product = multiply_wide({state, stride}, map[0], kLargestSize, size, size, kProduct);
+    const WideMatrix& product = multiply_wide({state, stride}, map[0], kLargestSize, {size, size, new_size}, kProduct);
     WideMatrix& result =
-        multiply_wide(map.get_view().transpose(), product[0], kLargestSize, new_size, size, kTransformed);
-    Wide::multiply_vector(state + (size * stride), map[0], size).store(result[new_size]);
+        multiply_wide(map.get_view().transpose(), product[0], kLargestSize, {new_size, size, new_size}, kTransformed);
+    for (std::size_t column = 0; column < new_size; column += kUnknownsPerConductor)
+      Kernel<1>::multiply_vector(state + (size * stride), map[0] + column, size, kLargestSize)
+          .store(result[new_size] + column);
     return result;
   }
 
@@ -338,7 +353,10 @@ class Smoother {
     const LateralNode& node = laterals_.nodes[source.node];
     const LateralNode& parent = laterals_.nodes[node.parent];
     const std::size_t size = node.get_size();
-    std::fill_n(coupling.parent[0], parent.get_size() * kLargestSize, 0.0);
+    for (std::size_t row = 0; row < parent.get_size(); row += kUnknownsPerConductor) {
+      visit_unrolled<kUnknownsPerConductor>(
+          [&](std::size_t offset) { typename Wide::Row().store(coupling.parent[row + offset]); });
+    }
     for (std::size_t slot = 0; const LateralConductor& conductor : laterals_.get_conductors(node)) {
       const Row& row = rows_[conductor.drop_row];
       const auto terms = problem_.get_all_terms(row);
@@ -370,9 +388,9 @@ class Smoother {
     }
     if (!coupling.is_sheared) return;
     copy_state(transform_state(branch, node.get_stride(), size, coupling.shear, size), node, branch);
-    const WideMatrix& product =
-        multiply_wide(coupling.parent.get_view(), coupling.shear[0], kLargestSize, parent.get_size(), size, kProduct);
-    std::copy_n(product[0], parent.get_size() * kLargestSize, coupling.parent[0]);
+    const WideMatrix& product = multiply_wide(coupling.parent.get_view(), coupling.shear[0], kLargestSize,
+                                              {parent.get_size(), size, size}, kProduct);
+    for (std::size_t row = 0; row < parent.get_size(); ++row) Wide::Row::load(product[row]).store(coupling.parent[row]);
   }
 
   // Calls visit(offset in the state of `node`, that in the parent's) for each four entries of an uncoupled node.
@@ -396,6 +414,45 @@ class Smoother {
     visit_row(kUnknownsPerConductor * kCount, parent.get_size());
   }
 
+  // N is 1, and c only has the difference of the two voltages. The state becomes K and k - K c.
+  void eliminate_terminal(const LateralNode& node) const {
+    constexpr std::size_t kVector = kUnknownsPerConductor * kUnknownsPerConductor;
+    double* const bus = states_ + node.offset;
+    const Vector2 offset = compute_terminal_offset(node);
+    (Quad::load(bus + kVector) - (Quad::load(bus) * offset[0] + Quad::load(bus + kUnknownsPerConductor) * offset[1]))
+        .store(bus + kVector);
+    visit_parent_entries<1>(
+        node, [&](std::size_t own, std::size_t other) { add_entries(states_ + other, Quad::load(bus + own)); });
+  }
+
+  [[nodiscard]] Vector2 compute_terminal_offset(const LateralNode& node) const {
+    const LateralConductor& conductor = laterals_.conductors[node.first_conductor];
+    const Index parent = laterals_.nodes[node.parent].first_conductor + conductor.parent_slot;
+    return to_vector(values_[laterals_.conductors[parent].voltage] - values_[conductor.voltage]);
+  }
+
+  // Its drop row gets no statistics.
+  void solve_terminal(const LateralNode& node, Detail detail, Posterior& posterior) const {
+    constexpr std::size_t kStride = kUnknownsPerConductor;
+    double* const bus = states_ + node.offset;
+    const LateralConductor& conductor = laterals_.conductors[node.first_conductor];
+    const Matrix2 admittance = load_block(bus + (kSecond * kStride), kStride);
+    const Matrix2 spread = load_block(bus + (kSecond * (kStride + 1)), kStride);
+    const Vector2 current = load_vector(bus + (kStride * kStride) + kSecond);
+    visit_parent_entries<1>(node,
+                            [&](std::size_t own, std::size_t other) { Quad::load(states_ + other).store(bus + own); });
+    double* const solution = bus + (kStride * kStride);
+    // The drop's coefficient of the terminal's own voltage is 1.
+    posterior.steps[conductor.current] =
+        (admittance * load_vector(solution)) + (spread * load_vector(solution + kSecond)) - current;
+    add_vector(compute_terminal_offset(node), solution);
+    if (detail == Detail::kFaultTests) return;
+    const Matrix2 mixed = admittance * load_block(bus + kSecond, kStride) * spread;
+    posterior.covariances[conductor.current] =
+        admittance.transform_covariance(load_block(bus, kStride)) + mixed + mixed.transpose() +
+        spread.transform_covariance(load_block(bus + (kSecond * (kStride + 1)), kStride)) - spread;
+  }
+
   template <std::size_t kCount>
   void eliminate_node(const LateralNode& node) const {
     using Own = Kernel<kCount>;
@@ -412,12 +469,11 @@ class Smoother {
     (Row::load(branch + kVector) - Own::multiply_vector(bus + kVector, branch)).store(gain + kVector);
     double* const difference = temporaries_[kInput][0];
     (Row::load(bus + kVector) - Own::multiply_vector(branch + kVector, bus)).store(difference);
-    for (std::size_t slot = 1; slot < kCount; ++slot) prefetch_queue.request_lines();
+    for (std::size_t slot = 0; slot < kCount; ++slot) prefetch_queue.request_lines();
     Own::invert_matrix(gain);
     Own::multiply_matrices({gain, kStride}, bus,
                            [&](std::size_t index, const Row& row) { row.store(message + (index * kStride)); });
     Own::multiply_column(gain, difference, message + kVector);
-    const auto add_entries = [](double* target, const Quad& entries) { (Quad::load(target) + entries).store(target); };
     if (node.coupling == kNoIndex) {
       return visit_parent_entries<kCount>(
           node, [&](std::size_t own, std::size_t other) { add_entries(states_ + other, Quad::load(message + own)); });
@@ -440,6 +496,7 @@ class Smoother {
     double* const bus = states_ + node.offset;
     const double* const gain = gains_ + node.offset;
     const double* const message = messages_ + node.offset;
+    for (std::size_t slot = 0; slot < kCount; ++slot) prefetch_queue.request_lines();
     double* const input = temporaries_[kInput][0];
     double* const product = temporaries_[kRemainder][0];
     double* const branch = temporaries_[kBranch][0];
@@ -499,13 +556,13 @@ class Smoother {
       const double* const state = states_ + end.offset;
       if (std::exchange(is_at_node, flow.is_at_node) != flow.is_at_node || cross == nullptr) {
         if (is_at_node) {
-          cross = &multiply_wide({gains_ + node.offset, 1, stride}, temporaries_[kRemainder][0], stride, size, size,
-                                 kTransformed);
+          cross = &multiply_wide({gains_ + node.offset, 1, stride}, temporaries_[kRemainder][0], stride,
+                                 {size, size, size}, kTransformed);
         } else {
           const WideMatrix& product = multiply_wide({state, end.get_stride()}, coupling.parent[0], kLargestSize,
-                                                    end.get_size(), end.get_size(), kProduct);
-          cross =
-              &multiply_wide(product.get_view(), messages_ + node.offset, stride, end.get_size(), size, kTransformed);
+                                                    {end.get_size(), end.get_size(), size}, kProduct);
+          cross = &multiply_wide(product.get_view(), messages_ + node.offset, stride, {end.get_size(), size, size},
+                                 kTransformed);
         }
       }
       const Matrix2 mixed = multiply_blocks(flow.voltages, (*cross)[0], kLargestSize, flow.currents);

@@ -150,7 +150,7 @@ class LateralFinder {
     if (usages_[node].is_irregular || usages_[node].conductor_count > kLargestConductorCount) return {};
     for (Index voltage = node; voltage != kNoIndex; voltage = usages_[voltage].next) {
       if (usages_[voltage].row == kNoIndex) return {};
-      conductors.push_back({voltage, usages_[voltage].row, kNoIndex});
+      conductors.push_back({voltage, usages_[voltage].row});
     }
     return conductors;
   }
@@ -254,7 +254,12 @@ class LateralFinder {
       is_coupled |= drop.is_transformer() || drop.coupling_count > drop.mutual_count || terms[0].coefficient != 1.0 ||
                     terms[1].coefficient != -1.0;
     }
-    if (!is_coupled && first_flow_row == laterals_.flow_rows.size()) return;
+    if (!is_coupled && first_flow_row == laterals_.flow_rows.size()) {
+      const LateralConductor& first = laterals_.get_conductors(node)[0];
+      node.is_terminal = index < laterals_.inner_count && first.own_term == 0 &&
+                         problem_.variables[first.current].kind == VariableKind::kTerminalCurrent;
+      return;
+    }
     node.coupling = laterals_.couplings.size();
     laterals_.couplings.push_back({index, first_flow_row, static_cast<Index>(laterals_.flow_rows.size())});
   }

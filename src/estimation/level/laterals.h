@@ -23,7 +23,7 @@ constexpr std::size_t get_state_size(std::size_t conductor_count) {
 struct LateralConductor {
   Index voltage = 0;
   Index balance_row = 0;
-  Index current = 0;
+  Index current = kNoIndex;
   Index drop_row = 0;
   std::uint8_t own_term = 0;  // the position of `voltage` in the drop row, 0 or 1
   std::uint8_t parent_slot = 0;
@@ -36,6 +36,8 @@ struct LateralNode {
   Index parent = 0;
   Index coupling = kNoIndex;  // into Laterals::couplings, unless each wire only joins two conductors
   std::uint8_t conductor_count = 0;
+  // An uncoupled terminal. Its drop is exact and has no impedance, so B is 0.
+  bool is_terminal = false;
 
   [[nodiscard]] std::size_t get_size() const { return kUnknownsPerConductor * conductor_count; }
   [[nodiscard]] std::size_t get_stride() const { return get_row_stride(get_size()); }

@@ -32,10 +32,9 @@ void judge_row(const Problem& problem, const Row& row, const RowStatistics& stat
   // A missing observation and the drop of a terminal have nothing to report.
   if (row.kind == RowKind::kDrop ? row.capacity == 0 : row.is_weightless() && !row.is_rejected()) return;
   const Vector2 estimate = row.get_target() - statistics.residual;
-  const std::array shapes{get_error_shape(row, 0, problem.get_terms(row), problem.values),
-                          get_error_shape(row, 1, problem.get_terms(row), problem.values)};
+  const auto terms = problem.get_terms(row);
   const Matrix2 covariance = problem.compute_covariance(row);
-  const Matrix2 weight = problem.compute_weight(row);
+  const Matrix2 weight = row.kind == RowKind::kDrop ? covariance.invert() : problem.compute_weight(row);
   const Vector2 multiplier = weight * statistics.residual;
   const Prediction prediction = predict_row(statistics, weight);
   const Matrix2 remainder = Matrix2::create_identity() - statistics.covariance * weight;
@@ -63,6 +62,7 @@ void judge_row(const Problem& problem, const Row& row, const RowStatistics& stat
   const bool is_complete = row.is_delivered(0) && (row.is_delivered(1) || row.kind == RowKind::kVoltage);
   if (!row.is_balance() && row.prior_odds > 0 && !row.is_weightless() && is_complete)
     record_error(problem, row, prediction, verdict);
+  if (!verdict.is_used || (row.error_sizes[0] == 0 && row.error_sizes[1] == 0)) return;
   // The weight of the row's prediction error. A prior that has widened shows nothing of its tolerance with its own.
   const bool is_widened = row.has_soft_prior && !row.is_observation() && row.total_variance[0] > row.variance[0];
   const Matrix2 error_weight =
@@ -71,15 +71,16 @@ void judge_row(const Problem& problem, const Row& row, const RowStatistics& stat
   // A row that contradicts the model counts like one that barely fits.
   const double share = std::min(kSuspectChiSquare / std::abs(sum_entries(weighted_error * prediction.error)), 1.0);
   for (std::size_t index = 0; index < verdict.scores.size(); ++index) {
-    if (row.error_sizes[index] == 0 || !verdict.is_used) continue;
-    const Matrix2 product = error_weight * shapes[index];
-    verdict.scores[index] = {static_cast<float>(share * shapes[index].compute_quadratic_form(weighted_error)),
+    if (row.error_sizes[index] == 0) continue;
+    const Matrix2 shape = get_error_shape(row, index, terms, problem.values);
+    const Matrix2 product = error_weight * shape;
+    verdict.scores[index] = {static_cast<float>(share * shape.compute_quadratic_form(weighted_error)),
                              static_cast<float>(compute_trace(product)),
                              static_cast<float>(compute_trace(product * product))};
   }
   if (row.error_classes[1] == grid::Tolerance::kResistance && row.kind == RowKind::kDrop &&
       chi_square < kSuspectChiSquare) {
-    const Vector2 derivative = get_resistive_drop(row, problem.get_terms(row), problem.values);
+    const Vector2 derivative = get_resistive_drop(row, terms, problem.values);
     const auto information = static_cast<float>(std::abs(error_weight.compute_quadratic_form(derivative)));
     verdict.scores[1] = {static_cast<float>(sum_entries(derivative * multiplier)), std::sqrt(information), information};
   }

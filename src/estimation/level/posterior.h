@@ -16,7 +16,7 @@ using RowStatistics = BasicRowStatistics<Matrix2>;
 // Under kFaultTests, only the rows that can be faulty get statistics, and no variable of a lateral gets a covariance.
 enum class Detail : std::uint8_t { kFaultTests, kAll };
 
-// The entries of deferred rows and of border variables that are no columns are unspecified.
+// The entries of deferred rows, of the drops of terminals and of border variables that are no columns are unspecified.
 struct Posterior {
   UninitializedVector<Vector2> steps;
   UninitializedVector<Matrix2> covariances;

@@ -89,9 +89,12 @@ struct Problem {
 
   [[nodiscard]] Matrix2 compute_covariance(const Row& row) const {
     if (row.kind != RowKind::kDrop) return Matrix2::create_diagonal(row.total_variance);
-    return Matrix2::create_diagonal(row.total_variance) +
-           get_error_shape(row, 0, get_terms(row), values) * square(settings.tolerances[row.error_classes[0]]) +
-           get_error_shape(row, 1, get_terms(row), values) * square(settings.tolerances[row.error_classes[1]]);
+    const auto get_error = [&](std::size_t index) {
+      return get_error_shape(row, index, get_terms(row), values) *
+             square(settings.tolerances[row.error_classes[index]]);
+    };
+    const Matrix2 covariance = get_error(0).add_diagonal(row.total_variance);
+    return row.is_transformer() ? covariance + get_error(1) : covariance;
   }
 
   // Returns the inverse of the row's covariance.

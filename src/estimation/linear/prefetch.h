@@ -35,7 +35,7 @@ class PrefetchQueue {
   }
 
  private:
-  static constexpr std::size_t kLineCount = 4;
+  static constexpr std::size_t kLineCount = 6;
 
   std::uintptr_t next_ = 0;
   std::uintptr_t end_ = 0;

@@ -69,10 +69,10 @@ struct FeederModel {
   }
 
   // The arrays from which the problems are built.
-  void prefetch_circuits(Prefetch mode) const {
+  void prefetch_sources(Prefetch mode) const {
     for (std::size_t zone = 0; const Circuit& circuit : circuits) {
-      prefetch_arrays(mode, circuit.rows, circuit.variables, circuit.variable_buses, circuit.terms,
-                      plan->zones[zone].sensors, tree.bus_vertices[zone], tree.branch_vertices[zone]);
+      prefetch_arrays(mode, circuit.rows, circuit.variable_buses, plan->zones[zone].sensors, tree.bus_vertices[zone],
+                      tree.branch_vertices[zone]);
       ++zone;
     }
     prefetch_arrays(mode, tree.vertices);

@@ -193,9 +193,15 @@ struct Linearization {
 };
 
 inline Complex sum_terms(std::span<const Term> terms, std::span<const Complex> values) {
-  Complex sum;
-  for (const Term& term : terms) sum += term.coefficient * values[term.variable];
-  return sum;
+  // The products with the real and with the imaginary parts of the coefficients.
+  Vector2 real{};
+  Vector2 imaginary{};
+  for (const Term& term : terms) {
+    const auto value = std::bit_cast<Vector2>(values[term.variable]);
+    real += value * term.coefficient.real();
+    imaginary += value * term.coefficient.imag();
+  }
+  return {real[0] - imaginary[1], real[1] + imaginary[0]};
 }
 
 inline double compute_angle_residual(const Row& row, Complex voltage) {
@@ -257,17 +263,12 @@ inline Vector2 get_resistive_drop(const Row& row, std::span<const Term> terms, s
   return drop;
 }
 
-// These return the covariance that a tolerance adds to a drop row, per squared unit. `drop` is conj(V) Z I. An
-// impedance is a third as uncertain in its angle as in its magnitude.
-template <typename Real>
-LaneMatrix<Real> compute_impedance_shape(const LanePair<Real>& drop, const Real& size) {
-  const LanePair<Real> scaled = drop * (size * (8.0 / 9));
-  const Real across = drop.compute_squared_magnitude() * size * (1.0 / 9);
-  return LaneMatrix<Real>{scaled * drop.first, scaled * drop.second}.add_diagonal({across, across}).mirror_triangle();
-}
-template <typename Real>
-Real compute_ratio_shape(const LanePair<Real>& voltage, const Real& size) {
-  return size * voltage.compute_squared_magnitude() * voltage.compute_squared_magnitude();
+// Returns the covariance that the tolerance of its impedance adds to a drop row, per squared unit. `drop` is
+// conj(V) Z I. An impedance is a third as uncertain in its angle as in its magnitude.
+inline Matrix2 compute_impedance_shape(Vector2 drop, double size) {
+  const Matrix2 along = Matrix2::create_outer_product(drop, drop);
+  return (along * (size * (8.0 / 9)))
+      .add_diagonal(Vector2{} + (sum_entries(along.get_diagonal()) * (size * (1.0 / 9))));
 }
 
 // Returns the covariance that row.error_classes[index] adds per squared unit.
@@ -276,10 +277,10 @@ inline Matrix2 get_error_shape(const Row& row, std::size_t index, std::span<cons
   const double size = row.error_sizes[index];
   if (row.kind != RowKind::kDrop) return Matrix2::create_identity() * size;
   const Complex voltage = get_row_voltage(row, terms, values);
-  if (index == 1) return Matrix2::create_symmetric(compute_ratio_shape({voltage.real(), voltage.imag()}, size), 0, 0);
-  Complex drop = std::conj(voltage) * terms[2].coefficient * values[terms[2].variable];
-  if (row.mutual_count > 0) drop += std::conj(voltage) * sum_terms(get_mutual_terms(row, terms), values);
-  return to_matrix(compute_impedance_shape({drop.real(), drop.imag()}, size));
+  if (index == 1) return Matrix2::create_symmetric(size * square(compute_squared_magnitude(voltage)), 0, 0);
+  Complex drop = terms[2].coefficient * values[terms[2].variable];
+  if (row.mutual_count > 0) drop += sum_terms(get_mutual_terms(row, terms), values);
+  return compute_impedance_shape(to_vector(std::conj(voltage) * drop), size);
 }
 
 }  // namespace gridse::estimation

@@ -166,7 +166,7 @@ class ProblemBuilder {
       variable.has_live_owner = circuit.variable_buses[index++] < live_bus_count;
     const Reading absent;
     for (const RowSource& source : circuit.rows) {
-      prefetch_queue.request_lines();
+      if (problem.rows.size() % 4 == 0) prefetch_queue.request_lines();
       Row& row = problem.rows.emplace_back();
       row.kind = source.kind;
       row.capacity = source.capacity;

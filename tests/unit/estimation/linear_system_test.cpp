@@ -33,7 +33,7 @@ TEST(LinearSystem, MatchesDenseLeastSquaresAndCovariances) {
       gradient += weighted * convert_vector(problem.linearize(row).residual);
     }
     const Eigen::MatrixXd covariance = information.inverse();
-    const Eigen::VectorXd steps = covariance * gradient;
+    const Eigen::VectorXd steps = information.ldlt().solve(gradient);
 
     const auto partition = std::make_shared<const Partition>(problem, Scope::kLocal);
     ASSERT_GT(partition->laterals.inner_count, 10);
@@ -48,14 +48,15 @@ TEST(LinearSystem, MatchesDenseLeastSquaresAndCovariances) {
       EXPECT_TRUE(
           convert_matrix(posterior.covariances[index]).isApprox(covariance.block<2, 2>(2 * index, 2 * index), 1e-4));
     }
-    for (std::size_t index = 0; const Eigen::MatrixXd& jacobian : jacobians) {
+    for (std::size_t index = 0; index < jacobians.size(); ++index) {
+      if (problem.rows[index].capacity == 0) continue;  // the drop of a terminal
+      const Eigen::MatrixXd& jacobian = jacobians[index];
       const Eigen::Vector2d residual =
           convert_vector(problem.linearize(problem.rows[index]).residual) - jacobian * steps;
       EXPECT_LT((convert_vector(posterior.rows[index].residual) - residual).norm(), 1e-5) << "row " << index;
       EXPECT_TRUE(
           convert_matrix(posterior.rows[index].covariance).isApprox(jacobian * covariance * jacobian.transpose(), 1e-4))
           << "row " << index;
-      ++index;
     }
   }
 }

@@ -21,6 +21,7 @@ class RandomProblem {
       add_branch(node, parent);
     }
     add_branch(kNodeCount - 1, 0);
+    for (Index node = 0; node < kNodeCount; node += 4) add_terminal(nodes_[node].back());
     for (const auto& [voltage, balance] : balances_) {
       add_row(RowKind::kInjection, balance, draw_admittances(voltage), draw_complex(0.2), Vector2{1e-2, 3e-3});
     }
@@ -57,6 +58,7 @@ class RandomProblem {
                              .total_variance = variance,
                              .error_sizes = {1, 0},
                              .kind = kind,
+                             .capacity = 1,
                              .first_term = static_cast<Index>(terms_->size()),
                              .term_count = static_cast<Index>(terms.size()),
                              .coupling_count = static_cast<std::uint16_t>(couplings.size())});
@@ -75,6 +77,16 @@ class RandomProblem {
       if (id % 3 != 1)
         add_row(RowKind::kVoltage, {{voltage}}, {}, {1, 0.7}, Vector2{1e-4, id % 5 == 0 ? 1e-4 : kInfinity});
     }
+  }
+
+  void add_terminal(Index parent) {
+    const Index voltage = add_variable({.id = static_cast<Id>(nodes_.size()), .kind = VariableKind::kTerminalVoltage},
+                                       problem_.values[parent] + draw_complex(0.01));
+    nodes_.push_back({voltage});
+    const Index current = add_variable({.kind = VariableKind::kTerminalCurrent}, draw_complex(0.5));
+    add_row(RowKind::kDrop, {{voltage, {}, 1}, {parent, {}, -1}, {current}}, {}, 0, Vector2{1e-10, 1e-10}).capacity = 0;
+    balances_[voltage] = {{voltage, {}, draw_complex(0.1)}, {current, {}, -1}};
+    balances_[parent].push_back({current, {}, 1});
   }
 
   void add_branch(Index node, Index parent) {
