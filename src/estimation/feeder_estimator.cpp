@@ -50,7 +50,7 @@ constexpr std::size_t kDeferredFlowLimit = 16;
 constexpr double kLinearFactorStep = 0.5;
 // Only a phasor shows a feeder the angles between its phases. If those turn by t, the couplings have an error of about
 // 0.15 t^2, which this keeps below 1e-5 pu.
-constexpr double kLinearPhaseStep = 0.007;
+constexpr double kLinearPhaseStep = 0.008;
 
 // Returns how far the voltages of a child are from its linearization point, apart from a common factor.
 double compute_distortion(const Problem& problem, const Child& child) {

@@ -288,6 +288,8 @@ class Smoother {
     const auto store_row = [&](std::size_t index, const auto& row) { row.store(product[index]); };
     if (shape[0] + shape[1] + shape[2] == 3 * kUnknownsPerConductor) {
       Kernel<1>::multiply_matrices(left, right, store_row, kUnknownsPerConductor, kUnknownsPerConductor, right_stride);
+    } else if (shape[2] == kUnknownsPerConductor) {
+      Kernel<1>::multiply_matrices(left, right, store_row, shape[0], shape[1], right_stride);
     } else {
       Wide::multiply_matrices(left, right, store_row, shape[0], shape[1], right_stride);
     }
