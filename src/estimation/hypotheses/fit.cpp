@@ -15,26 +15,29 @@ void add_direction(const Direction& direction, double amplitude, auto& values) {
   for (const auto& [unknown, coefficient] : direction) values[unknown] += amplitude * coefficient;
 }
 
-std::vector<double> extract_potentials(const TreeModel& model, std::span<const double> values) {
-  std::vector<double> potentials(model.get_node_count());
+template <typename Potentials>
+Potentials extract_potentials(const TreeModel& model, std::span<const double> values) {
+  Potentials potentials(model.get_node_count());
   for (Index node = 0; node < potentials.size(); ++node) potentials[node] = values[get_unknown(node, kPotential)];
   return potentials;
 }
 
-Column solve_column(const TreeModel& model, const Direction& direction, std::span<const Index> path) {
-  Column column{path.empty() ? Column::kNodes : Column::kPath};
+Column allocate_column(const TreeModel& model, Column::Extent extent) {
+  Column column{extent};
   column.values.reserve((kUnknownsPerNode * model.get_node_count()) + kUsualSumCount);
-  column.values.resize(kUnknownsPerNode * model.get_node_count(), boost::container::default_init);
-  const std::span values(column.values.data(), column.values.size());
-  if (path.empty()) std::ranges::fill(values, 0);
-  for (const Index node : path) std::fill_n(&values[get_unknown(node, kPotential)], kUnknownsPerNode, 0);
-  add_direction(direction, 1, values);
-  if (path.empty()) {
-    model.solve_system(values);
-    column.potentials = extract_potentials(model, values);
-  } else {
-    model.solve_path(values, path);
-  }
+  column.values.resize(kUnknownsPerNode * model.get_node_count());
+  return column;
+}
+
+Column solve_column(const TreeModel& model, const Direction& direction) {
+  Column column = allocate_column(model, Column::kNodes);
+  std::ranges::fill(column.values, 0.0);
+  add_direction(direction, 1, column.values);
+  thread_local std::vector<std::uint8_t> has_values;
+  has_values.assign(model.get_node_count(), 0);
+  for (const Coefficient& coefficient : direction) has_values[coefficient.unknown / kUnknownsPerNode] = 1;
+  model.solve_system(column.values, has_values);
+  column.potentials = extract_potentials<UninitializedVector<double>>(model, column.values);
   return column;
 }
 
@@ -61,17 +64,25 @@ Hypothesis& Hypothesis::add_observation(Direction direction, double value, doubl
 }
 
 Member solve_columns(const TreeModel& model, Hypothesis hypothesis, std::span<const Index> path) {
+  boost::container::small_vector<double*, 8> path_columns;
   for (Equation& equation : hypothesis.equations) {
-    if (!equation.column)
-      equation.column = std::make_shared<const Column>(solve_column(model, equation.direction, path));
+    if (equation.column) continue;
+    const auto column = std::make_shared<Column>(path.empty() ? solve_column(model, equation.direction)
+                                                              : allocate_column(model, Column::kPath));
+    equation.column = column;
+    if (path.empty()) continue;
+    for (const Index node : path) Panel<2, kUnknownsPerNode>().store(&column->values[get_unknown(node, kPotential)]);
+    add_direction(equation.direction, 1, column->values);
+    path_columns.push_back(column->values.data());
   }
+  if (!path.empty()) model.solve_path({path_columns.data(), path_columns.size()}, path);
   return std::make_shared<const Hypothesis>(std::move(hypothesis));
 }
 
 std::vector<Equation> add_sums(TreeModel& model, std::span<const Direction> directions) {
   std::vector<Equation> equations;
   for (const Direction& direction : directions) {
-    Column column = solve_column(model, direction, {});
+    Column column = solve_column(model, direction);
     column.extent = Column::kSums;
     for (const Direction& other : directions) column.values.push_back(project_values(other, column.values));
     equations.push_back({.direction = {{model.add_sum(project_values(direction, model.get_means())), 1}},
@@ -188,10 +199,15 @@ PivotColumns Fit::list_pivot_columns() const {
 }
 
 std::vector<double> Fit::compute_potentials() const {
-  std::vector<double> potentials = extract_potentials(*model_, model_->get_means());
+  std::vector<double> potentials = extract_potentials<std::vector<double>>(*model_, model_->get_means());
   const auto add_potentials = [&](double amplitude, const Column& column) {
-    for (std::size_t node = 0; node < potentials.size(); ++node)
-      potentials[node] += amplitude * column.potentials[node];
+    run_vectorized([&]<std::size_t kLaneCount>() {
+      using Row = Panel<kLaneCount, kLaneCount>;
+      std::size_t node = 0;
+      for (; node + kLaneCount <= potentials.size(); node += kLaneCount)
+        (Row::load(&potentials[node]) + Row::load(&column.potentials[node]) * amplitude).store(&potentials[node]);
+      for (; node < potentials.size(); ++node) potentials[node] += amplitude * column.potentials[node];
+    });
   };
   Direction unsolved;
   for (const Pivot* pivot = pivots_.data(); const double amplitude : compute_amplitudes()) {
@@ -202,7 +218,7 @@ std::vector<double> Fit::compute_potentials() const {
       for (const auto& [unknown, value] : equation.direction) unsolved.push_back({unknown, amplitude * value});
     }
   }
-  if (!unsolved.empty()) add_potentials(1, solve_column(*model_, unsolved, {}));
+  if (!unsolved.empty()) add_potentials(1, solve_column(*model_, unsolved));
   return potentials;
 }
 

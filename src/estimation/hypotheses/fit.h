@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "estimation/hypotheses/tree_model.h"
+#include "estimation/linear/matrix_list.h"
 #include "estimation/result.h"
 
 namespace gridse::estimation {
@@ -28,8 +29,8 @@ struct Column {
   enum Extent : std::uint8_t { kPath, kNodes, kSums };
 
   Extent extent = kNodes;
-  boost::container::vector<double> values;
-  std::vector<double> potentials;  // a copy of each node's first value, except for a path
+  Buffer<double> values;
+  UninitializedVector<double> potentials;  // a copy of each node's first value, except for a path
 };
 
 // Borders the model's system by one unknown, the amplitude t, and the row g'x + curvature t = target.

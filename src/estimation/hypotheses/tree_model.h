@@ -72,15 +72,16 @@ class TreeModel {
     return get_covariance(first / kUnknownsPerNode, row, column)(static_cast<int>(row % 2),
                                                                  static_cast<int>(column % 2));
   }
-  // Replaces `values` by its product with the inverse of K.
-  void solve_system(std::span<double> values) const;
-  // The same for values that are 0 outside `path`, which leads from a node to its root. No others are read or written.
-  void solve_path(std::span<double> values, std::span<const Index> path) const;
+  // Replaces `values` by its product with the inverse of K. `has_values` is by node, and is set for each whose values
+  // are not all 0.
+  void solve_system(std::span<double> values, std::span<std::uint8_t> has_values) const;
+  // The same for several columns that are 0 outside `path`, which leads from a node to its root. No other values are
+  // read or written.
+  void solve_path(std::span<double* const> columns, std::span<const Index> path) const;
 
  private:
   // With M and E as the blocks of a bus and its branch after the elimination of its children:
   struct Factor {
-    Index parent;
     Block branch;   // E
     Block inverse;  // (I - M E)^-1
     Block message;  // (I - M E)^-1 M
@@ -90,15 +91,23 @@ class TreeModel {
 
   [[nodiscard]] double compute_parent_covariance(Index bus_unknown, Index branch_unknown) const;
 
-  // The steps of the two sweeps. The first leaves at a bus the unknowns of its branch if its parent's are 0.
-  void eliminate_node(std::size_t node, std::span<double> values) const;
-  void substitute_node(std::size_t node, std::span<double> values) const;
+  // By unknown of the parent's bus: the change of a node's unknowns.
+  struct alignas(64) Response {
+    std::array<std::array<double, kUnknownsPerNode>, 4> rows;
+  };
+
+  // The steps of the two sweeps. The first leaves at a node its unknowns if its parent's are 0.
+  void eliminate_node(std::size_t node, double* values) const;
+  template <std::size_t kLaneCount>
+  void substitute_node(std::size_t node, double* values) const;
 
   // It can leave its elements uninitialized. Boost's own allocator would ignore their alignment.
   template <typename Element>
   using Storage = boost::container::vector<Element, std::allocator<Element>>;
 
   Storage<Factor> factors_;
+  Storage<Response> responses_;
+  std::vector<Index> parents_;
   // Of the bus, of the bus with the branch, and of the branch.
   Storage<std::array<Block, 3>> covariances_;
   std::vector<double> means_;
