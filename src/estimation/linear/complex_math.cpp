@@ -1,6 +1,7 @@
 #include "estimation/linear/complex_math.h"
 
 #include <array>
+#include <bit>
 #include <numbers>
 #include <numeric>
 #include <vector>
@@ -37,19 +38,35 @@ double compute_angle(Complex value) {
 }
 
 Complex create_rotor(double angle) {
-  const Complex exponent(0, wrap_angle(angle) / 8);
-  Complex rotor = 1;
-  for (int order = 14; order > 0; --order) rotor = 1.0 + rotor * exponent / static_cast<double>(order);
+  const double part = wrap_angle(angle) / 8;
+  // The Taylor series of the cosine and of the sine over the angle.
+  double cosine = 1;
+  double sine = 1;
+#pragma GCC unroll 7
+  for (int order = 14; order > 0; order -= 2) {
+    cosine = 1 - (cosine * (square(part) * (1.0 / (order * (order - 1)))));
+    sine = 1 - (sine * (square(part) * (1.0 / (order * (order + 1)))));
+  }
+  Complex rotor(cosine, sine * part);
   for (int count = 0; count < 3; ++count) rotor *= rotor;
   return rotor;
 }
 
-double wrap_angle(double angle) { return std::remainder(angle, 2 * std::numbers::pi); }
+double wrap_angle(double angle) {
+  return std::abs(angle) <= std::numbers::pi ? angle : std::remainder(angle, 2 * std::numbers::pi);
+}
 
 double compute_logarithm(double value) {
   if (!(value > 0 && std::isfinite(value))) return std::log(value);  // which is exact for these
-  int exponent = 0;
-  const double fraction = std::frexp(value, &exponent) * std::numbers::sqrt2;
+  constexpr unsigned kFractionBitCount = 52;
+  constexpr std::uint64_t kHalfBits = std::bit_cast<std::uint64_t>(0.5);
+  const auto bits = std::bit_cast<std::uint64_t>(value);
+  int exponent = static_cast<int>(bits >> kFractionBitCount) - static_cast<int>(kHalfBits >> kFractionBitCount);
+  // The call of frexp would take as long as the rest.
+  const double fraction =
+      std::numbers::sqrt2 *
+      (std::isnormal(value) ? std::bit_cast<double>((bits & ((std::uint64_t{1} << kFractionBitCount) - 1)) | kHalfBits)
+                            : std::frexp(value, &exponent));
   const double ratio = (fraction - 1) / (fraction + 1);
   double series = 0;
   for (const double coefficient : {1.0 / 9, 1.0 / 7, 1.0 / 5, 1.0 / 3, 1.0})
