@@ -3,37 +3,146 @@
 #include <bit>
 #include <numbers>
 
+#include "estimation/linear/matrix_list.h"
+
 namespace gridse::estimation {
-namespace {
 
-// Returns at most log(abs(value)), and at most 0.06 less: the bits of a double interpolate it between powers of 2.
-double bound_logarithm(double value) {
-  const auto bits = std::bit_cast<std::int64_t>(std::abs(value)) - std::bit_cast<std::int64_t>(1.0);
-  return static_cast<double>(bits) * (std::numbers::ln2 * std::numeric_limits<double>::epsilon());
-}
-
-// The sizes of a joint's or a tap's error follow each other, and share one projection.
-class GainBounds {
+// One anomaly in each lane.
+template <typename Real>
+class AnomalyLanes {
  public:
-  explicit GainBounds(const Fit& fit) : model_(fit.get_model()), pivots_(fit.list_pivot_columns()) {}
+  using Pair = LanePair<Real>;
+  using Block = LaneMatrix<Real>;
+  struct Projection {
+    Block covariance;
+    Pair mean;
+  };
 
-  double bound_gain(const Anomaly& anomaly) {
-    if (last_ == nullptr || !anomaly.has_directions_of(*last_)) projection_ = anomaly.project_fit(model_, pivots_);
-    last_ = &anomaly;
-    return anomaly.bound_gain(projection_);
+  // Takes get_anomaly(index) from `first` on. The lanes from `end` on repeat the last one.
+  template <typename Getter>
+  AnomalyLanes(const Getter& get_anomaly, std::size_t first, std::size_t end) {  // NOLINT(*-member-init)
+    for (std::size_t lane = 0; lane < kLanesIn<Real>; ++lane)
+      anomalies_[lane] = get_anomaly(std::min(first + lane, end - 1));
+  }
+
+  // `entries` has room for one row of L D for each pivot.
+  [[nodiscard]] Projection project_fit(const TreeModel& model, const PivotColumns& pivots, Pair* entries) const {
+    const Block rows = Block{
+        gather_field([](const Anomaly& anomaly) { return &anomaly.directions_[0]; }),
+        gather_field([](const Anomaly& anomaly) {
+          return &anomaly.directions_[1];
+        })}.transpose();
+    const Real injection = gather_field([](const Anomaly& anomaly) { return &anomaly.injection_; }).first;
+    const auto project = [&](const double* values) {
+      Pair sum = rows * gather_field([&](const Anomaly& anomaly) {
+                   return values + get_unknown(anomaly.node_, anomaly.quantity_);
+                 });
+      sum.first += injection * gather_field([&](const Anomaly& anomaly) {
+                                 return values + get_unknown(anomaly.node_, kBalanceMultiplier);
+                               }).first;
+      return sum;
+    };
+    const auto gather_column = [&](const auto& get_covariance, std::size_t column) {
+      return gather_field([&](const Anomaly& anomaly) { return get_field<Vector2>(get_covariance(anomaly), column); });
+    };
+    const auto get_own = [&](const Anomaly& anomaly) -> const Matrix2& {
+      return model.get_covariance(anomaly.node_, anomaly.quantity_, anomaly.quantity_);
+    };
+    // Only an anomaly of a drop has an injection.
+    const auto get_cross = [&](const Anomaly& anomaly) -> const Matrix2& {
+      return model.get_covariance(anomaly.node_, kBalanceMultiplier, kDropMultiplier);
+    };
+    const auto get_balance = [&](const Anomaly& anomaly) -> const Matrix2& {
+      return model.get_covariance(anomaly.node_, kBalanceMultiplier, kBalanceMultiplier);
+    };
+    const Real cross =
+        (gather_column(get_cross, 0).first * rows(0, 0)) + (gather_column(get_cross, 1).first * rows(0, 1));
+    Projection projection{
+        rows.transform_covariance({gather_column(get_own, 0), gather_column(get_own, 1)})
+            .add_diagonal({injection * ((2 * cross) + (injection * gather_column(get_balance, 0).first)), Real{}}),
+        project(model.get_means().data())};
+    const double* factor = pivots.lower.data();
+    for (std::size_t row = 0; const PivotColumns::Entry& pivot : pivots.entries) {
+      Pair entry = project(pivot.column);
+      for (std::size_t column = 0; column < row; ++column) entry = entry - (entries[column] * (Real{} + *factor++));
+      entries[row++] = entry;
+      const Pair scaled = entry * (Real{} + pivot.inverse_diagonal);
+      projection.covariance =
+          (projection.covariance - Block{entry * scaled.first, entry * scaled.second}).mirror_triangle();
+      projection.mean = projection.mean + (entry * (Real{} + pivot.amplitude));
+    }
+    return projection;
+  }
+
+  [[nodiscard]] Real bound_gain(const Projection& projection) const {
+    const Block system = projection.covariance.add_diagonal(
+        gather_field([](const Anomaly& anomaly) { return anomaly.curvatures_.data(); }));
+    const Pair residual =
+        gather_field([](const Anomaly& anomaly) { return anomaly.targets_.data(); }) - projection.mean;
+    const Pair weight = gather_field([](const Anomaly& anomaly) { return anomaly.weight_.data(); });
+    const Pair weighted = system.invert() * residual;
+    const Real determinant = (system(0, 0) * system(1, 1)) - (system(0, 1) * system(1, 0));
+    return (bound_logarithm(weight.first * determinant) + weight.second + (residual.first * weighted.first) +
+            (residual.second * weighted.second)) *
+           -0.5;
   }
 
  private:
-  Anomaly::Projection projection_{};
-  const TreeModel& model_;
-  PivotColumns pivots_;
-  const Anomaly* last_ = nullptr;
+  // Returns at most log(abs(value)), and at most 0.06 less: the bits of a double interpolate it between powers of 2.
+  static Real bound_logarithm(const Real& value) {
+    auto lanes = std::bit_cast<std::array<double, kLanesIn<Real>>>(value);
+    for (double& lane : lanes)
+      lane = static_cast<double>(std::bit_cast<std::int64_t>(std::abs(lane)) - std::bit_cast<std::int64_t>(1.0));
+    return std::bit_cast<Real>(lanes) * (std::numbers::ln2 * std::numeric_limits<double>::epsilon());
+  }
+
+  template <typename Getter>
+  [[nodiscard]] Pair gather_field(const Getter& get_entries) const {
+    return gather_pairs<Real>([&](std::size_t lane) -> const void* { return get_entries(*anomalies_[lane]); });
+  }
+
+  std::array<const Anomaly*, kLanesIn<Real>> anomalies_;
 };
+
+namespace {
+
+// Calls visit(lanes, their projection, first index, number of lanes) for the anomalies get_anomaly(index).
+template <typename Getter, typename Visitor>
+void visit_projections(const Fit& fit, std::size_t count, const Getter& get_anomaly, const Visitor& visit) {
+  const PivotColumns pivots = fit.list_pivot_columns();
+  thread_local Buffer<double> storage;
+  void* const entries = reserve_entries(storage, pivots.entries.size() * sizeof(LanePair<Lanes<8>>) / sizeof(double));
+  run_vectorized([&]<std::size_t kLaneCount>() {
+    for (std::size_t first = 0; first < count; first += kLaneCount) {
+      const AnomalyLanes<Lanes<kLaneCount>> lanes(get_anomaly, first, count);
+      visit(lanes, lanes.project_fit(fit.get_model(), pivots, static_cast<LanePair<Lanes<kLaneCount>>*>(entries)),
+            first, std::min(kLaneCount, count - first));
+    }
+  });
+}
+
+// Returns the indices of the anomalies whose gain may exceed `min_gain`.
+template <typename Getter>
+UninitializedVector<Index> select_supported(const Fit& fit, std::size_t count, const Getter& get_anomaly,
+                                            double min_gain) {
+  UninitializedVector<Index> indices(count + 1);
+  Index* end = indices.data();
+  visit_projections(fit, count, get_anomaly,
+                    [&](const auto& lanes, const auto& projection, std::size_t first, std::size_t lane_count) {
+                      const auto gains = lanes.bound_gain(projection);
+                      for (std::size_t lane = 0; lane < lane_count; ++lane) {
+                        *end = first + lane;
+                        end += gains[lane] > min_gain ? 1 : 0;
+                      }
+                    });
+  indices.resize(end - indices.data());
+  return indices;
+}
 
 }  // namespace
 
 Hypothesis Anomaly::create_hypothesis() const {
-  Hypothesis hypothesis{cause_, node_, -(compute_logarithm(inverse_squared_weight_) + exponent_) / 2, {}, this};
+  Hypothesis hypothesis{cause_, node_, -(compute_logarithm(weight_[0]) + weight_[1]) / 2, {}, this};
   for (std::size_t index = 0; index < equation_count_; ++index) {
     Direction& direction =
         hypothesis.equations.emplace_back(Equation{{}, curvatures_[index], targets_[index]}).direction;
@@ -46,78 +155,50 @@ Hypothesis Anomaly::create_hypothesis() const {
   return hypothesis;
 }
 
-Anomaly::Projection Anomaly::project_fit(const TreeModel& model, const PivotColumns& pivots) const {
-  const Matrix2 rows = Matrix2::create_from_columns(directions_[0], directions_[1]).transpose();
-  const auto project = [&, pair = get_unknown(node_, quantity_),
-                        balance = get_unknown(node_, kBalanceMultiplier)](const double* values) {
-    return (rows * Vector2{values[pair], values[pair + 1]}) + Vector2{injection_ * values[balance], 0};
-  };
-  Vector2 diagonal{};
-  if (injection_ != 0) {
-    const Vector2 cross = model.get_covariance(node_, kBalanceMultiplier, quantity_) * directions_[0];
-    diagonal[0] +=
-        injection_ *
-        ((2 * cross[0]) + (injection_ * model.get_covariance(node_, kBalanceMultiplier, kBalanceMultiplier)(0, 0)));
-  }
-  Matrix2 covariance =
-      rows.transform_covariance(model.get_covariance(node_, quantity_, quantity_)).add_diagonal(diagonal);
-  Vector2 mean = project(model.get_means().data());
-  // Its rows of L D.
-  boost::container::small_vector<Vector2, kUsualPivotCount> entries(pivots.entries.size(),
-                                                                    boost::container::default_init);
-  const double* factor = pivots.lower.data();
-  for (std::size_t row = 0; const PivotColumns::Entry& pivot : pivots.entries) {
-    Vector2 entry = project(pivot.column);
-    for (std::size_t column = 0; column < row; ++column) entry -= entries[column] * *factor++;
-    entries[row++] = entry;
-    covariance = covariance - Matrix2::create_outer_product(entry, entry * pivot.inverse_diagonal);
-    mean += entry * pivot.amplitude;
-  }
-  return {covariance, mean};
-}
-
-bool Anomaly::has_directions_of(const Anomaly& other) const {
-  return node_ == other.node_ && quantity_ == other.quantity_ && injection_ == other.injection_ &&
-         to_complex(directions_[0]) == to_complex(other.directions_[0]) &&
-         to_complex(directions_[1]) == to_complex(other.directions_[1]);
-}
-
 double Anomaly::bound_gain(const Projection& projection) const {
-  const Matrix2 system = projection.covariance.add_diagonal(Vector2{curvatures_[0], curvatures_[1]});
-  const Vector2 residual = Vector2{targets_[0], targets_[1]} - projection.mean;
-  const double chi_square = system.invert().compute_quadratic_form(residual);
-  return -(bound_logarithm(inverse_squared_weight_ * system.compute_determinant()) + exponent_ + chi_square) / 2;
+  return AnomalyLanes<double>([this](std::size_t) { return this; }, 0, 1)
+      .bound_gain({to_lane_matrix(projection.covariance), to_pair(projection.mean)});
+}
+
+std::vector<Anomaly::Projection> project_anomalies(const Fit& fit, std::span<const Anomaly* const> anomalies) {
+  std::vector<Anomaly::Projection> projections(anomalies.size());
+  visit_projections(
+      fit, anomalies.size(), [&](std::size_t index) { return anomalies[index]; },
+      [&](const auto&, const auto& projection, std::size_t first, std::size_t lane_count) {
+        const auto& [covariance, mean] = projection;
+        for (std::size_t lane = 0; lane < lane_count; ++lane) {
+          projections[first + lane] = {
+              Matrix2::create_symmetric(covariance(0, 0)[lane], covariance(0, 1)[lane], covariance(1, 1)[lane]),
+              Vector2{mean.first[lane], mean.second[lane]}};
+        }
+      });
+  return projections;
 }
 
 std::vector<const Hypothesis*> screen_candidates(const Fit& fit, std::span<const Hypothesis> candidates,
                                                  double min_gain) {
-  std::vector<const Hypothesis*> supported;
-  supported.reserve(candidates.size());
-  if (std::ranges::none_of(candidates, &Hypothesis::compact_form)) {
-    for (const Hypothesis& candidate : candidates) supported.push_back(&candidate);
-    return supported;
+  std::vector<const Hypothesis*> compact;
+  std::vector<const Hypothesis*> others;
+  for (const Hypothesis& candidate : candidates) {
+    auto& list = candidate.compact_form == nullptr ? others : compact;
+    list.reserve(candidates.size());
+    list.push_back(&candidate);
   }
-  GainBounds bounds(fit);
-  run_vectorized<4>([&]<std::size_t>() {
-    for (const Hypothesis& candidate : candidates) {
-      if (candidate.compact_form == nullptr || bounds.bound_gain(*candidate.compact_form) > min_gain)
-        supported.push_back(&candidate);
-    }
-  });
+  if (compact.empty()) return others;
+  const auto indices =
+      select_supported(fit, compact.size(), [&](std::size_t index) { return compact[index]->compact_form; }, min_gain);
+  std::ranges::transform(indices, compact.begin(), [&](Index index) { return compact[index]; });
+  std::vector<const Hypothesis*> supported(others.size() + indices.size());
+  std::ranges::merge(others, std::span(compact).first(indices.size()), supported.begin());
   return supported;
 }
 
 std::vector<Hypothesis> screen_anomalies(const Fit& fit, std::span<const Anomaly> anomalies, double min_gain) {
-  std::vector<const Anomaly*> supported;
-  GainBounds bounds(fit);
-  run_vectorized<4>([&]<std::size_t>() {
-    for (const Anomaly& anomaly : anomalies) {
-      if (bounds.bound_gain(anomaly) > min_gain) supported.push_back(&anomaly);
-    }
-  });
+  const auto indices =
+      select_supported(fit, anomalies.size(), [&](std::size_t index) { return &anomalies[index]; }, min_gain);
   std::vector<Hypothesis> hypotheses;
-  hypotheses.reserve(supported.size());
-  for (const Anomaly* const anomaly : supported) hypotheses.push_back(anomaly->create_hypothesis());
+  hypotheses.reserve(indices.size());
+  for (const Index index : indices) hypotheses.push_back(anomalies[index].create_hypothesis());
   return hypotheses;
 }
 

@@ -11,26 +11,26 @@ namespace gridse::estimation {
 class Anomaly {
  public:
   Anomaly(const Cause& cause, Index node, Quantity quantity, double odds)
-      : inverse_squared_weight_(1 / square(odds)), cause_(cause), node_(node), quantity_(quantity) {}
+      : weight_{1 / square(odds), 0}, cause_(cause), node_(node), quantity_(quantity) {}
 
   // As in Hypothesis. `weights` is the direction in the pair.
   Anomaly& add_error(Complex weights, double mean, double variance) {
     const double precision = 1 / variance;
-    inverse_squared_weight_ *= variance;
-    exponent_ += square(mean) * precision;
+    weight_[0] *= variance;
+    weight_[1] += square(mean) * precision;
     return add_equation(weights, -precision, -mean * precision);
   }
 
   // An observation of the model, with `value` and `variance`, has a further error with `fault_variance`.
   Anomaly& add_fault(Complex weights, double value, double variance, double fault_variance) {
     const double ratio = square(variance) / fault_variance;
-    inverse_squared_weight_ /= ratio;
+    weight_[0] /= ratio;
     return add_equation(weights, -variance - ratio, value);
   }
 
   // The first amplitude also injects this active power.
   void set_injection(double power) { injection_ = power; }
-  void scale_odds(double factor) { inverse_squared_weight_ /= square(factor); }
+  void scale_odds(double factor) { weight_[0] /= square(factor); }
 
   [[nodiscard]] CauseKind get_kind() const { return cause_.kind; }
   [[nodiscard]] Index get_node() const { return node_; }
@@ -45,13 +45,13 @@ class Anomaly {
     Vector2 mean;
   };
 
-  // `pivots` are those of a fit of `model`.
-  [[nodiscard]] Projection project_fit(const TreeModel& model, const PivotColumns& pivots) const;
-  [[nodiscard]] bool has_directions_of(const Anomaly& other) const;
   // Returns at least Fit::compute_gain, and at most 0.04 more.
   [[nodiscard]] double bound_gain(const Projection& projection) const;
 
  private:
+  template <typename Real>
+  friend class AnomalyLanes;
+
   Anomaly& add_equation(Complex weights, double curvature, double target) {
     directions_[equation_count_] = to_vector(weights);
     curvatures_[equation_count_] = curvature;
@@ -64,14 +64,15 @@ class Anomaly {
   std::array<double, 2> curvatures_{1, 1};
   std::array<double, 2> targets_{};
   double injection_ = 0;
-  // Hypothesis::log_weight is -(log(inverse_squared_weight_) + exponent_) / 2.
-  double inverse_squared_weight_;
-  double exponent_ = 0;
+  // Hypothesis::log_weight is -(log(weight_[0]) + weight_[1]) / 2.
+  std::array<double, 2> weight_;
   Cause cause_;
   Index node_;
   Quantity quantity_;
   std::uint8_t equation_count_ = 0;
 };
+
+std::vector<Anomaly::Projection> project_anomalies(const Fit& fit, std::span<const Anomaly* const> anomalies);
 
 // Returns those of `candidates` whose gain beside `fit` may exceed `min_gain`, or that have no compact form.
 std::vector<const Hypothesis*> screen_candidates(const Fit& fit, std::span<const Hypothesis> candidates,

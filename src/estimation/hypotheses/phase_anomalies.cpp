@@ -1,6 +1,6 @@
 #include "estimation/hypotheses/phase_anomalies.h"
 
-#include <map>
+#include <deque>
 
 #include "estimation/hypotheses/priors.h"
 
@@ -13,20 +13,19 @@ constexpr double kPhaseRiseShare = 0.5;
 constexpr double kSmallestPhaseRiseSigma = 0.002;
 
 // Anomalies at different nodes, with the same amplitudes and priors.
-using Parts = boost::container::small_vector<Anomaly, 3>;
+using Parts = boost::container::small_vector<const Anomaly*, 3>;
 
 class PhaseScreen {
  public:
-  PhaseScreen(const HypothesisTable& table, const Fit& fit, double min_gain)
-      : table_(table), pivots_(fit.list_pivot_columns()), min_gain_(min_gain) {}
+  explicit PhaseScreen(const HypothesisTable& table) : table_(table) {}
 
   // The anomalies of the wires of one branch follow each other.
   void add_ganged_anomalies() {
-    std::map<double, Parts> sizes;
+    std::vector<std::pair<double, Parts>> sizes;  // ascending
     Id branch_id = 0;
     const auto add_sizes = [&] {
       for (const auto& [mean, parts] : sizes) {
-        if (parts.size() > 1) add_hypothesis(parts);
+        if (parts.size() > 1) add_candidate(parts);
       }
       sizes.clear();
     };
@@ -34,9 +33,12 @@ class PhaseScreen {
       if (anomaly.get_quantity() != kDropMultiplier) continue;
       const TableNode& node = table_.nodes[anomaly.get_node()];
       if (std::exchange(branch_id, node.branch->id) != node.branch->id) add_sizes();
-      Parts& parts = sizes[anomaly.get_prior_mean()];
-      const auto has_same_tree = [&](const Anomaly& part) { return table_.nodes[part.get_node()].root == node.root; };
-      if (std::ranges::none_of(parts, has_same_tree)) parts.push_back(anomaly);
+      const double mean = anomaly.get_prior_mean();
+      auto size = std::ranges::find_if(sizes, [&](const auto& entry) { return entry.first >= mean; });
+      if (size == sizes.end() || size->first > mean) size = sizes.emplace(size, mean, Parts());
+      Parts& parts = size->second;
+      const auto has_same_tree = [&](const Anomaly* part) { return table_.nodes[part->get_node()].root == node.root; };
+      if (std::ranges::none_of(parts, has_same_tree)) parts.push_back(&anomaly);
     }
     add_sizes();
   }
@@ -55,52 +57,65 @@ class PhaseScreen {
       const double variance = square(kPhaseRiseShare * rise) + square(kSmallestPhaseRiseSigma) +
                               compute_squared_magnitude(2 * path_impedances[node.parent] * node.export_power);
       const auto create_part = [&](Index target, Quantity quantity, Complex power, double rise_weight) {
-        return Anomaly({CauseKind::kPhaseLabel, node.branch->id}, target, quantity, kLateralPhaseOdds)
-            .add_error(power, 1, square(kMovedPowerSigma))
-            .add_error(rise_weight, rise, variance);
+        return &moves_.emplace_back(Cause{CauseKind::kPhaseLabel, node.branch->id}, target, quantity, kLateralPhaseOdds)
+                    .add_error(power, 1, square(kMovedPowerSigma))
+                    .add_error(rise_weight, rise, variance);
       };
-      add_hypothesis({create_part(index, kDropMultiplier, 0, 1),
-                      create_part(node.parent, kBalanceMultiplier, -node.export_power, 0),
-                      create_part(other, kBalanceMultiplier, node.export_power, 0)});
+      add_candidate({create_part(index, kDropMultiplier, 0, 1),
+                     create_part(node.parent, kBalanceMultiplier, -node.export_power, 0),
+                     create_part(other, kBalanceMultiplier, node.export_power, 0)});
     }
   }
 
-  std::vector<Hypothesis> take_hypotheses() && { return std::move(hypotheses_); }
+  // The screening takes the parts as independent.
+  [[nodiscard]] std::vector<Hypothesis> screen_candidates(const Fit& fit, double min_gain) const {
+    const std::vector<Anomaly::Projection> projections = project_anomalies(fit, parts_);
+    std::vector<Hypothesis> hypotheses;
+    for (std::size_t first = 0; const std::size_t count : part_counts_) {
+      Anomaly::Projection sum{};
+      for (const auto& [covariance, mean] : std::span(projections).subspan(first, count))
+        sum = {sum.covariance + covariance, sum.mean + mean};
+      if (parts_[first]->bound_gain(sum) > min_gain)
+        hypotheses.push_back(join_parts(std::span(parts_).subspan(first, count)));
+      first += count;
+    }
+    return hypotheses;
+  }
 
  private:
-  // The screening takes the parts as independent.
-  void add_hypothesis(const Parts& parts) {
-    Anomaly::Projection sum{};
-    for (const Anomaly& part : parts) {
-      const Anomaly::Projection projection = part.project_fit(table_.model, pivots_);
-      sum = {sum.covariance + projection.covariance, sum.mean + projection.mean};
-    }
-    if (!(parts[0].bound_gain(sum) > min_gain_)) return;
-    Hypothesis& hypothesis = hypotheses_.emplace_back(parts[0].create_hypothesis());
+  void add_candidate(const Parts& parts) {
+    parts_.insert(parts_.end(), parts.begin(), parts.end());
+    part_counts_.push_back(parts.size());
+  }
+
+  static Hypothesis join_parts(std::span<const Anomaly* const> parts) {
+    Hypothesis hypothesis = parts[0]->create_hypothesis();
     hypothesis.compact_form = nullptr;
     hypothesis.cause->conductor = 0;
-    for (const Anomaly& part : std::span(parts.data(), parts.size()).subspan(1)) {
-      const Hypothesis added = part.create_hypothesis();
+    for (const Anomaly* const part : parts.subspan(1)) {
+      const Hypothesis added = part->create_hypothesis();
       for (std::size_t index = 0; const Equation& equation : added.equations) {
         Direction& direction = hypothesis.equations[index++].direction;
         direction.insert(direction.end(), equation.direction.begin(), equation.direction.end());
       }
     }
+    return hypothesis;
   }
 
   const HypothesisTable& table_;
-  PivotColumns pivots_;
-  double min_gain_;
-  std::vector<Hypothesis> hypotheses_;
+  std::deque<Anomaly> moves_;
+  // Of all candidates.
+  std::vector<const Anomaly*> parts_;
+  std::vector<std::size_t> part_counts_;
 };
 
 }  // namespace
 
 std::vector<Hypothesis> screen_phase_anomalies(const HypothesisTable& table, const Fit& fit, double min_gain) {
-  PhaseScreen screen(table, fit, min_gain);
+  PhaseScreen screen(table);
   screen.add_ganged_anomalies();
   screen.add_moved_laterals(fit.compute_potentials());
-  return std::move(screen).take_hypotheses();
+  return screen.screen_candidates(fit, min_gain);
 }
 
 }  // namespace gridse::estimation

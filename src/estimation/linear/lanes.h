@@ -180,6 +180,33 @@ LaneRecord gather_records(const Getter& get_record) {
   return record;
 }
 
+// Returns the pairs at get_entries(first_lane), get_entries(first_lane + 2) and so on, in one register.
+template <std::size_t kLaneCount, typename Getter>
+Lanes<kLaneCount> join_pairs(const Getter& get_entries, std::size_t first_lane) {
+  if constexpr (kLaneCount == 2) {
+    return Panel<2, 2>::load(get_entries(first_lane)).lanes;
+  } else {
+    const auto low = join_pairs<kLaneCount / 2>(get_entries, first_lane);
+    const auto high = join_pairs<kLaneCount / 2>(get_entries, first_lane + (kLaneCount / 2));
+    return [&]<std::size_t... kLane>(std::index_sequence<kLane...>) {
+      return __builtin_shufflevector(low, high, kLane...);
+    }(std::make_index_sequence<kLaneCount>());
+  }
+}
+
+// Returns the pair whose lanes are the two doubles at the address get_entries(lane).
+template <typename Real, typename Getter>
+LanePair<Real> gather_pairs(const Getter& get_entries) {
+  if constexpr (kLanesIn<Real> == 1) {
+    const Vector2 entries = Panel<2, 2>::load(get_entries(0)).lanes;
+    return {entries[0], entries[1]};
+  } else {
+    LanePair<Real> pair{join_pairs<kLanesIn<Real>>(get_entries, 0), join_pairs<kLanesIn<Real>>(get_entries, 1)};
+    exchange_blocks<1>(pair.first, pair.second);
+    return pair;
+  }
+}
+
 // Writes the lanes of `record` to as many consecutive `targets`.
 template <typename Real, typename LaneRecord, typename Record>
 void scatter_records(const LaneRecord& record, Record* targets) {

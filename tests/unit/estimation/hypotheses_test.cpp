@@ -57,7 +57,7 @@ TEST_F(HypothesisFitTest, BoundIsSlightlyAboveTheGain) {
   Fit fit(model_, draw_members());
   for (Index node = 0; node < kTreeNodeCount; node += 3) {
     const Anomaly anomaly = draw_anomaly(node + 1 < kTreeNodeCount ? node + 1 : 0);
-    const double excess = anomaly.bound_gain(anomaly.project_fit(model_, fit.list_pivot_columns())) -
+    const double excess = anomaly.bound_gain(project_anomalies(fit, std::array{&anomaly})[0]) -
                           fit.compute_gain(anomaly.create_hypothesis());
     EXPECT_GT(excess, -1e-6) << node;
     EXPECT_LT(excess, 0.04) << node;
