@@ -66,9 +66,4 @@ std::size_t ClusterDescription::get_snapshot_window() const {
   return static_cast<std::size_t>((get_frame_lead_limit() + cutoffs.commit) / period) + 2;
 }
 
-Duration ClusterDescription::get_etcd_poll_interval() const {
-  return Duration(50) *
-         std::max<std::ptrdiff_t>(std::ranges::count(nodes, NodeRole::kGateway, &NodeDescription::role), 2);
-}
-
 }  // namespace gridse::protocol

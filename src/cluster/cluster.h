@@ -119,8 +119,6 @@ struct ClusterDescription {
   [[nodiscard]] Duration get_frame_lead_limit() const;
   // The most snapshots that can be between that limit and their commit cutoff at once.
   [[nodiscard]] std::size_t get_snapshot_window() const;
-  // Of one gateway. It grows with their number, so that etcd answers at most 20 polls per second.
-  [[nodiscard]] Duration get_etcd_poll_interval() const;
 };
 
 }  // namespace gridse::protocol

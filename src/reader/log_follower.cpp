@@ -5,6 +5,7 @@
 #include "cluster/log_keys.h"
 #include "cluster/read_error.h"
 #include "cluster/scheduling.h"
+#include "cluster/parent_link.h"
 #include "cluster/schema/messages.pb.h"
 #include "cluster/transaction.h"
 #include "reader/lost_versions_error.h"
@@ -101,15 +102,19 @@ Future<TopologyVersion> find_last_restored_version(Environment& environment, Top
 
 }  // namespace
 
-void LogFollower::start_polling(Duration poll_interval, Duration period) {
-  run_periodically(environment_, kPollsPerBarrier * poll_interval, [this] {
-    if (recent_.empty() || !waiters_.empty()) {
+void LogFollower::start_polling(Duration period) {
+  const auto is_recent = [this](Duration time) {
+    return time >= environment_.get_monotonic_time() - kProbedParentTimeout;
+  };
+  run_periodically(environment_, kPollsPerBarrier * kHeartbeatInterval, [this, is_recent] {
+    if (recent_.empty() || (!waiters_.empty() && (!is_recent(ready_reply_time_) || announced_id_ > get_followed_id()))) {
       read_heads();
     }
   });
-  run_periodically(environment_, poll_interval, [this, period] {
+  run_periodically(environment_, kHeartbeatInterval, [this, period, is_recent] {
     const Duration age(environment_.get_wall_time_ms() - get_followed_id());
-    if ((!waiters_.empty() && (age < Duration(0) || age >= period)) || observed_id_ > get_followed_id()) {
+    const bool may_lag = is_recent(reply_time_) ? announced_id_ > get_followed_id() : age < Duration(0) || age >= period;
+    if ((!waiters_.empty() && may_lag) || observed_id_ > get_followed_id()) {
       fetch_next_commits();
     }
   });
@@ -118,6 +123,10 @@ void LogFollower::start_polling(Duration poll_interval, Duration period) {
 void LogFollower::handle_message(const Envelope& message) {
   if (message.has_commit_notice()) {
     observe_commit(decode_entry<CommitRecord>(message.commit_notice().record(), message.commit_notice().revision()));
+  } else if (const HeartbeatReply& reply = message.heartbeat_reply(); reply.probe_id() != 0) {
+    announced_id_ = std::max(announced_id_, reply.decided_snapshot_id());
+    reply_time_ = environment_.get_monotonic_time();
+    ready_reply_time_ = reply.unready_reason().empty() ? reply_time_ : ready_reply_time_;
   }
 }
 

@@ -19,8 +19,9 @@ class LogFollower {
   LogFollower(Environment& environment, BlobClient& blobs)
       : environment_(environment), log_reader_(environment, blobs) {}
 
-  // No poll runs during the `period` after the followed snapshot's time, in which no other can be decided.
-  void start_polling(Duration poll_interval = Duration(100), Duration period = Duration(0));
+  // Heartbeat replies name the newest outcome, so etcd is polled only without them. No poll runs during the `period`
+  // after the followed snapshot's time, in which no other can be decided.
+  void start_polling(Duration period = Duration(0));
   void handle_message(const Envelope& message);
   // `observer` receives each record after the one that was the head at the start, in order and before any reader.
   void set_commit_observer(std::function<void(const CommitRecord&)> observer) {
@@ -77,6 +78,11 @@ class LogFollower {
   std::map<SnapshotId, CommitEntry> recent_;
   // The snapshot_id of the newest record seen. It exceeds get_followed_id() while a gap is being fetched.
   SnapshotId observed_id_ = 0;
+  // The highest that a heartbeat reply has named.
+  SnapshotId announced_id_ = 0;
+  // Monotonic: the last heartbeat reply, and the last from a parent that could publish.
+  Duration reply_time_ = Duration::min();
+  Duration ready_reply_time_ = Duration::min();
   std::optional<SnapshotId> first_id_;
   SnapshotId first_retained_id_ = 0;
   bool is_fetching_ = false;

@@ -9,7 +9,7 @@
 namespace gridse::protocol {
 
 void Reader::start() {
-  log.start_polling(cluster.get_etcd_poll_interval(), cluster.period);
+  log.start_polling(cluster.period);
   plans.set_layout_timeout(2 * get_live_cache_timeout());
   preload_initial_plans();
 }
@@ -49,7 +49,7 @@ void Reader::preload_initial_plans() {
       .then([this](const PlannedLayout& planned) { return preload_plans(planned.layout()); })
       .on_ready([this](const Future<std::monostate>&) {
         if (!has_preloaded_plans) {
-          environment.set_timer(cluster.get_etcd_poll_interval(), [this] { preload_initial_plans(); });
+          environment.set_timer(kRetryDelayLimit, [this] { preload_initial_plans(); });
         }
       });
 }
