@@ -3,9 +3,9 @@
 #include <numeric>
 
 #include "cluster/log_keys.h"
+#include "cluster/parent_link.h"
 #include "cluster/read_error.h"
 #include "cluster/scheduling.h"
-#include "cluster/parent_link.h"
 #include "cluster/schema/messages.pb.h"
 #include "cluster/transaction.h"
 #include "reader/lost_versions_error.h"
@@ -107,13 +107,15 @@ void LogFollower::start_polling(Duration period) {
     return time >= environment_.get_monotonic_time() - kProbedParentTimeout;
   };
   run_periodically(environment_, kPollsPerBarrier * kHeartbeatInterval, [this, is_recent] {
-    if (recent_.empty() || (!waiters_.empty() && (!is_recent(ready_reply_time_) || announced_id_ > get_followed_id()))) {
+    if (recent_.empty() ||
+        (!waiters_.empty() && (!is_recent(ready_reply_time_) || announced_id_ > get_followed_id()))) {
       read_heads();
     }
   });
   run_periodically(environment_, kHeartbeatInterval, [this, period, is_recent] {
     const Duration age(environment_.get_wall_time_ms() - get_followed_id());
-    const bool may_lag = is_recent(reply_time_) ? announced_id_ > get_followed_id() : age < Duration(0) || age >= period;
+    const bool may_lag =
+        is_recent(reply_time_) ? announced_id_ > get_followed_id() : age < Duration(0) || age >= period;
     if ((!waiters_.empty() && may_lag) || observed_id_ > get_followed_id()) {
       fetch_next_commits();
     }

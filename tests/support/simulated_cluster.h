@@ -36,8 +36,9 @@ inline ClusterDescription describe_test_cluster(Duration period = kDefaultPeriod
 
 struct SimulatedCluster {
   void set_network(const std::string& network_json, const grid::PlannerOptions& options = {}) {
-    coordinator_options.load_initial_version =
-        std::bind_front(plan_initial_version, compile_model(network_json, options));
+    coordinator_options.load_initial_version = [model = compile_model(network_json, options)](const StorePool& stores) {
+      return plan_initial_version(model, stores);
+    };
   }
 
   void answer_pings(SimulatedNode& node, const Role& role) const {
