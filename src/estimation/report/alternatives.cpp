@@ -267,7 +267,7 @@ bool cover_alternatives(const FeederTree& tree, const Alternatives& alternatives
   bool is_covered = true;
   for (Index bus = 0; bus < zone.plan->buses.size(); ++bus) {
     const double shift = alternatives.voltage_shifts[tree.bus_vertices[zone.zone][bus]];
-    if (shift == 0) continue;
+    if (shift == 0 || !zone.plan->buses[bus].is_energized) continue;
     VariableSolution& voltage = zone.variables[zone.circuit->bus_variables[bus]];
     double& sigma = voltage.magnitude_sigma;
     const bool is_owned = bus < zone.plan->owned_bus_count;

@@ -8,13 +8,32 @@ import numpy as np
 import pytest
 
 from imported_models import BASES, FEEDER, import_model, write_circuit
-from phase_cases import index_elements, read_document
+from opendss_circuits import THREE_WIRE_DELTA
+from phase_cases import PhaseCase, index_elements, read_document, set_exact_readings
 
 from .harness import SMALL_PRESET, write_with_tolerances
 
 SNAPSHOT_COUNT = 4
 VALUE_NAMES = ("status", "u_pu", "u_angle", "u_sigma_pu")
 SUFFIXES = {"line": ("_from", "_to"), "three_winding_transformer": ("_1", "_2", "_3"), "appliance": ("",)}
+
+
+# Its voltages lead those of the sample feeder by 30 degrees. The section "spare" has no supply in the file.
+SECOND_SUPPLY = """
+new transformer.second phases=3 windings=2 buses=[sourcebus second] conns=[wye wye] kvs=[69 12.47] kvas=[9000 9000]
+new load.second bus1=second phases=3 kv=12.47 kw=500 kvar=100
+new line.tie bus1=second bus2=fork linecode=three length=1 units=km
+new line.spare phases=1 bus1=fork.3 bus2=spare.3 linecode=one length=1 units=km
+new load.spare bus1=spare.3 phases=1 kv=7.2 kw=100 kvar=30
+"""
+SWITCHED_ELEMENTS = ("Line.tie", "Line.spare", "Line.main", "Transformer.reg_b")
+# The open ones of SWITCHED_ELEMENTS in each snapshot.
+OPEN_ELEMENTS = [
+    {"Line.tie"},
+    {"Line.main"},
+    {"Line.tie", "Line.spare", "Transformer.reg_b"},
+    {"Line.tie", "Line.spare"},
+]
 
 
 def list_rows(table):
@@ -96,6 +115,69 @@ def test_cluster_equals_the_offline_estimate(run_gridse, gridse_binary, start_cl
         check_voltages(cluster.exchange_json("GET", path), scenario)
         check_flows(cluster.exchange_json("GET", f"{path}/flows"), scenario)
         assert cluster.exchange_json("GET", f"{path}/audit")["confirmed"]
+
+
+def test_switching_transfers_and_deenergizes_phases(run_gridse, gridse_binary, start_cluster, tmp_path):
+    model = import_model(
+        gridse_binary, write_circuit(tmp_path, FEEDER + THREE_WIRE_DELTA + SECOND_SUPPLY + BASES), tmp_path
+    )
+    case = PhaseCase(run_gridse, tmp_path)
+    network = case.add_sensors(model.path)
+    components = {element["id"]: name for name, elements in network["data"].items() for element in elements}
+    truths, scenarios = [], []
+    for open_names in OPEN_ELEMENTS:
+        scenario = {}
+        for name in SWITCHED_ELEMENTS:
+            change = {"id": model.get_id(name), "to_status": int(name not in open_names)}
+            index_elements(network["data"])[change["id"]].update(change)
+            scenario.setdefault(components[change["id"]], []).append(change)
+        truths.append(case.solve_power_flow(network))
+        set_exact_readings(network, truths[-1])
+        for name in ("asym_voltage_sensor", "asym_power_sensor"):
+            scenario[name] = [
+                {key: value for key, value in sensor.items() if key == "id" or key.endswith("_measured")}
+                for sensor in network["data"][name]
+            ]
+        scenarios.append(scenario)
+    header = {"version": "1.0", "is_batch": True, "attributes": {}}
+    updates = case.write_document("updates.json", header | {"type": "update", "data": scenarios})
+    case.write_document("truth.json", header | {"type": "asym_output", "data": truths})
+    (estimate,) = case.estimate_files(truths[-1:], case.write_document("input.json", network))
+    fixed = write_with_tolerances(tmp_path / "input.json", estimate.report["tolerances"], tmp_path / "fixed.json")
+    estimates = case.estimate_files(truths, fixed, "--updates", updates)
+    spare_statuses = [estimate.elements[model.get_id("spare")]["status"][2] for estimate in estimates]
+    assert spare_statuses == ["estimated", "estimated", "deenergized", "deenergized"]
+    assert estimates[2].elements[model.get_id("fork")]["status"] == ["estimated", "deenergized", "estimated"]
+    assert max(np.nanmax(abs(estimates[index].phasors - estimates[index].true_phasors)) for index in (0, 1, 3)) < 1e-4
+    assert not any(estimate.count_misleading_values() for estimate in estimates)
+
+    cluster = start_cluster(network=fixed)
+    snapshot_ids, _ = replay_case(run_gridse, cluster, fixed)
+    for snapshot_id, estimate in zip(snapshot_ids, estimates, strict=True):
+        check_voltages(cluster.exchange_json("GET", f"/v1/estimates/{snapshot_id}"), estimate.output)
+
+
+def test_option_is_stored_and_a_later_model_must_state_the_mode(run_gridse, start_cluster, tmp_path):
+    run_gridse("generate", *SMALL_PRESET, "--three-phase", "--snapshots=0", "--output", tmp_path)
+    network = json.loads((tmp_path / "input.json").read_text())
+    del network["gridse"]["three_phase"]
+    (tmp_path / "input.json").write_text(json.dumps(network))
+    cluster = start_cluster("--three-phase", network=tmp_path / "input.json")
+    cluster.publish_snapshots(1, "--three-phase")
+    per_phase_id = cluster.read_estimate("latest").json()["snapshot_id"]
+
+    response = cluster.send_request("POST", "/v1/models?request_id=unstated", json=network)
+    assert response.status_code == 400 and "gridse.three_phase: missing" in response.text
+    run_gridse("generate", *SMALL_PRESET, "--snapshots=0", "--output", tmp_path)
+    network = json.loads((tmp_path / "input.json").read_text())
+    network["gridse"]["three_phase"] = False
+    cluster.exchange_json("POST", "/v1/models?request_id=balanced", json=network)
+    cluster.publish_snapshots(2)
+    assert "phases" not in cluster.read_estimate("latest").json()
+    assert "phases" in cluster.read_estimate(per_phase_id).json()
+    bus_id = cluster.read_estimate("latest").json()["buses"]["id"][0]
+    history = cluster.exchange_json("GET", f"/v1/buses/{bus_id}/history")
+    assert set(history["phases"]["snapshot_id"]) == {per_phase_id}
 
 
 def test_only_buses_behind_a_delta_winding_are_ungrounded(run_gridse, gridse_binary, start_cluster, tmp_path):
