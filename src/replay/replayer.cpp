@@ -193,9 +193,11 @@ class Replayer {
         .topology = scenario.topology_change,
         .truth = {std::move(true_voltages), find_nodes_without_readings(has_reading),
                   has_all_readings(scenario.sensors, delays), find_timely_streams(sensors, delays),
-                  std::async(std::launch::deferred, [this, change = scenario.topology_change, has_reading] {
-                    return find_undetermined_nodes(source_.get_network(), index_, change, has_reading);
-                  })}};
+                  std::async(std::launch::deferred,
+                             [this, change = scenario.topology_change, has_reading] {
+                               return find_undetermined_nodes(source_.get_network(), index_, change, has_reading);
+                             }),
+                  source_.get_network().is_three_phase}};
     if (devices_) {
       snapshot.device_messages = devices_->get_encoder().encode_measurements(scenario.sensors);
     } else {

@@ -140,7 +140,8 @@ SnapshotRecord assess_estimate(const ReceivedEstimate& estimate, double wait_ms,
     if (!node) continue;
     if (bus.u_pu > 0.0 && bus.u_sigma_pu) record.published_sigmas.add_sample(*bus.u_sigma_pu);
     const Index conductor = bus.phase ? (grid::kPhaseCount * *node) + *bus.phase : *node;
-    if (!truth.voltages.empty()) add_voltage_errors(bus, truth.voltages.at(conductor), record);
+    if (!truth.voltages.empty() && truth.is_three_phase == bus.phase.has_value())
+      add_voltage_errors(bus, truth.voltages.at(conductor), record);
   }
   if (record.withheld_bus_count > 0) {
     record.unmeasured_bus_count = count_unmeasured_buses(estimate.buses, nodes, truth);

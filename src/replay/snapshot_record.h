@@ -80,6 +80,7 @@ struct SnapshotTruth {
   std::set<std::string> timely_streams;  // those whose frame was sent before the default input cutoff
   // The nodes that those readings cannot determine. It is deferred, because few snapshots need it.
   std::shared_future<std::vector<bool>> undetermined_nodes;
+  bool is_three_phase = false;  // `voltages` is not compared with an estimate of the other mode
 };
 
 // Assesses the buses that `estimate` has. A bus that `index` lacks has no truth.

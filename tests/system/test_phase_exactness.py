@@ -84,6 +84,24 @@ def test_open_conductor_is_deenergized_and_its_backfeed_is_suspect(phase_case, g
     assert estimate.is_suspect[estimate.node_ids == model.get_id("s1")].all()
 
 
+@pytest.mark.parametrize("name", ["reg_b", "open_cb"])
+def test_reported_opening_of_one_regulator_misleads_nobody(phase_case, gridse_binary, tmp_path, name):
+    circuit = write_circuit(tmp_path, FEEDER + opendss_circuits.THREE_WIRE_DELTA + BASES)
+    model = import_model(gridse_binary, circuit, tmp_path)
+    network = phase_case.add_sensors(model.path)
+    regulator = model.get_element(f"Transformer.{name}", network)
+    regulator["to_status"] = 0
+    truth = phase_case.solve_power_flow(network)
+    set_exact_readings(network, truth)
+    update = {"version": "1.0", "type": "update", "is_batch": True, "attributes": {}}
+    update["data"] = [{"transformer": [{"id": regulator["id"], "to_status": 0}]}]
+    regulator["to_status"] = 1
+    options = "--updates", phase_case.write_document("updates.json", update), "--keep-unlisted-values"
+    estimate = phase_case.estimate_network(network, truth, *options)
+    assert "deenergized" in estimate.get_statuses()
+    assert estimate.count_misleading_values() == 0
+
+
 @pytest.mark.parametrize("master", PUBLIC_MASTERS)
 def test_public_feeder_is_exact(phase_case, gridse_binary, reference_data, tmp_path, master):
     data_set = master.partition("/")[0]

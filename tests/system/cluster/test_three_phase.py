@@ -8,7 +8,6 @@ import numpy as np
 import pytest
 
 from imported_models import BASES, FEEDER, import_model, write_circuit
-from opendss_circuits import THREE_WIRE_DELTA
 from phase_cases import PhaseCase, index_elements, read_document, set_exact_readings
 
 from .harness import SMALL_PRESET, write_with_tolerances
@@ -118,9 +117,7 @@ def test_cluster_equals_the_offline_estimate(run_gridse, gridse_binary, start_cl
 
 
 def test_switching_transfers_and_deenergizes_phases(run_gridse, gridse_binary, start_cluster, tmp_path):
-    model = import_model(
-        gridse_binary, write_circuit(tmp_path, FEEDER + THREE_WIRE_DELTA + SECOND_SUPPLY + BASES), tmp_path
-    )
+    model = import_model(gridse_binary, write_circuit(tmp_path, FEEDER + SECOND_SUPPLY + BASES), tmp_path)
     case = PhaseCase(run_gridse, tmp_path)
     network = case.add_sensors(model.path)
     components = {element["id"]: name for name, elements in network["data"].items() for element in elements}
@@ -152,24 +149,24 @@ def test_switching_transfers_and_deenergizes_phases(run_gridse, gridse_binary, s
     assert not any(estimate.count_misleading_values() for estimate in estimates)
 
     cluster = start_cluster(network=fixed)
-    snapshot_ids, _ = replay_case(run_gridse, cluster, fixed)
+    snapshot_ids, _ = replay_case(run_gridse, cluster, fixed, "--allow-unobservable")
     for snapshot_id, estimate in zip(snapshot_ids, estimates, strict=True):
         check_voltages(cluster.exchange_json("GET", f"/v1/estimates/{snapshot_id}"), estimate.output)
 
 
-def test_option_is_stored_and_a_later_model_must_state_the_mode(run_gridse, start_cluster, tmp_path):
-    run_gridse("generate", *SMALL_PRESET, "--three-phase", "--snapshots=0", "--output", tmp_path)
-    network = json.loads((tmp_path / "input.json").read_text())
-    del network["gridse"]["three_phase"]
+def test_option_is_stored_and_a_later_model_must_state_the_mode(start_cluster, network_file, tmp_path):
+    network = read_document(network_file)
+    for line in network["data"]["line"]:
+        line |= {"r0": 3 * line["r1"], "x0": 3 * line["x1"], "c0": line["c1"], "tan0": 0}
+    for shunt in network["data"].get("shunt", []):
+        shunt |= {"g0": shunt["g1"], "b0": shunt["b1"]}
     (tmp_path / "input.json").write_text(json.dumps(network))
     cluster = start_cluster("--three-phase", network=tmp_path / "input.json")
-    cluster.publish_snapshots(1, "--three-phase")
+    cluster.publish_snapshots(1, "--allow-unobservable")
     per_phase_id = cluster.read_estimate("latest").json()["snapshot_id"]
 
     response = cluster.send_request("POST", "/v1/models?request_id=unstated", json=network)
     assert response.status_code == 400 and "gridse.three_phase: missing" in response.text
-    run_gridse("generate", *SMALL_PRESET, "--snapshots=0", "--output", tmp_path)
-    network = json.loads((tmp_path / "input.json").read_text())
     network["gridse"]["three_phase"] = False
     cluster.exchange_json("POST", "/v1/models?request_id=balanced", json=network)
     cluster.publish_snapshots(2)
