@@ -67,18 +67,31 @@ def sleep_until(time_ms: float) -> None:
     time.sleep(max(0, time_ms / 1000 - time.time()))
 
 
-def inject_faults(list_processes: Callable[[], dict[int, str]], times_ms: range, stop: threading.Event) -> None:
-    """Kill and pause random nodes in turn, each at a random time in a snapshot."""
+def list_fault_targets(supervisor_pids: list[int], scope: str) -> list[tuple[str, list[int]]]:
+    """Return the name and the process IDs of each node or host."""
+    hosts = [list_descendants(pid) for pid in supervisor_pids]
+    if scope == "host":
+        return [(host, list(nodes)) for host, nodes in zip(HOSTS, hosts, strict=True)]
+    return [(name, [pid]) for nodes in hosts for pid, name in nodes.items()]
+
+
+def send_signal(pids: list[int], signal_number: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
+
+
+def inject_faults(supervisor_pids: list[int], scope: str, times_ms: range, stop: threading.Event) -> None:
+    """Kill and pause random nodes or hosts in turn, each at a random time in a snapshot."""
     generator = random.Random(times_ms.start)
     for index, time_ms in enumerate(times_ms):
         if stop.wait((time_ms + generator.uniform(0, PERIOD_MS)) / 1000 - time.time()):
             return
-        pid, name = generator.choice([item for item in list_processes().items() if item[1] != "replayer"])
+        name, pids = generator.choice(list_fault_targets(supervisor_pids, scope))
         print(f"{time.time() * 1000:.0f}: {'pausing' if index % 2 else 'killing'} {name}", flush=True)
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, signal.SIGSTOP if index % 2 else signal.SIGKILL)
-            stop.wait(PAUSE_DURATION_S)
-            os.kill(pid, signal.SIGCONT)
+        send_signal(pids, signal.SIGSTOP if index % 2 else signal.SIGKILL)
+        stop.wait(PAUSE_DURATION_S)
+        send_signal(pids, signal.SIGCONT)
 
 
 def start_cluster(options: argparse.Namespace, network: Path, stack: contextlib.ExitStack) -> list[int]:
@@ -92,7 +105,13 @@ def start_cluster(options: argparse.Namespace, network: Path, stack: contextlib.
     stack.callback(shutil.rmtree, site)
     stack.callback(lambda: [shutil.copy(log, options.output) for log in site.glob("machines/*/logs/*.log")])
     start_time = time.monotonic()
-    supervisors = [stack.enter_context(start_process(options.gridse, "start", site / "machines" / h)) for h in HOSTS]
+    supervisors = []
+    for index, host in enumerate(HOSTS):
+        cores = sorted(os.sched_getaffinity(0))
+        if options.host_cores:
+            cores = cores[index * options.host_cores :][: options.host_cores]
+        command = "taskset", "--cpu-list", ",".join(map(str, cores)), options.gridse, "start", site / "machines" / host
+        supervisors.append(stack.enter_context(start_process(*command)))
     wait_until_ready(site / "cluster.json", supervisors)
     print(f"ready after {time.monotonic() - start_time:.1f} s", flush=True)
     return [supervisor.pid for supervisor in supervisors]
@@ -125,7 +144,9 @@ def run_job(options: argparse.Namespace, replay_options: list[str]) -> range:
                 threading.Event(),
                 range(measured_ids[0], measured_ids[-1], options.fault_interval_s * 1000),
             )
-            injector = threading.Thread(target=inject_faults, args=(list_processes, times_ms, stop))
+            injector = threading.Thread(
+                target=inject_faults, args=(supervisor_pids, options.fault_scope, times_ms, stop)
+            )
             injector.start()
             stack.callback(injector.join)
             stack.callback(stop.set)
@@ -159,6 +180,8 @@ def main() -> None:
     parser.add_argument("--parts", type=int, default=1, help="the number of replayers")
     parser.add_argument("--lead-s", type=int, default=6, help="the replayers' time to generate their parts")
     parser.add_argument("--fault-interval-s", type=int, help="kill or pause a node this often after the warm-up")
+    parser.add_argument("--fault-scope", choices=("node", "host"), default="node")
+    parser.add_argument("--host-cores", type=int, help="give each host this many cores of its own")
     options, replay_options = parser.parse_known_args()
     options.output = options.output.resolve()
     options.output.mkdir(parents=True)
