@@ -113,3 +113,19 @@ They mostly waited, so the coordination had to change. The traces of one publish
 5. The stores used 65 ms per area and the workers 540, but the default layout gave them 40% and 36% of 449 hosts.
 
 The next question for 500 machines is whether 4 million buses hold once these five are fixed, and then what bursts and failures cost. No smaller cluster has shown the first or the third.
+
+## 3. Many machines, after the first fixes
+
+Commit `89c47695` on the same layout: **again no hit.** The four first snapshots were skipped, five were published with 51% to 75% of their zones stale, and then [etcd collapsed](bugs/etcd-handshake-storm.md).
+The hot blob and the gateways' searches were gone: the gateways' CPU time in the first five snapshots fell from 34 to 14 s per snapshot, and 90% of the first passes ended within 300 ms. The traces of the fourth snapshot, at full load, show what came next:
+
+| Time, ms | What |
+|---|---|
+| 173; 242; 421 | Half, 90% and the last of the gateways have sent their slices |
+| 300 to 500 | Nothing: about two streams per area are down and not yet silent |
+| 500 to 1,400 | The areas ask for factors without those streams, and repeat that request every 100 to 300 ms. Each repetition is answered in full: 240 MB, where one round is 40 |
+| 560 to 1,230 | Five levels of reductions. The top two take 60 to 130 ms of CPU time each, and a host runs two or three at once, because an offer that has been replaced is still reduced. Its main thread spends 30% to 45% of the core on reports |
+| 1,230 to 1,440 | The corrections reach the first workers, too late |
+
+The serial path through the tree is thus about 900 ms on these cores, against 100 ms of arithmetic on a fast one. That leaves a question that one-core machines cannot answer: does the same code hold 4 million buses on a
+few dozen machines of 8 cores, where a region's reductions and messages do not share a core?

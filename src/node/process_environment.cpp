@@ -32,8 +32,9 @@ constexpr int kEstimationNicenessIncrement = 14;
 constexpr int kBackgroundNicenessIncrement = 10;
 // Above this size, opening every connection that might be used would take a quadratic number of handshakes.
 constexpr std::size_t kMaxFullyConnectedNodeCount = 64;
-constexpr Duration kEtcdHedgeDelayPerGateway{4};
-constexpr Duration kEtcdTimeoutPerGateway{20};
+constexpr Duration kEtcdHedgeDelayPerClient{2};
+constexpr Duration kEtcdTimeoutPerClient{10};
+constexpr Duration kEtcdConnectionTimeoutPerClient{100};
 
 net::TransportOptions make_transport_options(const ClusterConfig& config, const NodeConfig& node) {
   net::TransportOptions options{.node_name = node.name,
@@ -47,17 +48,21 @@ net::TransportOptions make_transport_options(const ClusterConfig& config, const 
   return options;
 }
 
-// Each hedge or timeout costs etcd a TLS handshake. If hundreds of gateways caused them as readily as two, one burst of
-// requests would keep etcd overloaded (journal/scaling.md).
+// Each hedge or timeout costs etcd a TLS handshake. If hundreds of gateways and area nodes caused them as readily as
+// two, one burst of requests would keep etcd overloaded (journal/bugs/etcd-handshake-storm.md).
 storage::EtcdClientOptions make_etcd_options(const ClusterConfig& config, const NodeConfig& node,
                                              const net::TlsFiles& tls) {
   storage::EtcdClientOptions options{.urls = config.get_urls(NodeRole::kConsensus, &NodeConfig::etcd_client_port),
                                      .tls = tls,
                                      .transit_duration = protocol::compute_commit_duration(config.get_round_trip())};
-  if (node.role == NodeRole::kGateway) {
-    const auto gateway_count = std::ranges::count(config.nodes, NodeRole::kGateway, &NodeConfig::role);
-    options.hedge_delay = std::max<net::Duration>(options.hedge_delay, kEtcdHedgeDelayPerGateway * gateway_count);
-    options.timeout = std::max<net::Duration>(options.timeout, kEtcdTimeoutPerGateway * gateway_count);
+  const auto is_numerous = [](const NodeConfig& other) {
+    return other.role == NodeRole::kGateway || other.role == NodeRole::kArea;
+  };
+  if (is_numerous(node)) {
+    const auto client_count = std::ranges::count_if(config.nodes, is_numerous);
+    options.hedge_delay = std::max<net::Duration>(options.hedge_delay, kEtcdHedgeDelayPerClient * client_count);
+    options.timeout = std::max<net::Duration>(options.timeout, kEtcdTimeoutPerClient * client_count);
+    options.connection_timeout = kEtcdConnectionTimeoutPerClient * client_count;
   }
   return options;
 }

@@ -159,9 +159,7 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
       return;
     }
     report_running_position();
-    protocol::Envelope query;
-    query.set_applied_position_query(true);
-    broadcast_message(environment_, list_stores(), query);
+    query_store_positions();
     if (++wait_tick_count_ % kWaitReportTicks == 0) {
       spdlog::warn("{} is not ready: {}", options_.name, describe_wait());
     }
@@ -177,6 +175,20 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     std::vector<std::string> names;
     std::ranges::transform(membership.get_stores(), std::back_inserter(names), &protocol::NodeDescription::name);
     return membership.get_record() ? names : options_.configured_stores;
+  }
+
+  // Each reply goes to all members, so the stores that have answered take turns. All hear the same leader.
+  void query_store_positions() {
+    constexpr std::size_t kRepeatedQueriesPerTick = 8;
+    protocol::Envelope query;
+    query.set_applied_position_query(true);
+    const std::vector<std::string> stores = list_stores();
+    const std::size_t turn_count = (stores.size() + kRepeatedQueriesPerTick - 1) / kRepeatedQueriesPerTick;
+    for (std::size_t index = 0; index < stores.size(); ++index) {
+      if (!store_positions_.contains(stores[index]) || (index + wait_tick_count_) % turn_count == 0) {
+        environment_.send_message(stores[index], query);
+      }
+    }
   }
 
   // The reply is relayed, because another member may not know this store, or have no link to it.

@@ -31,6 +31,7 @@ class EtcdClient::Implementation {
  public:
   Implementation(net::EventLoop& loop, const EtcdClientOptions& options)
       : loop_(loop), options_(options), probe_timer_(loop) {
+    options_.connection_timeout = std::max(options.connection_timeout, options.timeout);
     for (const std::string& url : options.urls) {
       members_.emplace_back(loop, url, options.tls);
     }
@@ -72,6 +73,7 @@ class EtcdClient::Implementation {
 
     EtcdHttpClient gateway;
     bool is_probe_pending = false;
+    std::multiset<std::chrono::steady_clock::time_point> attempt_times;  // of the unanswered ones
   };
 
   void start_hedging(CallId id) {
@@ -90,7 +92,7 @@ class EtcdClient::Implementation {
     leader_index_.reset();
     for (std::size_t index = 0; index < members_.size(); ++index) {
       if (!std::exchange(members_[index].is_probe_pending, true)) {
-        members_[index].gateway.post_json(kStatusPath, Json::object(), options_.timeout,
+        members_[index].gateway.post_json(kStatusPath, Json::object(), options_.connection_timeout,
                                           std::bind_front(&Implementation::handle_status, this, index));
       }
     }
@@ -119,10 +121,18 @@ class EtcdClient::Implementation {
 
   void send_attempt(CallId id, std::size_t member_index) {
     Call& call = calls_.at(id);
+    Member& member = members_[member_index];
+    const auto now = std::chrono::steady_clock::now();
+    if (!member.attempt_times.empty() && now - *member.attempt_times.begin() > options_.timeout) {
+      return;
+    }
     if (call.pending_members.size() < kPendingAttemptLimit && call.pending_members.insert(member_index).second) {
-      members_[member_index].gateway.post_json(
-          kTransactionPath, call.request, options_.timeout,
-          std::bind_front(&Implementation::handle_response, this, id, member_index));
+      member.gateway.post_json(
+          kTransactionPath, call.request, options_.connection_timeout,
+          [this, id, member_index, entry = member.attempt_times.insert(now)](const GatewayResult& response) {
+            members_[member_index].attempt_times.erase(entry);
+            handle_response(id, member_index, response);
+          });
     }
   }
 

@@ -26,6 +26,9 @@ struct EtcdClientOptions {
   net::Duration timeout = std::chrono::seconds(1);
   // What the distance to the members adds to a transaction, and so to the delay before its first hedge.
   net::Duration transit_duration{0};
+  // How long a request keeps its connection, if that is longer than `timeout`. A member gets no further transaction
+  // while one is older than `timeout`, so that an overloaded member is not sent ever more TLS handshakes.
+  net::Duration connection_timeout{0};
 };
 
 class EtcdClient {

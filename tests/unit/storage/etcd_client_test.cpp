@@ -61,6 +61,25 @@ TEST_F(EtcdClientTest, SendsOneProbeAtATimeToAnUnresponsiveMember) {
   EXPECT_LE(unanswered_requests_.size(), 2);
 }
 
+TEST_F(EtcdClientTest, SendsNoTransactionToAMemberThatHasAnOverdueOne) {
+  get_status_ = [] { return format_follower_status(2); };
+  EtcdClient client(loop_, {.urls = {fmt::format("http://127.0.0.1:{}", server_.get_port())},
+                            .connection_timeout = std::chrono::minutes(1)});
+  const auto run_put = [&] {
+    client.run_transaction({.on_success = {protocol::PutOperation{"key", "value"}}},
+                           [&](const auto&) { loop_.stop(); });
+    loop_.run();
+  };
+  run_put();
+  run_put();
+  const int overdue_count = put_count_;
+  run_put();
+  EXPECT_EQ(put_count_, overdue_count);
+  for (const auto& responder : std::exchange(unanswered_requests_, {})) responder->send_response({.status = 503});
+  run_put();
+  EXPECT_GT(put_count_, overdue_count);
+}
+
 TEST_F(EtcdClientTest, SendsNoTransactionToAMemberWithoutALeader) {
   get_status_ = [] { return R"({"header": {"member_id": "1"}, "raftTerm": "2"})"; };
   run_puts_until_timeout(5);
