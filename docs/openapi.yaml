@@ -300,6 +300,7 @@ paths:
       operationId: getBusHistory
       summary: One row per decided snapshot in an inclusive time range
       parameters:
+        - {name: suspect, in: query, description: Adds that column, schema: {type: boolean}}
         - {name: bus_id, in: path, required: true, schema: {type: integer}}
         - {name: from, in: query, schema: &time {type: integer, format: int64, description: Unix milliseconds}}
         - {name: to, in: query, schema: *time}

@@ -24,3 +24,8 @@ Only the last two were built.
 - Two substations without phasors each have the angle 0. A closed tie between them carries a current that depends on the true difference. Refusing would make the commonest study
   impossible on most networks, so the result uses the sources' `u_ref_angle` and says so.
 - Fixing two conductors that a link joins put 2 on the solver's diagonal, which halved their voltage. No earlier caller had done that.
+
+## Per phase
+
+The same code takes the conductors' voltages and the ports' currents. Its first run was 3.4e-3 pu from the estimate without any change: a plan has one pin per winding at a transformer's star point,
+the last overwrote the others, and only nodes had a shunt for the remainder. Now a star point's current is 0, and every conductor has that shunt.

@@ -35,6 +35,14 @@ export function formatTime(timeMs: number): string {
   return TIME_FORMAT.format(timeMs) + (timeMs % 1000 ? `.${String(timeMs % 1000).padStart(3, "0")}` : "");
 }
 
+const SHORT_DATE_FORMAT = new Intl.DateTimeFormat("en-GB", {
+  day: "numeric",
+  month: "short",
+  hour: "2-digit",
+  minute: "2-digit",
+});
+
+export const formatShortDate = (timeMs: number) => SHORT_DATE_FORMAT.format(timeMs);
 export const formatDate = (timeMs: number) => DATE_FORMAT.format(timeMs);
 export const formatDay = (timeMs: number) => DAY_FORMAT.format(timeMs);
 

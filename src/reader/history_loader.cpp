@@ -27,9 +27,11 @@ struct HistoryLoader::BusLocation {
   }
 
   // `buses` are those of the zone's result, so a stale zone has none.
-  [[nodiscard]] BusValues select_values(const std::vector<estimation::BusEstimate>& buses) const {
-    if (zone->couplings) return results::collect_phases(*zone, nodes, buses);
-    return buses.empty() ? estimation::BusEstimate{.status = estimation::BusStatus::kStale} : buses.at(nodes[0].bus);
+  [[nodiscard]] BusValues select_values(const estimation::ZoneResult& result) const {
+    const bool is_suspect = result.suspicion.has_value();
+    if (zone->couplings) return {results::collect_phases(*zone, nodes, result.buses), is_suspect};
+    const estimation::BusEstimate stale_bus{.status = estimation::BusStatus::kStale};
+    return {result.buses.empty() ? stale_bus : result.buses.at(nodes[0].bus), is_suspect};
   }
 
   Digest layout_digest;
@@ -64,7 +66,7 @@ struct HistoryLoader::Lookup {
   void visit_shard(std::string_view content) {
     const auto shard = decode_record<Shard>(content);
     if (has_same_layout() || shard.plan_digest() == location->feeder.plan().digest()) {
-      bus = location->select_values(results::decode_feeder_result(shard.result()).zones.at(0).buses);
+      bus = location->select_values(results::decode_feeder_result(shard.result()).zones.at(0));
     }
   }
 

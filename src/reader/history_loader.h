@@ -15,8 +15,11 @@ namespace gridse::protocol {
 
 class HistoryLoader {
  public:
-  // The second is that of a per-phase estimate.
-  using BusValues = std::variant<estimation::BusEstimate, results::NodePhases>;
+  struct BusValues {
+    // The second is that of a per-phase estimate.
+    std::variant<estimation::BusEstimate, results::NodePhases> voltages;
+    bool is_suspect = false;
+  };
   using BusEstimates = std::map<SnapshotId, BusValues>;
 
   HistoryLoader(BlobClient& blobs, TaskQueue& tasks, PlanLoader& plans) : blobs_(blobs), tasks_(tasks), plans_(plans) {}

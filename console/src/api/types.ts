@@ -75,11 +75,23 @@ export interface BusHistory {
   history: {
     snapshot_id: Float64Array;
     topology_version: Float64Array;
+    suspect: Uint8Array;
     status: string[];
     u_pu: Float64Array;
     u_sigma_pu: Float64Array;
   };
   phases?: Omit<PhaseTable, "bus_id"> & { snapshot_id: Float64Array };
+}
+
+type AggregateRows = Record<"start_time_ms" | "u_mean_pu" | "u_min_pu" | "u_max_pu", Float64Array> & {
+  suspect_count: Int32Array;
+};
+
+/** Has only the table that was requested. */
+export interface Aggregates {
+  interval_ms: number;
+  aggregates: AggregateRows;
+  phases?: AggregateRows & { phase: Int32Array };
 }
 
 /** A power-grid-model element in object form, or an update of one. */
@@ -204,7 +216,9 @@ export interface Alarm {
   cleared_snapshot_id: number | null;
   element_id: number;
   element_count: number;
+  observed_snapshot_id: number;
   value: number;
+  peak_value: number;
   limit: number;
   data_missing: boolean;
   suspect: boolean;

@@ -3,25 +3,34 @@
 import { extent } from "d3-array";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import uPlot from "uplot";
-import { formatPerUnit, formatTime } from "../format";
+import { formatPerUnit, formatShortDate, formatTime } from "../format";
 import { CANVAS_FONT, getColor, HIGH_VOLTAGE_PU, LOW_VOLTAGE_PU } from "../theme";
 
 const BAND_SIGMA_COUNT = 3;
 
 interface Props {
-  /** "Time" selects a time axis, in Unix milliseconds. */
+  /** "Time" and "Date" select a time axis, in Unix milliseconds. */
   xLabel: string;
   x: number[];
   voltages: number[];
   sigmas: number[];
+  /** The edges of the band, in place of `sigmas`, and the label of the series. */
+  bounds?: [number, number][];
+  legend?: string;
+  /** The x of each value to be marked as suspect. */
+  suspectX?: number[];
   /** Lines behind the series, as [x, voltage] at both ends. */
   backgroundLines?: [number, number][][];
 }
 
-function buildData({ x, voltages, sigmas }: Props): uPlot.AlignedData {
+function buildData({ x, voltages, sigmas, bounds }: Props): uPlot.AlignedData {
   const buildSeries = (sigmaCount: number) =>
     x
-      .map((_, index) => voltages[index] + (sigmaCount && sigmaCount * sigmas[index]))
+      .map((_, index) =>
+        bounds && sigmaCount
+          ? bounds[index][Number(sigmaCount > 0)]
+          : voltages[index] + (sigmaCount && sigmaCount * sigmas[index]),
+      )
       .map((value) => (Number.isFinite(value) ? value : null));
   return [x, buildSeries(0), buildSeries(-BAND_SIGMA_COUNT), buildSeries(BAND_SIGMA_COUNT)];
 }
@@ -45,7 +54,7 @@ function strokeLines(chart: uPlot, lines: [number, number][][], color: string, d
   context.restore();
 }
 
-function drawBackground(chart: uPlot, { backgroundLines = [] }: Props): void {
+function drawBackground(chart: uPlot, { backgroundLines = [], suspectX = [] }: Props): void {
   const { min = 0, max = 0 } = chart.scales.x;
   for (const [voltage, color] of [
     [LOW_VOLTAGE_PU, "low"],
@@ -54,11 +63,21 @@ function drawBackground(chart: uPlot, { backgroundLines = [] }: Props): void {
     strokeLines(chart, [[min, max].map((x) => [x, voltage])], getColor(color), [4, 5]);
   }
   strokeLines(chart, backgroundLines, getColor("deenergized"));
+  const { min: bottom = 0, max: top = 0 } = chart.scales.y;
+  strokeLines(
+    chart,
+    suspectX.map((x) => [
+      [x, bottom],
+      [x, top],
+    ]),
+    getColor("suspect"),
+    [2, 3],
+  );
 }
 
 function buildOptions(getProps: () => Props): uPlot.Options {
-  const { xLabel } = getProps();
-  const isTime = xLabel === "Time";
+  const { xLabel, legend } = getProps();
+  const isTime = xLabel === "Time" || xLabel === "Date";
   const accent = getColor("accent");
   const axis = {
     stroke: getColor("muted"),
@@ -66,11 +85,14 @@ function buildOptions(getProps: () => Props): uPlot.Options {
     grid: { stroke: getColor("raised"), width: 1 },
     ticks: { show: false },
   };
-  const formatValue = (_: uPlot, voltage: number | null, _series: number, index: number | null) =>
-    voltage === null || index === null
-      ? "–"
-      : `${formatPerUnit(voltage)} ± ${formatPerUnit(BAND_SIGMA_COUNT * getProps().sigmas[index])}`;
-  const formatX = (x: number) => (isTime ? formatTime(x) : String(x));
+  const formatValue = (_: uPlot, voltage: number | null, _series: number, index: number | null) => {
+    if (voltage === null || index === null) return "–";
+    const { bounds, sigmas } = getProps();
+    return bounds
+      ? `${formatPerUnit(voltage)}, ${bounds[index].map(formatPerUnit).join(" to ")}`
+      : `${formatPerUnit(voltage)} ± ${formatPerUnit(BAND_SIGMA_COUNT * sigmas[index])}`;
+  };
+  const formatX = (x: number) => (xLabel === "Date" ? formatShortDate(x) : isTime ? formatTime(x) : String(x));
   const bandEdge = { width: 0, points: { show: false }, class: "band-edge" };
   const computeRange = (_: uPlot, min: number | null, max: number | null) => {
     const background = getProps().backgroundLines?.flat() ?? [];
@@ -90,7 +112,12 @@ function buildOptions(getProps: () => Props): uPlot.Options {
     legend: { markers: { show: false } },
     scales: { x: { time: isTime }, y: { range: computeRange } },
     axes: [
-      { ...axis, size: 24, space: 80, values: (_, ticks) => ticks.map((x) => (Number.isInteger(x) ? formatX(x) : "")) },
+      {
+        ...axis,
+        size: 24,
+        space: xLabel === "Date" ? 120 : 80,
+        values: (_, ticks) => ticks.map((x) => (Number.isInteger(x) ? formatX(x) : "")),
+      },
       {
         ...axis,
         size: 52,
@@ -100,7 +127,7 @@ function buildOptions(getProps: () => Props): uPlot.Options {
     series: [
       { label: xLabel, value: (_, x) => (x === null ? "–" : formatX(x)) },
       {
-        label: `pu ± ${BAND_SIGMA_COUNT}σ`,
+        label: legend ?? `pu ± ${BAND_SIGMA_COUNT}σ`,
         stroke: accent,
         width: 1.5,
         points: { size: 4, fill: accent },

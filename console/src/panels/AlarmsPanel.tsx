@@ -25,14 +25,19 @@ const describeAlarm = (model: Model, alarm: Alarm) => `${formatKind(alarm)}, ${g
 
 function renderValue(alarm: Alarm) {
   const isOpening = alarm.kind === "unreported_opening";
-  const value = isOpening ? "Probable" : formatAlarmValue(alarm.kind, alarm.value);
+  const isCleared = alarm.state === "cleared";
+  const value = isOpening ? "Probable" : formatAlarmValue(alarm.kind, isCleared ? alarm.peak_value : alarm.value);
+  const lacksData = alarm.data_missing && !isCleared;
+  const isValueOld = alarm.observed_snapshot_id < (alarmList.value.value?.complete_snapshot_id ?? 0);
   const cause = alarm.probable_cause && `Only sensor ${alarm.probable_cause.element_id} shows it, and may be faulty`;
   return (
     <>
-      {alarm.data_missing ? <span class="badge">No data</span> : value}
+      {isCleared && !isOpening && "Peak "}
+      {lacksData && isValueOld ? <span class="badge">No data</span> : value}
       <div class="detail" title={cause ?? undefined}>
         {isOpening ? "no supply" : `limit ${formatAlarmValue(alarm.kind, alarm.limit)}`}
         {alarm.unconfirmed && "\nUnconfirmed"}
+        {lacksData && !isValueOld && "\nSome data missing"}
       </div>
       {alarm.suspect && <ConditionLabel condition="suspect" />}
     </>

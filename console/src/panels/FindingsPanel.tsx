@@ -12,9 +12,9 @@ const FINDING_LIMIT = 500;
 async function loadFindings(version: number, isLive: boolean) {
   const [list, status] = await Promise.all([
     getJson<{ finding_count: number; findings: Finding[] }>(`topology/${version}/findings?limit=${FINDING_LIMIT}`),
-    isLive ? getJson<{ frozen: boolean }>("calibration") : undefined,
+    isLive ? getJson<{ frozen: boolean; round_snapshot_id: number | null }>("calibration") : undefined,
   ]);
-  return { ...list, frozen: status?.frozen };
+  return { ...list, frozen: status?.frozen, hasRound: Boolean(status?.round_snapshot_id) };
 }
 
 function describeEvidence({ kind, reported, estimated, normalized_residual }: Finding): string {
@@ -28,9 +28,18 @@ function describeEvidence({ kind, reported, estimated, normalized_residual }: Fi
 
 export function FindingsPanel({ model }: { model: Model }) {
   const isLive = pausedId.value === undefined;
-  const version = Math.max(listedTopology.value.changes.at(-1)?.calibration_version ?? 0, model.version);
+  const { changes } = listedTopology.value;
+  const calibrationVersion = changes.at(-1)?.calibration_version;
+  const version = Math.max(calibrationVersion ?? 0, model.version);
   const { value, error } = useResource(() => loadFindings(version, isLive), isLive ? "live" : String(version), version);
   if (!value) return <Placeholder error={error} />;
+  // A round's samples may all precede a change, so a later calibration can repeat the finding too.
+  const isChanged = ({ id, since }: Finding) =>
+    changes.some(
+      (change) =>
+        change.effective_snapshot_id > since &&
+        Object.values(change.update).some((rows) => rows.some((row) => row.id === id)),
+    );
   const columns: Column<Finding>[] = [
     {
       title: "Element",
@@ -42,6 +51,7 @@ export function FindingsPanel({ model }: { model: Model }) {
             {finding.phase ? `, phase ${formatPhase(finding.phase)}` : ""}
           </div>
           <div class="detail">{describeEvidence(finding)}</div>
+          {isChanged(finding) && <div class="error">Changed since it was found, so it may be corrected</div>}
         </>
       ),
     },
@@ -64,7 +74,11 @@ export function FindingsPanel({ model }: { model: Model }) {
         rows={value.findings}
         columns={columns}
         getKey={({ id, kind }) => `${id} ${kind}`}
-        emptyText="The calibration has found no bad sensor or model error."
+        emptyText={
+          calibrationVersion || value.hasRound
+            ? "The calibration has found no bad sensor or model error."
+            : "No calibration yet."
+        }
         initialRowCount={20}
       />
     </Section>

@@ -11,6 +11,7 @@ import type { Model } from "../state/session";
 import { switchDoubts } from "../state/switchDoubts";
 import { loadChangesFrom, logStart, polledVersion } from "../state/topologyLog";
 import { ChangeButton } from "./ChangeDialog";
+import { useFrozenRows } from "./frozenRows";
 
 const EFFECT =
   "This records the state in the estimator's model. It does not operate field equipment. " +
@@ -204,6 +205,7 @@ export function SwitchingPanel({ model }: { model: Model }) {
       ),
     [model, topology],
   );
+  const { layout: openRows, pointerHandlers } = useFrozenRows(openBranches);
   const { value: newestVersion, error } = polledVersion.value;
   const isLive = pausedId.value === undefined;
   const doubtfulElements = [...new Set(switchDoubts.value.flatMap(({ id }) => model.elements.get(id) ?? []))];
@@ -230,7 +232,9 @@ export function SwitchingPanel({ model }: { model: Model }) {
         </Section>
       )}
       <Section title="Open branches">
-        <SwitchTable model={model} elements={openBranches} rowCount={5} />
+        <div {...pointerHandlers}>
+          <SwitchTable model={model} elements={openRows} rowCount={5} />
+        </div>
       </Section>
       <RecentChanges model={model} />
     </>

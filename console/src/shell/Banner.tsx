@@ -3,7 +3,7 @@
 import { formatCount, formatTime } from "../format";
 import type { Outcome } from "../grid/snapshot";
 import { loadError, newestOutcome, serviceLossReason } from "../state/live";
-import { displayedSnapshot, displayMode, pausedOutcome } from "../state/selection";
+import { activationNotice, displayedSnapshot, displayMode, pausedOutcome } from "../state/selection";
 import { clusterStatus } from "../state/session";
 import { isContradicted, switchDoubts } from "../state/switchDoubts";
 
@@ -35,7 +35,7 @@ export function Banner() {
   const lostSources = describeLostSources();
   const snapshot = displayedSnapshot.value;
   const contradictionCount = switchDoubts.value.filter(isContradicted).length;
-  if (!cause && !lostSources && contradictionCount === 0) return null;
+  if (!cause && !lostSources && contradictionCount === 0 && !activationNotice.value) return null;
   return (
     <div class="banner" role="alert">
       {cause && (
@@ -45,6 +45,19 @@ export function Banner() {
             ? `The values shown are from ${formatTime(snapshot.snapshot_id)} and are not live.`
             : "No values are shown."}
           {displayMode.value === "paused" && " Alarms and Cluster show the present."}
+        </p>
+      )}
+      {activationNotice.value && (
+        <p>
+          {activationNotice.value}{" "}
+          <button
+            type="button"
+            onClick={() => {
+              activationNotice.value = undefined;
+            }}
+          >
+            Dismiss
+          </button>
         </p>
       )}
       {lostSources && (

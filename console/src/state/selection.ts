@@ -1,6 +1,7 @@
 // What the operator has selected: a snapshot, a bus and a panel.
 
 import { computed, signal } from "@preact/signals";
+import type { Network } from "../grid/network";
 import { type Outcome, sortBusesByVoltage } from "../grid/snapshot";
 import { Topology } from "../grid/topology";
 import { isOutcomeOutdated, newestOutcome, newestSnapshot, serviceLossReason } from "./live";
@@ -69,11 +70,22 @@ export function resumeLiveView(): void {
   pausedId.value = undefined;
 }
 
-/** Forgets what refers to the loaded model's buses. */
-export function clearSelection(): void {
+/** What the last activation of a model did to the selection. */
+export const activationNotice = signal<string | undefined>(undefined);
+
+/** Keeps the selected bus if `network` has one with its ID and name. No earlier snapshot can stay displayed. */
+export function transferSelection(previous: Network | undefined, network: Network): void {
+  const previousBus = selectedBus.value === undefined ? undefined : previous?.buses[selectedBus.value];
+  const bus = network.buses.findIndex(({ id }) => id === previousBus?.id && network.names[id] === previous?.names[id]);
+  const effects = [
+    ...(previousBus && bus < 0 ? ["It lacks the bus that was selected."] : []),
+    ...(pausedId.value === undefined ? [] : ["The paused snapshot was of the earlier one, so the display is live."]),
+  ];
+  activationNotice.value =
+    effects.length > 0 ? ["Another network model was activated.", ...effects].join(" ") : undefined;
   resumeLiveView();
-  selectedBus.value = undefined;
-  focusedBuses.value = [];
+  selectedBus.value = bus < 0 ? undefined : bus;
+  focusedBuses.value = bus < 0 || focusedBuses.value.length === 0 ? [] : [bus];
 }
 
 export function selectPanel(name: PanelName): void {

@@ -12,7 +12,7 @@ import { alarmList, loadAlarms } from "./alarms";
 import { readLocalTime, recordClusterTime, startClock } from "./clock";
 import { followOutcomes, maxAgeMs, periodMs, resetOutcomes } from "./live";
 import { pollResource, type Resource, waitForDuration } from "./resource";
-import { clearSelection } from "./selection";
+import { transferSelection } from "./selection";
 import {
   isModelOutdated,
   type LogStart,
@@ -115,7 +115,7 @@ function showModel([model, start]: [Model, LogStart]): void {
     logStart.value = start;
     topologyChanges.value = [];
     polledVersion.value = {};
-    clearSelection();
+    transferSelection(session.value.phase === "ready" ? session.value.model : undefined, model);
     resetOutcomes();
     session.value = { phase: "ready", model };
   });

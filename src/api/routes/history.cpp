@@ -19,6 +19,7 @@ struct HistoryRow {
   SnapshotId snapshot_id = 0;
   std::optional<protocol::TopologyVersion> topology_version;  // empty if the snapshot was skipped
   bool is_absent = false;                                     // the version's model lacks the bus
+  bool is_suspect = false;
   // A balanced estimate has only summary.bus.
   results::NodePhases node;
   results::PhaseSummary summary;
@@ -116,7 +117,8 @@ class HistoryScan : public std::enable_shared_from_this<HistoryScan> {
         .then([rows = std::move(rows)](const protocol::HistoryLoader::BusEstimates& estimates) mutable {
           for (const auto& [snapshot_id, bus] : estimates) {
             HistoryRow& row = *std::ranges::lower_bound(rows, snapshot_id, {}, &HistoryRow::snapshot_id);
-            std::visit([&row](const auto& values) { row.set_values(values); }, bus);
+            std::visit([&row](const auto& values) { row.set_values(values); }, bus.voltages);
+            row.is_suspect = bus.is_suspect;
           }
           return std::move(rows);
         });
@@ -132,8 +134,8 @@ class HistoryScan : public std::enable_shared_from_this<HistoryScan> {
   Future<HistoryRows> result_;
 };
 
-Report make_history_report(Id bus_id, const std::vector<HistoryRow>& rows,
-                           const std::optional<std::string>& table_name) {
+Report make_history_report(Id bus_id, const std::vector<HistoryRow>& rows, const std::optional<std::string>& table_name,
+                           bool includes_suspect) {
   TableBuilder table("history", rows);
   table.add_column("snapshot_id", &HistoryRow::snapshot_id);
   table.add_column("topology_version", &HistoryRow::topology_version);
@@ -144,6 +146,7 @@ Report make_history_report(Id bus_id, const std::vector<HistoryRow>& rows,
     return row.topology_version ? results::get_status_name(row.summary.bus.status) : "skipped";
   });
   add_voltage_columns(table, [](const HistoryRow& row) -> auto& { return row.summary.bus; });
+  if (includes_suspect) table.add_column("suspect", &HistoryRow::is_suspect);
   Table phases = make_conductor_table(rows, "snapshot_id", &HistoryRow::snapshot_id);
   if (phases.row_count > 0) add_extreme_phase_columns(table);
   Report report{{{"bus_id", bus_id}}, list_tables(table.take_table())};
@@ -224,10 +227,11 @@ Future<HistoryRows> read_history(Services& services, Id bus_id, std::optional<st
 Future<net::HttpResponse> get_history(Services& services, const Request& request) {
   const auto bus_id = static_cast<Id>(request.find_integer("bus_id", kIdRange).value());
   const ReportFormat format = negotiate_format(request.message.headers);
-  const auto encode_rows = [&services, bus_id, format,
-                            table_name = request.find_text("table")](const HistoryRows& rows) {
-    return services.reader.bulk_tasks.run_task(
-        [=] { return net::share_bytes(format.encode_report(make_history_report(bus_id, *rows, table_name))); });
+  const auto encode_rows = [&services, bus_id, format, table_name = request.find_text("table"),
+                            includes_suspect = request.get_flag("suspect")](const HistoryRows& rows) {
+    return services.reader.bulk_tasks.run_task([=] {
+      return net::share_bytes(format.encode_report(make_history_report(bus_id, *rows, table_name, includes_suspect)));
+    });
   };
   return respond_with_body(
       read_history(services, bus_id, request.find_integer("from"), request.find_integer("to")).then(encode_rows),
@@ -241,7 +245,7 @@ void add_history_routes(Router& router, Services& services) {
       {"GET",
        "/v1/buses/{bus_id}/history",
        AccessRole::kViewer,
-       {"from", "to", "table"},
+       {"from", "to", "table", "suspect"},
        limit_concurrency(kConcurrentHistoryLimit, bind_services(get_history, services), /*has_reserve=*/true)});
 }
 

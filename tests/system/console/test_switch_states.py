@@ -50,13 +50,13 @@ NETWORK = SwitchedNetwork()
 PARTLY_OPEN = f"Partly open at bus {NETWORK.nodes[2]}"
 
 
-def publish_estimate(cluster):
+def publish_estimate(cluster, frame=None):
     """Return the snapshot ID of a new estimate under the newest topology version."""
     change = cluster.exchange_json("GET", "/v1/topology/latest")
 
     def send_frame():
         snapshot_id = max((int(time.time() * 1000) // PERIOD_MS + 1) * PERIOD_MS, change["effective_snapshot_id"])
-        cluster.send_request("POST", f"/v1/snapshots/{snapshot_id}/streams/default", json=NETWORK.make_frame())
+        cluster.send_request("POST", f"/v1/snapshots/{snapshot_id}/streams/default", json=frame or NETWORK.make_frame())
         outcome = cluster.exchange_json("GET", f"/v1/estimates/{snapshot_id}?wait_ms=30000")
         return outcome["status"] == "published" and outcome["zones"][0]["status"] != "stale" and snapshot_id
 
