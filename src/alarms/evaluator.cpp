@@ -20,44 +20,15 @@ constexpr std::int64_t kReferenceAgeMs = 60'000;
 // Dropouts change a sigma by less.
 constexpr double kSigmaGrowthLimit = 1.25;
 constexpr int kKeptCauseLimit = 100'000;
-constexpr int kArchivedReadingLimit = 1'000'000;
 
-template <typename Entry>
-auto list_entries(const google::protobuf::RepeatedPtrField<Entry>& entries, std::int64_t alarm_id) {
-  return std::ranges::equal_range(entries, alarm_id, {}, &Entry::alarm_id);
-}
-
-template <typename Entry>
-const Entry* find_entry(const google::protobuf::RepeatedPtrField<Entry>& entries, const Alarm& alarm,
-                        std::int64_t snapshot_id) {
-  const auto own = list_entries(entries, alarm.id());
-  const auto entry = std::ranges::find(own, snapshot_id, &Entry::snapshot_id);
-  return entry == own.end() ? nullptr : &*entry;
-}
-
-// The last of `changes` wins. `get_size` is 0 for an entry that is not needed.
-template <typename Entries>
-Entries merge_entries(const Entries& entries, const Entries& changes, int size_limit, const auto& get_size) {
-  std::map<std::pair<std::int64_t, std::int64_t>, const typename Entries::value_type*> sorted;
-  for (const Entries* list : {&entries, &changes}) {
-    for (const auto& entry : *list) {
-      sorted[{entry.alarm_id(), entry.snapshot_id()}] = &entry;
-    }
-  }
-  Entries merged;
-  for (const auto& [key, entry] : sorted) {
-    if (const int size = get_size(*entry); size > 0 && size <= size_limit) {
-      size_limit -= size;
-      *merged.Add() = *entry;
-    }
-  }
-  return merged;
+auto list_groups(const KeptCauses& causes, const Alarm& alarm) {
+  return std::ranges::equal_range(causes.groups(), alarm.id(), {}, &KeptCauses::Group::alarm_id);
 }
 
 // Returns the snapshots whose readings a recovery is compared with.
 std::set<std::int64_t> list_reference_ids(const Alarm& alarm, const KeptCauses& causes) {
   std::set<std::int64_t> snapshot_ids{alarm.reference_snapshot_id(), alarm.violation_snapshot_id()};
-  for (const KeptCauses::Group& group : list_entries(causes.groups(), alarm.id())) {
+  for (const KeptCauses::Group& group : list_groups(causes, alarm)) {
     snapshot_ids.insert(group.snapshot_id());
   }
   return snapshot_ids;
@@ -140,9 +111,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     return is_periodic_snapshot_ || has_bound_changed(alarm.kind(), alarm.examined_bound(), compute_bound(alarm));
   }
 
-  [[nodiscard]] bool has_causes(const Alarm& alarm) const {
-    return !list_entries(context_.kept_causes->groups(), alarm.id()).empty();
-  }
+  [[nodiscard]] bool has_causes(const Alarm& alarm) const { return !list_groups(*context_.kept_causes, alarm).empty(); }
 
   // Only one snapshot shows that sensors have stopped, so an interruption stays until it has been examined.
   void add_interruption_jobs() {
@@ -313,7 +282,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
     for (const std::int64_t earlier_id : list_reference_ids(alarm, *context_.kept_causes)) {
       if (alarm.has_id() && context_.expiring_ids.first <= earlier_id && earlier_id < context_.expiring_ids.second &&
           (alarm.data_missing() || has_causes(alarm) || snapshot_id_ - earlier_id > 2 * kReferenceAgeMs) &&
-          find_entry(context_.kept_causes->archives(), alarm, earlier_id) == nullptr) {
+          !context_.history->archives.entries.contains({alarm.id(), earlier_id})) {
         examiner_.add_job(Urgency::kRequired,
                           std::bind_front(&Evaluator::archive_readings, this, std::cref(alarm), earlier_id));
       }
@@ -323,7 +292,7 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
   Future<std::size_t> archive_readings(const Alarm& alarm, std::int64_t earlier_id) {
     const auto examine_scope = [=, this, alarm_id = alarm.id()](const Scope& scope, Reach) -> Conclusion {
       return [this, archive = protocol::encode_archive(alarm_id, earlier_id, scope.earlier)] {
-        *context_.history->cause_changes.add_archives() = archive;
+        context_.history->archives.add_archive(archive);
       };
     };
     std::set<Id> node_ids = list_node_ids(alarm);
@@ -363,9 +332,14 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
 
   Examination make_comparison(Alarm& alarm, std::int64_t earlier_id, const Recovery& recovery) {
     const auto use_effect = std::bind_front(&Evaluator::use_loss_effect, this, std::ref(alarm), earlier_id);
-    const KeptCauses::Archive* const archive = earlier_id < context_.expiring_ids.first
-                                                   ? find_entry(context_.kept_causes->archives(), alarm, earlier_id)
-                                                   : nullptr;
+    const auto& archives = context_.history->archives.entries;
+    const auto entry =
+        earlier_id < context_.expiring_ids.first ? archives.find({alarm.id(), earlier_id}) : archives.end();
+    const std::shared_ptr<Archive> archive = entry == archives.end() ? nullptr : std::make_shared<Archive>();
+    const auto set_archive = [archive](const std::shared_ptr<const Archive>& loaded) {
+      *archive = *loaded;
+      return true;
+    };
     const bool is_violation_local = !alarm.needs_trusted_sensors() ||
                                     context_.history->local_violations.contains({alarm.feeder_id(), alarm.kind()});
     const auto examine_scope = [=, this](const Scope& scope, Reach reach) -> Conclusion {
@@ -387,8 +361,12 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
       }
     };
     const bool may_be_local = archive == nullptr && !recovery.needs_new_values && !recovery.candidate_ids.empty();
-    return {archive == nullptr ? earlier_id : snapshot_id_, list_node_ids(alarm),
-            may_be_local ? Reach::kOwners : Reach::kAll, examine_scope, handle_absence};
+    return {archive == nullptr ? earlier_id : snapshot_id_,
+            list_node_ids(alarm),
+            may_be_local ? Reach::kOwners : Reach::kAll,
+            examine_scope,
+            handle_absence,
+            archive == nullptr ? Future(true) : context_.load_archive(entry->second).then(set_archive)};
   }
 
   // Returns whether lost readings can explain the recovery of one of the elements.
@@ -436,7 +414,8 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
       raise_element_sigmas(alarm);
     }
     // Readings that have returned can leave fewer causes than are kept, which then show the recovery.
-    const bool is_outdated = find_entry(context_.kept_causes->groups(), alarm, earlier_id) != nullptr &&
+    const bool is_outdated = std::ranges::count(list_groups(*context_.kept_causes, alarm), earlier_id,
+                                                &KeptCauses::Group::snapshot_id) > 0 &&
                              (is_refuted || (effect && effect->hidden_element_ids.empty()));
     if (is_outdated || (is_hidden && alarm.has_id() && effect && !effect->causes.empty())) {
       KeptCauses::Group& group = *context_.history->cause_changes.add_groups();
@@ -498,20 +477,35 @@ Future<AlarmState> evaluate_observations(EvaluationContext context, Observations
 }
 
 void update_kept_causes(const KeptCauses& changes, const AlarmState& state, KeptCauses& record) {
-  const auto is_needed = [&](const auto& entry) {
-    const auto alarm = std::ranges::find(state.open_alarms(), entry.alarm_id(), &Alarm::id);
-    return alarm == state.open_alarms().end()
-               ? entry.alarm_id() / kAlarmIdsPerArea != state.last_alarm_id() / kAlarmIdsPerArea ||
-                     entry.alarm_id() > state.last_alarm_id()
-               : std::is_same_v<decltype(entry), const KeptCauses::Group&> ||
-                     entry.snapshot_id() > state.evaluated_snapshot_id() ||
-                     list_reference_ids(*alarm, record).contains(entry.snapshot_id());
+  // The last of `changes` wins.
+  std::map<std::pair<std::int64_t, std::int64_t>, KeptCauses::Group> groups;
+  for (const KeptCauses* const causes : {&std::as_const(record), &changes}) {
+    for (const KeptCauses::Group& group : causes->groups()) {
+      groups[{group.alarm_id(), group.snapshot_id()}] = group;
+    }
+  }
+  record.clear_groups();
+  record.clear_archives();
+  for (int remaining_count = kKeptCauseLimit; auto& [key, group] : groups) {
+    const bool is_needed = std::ranges::count(state.open_alarms(), key.first, &Alarm::id) > 0 ||
+                           key.first / kAlarmIdsPerArea != state.last_alarm_id() / kAlarmIdsPerArea ||
+                           key.first > state.last_alarm_id();
+    if (is_needed && !group.causes().empty() && group.causes_size() <= remaining_count) {
+      remaining_count -= group.causes_size();
+      *record.add_groups() = std::move(group);
+    }
+  }
+}
+
+void remove_needless_archives(const AlarmState& state, const KeptCauses& causes, Archives& archives) {
+  const auto is_needless = [&](const auto& entry) {
+    const auto [alarm_id, snapshot_id] = entry.first;
+    const auto alarm = std::ranges::find(state.open_alarms(), alarm_id, &Alarm::id);
+    return alarm == state.open_alarms().end() ? alarm_id <= state.last_alarm_id()
+                                              : snapshot_id <= state.evaluated_snapshot_id() &&
+                                                    !list_reference_ids(*alarm, causes).contains(snapshot_id);
   };
-  *record.mutable_groups() = merge_entries(record.groups(), changes.groups(), kKeptCauseLimit,
-                                           [&](const auto& group) { return is_needed(group) * group.causes_size(); });
-  *record.mutable_archives() =
-      merge_entries(record.archives(), changes.archives(), kArchivedReadingLimit,
-                    [&](const auto& archive) { return is_needed(archive) * archive.origins_size(); });
+  archives.is_index_outdated |= std::erase_if(archives.entries, is_needless) > 0;
 }
 
 }  // namespace gridse::alarms

@@ -2,6 +2,7 @@
 
 // Applies one estimate to the alarms of an area, together with the examinations that it calls for.
 
+#include "alarms/archive_store.h"
 #include "alarms/evaluation.h"
 #include "alarms/examiner.h"
 
@@ -14,8 +15,9 @@ struct ExaminationHistory : ExaminationLoad {
   std::set<FeederKey> local_violations;
   // By feeder ID: those whose examination is outstanding.
   std::map<Id, Interruption> interruptions;
-  // The groups and archives that a later topology version must have. A group without causes withdraws one.
+  // The groups that a later topology version must have. A group without causes withdraws one.
   protocol::KeptCauses cause_changes;
+  Archives archives;
 };
 
 struct EvaluationContext : ExaminerContext {
@@ -26,6 +28,7 @@ struct EvaluationContext : ExaminerContext {
   std::shared_ptr<const protocol::KeptCauses> kept_causes;
   // The snapshots from the first to before the second are in the older half of the retention.
   std::pair<std::int64_t, std::int64_t> expiring_ids;
+  std::function<protocol::Future<std::shared_ptr<const Archive>>(const ArchiveEntry&)> load_archive;
 };
 
 // An examination that fails leaves its alarm as it is.
@@ -34,5 +37,7 @@ protocol::Future<AlarmState> evaluate_observations(EvaluationContext context, Ob
 
 // Applies `changes`, and removes what the alarms of the area of `state` no longer need.
 void update_kept_causes(const protocol::KeptCauses& changes, const AlarmState& state, protocol::KeptCauses& record);
+// Removes those that the alarms of `state` no longer need.
+void remove_needless_archives(const AlarmState& state, const protocol::KeptCauses& causes, Archives& archives);
 
 }  // namespace gridse::alarms

@@ -67,7 +67,11 @@ Future<std::size_t> Examiner::run_examination(Examination examination) {
         .then([node_count = count_nodes(scope.later)](bool) { return node_count; });
   };
   const Future<std::size_t> total;
-  load_scope(context_.load_feeders, examination.earlier_id, snapshot_id_, examination.node_ids, examination.reach)
+  examination.load
+      .then([=, this](bool) {
+        return load_scope(context_.load_feeders, examination.earlier_id, snapshot_id_, examination.node_ids,
+                          examination.reach);
+      })
       .then(examine_loaded)
       .then([=, this](std::size_t node_count) mutable {
         if (context_.deadline.has_passed()) {

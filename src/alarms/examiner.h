@@ -36,6 +36,8 @@ struct Examination {
   std::function<Conclusion(const Scope&, Reach)> examine_scope;
   // One of the snapshots has expired, or a read has failed.
   std::function<void(bool has_expired)> handle_absence = [](bool) {};
+  // Of what `examine_scope` needs besides the scope.
+  protocol::Future<bool> load{true};
 };
 
 // An examination that is not required waits while the earlier ones have exceeded the budget.

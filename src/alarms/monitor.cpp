@@ -175,6 +175,7 @@ void Monitor::poll_area(Id area) {
     log_failure(poll);
     progress.is_polling = false;
     write_causes(progress);
+    write_archives(area);
     if (std::exchange(progress.has_backlog, false) && progress.stored_state) {
       poll_area(area);
     }
@@ -197,6 +198,19 @@ void Monitor::write_causes(AreaProgress& progress) {
       progress.is_writing_causes = false;
     });
   }
+}
+
+void Monitor::write_archives(Id area) {
+  AreaProgress& progress = areas_[area];
+  if (!progress.stored_state || std::exchange(progress.is_saving_archives, true)) {
+    return;
+  }
+  remove_needless_archives(*progress.stored_state, *kept_causes_, progress.history->archives);
+  save_archives(reader_, store_, area, progress.renewal_id, progress.history->archives)
+      .on_ready([&progress](const Future<bool>& write) {
+        log_failure(write);
+        progress.is_saving_archives = false;
+      });
 }
 
 Future<bool> Monitor::evaluate_without_etcd(Id area) {
@@ -254,7 +268,9 @@ Future<bool> Monitor::synchronize_area(Id area, bool is_taking_over) {
         if (stored.state.evaluator_id() != evaluator_id_ && stored.state.evaluated_snapshot_id() != 0) {
           progress.related = {std::nullopt, stored.state.evaluated_snapshot_id() + 1};
         }
-        return remove_replaced_alarms(area, is_unchanged ? progress.current_state : stored.state)
+        const AlarmState& start = is_unchanged ? progress.current_state : stored.state;
+        return (own_state ? Future(true) : read_archive_index(store_, area, progress.history->archives))
+            .then([this, area, start](bool) { return remove_replaced_alarms(area, start); })
             .then([this, area, decided_id = stored.decided_snapshot_id](const AlarmState& initial) {
               return evaluate_with_other_areas(area, initial, decided_id);
             })
@@ -376,6 +392,7 @@ Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& 
   const bool is_late =
       reader_.log.get_followed_id() - record.snapshot_id() > kBacklogSnapshotLimit / 2 * period_.count();
   const Duration time_limit = is_late ? Duration(0) : kExaminationPeriodLimit * std::max(period_, kMinPollInterval);
+  areas_[area].renewal_id = protocol::compute_retention_midpoint(record);
   const EvaluationContext context{
       {.load_feeders = std::bind_front(protocol::load_published_feeders, std::ref(reader_)),
        .run_task = [this](std::function<bool()> task) { return reader_.bulk_tasks.run_task(std::move(task)); },
@@ -385,7 +402,8 @@ Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& 
       static_cast<Index>(area),
       areas_[area].foreign,
       kept_causes_,
-      {reader_.log.get_first_retained_id(), protocol::compute_retention_midpoint(record)}};
+      {reader_.log.get_first_retained_id(), areas_[area].renewal_id},
+      std::bind_front(load_archive, std::ref(reader_))};
   const Future<protocol::Estimate> previous = load_previous_estimate(area, previous_id);
   return load_alarm_estimate(reader_, record.last_publication(), area, state, areas_[area].search_history)
       .then([=, this](const protocol::Estimate& estimate) {

@@ -39,6 +39,9 @@ class Monitor {
     SearchHistory search_history;
     std::shared_ptr<ExaminationHistory> history = std::make_shared<ExaminationHistory>();
     bool is_writing_causes = false;
+    bool is_saving_archives = false;
+    // The retention midpoint of the last evaluated record.
+    protocol::SnapshotId renewal_id = 0;
   };
 
   void poll_removed_areas();
@@ -64,6 +67,7 @@ class Monitor {
   Future<protocol::Estimate> load_previous_estimate(Id area, protocol::SnapshotId snapshot_id);
   Future<std::shared_ptr<const protocol::KeptCauses>> load_kept_causes(protocol::TopologyVersion version);
   void write_causes(AreaProgress& progress);
+  void write_archives(Id area);
   // Returns whether there is one.
   bool record_unevaluated_range(protocol::SnapshotId last_id, AlarmState& state) const;
 

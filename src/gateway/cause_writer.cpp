@@ -12,7 +12,7 @@ namespace {
 Future<CalibrationChange> store_causes(Reader& reader, const KeptCauses& causes, std::int64_t key = kManifestKey) {
   CalibrationChange change;
   change.set_action(CalibrationChange::REPLACE_CAUSES);
-  if (causes.groups().empty() && causes.archives().empty()) {
+  if (causes.groups().empty()) {
     return Future(change);
   }
   const Blob blob =

@@ -34,6 +34,7 @@ class OfflineAlarms {
     context.history = history_;
     context.kept_causes = kept_causes;
     context.expiring_ids = list_expiring_ids();
+    context.load_archive = [](const ArchiveEntry& entry) { return protocol::Future(entry.unsaved); };
     context.load_feeders = std::bind_front(&OfflineAlarms::load_feeders, this);
     context.run_task = [this](const std::function<bool()>& task) {
       ++examination_count;
@@ -49,6 +50,7 @@ class OfflineAlarms {
       ++version_count;
       stored_byte_count += causes.ByteSizeLong();
     }
+    remove_needless_archives(state, *kept_causes, history_->archives);
     if (snapshots_.size() > retained_snapshot_count) {
       snapshots_.erase(snapshots_.begin(), std::prev(snapshots_.end(), static_cast<int>(retained_snapshot_count)));
     }

@@ -84,7 +84,8 @@ def test_alarm_outlasts_a_loss_that_is_longer_than_the_retention(start_cluster, 
     assert alarm["state"] == "active"
 
 
-def test_overload_outlasts_a_partial_return_of_readings_after_the_retention(start_cluster, tmp_path):
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_overload_outlasts_a_partial_return_of_readings_after_the_retention(start_cluster, tmp_path, has_restart):
     islands = Islands(37, VIOLATIONS, 1)
     site = IslandCluster(partial(start_cluster, "--retention", "3s"), tmp_path / "network.json", islands)
     raised = select_active(site.publish_snapshots(3, has_events=True))
@@ -97,6 +98,10 @@ def test_overload_outlasts_a_partial_return_of_readings_after_the_retention(star
         return site.cluster.send_request("GET", f"/v1/estimates/{raised[0]['observed_snapshot_id']}").status_code == 410
 
     wait_until(has_violation_expired, "the snapshot of the violation has expired")
+    if has_restart:
+        site.cluster.kill_all_processes()
+        site.cluster.start_process()
+        site.cluster.wait_until_ready()
     alarms = site.publish_snapshots(4, has_events=True, **losses)
 
     cleared = [alarms[alarm["id"]] for alarm in raised if alarms[alarm["id"]]["state"] != "active"]

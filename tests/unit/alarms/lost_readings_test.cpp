@@ -558,6 +558,8 @@ TEST_F(LostReadingTest, UndeterminedLoadingOfAHeadLineRaisesAnAlarm) {
 
 TEST_F(LostReadingTest, VoltmeterThatTheViolationContradictedDoesNotClear) {
   add_transmission_lines(0);
+  // The error bars of a single one would cover the limit without any cause.
+  add_voltmeter(network.sources[0].node);
   add_voltmeter(network.sources[0].node);
   const std::vector voltmeter_ids{busbar_voltmeter_id, own.end_voltmeter_id, other.end_voltmeter_id};
   ratio_factor = 0.92;
