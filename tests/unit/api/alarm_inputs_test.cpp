@@ -124,6 +124,44 @@ TEST_F(AlarmInputsTest, LossInADistantAreaDoesNotClear) {
   EXPECT_TRUE(is_active);
 }
 
+TEST_F(AlarmInputsTest, ArchivedReadingsExpireAndAreRenewedWhileAnAlarmNeedsThem) {
+  cluster.retention = 8 * cluster.period;
+  start_chain(10 * kSubstationBusCount);
+  // By whether they are permanent.
+  std::array<std::set<Digest>, 2> written_digests;
+  std::set<std::string> reader_names;
+  const auto has_archive = [](const protocol::Blob& blob) {
+    protocol::KeptCauses record;
+    return record.ParseFromString(blob.content()) && !record.archives().empty() && record.archives(0).alarm_id() == 1 &&
+           !record.archives(0).origins().empty();
+  };
+  simulation.get_fault_model().get_message_delays = [&](const auto&, const std::string& receiver, const auto& message) {
+    for (const protocol::Blob& blob : message.store().put_request().blobs() | std::views::filter(has_archive)) {
+      written_digests.at(blob.reference().snapshot_id() == 0 ? 1 : 0).insert(blob.reference().digest());
+    }
+    if (receiver.starts_with("gateway") && std::ranges::any_of(message.store().get_reply().blobs(), has_archive)) {
+      reader_names.insert(receiver);
+    }
+    return std::vector{Duration(1)};
+  };
+  publish_snapshots(1);
+  pseudo_stream_names = {"4"};
+  publish_snapshots(100);
+  EXPECT_THAT(written_digests[0], testing::SizeIs(testing::AllOf(testing::Gt(0), testing::Le(2))));
+  EXPECT_THAT(written_digests[1], testing::IsEmpty());
+
+  start_gateway(0);
+  start_gateway(1);
+  simulation.run_for(2 * cluster.period);
+  reader_names.clear();
+  EXPECT_EQ(settle_alarms().begin()->second.at("state"), "active");
+  pseudo_stream_names.clear();
+  put_settings({{"loading_limit", 1.25}});
+  EXPECT_EQ(settle_alarms().begin()->second.at("state"), "cleared");
+  EXPECT_THAT(reader_names, testing::Not(testing::IsEmpty()));
+  simulation.get_fault_model() = {};
+}
+
 TEST_F(AlarmInputsTest, EvaluationKeepsUpWhileInputsTakeLongerThanAPeriod) {
   start_substations(make_network({0}));
   put_settings({{"delay_ms", 0}});
