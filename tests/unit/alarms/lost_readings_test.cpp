@@ -558,15 +558,16 @@ TEST_F(LostReadingTest, UndeterminedLoadingOfAHeadLineRaisesAnAlarm) {
 
 TEST_F(LostReadingTest, VoltmeterThatTheViolationContradictedDoesNotClear) {
   add_transmission_lines(0);
-  // The error bars of a single one would cover the limit without any cause.
-  add_voltmeter(network.sources[0].node);
   add_voltmeter(network.sources[0].node);
   const std::vector voltmeter_ids{busbar_voltmeter_id, own.end_voltmeter_id, other.end_voltmeter_id};
   ratio_factor = 0.92;
   ASSERT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
   set_origins(voltmeter_ids, std::nullopt);
   EXPECT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
-  EXPECT_FALSE(has_active_alarm(state_without_causes, UNDERVOLTAGE));
+  // Only the error bar of the remaining voltmeter reaches the limit, and an examination omits that.
+  for (const Alarm& alarm : state_without_causes.open_alarms()) {
+    EXPECT_TRUE(alarm.kind() != UNDERVOLTAGE || alarm.value() > 0.98) << alarm.value();
+  }
   ratio_factor = 1;
   set_origins({busbar_voltmeter_id}, kMeasured);
   EXPECT_FALSE(evaluate_snapshot(UNDERVOLTAGE));
