@@ -46,6 +46,6 @@ export function LongTrend({
   if (!value) return <Placeholder error={error} />;
   const { suspectCount, ...series } = buildSeries(value, phase);
   if (series.x.length === 0) return <p class="message">No interval is complete yet.</p>;
-  const legend = `Mean, minimum to maximum${suspectCount > 0 ? ` (${suspectCount} intervals at times suspect)` : ""}`;
+  const legend = `Mean, range${suspectCount > 0 ? ", at times suspect" : ""}`;
   return <BandChart key={legend} xLabel="Date" legend={legend} sigmas={[]} {...series} />;
 }
