@@ -181,8 +181,9 @@ std::vector<ZoneSolution> solve_zones(const FeederModel& model, const FeederPass
     Correction own = feeder.take_correction(pass.level->get_problem(), child);
     const auto [disagreement, linearization_distance] =
         has_stacked_rows(pass) ? feeder_deviation : compute_deviation(pass.zones[child].get_factor(), own.columns);
-    LevelSolution solution =
-        has_stacked_rows(pass) ? LevelSolution{own.variables, own.verdicts} : pass.zones[child].solve(own);
+    LevelSolution solution = has_stacked_rows(pass) ? LevelSolution{{own.variables.begin(), own.variables.end()},
+                                                                    {own.verdicts.begin(), own.verdicts.end()}}
+                                                    : pass.zones[child].solve(own);
     const std::size_t row_count = model.circuits[zone].rows.size();
     const std::span rows(pass.zones[child].get_problem().rows);
     std::vector<Verdict> factor_verdicts(solution.verdicts.data() + row_count, solution.verdicts.data() + rows.size());

@@ -37,7 +37,7 @@ Column solve_column(const TreeModel& model, const Direction& direction) {
   has_values.assign(model.get_node_count(), 0);
   for (const Coefficient& coefficient : direction) has_values[coefficient.unknown / kUnknownsPerNode] = 1;
   model.solve_system(column.values, has_values);
-  column.potentials = extract_potentials<UninitializedVector<double>>(model, column.values);
+  column.potentials = extract_potentials<ScratchBuffer<double>>(model, column.values);
   return column;
 }
 

@@ -7,7 +7,6 @@
 #include <optional>
 
 #include "estimation/hypotheses/tree_model.h"
-#include "estimation/linear/matrix_list.h"
 #include "estimation/result.h"
 
 namespace gridse::estimation {
@@ -29,8 +28,8 @@ struct Column {
   enum Extent : std::uint8_t { kPath, kNodes, kSums };
 
   Extent extent = kNodes;
-  Buffer<double> values;
-  UninitializedVector<double> potentials;  // a copy of each node's first value, except for a path
+  ScratchBuffer<double> values;
+  ScratchBuffer<double> potentials;  // a copy of each node's first value, except for a path
 };
 
 // Borders the model's system by one unknown, the amplitude t, and the row g'x + curvature t = target.

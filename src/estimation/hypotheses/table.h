@@ -58,7 +58,7 @@ struct HypothesisTable {
   std::vector<TableTie> ties;
   // The common load factors, and the loops of the reported topology.
   std::vector<Member> fixed;
-  std::vector<Anomaly> anomalies;
+  ScratchVector<Anomaly> anomalies;
   std::vector<Hypothesis> level_changes;  // the heavy tail of each load factor
   Member load_factor;                     // one of `fixed`, or null if no load has a prior
   std::vector<SupplyReadings> supplies;   // by node

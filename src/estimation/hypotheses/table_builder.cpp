@@ -664,11 +664,11 @@ class TableBuilder {
   std::vector<TableTie> ties_;
   std::vector<Index> unknown_flow_nodes_;
   std::vector<Index> backfed_legs_;  // appliance indices in the zone that add_rows visits
-  std::vector<Anomaly> anomalies_;
+  ScratchVector<Anomaly> anomalies_;
   std::array<Direction, kFactorCount> factors_;
   // By node.
   std::vector<TableNode> nodes_;
-  std::vector<TreeModel::Node> blocks_;
+  ScratchVector<TreeModel::Node> blocks_;
   std::vector<SupplyReadings> supplies_;
   std::vector<Complex> coupled_losses_;  // empty in a balanced plan
   std::vector<bool> has_balance_;

@@ -54,11 +54,8 @@ void store_columns(const Block& block, double* rows) {
 
 }  // namespace
 
-TreeModel::TreeModel(std::vector<Node> nodes)
-    : factors_(nodes.size(), boost::container::default_init),
-      responses_(nodes.size(), boost::container::default_init),
-      parents_(nodes.size()),
-      covariances_(nodes.size(), boost::container::default_init) {
+TreeModel::TreeModel(ScratchVector<Node> nodes)
+    : factors_(nodes.size()), responses_(nodes.size()), parents_(nodes.size()), covariances_(nodes.size()) {
   means_.reserve((kUnknownsPerNode * nodes.size()) + kUsualSumCount);
   means_.resize(kUnknownsPerNode * nodes.size());
   run_vectorized<4>([&]<std::size_t>() {

@@ -11,12 +11,12 @@
 // t g'x + t^2 g' K^-1 g / 2. At a multiplier, t is an extra injection or an extra rise of the potential.
 
 #include <array>
-#include <boost/container/vector.hpp>
 #include <span>
 #include <vector>
 
 #include "estimation/linear/matrix2.h"
 #include "estimation/linear/matrix4.h"
+#include "estimation/linear/scratch.h"
 #include "estimation/rows/row.h"
 
 namespace gridse::estimation {
@@ -47,11 +47,11 @@ class TreeModel {
     Matrix2 export_gain{};     // A
   };
 
-  explicit TreeModel(std::vector<Node> nodes);
+  explicit TreeModel(ScratchVector<Node> nodes);
 
   [[nodiscard]] std::size_t get_node_count() const { return factors_.size(); }
   // Those of the nodes' unknowns, and then those of add_sum.
-  [[nodiscard]] const std::vector<double>& get_means() const { return means_; }
+  [[nodiscard]] const ScratchVector<double>& get_means() const { return means_; }
   // Returns the index of a further unknown with `mean`, which stands for a weighted sum of others.
   Index add_sum(double mean) {
     means_.push_back(mean);
@@ -101,16 +101,12 @@ class TreeModel {
   template <std::size_t kLaneCount>
   void substitute_node(std::size_t node, double* values) const;
 
-  // It can leave its elements uninitialized. Boost's own allocator would ignore their alignment.
-  template <typename Element>
-  using Storage = boost::container::vector<Element, std::allocator<Element>>;
-
-  Storage<Factor> factors_;
-  Storage<Response> responses_;
+  ScratchBuffer<Factor> factors_;
+  ScratchBuffer<Response> responses_;
   std::vector<Index> parents_;
   // Of the bus, of the bus with the branch, and of the branch.
-  Storage<std::array<Block, 3>> covariances_;
-  std::vector<double> means_;
+  ScratchBuffer<std::array<Block, 3>> covariances_;
+  ScratchVector<double> means_;
 };
 
 }  // namespace gridse::estimation

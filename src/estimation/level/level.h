@@ -9,6 +9,7 @@
 
 #include "estimation/level/linear_system.h"
 #include "estimation/level/observability.h"
+#include "estimation/linear/scratch.h"
 
 namespace gridse::estimation {
 
@@ -31,8 +32,8 @@ void mark_frames(Problem& problem);
 void defer_rows(Problem& problem, PartitionCache& cache, std::size_t flow_limit = kNoIndex);
 
 struct LevelSolution {
-  std::vector<VariableSolution> variables;
-  std::vector<Verdict> verdicts;
+  ScratchVector<VariableSolution> variables;
+  ScratchVector<Verdict> verdicts;
   std::vector<LinearSolution> child_columns;
   std::vector<Id> loaded_open_branch_ids;
 

@@ -96,7 +96,7 @@ bool can_show_overload(const RowSource& source, const Row& row) {
 
 void limit_current_sigmas(const FeederTree& tree, const Alternatives& alternatives, double fault_rate,
                           std::span<ZoneSolution> zones) {
-  std::vector<InjectionSum> sums(tree.vertices.size());
+  ScratchVector<InjectionSum> sums(tree.vertices.size());
   for (const ZoneSolution& zone : zones) add_injections(tree, alternatives, zone, fault_rate, sums);
   for (std::size_t index = sums.size(); index-- > 0;) {
     const FeederTree::Vertex& vertex = tree.vertices[index];

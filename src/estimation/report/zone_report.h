@@ -1,6 +1,7 @@
 #pragma once
 
 #include "estimation/level/problem.h"
+#include "estimation/linear/scratch.h"
 #include "estimation/result.h"
 #include "estimation/rows/feeder_model.h"
 #include "grid/reading.h"
@@ -13,8 +14,8 @@ struct ZoneSolution {
   const grid::ZonePlan* plan = nullptr;
   const Circuit* circuit = nullptr;
   std::span<const grid::Reading> readings;
-  std::vector<VariableSolution> variables;
-  std::vector<Verdict> verdicts;
+  ScratchVector<VariableSolution> variables;
+  ScratchVector<Verdict> verdicts;
   double border_chi_square = 0;
   // The RMS relative change of the border voltages from the zone's linearization point.
   double linearization_distance = 0;

@@ -2,6 +2,7 @@
 
 #include "estimation/error_model/constants.h"
 #include "estimation/linear/incidence.h"
+#include "estimation/linear/scratch.h"
 #include "estimation/median.h"
 
 namespace gridse::estimation {
@@ -326,7 +327,7 @@ void start_conductors(const FeederModel& model, std::span<Problem> problems, std
 }  // namespace
 
 void set_start_point(const FeederModel& model, std::span<Problem> problems) {
-  std::vector<VertexState> states(model.tree.vertices.size());
+  ScratchVector<VertexState> states(model.tree.vertices.size());
   model.is_per_phase() ? start_conductors(model, problems, states) : start_balanced_feeder(model, problems, states);
   visit_rows(model, problems, [&](Row& row, const RowSource& source, std::size_t zone) {
     if (source.kind < RowKind::kBoundary || source.branch == kNoIndex) return;

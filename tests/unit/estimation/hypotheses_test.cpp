@@ -17,7 +17,7 @@ class HypothesisFitTest : public testing::Test {
   Index draw_node() { return random_() % kTreeNodeCount; }
 
   TreeModel create_model() {
-    std::vector<TreeModel::Node> nodes(kTreeNodeCount);
+    ScratchVector<TreeModel::Node> nodes(kTreeNodeCount);
     for (Index index = 0; TreeModel::Node & node : nodes) {
       node.parent = index == 0 ? kNoIndex : random_() % index;
       parents_.push_back(node.parent);
