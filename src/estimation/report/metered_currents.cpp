@@ -37,13 +37,14 @@ bool shows_high_power(const RowSource& source, const Row& row, const Verdict& ve
 }
 
 void add_injections(const FeederTree& tree, const Alternatives& alternatives, const ZoneSolution& zone,
-                    double fault_rate, std::span<InjectionSum> sums) {
+                    double fault_rate, const std::vector<bool>& is_needed, std::span<InjectionSum> sums) {
   for (std::size_t index = 0; index < zone.rows.size(); ++index) {
-    const Row& row = zone.rows[index];
-    if (row.kind != RowKind::kInjection) continue;
     const RowSource& source = zone.circuit->rows[index];
-    const Verdict& verdict = zone.verdicts[index];
+    if (source.kind != RowKind::kInjection) continue;
     const Index vertex = tree.bus_vertices[zone.zone][source.bus];
+    if (!is_needed[vertex]) continue;
+    const Row& row = zone.rows[index];
+    const Verdict& verdict = zone.verdicts[index];
     const VariableSolution& voltage = zone.variables[zone.circuit->bus_variables[source.bus]];
     const double scale = 1 / compute_magnitude(voltage.value);
     const Vector2 estimate{verdict.estimate[0], verdict.estimate[1]};
@@ -96,29 +97,43 @@ bool can_show_overload(const RowSource& source, const Row& row) {
 
 void limit_current_sigmas(const FeederTree& tree, const Alternatives& alternatives, double fault_rate,
                           std::span<ZoneSolution> zones) {
+  std::vector<std::pair<ZoneSolution*, Index>> loaded_branches;
+  std::vector<bool> is_needed(tree.vertices.size());
+  for (ZoneSolution& zone : zones) {
+    for (Index branch = 0; const Index index : tree.branch_vertices[zone.zone]) {
+      const Index current = zone.circuit->branch_variables[branch++];
+      if (index == kNoIndex || current == kNoIndex) continue;
+      const FeederTree::Vertex& vertex = tree.vertices[index];
+      // Both feeders that hold a branch must round its current alike.
+      if (compute_magnitude(zone.variables[current].value) < kHighLoading * vertex.capacity || vertex.is_in_loop ||
+          !tree.vertices[vertex.parent].is_owned)
+        continue;
+      loaded_branches.emplace_back(&zone, branch - 1);
+      is_needed[index] = true;
+    }
+  }
+  if (loaded_branches.empty()) return;
+  for (std::size_t index = 0; index < is_needed.size(); ++index) {
+    if (const Index parent = tree.vertices[index].parent; parent != kNoIndex && is_needed[parent])
+      is_needed[index] = true;
+  }
   ScratchVector<InjectionSum> sums(tree.vertices.size());
-  for (const ZoneSolution& zone : zones) add_injections(tree, alternatives, zone, fault_rate, sums);
+  for (const ZoneSolution& zone : zones) add_injections(tree, alternatives, zone, fault_rate, is_needed, sums);
   for (std::size_t index = sums.size(); index-- > 0;) {
+    if (!is_needed[index]) continue;
     const FeederTree::Vertex& vertex = tree.vertices[index];
-    if (vertex.parent == kNoIndex) continue;
     sums[vertex.parent].has_unknown_injection |= !sums[index].is_complete();
     sums[vertex.parent].add_scaled(sums[index], compute_magnitude(vertex.ratio));
   }
-  for (ZoneSolution& zone : zones) {
-    for (std::size_t branch = 0; branch < zone.plan->branches.size(); ++branch) {
-      const Index index = tree.branch_vertices[zone.zone][branch];
-      if (index == kNoIndex || !sums[index].is_complete() || !(sum_entries(sums[index].omitted_variance) > 0)) continue;
-      const FeederTree::Vertex& vertex = tree.vertices[index];
-      // Both feeders that hold a branch must round its current alike.
-      if (vertex.is_in_loop || !tree.vertices[vertex.parent].is_owned) continue;
-      const auto& [from, to] = zone.plan->branches[branch].ends;
-      const Index bus = tree.bus_vertices[zone.zone][*to.bus] == index ? *to.bus : *from.bus;
-      VariableSolution& current = zone.variables[zone.circuit->branch_variables[branch]];
-      if (compute_magnitude(current.value) < kHighLoading * compute_capacity(*vertex.branch)) continue;
-      const double sigma =
-          compute_current_sigma(vertex, sums[index], current.value, zone.variables[zone.circuit->bus_variables[bus]]);
-      current.magnitude_sigma = std::min(current.magnitude_sigma, sigma);
-    }
+  for (const auto& [zone, branch] : loaded_branches) {
+    const Index index = tree.branch_vertices[zone->zone][branch];
+    if (!sums[index].is_complete() || !(sum_entries(sums[index].omitted_variance) > 0)) continue;
+    const auto& [from, to] = zone->plan->branches[branch].ends;
+    const Index bus = tree.bus_vertices[zone->zone][*to.bus] == index ? *to.bus : *from.bus;
+    VariableSolution& current = zone->variables[zone->circuit->branch_variables[branch]];
+    const double sigma = compute_current_sigma(tree.vertices[index], sums[index], current.value,
+                                               zone->variables[zone->circuit->bus_variables[bus]]);
+    current.magnitude_sigma = std::min(current.magnitude_sigma, sigma);
   }
 }
 

@@ -84,7 +84,8 @@ FeederTree::Vertex create_child(const FeederTree& tree, Index parent, const Edge
           .branch = edge.branch,
           .ratio = edge.is_neighbor_at_to_end ? 1.0 / ratio : ratio,
           .impedance = edge.is_neighbor_at_to_end ? impedance : impedance * compute_squared_magnitude(ratio),
-          .current_factor = edge.is_neighbor_at_to_end ? -1 : std::conj(ratio)};
+          .current_factor = edge.is_neighbor_at_to_end ? -1 : std::conj(ratio),
+          .capacity = compute_capacity(*edge.branch)};
 }
 
 bool has_branch(const FeederTree::Vertex& vertex, const BranchKey& key) {

@@ -20,6 +20,7 @@ struct FeederTree {
     Complex ratio;
     Complex impedance;
     Complex current_factor;  // from J to the branch's variable
+    double capacity = 0;     // by its rating alone (compute_capacity)
     // The variance of what ties and loops inject here.
     double tie_variance = 0;
   };
