@@ -1,5 +1,5 @@
 find_package(nlohmann_json REQUIRED GLOBAL)
 gridse_add_module(synthetic gridse_power_flow nlohmann_json::nlohmann_json)
 if(BUILD_TESTING)
-  target_link_libraries(synthetic_test PRIVATE gridse_estimation)
+  target_link_libraries(synthetic_test PRIVATE gridse_estimation gridse_offline)
 endif()

@@ -10,6 +10,7 @@
 #include "estimation/network_estimator.h"
 #include "estimation/substation_solver.h"
 #include "grid/planning/planner.h"
+#include "offline/snapshot_estimator.h"
 #include "synthetic/generator/snapshot_generator.h"
 
 namespace gridse::estimation {
@@ -106,6 +107,24 @@ TEST(NetworkEstimator, DependsNeitherOnEarlierSnapshotsNorOnTheSimdWidth) {
     lane_count_limit = 8;
     EXPECT_TRUE(reused.estimate(readings) == expected) << "snapshot " << index;
   }
+}
+
+// A per-phase result has the currents of its wires and the powers of its legs without any rounding.
+TEST(NetworkEstimator, GivesTheSameBitsPerPhaseAtEverySimdWidth) {
+  synthetic::GeneratorOptions options{.scale = 0.03, .conditions = {synthetic::kFieldEffects}};
+  options.is_three_phase = true;
+  synthetic::SnapshotGenerator generator(options);
+  const grid::SensorCatalog catalog(generator.get_network());
+  const auto readings = grid::compute_snapshot_readings(catalog, generator.generate_snapshot(0).scenario.sensors,
+                                                        grid::UnlistedValues::kDrop);
+  const auto estimate_snapshot = [&](std::size_t lane_count) {
+    lane_count_limit = lane_count;
+    return offline::SnapshotEstimator(generator.get_network(), {}).estimate_snapshot(readings).results;
+  };
+  const std::vector<FeederResult> expected = estimate_snapshot(2);
+  ASSERT_FALSE(expected.back().zones.front().wire_currents.empty());
+  EXPECT_TRUE(estimate_snapshot(4) == expected);
+  EXPECT_TRUE(estimate_snapshot(8) == expected);
 }
 
 }  // namespace
