@@ -51,7 +51,7 @@ class PhaseScreen {
           node.parent == kNoIndex ? 0 : path_impedances[node.parent] + compute_magnitude(node.impedance));
     for (const auto& [index, other] : table_.phase_moves) {
       const TableNode& node = table_.nodes[index];
-      if (!node.is_energized || !table_.nodes[other].is_energized) continue;
+      if (!node.is_energized || !table_.nodes[node.parent].is_energized || !table_.nodes[other].is_energized) continue;
       const double rise = compute_squared_magnitude(node.ratio) * (potentials[other] - potentials[node.parent]);
       // The move itself changes the potentials of both phases.
       const double variance = square(kPhaseRiseShare * rise) + square(kSmallestPhaseRiseSigma) +

@@ -5,6 +5,7 @@
 #include "estimation/hypotheses/search.h"
 #include "estimation/hypotheses/tie_records.h"
 #include "estimation/rows/feeder_model.h"
+#include "estimation/rows/phase_moves.h"
 
 namespace gridse::estimation {
 
@@ -46,12 +47,6 @@ struct SupplyReadings {
   bool has_load = false;  // an appliance that is expected to have some power, or another feeder
 };
 
-// A wire of a per-phase plan, and a conductor of its parent's bus that no wire of its branch starts at.
-struct PhaseMove {
-  Index node = 0;
-  Index other_parent = 0;
-};
-
 struct HypothesisTable {
   std::vector<TableNode> nodes;
   TreeModel model;
@@ -63,7 +58,7 @@ struct HypothesisTable {
   Member load_factor;                     // one of `fixed`, or null if no load has a prior
   std::vector<SupplyReadings> supplies;   // by node
   bool is_per_phase = false;
-  std::vector<PhaseMove> phase_moves;
+  std::span<const PhaseMove> phase_moves;
 
   // Starts from the anomalies `observations`.
   [[nodiscard]] Selection explain_readings(std::vector<Member> observations = {}) const;

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <numbers>
-#include <set>
 
 #include "estimation/error_model/constants.h"
 #include "estimation/hypotheses/priors.h"
@@ -91,25 +90,6 @@ Index find_backfed_bus(std::span<const LegLoading, grid::kPhaseCount> legs) {
   return bus == legs[0].buses.end() ? kNoIndex : *bus;
 }
 
-std::vector<PhaseMove> list_phase_moves(std::span<const TableNode> nodes) {
-  std::multimap<Id, Index> conductors;
-  std::set<std::pair<Id, Index>> wire_parents;
-  for (Index index = 0; index < nodes.size(); ++index) {
-    if (nodes[index].is_energized) conductors.emplace(nodes[index].bus_id, index);
-    if (nodes[index].parent != kNoIndex) wire_parents.emplace(nodes[index].branch->id, nodes[index].parent);
-  }
-  std::vector<PhaseMove> moves;
-  for (Index index = 0; index < nodes.size(); ++index) {
-    const TableNode& node = nodes[index];
-    if (node.parent == kNoIndex) continue;
-    for (auto [entry, last] = conductors.equal_range(nodes[node.parent].bus_id); entry != last; ++entry) {
-      if (nodes[entry->second].root != node.root && !wire_parents.contains({node.branch->id, entry->second}))
-        moves.push_back({index, entry->second});
-    }
-  }
-  return moves;
-}
-
 class TableBuilder {
  public:
   TableBuilder(const FeederModel& model, std::span<const Problem* const> problems, const grid::Tolerances& tolerances)
@@ -154,9 +134,8 @@ class TableBuilder {
                           .ties = std::move(ties_),
                           .anomalies = std::move(anomalies_),
                           .supplies = std::move(supplies_),
-                          .is_per_phase = model_.is_per_phase()};
-    if (table.is_per_phase)
-      table.phase_moves = list_phase_moves(std::span(table.nodes).first(model_.tree.vertices.size()));
+                          .is_per_phase = model_.is_per_phase(),
+                          .phase_moves = model_.phase_moves};
     add_load_factors(table);
     for (const TableTie& tie : table.ties) {
       if (tie.other_node != kNoIndex && table.nodes[tie.leaf].branch->is_closed())

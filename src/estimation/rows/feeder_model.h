@@ -9,6 +9,7 @@
 #include "estimation/rows/anchors.h"
 #include "estimation/rows/conductor_sweep.h"
 #include "estimation/rows/feeder_tree.h"
+#include "estimation/rows/phase_moves.h"
 #include "grid/reading.h"
 
 namespace gridse::estimation {
@@ -46,6 +47,7 @@ struct FeederModel {
     if (!is_per_phase()) return;
     mark_phases(*plan, tree, circuits);
     conductor_sweep.emplace(*plan, tree);
+    phase_moves = list_phase_moves(*plan, tree);
   }
 
   [[nodiscard]] bool is_per_phase() const { return !plan->zones.empty() && plan->zones[0].couplings; }
@@ -90,6 +92,7 @@ struct FeederModel {
   std::shared_ptr<const grid::FeederPlan> plan;
   FeederTree tree;
   std::optional<ConductorSweep> conductor_sweep;
+  std::vector<PhaseMove> phase_moves;
   std::vector<Circuit> circuits;
   std::vector<LoadingBound> loading_bounds;
   std::vector<std::size_t> first_sensors{0};  // by zone, and then the number of sensors
