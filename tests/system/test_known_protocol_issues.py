@@ -5,7 +5,6 @@ import subprocess
 import pytest
 
 REASONS = {
-    "SilentStreamThatReturnsBeforeTheInputCutoffIsUsed": "a silent stream is not awaited",
     "OverloadedCoordinatorsShedFeeders": "shedding does not relieve a coordinator's main thread",
     "ElectionAfterASwitchingStormKeepsTheLimitOfOneFault": "the freeze cutoff and an election exceed 750 ms",
 }

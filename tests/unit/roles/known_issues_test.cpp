@@ -10,18 +10,6 @@ using namespace std::chrono_literals;
 
 using KnownIssuesTest = ClusterTest;
 
-TEST_F(KnownIssuesTest, DISABLED_SilentStreamThatReturnsBeforeTheInputCutoffIsUsed) {
-  start_cluster();
-  for (int count = 0; count < 4; ++count) {
-    run_snapshot(2);
-  }
-  const SnapshotId snapshot_id = begin_snapshot();
-  send_frames(snapshot_id, 2);
-  simulation.run_for(300ms);
-  send_frames(snapshot_id);
-  EXPECT_THAT(wait_for_outcome(snapshot_id).manifest.missing_streams(), testing::IsEmpty());
-}
-
 // The limit of the simulator's property `availability`, and the longest election that it injects.
 TEST_F(KnownIssuesTest, DISABLED_ElectionAfterASwitchingStormKeepsTheLimitOfOneFault) {
   constexpr Duration kWaitLimit = 750ms;
