@@ -8,6 +8,7 @@ namespace gridse::protocol {
 void AreaRound::add_frames(const std::string& gateway, const FrameNotice& notice) {
   if (inputs_.slots.add_frames(gateway, notice)) {
     round_.record_progress();
+    round_.ingest_duration = round_.busy_duration;
     last_frame_time_ms_ = round_.host.get_time_ms();
     if (attempts_.empty()) {
       round_.frame_time = Duration(round_.get_elapsed_ms());
@@ -195,7 +196,7 @@ std::set<Index> AreaRound::find_areas_with_absent_frames() const {
 // If the only worker with a complete pass delivers no shard, the second attempt needs whatever its twin can compute.
 bool AreaRound::needs_factor_request(const FeederLayout& feeder) const {
   const std::shared_ptr<const Factor> factor = inputs_.slots.select_factor(feeder);
-  return !factor || inputs_.slots.count_gaps(feeder, factor.get(), inputs_.silent_streams) != Gaps() ||
+  return !factor || !factor->report.stale_zone_ids().empty() || !inputs_.slots.has_all_known_frames(feeder, *factor) ||
          (factor->workers.size() == 1 && !attempts_.empty() && attempts_.back().is_overdue(feeder.feeder_id()));
 }
 

@@ -53,8 +53,8 @@ void ChildLink::add_report(const RangeMessage& message, HostState& state) {
   if (message.topology_version() == round_.topology.version &&
       report.busy_duration_ms() > state.report.busy_duration_ms()) {
     round_.activity_time_ms = round_.host.get_time_ms();
-    round_.area_busy_duration = std::max(round_.area_busy_duration, Duration(report.busy_duration_ms()));
-    round_.busy_duration = std::max(round_.busy_duration, round_.area_busy_duration);
+    round_.ingest_duration = std::max(round_.ingest_duration, Duration(report.busy_duration_ms()));
+    round_.busy_duration = std::max(round_.busy_duration, round_.ingest_duration);
   }
   if (std::ranges::none_of(std::views::values(requests_), &SentRequest::is_sent)) {
     round_.frame_time = std::max(round_.frame_time, Duration(report.frames_ms()));

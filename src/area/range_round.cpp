@@ -43,7 +43,7 @@ bool RangeRound::update_topology() {
     pushed_offers_.clear();
     round_.adoption_time_ms = round_.host.get_time_ms();
     round_.record_progress();
-    round_.busy_duration = round_.area_busy_duration = Duration(0);
+    round_.busy_duration = round_.ingest_duration = Duration(0);
     report_time_ms_ = is_adopted_ ? 0 : report_time_ms_;
   }
   return is_adopted_;
@@ -154,7 +154,7 @@ void RangeRound::send_report() {
   constexpr std::int64_t kReportsPerMillisecond = 1000;
   report_sequence_ = std::max(report_sequence_ + 1, round_.host.get_time_ms() * kReportsPerMillisecond);
   report.set_sequence(report_sequence_);
-  report.set_busy_duration_ms((round_.range.count == 1 ? round_.busy_duration : round_.area_busy_duration).count());
+  report.set_busy_duration_ms(round_.ingest_duration.count());
   report.set_frames_ms(round_.frame_time.count());
   round_.send_message(find_parent_range(round_.range, round_.get_area_count()), std::move(message),
                       list_parents(round_.get_area_count()));

@@ -61,8 +61,8 @@ class RoundContext {
   std::int64_t resend_time_ms = 0;
   std::int64_t activity_time_ms = host.get_time_ms();
   Duration busy_duration{0};
-  // Of a region: the longest of its areas'.
-  Duration area_busy_duration{0};
+  // The busy duration at an area's last frame. A region has the longest of its areas'.
+  Duration ingest_duration{0};
   // From the snapshot's time to the last frame before the first attempt.
   Duration frame_time{0};
 

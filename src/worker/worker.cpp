@@ -230,7 +230,7 @@ class Worker final : public Role {
       const PassQueue& queue = snapshot.queue;
       snapshot.busy_duration += queue.running_count + queue.pending_shard_count > 0 ? kHeartbeatInterval : Duration(0);
       if ((queue.running_count > 0 || (queue.pending_shard_count > 0 && has_progress)) &&
-          snapshot.busy_duration >= context_.cluster.cutoffs.commit / 4) {
+          snapshot.busy_duration >= context_.cluster.cutoffs.commit / 2) {
         message.mutable_heartbeat()->add_busy_snapshot_ids(snapshot_id);
       }
     }

@@ -34,6 +34,15 @@ void SnapshotRound::record_activity() {
   }
 }
 
+void SnapshotRound::record_busy_worker() {
+  has_busy_worker_ = true;
+  if (RangeRound* root = rounds_.find_root()) {
+    RoundContext& round = root->get_context();
+    round.record_activity();
+    round.busy_duration = std::max(round.busy_duration, context_.cluster.cutoffs.commit / 2);
+  }
+}
+
 std::vector<Attempt*> SnapshotRound::list_attempts() {
   RangeRound* root = rounds_.find_root();
   return root != nullptr ? root->list_attempts() : std::vector<Attempt*>();
@@ -179,7 +188,7 @@ SnapshotLoad SnapshotRound::measure_load() {
   const RoundContext& round = root->get_context();
   SnapshotLoad load{.busy_duration = round.busy_duration};
   const auto measure_tree_duration = [&] {
-    return round.range.count == 1 || has_busy_worker_ ? Duration(0) : load.busy_duration - round.area_busy_duration;
+    return round.range.count == 1 || has_busy_worker_ ? Duration(0) : load.busy_duration - round.ingest_duration;
   };
   load.tree_duration = measure_tree_duration();
   const std::vector<Attempt*> attempts = root->list_attempts();

@@ -22,11 +22,8 @@ class SnapshotRound {
   void add_peer_attempt(const std::string& peer, const AttemptNotice& notice);
   // This coordinator or a worker has been busy since the last activity.
   void record_activity();
-  // One worker has been busy for a quarter of the commit cutoff, and still is.
-  void record_busy_worker() {
-    has_busy_worker_ = true;
-    record_activity();
-  }
+  // One worker has been busy for half of the commit cutoff, and still is.
+  void record_busy_worker();
 
   void advance_round();
   // Only for the oldest undecided snapshot, directly after advance_round().

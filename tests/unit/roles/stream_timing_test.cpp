@@ -113,6 +113,23 @@ TEST_F(StreamTimingTest, OnlyTheCommitFollowsTheInputCutoff) {
   expect_estimate_without_last_stream(run_snapshot(2), cluster.cutoffs.inputs);
 }
 
+TEST_F(StreamTimingTest, FactorWithoutAnAbsentFrameIsNotRequestedAgain) {
+  start_cluster();
+  run_snapshot();
+  simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
+    return name.starts_with("coordinator") ? 800ms : 1ms;
+  };
+  int request_count = 0;
+  drop_messages([&](const auto& sender, auto&&, const Envelope& message) {
+    for (const FactorRequest::Entry& entry : message.factor_request().entries()) {
+      request_count += sender == "coordinator-0" && !entry.optional_streams().empty() ? 1 : 0;
+    }
+    return false;
+  });
+  EXPECT_TRUE(is_published(run_snapshot(2).record));
+  EXPECT_EQ(request_count, cluster.get_quorums().twin_count);
+}
+
 TEST_F(StreamTimingTest, UsesAFrameThatFollowsASpeculativeAttemptAndExpectsItsDelayAfterwards) {
   start_cluster();
   run_snapshot();
