@@ -5,6 +5,7 @@ A hit arrives within 1.5 s, has no stale or unobservable bus, and has the snapsh
 """
 
 import argparse
+import collections
 import concurrent.futures
 import contextlib
 import json
@@ -151,19 +152,21 @@ def assess_snapshots(site: Site, cluster: dict[str, Any], first_id: int) -> None
         errors = [u - snapshot.true_voltages[bus] for bus, u in pairs if u and bus in snapshot.true_voltages]
         waits_ms.append(wait_ms)
         errors_pu.append(np.sqrt(np.mean(np.square(errors or [np.nan]))))
-        estimates.append((snapshot_id, wait_ms, len(snapshot.true_voltages) - len(errors), "stale" in buses["status"]))
+        rows = zip(buses["id"], buses["u_pu"], buses["status"], strict=True)
+        gaps = collections.Counter(status for bus, u, status in rows if not u and bus in snapshot.true_voltages)
+        estimates.append((snapshot_id, wait_ms, estimate.get("reason"), gaps))
     changes = read_json(cluster, "/v1/topology/changes")["changes"]
     switched_ids = {change["effective_snapshot_id"] for change in changes if change["author"].startswith("rtu")}
     is_state = np.array(["analog" not in QUANTITIES[quantity][2] for _, quantity in site.points])
     hit_count = switching_count = 0
-    for index, (snapshot_id, wait_ms, missing_count, is_stale) in enumerate(estimates):
+    for index, (snapshot_id, wait_ms, skip_reason, gaps) in enumerate(estimates):
         snapshot = site.snapshots[index]
         is_switched = index > 0 and (snapshot.numbers != site.snapshots[index - 1].numbers)[is_state].any()
         switching_count += bool(is_switched)
         readings = read_json(cluster, f"/v1/estimates/{snapshot_id}/inputs").get("readings")
         faults = {
-            f"a wait of {wait_ms:.0f} ms": wait_ms > DEADLINE_MS,
-            f"{missing_count} buses without a voltage": missing_count > 0 or is_stale,
+            skip_reason or f"a wait of {wait_ms:.0f} ms": wait_ms > DEADLINE_MS,
+            f"no voltage at buses {dict(gaps)}": bool(gaps),
             "another topology": index > 0 and is_switched != (snapshot_id in switched_ids),
             "other values": readings is None or find_wrong_inputs(site, snapshot, readings) > 0,
         }

@@ -709,6 +709,48 @@ paths:
         "200": {description: The files, content: {application/json: {schema: *telemetry_files}}}
         default: *problem
 
+  /v1/load-profiles:
+    get:
+      operationId: getLoadProfiles
+      summary: The time zone and the size of the load profiles (load-profiles.md)
+      responses:
+        "200":
+          description: Without profiles, they are null and 0
+          content:
+            application/json:
+              schema: &load_profiles
+                type: object
+                required: [time_zone, load_count]
+                properties:
+                  time_zone: {type: [string, "null"]}
+                  load_count: {type: integer}
+                  row_count: {type: integer, description: Only of an upload}
+                  ignored_columns: {type: array, items: {type: string}, description: Only of an upload}
+        default: *problem
+    post:
+      operationId: uploadMeterFile
+      summary: Merge interval energy into the load profiles, and activate them
+      security: [token: [admin]]
+      parameters:
+        - {name: request_id, in: query, description: Required unless dry_run is true, schema: {type: string}}
+        - {name: dry_run, in: query, schema: {type: boolean}}
+        - {name: time_zone, in: query, description: Required in the first upload, schema: {type: string}}
+        - {name: interval_minutes, in: query, schema: {type: integer, minimum: 1, maximum: 60}}
+      requestBody: {required: true, content: {text/csv: {schema: {type: string}}}}
+      responses:
+        "200":
+          description: Unless it is a dry run, it also has the members of the durable version
+          content: {application/json: {schema: *load_profiles}}
+        default: *problem
+    delete:
+      operationId: removeLoadProfiles
+      summary: Return every load to its specified power
+      security: [token: [admin]]
+      parameters: [{name: request_id, in: query, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: The durable version, content: {application/json: {schema: {type: object}}}}
+        default: *problem
+
   /v1/snapshots:
     get:
       operationId: getSnapshotRange
@@ -1254,6 +1296,7 @@ components:
         calibration_version: {type: integer, description: The newest version up to this one with a calibration_action}
         telemetry_version: {type: integer, description: The newest version up to this one that activated telemetry files}
         calibration_action: {enum: [update, freeze, resume, rollback]}
+        has_load_profiles: {const: true, description: Its calibration has the priors of one hour (load-profiles.md)}
         has_kept_causes: {const: true, description: Its calibration has causes (alarms.md)}
         restored_topology_version: {type: integer, description: Only in a rollback}
         too_late_for: *too_late_for

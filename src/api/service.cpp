@@ -31,6 +31,7 @@ class RoutedService final : public Service {
     add_metrics_routes(router_, services_);
     add_status_routes(router_, services_);
     add_study_routes(router_, services_);
+    add_load_profile_routes(router_, services_);
     add_telemetry_routes(router_, services_);
     add_topology_routes(router_, services_);
     add_console_routes(router_, services_);

@@ -1,9 +1,11 @@
 #include "calibration/calibration.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
 
 #include "calibration/plan_elements.h"
 #include "estimation/rows/circuit.h"
+#include "grid/components.h"
 
 namespace gridse::calibration {
 namespace {
@@ -47,8 +49,46 @@ bool is_in_feeder(const grid::FeederPlan& plan, const grid::ZonePlan& zone, Inde
              });
 }
 
+// The legs of a per-phase appliance are consecutive, and share its power like their specified powers.
+void apply_load_entry(const LoadEntry& entry, std::span<grid::PlanAppliance> legs, double base_power) {
+  const auto get_specified = [](const grid::PlanAppliance& leg) { return leg.specified_power.value_or(0); };
+  Complex total;
+  for (const grid::PlanAppliance& leg : legs) total += get_specified(leg);
+  const bool has_shares = std::ranges::all_of(legs, [&](const auto& leg) { return get_specified(leg).real() > 0; });
+  const Complex mean(entry.p, entry.has_q ? entry.q : (has_shares ? entry.p * total.imag() / total.real() : 0));
+  // An idle appliance still needs a base for its errors.
+  const double magnitude = compute_magnitude(mean);
+  const double size = std::max<double>(magnitude, entry.sigma);
+  const Complex base = magnitude > 0 ? mean * (size / magnitude) : size;
+  for (grid::PlanAppliance& leg : legs) {
+    const double share = has_shares ? get_specified(leg).real() / total.real() : 1.0 / static_cast<double>(legs.size());
+    leg.specified_power = base * (share / base_power);
+    leg.profile = {static_cast<float>(magnitude / size), static_cast<float>(entry.sigma / size)};
+  }
+}
+
+// A reading is tested against the specified power, which a profile would narrow. So metered appliances keep theirs.
+void apply_load_entries(const std::vector<LoadEntry>& entries, grid::ZonePlan& zone) {
+  std::set<Id> metered_ids;  // of appliances and nodes
+  for (const grid::PlanSensor& sensor : zone.sensors) {
+    if (sensor.kind == grid::SensorKind::kAppliancePower) metered_ids.insert(zone.appliances[sensor.object].id);
+    if (sensor.kind == grid::SensorKind::kNodePower) metered_ids.insert(zone.nodes[sensor.object].id);
+  }
+  for (auto first = zone.appliances.begin(); first != zone.appliances.end();) {
+    const auto last = std::find_if(first, zone.appliances.end(), [&](const auto& leg) { return leg.id != first->id; });
+    if (first->kind >= grid::ApplianceKind::kLoad && !metered_ids.contains(first->id) &&
+        !metered_ids.contains(zone.nodes[first->node].id)) {
+      for (const LoadEntry& entry : find_entries(entries, first->id)) {
+        apply_load_entry(entry, {first, last}, kBasePower / (zone.couplings ? grid::kPhaseCount : 1));
+      }
+    }
+    first = last;
+  }
+}
+
 void calibrate_zone(const Calibration& calibration, const grid::FeederPlan& plan, grid::ZonePlan& zone) {
   zone.causes = select_zone_causes(calibration.causes, zone);
+  if (!calibration.loads.empty()) apply_load_entries(calibration.loads, zone);
   for (grid::PlanBus& bus : std::span(zone.buses).first(zone.owned_bus_count)) {
     if (const BusEntry* entry = find_entry(calibration.buses, get_row_key(zone, bus)))
       bus.systematic_sigma = entry->systematic_sigma;
@@ -128,6 +168,7 @@ void merge_proposals(std::span<const Proposal> proposals, Calibration& calibrati
   LatestProposals latest;
   for (const Proposal& proposal : proposals) {
     merge_causes(proposal.calibration.causes, calibration.causes);
+    if (!proposal.calibration.loads.empty()) calibration.loads = proposal.calibration.loads;
     for (const Id id : proposal.element_ids) latest[id] = &proposal;
   }
   const std::vector<Finding> previous_findings = calibration.findings;

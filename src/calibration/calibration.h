@@ -51,6 +51,17 @@ struct BusEntry {
   bool operator==(const BusEntry&) const = default;
 };
 
+// The prior of a load or a generator in one hour, in its own direction, in W and var.
+struct LoadEntry {
+  Id id = 0;
+  float p = 0;
+  float q = 0;
+  bool has_q = false;  // otherwise the power factor is that of its specified power
+  float sigma = 0;     // positive
+
+  bool operator==(const LoadEntry&) const = default;
+};
+
 // Each vector is ascending by ID. Only the legs of a transformer, and the conductors of an element, share an ID.
 struct Calibration {
   std::vector<BranchEntry> branches;
@@ -60,6 +71,8 @@ struct Calibration {
   std::vector<Finding> findings;
   // These come from the alarms. No calibrator proposes or stores one.
   std::vector<grid::KeptCause> causes;
+  // Likewise, these come from the load profiles.
+  std::vector<LoadEntry> loads;
 
   bool operator==(const Calibration&) const = default;
 };

@@ -69,6 +69,15 @@ void describe_entry(grid::KeptCause& entry, const Visitor& visit) {
   visit("sensor_fault", entry.is_sensor_fault, 0, 1);
 }
 
+template <typename Visitor>
+void describe_entry(LoadEntry& entry, const Visitor& visit) {
+  describe_id("id", entry.id, visit);
+  visit("p", entry.p, -kLargestNumber, kLargestNumber);
+  visit("q", entry.q, -kLargestNumber, kLargestNumber);
+  visit("has_q", entry.has_q, 0, 1);
+  visit("sigma", entry.sigma, std::numeric_limits<float>::min(), kLargestNumber);
+}
+
 // Calls visit(name, entries) for each list.
 template <typename MaybeConstCalibration, typename Visitor>
 void visit_lists(MaybeConstCalibration& calibration, const Visitor& visit) {
@@ -77,6 +86,7 @@ void visit_lists(MaybeConstCalibration& calibration, const Visitor& visit) {
   visit("shunts", calibration.shunts);
   visit("buses", calibration.buses);
   if (!calibration.causes.empty()) visit("causes", calibration.causes);
+  if (!calibration.loads.empty()) visit("loads", calibration.loads);
 }
 
 grid::JsonValue require_member(grid::JsonValue object, std::string_view name) {
@@ -115,7 +125,7 @@ template <typename Entry>
 std::uint8_t* find_conductor(Entry& entry) {
   if constexpr (std::is_same_v<Entry, grid::KeptCause>) {
     return &entry.key.conductor;
-  } else if constexpr (std::is_same_v<Entry, ShuntEntry>) {
+  } else if constexpr (std::is_same_v<Entry, ShuntEntry> || std::is_same_v<Entry, LoadEntry>) {
     return nullptr;
   } else {
     return &entry.conductor;
@@ -155,6 +165,7 @@ CalibrationFile parse_calibration(std::string&& text) {
   violations.throw_if_any();
   visit_lists(file.calibration, [&](std::string_view name, auto& entries) { read_entries(root, name, entries); });
   if (grid::find_member(root, "causes")) read_entries(root, "causes", file.calibration.causes);
+  if (grid::find_member(root, "loads")) read_entries(root, "loads", file.calibration.loads);
   return file;
 }
 

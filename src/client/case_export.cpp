@@ -295,7 +295,8 @@ std::int64_t export_case(const BodyFetcher& fetch_body, const std::string& snaps
   const Readings readings = collect_readings(inputs.get_table("readings"), network.is_three_phase);
   network.is_three_phase ? apply_phase_readings(readings, network) : apply_readings(readings, network);
   const api::Json areas = api::Json::parse(fetch_text("/v1/areas?version=" + version)).at("areas");
-  const bool is_calibrated = topology.contains("calibration_version") || topology.contains("has_kept_causes");
+  const bool is_calibrated = topology.contains("calibration_version") || topology.contains("has_kept_causes") ||
+                             topology.contains("has_load_profiles");
   const std::string calibration = is_calibrated ? fetch_text(topology_target + "/calibration") : "";
   const std::string fitted_network = fetch_fitted_network(fetch_body, snapshot_id);
 

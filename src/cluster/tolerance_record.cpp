@@ -18,6 +18,8 @@ void set_tolerances(ToleranceRecord tolerances, std::int64_t version, TopologyRe
   tolerances.set_version(version);
   tolerances.set_allocated_calibration(record.mutable_tolerances()->release_calibration());
   tolerances.set_allocated_causes(record.mutable_tolerances()->release_causes());
+  tolerances.set_allocated_load_profiles(record.mutable_tolerances()->release_load_profiles());
+  tolerances.set_allocated_load_priors(record.mutable_tolerances()->release_load_priors());
   *record.mutable_tolerances() = std::move(tolerances);
 }
 

@@ -11,6 +11,7 @@
 #include "coordinator/placement/membership_monitor.h"
 #include "coordinator/placement/worker_pool.h"
 #include "coordinator/topology/model_upgrader.h"
+#include "coordinator/topology/prior_scheduler.h"
 
 namespace gridse::protocol {
 namespace {
@@ -127,6 +128,7 @@ class Coordinator final : public Role {
     }
     model_upgrader_.advance_upgrader();
     calibration_scheduler_.advance_scheduler();
+    prior_scheduler_.advance_scheduler();
     topology_writer_.advance_writer();
     worker_pool_.advance_pool();
     // The slower twins stop at once, which frees their cores for the next snapshot or for a gateway on the same
@@ -184,6 +186,7 @@ class Coordinator final : public Role {
   TopologyWriter topology_writer_;
   ModelUpgrader model_upgrader_{context_, topology_writer_};
   CalibrationScheduler calibration_scheduler_{context_, topology_writer_};
+  PriorScheduler prior_scheduler_{context_, topology_writer_};
   Committer committer_;
   WorkerPool worker_pool_;
   ReportRelay report_relay_{context_.environment, context_.tree};

@@ -55,6 +55,7 @@ struct TopologyChangeRequest {
   bool accepts_lost_states = false;
   // Also replaces the update. Ascending.
   std::vector<std::int32_t> released_element_ids;
+  std::optional<LoadProfileChange> load_profile_change;  // likewise
 };
 
 struct TopologyChangeResult {

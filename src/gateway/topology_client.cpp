@@ -84,6 +84,9 @@ void TopologyClient::submit_change(const TopologyChangeRequest& request, std::in
   if (request.calibration_change) {
     *message.mutable_calibration_change() = *request.calibration_change;
   }
+  if (request.load_profile_change) {
+    *message.mutable_load_profile_change() = *request.load_profile_change;
+  }
   if (request.telemetry_files) {
     *message.mutable_telemetry_files() = *request.telemetry_files;
   }

@@ -31,6 +31,14 @@ struct SensorCorrection {
   bool operator==(const SensorCorrection&) const = default;
 };
 
+// The prior of an appliance from its meter data, in fractions of its specified power, which is then that of the hour.
+struct ApplianceProfile {
+  float level = 1;
+  float spread = 0;
+
+  bool operator==(const ApplianceProfile&) const = default;
+};
+
 // Identifies a row of the estimator: by its sensor, else by its appliance or branch.
 struct RowKey {
   Id id = 0;

@@ -99,6 +99,7 @@ struct PlanAppliance {
   // p_specified + j q_specified, summed over the phases: consumed by a load, produced by a generator. Empty if the file
   // has no finite p_specified, and in a plan of release 0.1.0.
   std::optional<Complex> specified_power;
+  std::optional<ApplianceProfile> profile;
 
   bool operator==(const PlanAppliance&) const = default;
 };

@@ -2,6 +2,7 @@
 
 #include "calibration/codec.h"
 #include "cluster/transaction.h"
+#include "records/calibration/load_priors.h"
 
 namespace gridse::protocol {
 namespace {
@@ -28,7 +29,8 @@ CalibrationLoader::CalibrationLoader(Environment& environment, BlobClient& blobs
       indices_(environment, blobs, tasks, decode_record<CalibrationIndex>, kCacheBytes),
       proposals_(environment, blobs, tasks, decode_proposals, kCacheBytes),
       findings_(environment, blobs, tasks, calibration::decode_calibration, kCacheBytes),
-      causes_(environment, blobs, tasks, decode_record<KeptCauses>, kCacheBytes) {}
+      causes_(environment, blobs, tasks, decode_record<KeptCauses>, kCacheBytes),
+      priors_(environment, blobs, tasks, decode_load_priors, kCacheBytes / 8) {}
 
 Future<std::shared_ptr<const CalibrationIndex>> CalibrationLoader::load_index(const ToleranceRecord& tolerances) {
   return tolerances.has_calibration() ? indices_.load_blob(tolerances.calibration())
@@ -38,6 +40,11 @@ Future<std::shared_ptr<const CalibrationIndex>> CalibrationLoader::load_index(co
 Future<std::shared_ptr<const KeptCauses>> CalibrationLoader::load_causes(const ToleranceRecord& tolerances) {
   return tolerances.has_causes() ? causes_.load_blob(tolerances.causes())
                                  : Future(std::make_shared<const KeptCauses>());
+}
+
+Future<std::shared_ptr<const Proposals>> CalibrationLoader::load_priors(const ToleranceRecord& tolerances) {
+  return tolerances.has_load_priors() ? priors_.load_blob(tolerances.load_priors())
+                                      : Future(std::make_shared<const Proposals>());
 }
 
 Future<SelectedProposals> CalibrationLoader::load_proposals(const CalibrationIndex& index) {

@@ -16,6 +16,8 @@ class CalibrationLoader {
   Future<std::shared_ptr<const CalibrationIndex>> load_index(const ToleranceRecord& tolerances);
   // It has no groups if the version has no causes.
   Future<std::shared_ptr<const KeptCauses>> load_causes(const ToleranceRecord& tolerances);
+  // It is empty if the version has no load profiles.
+  Future<std::shared_ptr<const Proposals>> load_priors(const ToleranceRecord& tolerances);
   Future<SelectedProposals> load_proposals(const CalibrationIndex& index);
   Future<ProposalSelection> load_selection(const std::shared_ptr<ProposalSelector>& selector);
   // Returns those of `feeder_ids`, or all if that is empty, by descending effect.
@@ -35,6 +37,7 @@ class CalibrationLoader {
   BlobLoader<Proposals> proposals_;
   BlobLoader<calibration::Calibration> findings_;
   BlobLoader<KeptCauses> causes_;
+  BlobLoader<Proposals> priors_;
 };
 
 }  // namespace gridse::protocol

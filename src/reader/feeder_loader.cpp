@@ -61,8 +61,14 @@ Future<PublishedFeeders> load_group(Reader& reader, const EstimateFilter& filter
         return join_futures(selections);
       })
       .then([=, &reader](const auto& selections) {
-        return reader.bulk_tasks.run_task(
-            [=] { return split_group(group, {selections.begin(), selections.end()}, snapshot_id); });
+        return reader.calibrations.load_priors(group.inputs ? group.inputs->tolerances() : ToleranceRecord())
+            .then([=, &reader](const std::shared_ptr<const Proposals>& priors) {
+              Selections extended(selections.begin(), selections.end());
+              for (auto& [feeder_id, selection] : extended) {
+                selection.proposals.push_back(priors);
+              }
+              return reader.bulk_tasks.run_task([=] { return split_group(group, extended, snapshot_id); });
+            });
       });
 }
 

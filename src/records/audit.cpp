@@ -11,6 +11,7 @@
 #include "estimation/group_estimator.h"
 #include "estimation/reduction_tree.h"
 #include "records/calibration/kept_causes.h"
+#include "records/calibration/load_priors.h"
 #include "records/calibration/selection.h"
 #include "records/plan_cache.h"
 #include "results/shard_codec.h"
@@ -33,6 +34,7 @@ struct StoredEstimate {
   // Encoded, one per entry of `calibration`.
   std::vector<std::string> proposals;
   KeptCauses causes;
+  std::string load_priors;  // encoded, or empty
 };
 
 std::shared_ptr<const estimation::GroupPass> repeat_pass(const estimation::GroupEstimator& estimator,
@@ -49,6 +51,8 @@ std::vector<estimation::FeederResult> recompute_results(const StoredEstimate& st
   SelectedProposals proposals;
   std::ranges::transform(stored.proposals, std::back_inserter(proposals), decode_shared_proposals);
   const std::shared_ptr<const Proposals> causes = make_cause_proposals(stored.causes);
+  const auto priors = std::make_shared<const Proposals>(
+      stored.load_priors.empty() ? Proposals() : decode_load_priors(stored.load_priors));
   std::deque<estimation::GroupEstimator> estimators;
   std::vector<std::shared_ptr<const estimation::GroupPass>> passes;
   std::vector<const estimation::BorderFactor*> factors;
@@ -56,7 +60,7 @@ std::vector<estimation::FeederResult> recompute_results(const StoredEstimate& st
   for (std::size_t index = 0; index < stored.feeders.size(); ++index) {
     const grid::FeederPlan plan = decode_group_plan(stored.plans[index]);
     SelectedProposals selected = select_proposals(stored.calibration, plan, proposals).proposals;
-    selected.push_back(causes);
+    selected.insert(selected.end(), {causes, priors});
     estimators.push_back(*compile_calibrated_plan(plan, selected, options));
     const auto inputs = decode_record<FeederInputs>(stored.inputs[index]);
     passes.push_back(repeat_pass(estimators.back(), stored.feeders[index], inputs));
@@ -188,15 +192,26 @@ class Audit : public std::enable_shared_from_this<Audit> {
     if (!stored_.inputs.empty() && first.estimator_version() != estimation::kEstimatorVersion) {
       callback_(AuditReport{.other_release = describe_release(first)});
     } else if (tolerances_.has_causes()) {
-      read_blobs({tolerances_.causes()}, &Audit::read_calibration);
+      read_blobs({tolerances_.causes()}, &Audit::read_priors);
+    } else {
+      read_priors({});
+    }
+  }
+
+  void read_priors(std::vector<std::string> causes) {
+    if (!causes.empty()) {
+      stored_.causes = decode_record<KeptCauses>(causes.front());
+    }
+    if (tolerances_.has_load_priors()) {
+      read_blobs({tolerances_.load_priors()}, &Audit::read_calibration);
     } else {
       read_calibration({});
     }
   }
 
-  void read_calibration(std::vector<std::string> causes) {
-    if (!causes.empty()) {
-      stored_.causes = decode_record<KeptCauses>(causes.front());
+  void read_calibration(std::vector<std::string> priors) {
+    if (!priors.empty()) {
+      stored_.load_priors = std::move(priors.front());
     }
     if (tolerances_.has_calibration()) {
       read_blobs({tolerances_.calibration()}, &Audit::read_proposals);

@@ -60,10 +60,11 @@ class ClusterView {
   [[nodiscard]] const LoadShedding& get_load_shedding() const {
     return heads_.commit ? heads_.commit->record.load_shedding() : LoadShedding::default_instance();
   }
-  // Of the newest topology version. It has no digest while no feeder is calibrated.
-  [[nodiscard]] const BlobReference& get_calibration() const {
-    return heads_.topology ? heads_.topology->record.tolerances().calibration() : BlobReference::default_instance();
+  // Both are of the newest topology version. The second has no digest while no feeder is calibrated.
+  [[nodiscard]] const ToleranceRecord& get_tolerances() const {
+    return heads_.topology ? heads_.topology->record.tolerances() : ToleranceRecord::default_instance();
   }
+  [[nodiscard]] const BlobReference& get_calibration() const { return get_tolerances().calibration(); }
   // Whether etcd has answered within `maximum_age`.
   [[nodiscard]] bool has_contact(Duration maximum_age) const;
 

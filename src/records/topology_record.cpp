@@ -57,6 +57,13 @@ void apply_calibration_change(const CalibrationChange& change, TopologyRecord& r
   }
 }
 
+void apply_profile_change(LoadProfileChange change, TopologyRecord& record) {
+  ToleranceRecord& tolerances = *record.mutable_tolerances();
+  tolerances.set_version(record.version());
+  tolerances.set_allocated_load_profiles(change.release_profiles());
+  tolerances.set_allocated_load_priors(change.release_priors());
+}
+
 }  // namespace
 
 SnapshotId get_expiry_id(const BlobReference& reference) {
@@ -129,6 +136,9 @@ std::optional<std::string_view> find_request_difference(const TopologyRecord& re
       request.telemetry_files().digest()) {
     return "telemetry files";
   }
+  if (record.load_profile_digest() != request.load_profile_change().body_digest()) {
+    return "meter file";
+  }
   if (!std::ranges::equal(record.switching().released_element_ids(), request.switching().released_element_ids()) &&
       (record.switching().version() == record.version() || request.has_switching())) {
     return "release";
@@ -159,6 +169,14 @@ TopologyRecord make_next_record(const TopologyRecord& previous, const TopologyRe
   record.clear_calibration_change();
   if (request.has_calibration_change()) {
     apply_calibration_change(request.calibration_change(), record);
+  }
+  record.set_load_profile_digest(request.load_profile_change().body_digest());
+  const bool is_renumbered = std::ranges::any_of(request.renumbering(), [](const auto& range) {
+    return !range.has_first_previous_id() || range.first_previous_id() != range.first_id();
+  });
+  // The profiles are by ID, so they must not outlast a model that gives the IDs to other elements.
+  if (request.has_load_profile_change() || (is_renumbered && record.tolerances().has_load_profiles())) {
+    apply_profile_change(request.load_profile_change(), record);
   }
   if (request.has_telemetry_files()) {
     record.set_telemetry_version(record.version());

@@ -54,6 +54,7 @@ void Substitutes::record_live_sample(const PointSample& sample, const Delivery& 
   HoldRegister& state = entry.state;
   const TimeRange time = delivery.get_time_range(sample);
   HoldRecord record{sample.get_number(), time.latest_ms, time.earliest_ms, delivery.measured_snapshot_id};
+  if (model_.is_outstation_point(sample.point)) record.earliest_time_ms = time.earliest_ms;
   const bool follows_untimed_value = state.device_time_ms == 0 && !state.records.empty() && state.records.back().value;
   if (record.value && sample.time_ms &&
       *sample.time_ms < (follows_untimed_value ? state.records.back().confirmation_time_ms : state.device_time_ms)) {
@@ -202,26 +203,34 @@ std::optional<LabelledValue> Substitutes::find_pseudo_value(Index point, std::in
       {pseudo->value * factor}, std::max(pseudo->sigma, model_.map.points[point].sigma), grid::Origin::kPseudo};
 }
 
+const HoldRecord* Substitutes::find_record(const Entry& entry, std::int64_t snapshot_id) {
+  const auto& records = entry.state.records;
+  const auto is_current = [&](const HoldRecord& record) {
+    const std::int64_t time_ms = record.confirmation_time_ms;
+    return time_ms >= entry.earlier_switching_time_ms &&
+           (time_ms >= entry.last_switching.latest_ms || entry.last_switching.earliest_ms > snapshot_id) &&
+           (time_ms >= entry.possible_switching_time_ms || !entry.state.is_fetched);
+  };
+  const auto later = std::ranges::upper_bound(records, snapshot_id, {}, &HoldRecord::time_ms);
+  const HoldRecord* record = later != records.begin() && is_current(*std::prev(later)) ? &*std::prev(later) : nullptr;
+  // An outstation's value that arrived after the snapshot counts for it if it is measured, or if it may be the
+  // snapshot's and there is no other. That does not hold once a switching has followed the snapshot.
+  if (later != records.end() && entry.last_switching.earliest_ms <= snapshot_id && is_current(*later) &&
+      (later->measured_snapshot_id == snapshot_id || (record == nullptr && later->earliest_time_ms <= snapshot_id))) {
+    record = &*later;
+  }
+  return record;
+}
+
 std::optional<LabelledValue> Substitutes::find_held_value(Index point_index, std::int64_t snapshot_id) const {
   const Point& point = model_.map.points[point_index];
   if (!point.hold || are_holds_suspended_) return std::nullopt;
   const Entry& entry = entries_[point_index];
   if (entry.required_progress_ms > std::max(get_known_until_ms(point_index, entry), entry.state.arrival_time_ms))
     return std::nullopt;
-  auto later_record = std::ranges::upper_bound(entry.state.records, snapshot_id, {}, &HoldRecord::time_ms);
-  // A value from just after the snapshot counts for it, unless a switching has followed the snapshot too.
-  if (later_record != entry.state.records.end() && later_record->measured_snapshot_id == snapshot_id &&
-      entry.last_switching.earliest_ms <= snapshot_id) {
-    ++later_record;
-  }
-  if (later_record == entry.state.records.begin()) return std::nullopt;
-  const HoldRecord& record = *std::prev(later_record);
-  if (record.confirmation_time_ms < entry.earlier_switching_time_ms ||
-      (record.confirmation_time_ms < entry.last_switching.latest_ms &&
-       entry.last_switching.earliest_ms <= snapshot_id) ||
-      (record.confirmation_time_ms < entry.possible_switching_time_ms && entry.state.is_fetched)) {
-    return std::nullopt;
-  }
+  const HoldRecord* const found = find_record(entry, snapshot_id);
+  if (found == nullptr) return std::nullopt;
+  const HoldRecord& record = *found;
   const std::int64_t age_ms = snapshot_id - record.confirmation_time_ms;
   if (!record.value || age_ms > point.hold->age_limit.count()) return std::nullopt;
   if (record.measured_snapshot_id == snapshot_id) return LabelledValue{{*record.value}, point.sigma};

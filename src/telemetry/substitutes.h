@@ -24,10 +24,14 @@ struct LabelledValue {
 };
 
 struct HoldRecord {
+  static constexpr std::int64_t kNever = std::numeric_limits<std::int64_t>::max();
+
   std::optional<double> value;            // empty for a withdrawal, which ends the hold
   std::int64_t time_ms = 0;               // from which it applies
   std::int64_t confirmation_time_ms = 0;  // from which it ages
-  std::int64_t measured_snapshot_id = 0;  // as in Delivery; no other gateway learns it
+  // Only an outstation's values have these, and no other gateway learns them.
+  std::int64_t measured_snapshot_id = 0;   // as in Delivery
+  std::int64_t earliest_time_ms = kNever;  // from which it may have applied
 };
 
 struct HoldRegister {
@@ -98,6 +102,8 @@ class Substitutes {
   void record_fetched_sample(const PointSample& sample, const Delivery& delivery, Entry& entry);
   void append_record(HoldRecord record, HoldRegister& state) const;
   void take_last_write(const HoldRegister& other, HoldRegister& state) const;
+  // Returns null unless a record applies to the snapshot, and no switching has ended it.
+  [[nodiscard]] static const HoldRecord* find_record(const Entry& entry, std::int64_t snapshot_id);
   [[nodiscard]] std::optional<LabelledValue> find_held_value(Index point_index, std::int64_t snapshot_id) const;
   [[nodiscard]] double compute_profile_factor(const std::string& profile, std::int64_t time_ms) const;
 

@@ -1,6 +1,7 @@
 #include "worker/estimator_cache.h"
 
 #include "records/calibration/kept_causes.h"
+#include "records/calibration/load_priors.h"
 
 namespace gridse::protocol {
 namespace {
@@ -19,19 +20,26 @@ EstimatorCache::EstimatorCache(Environment& environment, BlobClient& blobs, cons
           [](grid::FeederPlan plan) { return std::make_shared<const DecodedPlan>(std::move(plan)); }, on_load),
       indices_(environment, blobs, decode_shared_record<CalibrationIndex>, on_load),
       proposals_(environment, blobs, decode_shared_proposals, on_load),
-      causes_(environment, blobs, decode_cause_proposals, on_load) {}
+      causes_(environment, blobs, decode_cause_proposals, on_load),
+      priors_(
+          environment, blobs,
+          [](const std::string& content) { return std::make_shared<const Proposals>(decode_load_priors(content)); },
+          on_load) {}
 
 EstimatorCache::Pointer EstimatorCache::find_or_load(const BlobReference& plan, const BlobReference& calibration,
-                                                     const BlobReference& causes) {
+                                                     const BlobReference& causes, const BlobReference& priors) {
   const std::shared_ptr<const DecodedPlan> uncalibrated = plans_.find_or_load(plan);
   const bool is_calibrated = !calibration.digest().empty();
   const bool has_causes = !causes.digest().empty();
   const std::shared_ptr<const CalibrationIndex> index = is_calibrated ? indices_.find_or_load(calibration) : nullptr;
   const std::shared_ptr<const Proposals> all_causes = has_causes ? causes_.find_or_load(causes) : nullptr;
-  if (!uncalibrated || (is_calibrated && !index) || (has_causes && !all_causes)) {
+  const std::shared_ptr<const Proposals> all_priors = priors.digest().empty() ? nullptr : priors_.find_or_load(priors);
+  if (!uncalibrated || (is_calibrated && !index) || (has_causes && !all_causes) ||
+      (!priors.digest().empty() && !all_priors)) {
     return nullptr;
   }
-  Selection& selection = selections_[{plan.digest(), calibration.digest(), causes.digest()}];
+  Selection& selection = selections_[{plan.digest(), calibration.digest(), causes.digest(), priors.digest()}];
+  selection.priors = all_priors;
   selection.last_use_time = environment_.get_monotonic_time();
   if (selection.estimator) {
     return selection.estimator;
@@ -78,12 +86,16 @@ EstimatorCache::Pointer EstimatorCache::find_or_add_estimator(const Digest& plan
   for (auto next = selections_.lower_bound({plan_digest}); next != selections_.end() && next->first[0] == plan_digest;
        ++next) {
     if (const Selection& other = next->second; other.estimator && other.causes == selection.causes &&
+                                               other.priors == selection.priors &&
                                                std::ranges::equal(other.result.references, selection.result.references,
                                                                   {}, &BlobReference::digest, &BlobReference::digest)) {
       return other.estimator;
     }
   }
   SelectedProposals selected = selection.result.proposals;
+  if (selection.priors) {
+    selected.push_back(selection.priors);
+  }
   if (!selection.causes.empty()) {
     selected.push_back(
         std::make_shared<const Proposals>(1, calibration::Proposal{.calibration = {.causes = selection.causes}}));
@@ -125,6 +137,7 @@ void EstimatorCache::evict_idle_entries() {
   indices_.evict_idle_entries();
   proposals_.evict_idle_entries();
   causes_.evict_idle_entries();
+  priors_.evict_idle_entries();
 }
 
 }  // namespace gridse::protocol

@@ -16,12 +16,18 @@ class EstimatorCache {
   // `on_load` runs whenever a lookup that returned nothing should be repeated.
   EstimatorCache(Environment& environment, BlobClient& blobs, const Callback& on_load);
 
-  // `calibration` and `causes` are those of a ToleranceRecord, or empty. Returns nullptr while a blob is loading.
-  Pointer find_or_load(const BlobReference& plan, const BlobReference& calibration, const BlobReference& causes = {});
-  // Requires that find_or_load has just returned an estimator without causes.
+  // The last three are those of a ToleranceRecord, or empty. Returns nullptr while a blob is loading.
+  Pointer find_or_load(const BlobReference& plan, const BlobReference& calibration, const BlobReference& causes,
+                       const BlobReference& priors);
+  // Without causes, and with the assigned load priors.
+  Pointer find_or_load(const BlobReference& plan, const BlobReference& calibration) {
+    return find_or_load(plan, calibration, {}, assigned_priors_);
+  }
+  void set_assigned_priors(const BlobReference& priors) { assigned_priors_ = priors; }
+  // Requires that the second find_or_load has just returned an estimator.
   [[nodiscard]] const ProposalSelection& get_selection(const BlobReference& plan,
                                                        const BlobReference& calibration) const {
-    return selections_.at({plan.digest(), calibration.digest(), ""}).result;
+    return selections_.at({plan.digest(), calibration.digest(), "", assigned_priors_.digest()}).result;
   }
   // Compiles `estimator` in advance, and keeps it compiled. Returns false until then.
   bool precompile_estimator(const Pointer& estimator);
@@ -33,7 +39,8 @@ class EstimatorCache {
     // Until it has set `result`.
     std::optional<ProposalSelector> selector;
     ProposalSelection result;
-    std::vector<grid::KeptCause> causes;  // of the plan's elements
+    std::vector<grid::KeptCause> causes;      // of the plan's elements
+    std::shared_ptr<const Proposals> priors;  // may be null
     // Set with `result`, and shared by the calibrations that select the same proposals and causes for the plan.
     Pointer estimator;
     Duration last_use_time{};
@@ -50,8 +57,10 @@ class EstimatorCache {
   BlobCache<CalibrationIndex> indices_;
   BlobCache<Proposals> proposals_;
   BlobCache<Proposals> causes_;
-  // By the digests of the plan, the calibration and the causes.
-  std::map<std::array<Digest, 3>, Selection> selections_;
+  BlobCache<Proposals> priors_;
+  BlobReference assigned_priors_;
+  // By the digests of the plan, the calibration, the causes and the priors.
+  std::map<std::array<Digest, 4>, Selection> selections_;
   std::shared_ptr<FeederRegistry> registry_ = std::make_shared<FeederRegistry>();
   // The arguments of precompile_estimator, each with whether its task has ended.
   std::map<Pointer, bool> precompiled_;

@@ -202,6 +202,7 @@ class Worker final : public Role {
 
   void load_assigned_plans() {
     bool is_loaded = !assignment_.digest().empty();
+    estimators_.set_assigned_priors(assignment_.load_priors());
     for (const BlobReference& plan : assignment_.plans()) {
       const EstimatorCache::Pointer estimator = estimators_.find_or_load(plan, assignment_.calibration());
       is_loaded &= estimator && (backup_feeder_ids_.contains(estimator->get_plan().id) ||

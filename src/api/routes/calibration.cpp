@@ -183,10 +183,17 @@ Future<net::SharedBytes> load_calibration(Services& services, std::optional<Id> 
       });
     });
   };
+  const auto add_priors = [&reader, tolerances = record.tolerances()](const SelectedProposals& selected) {
+    return reader.calibrations.load_priors(tolerances).then([parts = selected](const auto& priors) mutable {
+      parts.push_back(priors);
+      return parts;
+    });
+  };
   const std::string key =
       fmt::format("calibration/{}/{}", record.version(), feeder_id ? fmt::to_string(*feeder_id) : "");
   return services.bodies.find_or_load(key, [&] {
     return (feeder_id ? load_feeder_proposals(reader, record, *feeder_id) : load_all_proposals(reader, record))
+        .then(add_priors)
         .then(encode_calibration);
   });
 }

@@ -89,6 +89,7 @@ void add_model_routes(Router& router, Services& services);
 void add_node_routes(Router& router, Services& services);
 void add_status_routes(Router& router, Services& services);
 void add_study_routes(Router& router, Services& services);
+void add_load_profile_routes(Router& router, Services& services);
 void add_telemetry_routes(Router& router, Services& services);
 void add_topology_routes(Router& router, Services& services);
 void add_console_routes(Router& router, Services& services);

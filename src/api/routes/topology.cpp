@@ -259,6 +259,9 @@ Json describe_topology_record(const TopologyRecord& record) {
   if (record.calibration_version() > 0) {
     json["calibration_version"] = record.calibration_version();
   }
+  if (record.tolerances().has_load_profiles()) {
+    json["has_load_profiles"] = true;
+  }
   if (record.tolerances().has_causes()) {
     json["has_kept_causes"] = true;
   }

@@ -128,7 +128,7 @@ void WorkerPool::advance_pool() {
   const bool has_placement = context_.view.get_placement_revision() > 0;
   if (has_placement) {
     update_assignments(topology->layout);
-    assign_calibration(context_.view.get_calibration());
+    assign_calibration(context_.view.get_tolerances());
   }
   if (is_placement_check_due_ &&
       (!has_placement || !is_ready_ || !context_.is_time_confirmed() || check_idle_phase())) {
@@ -182,9 +182,9 @@ void WorkerPool::update_assignments(const std::shared_ptr<const Layout>& layout)
   std::ranges::for_each(changed_workers, std::bind_front(&WorkerPool::update_assignment, this));
 }
 
-void WorkerPool::assign_calibration(const BlobReference& calibration) {
-  if (calibration.digest() != assigned_calibration_.digest()) {
-    assigned_calibration_ = calibration;
+void WorkerPool::assign_calibration(const ToleranceRecord& tolerances) {
+  const std::array digests{tolerances.calibration().digest(), tolerances.load_priors().digest()};
+  if (std::exchange(assigned_digests_, digests) != digests) {
     for (const auto& [name, worker] : workers_) {
       update_assignment(name);
     }
@@ -198,6 +198,7 @@ void WorkerPool::update_assignment(const std::string& worker) {
     *assignment.add_plans() = assigned_layout_->feeders(index).plan();
   }
   *assignment.mutable_calibration() = context_.view.get_calibration();
+  *assignment.mutable_load_priors() = context_.view.get_tolerances().load_priors();
   assignment.set_digest(compute_digest(assignment.SerializeAsString()));
   if (assignment.digest() != state.assignment.digest()) {
     state.assignment = std::move(assignment);

@@ -45,6 +45,11 @@ std::shared_ptr<const NetworkLayout> find_reusable_layout(ClusterView& view, con
 // Whether `request` was derived from a state that the log up to `head`, or a request in `selected`, has replaced.
 bool is_overtaken(const TopologyRequest& request, const TopologyRecord& head,
                   const std::vector<const TopologyRequest*>& selected) {
+  if (request.has_load_profile_change()) {
+    return request.load_profile_change().replaced_digest() != head.tolerances().load_profiles().digest() ||
+           request.load_profile_change().source_version() < head.model_version() ||
+           std::ranges::any_of(selected, &TopologyRequest::has_load_profile_change);
+  }
   const CalibrationChange& change = request.calibration_change();
   if (change.action() == CalibrationChange::REPLACE_CAUSES) {
     return change.source_version() != head.tolerances().version() ||
@@ -359,8 +364,14 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
       continue;
     }
     if (is_overtaken(request, head, selected)) {
-      // The gateway merges its causes again.
-      if (!gateway.empty() && request.calibration_change().source_version() < head.tolerances().version()) {
+      if (request.has_load_profile_change()) {
+        if (!gateway.empty() && request.load_profile_change().source_version() < head.version() &&
+            is_overtaken(request, head, {})) {
+          refuse_request(request.call_id(),
+                         "the load profiles or the model have changed meanwhile; repeat the request");
+        }
+      } else if (!gateway.empty() && request.calibration_change().source_version() < head.tolerances().version()) {
+        // The gateway merges its causes again.
         refuse_request(request.call_id(), "a later version has changed the causes or the tolerances");
       }
       continue;
@@ -373,7 +384,8 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
       break;
     }
     try {
-      if (!gateway.empty() && !request.has_calibration_change() && !request.has_telemetry_files()) {
+      if (!gateway.empty() && !request.has_calibration_change() && !request.has_telemetry_files() &&
+          !request.has_load_profile_change()) {
         validate_request(request);
       }
       request_ids.insert(request.request_id());

@@ -52,11 +52,10 @@ bool starts_with_hash(std::string_view cell) { return cell.starts_with('#'); }
 
 // libcsv stays inside a quoted cell if text follows the closing quote, and so would swallow the next lines. Hence a
 // comment ends with its first line, and so does a row that is not quoted correctly.
-// `is_comment` receives a row's first cell. Returns the rows with a non-empty cell.
-std::vector<CsvRow> parse_rows(std::string_view input, char delimiter,
-                               const std::function<bool(std::string_view)>& is_comment) {
-  const std::string terminated_input = std::string(input) + '\n';
-  std::vector<CsvRow> rows;
+// `is_comment` receives a row's first cell. `on_row` receives the rows with a non-empty cell.
+void parse_rows(std::string_view input, char delimiter, const std::function<bool(std::string_view)>& is_comment,
+                const std::function<void(CsvRow&)>& on_row) {
+  const std::string terminated_input = fmt::format("{}\n", input.substr(input.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0));
   CsvRow row;
   for (std::string_view text = terminated_input; !text.empty();) {
     ++row.number;
@@ -68,9 +67,8 @@ std::vector<CsvRow> parse_rows(std::string_view input, char delimiter,
     }
     text.remove_prefix(std::max(size, line.size()));
     while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
-    if (!row.cells.empty()) rows.push_back(std::exchange(row, {row.number}));
+    if (!row.cells.empty()) on_row(row);
   }
-  return rows;
 }
 
 bool is_header(const CsvRow& row, std::span<const std::string_view> required_names) {
@@ -86,23 +84,37 @@ std::pair<char, CsvRow> find_header(std::string_view text, std::span<const CsvCo
     if (column.is_required) required_names.push_back(column.name);
   }
   for (const char delimiter : kDelimiters) {
-    for (const CsvRow& row : parse_rows(text.substr(0, kHeaderSearchSize), delimiter, starts_with_hash)) {
-      if (is_header(row, required_names)) return {delimiter, row};
-    }
+    std::optional<CsvRow> header;
+    parse_rows(text.substr(0, kHeaderSearchSize), delimiter, starts_with_hash, [&](const CsvRow& row) {
+      if (!header && is_header(row, required_names)) header = row;
+    });
+    if (header) return {delimiter, *header};
   }
   throw InputError("no header row has the columns {}", fmt::join(required_names, ", "));
 }
 
 }  // namespace
 
-CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value) {
+CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value, Storage storage) {
   if (text.find('\0') != std::string_view::npos)
     throw InputError("the file is not UTF-8 text; save it as \"CSV UTF-8\"");
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  CsvRow header;
-  std::tie(delimiter_, header) = find_header(text, columns);
-  if (!header.error.empty()) throw InputError("row {}: {}", header.number, header.error);
-  read_header(header, columns);
+  std::tie(delimiter_, header_) = find_header(text, columns);
+  if (!header_.error.empty()) throw InputError("row {}: {}", header_.number, header_.error);
+  read_header(header_, columns);
+  std::set<char> separators;
+  const auto on_row = [&](CsvRow& row) {
+    if (row.error.empty()) add_decimal_separators(row, columns, separators);
+    if (storage == Storage::kAllRows) rows_.push_back(std::move(row));
+  };
+  visit_rows(text, is_value, on_row, [&](CsvRow& row, bool is_comment) {
+    if (storage == Storage::kAllRows) (is_comment ? comments_ : title_rows_).push_back(std::move(row));
+  });
+  if (separators.size() == 1) decimal_separator_ = *separators.begin();
+}
+
+void CsvTable::visit_rows(std::string_view text, const ValuePredicate& is_value,
+                          const std::function<void(CsvRow&)>& on_row,
+                          const std::function<void(CsvRow&, bool is_comment)>& on_other_row) const {
   const auto is_comment = [&](const CsvRow& row) {
     const std::string& cell = row.cells.front();
     return starts_with_hash(cell) && std::ranges::count(kSpreadsheetErrors, cell) == 0 && !is_value(*this, row);
@@ -110,24 +122,22 @@ CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns, co
   const auto may_start_comment = [&](std::string_view cell) {
     return starts_with_hash(cell) && is_comment({.cells = {std::string(cell)}});
   };
-  for (CsvRow& row : parse_rows(text, delimiter_, may_start_comment)) {
-    if (row.cells == header.cells) continue;
-    std::vector<CsvRow>& rows = is_comment(row) ? comments_ : rows_;
-    rows.push_back(std::move(row));
-  }
-  const auto first_row = std::ranges::upper_bound(rows_, header.number, {}, &CsvRow::number);
-  title_rows_.assign(rows_.begin(), first_row);
-  rows_.erase(rows_.begin(), first_row);
-  for (CsvRow& row : rows_) {
+  parse_rows(text, delimiter_, may_start_comment, [&](CsvRow& row) {
+    if (row.cells == header_.cells) return;
+    if (const bool has_comment = is_comment(row); has_comment || row.number <= header_.number) {
+      if (on_other_row) on_other_row(row, has_comment);
+      return;
+    }
     // An unquoted decimal comma moves each later cell, so there even an empty cell beyond the header is an error.
-    const bool counts_empty_cells = delimiter_ == ',' && row.cell_count > header.cell_count;
-    if ((row.cells.size() <= header.cells.size() && !counts_empty_cells) || !row.error.empty()) continue;
-    row.error =
-        fmt::format("it has {} cells, but the header has {}; quote a cell that contains {:?}, or remove the rest",
-                    counts_empty_cells ? row.cell_count : row.cells.size(),
-                    counts_empty_cells ? header.cell_count : header.cells.size(), delimiter_);
-  }
-  detect_decimal_separator(columns);
+    const bool counts_empty_cells = delimiter_ == ',' && row.cell_count > header_.cell_count;
+    if ((row.cells.size() > header_.cells.size() || counts_empty_cells) && row.error.empty()) {
+      row.error =
+          fmt::format("it has {} cells, but the header has {}; quote a cell that contains {:?}, or remove the rest",
+                      counts_empty_cells ? row.cell_count : row.cells.size(),
+                      counts_empty_cells ? header_.cell_count : header_.cells.size(), delimiter_);
+    }
+    on_row(row);
+  });
 }
 
 std::string_view CsvTable::get_text(const CsvRow& row, std::string_view column) const {
@@ -157,19 +167,15 @@ void CsvTable::read_header(const CsvRow& header, std::span<const CsvColumn> colu
   }
 }
 
-void CsvTable::detect_decimal_separator(std::span<const CsvColumn> columns) {
-  std::set<char> separators;
+void CsvTable::add_decimal_separators(const CsvRow& row, std::span<const CsvColumn> columns,
+                                      std::set<char>& separators) const {
   for (const CsvColumn& column : columns) {
-    if (!column.is_numeric || !column_indices_.contains(column.name)) continue;
-    for (const CsvRow& row : rows_) {
-      if (!row.error.empty()) continue;
-      const std::string_view cell = get_text(row, column.name);
-      const std::string_view text = trim_text(cell.substr(0, cell.find('%')));
-      const bool permits_point = parse_localized_number(text, '.').has_value();
-      if (permits_point != parse_localized_number(text, ',').has_value()) separators.insert(permits_point ? '.' : ',');
-    }
+    if (!column.is_numeric) continue;
+    const std::string_view cell = get_text(row, column.name);
+    const std::string_view text = trim_text(cell.substr(0, cell.find('%')));
+    const bool permits_point = parse_localized_number(text, '.').has_value();
+    if (permits_point != parse_localized_number(text, ',').has_value()) separators.insert(permits_point ? '.' : ',');
   }
-  if (separators.size() == 1) decimal_separator_ = *separators.begin();
 }
 
 }  // namespace gridse::telemetry

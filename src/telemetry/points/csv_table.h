@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -30,8 +31,15 @@ class CsvTable {
   // Returns whether the first cell of a row is a value although it starts with '#'. It may only call get_text.
   using ValuePredicate = std::function<bool(const CsvTable& table, const CsvRow& row)>;
 
+  // Without storage, the three lists of rows are empty.
+  enum class Storage : std::uint8_t { kAllRows, kNone };
+
   // The header is the first row that has every required column. Throws InputError, except for an error in one row.
-  CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value);
+  CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value, Storage storage = Storage::kAllRows);
+
+  // Reads the rows of get_rows again, one at a time. The first two arguments are those of the constructor.
+  void visit_rows(std::string_view text, const ValuePredicate& is_value, const std::function<void(CsvRow&)>& on_row,
+                  const std::function<void(CsvRow&, bool is_comment)>& on_other_row = {}) const;
 
   // Excludes empty rows, repeated headers and comments, which start with '#'.
   [[nodiscard]] const std::vector<CsvRow>& get_rows() const { return rows_; }
@@ -48,9 +56,11 @@ class CsvTable {
 
  private:
   void read_header(const CsvRow& header, std::span<const CsvColumn> columns);
-  void detect_decimal_separator(std::span<const CsvColumn> columns);
+  // Adds those that only one reading of the row's numbers permits.
+  void add_decimal_separators(const CsvRow& row, std::span<const CsvColumn> columns, std::set<char>& separators) const;
 
   char delimiter_ = ',';
+  CsvRow header_;
   std::optional<char> decimal_separator_;
   std::map<std::string, std::size_t, std::less<>> column_indices_;
   std::vector<std::string> unknown_columns_;

@@ -9,6 +9,7 @@
 #include "common/input_error.h"
 #include "telemetry/c37118/session.h"
 #include "telemetry/collector.h"
+#include "telemetry/meters/meter_file.h"
 #include "telemetry/mqtt/payload.h"
 #include "telemetry/outstation/master.h"
 #include "unit/telemetry/outstation_frames.h"
@@ -163,6 +164,19 @@ TEST_F(FuzzTest, MqttPayload) {
     collector.release_due_frames(kSnapshotId + 400);
   });
   EXPECT_GT(std::min(rejection_count, frame_count_), kIterationCount / 10);
+}
+
+TEST_F(FuzzTest, MeterFile) {
+  const int rejection_count = run_iterations([&] {
+    const std::string csv = mutate_bytes(
+        "load;start;kwh;kvarh;minutes\r\n13;2026-10-25 02:00;1,5;-1e3;60\r\nid:13;2027-01-11T08:15+01:00;0\r\n"
+        "13;1799900000;9999999");
+    const MeterFile file = parse_meter_file(csv, model_.network.network, {TimeZone(), 1, kSnapshotId * 2});
+    for (const auto& priors : compute_load_priors(file.week)) {
+      for (const auto& prior : priors) ASSERT_TRUE(std::isfinite(prior.p + prior.q + prior.sigma) && prior.sigma > 0);
+    }
+  });
+  EXPECT_GT(std::min(rejection_count, kIterationCount - rejection_count), kIterationCount / 10);
 }
 
 TEST_F(FuzzTest, PointMap) {

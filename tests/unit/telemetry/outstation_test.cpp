@@ -287,6 +287,17 @@ TEST_F(OutstationTest, SwitchingTriggersAPollOnceTheValuesHaveSettled) {
   EXPECT_EQ(outstation_.poll_count, 2);
 }
 
+TEST_F(OutstationTest, PollAfterASwitchingCountsForTheSnapshotThatItsAnswerMisses) {
+  start_gateways();
+  set_value_at(1800, kBreakerAddress, 0);
+  outstation_.values[kVoltageAddress] = 90;
+  advance_time(1802);
+  is_link_stalled_ = true;
+  advance_time(2200);
+  is_link_stalled_ = false;
+  EXPECT_THAT(read_frame(2000), Pair(90, Origin::kHeld));
+}
+
 TEST_F(OutstationTest, ValueAfterASwitchingJustAfterTheSnapshotWaitsForTheNextOne) {
   start_gateways();
   set_value_at(2020, kBreakerAddress, 0, 2020);

@@ -1,0 +1,102 @@
+#include <gmock/gmock.h>
+
+#include "common/input_error.h"
+#include "telemetry/meters/profile_update.h"
+#include "unit/telemetry/sample_model.h"
+
+namespace gridse::telemetry {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr std::int64_t kUploadTimeMs = 1'800'000'000'000;  // Friday 2027-01-15 08:00 UTC
+constexpr std::int64_t kTestHourMs = 3'600'000;
+
+class LoadProfileTest : public testing::Test {
+ protected:
+  LoadProfileTest() { network_.names[13] = "School; east"; }
+
+  // Returns the number of new blobs.
+  std::size_t upload_file(const std::string& csv, std::optional<std::string> time_zone = "Europe/Oslo") {
+    std::vector<std::string> days;
+    for (const protocol::BlobReference& day : profiles_.days()) days.push_back(blobs_.at(day.digest()));
+    const ProfileUpdate update =
+        update_load_profiles(csv, network_, {std::move(time_zone), 15, kUploadTimeMs}, profiles_, days);
+    for (const protocol::Blob& blob : update.blobs) blobs_[blob.reference().digest()] = blob.content();
+    profiles_ = update.profiles;
+    return update.blobs.size();
+  }
+  std::size_t upload_rows(const std::string& rows) { return upload_file("load,start,kwh,kvarh,minutes\n" + rows); }
+
+  std::optional<calibration::LoadEntry> find_prior(int hours_after_upload) {
+    const protocol::BlobReference& priors =
+        select_load_priors(profiles_, kUploadTimeMs + (hours_after_upload * kTestHourMs));
+    const auto loads = protocol::decode_load_priors(blobs_.at(priors.digest())).front().calibration.loads;
+    return loads.empty() ? std::nullopt : std::optional(loads.front());
+  }
+  double get_power_kw(int hours_after_upload) {
+    return std::round(find_prior(hours_after_upload).value().p / 100) / 10;
+  }
+
+  grid::Network network_ = make_sample_network().network;
+  protocol::LoadProfiles profiles_;
+  std::map<std::string, std::string> blobs_;
+};
+
+TEST_F(LoadProfileTest, PriorIsTheMeanPowerOfItsLocalHourAndKindOfDay) {
+  upload_rows(
+      "13,2027-01-11 09:00,1,0.5\n13,2027-01-11T08:15Z,2,0.5\nid:13,2027-01-12 09:00,10,,60\n"
+      "13,2027-01-09 09:30,0.25\n13,2027-01-09 10:00,\n13,2027-01-11 23:45,-1");
+  EXPECT_EQ(get_power_kw(0), 8);  // the mean of Monday's 6 kW and Tuesday's 10 kW
+  EXPECT_EQ(find_prior(0)->q, 2000);
+  EXPECT_EQ(find_prior(1), std::nullopt);
+  EXPECT_EQ(get_power_kw(14), -4);
+  EXPECT_FALSE(find_prior(14)->has_q);
+  EXPECT_EQ(get_power_kw(24), 1);
+  // A Sunday takes Saturday's power, and a working day's only if there is no other.
+  EXPECT_EQ(get_power_kw(48), 1);
+  EXPECT_EQ(get_power_kw(48 + 14), -4);
+  EXPECT_GT(find_prior(48 + 14)->sigma, find_prior(14)->sigma);
+  // In summer, 09:00 is an hour earlier.
+  EXPECT_EQ(get_power_kw((26 * 7 * 24) - 1), 8);
+}
+
+TEST_F(LoadProfileTest, UploadsMergeInAnyOrderAndARepetitionStoresNothing) {
+  upload_rows("13,2027-01-11 09:00,1");
+  upload_rows("13,2027-01-12 09:00,2");
+  EXPECT_EQ(upload_rows("13,2027-01-12 09:00,2"), 1);
+  upload_rows("13,2027-01-04 09:00,100");  // an earlier Monday
+  EXPECT_EQ(get_power_kw(0), 6);
+  upload_file("load,start,kwh\n13,2027-01-12 09:00,3", std::nullopt);  // a correction
+  EXPECT_EQ(get_power_kw(0), 8);
+}
+
+TEST_F(LoadProfileTest, ReadsASpreadsheetAndTheHourThatDaylightSavingRepeats) {
+  upload_file(
+      "\uFEFFMeter export\r\n\r\nStart;Load;kWh;Note\r\n2026-10-25 02:00;\"School; east\";1,125\r\n;;\r\n"
+      "2026-10-25 02:00;13;0,375\r\n");
+  EXPECT_EQ(get_power_kw(48 - 7), 3);
+}
+
+TEST_F(LoadProfileTest, RefusesAnInvalidFileWithItsRow) {
+  for (const auto& [rows, error] : std::vector<std::pair<std::string, std::string>>{
+           {"10,2027-01-11 09:00,1", "row 2: load: the network has no load or generator"},
+           {"13,11/01/2027 09:00,1", "row 2: start: expected a time"},
+           {"13,2027-01-15 09:15,1", "is in the future"},
+           {"13,2027-01-11 09:00,1\n13,2027-01-11 09:10,1", "row 3: start: the interval overlaps"},
+           {"13,2027-01-11 09:00,n/a", "row 2: kwh: expected a number"},
+           {"13,2027-01-11 09:00,1,1e30", "row 2: kvarh: expected a number"},
+           {"13,2027-01-11 09:00,1,,1440", "row 2: minutes: expected"},
+           {"13,2027-01-11 09:00,1,5,0,15", "row 2: it has 6 cells"},
+           {"13,2027-01-11 09:00,", "no row has a value"}}) {
+    EXPECT_THAT(([this, csv = rows] { upload_rows(csv); }), ThrowsMessage<InputError>(HasSubstr(error)));
+  }
+  const std::string csv = "load,start,kwh\n13,2027-01-11 09:00,1";
+  EXPECT_THAT([&] { upload_file(csv, std::nullopt); }, ThrowsMessage<InputError>(HasSubstr("first upload")));
+  upload_file(csv);
+  EXPECT_THAT([&] { upload_file(csv, "UTC"); }, ThrowsMessage<InputError>(HasSubstr("have Europe/Oslo")));
+}
+
+}  // namespace
+}  // namespace gridse::telemetry
