@@ -1,0 +1,1 @@
+# Load profiles from meter data
