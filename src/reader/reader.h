@@ -37,11 +37,11 @@ struct Reader final : Role {
   BlobClient blobs{environment};
   LogFollower log{environment, blobs};
   StatusProbe status{environment, blobs, log};
-  ResponseWindow response_window{environment, cluster.period};
+  BackgroundWindow background_window{environment, cluster.period};
   TaskQueue tasks{environment, std::max(environment.get_core_count() / 2, 2), /*reserved_thread_count=*/1,
-                  TaskThreads::kByPriority, &response_window};
+                  TaskThreads::kByPriority, &background_window};
   TaskQueue bulk_tasks{environment, std::max(environment.get_core_count() / 4, 1), /*reserved_thread_count=*/0,
-                       TaskThreads::kBackground, &response_window};
+                       TaskThreads::kBackground, &background_window};
   PlanLoader plans{environment, blobs, tasks};
   EstimateLoader estimates{environment, blobs, tasks, plans};
   EstimateLoader bulk_estimates{environment, blobs, bulk_tasks, plans};

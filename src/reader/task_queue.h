@@ -8,7 +8,7 @@
 #include "cluster/environment.h"
 #include "cluster/future.h"
 #include "cluster/read_error.h"
-#include "reader/response_window.h"
+#include "reader/background_window.h"
 
 namespace gridse::protocol {
 
@@ -23,9 +23,9 @@ class TaskQueue {
   static constexpr std::size_t kQueuedTaskLimit = 4096;
 
   // A running task cannot be preempted, so the tasks of each priority below kCluster leave
-  // `reserved_thread_count` of the threads to the other priorities. `window`, unless null, admits the custom responses.
+  // `reserved_thread_count` of the threads to the other priorities. `window`, unless null, admits the background tasks.
   TaskQueue(Environment& environment, int thread_limit, int reserved_thread_count = 0,
-            TaskThreads threads = TaskThreads::kByPriority, ResponseWindow* window = nullptr)
+            TaskThreads threads = TaskThreads::kByPriority, BackgroundWindow* window = nullptr)
       : environment_(environment),
         threads_(threads),
         window_(window),
@@ -70,8 +70,10 @@ class TaskQueue {
       return;
     }
     const ReadTaskPriority priority = entry->first;
-    if (priority == ReadTaskPriority::kCustomResponse && window_ != nullptr) {
-      if (const Duration wait = window_->compute_wait(); wait > Duration(0)) {
+    const bool is_response = priority == ReadTaskPriority::kCustomResponse;
+    const bool is_background = threads_ == TaskThreads::kBackground || is_response;
+    if (is_background && window_ != nullptr) {
+      if (const Duration wait = window_->compute_wait(is_response); wait > Duration(0)) {
         schedule_start(wait);
         return;
       }
@@ -80,7 +82,6 @@ class TaskQueue {
     --idle_thread_count_;
     ++running_counts_[priority];
     QueuedTask next = std::move(queue_.extract(entry).mapped());
-    const bool is_background = threads_ == TaskThreads::kBackground || priority == ReadTaskPriority::kCustomResponse;
     const auto run = is_background ? &Environment::run_background_task : &Environment::run_compute_task;
     (environment_.*run)(std::move(next.task), [this, priority, completion = next.completion] {
       ++idle_thread_count_;
@@ -103,7 +104,7 @@ class TaskQueue {
 
   Environment& environment_;
   TaskThreads threads_;
-  ResponseWindow* window_;
+  BackgroundWindow* window_;
   bool is_start_scheduled_ = false;
   int idle_thread_count_;
   int response_task_limit_;

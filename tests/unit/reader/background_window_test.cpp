@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kPeriod{2000};
 
-class ResponseWindowTest : public testing::Test {
+class BackgroundWindowTest : public testing::Test {
  public:
   // Returns the time within its period at which a task that is submitted at the start of a period runs.
   Duration run_task_at_snapshot(ReadTaskPriority priority) {
@@ -22,11 +22,11 @@ class ResponseWindowTest : public testing::Test {
 
   Simulation simulation;
   SimulatedNode& node = simulation.start_node("gateway");
-  ResponseWindow window{node, kPeriod};
+  BackgroundWindow window{node, kPeriod};
   TaskQueue tasks{node, 2, 1, TaskThreads::kByPriority, &window};
 };
 
-TEST_F(ResponseWindowTest, CustomResponsesFollowTheDeliveryOnlyWhileTheyDelayTheMainThread) {
+TEST_F(BackgroundWindowTest, CustomResponsesFollowTheDeliveryOnlyWhileTheyDelayTheMainThread) {
   EXPECT_LT(run_task_at_snapshot(ReadTaskPriority::kCustomResponse), kPeriod / 10);
 
   node.pause();
