@@ -51,7 +51,8 @@ void Accumulator::add_voltages(const grid::ZonePlan& plan, const estimation::Zon
 void Accumulator::add_loadings(const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
   const results::ZoneFlows flows = results::compute_branch_flows(plan, result);
   for (const results::BranchFlow& flow : flows.branches) {
-    if (flow.loading && flow.kind != grid::BranchKind::kLink) add_sample(flow.id, Channel::kLoading, *flow.loading, result);
+    if (flow.loading && flow.kind != grid::BranchKind::kLink)
+      add_sample(flow.id, Channel::kLoading, *flow.loading, result);
   }
   for (const results::ThreeWindingFlow& flow : flows.three_winding_transformers) {
     if (flow.loading) add_sample(flow.id, Channel::kLoading, *flow.loading, result);

@@ -30,7 +30,9 @@ constexpr int kLivePeriodCount = 2;
 
 Future<std::vector<protocol::KeyValue>> read_area_state(protocol::Environment& environment, Index area) {
   const protocol::RangeOperation read{protocol::format_aggregate_key(protocol::kAggregateStatePrefix, area)};
-  return run_transaction(environment, {.on_success = {read}}).then([](const auto& result) { return result.ranges.at(0); });
+  return run_transaction(environment, {.on_success = {read}}).then([](const auto& result) {
+    return result.ranges.at(0);
+  });
 }
 
 Future<std::vector<protocol::SnapshotRange>> read_accepted_losses(protocol::Environment& environment) {
@@ -78,8 +80,8 @@ void AreaAggregator::run_steps() {
     } catch (const std::exception& error) {
       is_running_ = false;
       has_taken_over_ = false;
-      last_error_ = fmt::format("the aggregates of area {} wait at snapshot {}, so no later estimate expires: {}", area_,
-                                position_ms_, error.what());
+      last_error_ = fmt::format("the aggregates of area {} wait at snapshot {}, so no later estimate expires: {}",
+                                area_, position_ms_, error.what());
       if (++failed_poll_count_ == kReportedFailureCount) spdlog::warn("{}", last_error_);
     }
     // A timer, because a step may be ready at once, and recursion would then be unbounded.
@@ -129,7 +131,8 @@ AreaAggregator::Step AreaAggregator::create_state() {
     });
   }
   return read_area_state(reader_.environment, 0).then([this, write_first_state](const auto& entries) {
-    const auto first_area = entries.empty() ? AggregateState() : protocol::decode_record<AggregateState>(entries[0].value);
+    const auto first_area =
+        entries.empty() ? AggregateState() : protocol::decode_record<AggregateState>(entries[0].value);
     return area_ < first_area.cursor().area_count() ? write_first_state(first_area.area_start_times_ms(area_))
                                                     : Step(false);
   });

@@ -27,7 +27,8 @@ void encode_series(std::span<const Row> rows, const std::vector<std::int64_t>& t
     const auto time = std::lower_bound(next_time, times.end(), row.start_time_ms);
     if (time != next_time || values.sample_count != previous.sample_count ||
         values.suspect_count != previous.suspect_count) {
-      for (const std::uint32_t field : {static_cast<std::uint32_t>(time - next_time), 0U, values.sample_count, values.suspect_count}) {
+      for (const std::uint32_t field :
+           {static_cast<std::uint32_t>(time - next_time), 0U, values.sample_count, values.suspect_count}) {
         series.add_runs(field);
       }
     }

@@ -406,7 +406,8 @@ std::optional<LossEffect> check_trusted_sensors(const Scope& scope, Reach reach,
   bool is_lost = false;
   bool is_delivered = false;
   visit_readings(collect_inputs(scope.later), [&](const auto& zone, const auto& sensor, const grid::Reading& reading) {
-    if (const auto entry = sensors.find(sensor.id); entry != sensors.end() && !reads_other_phase(zone, sensor, alarm.kind())) {
+    if (const auto entry = sensors.find(sensor.id);
+        entry != sensors.end() && !reads_other_phase(zone, sensor, alarm.kind())) {
       const bool has_value = reading.origin != grid::Origin::kPseudo && reading.is_usable(0);
       is_delivered |= has_value;
       is_lost |= !has_value && entry->second;

@@ -1,7 +1,7 @@
 #include "alarms/observation.h"
 
-#include "alarms/settings.h"
 #include "alarms/phase_voltages.h"
+#include "alarms/settings.h"
 #include "estimation/report/loading_bound.h"
 #include "grid/couplings.h"
 #include "grid/sensor_location.h"
@@ -54,8 +54,10 @@ void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& resu
   };
   const auto add_voltage = [&](const grid::PlanNode& node, std::optional<int> phase, const NodeValue& voltage) {
     const VoltageLevel& level = get_voltage_level(settings, node.u_rated);
-    add_value(add_phase(UNDERVOLTAGE, phase), node.id, voltage.value, voltage.sigma, level.low_pu(), voltage.is_energized);
-    add_value(add_phase(OVERVOLTAGE, phase), node.id, voltage.value, voltage.sigma, level.high_pu(), voltage.is_energized);
+    add_value(add_phase(UNDERVOLTAGE, phase), node.id, voltage.value, voltage.sigma, level.low_pu(),
+              voltage.is_energized);
+    add_value(add_phase(OVERVOLTAGE, phase), node.id, voltage.value, voltage.sigma, level.high_pu(),
+              voltage.is_energized);
   };
   const auto add_phases = [&](std::span<const grid::PlanNode> conductors) {
     const auto [magnitudes, unbalance] = compute_phase_voltages(plan, conductors, result.buses);
@@ -105,7 +107,8 @@ void observe_reading(const grid::ZonePlan& plan, const grid::PlanSensor& sensor,
   if (sensor.kind == grid::SensorKind::kVoltage) {
     const grid::PlanNode& node = plan.nodes[sensor.object];
     const VoltageLevel& level = get_voltage_level(settings, node.u_rated);
-    if (const std::optional<int> phase = plan.couplings ? find_measured_phase(plan, sensor) : std::nullopt; phase || !plan.couplings) {
+    if (const std::optional<int> phase = plan.couplings ? find_measured_phase(plan, sensor) : std::nullopt;
+        phase || !plan.couplings) {
       add_reading(add_phase(UNDERVOLTAGE, phase), node.id, 1, level.low_pu());
       add_reading(add_phase(OVERVOLTAGE, phase), node.id, 1, level.high_pu());
     }

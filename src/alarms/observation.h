@@ -30,7 +30,9 @@ struct Observation {
   // An estimate with the causes that still apply shows a recovery, which the published sigma may not.
   bool is_recovery_shown = false;
 
-  [[nodiscard]] double get_sign() const { return get_base_kind(kind) == UNDERVOLTAGE || kind == UNREPORTED_OPENING ? -1 : 1; }
+  [[nodiscard]] double get_sign() const {
+    return get_base_kind(kind) == UNDERVOLTAGE || kind == UNREPORTED_OPENING ? -1 : 1;
+  }
   // Positive beyond the limit.
   [[nodiscard]] double get_excess() const { return get_sign() * (value - limit); }
   void add_excess(double excess) { value += get_sign() * excess; }

@@ -257,8 +257,7 @@ bool resume_cluster(const LocalClusterOptions& options, const std::optional<std:
   config.retention = select_retention(options, config.retention);
   config.apply_aggregate_options(options.aggregates);
   if (std::exchange(config.nodes, nodes) != nodes || options.retention || options.aggregates.interval ||
- options.aggregates.retention || options.telemetry_path ||
-      have_paths_changed) {
+      options.aggregates.retention || options.telemetry_path || have_paths_changed) {
     save_config(options.directory / kConfigFileName, config);
   }
   return compute_installed_digest() != previous_digest;

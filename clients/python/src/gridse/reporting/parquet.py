@@ -4,8 +4,8 @@ import itertools
 from pathlib import Path
 
 import pandas as pd
-import pyarrow as pa
-import pyarrow.parquet as pq
+import pyarrow as pa  # type: ignore[import-untyped]
+import pyarrow.parquet as pq  # type: ignore[import-untyped]
 
 from gridse.client import AggregateTable
 from gridse.reporting.source import AggregateSource

@@ -43,7 +43,7 @@ def _plot_distribution(compliance: pd.DataFrame) -> str:
 def _plot_trend(rows: pd.DataFrame, interval_ms: int, limits_pu: list[float]) -> str:
     rows = rows.set_index("start_time_ms")
     # A missing interval is a gap.
-    rows = rows.reindex(rows.index.union(range(rows.index.min(), rows.index.max(), interval_ms)))
+    rows = rows.reindex(rows.index.union(pd.RangeIndex(rows.index.min(), rows.index.max(), interval_ms)))
     times = pd.to_datetime(rows.index, unit="ms")
     axes = _create_axes()
     axes.fill_between(times, rows["u_min_pu"], rows["u_max_pu"], alpha=0.3, label="Minimum to maximum")

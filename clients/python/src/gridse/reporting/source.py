@@ -4,7 +4,6 @@ import math
 from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Any
 
 import pandas as pd
 
@@ -13,7 +12,10 @@ from gridse.client import AggregateTable, Client
 _ROWS_PER_REQUEST = 600_000
 _MAX_PART_COUNT = 256
 _CONCURRENT_REQUEST_COUNT = 3
-_BRANCH_COMPONENTS = ("line", "asym_line", "generic_branch", "transformer", "three_winding_transformer")
+# A branch belongs to the feeder of this node.
+_BRANCH_NODE_KEYS = dict.fromkeys(("line", "asym_line", "generic_branch", "transformer"), "to_node") | {
+    "three_winding_transformer": "node_2"
+}
 
 
 class AggregateSource:
@@ -27,15 +29,13 @@ class AggregateSource:
         feeder_ids = {bus_id: zone["feeder_id"] for zone in zones for bus_id in zone["bus_ids"]}
         self.buses = self._list_elements("node")[["name", "u_rated"]]
         self.buses["feeder_id"] = self.buses.index.map(feeder_ids).astype("Int64")
-        branches = [self._list_elements(name) for name in _BRANCH_COMPONENTS if self._network["data"].get(name)]
-        self.branches = pd.concat(
-            [self.buses.iloc[:0][["name", "feeder_id"]]]
-            + [
-                frame[["name"]].assign(feeder_id=frame.get("to_node", frame.get("node_2")).map(feeder_ids))  # type: ignore[union-attr]
-                for frame in branches
-            ]
-        ).astype({"feeder_id": "Int64"})
-        summary: dict[str, Any] = client.get_aggregates(from_ms=0, to_ms=0).attrs  # type: ignore[assignment]
+        branches = [pd.DataFrame(self.buses.iloc[:0], columns=["name", "feeder_id"])]
+        for component, node_key in _BRANCH_NODE_KEYS.items():
+            if self._network["data"].get(component):
+                frame = self._list_elements(component)
+                branches.append(pd.DataFrame({"name": frame["name"], "feeder_id": frame[node_key].map(feeder_ids)}))
+        self.branches: pd.DataFrame = pd.concat(branches).astype({"feeder_id": "Int64"})
+        summary = client.get_aggregates(from_ms=0, to_ms=0).attrs
         self.interval_ms: int = summary["interval_ms"]
         self.complete_time_ms: int = summary["complete_time_ms"]
 
