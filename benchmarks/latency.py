@@ -24,7 +24,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from local_cluster import DEFAULT_EXECUTABLE, POLL_INTERVAL_S, read_cpu_ms, read_memory_mb, start_preset_cluster
+from cluster_processes import DEFAULT_EXECUTABLE, POLL_INTERVAL_S, read_cpu_ms, read_memory_mb, start_preset_cluster
 
 # Of the RMS error against the truth to the RMS of the published standard deviations.
 MAX_ERROR_RATIO = 1.1

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import numpy as np
-from local_cluster import DEFAULT_EXECUTABLE, start_process, wait_until_ready
+from cluster_processes import DEFAULT_EXECUTABLE, start_process, wait_until_ready
 
 from gridse_check.reference.dataset import Dataset, read_dataset, read_scenarios, write_dataset
 

@@ -20,8 +20,8 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from cluster_processes import DEFAULT_EXECUTABLE, start_process, wait_until_ready
 from latency import format_figures
-from local_cluster import DEFAULT_EXECUTABLE, start_process, wait_until_ready
 
 from gridse_check.outstation import Kind, Outstation, Settings, Value
 from gridse_check.reference.dataset import Dataset, read_dataset, read_scenarios

@@ -18,7 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from local_cluster import DEFAULT_EXECUTABLE, start_preset_cluster, start_process
+from cluster_processes import DEFAULT_EXECUTABLE, start_preset_cluster, start_process
 
 PERIOD_S = 2
 DEADLINE_MS = 1500

@@ -17,7 +17,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from local_cluster import DEFAULT_EXECUTABLE, start_preset_cluster, start_process
+from cluster_processes import DEFAULT_EXECUTABLE, start_preset_cluster, start_process
 from overload import PERIOD_S, list_processes, set_affinity, throttle_processes
 
 MEDIA_TYPES = ("application/json", "text/csv")

@@ -22,8 +22,8 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
+from cluster_processes import DEFAULT_EXECUTABLE, wait_until_ready
 from latency import format_figures
-from local_cluster import DEFAULT_EXECUTABLE, wait_until_ready
 from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
 

@@ -21,7 +21,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from local_cluster import (
+from cluster_processes import (
     DEFAULT_EXECUTABLE,
     generate_network,
     read_cpu_ms,
