@@ -121,6 +121,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [The cost of an idle etcd, and of the stores](idle-cost.md)
 - [The cost of the whole cluster](whole-cluster-cost.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Review of planning per area](limits-review.md)
 
 ## Scale
 

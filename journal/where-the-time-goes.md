@@ -129,3 +129,30 @@ The hot blob and the gateways' searches were gone: the gateways' CPU time in the
 
 The serial path through the tree is thus about 900 ms on these cores, against 100 ms of arithmetic on a fast one. That leaves a question that one-core machines cannot answer: does the same code hold 4 million buses on a
 few dozen machines of 8 cores, where a region's reductions and messages do not share a core?
+
+## 4. 48 machines of 8 cores
+
+Commit `2ad3db33` with the fix for etcd, and the default layout: a gateway, an area node, a worker and a store on each machine. The same 50 replayers, 3 ms away. Ready after 32 s.
+
+| Replay | Hits | What happened |
+|---|---|---|
+| Field conditions, from the start | 0 of 30 | The first two snapshots were skipped, and shedding then kept 33% to 68% of the zones stale, with 11% of the cores in use |
+| Without failing streams | **12 of 20,** the last nine in a row | 4 skipped and 4 late. p50 was 1,430 ms; the last one took 1,205 |
+| The same with ten switch changes a second, a burst of 500, and a machine failing every 10 s | 0 of 45 | Shedding again, after four skips in the first six. See the [review](limits-review.md) |
+
+The second replay shows the path at full load, from the sixth snapshot on. The limit is 157 ms.
+
+| Phase | Nodes | Half | 90% | Last | Time of the first 90% | The last node's excess, ms |
+|---|---|---|---|---|---|---|
+| Ingest | 48 gateways | 168 | 316 | 529 | Messages 45%, computing 23%, waiting for the replayers 18%, run queue 14% | Run queue 214, messages 71; its machine was 1.3 times as slow |
+| Upward pass, with the backups' late ones | 48 workers | 489 | 1,144 | 1,181 | Waiting 45%, computing 33%, messages 16% | Waiting for a timer 193, computing 155 |
+| Reduction | 48 area nodes | 549 | 696 | 793 | Waiting for notices, factors and reports 65%, messages 16%, run queue 9% | Messages 88, waiting for reports 83: it hosts a top region |
+| Root solve | 2 coordinators | 754 | 824 | 824 | Waiting for the regions 85%, messages 10%, computing 3% | |
+| Corrections, with hedges | 48 area nodes | 1,087 | 1,158 | 1,180 | Waiting 64%, messages 19%, run queue 5% | Messages 51, run queue 33 |
+| Downward pass and storing | 48 workers | 1,116 | 1,182 | 1,237 | Waiting for corrections 57%, for the stores 22%; computing 12%, messages 6% | Run queue 18, computing 10 |
+| Certificates | 48 area nodes | 1,162 | 1,216 | 1,241 | Waiting 58%, messages 27% | Messages 16 |
+| Commit | 2 coordinators | 1,274 | 1,283 | 1,283 | Waiting for the regions 60%, messages 21%, etcd 15% | |
+| Reader | 50 replayers | 1,263 | 1,316 | 1,352 | | |
+
+The long tail of the ingest, 210 ms, delays everything, because the root needs every area. A gateway there has four or five areas on one main thread. So the next run has two gateways and area nodes per machine.
+Its question is whether that, with the fixes for the repeated requests and for shedding, holds field conditions.
