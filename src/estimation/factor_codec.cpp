@@ -110,7 +110,7 @@ void visit_members(Record& record, const Visitor& visit) {
     visit_all(record.state, record.open_branch_id, record.log_evidence, record.port.mean, record.port.covariance);
   } else if constexpr (std::is_same_v<Record, TieFinding>) {
     visit_all(record.branch_id, record.end, record.wire, record.outcomes, record.other_side.mean,
-              record.other_side.covariance);
+              record.other_side.covariance, record.is_consistent);
   } else if constexpr (std::is_same_v<Record, TieOutcome>) {
     visit_all(record.log_odds, record.has_open_branch, record.open_branch_id, record.port_shift, record.head_shift);
   } else if constexpr (std::is_same_v<Record, BusShift>) {

@@ -199,7 +199,7 @@ std::vector<ZoneSolution> solve_zones(const FeederModel& model, const FeederPass
 Mixture mix_hypotheses(const FeederModel& model, const FeederPass& pass, std::span<const ZoneSolution> zones,
                        const Correction& correction) {
   const bool covers_outages = pass.level->get_problem().settings.covers_voltage_faults;
-  if (pass.weighing && is_confirmed_by_head(model, *pass.weighing, zones))
+  if (pass.weighing && is_confirmed_by_borders(model, *pass.weighing, zones, correction))
     return compute_mixture(model, *pass.weighing, zones, correction, covers_outages);
   std::optional<HypothesisTable> table = build_table(model, pass);
   if (!table) return {};

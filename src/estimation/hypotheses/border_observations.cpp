@@ -72,15 +72,15 @@ Member observe_other_side(const HypothesisTable& table, const TableTie& tie, con
                               square(2 * std::numbers::pi * kWrongPotentialSigma * kTieFlowSigma * capacity));
 }
 
-// Whether the alternatives of `competition`, or the absence of all, give `head` another magnitude than `magnitude`.
-bool shifts_head(std::span<const WeighedAnomaly> competition, Index head, double magnitude) {
+// Whether the alternatives of `competition`, or the absence of all, give `vertex` another magnitude than `magnitude`.
+bool shifts_vertex(std::span<const WeighedAnomaly> competition, Index vertex, double magnitude) {
   double remaining_probability = 1;
   double largest_change = 0;
   for (const WeighedAnomaly& anomaly : competition) {
     remaining_probability -= anomaly.probability;
     if (anomaly.magnitudes.empty()) continue;
-    if (!(std::abs(anomaly.magnitudes[head].value - magnitude) < kHeadMagnitudeSigma)) return true;
-    largest_change = std::max<double>(largest_change, anomaly.magnitudes[head].shift_limit);
+    if (!(std::abs(anomaly.magnitudes[vertex].value - magnitude) < kHeadMagnitudeSigma)) return true;
+    largest_change = std::max<double>(largest_change, anomaly.magnitudes[vertex].shift_limit);
   }
   return remaining_probability > kCoveredProbability && largest_change > kHeadMagnitudeSigma;
 }
@@ -89,36 +89,56 @@ bool shifts_head(std::span<const WeighedAnomaly> competition, Index head, double
 
 std::optional<Weighing> weigh_without_borders(const FeederModel& model, HypothesisTable&& table,
                                               const Selection& selection) {
-  if (model.borders.empty()) return weigh_hypotheses(model, std::move(table), selection, {});
-  const Index head = model.borders[0].foreign_vertex;
-  const auto is_at_head = [&](const FeederBorder& border) { return border.foreign_vertex == head; };
-  if (table.nodes[head].parent != kNoIndex || !std::ranges::all_of(model.borders, is_at_head)) return std::nullopt;
-  Hypothesis probe;
-  probe.add_observation({{get_unknown(head, kPotential), 1}}, 0, 1);
-  const auto [means, variances] = selection.explanation.create_fit().predict_values(probe);
-  if (!(variances[0] < square(kHeadMagnitudeSigma))) return std::nullopt;
+  std::vector<BorderPotential> potentials;
+  Fit fit = selection.explanation.create_fit();
+  for (const FeederBorder& border : model.borders) {
+    const bool is_head = table.nodes[border.foreign_vertex].parent == kNoIndex;
+    const Index vertex = is_head ? border.foreign_vertex : border.own_vertex;
+    if (!table.nodes[vertex].is_energized || std::ranges::count(potentials, vertex, &BorderPotential::vertex) > 0)
+      continue;
+    Hypothesis probe;
+    probe.add_observation({{get_unknown(vertex, kPotential), 1}}, 0, 1);
+    const auto [means, variances] = fit.predict_values(probe);
+    if (!(variances[0] < square(kHeadMagnitudeSigma))) return std::nullopt;
+    potentials.push_back({vertex, means[0], variances[0]});
+  }
   Weighing weighing = weigh_hypotheses(model, std::move(table), selection, {});
-  weighing.head_potential = means[0];
-  weighing.head_variance = variances[0];
-  const double magnitude = std::sqrt(2 * means[0]);
-  const auto is_head_shifted = [&](const auto& competition) { return shifts_head(competition, head, magnitude); };
+  const auto is_shifted = [&](const BorderPotential& border) {
+    return std::ranges::any_of(weighing.competitions, [&](const auto& competition) {
+      return shifts_vertex(competition, border.vertex, std::sqrt(2 * border.mean));
+    });
+  };
   const auto is_probable = [](const TopologyChange& change) {
     return change.log_odds > compute_logarithm(kCoveredProbability);
   };
-  if (std::ranges::any_of(weighing.competitions, is_head_shifted) || std::ranges::any_of(weighing.changes, is_probable))
+  if (std::ranges::any_of(potentials, is_shifted) ||
+      (!potentials.empty() && std::ranges::any_of(weighing.changes, is_probable)))
     return std::nullopt;
+  weighing.border_potentials = std::move(potentials);
   return weighing;
 }
 
-bool is_confirmed_by_head(const FeederModel& model, const Weighing& weighing, std::span<const ZoneSolution> zones) {
+bool is_confirmed_by_borders(const FeederModel& model, const Weighing& weighing, std::span<const ZoneSolution> zones,
+                             const Correction& correction) {
   constexpr double kAgreementSigmaCount = 2;
   for (const auto& [border, evidence] : list_border_evidence(model, zones)) {
-    if (evidence.sides[1 - border->own_end].outage_odds > 0) return false;
+    const SideEvidence& neighbor = evidence.sides[1 - border->own_end];
+    const bool is_head = weighing.nodes[border->foreign_vertex].parent == kNoIndex;
+    if (neighbor.outage_odds > 0 ||
+        (!is_head && neighbor.is_dependent && neighbor.outage_log_ratio > -kSupportingLogRatio))
+      return false;
   }
-  const std::optional<PotentialObservation> head =
-      model.borders.empty() ? std::nullopt : observe_potential(model, zones, model.borders[0].foreign_vertex);
-  return !head || square((head->value - weighing.head_potential) / kAgreementSigmaCount) <
-                      weighing.head_variance + square(head->sigma);
+  const auto agrees_with_tie = [&](const TieFinding& finding) {
+    const TableTie* const tie = find_tie(weighing.nodes, weighing.ties, finding);
+    return tie == nullptr || !weighing.nodes[tie->leaf].branch->is_closed() || finding.is_consistent;
+  };
+  const auto agrees_with_estimate = [&](const BorderPotential& own) {
+    const std::optional<PotentialObservation> estimate = observe_potential(model, zones, own.vertex);
+    return !estimate ||
+           square((estimate->value - own.mean) / kAgreementSigmaCount) < own.variance + square(estimate->sigma);
+  };
+  return std::ranges::all_of(correction.tie_findings, agrees_with_tie) &&
+         std::ranges::all_of(weighing.border_potentials, agrees_with_estimate);
 }
 
 Weighing weigh_with_borders(const FeederModel& model, HypothesisTable&& table, std::span<const ZoneSolution> zones,
@@ -152,7 +172,12 @@ Weighing weigh_with_borders(const FeederModel& model, HypothesisTable&& table, s
         create_border_member(table, std::move(observation), std::sqrt(2 * std::numbers::pi) * kWrongPotentialSigma));
   }
   const Selection selection = table.explain_readings(std::move(observations));
-  return weigh_hypotheses(model, std::move(table), selection, borders);
+  std::vector<AlternativeMagnitude> tied_magnitudes;
+  if (std::ranges::any_of(tie_leaves, [&](Index leaf) { return table.nodes[leaf].branch->is_closed(); }))
+    tied_magnitudes = convert_potentials(model, selection.explanation.create_fit().compute_potentials());
+  Weighing weighing = weigh_hypotheses(model, std::move(table), selection, borders);
+  weighing.tied_magnitudes = std::move(tied_magnitudes);
+  return weighing;
 }
 
 }  // namespace gridse::estimation

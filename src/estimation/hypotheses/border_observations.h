@@ -6,13 +6,14 @@
 
 namespace gridse::estimation {
 
-// On the way up. Returns nothing if the feeder has another border than its head, or if an observation of the head
-// could change the result.
+// On the way up. Returns nothing if the feeder's own readings do not determine the voltages at its borders, or if an
+// observation of those could change the result.
 std::optional<Weighing> weigh_without_borders(const FeederModel& model, HypothesisTable&& table,
                                               const Selection& selection);
 
-// On the way down: whether the head agrees with such a `weighing`, which then needs no second table.
-bool is_confirmed_by_head(const FeederModel& model, const Weighing& weighing, std::span<const ZoneSolution> zones);
+// On the way down: whether the borders agree with such a `weighing`, which then needs no second table.
+bool is_confirmed_by_borders(const FeederModel& model, const Weighing& weighing, std::span<const ZoneSolution> zones,
+                             const Correction& correction);
 
 // Weighs the hypotheses of `table` with those observations. Like an anomaly, each of them may be removed.
 Weighing weigh_with_borders(const FeederModel& model, HypothesisTable&& table, std::span<const ZoneSolution> zones,

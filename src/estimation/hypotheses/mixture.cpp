@@ -45,6 +45,10 @@ class MixtureBuilder {
 
   Mixture build_mixture(const Correction& correction, bool covers_outages) && {
     for (const TieFinding& finding : correction.tie_findings) add_finding(finding);
+    // The other side of a tie may have an error of its model, which the estimate has spread over both feeders.
+    std::vector<double> tied_shifts = compute_shifts(weighing_.tied_magnitudes, /*is_limited=*/false);
+    std::ranges::replace_if(tied_shifts, [](double shift) { return shift < kNegligibleShift; }, 0);
+    add_shifts(tied_shifts, 1, 1);
     const double reported_probability = weigh_changes();
     for (const auto& competition : weighing_.competitions) add_anomalies(competition, reported_probability);
     for (const BusShift& shift : correction.bus_shifts) add_bus_shift(shift);

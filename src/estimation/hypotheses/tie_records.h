@@ -78,6 +78,8 @@ struct TieFinding {
   std::vector<TieOutcome> outcomes;
   // Of a closed tie: the other side's posterior of the port's potential, and of its angle and power.
   PackedGaussian<4> other_side;
+  // That posterior agrees with the receiver's own, without a further anomaly.
+  bool is_consistent = false;
 };
 
 // The change of a bus's magnitude that the hypotheses of another feeder imply: its root mean square if one holds.

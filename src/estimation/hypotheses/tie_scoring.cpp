@@ -14,6 +14,8 @@ namespace gridse::estimation {
 namespace {
 
 constexpr std::size_t kOutcomeLimit = 8;
+// A smaller disagreement of two sides makes no anomaly probable.
+constexpr double kConsistentChiSquare = 7;
 // Of the difference between the voltages at the ends of an open tie.
 constexpr double kOpenTieVoltageSigma = 0.01;
 
@@ -50,6 +52,9 @@ class PairPosterior {
 
   [[nodiscard]] double get_log_evidence() const { return log_evidence_; }
 
+  // Of the observations, if none of them is wrong.
+  [[nodiscard]] double get_chi_square() const { return chi_square_; }
+
   void limit_evidence(double log_limit) { log_evidence_ = std::fmin(log_evidence_, log_limit); }
 
   [[nodiscard]] double compute_mean(Weights weights) const {
@@ -75,6 +80,7 @@ class PairPosterior {
     log_evidence_ += log_weight + compute_log_density(weights, value, variance);
     const double precision = 1 / (compute_covariance(weights, weights) + variance);
     const double residual = value - compute_mean(weights);
+    chi_square_ += square(residual) * precision;
     std::array<double, kSize> cross{};
     for (std::size_t row = 0; row < kSize; ++row) cross[row] = compute_covariance({{row, 1}}, weights);
     for (std::size_t row = 0; row < kSize; ++row) {
@@ -92,6 +98,7 @@ class PairPosterior {
     const double log_odds = compute_logarithm(odds);
     const bool is_wrong =
         log_odds + compute_log_density(weights, value, wrong_variance) > compute_log_density(weights, value, variance);
+    if (is_wrong) chi_square_ = kInfinity;
     add_observation(weights, value, is_wrong ? wrong_variance : variance, is_wrong ? log_odds : 0);
   }
 
@@ -99,6 +106,7 @@ class PairPosterior {
   static constexpr std::size_t kSize = 2 * kPortVariableCount;
 
   double log_evidence_;
+  double chi_square_ = 0;
   std::array<double, kSize> means_{};
   std::array<std::array<double, kSize>, kSize> covariance_{};
 };
@@ -194,8 +202,10 @@ class TieScorer {
     }
     std::ranges::stable_sort(finding.outcomes, std::greater(), &TieOutcome::log_odds);
     finding.outcomes.resize(std::min(finding.outcomes.size(), kOutcomeLimit));
-    if (side.is_closed)
-      finding.other_side = describe_other_side(observe_heads(*reported_modes_[0], *reported_modes_[1]), end);
+    if (!side.is_closed) return finding;
+    finding.other_side = describe_other_side(observe_heads(*reported_modes_[0], *reported_modes_[1]), end);
+    finding.is_consistent = reported_->get_chi_square() < kConsistentChiSquare &&
+                            reported_modes_[end] == &*std::ranges::find(side.modes, TieState::kLoaded, &TieMode::state);
     return finding;
   }
 

@@ -45,7 +45,7 @@ class HypothesisScorer {
         if (rest.empty()) rest = score.rest->create_fit().compute_potentials();
         if (is_solved) {
           const std::vector<double> potentials = fit.compute_potentials();
-          anomaly.magnitudes = compute_magnitudes(potentials);
+          anomaly.magnitudes = convert_potentials(model_, potentials);
           limit_shifts(potentials, rest, anomaly.magnitudes);
         }
       }
@@ -174,10 +174,8 @@ class HypothesisScorer {
   }
 
   [[nodiscard]] std::vector<AlternativeMagnitude> compute_magnitudes(std::span<const double> potentials,
-                                                                     Index outage_node = kNoIndex) const {
-    std::vector<AlternativeMagnitude> magnitudes(model_.tree.vertices.size());
-    for (Index vertex = 0; vertex < magnitudes.size(); ++vertex)
-      magnitudes[vertex].value = std::sqrt(2 * static_cast<float>(std::max(potentials[vertex], 0.0)));
+                                                                     Index outage_node) const {
+    std::vector<AlternativeMagnitude> magnitudes = convert_potentials(model_, potentials);
     for (Index vertex = outage_node; vertex < magnitudes.size(); ++vertex) {
       const Index parent = table_.nodes[vertex].parent;
       if (vertex == outage_node || (parent != kNoIndex && std::isnan(magnitudes[parent].value)))
@@ -195,6 +193,13 @@ class HypothesisScorer {
 };
 
 }  // namespace
+
+std::vector<AlternativeMagnitude> convert_potentials(const FeederModel& model, std::span<const double> potentials) {
+  std::vector<AlternativeMagnitude> magnitudes(model.tree.vertices.size());
+  for (Index vertex = 0; vertex < magnitudes.size(); ++vertex)
+    magnitudes[vertex].value = std::sqrt(2 * static_cast<float>(std::max(potentials[vertex], 0.0)));
+  return magnitudes;
+}
 
 Weighing weigh_hypotheses(const FeederModel& model, HypothesisTable&& table, const Selection& selection,
                           std::span<const BorderEntry> borders) {

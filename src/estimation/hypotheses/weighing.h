@@ -43,16 +43,25 @@ struct WeighedAnomaly {
   double shift_scale = 1;
 };
 
+struct BorderPotential {
+  Index vertex = 0;
+  double mean = 0;
+  double variance = 0;
+};
+
 struct Weighing {
   std::vector<TableNode> nodes;
   std::vector<TableTie> ties;
   std::vector<TopologyChange> changes;
   // Each by descending probability.
   std::vector<std::vector<WeighedAnomaly>> competitions;
-  // The posterior of the potential at the head, if no border has been observed.
-  double head_potential = 0;
-  double head_variance = 0;
+  // If no border has been observed: the posterior at each bus that could be.
+  std::vector<BorderPotential> border_potentials;
+  // If a closed tie has been observed: by vertex, those of the best explanation.
+  std::vector<AlternativeMagnitude> tied_magnitudes;
 };
+
+std::vector<AlternativeMagnitude> convert_potentials(const FeederModel& model, std::span<const double> potentials);
 
 Weighing weigh_hypotheses(const FeederModel& model, HypothesisTable&& table, const Selection& selection,
                           std::span<const BorderEntry> borders);
