@@ -53,10 +53,10 @@ class MixtureBuilder {
     for (const auto& competition : weighing_.competitions) add_anomalies(competition, reported_probability);
     for (const BusShift& shift : correction.bus_shifts) add_bus_shift(shift);
     // The readings that contradict a busbar's feeder have also pulled the estimate of that busbar.
-    for (const auto& [border, evidence] : list_border_evidence(model_, zones_)) {
-      const TableNode& head = weighing_.nodes[border->foreign_vertex];
-      if (head.parent == kNoIndex && evidence.has_contradicted_side) add_bus_shift({head.bus_id, kHeadDistortion, 1});
-    }
+    if (std::ranges::any_of(list_border_evidence(model_, zones_), [&](const BorderEntry& entry) {
+          return weighing_.nodes[entry.first->foreign_vertex].parent == kNoIndex && entry.second.has_contradicted_side;
+        }))
+      add_common_shift(kHeadDistortion, 1);
     for (const Shifts& shifts : shifts_)
       mixture_.sigmas.push_back(std::min(
           std::min(std::sqrt(shifts.second_moment / kCoveredProbability), shifts.largest) / kAlternativeSigmaCount,
@@ -111,8 +111,7 @@ class MixtureBuilder {
         if (id) branch_probabilities[*id] += probability;
       }
       if (!is_improbable) add_shifts(compute_shifts(change.magnitudes, /*is_limited=*/false), 1, probability);
-      for (Index vertex = 0; change.port_shift && vertex < estimates_.size(); ++vertex)
-        add_shift(vertex, *change.port_shift, probability);
+      if (change.port_shift) add_common_shift(*change.port_shift, probability);
     }
     add_branch_causes(branch_probabilities);
     mark_suspect_zones(branch_probabilities, std::move(outage_probabilities), std::move(has_outage),
@@ -247,7 +246,11 @@ class MixtureBuilder {
 
   void add_bus_shift(const BusShift& shift) {
     if (std::ranges::count(weighing_.nodes, shift.bus_id, &TableNode::bus_id) == 0) return;
-    for (Index vertex = 0; vertex < estimates_.size(); ++vertex) add_shift(vertex, shift.shift, shift.probability);
+    add_common_shift(shift.shift, shift.probability);
+  }
+
+  void add_common_shift(double shift, double probability) {
+    for (Index vertex = 0; vertex < estimates_.size(); ++vertex) add_shift(vertex, shift, probability);
   }
 
   const FeederModel& model_;

@@ -212,7 +212,9 @@ void mark_nonlinear_steps(const Problem& problem, const Partition& partition, co
     const Complex voltage = problem.values[term.variable];
     const Complex result = (voltage + to_complex(posterior.steps[term.variable])) * std::conj(normalize(voltage));
     const double variance = posterior.covariances[term.variable].compute_quadratic_form(to_vector(normalize(voltage)));
-    return square(compute_magnitude(result) - result.real()) > std::max(square(kNonlinearMagnitudeError), variance);
+    // Without phasors, the angles between the phases of a long feeder are uncertain enough for one standard deviation.
+    const double limit = problem.variables[term.variable].conductor > 0 ? 4 * variance : variance;
+    return square(compute_magnitude(result) - result.real()) > std::max(square(kNonlinearMagnitudeError), limit);
   };
   // In a group or an area, that error shifts the voltage level of the whole fragment.
   const bool shifts_level = problem.is_above_feeders && !problem.is_root;

@@ -90,8 +90,10 @@ Index count_contradicted_drops(const Problem& problem, const Partition& partitio
   return std::ranges::count_if(partition.trunk_rows, [&](Index index) {
     if (problem.rows[index].kind != RowKind::kDrop) return false;
     const Matrix2 weight = problem.compute_weight(problem.rows[index]);
-    return sum_entries((weight * posterior.rows[index].residual) * predict_row(posterior.rows[index], weight).error) >
-           kSuspectChiSquare;
+    const auto [error, covariance] = predict_row(posterior.rows[index], weight);
+    // The last test of a tap has changed its weight. With a leverage near 1, that alone gives any chi-square.
+    return std::abs(covariance(0, 0)) < square(kLargestModelError) &&
+           sum_entries((weight * posterior.rows[index].residual) * error) > kSuspectChiSquare;
   });
 }
 

@@ -1,7 +1,5 @@
 #include "estimation/report/alternatives.h"
 
-#include <map>
-
 #include "estimation/error_model/significance.h"
 #include "estimation/report/row_weights.h"
 
@@ -74,7 +72,6 @@ class AlternativeFinder {
     for (const Rejection& voltage : voltages_) add_voltage_alternative(voltage);
     for (const Rejection& flow : flows_) add_flow_alternative(flow);
     propagate_shifts();
-    if (model.is_per_phase() && !voltages_.empty()) spread_across_phases(zones);
   }
 
   Alternatives take_result() && { return std::move(result_); }
@@ -220,31 +217,6 @@ class AlternativeFinder {
       const double root_error = subtrees_[vertex.root].voltage_error;
       if (root_error > 0 && subtrees_[index].is_confirmed && find_unconfirmed_root(vertex.parent) != kNoIndex)
         voltage_shift = std::max(voltage_shift - root_error, 0.0);
-    }
-  }
-
-  // A joint or a tap may be wrong in all phases, so a voltage's error also shifts the unconfirmed phases of its buses.
-  void spread_across_phases(std::span<const ZoneSolution> zones) {
-    std::vector<Id> bus_ids(subtrees_.size());
-    for (const ZoneSolution& zone : zones) {
-      for (Index bus = 0; bus < zone.plan->buses.size(); ++bus)
-        bus_ids[tree_.bus_vertices[zone.zone][bus]] = zone.plan->buses[bus].id;
-    }
-    std::vector<double> errors(subtrees_.size());
-    const auto inherit_error = [&](std::size_t index, double error) {
-      const Index parent = tree_.vertices[index].parent;
-      errors[index] = subtrees_[index].is_confirmed ? 0 : std::max(error, parent == kNoIndex ? 0 : errors[parent]);
-    };
-    std::map<Id, double> bus_errors;
-    for (std::size_t index = 0; index < subtrees_.size(); ++index) {
-      const double error = subtrees_[index].voltage_error;
-      inherit_error(index, error < kLargestCommonError ? error : 0);
-      if (errors[index] > 0) bus_errors[bus_ids[index]] = std::max(bus_errors[bus_ids[index]], errors[index]);
-    }
-    for (std::size_t index = 0; index < subtrees_.size(); ++index) {
-      const auto entry = bus_errors.find(bus_ids[index]);
-      inherit_error(index, entry == bus_errors.end() ? 0 : entry->second);
-      result_.voltage_shifts[index] = std::max(result_.voltage_shifts[index], errors[index]);
     }
   }
 

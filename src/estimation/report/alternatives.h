@@ -7,9 +7,6 @@
 
 namespace gridse::estimation {
 
-// In pu. A larger error of a voltage is not that of a joint or a tap.
-inline constexpr double kLargestCommonError = 0.15;
-
 struct Alternatives {
   // By vertex: how far its voltage, and the current in the branch above it, would be from the estimate. Both are empty
   // if there is no such reading.
