@@ -142,6 +142,7 @@ class MixtureBuilder {
     for (Index vertex = 0; vertex < estimates_.size(); ++vertex) {
       const TableNode& node = weighing_.nodes[vertex];
       if (node.parent != kNoIndex) outage_probabilities[vertex] += outage_probabilities[node.parent];
+      shifts_[vertex].may_be_dead |= outage_probabilities[vertex] > kListedProbability;
       if (outage_probabilities[vertex] > kSuspectProbability || (node.parent != kNoIndex && has_outage[node.parent]))
         has_outage[vertex] = true;
       if (node.zone != kNoIndex && (is_suspect || (has_outage[vertex] && model_.tree.vertices[vertex].is_owned)))

@@ -15,7 +15,7 @@ struct Mixture {
   std::vector<std::vector<RejectedState>> rejected_states;
 };
 
-// With `covers_outages`, the error bars of a subtree whose readings are zero reach down to 0 pu.
+// With `covers_outages`, the error bars of a subtree that may be without supply reach down to 0 pu.
 Mixture compute_mixture(const FeederModel& model, const Weighing& weighing, std::span<const ZoneSolution> zones,
                         const Correction& correction, bool covers_outages);
 
