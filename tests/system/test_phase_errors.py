@@ -97,6 +97,11 @@ def test_field_conditions(phase_case, seed):
     assert np.mean(abs(values - 1)[abs(truths - 1) > 0.055] > 0.05) >= 0.98
 
 
+def test_many_closed_ties_make_few_zones_suspect(phase_case):
+    generate_preset(phase_case, "--scale=0.05", "--snapshots=1", "--conditions=field", "--meshing=dense", "--seed=904")
+    assert collect_values(phase_case.estimate_generated(), "is_suspect").mean() <= 0.02
+
+
 def test_gross_error_is_rejected_on_its_own_phase(phase_case, network):
     truth = phase_case.solve_power_flow(network)
     set_exact_readings(network, truth)

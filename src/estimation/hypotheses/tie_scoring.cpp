@@ -1,13 +1,11 @@
 #include "estimation/hypotheses/tie_scoring.h"
 
-#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
 #include <numbers>
 
 #include "estimation/error_model/significance.h"
-#include "estimation/hypotheses/ganged_switch.h"
 #include "estimation/hypotheses/priors.h"
 
 namespace gridse::estimation {
@@ -158,6 +156,7 @@ void resolve_head(const VariableSolution& anchor, ResolvedSide& entry) {
   entry.angle_variance = square(kHeadAngleSigma);
 }
 
+// Each wire is scored alone. Other closed ties bias its likelihood ratios, so their product would be far too large.
 class TieScorer {
  public:
   TieScorer(const ResolvedSide& from, const ResolvedSide& to) : sides_{&from, &to} {
@@ -167,22 +166,6 @@ class TieScorer {
     angle_variance_ = has_angles ? from.angle_variance + to.angle_variance : kInfinity;
     if (has_one_head_) angle_variance_ = square(kPotentialFloor);
     score_modes();
-  }
-
-  // Returns the log odds of a state against the reported one, or null if it has no pair of modes.
-  [[nodiscard]] double* find_log_odds(std::optional<Id> open_id) {
-    const auto change = changes_.find(open_id);
-    return change == changes_.end() ? nullptr : &change->second.log_odds;
-  }
-
-  // `wires` are those of one tie.
-  static void add_ganged_changes(std::span<TieScorer> wires) {
-    for (const auto& [open_id, change] : wires[0].changes_) {
-      boost::container::small_vector<double*, 3> log_odds;
-      for (TieScorer& wire : wires) log_odds.push_back(wire.find_log_odds(open_id));
-      if (std::ranges::count(log_odds, nullptr) == 0)
-        add_ganged_odds({log_odds.data(), log_odds.size()}, wires[0].compute_log_prior(open_id));
-    }
   }
 
   // The outcomes of both ends are in the same order, the most probable first.
@@ -398,20 +381,12 @@ std::map<TieKey, TieFinding> collect_findings(const std::map<TieKey, ResolvedSid
   for (const TieFinding& finding : parent.tie_findings) {
     if (const TieKey key{finding.branch_id, finding.end, finding.wire}; sides.contains(key)) findings[key] = finding;
   }
-  std::vector<TieScorer> wires;
-  for (auto from = sides.begin(); from != sides.end(); wires.clear()) {
-    for (const Id branch_id = from->first.branch_id; from != sides.end() && from->first.branch_id == branch_id;
-         ++from) {
-      const auto to = from->first.end == 0 ? sides.find(from->first.get_other_end()) : sides.end();
-      if (to != sides.end()) wires.emplace_back(from->second, to->second);
-    }
-    if (wires.size() > 1) TieScorer::add_ganged_changes(wires);
-    for (const TieScorer& wire : wires) {
-      for (std::uint8_t end = 0; end < 2; ++end) {
-        TieFinding finding = wire.build_finding(end);
-        findings[{finding.branch_id, end, finding.wire}] = std::move(finding);
-      }
-    }
+  for (const auto& [key, from] : sides) {
+    const auto to = key.end == 0 ? sides.find(key.get_other_end()) : sides.end();
+    if (to == sides.end()) continue;
+    const TieScorer scorer(from, to->second);
+    findings[key] = scorer.build_finding(0);
+    findings[to->first] = scorer.build_finding(1);
   }
   discount_findings(sides, findings);
   return findings;

@@ -2,9 +2,7 @@
 
 #include <deque>
 #include <map>
-#include <numbers>
 
-#include "estimation/hypotheses/ganged_switch.h"
 #include "estimation/hypotheses/outages.h"
 #include "estimation/hypotheses/priors.h"
 
@@ -35,8 +33,9 @@ class HypothesisScorer {
           anomalies.size() < kSolvedLimit || (probability > kSolvedProbability && is_model_error(anomaly.cause.kind));
       if (anomaly.cause.kind < CauseKind::kSensorFault) anomaly.state = describe_state(score);
       if (anomaly.cause.kind == CauseKind::kPhaseLabel) anomaly.shift_scale = kCoupledShiftScale;
-      // Two standard deviations of its resistance.
-      if (anomaly.cause.kind == CauseKind::kBadJoint && anomaly.state)
+      // Two standard deviations of its size. A sensor on one phase shows that of a tap for the others too.
+      const bool is_phase_tap = anomaly.cause.kind == CauseKind::kTapPosition && model_.is_per_phase();
+      if ((anomaly.cause.kind == CauseKind::kBadJoint || is_phase_tap) && anomaly.state)
         anomaly.shift_scale += std::min(2 / anomaly.state->normalized_residual, 1.0);
       if (is_solved || anomaly.cause.kind < CauseKind::kSensorFault) {
         const Fit fit = create_fit(score);
@@ -95,6 +94,8 @@ class HypothesisScorer {
     scores_.emplace_back(score, std::move(change));
   }
 
+  // A switch opens all wires of its branch at the prior odds of one. Each wire has a tree of its own, so their
+  // likelihood ratios multiply. The outages of the wires share the odds of that hypothesis equally.
   void add_ganged_openings() {
     std::map<Id, std::vector<TopologyChange*>> openings;
     for (auto& [score, change] : scores_) {
@@ -106,13 +107,16 @@ class HypothesisScorer {
       if (node.branch != nullptr && node.is_energized && openings.contains(node.branch->id))
         ++wire_counts[node.branch->id];
     }
+    const double log_prior = compute_logarithm(kOpeningOdds);
     for (const auto& [id, wires] : openings) {
       // A wire whose outage the readings refute has no score.
       if (wires.size() < wire_counts[id]) continue;
-      std::vector<double*> log_odds;
-      for (TopologyChange* const wire : wires) log_odds.push_back(&wire->log_odds);
-      const double log_share = add_ganged_odds(log_odds, compute_logarithm(kOpeningOdds));
-      for (TopologyChange* const wire : wires) wire->is_ganged = log_share > wire->log_odds - std::numbers::ln2;
+      double log_share = log_prior - compute_logarithm(static_cast<double>(wires.size()));
+      for (const TopologyChange* wire : wires) log_share += wire->log_odds - log_prior;
+      for (TopologyChange* const wire : wires) {
+        wire->is_ganged = log_share > wire->log_odds;
+        wire->log_odds = add_logarithms(wire->log_odds, log_share);
+      }
     }
   }
 
