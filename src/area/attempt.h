@@ -40,6 +40,8 @@ class Attempt {
   // Below the root: starts or continues the work on `request`, and returns the result once it exists. Idempotent.
   std::optional<RangeResult> serve_request(const RangeRequest& request);
 
+  [[nodiscard]] bool has_started_reduction() const { return !reductions_.empty(); }
+
   // The remaining methods are for the root. This one starts or continues the solve.
   void advance_solve(bool is_speculative);
   // Whether the solve began as a speculative one, so that the statistics omit a part of its work.

@@ -127,14 +127,23 @@ const ChildLink::Answer* ChildLink::find_or_request(const RangeOffer& offer, con
   return nullptr;
 }
 
+bool ChildLink::is_superseded(const Digest& offer_digest) const {
+  const std::vector<const RangeOffer*> offers = list_current_offers();
+  const OfferStatus* status = find_status(offer_digest);
+  const bool is_speculative = std::ranges::count(list_speculative_offers(), offer_digest, &RangeOffer::digest) > 0;
+  return !is_speculative && !offers.empty() && std::ranges::all_of(offers, [&](const RangeOffer* offer) {
+    return offer->digest() != offer_digest && (status == nullptr || get_gaps(offer->status()) <= get_gaps(*status));
+  });
+}
+
 // A host that has accepted the request recently does not get it again, because its answer may be in flight.
 void ChildLink::repeat_request_if_due(SentRequest& sent) {
   const Duration interval = round_.get_resend_interval();
   Duration delay = interval;
   if (sent.partner && !sent.acceptance_times_ms.contains(*sent.partner)) {
     delay = round_.get_hedge_delay();
-  } else if (sent.partner && range_.count > estimation::kAreaFanInLimit) {
-    delay = 2 * interval;
+  } else if (sent.partner) {
+    delay = count_levels(range_) * interval;
   }
   if (!round_.check_time_reached(sent.last_time_ms + delay.count())) {
     return;
@@ -154,7 +163,7 @@ void ChildLink::repeat_request_if_due(SentRequest& sent) {
 void ChildLink::send_due_requests(const Fingerprints& eligible_frames) {
   const std::int64_t interval_ms = round_.get_resend_interval().count();
   for (auto& [digest, sent] : requests_) {
-    if (sent.awaits_answer()) {
+    if (sent.awaits_answer() && (!sent.request.solve_digest().empty() || !is_superseded(sent.request.offer_digest()))) {
       repeat_request_if_due(sent);
     }
   }

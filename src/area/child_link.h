@@ -77,6 +77,8 @@ class ChildLink {
   }
   [[nodiscard]] std::vector<std::string> list_recipients() const;
   void send_request(const RangeRequest& request, const std::vector<std::string>& hosts) const;
+  // Whether each host has moved on to an offer that is no worse.
+  [[nodiscard]] bool is_superseded(const Digest& offer_digest) const;
   void repeat_request_if_due(SentRequest& sent);
 
   RoundContext& round_;
@@ -90,6 +92,10 @@ class ChildLink {
   int unanswered_poll_count_ = 0;
   bool is_substituted_ = false;
 };
+
+inline int count_levels(AreaRange range) {
+  return range.count == 1 ? 1 : 1 + count_levels(range.list_children().back());
+}
 
 // Whether `offer` uses no other frame of any stream of `eligible_frames`.
 bool is_eligible(const RangeOffer& offer, const Fingerprints& eligible_frames);

@@ -109,9 +109,8 @@ void PlanningService::add_request(const std::string& coordinator, const PlanRequ
     job.request = request;
     job.reply.set_request_digest(request.digest());
   }
-  if (!job.coordinators.insert(coordinator).second || job.reply.has_entry()) {
-    send_reply(job, coordinator);
-  }
+  job.coordinators.insert(coordinator);
+  send_reply(job, coordinator);
   if (!job.has_started) {
     job.expiry_time = environment_.get_monotonic_time() + kFailureTimeout;
     start_job(job);

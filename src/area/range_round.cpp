@@ -184,6 +184,13 @@ void RangeRound::accept_request_if_due(const Digest& request_digest, PendingRequ
   }
 }
 
+bool RangeRound::is_superseded(const Attempt& attempt) {
+  const std::vector<Attempt*> attempts = list_attempts();
+  return !attempts.empty() && attempts.back() != &attempt &&
+         get_gaps(attempts.back()->assess_gaps()) <= get_gaps(attempt.assess_gaps());
+}
+
+// The parent moves on to the current offer, so the reduction of a superseded one would only take its core.
 void RangeRound::serve_requests() {
   std::vector<Attempt*> attempts = list_attempts();
   if (Attempt* attempt = find_speculative_attempt()) {
@@ -194,7 +201,8 @@ void RangeRound::serve_requests() {
     const auto attempt = std::ranges::find(attempts, pending.request.offer_digest(),
                                            [](const Attempt* candidate) { return candidate->get_offer().digest(); });
     std::optional<RangeResult> result;
-    if (key.first == round_.topology.version && attempt != attempts.end()) {
+    if (key.first == round_.topology.version && attempt != attempts.end() &&
+        (!pending.request.solve_digest().empty() || (*attempt)->has_started_reduction() || !is_superseded(**attempt))) {
       result = (*attempt)->serve_request(pending.request);
       if (!result && round_.is_large((*attempt)->get_offer())) {
         accept_request_if_due(key.second, pending);

@@ -72,6 +72,8 @@ class RangeRound {
   void announce_round();
   [[nodiscard]] std::vector<std::string> list_parents(Index area_count) const;
   void add_offer(const Attempt& attempt, const OfferStatus& status, RangeOffer& offer);
+  // Whether the current attempt is another one, and no worse.
+  bool is_superseded(const Attempt& attempt);
   void serve_requests();
   void send_to_parents(const PendingRequest& pending, RangeMessage message) const;
   void accept_request_if_due(const Digest& request_digest, PendingRequest& pending);

@@ -1,11 +1,6 @@
 #include "area/region_round.h"
 
 namespace gridse::protocol {
-namespace {
-
-int count_levels(AreaRange range) { return range.count == 1 ? 1 : 1 + count_levels(range.list_children().back()); }
-
-}  // namespace
 
 RegionRound::RegionRound(HostContext& host, SnapshotId snapshot_id, TopologyVersion model_version, AreaRange range)
     : RangeRound(host, snapshot_id, model_version, range) {

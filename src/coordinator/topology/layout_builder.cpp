@@ -7,8 +7,10 @@ namespace {
 
 // A renewal of all areas takes at most this many layouts.
 constexpr std::size_t kRenewalStepCount = 16;
-// In resend intervals: how long hosts that answer may take, before the coordinator plans the area too.
+// In resend intervals: how long hosts that answer may take, before the coordinator plans the area too. If more than
+// kSlowAreaLimit areas are slow, that would only add to an overload, so they get kFailureTimeout.
 constexpr int kSlowHostIntervalCount = 4;
+constexpr int kSlowAreaLimit = 2;
 
 }  // namespace
 
@@ -79,16 +81,20 @@ void LayoutBuilder::send_due_requests() {
   const Duration resend_interval = kResendDelay + context_.cluster.round_trip;
   const auto is_pending_here = [](const auto& entry) { return entry.second.is_local && !entry.second.is_durable(); };
   std::ptrdiff_t local_count = std::ranges::count_if(jobs_, is_pending_here);
+  const Duration slow_host_timeout =
+      std::ranges::count(std::views::values(jobs_), false, &AreaJob::is_durable) > kSlowAreaLimit
+          ? kFailureTimeout
+          : resend_interval * kSlowHostIntervalCount;
   for (auto& [area, job] : jobs_) {
     if (job.is_durable()) {
       continue;
     }
     const Duration takeover_time =
-        job.start_time + (job.is_acknowledged ? resend_interval * kSlowHostIntervalCount
-                                              : resend_interval + (2 * kHedgeDelay) + context_.cluster.round_trip);
+        job.start_time +
+        (job.is_acknowledged ? slow_host_timeout : resend_interval + (2 * kHedgeDelay) + context_.cluster.round_trip);
     if (!job.is_local && time < takeover_time) {
       context_.trigger.schedule_run(takeover_time - time);
-    } else if (!job.is_local && local_count < std::max(2, context_.environment.get_core_count())) {
+    } else if (!job.is_local && local_count < std::max(kSlowAreaLimit, context_.environment.get_core_count())) {
       ++local_count;
       job.is_local = true;
       job.resend_time = time;
