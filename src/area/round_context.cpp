@@ -49,16 +49,23 @@ void RoundContext::record_progress() {
 }
 
 void RoundContext::set_shared_frames(Fingerprints fingerprints, RangeOffer& offer) const {
-  std::vector<bool> is_shared(get_area_count());
+  std::set<Index> shared_streams;
+  // For an index without foreign_streams, all of their streams count.
+  std::set<Index> shared_areas;
   for (Index area = 0; const LayoutIndex::Entry& entry : topology.index->areas()) {
-    if (!range.contains(area++)) {
-      for (const Index source : entry.source_areas()) {
-        is_shared.at(source) = true;
-      }
+    if (range.contains(area++)) {
+      continue;
+    }
+    std::ranges::copy_if(entry.foreign_streams(), std::inserter(shared_streams, shared_streams.end()),
+                         [&fingerprints](Index stream) { return fingerprints.contains(stream); });
+    if (entry.foreign_streams().empty()) {
+      std::ranges::copy_if(entry.source_areas(), std::inserter(shared_areas, shared_areas.end()),
+                           std::bind_front(&AreaRange::contains, range));
     }
   }
   std::erase_if(fingerprints, [&](const auto& entry) {
-    return !is_shared[topology.directory->stream_areas().at(static_cast<int>(entry.first))];
+    const Index area = topology.directory->stream_areas().at(static_cast<int>(entry.first));
+    return range.contains(area) && !shared_areas.contains(area) && !shared_streams.contains(entry.first);
   });
   *offer.mutable_shared_frames() = make_frame_list(fingerprints);
 }

@@ -153,11 +153,16 @@ PlannedArea LayoutWriter::finish_layout(AreaConditions conditions) {
   Layout layout;
   *layout.mutable_conditions() = conditions;
   std::set<Index> source_areas;
+  std::set<Index> foreign_streams;
   SnapshotId expiry_id = options_.expiry_id;
   for (auto& [feeder_id, entry] : feeders_) {
     auto& [feeder, contents] = entry;
     for (const Index stream : feeder.streams()) {
-      source_areas.insert(directory_.stream_areas(static_cast<int>(stream)));
+      const Index source_area = directory_.stream_areas(static_cast<int>(stream));
+      source_areas.insert(source_area);
+      if (source_area != area_) {
+        foreign_streams.insert(stream);
+      }
     }
     expiry_id = std::min(expiry_id, get_expiry_id(feeder.plan()));
     feeder.set_area(area_);
@@ -168,6 +173,7 @@ PlannedArea LayoutWriter::finish_layout(AreaConditions conditions) {
   LayoutIndex::Entry entry;
   *entry.mutable_layout() = add_blob(encode_blob(std::move(layout)), get_area_key(area_), expiry_id);
   entry.mutable_source_areas()->Assign(source_areas.begin(), source_areas.end());
+  entry.mutable_foreign_streams()->Assign(foreign_streams.begin(), foreign_streams.end());
   return {std::move(entry), std::move(conditions), std::exchange(blobs_, {})};
 }
 
