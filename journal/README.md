@@ -175,6 +175,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Review of structure and style](style-review.md)
 - [An independent review of the load prior, the hypotheses, the kept causes and the importer](estimator-review.md)
 - [An independent review of telemetry and readings](telemetry-review.md)
+- [An independent review of studies, aggregates and the sign-in proxy](scada-review.md)
 - [An independent check of sites, repair, clock steps and model identity](sites-review.md)
 - [An independent review of the estimator per phase, and of the new hypotheses](phases-review.md)
 - [An independent review of areas, standby backups, readers and failed streams](data-path-review.md)

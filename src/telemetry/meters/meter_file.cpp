@@ -40,6 +40,11 @@ struct StartTime {
   bool is_repeated = false;  // by the end of daylight saving
 };
 
+// A data frame with a missing cell writes its column's integers as 15.0.
+std::optional<int> parse_integer(std::string_view text) {
+  return parse_number<int>(text.substr(0, text.size() - (text.ends_with(".0") || text.ends_with(",0") ? 2 : 0)));
+}
+
 class MeterReader {
  public:
   MeterReader(const grid::Network& network, const MeterFileOptions& options)
@@ -95,7 +100,7 @@ class MeterReader {
     constexpr std::string_view kIdPrefix = "id:";
     const auto entry = ids_by_name_.find(text);
     std::set<Id> ids = entry == ids_by_name_.end() ? std::set<Id>() : entry->second;
-    if (const auto id = parse_number<Id>(text.substr(text.starts_with(kIdPrefix) ? kIdPrefix.size() : 0));
+    if (const auto id = parse_integer(text.substr(text.starts_with(kIdPrefix) ? kIdPrefix.size() : 0));
         id && std::ranges::binary_search(ids_, *id)) {
       ids.insert(*id);
     }
@@ -123,7 +128,7 @@ class MeterReader {
   }
 
   int read_minutes(std::string_view text) const {
-    const std::optional<int> minutes = text.empty() ? options_.interval_minutes : parse_number<int>(text);
+    const std::optional<int> minutes = text.empty() ? options_.interval_minutes : parse_integer(text);
     if (!minutes || *minutes < 1 || *minutes > kMinutesPerHour) {
       throw InputError("expected the interval's length from 1 to {}, here or as interval_minutes, got {:?}",
                        kMinutesPerHour, text);

@@ -73,6 +73,9 @@ void Tracker::update_links(bool is_cut_off, std::int64_t time_ms) {
       handlers_.on_link_permission(source, is_permitted);
     }
     status.set_standby(is_shared && links_.may_peer_be_connected(source));
+    // A stalled gateway's frames have the rank of the standby's, which must not lack the unconfirmed values.
+    if (std::exchange(state.was_delivering, status.is_delivering()) && !status.is_delivering())
+      state.is_copy_due = true;
     drop_values_of_lost_link(source, state, time_ms);
   }
 }

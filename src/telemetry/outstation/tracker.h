@@ -38,6 +38,7 @@ class Tracker {
     const ClientOptions* options = nullptr;
     std::vector<Index> points;  // its measurements
     bool is_permitted = false;
+    bool was_delivering = false;
     bool was_connecting = false;  // or connected
     // When this gateway was last connected, or got a copy. 0 at the start, when it has the previous point map's values.
     std::optional<std::int64_t> link_time_ms = 0;  // empty once the values have been dropped

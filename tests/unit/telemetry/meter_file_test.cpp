@@ -46,7 +46,7 @@ class LoadProfileTest : public testing::Test {
 
 TEST_F(LoadProfileTest, PriorIsTheMeanPowerOfItsLocalHourAndKindOfDay) {
   upload_rows(
-      "13,2027-01-11 09:00,1,0.5\n13,2027-01-11T08:15Z,2,0.5\nid:13,2027-01-12 09:00,10,,60\n"
+      "13,2027-01-11 09:00,1,0.5\n13.0,2027-01-11T08:15Z,2,0.5,15.0\nid:13,2027-01-12 09:00,10,,60\n"
       "13,2027-01-09 09:30,0.25\n13,2027-01-09 10:00,\n13,2027-01-11 23:45,-1");
   EXPECT_EQ(get_power_kw(0), 8);  // the mean of Monday's 6 kW and Tuesday's 10 kW
   EXPECT_EQ(find_prior(0)->q, 2000);

@@ -332,6 +332,14 @@ TEST_F(OutstationTest, StalledLinkMakesTheStatesUnknownAndThenEndsTheHolds) {
   EXPECT_EQ(gateways_[1].frames.rbegin()->first, 6000);
 }
 
+TEST_F(OutstationTest, StandbyGetsTheUnconfirmedValuesOfAStalledLink) {
+  start_gateways();
+  set_value_at(1000, kVoltageAddress, 90);
+  advance_time(1100);
+  is_link_stalled_ = true;
+  EXPECT_THAT(read_frame(4000, 1), Pair(90, Origin::kHeld));
+}
+
 // The outstation tells the paused gateway nothing, so that one would go on to confirm its values.
 TEST_F(OutstationTest, StandbyBridgesAPauseAndTheDisplacedGatewayYields) {
   start_gateways();
