@@ -118,6 +118,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [The final figures of 0.2.0](final-figures.md)
 - [The cost of the table of hypotheses](hypothesis-table-speed.md)
 - [The data path](data-path.md)
+- [Why a worker costs more than the offline estimator](worker-cost.md)
 - [The cost of an idle etcd, and of the stores](idle-cost.md)
 - [The cost of the whole cluster](whole-cluster-cost.md)
 - [Where the time goes](where-the-time-goes.md)
@@ -179,4 +180,5 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [An independent check of sites, repair, clock steps and model identity](sites-review.md)
 - [An independent review of the estimator per phase, and of the new hypotheses](phases-review.md)
 - [An independent review of areas, standby backups, readers and failed streams](data-path-review.md)
+- [An independent review of the outstations](datapath-review.md)
 - [An independent review of lasting exclusions, the telemetry role and the alarms' examinations](telemetry-and-alarms-review.md)

@@ -55,5 +55,10 @@ Under field conditions the three waits of a second per outage are the whole p99,
 
 So an undeclared failure still delays three snapshots, and a declared one none.
 
-Not built: the telemetry does not declare a closed connection yet (`Ingest::declare_stream_failed` is ready), and no attempt runs ahead of the cutoff. Such an attempt must be held until the cutoff on every level of the tree, and a
+At first no attempt ran ahead of the cutoff. Such an attempt must be held until the cutoff on every level of the tree, and a
 late frame then repeats all downward passes. It would have saved the first snapshot of several runs on a starved machine, which was skipped because one large feeder's shard took over 400 ms.
+
+An attempt now [runs ahead of the cutoff](speculative-attempts.md), so each of the three waits ends about 40 ms after it.
+
+**One wait instead of three cannot be had without a loss.** Take a stream that was prompt and then missed one snapshot. At 100 ms into the next, the inputs are the same whether it is dead or its frame will come at 900 ms.
+Committing then loses that frame, and any history only changes how likely the case is. The same holds for the first frame after three absences, which is therefore a stated condition and no longer the known issue K23.

@@ -27,3 +27,22 @@ and raises the stream's peak delay, so that it is not repeated. Meters that are 
 In virtual time, with 12 areas and tasks of 65 ms, the commit comes 41 ms after the input cutoff. The work before it takes 470 ms, which did not fit after the cutoff.
 
 An adopted attempt is not timed for the cutoffs' adjustment, because its duration says nothing about one that cannot run ahead.
+
+## Result
+
+On an idle VM with 32 vCPUs, the snapshots that wait for a failed stream reach the reader after these times, in ms. The input cutoff is at 950.
+
+| Buses | Before, the longest of each of three runs | After, every such snapshot of six runs |
+|---|---|---|
+| 40,000 | 1,029 to 1,041 | 988 to 994 |
+| 400,000, in five runs | 1,292 to 1,336, and one skip | 1,026 to 1,083; once 1,137 in a first snapshot |
+
+With meters 900 ms late and 10% dropouts, and with 800 ms of jitter and 5%, all 44 snapshots of 8,000 buses were hits.
+
+## At 4 million buses
+
+On 449 one-core machines every snapshot lacks some stream, and the cutoffs had moved to their earliest. Areas then requested each factor without its absent frame again in every resend interval, 240 MB per snapshot.
+A factor that has every known frame is no longer requested.
+
+That cluster also shed half of its feeders with cores that were 7% busy, because the time in the tree counted as work. My first fix required a busy area, or a worker that was busy for 350 ms.
+The slowest of 242 workers took 450 to 570 ms, and an area counts gaps of up to 150 ms as busy, so it still shed. Now one worker, or the frames of one area, must take 700 ms.

@@ -1,7 +1,7 @@
 #pragma once
 
 // The estimator of one plan under one calibration. It is compiled by the first task that needs it, so that a backup
-// holds only the plan (journal/data-path.md). All methods are thread-safe.
+// holds only the plan (journal/worker-cost.md). All methods are thread-safe.
 
 #include <atomic>
 #include <map>
