@@ -198,6 +198,44 @@ grid::PlanTerms find_wire_pin(const grid::ZonePlan& zone, const grid::PlanBranch
   return {{static_cast<Index>(pin - pins.begin()), 1}};
 }
 
+// Returns its index into Averages::phasors.
+Index add_terminal(Terminal terminal, Layout& layout) {
+  terminal.current = layout.get_phasor_count();
+  return layout.terminals.emplace_back(std::move(terminal)).current;
+}
+
+void add_boundaries(Index zone, Layout& layout) {
+  const grid::ZonePlan& plan = layout.plan.zones[zone];
+  for (Index index = 0; const grid::PlanBranch& branch : plan.branches) {
+    for (std::uint8_t end = 0; end < 2 && branch.is_closed(); ++end) {
+      Terminal terminal{zone, index, end, layout.tree.bus_vertices[zone][*branch.ends[end].bus]};
+      if (!plan.buses[*branch.ends[end].bus].is_energized || layout.tree.vertices[terminal.vertex].is_owned) continue;
+      if (plan.couplings) terminal.pins = find_wire_pin(plan, branch, end);
+      if (!plan.couplings || !terminal.pins.empty()) add_terminal(std::move(terminal), layout);
+    }
+    ++index;
+  }
+}
+
+void add_sensors(Index zone, Index first_reading, Layout& layout) {
+  const grid::ZonePlan& plan = layout.plan.zones[zone];
+  for (Index index = 0; index < plan.sensors.size(); ++index) {
+    const grid::PlanSensor& sensor = plan.sensors[index];
+    const std::optional<Index> bus = find_sensor_bus(plan, sensor);
+    if (!bus) continue;
+    const Index vertex = layout.tree.bus_vertices[zone][*bus];
+    LayoutSensor& entry = layout.sensors.emplace_back(LayoutSensor{zone, index, first_reading + index, vertex, vertex});
+    Terminal terminal{zone, sensor.object, sensor.end, vertex};
+    if (plan.couplings) {
+      terminal.pins = plan.couplings->channels[index].pins;
+      const grid::PlanTerms voltage = list_voltage_terms(plan, index);
+      if (voltage.size() > 1 || voltage[0].index != *bus || voltage[0].coefficient != 1.0)
+        entry.voltage = add_terminal({.zone = zone, .vertex = vertex, .buses = voltage}, layout);
+    }
+    if (is_flow(sensor)) entry.current = add_terminal(std::move(terminal), layout);
+  }
+}
+
 }  // namespace
 
 void Moments::add_moments(const Moments& other) {
@@ -250,40 +288,11 @@ void Averages::scale_counts(float factor) {
 
 Layout::Layout(grid::FeederPlan uncalibrated_plan)
     : plan(std::move(uncalibrated_plan)), tree(plan), frames(find_frames(plan, tree)) {
-  const auto add_terminal = [&](Terminal terminal) {
-    terminal.current = get_phasor_count();
-    return terminals.emplace_back(std::move(terminal)).current;
-  };
-  for (Index zone = 0; const grid::ZonePlan& zone_plan : plan.zones) {
-    for (Index index = 0; const grid::PlanBranch& branch : zone_plan.branches) {
-      for (std::uint8_t end = 0; end < 2 && branch.is_closed(); ++end) {
-        Terminal terminal{zone, index, end, tree.bus_vertices[zone][*branch.ends[end].bus]};
-        if (!zone_plan.buses[*branch.ends[end].bus].is_energized || tree.vertices[terminal.vertex].is_owned) continue;
-        if (zone_plan.couplings) terminal.pins = find_wire_pin(zone_plan, branch, end);
-        if (!zone_plan.couplings || !terminal.pins.empty()) add_terminal(std::move(terminal));
-      }
-      ++index;
-    }
-    ++zone;
-  }
+  for (Index zone = 0; zone < plan.zones.size(); ++zone) add_boundaries(zone, *this);
   boundary_count = terminals.size();
-  for (Index zone = 0, reading = 0; const grid::ZonePlan& zone_plan : plan.zones) {
-    for (Index index = 0; index < zone_plan.sensors.size(); ++index, ++reading) {
-      const grid::PlanSensor& sensor = zone_plan.sensors[index];
-      const std::optional<Index> bus = find_sensor_bus(zone_plan, sensor);
-      if (!bus) continue;
-      const Index vertex = tree.bus_vertices[zone][*bus];
-      LayoutSensor& entry = sensors.emplace_back(LayoutSensor{zone, index, reading, vertex, vertex});
-      Terminal terminal{zone, sensor.object, sensor.end, vertex};
-      if (zone_plan.couplings) {
-        terminal.pins = zone_plan.couplings->channels[index].pins;
-        const grid::PlanTerms voltage = list_voltage_terms(zone_plan, index);
-        if (voltage.size() > 1 || voltage[0].index != *bus || voltage[0].coefficient != 1.0)
-          entry.voltage = add_terminal({.zone = zone, .vertex = vertex, .buses = voltage});
-      }
-      if (is_flow(sensor)) entry.current = add_terminal(std::move(terminal));
-    }
-    ++zone;
+  for (Index zone = 0, first_reading = 0; zone < plan.zones.size(); ++zone) {
+    add_sensors(zone, first_reading, *this);
+    first_reading += plan.zones[zone].sensors.size();
   }
 }
 

@@ -66,6 +66,19 @@ Readings collect_readings(const api::Table& table, bool is_three_phase) {
   return readings;
 }
 
+void assign_phase_sigmas(const grid::SensorValues& sigmas, grid::Sensor& sensor) {
+  const bool is_power = grid::get_quantity(sensor.component) == grid::Quantity::kPower;
+  for (grid::SensorValues& values : sensor.phases) {
+    // Only a power has sigmas for each phase.
+    const bool has_sigmas = is_power || &values == sensor.phases.data();
+    values.sigma = has_sigmas ? sigmas.sigma : std::nullopt;
+    for (const std::size_t part : {0, 1}) {
+      if (!is_power || !values.component_sigma[part])
+        values.component_sigma[part] = has_sigmas ? sigmas.component_sigma[part] : std::nullopt;
+    }
+  }
+}
+
 // The inverse of grid::convert_phase_update. A phase without a reading gets the sigmas of another.
 grid::Sensor restore_phases(const grid::SensorCatalog::Entry& entry, std::span<const grid::Reading> readings) {
   grid::Sensor sensor = entry.sensor;
@@ -89,15 +102,7 @@ grid::Sensor restore_phases(const grid::SensorCatalog::Entry& entry, std::span<c
       if (values.component_sigma[part]) sigmas.component_sigma[part] = values.component_sigma[part];
     }
   }
-  for (grid::SensorValues& values : sensor.phases) {
-    // Only a power has sigmas for each phase.
-    const bool has_sigmas = quantity == grid::Quantity::kPower || &values == sensor.phases.data();
-    values.sigma = has_sigmas ? sigmas.sigma : std::nullopt;
-    for (const std::size_t part : {0, 1}) {
-      if (quantity != grid::Quantity::kPower || !values.component_sigma[part])
-        values.component_sigma[part] = has_sigmas ? sigmas.component_sigma[part] : std::nullopt;
-    }
-  }
+  assign_phase_sigmas(sigmas, sensor);
   return sensor;
 }
 

@@ -46,7 +46,7 @@ Deployment create_deployment(const DeploymentOptions& options) {
   const unsigned thread_count = std::thread::hardware_concurrency();
   protocol::CompiledModel model = call_with_error_context(options.network_path.string(), [&] {
     grid::check_unique_root_keys(network_json);
-    if (options.is_three_phase) network_json = enable_three_phase(std::move(network_json));
+    if (options.is_three_phase) network_json = enable_three_phase(network_json);
     return protocol::compile_model(network_json, {.target_area_size = config.area_size}, thread_count);
   });
   config.nodes = lay_out_nodes(options.layout, model.directory.areas_size());

@@ -12,7 +12,7 @@ std::string read_valid_network(const std::filesystem::path& path, bool is_three_
   std::string network_json = read_file(path);
   call_with_error_context(path.string(), [&] {
     grid::check_unique_root_keys(network_json);
-    if (is_three_phase) network_json = enable_three_phase(std::move(network_json));
+    if (is_three_phase) network_json = enable_three_phase(network_json);
     if (grid::Network network = grid::parse_network(network_json); network.is_three_phase) {
       std::ignore = conductors::ConductorNetwork(std::move(network));
     }
@@ -20,7 +20,7 @@ std::string read_valid_network(const std::filesystem::path& path, bool is_three_
   return network_json;
 }
 
-std::string enable_three_phase(std::string network_json) {
+std::string enable_three_phase(const std::string& network_json) {
   grid::Network network = grid::parse_network(network_json);
   return std::exchange(network.is_three_phase, true) ? network_json : grid::format_network(network);
 }

@@ -58,7 +58,7 @@ PhaseSummary summarize_phases(const NodePhases& node) {
     has_phase |= node.phases[phase] && !node.is_neutral[phase];
   PhaseSummary summary;
   int count = 0;
-  for (std::uint8_t phase = 0; phase < node.phases.size(); ++phase) {
+  for (std::size_t phase = 0; phase < node.phases.size(); ++phase) {
     if (!node.phases[phase] || (has_phase && node.is_neutral[phase])) continue;
     const BusEstimate& bus = *node.phases[phase];
     if (count == 0 || summary.bus.status == BusStatus::kDeenergized) summary.bus.u_angle = bus.u_angle;
