@@ -180,5 +180,6 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [An independent check of sites, repair, clock steps and model identity](sites-review.md)
 - [An independent review of the estimator per phase, and of the new hypotheses](phases-review.md)
 - [An independent review of areas, standby backups, readers and failed streams](data-path-review.md)
+- [An independent review of the alarms per phase and of the TLS path](alarms-review.md)
 - [An independent review of the outstations](datapath-review.md)
 - [An independent review of lasting exclusions, the telemetry role and the alarms' examinations](telemetry-and-alarms-review.md)

@@ -197,15 +197,16 @@ def test_error_names_the_element_and_keeps_the_output(gridse_binary, tmp_path, a
     assert output.read_text() == "earlier"
 
 
-def test_balanced_commands_refuse_a_per_phase_network(import_circuit, run_gridse, tmp_path):
-    path = import_circuit(FEEDER + BASES).path
+def test_imported_network_is_refused_as_a_balanced_one(import_circuit, run_gridse, tmp_path):
+    model, path = import_circuit(FEEDER + BASES), tmp_path / "balanced.json"
+    path.write_text(json.dumps(model.network | {"gridse": model.network["gridse"] | {"three_phase": False}}))
     for arguments in (
         ("calibrate", path, "--updates", path, "--output", tmp_path / "calibration.json"),
         ("up", "--network", path, "--data-dir", tmp_path / "cluster"),
     ):
         process = run_gridse(*arguments, check=False)
-        assert process.returncode == 2 and "gridse.three_phase" in process.stderr
-    assert "is valid" in run_gridse("validate", path).stdout
+        assert process.returncode == 2 and "three_phase: expected true" in process.stderr
+    assert "is valid" in run_gridse("validate", model.path).stdout
 
 
 @pytest.mark.parametrize("master", PUBLIC_MASTERS)
