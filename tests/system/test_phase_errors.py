@@ -6,6 +6,7 @@ import itertools
 import numpy as np
 import pytest
 
+import opendss_circuits
 from imported_models import BASES, FEEDER, import_model, write_circuit
 from phase_cases import PhaseCase, add_noise, index_elements, read_document, set_exact_readings
 
@@ -100,6 +101,23 @@ def test_field_conditions(phase_case, seed):
 def test_many_closed_ties_make_few_zones_suspect(phase_case):
     generate_preset(phase_case, "--scale=0.05", "--snapshots=1", "--conditions=field", "--meshing=dense", "--seed=904")
     assert collect_values(phase_case.estimate_generated(), "is_suspect").mean() <= 0.02
+
+
+@pytest.mark.parametrize("addition", ["FOUR_WIRES", "OTHER_BASE_FREQUENCY"])
+def test_missing_readings_behind_a_delta_winding_contradict_nothing(phase_case, gridse_binary, tmp_path, addition):
+    """The winding's currents are uncertain, and their sum is exact."""
+    circuit = write_circuit(tmp_path, FEEDER + getattr(opendss_circuits, addition) + BASES)
+    network = phase_case.add_sensors(import_model(gridse_binary, circuit, tmp_path).path, "--seed=1")
+    truth = phase_case.solve_power_flow(network)
+    random = np.random.default_rng(1)
+    set_exact_readings(network, truth)
+    add_noise(network, random)
+    for sensor in network["data"]["asym_power_sensor"] + network["data"]["asym_voltage_sensor"]:
+        name = "u_measured" if "u_sigma" in sensor else "p_measured"
+        sensor[name] = [value if value is None or random.random() > 0.35 else None for value in sensor[name]]
+    estimate = phase_case.estimate_network(network, truth, "--zone-size=1")
+    assert not estimate.is_suspect.any()
+    assert estimate.count_misleading_values() == 0
 
 
 def test_gross_error_is_rejected_on_its_own_phase(phase_case, network):

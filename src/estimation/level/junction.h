@@ -153,6 +153,9 @@ class Junction {
  private:
   static constexpr std::size_t kLargestSize = kUnknownsPerVariable * kLargestConductorCount;
 
+  // Relative to a variance. A larger floor would hide the stray admittances that fix a floating zero sequence.
+  static constexpr double kVarianceRoundingError = 2e-15;
+
   static std::size_t get_position(std::size_t row, std::size_t column) { return (row * (row + 1) / 2) + column; }
 
   // The arguments count pairs of unknowns.
@@ -161,6 +164,15 @@ class Junction {
   }
   [[nodiscard]] double* get_vector(std::size_t column) const { return get_block(2 * conductors_.size(), column); }
 
+  // The currents of a delta winding have an exact sum, so a remainder can be a rounding error, and indefinite. Returns
+  // it with no eigenvalue below `floor`. A heavier row would turn the rounding of its residual into a large multiplier.
+  static Matrix2 raise_eigenvalues(const Matrix2& remainder, double floor) {
+    const double mixed = (remainder(0, 1) + remainder(1, 0)) / 2;
+    const double radius = std::sqrt(square((remainder(0, 0) - remainder(1, 1)) / 2) + square(mixed));
+    const double shift = floor + std::max(radius - (sum_entries(remainder.get_diagonal()) / 2), 0.0);
+    return Matrix2::create_symmetric(remainder(0, 0) + shift, mixed, remainder(1, 1) + shift);
+  }
+
   // Inverts the block Cholesky factor of the covariance of the balances, one row at a time.
   void whiten_balances(Matrix2* whitening) const {
     for (std::size_t slot = 0; slot < conductors_.size(); ++slot) {
@@ -168,8 +180,8 @@ class Junction {
         return -load_block(get_block((2 * slot) + 1, (2 * other) + 1), stride_);
       };
       Matrix2* const own = whitening + get_position(slot, 0);
-      const Vector2 floor = get_covariance(slot).get_diagonal() * kNegligibleInformation;
-      Matrix2 remainder = get_covariance(slot).add_diagonal(slot == 0 ? Vector2{} : floor);
+      const double floor = sum_entries(get_covariance(slot).get_diagonal()) * kVarianceRoundingError;
+      Matrix2 remainder = get_covariance(slot);
       std::fill_n(own, slot, Matrix2{});
       for (std::size_t row = 0; row < slot; ++row) {
         Matrix2 share{};
@@ -179,8 +191,7 @@ class Junction {
         for (std::size_t column = 0; column <= row; ++column)
           own[column] += -(share * whitening[get_position(row, column)]);
       }
-      const Vector2 deficit = floor - remainder.get_diagonal();
-      own[slot] = compute_whitening(remainder.add_diagonal(deficit > 0 ? deficit : Vector2{}));
+      own[slot] = compute_whitening(slot == 0 ? remainder : raise_eigenvalues(remainder, floor));
       for (std::size_t column = 0; column < slot; ++column) own[column] = own[slot] * own[column];
     }
   }
