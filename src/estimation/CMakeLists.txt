@@ -6,9 +6,9 @@ target_compile_options(gridse_estimation PRIVATE -O3 -fcx-limited-range -Wno-psa
 # With AVX-512, that pass of g++ fuses a complex product even under -ffp-contract=off.
 set_source_files_properties(level/lateral_smoother.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)
 if(CMAKE_CXX_FLAGS MATCHES "sanitize=address")
-  # These checks keep each temporary of the flattened kernels in memory, and g++ then needs 14 minutes instead of 16 s.
+  # These checks keep each temporary of the flattened kernels in memory, and g++ then needs many minutes instead of one.
   set_property(SOURCE level/lateral_smoother.cpp APPEND PROPERTY COMPILE_OPTIONS -fno-sanitize-address-use-after-scope
-               -fno-sanitize=null,alignment,pointer-overflow,object-size)
+               -fno-sanitize=null,alignment,pointer-overflow,object-size -O1)
 endif()
 # A vector load would wait for the scalar stores of the previous iteration.
 set_source_files_properties(hypotheses/fit.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-vectorize)

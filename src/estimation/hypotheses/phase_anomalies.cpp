@@ -46,6 +46,7 @@ class PhaseScreen {
   // The lateral's power moves to the other conductor, and its potential follows that one's.
   void add_moved_laterals(std::span<const double> potentials) {
     std::vector<double> path_impedances;
+    path_impedances.reserve(table_.nodes.size());
     for (const TableNode& node : table_.nodes)
       path_impedances.push_back(
           node.parent == kNoIndex ? 0 : path_impedances[node.parent] + compute_magnitude(node.impedance));

@@ -27,12 +27,37 @@ void record_error(const Problem& problem, const Row& row, const Prediction& pred
       static_cast<float>(row.is_flow() ? compute_trace(covariance) / 2 : covariance(0, 0) - (slope * covariance(0, 1)));
 }
 
+// `own_weight` is the inverse covariance of the prediction's error, with the row's present variance.
+void score_tolerances(const Problem& problem, const Row& row, const Prediction& prediction, const Matrix2& own_weight,
+                      Vector2 multiplier, Verdict& verdict) {
+  const auto terms = problem.get_terms(row);
+  // A prior that has widened shows nothing of its tolerance with its own.
+  const bool is_widened = row.has_soft_prior && !row.is_observation() && row.total_variance[0] > row.variance[0];
+  const Matrix2 error_weight = is_widened ? prediction.covariance.add_diagonal(row.variance).invert() : own_weight;
+  const Vector2 weighted_error = is_widened ? error_weight * prediction.error : multiplier;
+  // A row that contradicts the model counts like one that barely fits.
+  const double share = std::min(kSuspectChiSquare / std::abs(sum_entries(weighted_error * prediction.error)), 1.0);
+  for (std::size_t index = 0; index < verdict.scores.size(); ++index) {
+    if (row.error_sizes[index] == 0) continue;
+    const Matrix2 shape = get_error_shape(row, index, terms, problem.values);
+    const Matrix2 product = error_weight * shape;
+    verdict.scores[index] = {static_cast<float>(share * shape.compute_quadratic_form(weighted_error)),
+                             static_cast<float>(compute_trace(product)),
+                             static_cast<float>(compute_trace(product * product))};
+  }
+  if (row.error_classes[1] == grid::Tolerance::kResistance && row.kind == RowKind::kDrop &&
+      sum_entries(multiplier * prediction.error) < kSuspectChiSquare) {
+    const Vector2 derivative = get_resistive_drop(row, terms, problem.values);
+    const auto information = static_cast<float>(std::abs(error_weight.compute_quadratic_form(derivative)));
+    verdict.scores[1] = {static_cast<float>(sum_entries(derivative * multiplier)), std::sqrt(information), information};
+  }
+}
+
 // `verdict` has its initial state.
 void judge_row(const Problem& problem, const Row& row, const RowStatistics& statistics, Verdict& verdict) {
   // A missing observation and the drop of a terminal have nothing to report.
   if (row.kind == RowKind::kDrop ? row.capacity == 0 : row.is_weightless() && !row.is_rejected()) return;
   const Vector2 estimate = row.get_target() - statistics.residual;
-  const auto terms = problem.get_terms(row);
   const Matrix2 covariance = problem.compute_covariance(row);
   const Matrix2 weight = row.kind == RowKind::kDrop ? covariance.invert() : problem.compute_weight(row);
   const Vector2 multiplier = weight * statistics.residual;
@@ -62,28 +87,8 @@ void judge_row(const Problem& problem, const Row& row, const RowStatistics& stat
   const bool is_complete = row.is_delivered(0) && (row.is_delivered(1) || row.kind == RowKind::kVoltage);
   if (!row.is_balance() && row.prior_odds > 0 && !row.is_weightless() && is_complete)
     record_error(problem, row, prediction, verdict);
-  if (!verdict.is_used || (row.error_sizes[0] == 0 && row.error_sizes[1] == 0)) return;
-  // The weight of the row's prediction error. A prior that has widened shows nothing of its tolerance with its own.
-  const bool is_widened = row.has_soft_prior && !row.is_observation() && row.total_variance[0] > row.variance[0];
-  const Matrix2 error_weight =
-      is_widened ? prediction.covariance.add_diagonal(row.variance).invert() : weight * remainder;
-  const Vector2 weighted_error = is_widened ? error_weight * prediction.error : multiplier;
-  // A row that contradicts the model counts like one that barely fits.
-  const double share = std::min(kSuspectChiSquare / std::abs(sum_entries(weighted_error * prediction.error)), 1.0);
-  for (std::size_t index = 0; index < verdict.scores.size(); ++index) {
-    if (row.error_sizes[index] == 0) continue;
-    const Matrix2 shape = get_error_shape(row, index, terms, problem.values);
-    const Matrix2 product = error_weight * shape;
-    verdict.scores[index] = {static_cast<float>(share * shape.compute_quadratic_form(weighted_error)),
-                             static_cast<float>(compute_trace(product)),
-                             static_cast<float>(compute_trace(product * product))};
-  }
-  if (row.error_classes[1] == grid::Tolerance::kResistance && row.kind == RowKind::kDrop &&
-      chi_square < kSuspectChiSquare) {
-    const Vector2 derivative = get_resistive_drop(row, terms, problem.values);
-    const auto information = static_cast<float>(std::abs(error_weight.compute_quadratic_form(derivative)));
-    verdict.scores[1] = {static_cast<float>(sum_entries(derivative * multiplier)), std::sqrt(information), information};
-  }
+  if (verdict.is_used && (row.error_sizes[0] != 0 || row.error_sizes[1] != 0))
+    score_tolerances(problem, row, prediction, weight * remainder, multiplier, verdict);
 }
 
 // Flows that a coordinator added may outweigh an injection that its zone could not check. It has then lost its
@@ -116,6 +121,29 @@ bool is_overruled(const Row& row, const Verdict& verdict) {
   if (!verdict.is_rejected) return true;
   if (verdict.chi_square > square(kVisibleSigmaCount)) return false;
   return sum_entries(row.suspected_error_squares) > square(kVisibleSigmaCount * kVisibleFlow * row.capacity);
+}
+
+// `deferred_verdicts` are those of the higher levels.
+void judge_rows(const Problem& problem, const Posterior& posterior, std::span<const Verdict> deferred_verdicts,
+                LevelSolution& solution) {
+  solution.verdicts.resize(problem.rows.size());
+  run_vectorized<4>([&]<std::size_t>() {
+    auto deferred = deferred_verdicts.begin();
+    for (std::size_t index = 0; index < problem.rows.size(); ++index) {
+      const Row& row = problem.rows[index];
+      Verdict& verdict = solution.verdicts[index];
+      prefetch_queue.request_lines();
+      if (row.is_deferred) {
+        verdict = *deferred++;
+        verdict.is_overruled |= row.is_disputed && is_overruled(row, verdict);
+      } else {
+        judge_row(problem, row, posterior.rows[index], verdict);
+        if (row.load_factor == kNoIndex) continue;
+        const Complex shift = Complex(row.base_power) * solution.variables[row.load_factor].value;
+        verdict.estimate = {verdict.estimate[0] + shift.real(), verdict.estimate[1] + shift.imag()};
+      }
+    }
+  });
 }
 
 // A child can be a whole area, so only flows at one bus count together.
@@ -399,24 +427,7 @@ LevelSolution Level::solve(const Correction& correction) const {
     solution.variables[variable] = correction.variables[position++];
   observability_.extend_null_vector(problem_, partition, solution.variables);
 
-  solution.verdicts.resize(problem_.rows.size());
-  run_vectorized<4>([&]<std::size_t>() {
-    auto deferred = correction.verdicts.begin();
-    for (std::size_t index = 0; index < problem_.rows.size(); ++index) {
-      const Row& row = problem_.rows[index];
-      Verdict& verdict = solution.verdicts[index];
-      prefetch_queue.request_lines();
-      if (row.is_deferred) {
-        verdict = *deferred++;
-        verdict.is_overruled |= row.is_disputed && is_overruled(row, verdict);
-      } else {
-        judge_row(problem_, row, posterior.rows[index], verdict);
-        if (row.load_factor == kNoIndex) continue;
-        const Complex shift = Complex(row.base_power) * solution.variables[row.load_factor].value;
-        verdict.estimate = {verdict.estimate[0] + shift.real(), verdict.estimate[1] + shift.imag()};
-      }
-    }
-  });
+  judge_rows(problem_, posterior, correction.verdicts, solution);
   count_contradictions(problem_, partition.border, solution);
   count_lost_disputes(problem_, solution);
   mark_nonlinear_steps(problem_, partition, posterior, {scales.data(), scales.size()}, solution.variables);

@@ -68,16 +68,18 @@ void Observability::number_variables(const Problem& problem, const Partition& pa
   }
 }
 
+// For a voltage reading, or a row of a neutral. Each component has one unknown.
+void Observability::add_direct_row(const Problem& problem, const Row& row) {
+  const Index position = positions_[problem.get_terms(row)[row.kind == RowKind::kDrop ? 2 : 0].variable];
+  for (int component = 0; component < 2 && position != kNoIndex; ++component) {
+    if (is_measured(row, component)) analysis_.determine_column((kUnknownsPerVariable * position) + component);
+  }
+}
+
 void Observability::add_row(const Problem& problem, const Row& row) {
+  if (row.kind == RowKind::kVoltage || row.is_neutral) return add_direct_row(problem, row);
   const auto terms = problem.get_all_terms(row);
   const auto get_column = [&](const Term& term, Index part) { return (2 * positions_[term.variable]) + part; };
-  if (row.kind == RowKind::kVoltage || row.is_neutral) {
-    const Term& term = terms[row.kind == RowKind::kDrop ? 2 : 0];
-    for (int component = 0; component < 2 && positions_[term.variable] != kNoIndex; ++component) {
-      if (is_measured(row, component)) analysis_.determine_column(get_column(term, component));
-    }
-    return;
-  }
   // Of both components.
   const std::size_t size = (2 * terms.size()) + 1;
   RankAnalysis::Entry* const first = reserve_row(2 * size);

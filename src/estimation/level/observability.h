@@ -30,6 +30,7 @@ class Observability {
 
  private:
   void number_variables(const Problem& problem, const Partition& partition);
+  void add_direct_row(const Problem& problem, const Row& row);
   void add_row(const Problem& problem, const Row& row);
   void add_child(const Child& child);
 

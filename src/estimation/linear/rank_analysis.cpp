@@ -26,7 +26,7 @@ RankAnalysis::Entry* RankAnalysis::eliminate_first_entry(std::span<const Entry> 
   return target;
 }
 
-void RankAnalysis::add_row(std::span<Entry> row) {
+std::span<RankAnalysis::Entry> RankAnalysis::normalize_row(std::span<Entry> row) const {
   constexpr std::size_t kShortRowSize = 16;
   if (row.size() > kShortRowSize) std::ranges::sort(row, {}, &Entry::column);
   // An insertion sort. The elimination terminates only if no column occurs twice.
@@ -45,10 +45,14 @@ void RankAnalysis::add_row(std::span<Entry> row) {
     ++end;
   }
   if (has_sums) end = std::remove_if(row.begin(), end, [](const Entry& entry) { return entry.value.is_zero(); });
+  return {row.begin(), end};
+}
+
+void RankAnalysis::add_row(std::span<Entry> row) {
   thread_local Buffer<Entry> storage;
   Entry* next = reserve_entries(storage, 2 * (pivots_.size() + 1));
   Entry* spare = next + pivots_.size() + 1;
-  for (std::span<const Entry> current(row.begin(), end); !current.empty(); std::swap(next, spare)) {
+  for (std::span<const Entry> current = normalize_row(row); !current.empty(); std::swap(next, spare)) {
     Pivot& pivot = pivots_[current.front().column];
     Entry* const next_end =
         pivot.entry_count == 0 ? next : eliminate_first_entry(current, get_pivot_row(current.front().column), next);

@@ -61,6 +61,8 @@ class RankAnalysis {
   [[nodiscard]] bool is_redundant(const Entry& entry) const {
     return entry.value.is_zero() || is_determined(entry.column);
   }
+  // Sorts `row`, sums the entries of each column, and returns those that are not redundant.
+  [[nodiscard]] std::span<Entry> normalize_row(std::span<Entry> row) const;
   // Returns the end of `result`, which has room for both rows.
   Entry* eliminate_first_entry(std::span<const Entry> row, std::span<const Entry> pivot, Entry* result) const;
 

@@ -81,6 +81,25 @@ double compute_current_sigma(const FeederTree::Vertex& vertex, const InjectionSu
                    (variance + std::max(square(sum.voltage_sigma), branch_variance)));
 }
 
+// Returns the highly loaded radial branches, each with its zone.
+std::vector<std::pair<ZoneSolution*, Index>> list_loaded_branches(const FeederTree& tree,
+                                                                  std::span<ZoneSolution> zones) {
+  std::vector<std::pair<ZoneSolution*, Index>> loaded_branches;
+  for (ZoneSolution& zone : zones) {
+    for (Index branch = 0; const Index index : tree.branch_vertices[zone.zone]) {
+      const Index current = zone.circuit->branch_variables[branch++];
+      if (index == kNoIndex || current == kNoIndex) continue;
+      const FeederTree::Vertex& vertex = tree.vertices[index];
+      // Both feeders that hold a branch must round its current alike.
+      if (compute_magnitude(zone.variables[current].value) < kHighLoading * vertex.capacity || vertex.is_in_loop ||
+          !tree.vertices[vertex.parent].is_owned)
+        continue;
+      loaded_branches.emplace_back(&zone, branch - 1);
+    }
+  }
+  return loaded_branches;
+}
+
 }  // namespace
 
 bool is_high_reading(const Row& row) {
@@ -97,22 +116,10 @@ bool can_show_overload(const RowSource& source, const Row& row) {
 
 void limit_current_sigmas(const FeederTree& tree, const Alternatives& alternatives, double fault_rate,
                           std::span<ZoneSolution> zones) {
-  std::vector<std::pair<ZoneSolution*, Index>> loaded_branches;
-  std::vector<bool> is_needed(tree.vertices.size());
-  for (ZoneSolution& zone : zones) {
-    for (Index branch = 0; const Index index : tree.branch_vertices[zone.zone]) {
-      const Index current = zone.circuit->branch_variables[branch++];
-      if (index == kNoIndex || current == kNoIndex) continue;
-      const FeederTree::Vertex& vertex = tree.vertices[index];
-      // Both feeders that hold a branch must round its current alike.
-      if (compute_magnitude(zone.variables[current].value) < kHighLoading * vertex.capacity || vertex.is_in_loop ||
-          !tree.vertices[vertex.parent].is_owned)
-        continue;
-      loaded_branches.emplace_back(&zone, branch - 1);
-      is_needed[index] = true;
-    }
-  }
+  const auto loaded_branches = list_loaded_branches(tree, zones);
   if (loaded_branches.empty()) return;
+  std::vector<bool> is_needed(tree.vertices.size());
+  for (const auto& [zone, branch] : loaded_branches) is_needed[tree.branch_vertices[zone->zone][branch]] = true;
   for (std::size_t index = 0; index < is_needed.size(); ++index) {
     if (const Index parent = tree.vertices[index].parent; parent != kNoIndex && is_needed[parent])
       is_needed[index] = true;

@@ -79,6 +79,21 @@ class RandomProblem {
     }
   }
 
+  void add_to_balances(const Row& drop) {
+    for (const Term& term : problem_.get_all_terms(drop)) {
+      if (balances_.contains(term.variable))
+        balances_[term.variable].push_back({problem_.get_terms(drop)[2].variable, {}, -std::conj(term.coefficient)});
+    }
+  }
+
+  // For the wire that the balance of `end` has last.
+  void add_flow(Index end, const Terms& mutuals) {
+    Terms others = draw_admittances(end);
+    others.insert(others.begin(), mutuals.begin(), mutuals.end());
+    add_row(RowKind::kPower, {{end, {}, draw_complex(0.1)}, balances_[end].back()}, others, draw_complex(0.5),
+            Vector2{1e-2, 2e-2});
+  }
+
   void add_terminal(Index parent) {
     const Index voltage = add_variable({.id = static_cast<Id>(nodes_.size()), .kind = VariableKind::kTerminalVoltage},
                                        problem_.values[parent] + draw_complex(0.01));
@@ -112,16 +127,9 @@ class RandomProblem {
       Row& drop = add_row(RowKind::kDrop, terms, couplings, 0, Vector2{1e-6, 1e-6});
       drop.mutual_count = mutuals.size();
       drop.error_sizes[1] = is_transformer ? 1 : 0;
-      for (const Term& term : problem_.get_all_terms(drop)) {
-        if (balances_.contains(term.variable))
-          balances_[term.variable].push_back({currents[wire], {}, -std::conj(term.coefficient)});
-      }
+      add_to_balances(drop);
       for (const Index end : ends) {
-        if (random_() % 5 != 0) continue;
-        Terms others = draw_admittances(end);
-        others.insert(others.begin(), mutuals.begin(), mutuals.end());
-        add_row(RowKind::kPower, {{end, {}, draw_complex(0.1)}, balances_[end].back()}, others, draw_complex(0.5),
-                Vector2{1e-2, 2e-2});
+        if (random_() % 5 == 0) add_flow(end, mutuals);
       }
     }
   }
