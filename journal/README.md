@@ -117,6 +117,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [The stall of ten seconds](ten-second-stall.md)
 - [The final figures of 0.2.0](final-figures.md)
 - [The cost of the table of hypotheses](hypothesis-table-speed.md)
+- [One smoother for one to four conductors, and a flat profile](block-smoother.md)
 - [The data path](data-path.md)
 - [Why a worker costs more than the offline estimator](worker-cost.md)
 - [The cost of an idle etcd, and of the stores](idle-cost.md)
@@ -179,6 +180,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [An independent review of studies, aggregates and the sign-in proxy](scada-review.md)
 - [An independent check of sites, repair, clock steps and model identity](sites-review.md)
 - [An independent review of the estimator per phase, and of the new hypotheses](phases-review.md)
+- [An independent check of the hypotheses across phases](kernel-review.md)
 - [An independent review of areas, standby backups, readers and failed streams](data-path-review.md)
 - [An independent review of the alarms per phase and of the TLS path](alarms-review.md)
 - [An independent review of the outstations](datapath-review.md)
