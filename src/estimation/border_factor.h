@@ -29,8 +29,12 @@ struct Fragment {
   bool has_level = false;         // the eliminated rows include a voltage reading
   std::uint8_t source_count = 0;  // at most 2
   bool is_nonlinear = false;  // only on the way down: the linearization of this level or of a higher one does not hold
-  bool has_only_voltage_reading = false;  // its level rests on one reading (error_model/faults.h)
+  // Of the eliminated rows that are used, at most 2. One whose fault the error bars omit counts as 2.
+  std::uint8_t voltage_reading_count = 0;
 
+  void add_voltage_readings(int count) {
+    voltage_reading_count = static_cast<std::uint8_t>(std::min(voltage_reading_count + count, 2));
+  }
   void add_sources(int count) { source_count = static_cast<std::uint8_t>(std::min(source_count + count, 2)); }
 };
 

@@ -83,7 +83,7 @@ void visit_members(Record& record, const Visitor& visit) {
               record.metered_power.sigma, record.metered_power.magnitude);
   } else if constexpr (std::is_same_v<Record, Fragment>) {
     visit_all(record.has_voltage_reading, record.has_phasor, record.has_frame, record.has_level, record.source_count,
-              record.is_nonlinear, record.has_only_voltage_reading);
+              record.is_nonlinear, record.voltage_reading_count);
   } else if constexpr (std::is_same_v<Record, Term>) {
     visit_all(record.variable, record.share.real, record.share.imaginary, record.coefficient);
   } else if constexpr (std::is_same_v<Record, Row>) {

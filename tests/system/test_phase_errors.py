@@ -30,15 +30,19 @@ def compute_rms_error(estimates):
     return np.sqrt(np.mean(collect_values(estimates, "errors") ** 2))
 
 
-@pytest.fixture
-def network(phase_case):
+def generate_half_loaded_network(phase_case, *options):
     """A small unbalanced grid, at half of its specified powers."""
-    generate_preset(phase_case, SMALL_SCALE, "--snapshots=0")
+    generate_preset(phase_case, SMALL_SCALE, "--snapshots=0", *options)
     document = read_document(phase_case.directory / "input.json")
     del document["gridse"]["streams"]
     for appliance in document["data"]["sym_load"] + document["data"]["sym_gen"]:
         appliance |= {name: appliance[name] / 2 for name in ("p_specified", "q_specified")}
     return document
+
+
+@pytest.fixture
+def network(phase_case):
+    return generate_half_loaded_network(phase_case)
 
 
 def estimate_event(phase_case, network, true_network, seed):
@@ -168,6 +172,13 @@ def test_open_phase_leaves_no_misleading_value_beside_its_suspect_zones(phase_ca
 
 def test_error_bars_cover_a_busbar_that_a_joint_in_another_feeder_distorts(phase_case, network):
     assert estimate_bad_joint(phase_case, network, seed=30).count_misleading_values() == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a feeder's hypotheses do not reach other substations")
+def test_error_bars_cover_a_substation_that_a_joint_in_another_one_distorts(phase_case):
+    network = generate_half_loaded_network(phase_case, "--seed=704")
+    keep_tenth_of_voltmeters(network, seed=704)
+    assert estimate_bad_joint(phase_case, network, seed=704).count_misleading_values() == 0
 
 
 @pytest.mark.parametrize("seed", [12, 15, 21, 25, 29, 112, 133, 152, 154])

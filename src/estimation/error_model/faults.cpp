@@ -374,10 +374,6 @@ Vector2 compute_injection_variance(const Row& row, double fault_probability) {
                  FaultTest<double>::compute_injection_variance(get_tested_row(row), fault_probability, 1)};
 }
 
-bool is_only_voltage_reading(const Row& row) {
-  return std::abs(row.predicted_variance) > square(kLargestModelError) && row.prior_odds >= kRarestFault;
-}
-
 void cover_voltage_fault(Row& row) {
   // Behind priors that are wider than this, a fault can hide a sag. That needs error bars for at most the second shift.
   constexpr double kHiddenSagSigma = 0.03;
@@ -386,7 +382,8 @@ void cover_voltage_fault(Row& row) {
   const double variance = predicted_variance + row.total_variance[0];
   const double gain = std::min(row.fault_variance[0] / variance, 1.0);
   double squared_shift = square(gain * row.prediction_error) + (gain * predicted_variance);
-  if (!is_only_voltage_reading(row)) {
+  // If nothing else shows the level, that would widen the currents too. cover_hidden_sag widens only the magnitudes.
+  if (predicted_variance < square(kLargestModelError)) {
     const double excess = (square(kHiddenSagScale) - 1) * gain * (predicted_variance - square(kHiddenSagSigma));
     squared_shift = std::max(squared_shift, std::min(squared_shift + excess, square(kLargestHiddenShift)));
   }

@@ -28,18 +28,15 @@ Vector2 compute_injection_variance(const Row& row, double fault_probability);
 inline constexpr double kHiddenSagScale = 2;
 inline constexpr double kHiddenSagSigmaLimit = 0.9 * kSigmaLimit;
 
-// For a voltage reading that is used: whether it may be faulty, and nothing else shows the level of its fragment.
-// cover_voltage_fault then leaves out a hidden sag, which would widen the currents too.
-bool is_only_voltage_reading(const Row& row);
-
-// Returns the standard deviation of a magnitude in such a fragment. That alone withholds no magnitude.
+// Returns the standard deviation of a magnitude whose fragment has one voltage reading. That alone withholds no
+// magnitude.
 inline double cover_hidden_sag(double sigma) {
   return std::max(sigma, std::min(kHiddenSagScale * sigma, kHiddenSagSigmaLimit));
 }
 
 // The inverse, for overloads. A sag would only raise their currents.
 inline double get_sigma_without_sag(const VariableSolution& voltage) {
-  const bool is_scaled = voltage.fragment.has_only_voltage_reading && voltage.magnitude_sigma < kHiddenSagSigmaLimit;
+  const bool is_scaled = voltage.fragment.voltage_reading_count == 1 && voltage.magnitude_sigma < kHiddenSagSigmaLimit;
   return is_scaled ? voltage.magnitude_sigma / kHiddenSagScale : voltage.magnitude_sigma;
 }
 

@@ -319,9 +319,10 @@ Problem add_voltage_evidence(Problem problem) {
     BorderEvidence& evidence = problem.variables[problem.get_terms(row)[0].variable].evidence;
     if (!row.is_rejected()) {
       evidence.has_confirmed_voltage |= can_confirm_voltage(row);
-      if (!problem.settings.covers_voltage_faults) continue;
-      problem.fragments[problem.get_fragment(row)].has_only_voltage_reading |= is_only_voltage_reading(row);
-      cover_voltage_fault(row);
+      if (problem.settings.covers_voltage_faults) cover_voltage_fault(row);
+      const bool may_be_faulty = problem.settings.covers_voltage_faults && row.prior_odds >= kRarestFault;
+      if (!row.is_weightless())
+        problem.fragments[problem.get_fragment(row)].add_voltage_readings(may_be_faulty ? 1 : 2);
     } else if (is_possible_voltage(row.value[0])) {
       evidence.rejected_voltage = std::max(evidence.rejected_voltage, static_cast<float>(row.value[0]));
     }
@@ -410,7 +411,7 @@ LevelSolution Level::solve(const Correction& correction) const {
     target.magnitude_sigma =
         std::sqrt((std::abs(variance) * compute_squared_magnitude(scale)) + square(variable.systematic_sigma));
     target.fragment = fragments[variable.fragment];
-    if (target.fragment.has_only_voltage_reading && variable.is_voltage())
+    if (target.fragment.voltage_reading_count == 1 && variable.is_voltage())
       target.magnitude_sigma = cover_hidden_sag(target.magnitude_sigma);
     target.has_live_owner = variable.has_live_owner;
     target.evidence = variable.evidence;

@@ -148,7 +148,7 @@ class FragmentTracer {
     target.has_phasor |= source.has_phasor;
     target.has_frame |= source.has_frame;
     target.has_level |= source.has_level;
-    target.has_only_voltage_reading |= source.has_only_voltage_reading;
+    target.add_voltage_readings(source.voltage_reading_count);
     target.add_sources(source.source_count);
     for (std::size_t position = 0; position < child.variables.size(); ++position) {
       Variable& variable = problem_.variables[child.variables[position]];

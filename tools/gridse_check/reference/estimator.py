@@ -18,7 +18,7 @@ from gridse_check.reference.observability import (
     classify_buses,
 )
 from gridse_check.reference.problem import Problem
-from gridse_check.reference.solver import HIDDEN_SAG_SCALE, AugmentedSystem, solve_problem
+from gridse_check.reference.solver import HIDDEN_SAG_SCALE, MIN_LEARNED_PROBABILITY, AugmentedSystem, solve_problem
 from gridse_check.reference.weights import BUS_LEG
 
 # A covariance that depends on the state makes the convergence linear.
@@ -77,14 +77,13 @@ class ReferenceEstimate:
         return limits[self._buses]
 
     def _cover_hidden_sags(self, sigmas: FloatArray) -> FloatArray:
-        """Widens the `sigmas` of each island that has only one voltage reading."""
-        problem, islands = self.problem, self.problem.network.source_buses
-        if not len(problem.voltage_rows):
+        """Widens the `sigmas` of each subnetwork that has only one voltage reading."""
+        problem, weights = self.problem, self.model.weights or {}
+        if problem.sensor_fault_probability < MIN_LEARNED_PROBABILITY:
             return sigmas
-        rows = problem.voltage_rows[self._system.find_only_voltage_rows()]
-        sources = {islands[problem.rows[index].bus] for index in rows}
+        rejected_ids = {key for (key, _), weight in weights.items() if weight.fault_probability > 0.5}
         widened = np.minimum(HIDDEN_SAG_SCALE * sigmas, 0.9 * INFERRED_SIGMA_LIMIT_PU)
-        return np.maximum(sigmas, widened * np.array([islands.get(bus) in sources for bus in self._buses.tolist()]))
+        return np.maximum(sigmas, widened * problem.select_single_voltage_buses(rejected_ids)[self._buses])
 
     @cached_property
     def rank_statuses(self) -> StringArray:

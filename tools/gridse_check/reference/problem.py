@@ -7,7 +7,7 @@ Entry k of the state has the unknowns (r, t), at columns k and state_size + k. A
 voltage by (r + jt) U / |U|, so that r is the change in its magnitude.
 """
 
-from collections.abc import Hashable
+from collections.abc import Container, Hashable
 from typing import Any
 
 import numpy as np
@@ -94,6 +94,16 @@ class Problem:
 
     def _select_subnetworks(self, buses: list[int]) -> BoolArray:
         return np.isin(self._subnetworks, self._subnetworks[buses])
+
+    def select_single_voltage_buses(self, rejected_ids: Container[int]) -> BoolArray:
+        """Returns whether each bus's subnetwork has only one magnitude that is used, and that is measured."""
+        magnitudes = np.flatnonzero(self._quantities == Quantity.MAGNITUDE).tolist()
+        used = [index for index in magnitudes if self.rows[index].sensor_id not in rejected_ids]
+        counts = np.bincount(self._subnetworks[self._buses[used]], minlength=len(self._subnetworks))
+        is_measured = self._select_subnetworks(
+            self._buses[np.intersect1d(used, self.voltage_rows).astype(int)].tolist()
+        )
+        return np.asarray(is_measured & (counts[self._subnetworks] == 1))
 
     def get_directions(self, state: ComplexArray) -> ComplexArray:
         """Returns the change of each entry of `state` per unit of its unknown r."""

@@ -8,14 +8,13 @@ voltages and not the state: it keeps the matrix regular when buses are unobserva
 An error that many rows share would fill R. It is a further column of H instead, with the inverse of its variance in D.
 """
 
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 from scipy import sparse, special
 from scipy.sparse.linalg import splu
 
-from gridse_check.reference.arrays import BoolArray, ComplexArray, FloatArray, IntArray
+from gridse_check.reference.arrays import ComplexArray, FloatArray, IntArray
 from gridse_check.reference.problem import Problem
 from gridse_check.reference.selected_inverse import compute_inverse_entries
 
@@ -117,29 +116,20 @@ class AugmentedSystem:
         probabilities = np.maximum(special.expit(log_odds) - IGNORED_PROBABILITY * is_checked_tap, 0)
         return np.asarray(probabilities * np.where(errors.is_tap, means**2 + variances, 1 + 1 / precisions))
 
-    @cached_property
-    def _voltage_precisions(self) -> FloatArray:
-        indices = self._problem.voltage_rows
-        return abs(compute_inverse_entries(self._factorization, indices, indices)) / VARIANCE_UNIT
-
-    def find_only_voltage_rows(self) -> BoolArray:
-        """Returns, for each of the problem's `voltage_rows`, whether it alone shows the level of its island."""
-        may_be_faulty = self._problem.sensor_fault_probability >= MIN_LEARNED_PROBABILITY
-        variances = np.array([self._problem.rows[index].total_variance for index in self._problem.voltage_rows])
-        return np.asarray(may_be_faulty & (self._voltage_precisions * (UNKNOWN_LEVEL_SIGMA_PU**2 + 2 * variances) < 1))
-
     def compute_covering_variances(self) -> FloatArray:
         """Returns the variance with which the error bars cover a fault of each of the problem's `voltage_rows`."""
         problem, indices = self._problem, self._problem.voltage_rows
         # These are 1 / s and e / s, for the error e of a reading against all other rows, which has the variance s.
-        precisions = self._voltage_precisions
+        precisions = abs(compute_inverse_entries(self._factorization, indices, indices)) / VARIANCE_UNIT
         multipliers = self._solve_residuals()[indices] / VARIANCE_UNIT
         readings = np.array([problem.rows[index].value for index in indices])
         fault_variances = VOLTAGE_FAULT_SIGMA_PU**2 + (readings - 1) ** 2
         variances = fault_variances / np.maximum(fault_variances * precisions, 1)
         squared_shifts = (multipliers * variances) ** 2 + variances
         excess = (HIDDEN_SAG_SCALE**2 - 1) * variances * (1 - HIDDEN_SAG_SIGMA_PU**2 * precisions)
-        hidden_squares = np.minimum(squared_shifts + excess, MAX_HIDDEN_SHIFT_PU**2) * ~self.find_only_voltage_rows()
+        hidden_squares = np.minimum(squared_shifts + excess, MAX_HIDDEN_SHIFT_PU**2) * (
+            precisions * UNKNOWN_LEVEL_SIGMA_PU**2 > 1
+        )
         share = min(problem.sensor_fault_probability / MIN_LEARNED_PROBABILITY, 1) / COVERED_SIGMA_COUNT**2
         return np.asarray(share * np.maximum(squared_shifts, hidden_squares))
 
