@@ -9,6 +9,7 @@ import pytest
 SOURCE_NODE, BUSBAR, MIDDLE_NODE, LEAF_NODE = 7, 2, 9, 4
 TRANSFORMER, HEAD_LINE, LEAF_LINE = 10, 12, 11
 VOLTAGE_SENSOR, MIDDLE_SENSOR, LEAF_SENSOR = 30, 31, 32
+VOLTAGE_STEP_PU = 2**-18  # of a published magnitude with a sigma of 0.023 pu
 READINGS = {
     "sym_voltage_sensor": [{"id": VOLTAGE_SENSOR, "u_measured": 10100}],
     "sym_power_sensor": [
@@ -98,7 +99,8 @@ def test_output_has_every_element_in_input_order(network, run_estimate):
     assert data["node"][1]["u"] == pytest.approx(10100, abs=0.1)
     assert data["node"][1]["u_angle"] == pytest.approx(-5 * math.pi / 6, abs=0.01)
     # 4.5 sigma cover a fault of the only voltage sensor, which reads 0.01 pu above the nominal voltage.
-    assert data["node"][1]["u_sigma_pu"] == pytest.approx(math.hypot(0.05, 0.01) / 4.5, rel=1e-2)
+    # A sag that it could hide doubles them.
+    assert data["node"][1]["u_sigma_pu"] == pytest.approx(2 * math.hypot(0.05, 0.01) / 4.5, rel=1e-2)
     assert data["line"][1]["p_to"] == pytest.approx(-1e5, rel=1e-3)
     assert get_values(data, "sym_power_sensor", "rejected") == [False, False]
 
@@ -112,7 +114,7 @@ def test_output_has_every_element_in_input_order(network, run_estimate):
 def test_power_grid_model_reads_the_output(run_estimate, write_updates):
     utils = pytest.importorskip("power_grid_model.utils")
     output = utils.json_deserialize(json.dumps(run_estimate(write_updates([READINGS] * 2))))
-    assert output["node"]["u"][:, 1] == pytest.approx([10100] * 2)
+    assert output["node"]["u"][:, 1] == pytest.approx([10100] * 2, rel=VOLTAGE_STEP_PU / 2)
 
 
 def test_unlisted_readings_are_not_reused_by_default(run_estimate, write_updates):
@@ -134,7 +136,7 @@ def test_each_scenario_applies_to_the_network_file(run_estimate, write_updates):
     assert len(output["gridse"]["solve_ms"]) == len(output["gridse"]["snapshots"]) == 4
     assert switched["node"][3].items() >= {"status": "deenergized", "energized": 0, "u_pu": 0}.items()
     assert tapped["node"][3]["status"] == "estimated"
-    assert tapped["node"][0]["u_pu"] == pytest.approx(1.05 * first["node"][0]["u_pu"])
+    assert tapped["node"][0]["u_pu"] == pytest.approx(1.05 * first["node"][0]["u_pu"], abs=VOLTAGE_STEP_PU)
     assert last == first
 
 
