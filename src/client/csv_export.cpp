@@ -60,6 +60,12 @@ class CsvLoader {
 
 void write_rows(const SnapshotCsv& csv, std::string_view header, const ByteSink& sink) {
   if (!csv.text.empty()) {
+    if (!csv.text.starts_with(header)) {
+      throw InputError(
+          "snapshot {} has other columns than the earlier ones, since its model changes "
+          "gridse.three_phase; export the ranges before and from it separately",
+          csv.snapshot_id);
+    }
     sink(std::string_view(csv.text).substr(header.size()));
     return;
   }
@@ -76,6 +82,7 @@ void write_rows(const SnapshotCsv& csv, std::string_view header, const ByteSink&
 const std::map<std::string, std::string>& get_table_paths() {
   static const std::map<std::string, std::string> paths = {{"buses", ""},
                                                            {"zones", ""},
+                                                           {"phases", ""},
                                                            {"branches", "/flows"},
                                                            {"three_winding_transformers", "/flows"},
                                                            {"injections", "/flows"},

@@ -106,9 +106,11 @@ AlarmStates print_alarm_changes(const Json& alarms, const std::optional<AlarmSta
     const bool has_changed =
         previous ? !previous->contains(id) || previous->at(id) != states[id] : alarm.at("state") == "active";
     if (has_changed) {
-      fmt::print("  ALARM {} {}: {} on feeder {}, element {} at {:.4f}, limit {}\n", id, states[id],
+      const Json phase = alarm.value("phase", Json());
+      fmt::print("  ALARM {} {}: {} on feeder {}, element {}{} at {:.4f}, limit {}\n", id, states[id],
                  alarm.at("kind").get<std::string>(), feeder_id, alarm.at("element_id").dump(),
-                 alarm.at("value").get<double>(), alarm.at("limit").dump());
+                 phase.is_null() ? "" : " phase " + phase.dump(), alarm.at("value").get<double>(),
+                 alarm.at("limit").dump());
     }
   }
   // The list has a limited number of cleared alarms, so one can leave it between two reads.

@@ -154,7 +154,7 @@ def test_switching_transfers_and_deenergizes_phases(run_gridse, gridse_binary, s
         check_voltages(cluster.exchange_json("GET", f"/v1/estimates/{snapshot_id}"), estimate.output)
 
 
-def test_option_is_stored_and_a_later_model_must_state_the_mode(start_cluster, network_file, tmp_path):
+def test_option_is_stored_and_a_later_model_must_state_the_mode(run_gridse, start_cluster, network_file, tmp_path):
     network = read_document(network_file)
     for line in network["data"]["line"]:
         line |= {"r0": 3 * line["r1"], "x0": 3 * line["x1"], "c0": line["c1"], "tan0": 0}
@@ -175,6 +175,12 @@ def test_option_is_stored_and_a_later_model_must_state_the_mode(start_cluster, n
     bus_id = cluster.read_estimate("latest").json()["buses"]["id"][0]
     history = cluster.exchange_json("GET", f"/v1/buses/{bus_id}/history")
     assert set(history["phases"]["snapshot_id"]) == {per_phase_id}
+
+    export = "export", "--cluster", cluster.cluster_file, "--from", per_phase_id, "--output=-"
+    text = run_gridse(*export, "--to", per_phase_id, "--table=phases", "--bus", bus_id).stdout
+    assert [float(row["u_pu"]) for row in csv.DictReader(text.splitlines())] == history["phases"]["u_pu"]
+    process = run_gridse(*export, check=False)
+    assert process.returncode == 2 and "has other columns" in process.stderr
 
 
 def test_only_buses_behind_a_delta_winding_are_ungrounded(run_gridse, gridse_binary, start_cluster, tmp_path):
