@@ -40,6 +40,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Which element of a new model keeps a switch state](model-identity.md)
 - [Replacing the network model live](model-activation.md)
 - [The estimator per phase](per-phase-estimator.md)
+- [Hypotheses across phases, and error bars for idle loads and hidden sags](hypotheses-across-phases.md)
 - [The cluster per phase](per-phase-cluster.md)
 
 ## Alarms
@@ -180,6 +181,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [An independent review of studies, aggregates and the sign-in proxy](scada-review.md)
 - [An independent check of sites, repair, clock steps and model identity](sites-review.md)
 - [An independent review of the estimator per phase, and of the new hypotheses](phases-review.md)
+- [A review of the block smoother for laterals of several conductors](answers-review.md)
 - [An independent check of the hypotheses across phases](kernel-review.md)
 - [An independent review of areas, standby backups, readers and failed streams](data-path-review.md)
 - [An independent review of the alarms per phase and of the TLS path](alarms-review.md)

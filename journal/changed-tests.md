@@ -138,3 +138,12 @@ A second reader, who wrote none of them, read these. Planted violations are reco
 | A refused rollback must exit with 2 and name its cause | Stricter |
 | `StateSizeTest` omits `nominal_powers` | As strict: the field is gone, and the loop maximizes its successors |
 | `RestoredTapsTest`, `test_tied_substations.py`, `alarm_inputs_test.cpp`, the fixtures and the mock gateway | The same checks, or more cases |
+
+## Error bars for idle loads and hidden sags
+
+| Test | Change | Reason |
+|---|---|---|
+| `test_error_bars_cover_the_fault_of_the_only_voltage_sensor` | A σ below 0.025 pu, not 0.013. A new test requires a hidden sag to be covered | [Both states read alike](hypotheses-across-phases.md#a-sag-that-a-voltmeter-hides) |
+| Three of `test_offline_commands.py` | Twice the σ, and the published resolution in place of 1e-6 | The resolution follows the σ |
+| `test_common_error_of_a_voltage_sensor_…` | All three channels must be rejected and no value misleading, in place of a suspect zone | The rule that flagged it is deleted |
+| The checker's limit on a widened σ | It allows an outage beyond zero readings, and 0.02 pu below a suspect busbar | The new shifts |

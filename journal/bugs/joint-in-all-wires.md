@@ -1,6 +1,6 @@
 # A joint in all wires was taken for the fault of one channel
 
-**Found by** the [review of the estimator per phase](../phases-review.md), as K34. It is fixed in part.
+**Found by** the [review of the estimator per phase](../phases-review.md), as K34. This fix was partial, and [a hypothesis](hypotheses-of-one-phase.md) has replaced it.
 
 **How it showed.** A sensor beyond the joint was off by 1.4, 7 and 4.4 σ. Magnitudes were 0.03 pu off without a suspect zone.
 
