@@ -40,6 +40,13 @@ One mistake: the blocks were first kept in a Boost vector, to skip their initial
 The way up keeps its result if the feeder's only border is its head, its own posterior of the head is narrower than 0.002 pu, no probable alternative moves the head by that much, and no other topology has a probability of 0.01.
 The way down uses it if the estimate of the head is within 2 σ, and no outage is reported from above. Findings about open ties need no table. That holds for 162 of the 272 feeders.
 
+The test was later extended to every border. The way up keeps its posterior at each border bus, so three phases and substations qualify too. For a closed tie, the coordinator already joins both sides' modes,
+and now reports whether their χ² is below 7 without a further anomaly. A second table is then built for 12% of the feeders of 40,000 buses instead of 40%, and per phase for 47% instead of all.
+On the field case of 4,000 buses that took the pass from 1,041 to 995 million instructions: 35 less for the second search, 20 less for tables, and 8 more on the way up. No score of 3,600 events got worse.
+Most of the remaining ones have too few voltmeters to determine their head.
+
+A screen that skips the first table was not built. At a fault rate of 0.5%, most feeders with hundreds of sensors have an anomaly to weigh (reasoning), and nearly all need the table for the modes of their ties.
+
 ## What failed, or was not built
 
 | Idea | Result |
@@ -53,6 +60,5 @@ The way down uses it if the estimate of the head is within 2 σ, and no outage i
 
 The table has about 350 of the 965 million instructions: 128 to build and factorize it, 80 for the modes of ties, 55 for the search and 50 for the shifts. No function has over 5%.
 
-- A third of the tables are built twice. A closed tie's other side could be applied to a kept posterior of its port.
 - 250 of the 920 sides of ties are those of a substation toward a feeder's head, which no coordinator scores. The plan does not say which borders are heads.
 - The builder repeats the conversion of the rows. Only one storage for the estimator and the table, with quiet laterals as the estimator's own messages, removes that.
