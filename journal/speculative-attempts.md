@@ -46,3 +46,9 @@ A factor that has every known frame is no longer requested.
 
 That cluster also shed half of its feeders with cores that were 7% busy, because the time in the tree counted as work. My first fix required a busy area, or a worker that was busy for 350 ms.
 The slowest of 242 workers took 450 to 570 ms, and an area counts gaps of up to 150 ms as busy, so it still shed. Now one worker, or the frames of one area, must take 700 ms.
+
+## What it does not cover
+
+A stream that is usually almost as late as the cutoff leaves no time to run ahead. In a review on a loaded machine, with jitter up to 900 ms and 3% absent frames, 2 of 35 estimates had stale zones:
+a large group's pass started at the input cutoff and took 160 to 200 ms of the 150 before the factor cutoff. The cutoffs adapt to the attempts' durations, but not to those of the passes.
+With jitter up to 750 ms or 2% absent streams, and failing hosts, all 70 were hits. The simulator had no violation in 2,000 seeds of mode `single`, nor in 300 with areas.

@@ -13,7 +13,7 @@ namespace gridse::protocol {
 struct SnapshotLoad {
   // The time during which its work made progress, since its last restart.
   Duration busy_duration{0};
-  // The part of it in which only regions and the root worked. Shedding does not shorten that.
+  // With several areas and no saturated worker: the part after the last frame, which shedding hardly shortens.
   Duration tree_duration{0};
   // It was decided before its work had ended, so it shows no spare capacity.
   bool is_unfinished = false;
