@@ -15,9 +15,10 @@ constexpr protocol::Duration kCoverageTimeout{15'000};
 
 void add_buses(const SelectedZone& zone, protocol::CoverageReport& report) {
   using estimation::BusStatus;
-  for (const grid::PlanNode& node : zone.plan->get_owned_nodes()) {
+  // Per phase, the first energized conductor stands for its bus.
+  for (std::optional<Id> last_id; const grid::PlanNode& node : zone.plan->get_owned_nodes()) {
     const estimation::BusEstimate& bus = zone.get_bus_estimate(node);
-    if (bus.status == BusStatus::kDeenergized) {
+    if (bus.status == BusStatus::kDeenergized || std::exchange(last_id, node.id) == node.id) {
       continue;
     }
     report.set_energized_bus_count(report.energized_bus_count() + 1);

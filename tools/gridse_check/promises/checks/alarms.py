@@ -13,20 +13,22 @@ from gridse_check.promises.record import FINAL_READER, Kind, Operation, Record
 MAX_CLEARED_ALARM_COUNT = 200
 IDENTITY_FIELDS = "kind", "feeder_id", "raised_snapshot_id"
 ACKNOWLEDGEMENT_FIELDS = "acknowledged", "acknowledged_by", "acknowledged_time_ms"
+# A bus ID, and the phase in a per-phase network.
+Element = tuple[int, int | None]
 
 
 class AlarmClaims(NamedTuple):
     """What the lists said about one snapshot.
 
     Attributes:
-        values: The ID and the value of each bus that an undervoltage alarm observed in it, and its limit if
-            it is unconfirmed, else 0.
-        recovered_ids: The buses whose undervoltage alarm it cleared.
+        values: Each element that an undervoltage alarm observed in it, its value, and its limit if it is
+            unconfirmed, else 0.
+        recovered_elements: The elements whose undervoltage alarm it cleared.
         element_counts: For each list that was evaluated up to it, `low_pu` and the count of buses in such alarms.
     """
 
-    values: set[tuple[int, float, float]]
-    recovered_ids: set[int]
+    values: set[tuple[Element, float, float]]
+    recovered_elements: set[Element]
     element_counts: set[tuple[float, int]]
 
 
@@ -92,30 +94,30 @@ def collect_alarm_claims(record: Record, history: History, findings: Findings) -
     for body in record.read_responses(Kind.ALARMS):
         alarms = [alarm for alarm in body["alarms"] if alarm["kind"] == "undervoltage"]
         for alarm in alarms:
+            element = alarm["element_id"], alarm.get("phase")
             doubted_limit = alarm["limit"] if alarm.get("unconfirmed") else 0
-            claims[alarm["observed_snapshot_id"]].values.add((alarm["element_id"], alarm["value"], doubted_limit))
+            claims[alarm["observed_snapshot_id"]].values.add((element, alarm["value"], doubted_limit))
             if alarm["state"] == "cleared" and alarm["raised_snapshot_id"] > settings_time_ms:
-                claims[alarm["cleared_snapshot_id"]].recovered_ids.add(alarm["element_id"])
+                claims[alarm["cleared_snapshot_id"]].recovered_elements.add(element)
         snapshot_id = body["complete_snapshot_id"] or 0
         if settings_time_ms < snapshot_id == body["evaluated_snapshot_id"]:
             count = sum(alarm["element_count"] for alarm in alarms if alarm["state"] == "active")
             claims[snapshot_id].element_counts.add((low_pu, count + body["untracked_element_count"]))
-    for snapshot_id, (values, recovered_ids, _) in claims.items():
-        if (values or recovered_ids) and (first := history.acknowledgements.get(snapshot_id)):
+    for snapshot_id, (values, recovered_elements, _) in claims.items():
+        if (values or recovered_elements) and (first := history.acknowledgements.get(snapshot_id)):
             message = f"an alarm was observed or cleared in {first.label}"
             findings.add_result(Check.ALARMS, first.label.is_published, message)
     return dict(claims)
 
 
-def _find_lowest_magnitudes(estimate: Document) -> dict[int, float]:
-    """Returns that of each bus's energized phases, or between them if it is ungrounded."""
+def _list_magnitudes(estimate: Document, values: dict[int, BusValue]) -> dict[Element, float | None]:
+    """That of a phase of an ungrounded bus is to the next phase."""
+    if "phases" not in estimate:
+        return {(bus_id, None): value.u_pu for bus_id, value in values.items()}
     buses, phases = estimate["buses"], estimate["phases"]
     is_ungrounded = dict(zip(buses["id"], buses["ungrounded"], strict=True))
-    lowest: dict[int, float] = {}
-    for bus_id, u_pu, u_line_pu in zip(phases["bus_id"], phases["u_pu"], phases["u_line_pu"], strict=True):
-        if magnitude := u_line_pu if is_ungrounded[bus_id] else u_pu:
-            lowest[bus_id] = min(magnitude, lowest.get(bus_id, math.inf))
-    return lowest
+    rows = zip(phases["bus_id"], phases["phase"], phases["u_pu"], phases["u_line_pu"], strict=True)
+    return {(bus_id, phase): u_line_pu if is_ungrounded[bus_id] else u_pu for bus_id, phase, u_pu, u_line_pu in rows}
 
 
 def check_alarm_claims(
@@ -123,20 +125,19 @@ def check_alarm_claims(
 ) -> None:
     """The workload's settings have no delay and a `significance_sigmas` of 0."""
     prefix = f"snapshot {estimate['snapshot_id']}"
-    if "phases" in estimate:
-        lowest = _find_lowest_magnitudes(estimate)
-        values = {bus_id: value._replace(u_pu=lowest.get(bus_id, value.u_pu)) for bus_id, value in values.items()}
-    for bus_id, value, limit in claims.values:
+    magnitudes = _list_magnitudes(estimate, values)
+    for element, value, limit in claims.values:
         # Only a violation that the estimate lacks may have the value of a doubted sensor.
-        is_doubted = value < limit <= (values[bus_id].u_pu or math.inf)
-        message = f"{prefix}: an alarm has {value} for bus {bus_id}, and the estimate {values[bus_id]}"
-        findings.add_result(Check.ALARMS, is_doubted or value == values[bus_id].u_pu, message)
-    for bus_id in claims.recovered_ids:
-        has_evidence = values[bus_id].u_pu is not None and (not values[bus_id].u_pu or bus_id not in suspect_ids)
+        is_doubted = value < limit <= (magnitudes[element] or math.inf)
+        message = f"{prefix}: an alarm has {value} for bus and phase {element}, and the estimate {magnitudes[element]}"
+        findings.add_result(Check.ALARMS, is_doubted or value == magnitudes[element], message)
+    for element in claims.recovered_elements:
+        magnitude, bus_id = magnitudes[element], element[0]
+        has_evidence = magnitude is not None and (not magnitude or bus_id not in suspect_ids)
         message = f"{prefix} cleared the alarm of bus {bus_id}, which is suspect or has no value: {values[bus_id]}"
         findings.add_result(Check.ALARMS, has_evidence, message)
     for low_pu, count in claims.element_counts:
-        expected_count = sum(0 < (value.u_pu or 0) < low_pu for value in values.values())
+        expected_count = sum(0 < (magnitude or 0) < low_pu for magnitude in magnitudes.values())
         message = f"{prefix} has {expected_count} buses below {low_pu} pu, and its alarms have {count}"
         findings.add_result(Check.ALARMS, count >= expected_count, message)
         findings.coverage["buses below the limit that were counted in alarms"] += expected_count
