@@ -2,13 +2,32 @@
 
 #include <numeric>
 
+#include "grid/couplings.h"
 #include "results/flows.h"
+#include "results/phase_values.h"
 
 namespace gridse::alarms {
 namespace {
 
 using protocol::Estimate;
 using protocol::Future;
+
+// An activation can change the mode of the network and the phases of a bus, which then has no value of `kind`.
+void remove_buses(const grid::ZonePlan& zone, Kind kind, std::unordered_set<Id>& bus_ids) {
+  const std::optional<int> phase = get_phase(kind);
+  if ((phase || kind == UNBALANCE) != (zone.couplings != nullptr)) {
+    return;
+  }
+  const auto is_needed = [&](const grid::PlanNode& node) {
+    const int index = zone.couplings->conductors[node.bus].number - 1;
+    return phase ? index == *phase : index < 3;
+  };
+  results::visit_node_conductors(zone.get_owned_nodes(), [&](std::span<const grid::PlanNode> conductors) {
+    if (!zone.couplings || std::ranges::count_if(conductors, is_needed) == (phase ? 1 : 3)) {
+      bus_ids.erase(conductors.front().id);
+    }
+  });
+}
 
 class ElementSearch : public std::enable_shared_from_this<ElementSearch> {
  public:
@@ -99,7 +118,7 @@ Kinds ElementSet::remove_elements_of(const grid::FeederPlan& plan, Kinds kinds) 
     const std::size_t count = kinds[kind] ? ids_[kind].size() : 0;
     for (auto zone = plan.zones.begin(); zone != plan.zones.end() && count > 0; ++zone) {
       if (!has_branch_elements(kind)) {
-        std::ranges::for_each(zone->get_owned_nodes(), [&](const grid::PlanNode& node) { ids_[kind].erase(node.id); });
+        remove_buses(*zone, kind, ids_[kind]);
         continue;
       }
       for (const grid::PlanBranch& branch : zone->branches) {

@@ -23,35 +23,8 @@ results::ZoneFlows compute_all_flows(const grid::ZonePlan& plan, estimation::Zon
   return results::compute_branch_flows(plan, result);
 }
 
-}  // namespace
-
-Kinds screen_zone(const estimation::ZoneResult& result, const Settings& settings) {
-  double lowest = estimation::kInfinity;
-  double highest = 0;
-  for (const estimation::BusEstimate& bus : result.buses) {
-    lowest = bus.u_pu > 0 ? std::min(lowest, bus.u_pu) : lowest;
-    highest = std::max(highest, bus.u_pu);
-  }
-  Kinds kinds;
-  for (const VoltageLevel& level : settings.voltage_levels()) {
-    kinds[UNDERVOLTAGE] = kinds[UNDERVOLTAGE] || lowest < level.low_pu();
-    kinds[OVERVOLTAGE] = kinds[OVERVOLTAGE] || highest > level.high_pu();
-  }
-  return kinds.set(OVERLOAD, !result.loading_bound || !(*result.loading_bound < settings.loading_limit()));
-}
-
-void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& result, const Settings& settings,
-                  Kinds kinds, const ObservationSink& add_observation) {
-  if (result.status == estimation::ZoneStatus::kStale || plan.nodes.empty() || kinds.none()) {
-    return;
-  }
-  const auto add_value = [&](Kind kind, Id id, double value, double sigma, double limit, bool is_energized) {
-    const bool is_suspect = kind == OVERLOAD ? result.is_contradicted() : result.suspicion.has_value();
-    if (kinds[kind]) {
-      add_observation({kind, id, value, sigma, limit, is_energized, is_suspect, plan.feeder_id, plan.nodes.front().id,
-                       result.held_share > 0});
-    }
-  };
+void observe_buses(const grid::ZonePlan& plan, const estimation::ZoneResult& result, const Settings& settings,
+                   Kinds kinds, const auto& add_value) {
   const auto add_voltage = [&](const grid::PlanNode& node, std::optional<int> phase, const NodeValue& voltage) {
     const VoltageLevel& level = get_voltage_level(settings, node.u_rated);
     add_value(add_phase(UNDERVOLTAGE, phase), node.id, voltage.value, voltage.sigma, level.low_pu(),
@@ -81,6 +54,38 @@ void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& resu
       }
     }
   }
+}
+
+}  // namespace
+
+Kinds screen_zone(const estimation::ZoneResult& result, const Settings& settings) {
+  double lowest = estimation::kInfinity;
+  double highest = 0;
+  for (const estimation::BusEstimate& bus : result.buses) {
+    lowest = bus.u_pu > 0 ? std::min(lowest, bus.u_pu) : lowest;
+    highest = std::max(highest, bus.u_pu);
+  }
+  Kinds kinds;
+  for (const VoltageLevel& level : settings.voltage_levels()) {
+    kinds[UNDERVOLTAGE] = kinds[UNDERVOLTAGE] || lowest < level.low_pu();
+    kinds[OVERVOLTAGE] = kinds[OVERVOLTAGE] || highest > level.high_pu();
+  }
+  return kinds.set(OVERLOAD, !result.loading_bound || !(*result.loading_bound < settings.loading_limit()));
+}
+
+void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& result, const Settings& settings,
+                  Kinds kinds, const ObservationSink& add_observation) {
+  if (result.status == estimation::ZoneStatus::kStale || plan.nodes.empty() || kinds.none()) {
+    return;
+  }
+  const auto add_value = [&](Kind kind, Id id, double value, double sigma, double limit, bool is_energized) {
+    const bool is_suspect = kind == OVERLOAD ? result.is_contradicted() : result.suspicion.has_value();
+    if (kinds[kind]) {
+      add_observation({kind, id, value, sigma, limit, is_energized, is_suspect, plan.feeder_id, plan.nodes.front().id,
+                       result.held_share > 0});
+    }
+  };
+  observe_buses(plan, result, settings, kinds, add_value);
   if (!kinds[OVERLOAD]) {
     return;
   }

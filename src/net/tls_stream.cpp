@@ -33,7 +33,7 @@ TlsStream::TlsStream(asio::ip::tcp::socket& socket, SSL_CTX* context, std::span<
 }
 
 const BIO_METHOD* TlsStream::get_bio_method() {
-  static const BIO_METHOD* const kMethod = [] {
+  static const BIO_METHOD* const shared_method = [] {
     BIO_METHOD* const method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "TlsStream");
     BIO_meth_set_read(method, [](BIO* bio, char* data, int size) {
       std::string_view& input = static_cast<TlsStream*>(BIO_get_data(bio))->input_;
@@ -54,7 +54,7 @@ const BIO_METHOD* TlsStream::get_bio_method() {
     BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
     return method;
   }();
-  return kMethod;
+  return shared_method;
 }
 
 void TlsStream::start_handshake(TlsSide side, Handler handler) {

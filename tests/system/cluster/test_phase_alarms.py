@@ -1,10 +1,14 @@
 """Alarms of a per-phase cluster: for each phase, between phases where there is no ground, and for unbalance."""
 
 import copy
+import json
 
 import numpy as np
 import pytest
 
+from gridse_check.network_builder import NetworkBuilder
+from gridse_check.reference.dataset import write_dataset
+from gridse_check.simulation import PowerFlow
 from imported_models import BASES, FEEDER, import_model, write_circuit
 from opendss_circuits import THREE_WIRE_DELTA
 from phase_cases import PhaseCase, add_noise, index_elements, set_exact_readings
@@ -161,3 +165,25 @@ def test_blown_fuse_raises_an_opening_until_its_own_phase_has_a_supply(create_si
 
     del wiring["open"]
     assert list_active(site.publish_snapshot()) == set()
+
+
+def test_activation_of_the_other_mode_clears_the_alarms_of_the_first(run_gridse, start_cluster, tmp_path):
+    builder = NetworkBuilder()
+    node = builder.add_node()
+    builder.add_source(node, u_ref=0.85)
+    builder.add_line(node, end := builder.add_node(), r0=1, x0=1, c0=0, tan0=0)
+    builder.add_power_sensor(builder.add_load(end, 1e5), 2e3)
+    for measured_node in node, end:
+        builder.add_voltage_sensor(measured_node)
+    write_dataset(path := tmp_path / "network.json", builder.dataset)
+    cluster = start_cluster("--workers", 2, "--period-ms", PERIOD_MS, network=path)
+    cluster.exchange_json("PUT", "/v1/alarms/settings", json=SETTINGS)
+    readings = PowerFlow(builder.dataset).simulate_readings()
+    assert list_active(publish_readings(cluster, readings)) == {("undervoltage", None)}
+
+    for is_three_phase, phases in (True, {1, 2, 3}), (False, {None}):
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"gridse": {"three_phase": is_three_phase}}))
+        run_gridse("model", "activate", "--cluster", cluster.cluster_file, path)
+        publish_readings(cluster, readings)
+        alarms = publish_readings(cluster, readings)
+        assert {phase for _, phase in list_active(alarms)} <= phases

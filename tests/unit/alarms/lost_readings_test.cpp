@@ -564,6 +564,7 @@ TEST_F(LostReadingTest, VoltmeterThatTheViolationContradictedDoesNotClear) {
   ASSERT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
   set_origins(voltmeter_ids, std::nullopt);
   EXPECT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+  EXPECT_FALSE(alarms.kept_causes->groups().empty());
   // Only the error bar of the remaining voltmeter reaches the limit, and an examination omits that.
   for (const Alarm& alarm : state_without_causes.open_alarms()) {
     EXPECT_TRUE(alarm.kind() != UNDERVOLTAGE || alarm.value() > 0.98) << alarm.value();

@@ -1,5 +1,6 @@
 // How a gateway reads the inputs that the examinations of alarms need.
 
+#include "alarms/alarm_store.h"
 #include "unit/api/substation_cluster.h"
 
 namespace gridse::api {
@@ -122,6 +123,33 @@ TEST_F(AlarmInputsTest, LossInADistantAreaDoesNotClear) {
   pseudo_stream_names = {"6"};
   const bool is_active = settle_alarms().begin()->second.at("state") == "active";
   EXPECT_TRUE(is_active);
+}
+
+TEST_F(AlarmInputsTest, GatewayWithoutReadersNeitherDecodesShardsNorReadsTheAlarmsThatAnotherEvaluates) {
+  start_substations(make_network({0}));
+  put_settings({{"delay_ms", 0}});
+  ASSERT_EQ(settle_alarms().size(), 2);
+  std::set<std::string> computing_names;
+  std::set<std::string> reading_names;
+  protocol::FaultModel& faults = simulation.get_fault_model();
+  faults.get_compute_duration = [&](const std::string& node_name) {
+    computing_names.insert(node_name);
+    return Duration(1);
+  };
+  faults.get_transaction_delays = [&](const std::string& node_name, const protocol::Transaction& transaction) {
+    for (const protocol::Operation& operation : transaction.on_success) {
+      if (const auto* const range = std::get_if<protocol::RangeOperation>(&operation);
+          range != nullptr && range->key == alarms::get_area_key(0)) {
+        reading_names.insert(node_name);
+      }
+    }
+    return protocol::FaultModel::TransactionDelays{Duration(1)};
+  };
+  publish_snapshots(6);
+  EXPECT_THAT(reading_names, testing::ElementsAre("gateway-0"));
+  EXPECT_THAT(computing_names,
+              testing::AllOf(testing::Contains("gateway-0"), testing::Not(testing::Contains("gateway-1"))));
+  faults = {};
 }
 
 TEST_F(AlarmInputsTest, ArchivedReadingsExpireAndAreRenewedWhileAnAlarmNeedsThem) {
