@@ -51,6 +51,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Causes of alarms in the topology version](kept-causes.md)
 - [Fewer alarms than release 0.2.0 behind wrong taps](fewer-alarms-behind-wrong-taps.md)
 - [The cost of alarms](alarm-cost.md)
+- [Alarms per phase](phase-alarms.md)
 
 ## Telemetry
 
@@ -141,6 +142,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Aggregates](aggregates.md)
 - [Studies](studies.md)
 - [The gateway's read path](read-path.md)
+- [The cost of a gateway](gateway-cost.md)
 - [Response formats](response-formats.md)
 - [1,000 readers](many-readers.md)
 - [The history of a bus](history.md)
@@ -187,3 +189,4 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [An independent review of the alarms per phase and of the TLS path](alarms-review.md)
 - [An independent review of the outstations](datapath-review.md)
 - [An independent review of lasting exclusions, the telemetry role and the alarms' examinations](telemetry-and-alarms-review.md)
+- [A review of the per-phase cluster, the evaluation's deadline and the telemetry status](phase-cluster-review.md)
