@@ -80,7 +80,7 @@ def main() -> None:
                 time.sleep(6)
                 for age_days in range(arguments.days, 0, -1):
                     start_s, start_mb = time.monotonic(), read_permanent_mb(cluster_file.parent)
-                    upload = ["profiles", "upload", directory / f"{age_days}.csv", "--cluster", cluster_file]
+                    upload = ("profiles", "upload", directory / f"{age_days}.csv", "--cluster", cluster_file)
                     subprocess.run([arguments.gridse, *upload, "--time-zone=UTC", "--interval-minutes=15"], check=True)
                     growth_mb = read_permanent_mb(cluster_file.parent) - start_mb
                     print(f"upload: {time.monotonic() - start_s:.1f} s, {growth_mb:.1f} MB on a store", flush=True)

@@ -96,7 +96,7 @@ class _Iec104Server:
             ip="127.0.0.1",
             port=settings.port,
             max_connections=int(settings.accepts_one_master),
-            transport_security=security,  # type: ignore[arg-type]
+            transport_security=security,
         )
         station = self.server.add_station(common_address=COMMON_ADDRESS)
         assert station is not None

@@ -16,9 +16,12 @@ void PriorScheduler::advance_scheduler() {
     return;
   }
   // The lead lets the workers compile their plans before the hour's first snapshot.
-  const BlobReference& priors =
-      select_load_priors(*profiles, context_.get_time_ms() + (context_.cluster.period * 3 / 4).count());
-  if (priors.digest() == current.load_priors().digest()) {
+  const std::int64_t lead_ms = (context_.cluster.period * 3 / 4).count();
+  const BlobReference& priors = select_load_priors(*profiles, context_.get_time_ms() + lead_ms);
+  // A peer whose clock is ahead may have begun the next hour.
+  const BlobReference& next_priors = select_load_priors(*profiles, context_.get_time_ms() + (2 * lead_ms));
+  if (const Digest& digest = current.load_priors().digest();
+      digest == priors.digest() || digest == next_priors.digest()) {
     return;
   }
   TopologyRequest request;

@@ -14,6 +14,8 @@ constexpr Milliseconds kMinProbePause{20};
 // An outstation that is never idle is assumed to queue an event for no longer, beyond the tolerance. So its values are
 // still confirmed, but no event is measured.
 constexpr Milliseconds kMaxBacklogDelay{400};
+// A smaller step back, as in the estimate of the cluster's time under load, only delays the next probe.
+constexpr Milliseconds kMaxClockStep{1000};
 constexpr int kStallsPerTimeout = 4;
 constexpr std::int64_t kNever = std::numeric_limits<std::int64_t>::max();
 
@@ -46,7 +48,7 @@ std::int64_t Master::handle_bytes(std::string_view bytes, std::int64_t time_ms) 
 }
 
 std::int64_t Master::handle_tick(std::int64_t time_ms) {
-  if (time_ms < time_ms_ - protocol::kClockToleranceMs) throw InputError("the cluster's clock has been set back");
+  if (Milliseconds(time_ms_ - time_ms) > kMaxClockStep) throw InputError("the cluster's clock has been set back");
   time_ms_ = std::max(time_ms_, time_ms);
   if (get_next_probe_time_ms() <= time_ms_) {
     probe_ = {time_ms_, time_ms_};
