@@ -9,7 +9,8 @@ void configure_profiles(CLI::App& app) {
   app.require_subcommand(1);
   CLI::App* upload = app.add_subcommand("upload", "Merge a file of interval energy into the load profiles");
   upload->add_option("meters", options->meter_file, "CSV with the columns load, start and kwh")->required();
-  upload->add_option("--time-zone", options->time_zone, "The network's, such as Europe/Oslo; the first upload needs it");
+  upload->add_option("--time-zone", options->time_zone,
+                     "The network's, such as Europe/Oslo; the first upload needs it");
   upload->add_option("--interval-minutes", options->interval_minutes, "Of the rows without `minutes`")
       ->check(CLI::Range(1, 60));
   upload->add_flag("--dry-run", options->is_dry_run, "Only validate the file");
@@ -21,7 +22,8 @@ void configure_profiles(CLI::App& app) {
   }
 }
 
-const SubcommandRegistration kProfilesCommand("profiles", "Give the loads of a running cluster profiles from meter data",
+const SubcommandRegistration kProfilesCommand("profiles",
+                                              "Give the loads of a running cluster profiles from meter data",
                                               configure_profiles);
 
 }  // namespace

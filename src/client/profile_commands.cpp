@@ -25,7 +25,8 @@ void upload_meter_file(const ProfileOptions& options) {
   for (const api::Json& column : result.at("ignored_columns")) {
     fmt::print(stderr, "warning: the column {} is ignored\n", column.dump());
   }
-  fmt::print("Read {} rows. {} loads and generators {}.\n", result.at("row_count").dump(), result.at("load_count").dump(),
+  fmt::print("Read {} rows. {} loads and generators {}.\n", result.at("row_count").dump(),
+             result.at("load_count").dump(),
              options.is_dry_run ? "would have a profile; nothing was changed"
                                 : "have a profile from topology version " + result.at("topology_version").dump());
 }

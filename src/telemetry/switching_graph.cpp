@@ -34,12 +34,14 @@ SwitchingGraph::SwitchingGraph(const IndexedNetwork& network, const PointMap& ma
         }
       }
       if constexpr (requires { element.tap_pos; }) vertices_[vertex].tap = element.tap_pos.value_or(element.tap_nom);
-      if (const grid::Wiring* wiring = network.network.wirings.find_wiring(element.id)) {
-        for (const std::vector<grid::Leg>& legs : wiring->terminals) vertices_[vertex].phases &= list_leg_phases(legs);
-      }
       if (component == Component::kSource) add_edge(vertex, kRoot, /*is_closed=*/true);
     }
   });
+  for (Vertex& vertex : vertices_) {
+    const grid::Wiring* wiring = network.network.wirings.find_wiring(vertex.id);
+    if (wiring == nullptr || vertex.component == Component::kNode) continue;
+    for (const std::vector<grid::Leg>& legs : wiring->terminals) vertex.phases &= list_leg_phases(legs);
+  }
   add_held_points(network, map);
 }
 

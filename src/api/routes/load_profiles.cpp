@@ -1,7 +1,7 @@
 #include "api/routes/activation.h"
+#include "cluster/areas.h"
 #include "cluster/placement/placement.h"
 #include "cluster/record_codec.h"
-#include "cluster/areas.h"
 #include "grid/network_json.h"
 #include "telemetry/meters/profile_update.h"
 

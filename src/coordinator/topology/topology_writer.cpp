@@ -364,15 +364,8 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
       continue;
     }
     if (is_overtaken(request, head, selected)) {
-      if (request.has_load_profile_change()) {
-        if (!gateway.empty() && request.load_profile_change().source_version() < head.version() &&
-            is_overtaken(request, head, {})) {
-          refuse_request(request.call_id(),
-                         "the load profiles or the model have changed meanwhile; repeat the request");
-        }
-      } else if (!gateway.empty() && request.calibration_change().source_version() < head.tolerances().version()) {
-        // The gateway merges its causes again.
-        refuse_request(request.call_id(), "a later version has changed the causes or the tolerances");
+      if (!gateway.empty()) {
+        refuse_if_outdated(request, head);
       }
       continue;
     }
@@ -395,6 +388,17 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
     }
   }
   return selected;
+}
+
+void TopologyWriter::refuse_if_outdated(const TopologyRequest& request, const TopologyRecord& head) {
+  if (request.has_load_profile_change()) {
+    if (request.load_profile_change().source_version() < head.version() && is_overtaken(request, head, {})) {
+      refuse_request(request.call_id(), "the load profiles or the model have changed meanwhile; repeat the request");
+    }
+  } else if (request.calibration_change().source_version() < head.tolerances().version()) {
+    // The gateway merges its causes again.
+    refuse_request(request.call_id(), "a later version has changed the causes or the tolerances");
+  }
 }
 
 void TopologyWriter::validate_request(const TopologyRequest& request) const {

@@ -55,6 +55,8 @@ class TopologyWriter {
   std::vector<TopologyRequest> make_report_requests(const TopologyRecord& head);
   // Throws InputError.
   void validate_request(const TopologyRequest& request) const;
+  // Refuses an overtaken `request` of a gateway if the log up to `head` has replaced its source state.
+  void refuse_if_outdated(const TopologyRequest& request, const TopologyRecord& head);
   [[nodiscard]] std::int64_t get_max_report_time_ms() const;
   // Replaces each large update by its blob. Returns false, and starts to store them, unless all are durable.
   bool move_updates_to_blobs(std::vector<TopologyRecord>& records);

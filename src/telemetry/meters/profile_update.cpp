@@ -13,7 +13,8 @@ namespace {
 void add_offsets(const TimeZone& zone, std::int64_t time_ms, protocol::LoadProfiles& profiles) {
   constexpr std::int64_t kStepMs = 900'000;
   constexpr std::chrono::milliseconds kHorizon = std::chrono::years(5);
-  for (std::int64_t start_ms = time_ms - (time_ms % kStepMs); start_ms < time_ms + kHorizon.count(); start_ms += kStepMs) {
+  for (std::int64_t start_ms = time_ms - (time_ms % kStepMs); start_ms < time_ms + kHorizon.count();
+       start_ms += kStepMs) {
     const std::int64_t offset_ms = zone.get_local_time_ms(start_ms) - start_ms;
     if (!profiles.offsets().empty() && profiles.offsets().rbegin()->offset_ms() == offset_ms) continue;
     protocol::LoadProfiles::Offset& offset = *profiles.add_offsets();
@@ -52,7 +53,9 @@ ProfileUpdate update_load_profiles(std::string_view csv, const grid::Network& ne
     throw InputError("the profiles would have {} loads; the limit is {}", metered_ids.size(), kMeteredLoadLimit);
   }
 
-  ProfileUpdate update{.file_digest = compute_digest(csv), .row_count = file.row_count, .ignored_columns = std::move(file.ignored_columns)};
+  ProfileUpdate update{.file_digest = compute_digest(csv),
+                       .row_count = file.row_count,
+                       .ignored_columns = std::move(file.ignored_columns)};
   std::map<std::string, protocol::BlobReference> references;  // by digest
   for (const auto* list : {&previous.days(), &previous.priors()}) {
     for (const protocol::BlobReference& reference : *list) references[reference.digest()] = reference;

@@ -55,7 +55,8 @@ bool starts_with_hash(std::string_view cell) { return cell.starts_with('#'); }
 // `is_comment` receives a row's first cell. `on_row` receives the rows with a non-empty cell.
 void parse_rows(std::string_view input, char delimiter, const std::function<bool(std::string_view)>& is_comment,
                 const std::function<void(CsvRow&)>& on_row) {
-  const std::string terminated_input = fmt::format("{}\n", input.substr(input.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0));
+  const std::string terminated_input =
+      fmt::format("{}\n", input.substr(input.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0));
   CsvRow row;
   for (std::string_view text = terminated_input; !text.empty();) {
     ++row.number;
@@ -95,7 +96,8 @@ std::pair<char, CsvRow> find_header(std::string_view text, std::span<const CsvCo
 
 }  // namespace
 
-CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value, Storage storage) {
+CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value,
+                   Storage storage) {
   if (text.find('\0') != std::string_view::npos)
     throw InputError("the file is not UTF-8 text; save it as \"CSV UTF-8\"");
   std::tie(delimiter_, header_) = find_header(text, columns);

@@ -35,7 +35,8 @@ class CsvTable {
   enum class Storage : std::uint8_t { kAllRows, kNone };
 
   // The header is the first row that has every required column. Throws InputError, except for an error in one row.
-  CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value, Storage storage = Storage::kAllRows);
+  CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value,
+           Storage storage = Storage::kAllRows);
 
   // Reads the rows of get_rows again, one at a time. The first two arguments are those of the constructor.
   void visit_rows(std::string_view text, const ValuePredicate& is_value, const std::function<void(CsvRow&)>& on_row,

@@ -29,6 +29,7 @@ TelemetryModel make_per_phase_model(std::string_view rows) {
 TEST(PerPhasePointsTest, PhaseMustExistAndMayBeOmittedIfItIsTheOnlyOne) {
   const TelemetryModel model = make_per_phase_model("mq/u,21,V\nmq/p,22,W\npdc/1#I,23,A\nmq/s,24,W,L3\nmq/l,25,V,1,1%");
   std::vector<int> phases;
+  phases.reserve(model.map.points.size());
   for (const Point& point : model.map.points) phases.push_back(point.phase);
   EXPECT_THAT(phases, testing::ElementsAre(1, 1, 1, 2, 0));
   EXPECT_DOUBLE_EQ(model.map.points.back().sigma, 100);
