@@ -21,7 +21,7 @@ The counts include events that no sensor shows.
 | The lateral was named with probability 1, but the trees lack the mutual impedances | All phases cover three times its shift | Laterals 7 / 16 to 1 / 2 |
 | A shift was a posterior mean | It includes 2 σ of a joint's or a tap's size | Joints 18 to 14; taps at their end stop 8 to 5 of 20 |
 | A coil's conductor carries a part of its power, and a mutual drop moves power between phases (K37) | Both are offsets of the table | Certain faults of exact sensors, in every placement on one circuit, fell to two causes of 0.12 |
-| One side of a closed tie explains a joint, and the estimate spreads it over both | The other side covers the distance of its own table from the estimate | Rings 5 / 8 to 3 / 5 |
+| One side of a closed tie explains a joint, and the estimate spreads it over both | The other side covers the distance of its own table from the estimate. In the balanced mode that widened a flawless network and gained nothing, so it is only per phase | Rings 5 / 8 to 3 / 5 |
 
 The last two rules that stood in for a joint in all wires are deleted, in `phase_labels.cpp` and `alternatives.cpp`.
 

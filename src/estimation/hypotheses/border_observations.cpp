@@ -173,7 +173,9 @@ Weighing weigh_with_borders(const FeederModel& model, HypothesisTable&& table, s
   }
   const Selection selection = table.explain_readings(std::move(observations));
   std::vector<AlternativeMagnitude> tied_magnitudes;
-  if (std::ranges::any_of(tie_leaves, [&](Index leaf) { return table.nodes[leaf].branch->is_closed(); }))
+  // In a balanced feeder that has widened flawless estimates, and covered no further event.
+  if (model.is_per_phase() &&
+      std::ranges::any_of(tie_leaves, [&](Index leaf) { return table.nodes[leaf].branch->is_closed(); }))
     tied_magnitudes = convert_potentials(model, selection.explanation.create_fit().compute_potentials());
   Weighing weighing = weigh_hypotheses(model, std::move(table), selection, borders);
   weighing.tied_magnitudes = std::move(tied_magnitudes);

@@ -86,6 +86,11 @@ class MixtureBuilder {
     }
   }
 
+  // A zone is suspect as a whole, so a rare outage of one of its phases is left to the error bars.
+  [[nodiscard]] bool is_suspect_outage(const TopologyChange& change, double probability) const {
+    return change.has_zero_reading && probability > kCoveredProbability && (change.is_ganged || !model_.is_per_phase());
+  }
+
   // Returns the probability of the reported topology.
   double weigh_changes() {
     std::ranges::stable_sort(changes_, std::greater(), &TopologyChange::log_odds);
@@ -103,9 +108,7 @@ class MixtureBuilder {
       if (change.outage_node != kNoIndex) shifts_[change.outage_node].may_be_dead |= change.has_zero_reading;
       if (is_improbable && !change.has_zero_reading) continue;
       if (change.has_zero_reading && change.open_id) shown_outage_ids_.insert(*change.open_id);
-      // A zone is suspect as a whole, so a rare outage of one of its phases is left to the error bars.
-      if (change.has_zero_reading && probability > kCoveredProbability && (change.is_ganged || !model_.is_per_phase()))
-        has_outage[change.outage_node] = true;
+      if (is_suspect_outage(change, probability)) has_outage[change.outage_node] = true;
       (change.outage_node == kNoIndex ? switch_probability : outage_probabilities[change.outage_node]) += probability;
       for (const std::optional<Id>& id : {change.open_id, change.closed_id}) {
         if (id) branch_probabilities[*id] += probability;

@@ -1,7 +1,6 @@
 #include "estimation/hypotheses/tie_scoring.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <functional>
 #include <map>
 #include <numbers>
 
@@ -375,6 +374,19 @@ void widen_shared_sigmas(const Problem& problem, Index head, double shift, const
   }
 }
 
+// A shift applies to all conductors of its bus.
+bool is_shifted(const Variable& variable, const BusShift& shift) {
+  return variable.kind == VariableKind::kBusVoltage && variable.id == shift.bus_id;
+}
+
+void widen_shifted_bus(const Level& level, const BusShift& shift, std::span<VariableSolution> variables) {
+  const Problem& problem = level.get_problem();
+  for (Index index = 0; index < problem.variables.size(); ++index) {
+    if (is_shifted(problem.variables[index], shift))
+      widen_shared_sigmas(problem, index, shift.shift, level.get_factor(), variables);
+  }
+}
+
 // Returns the parent's findings for `sides`, and those of the ties whose two sides meet at this level.
 std::map<TieKey, TieFinding> collect_findings(const std::map<TieKey, ResolvedSide>& sides, const Correction& parent) {
   std::map<TieKey, TieFinding> findings;
@@ -447,22 +459,13 @@ std::vector<Correction> distribute_corrections(const Level& level, LevelSolution
   }
   std::map<TieKey, TieFinding> findings = collect_findings(sides, parent);
 
-  // A shift applies to all conductors of its bus.
-  const auto is_shifted = [&](const BusShift& shift, Index index) {
-    return problem.variables[index].kind == VariableKind::kBusVoltage && problem.variables[index].id == shift.bus_id;
-  };
   std::vector<BusShift> shifts = parent.bus_shifts;
   for (const auto& [key, finding] : findings) {
     const BusShift shift = compute_head_shift(sides.at(key).side->head_id, finding);
     if (shift.probability > kSuspectHarmlessProbability && buses.contains(get_head_key(*sides.at(key).side)))
       shifts.push_back(shift);
   }
-  for (const BusShift& shift : shifts) {
-    for (Index index = 0; index < problem.variables.size(); ++index) {
-      if (is_shifted(shift, index))
-        widen_shared_sigmas(problem, index, shift.shift, level.get_factor(), solution.variables);
-    }
-  }
+  for (const BusShift& shift : shifts) widen_shifted_bus(level, shift, solution.variables);
   std::vector<Correction> corrections(problem.children.size());
   for (std::size_t child = 0; child < corrections.size(); ++child)
     corrections[child] = solution.take_correction(problem, child);
@@ -472,7 +475,8 @@ std::vector<Correction> distribute_corrections(const Level& level, LevelSolution
   }
   for (const BusShift& shift : shifts) {
     for (std::size_t child = 0; child < corrections.size(); ++child) {
-      if (std::ranges::any_of(problem.children[child].variables, std::bind_front(is_shifted, shift)))
+      if (std::ranges::any_of(problem.children[child].variables,
+                              [&](Index index) { return is_shifted(problem.variables[index], shift); }))
         corrections[child].bus_shifts.push_back(shift);
     }
   }

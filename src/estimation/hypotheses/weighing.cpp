@@ -32,11 +32,7 @@ class HypothesisScorer {
       const bool is_solved =
           anomalies.size() < kSolvedLimit || (probability > kSolvedProbability && is_model_error(anomaly.cause.kind));
       if (anomaly.cause.kind < CauseKind::kSensorFault) anomaly.state = describe_state(score);
-      if (anomaly.cause.kind == CauseKind::kPhaseLabel) anomaly.shift_scale = kCoupledShiftScale;
-      // Two standard deviations of its size. A sensor on one phase shows that of a tap for the others too.
-      const bool is_phase_tap = anomaly.cause.kind == CauseKind::kTapPosition && model_.is_per_phase();
-      if ((anomaly.cause.kind == CauseKind::kBadJoint || is_phase_tap) && anomaly.state)
-        anomaly.shift_scale += std::min(2 / anomaly.state->normalized_residual, 1.0);
+      anomaly.shift_scale = compute_shift_scale(anomaly);
       if (is_solved || anomaly.cause.kind < CauseKind::kSensorFault) {
         const Fit fit = create_fit(score);
         if (anomaly.cause.kind != CauseKind::kShuntStatus)
@@ -79,6 +75,14 @@ class HypothesisScorer {
   }
 
  private:
+  [[nodiscard]] double compute_shift_scale(const WeighedAnomaly& anomaly) const {
+    if (anomaly.cause.kind == CauseKind::kPhaseLabel) return kCoupledShiftScale;
+    // Two standard deviations of its size. A sensor on one phase shows that of a tap for the others too.
+    const bool is_phase_tap = anomaly.cause.kind == CauseKind::kTapPosition && model_.is_per_phase();
+    if (!anomaly.state || (anomaly.cause.kind != CauseKind::kBadJoint && !is_phase_tap)) return 1;
+    return 1 + std::min(2 / anomaly.state->normalized_residual, 1.0);
+  }
+
   // A selected anomaly already has its columns.
   [[nodiscard]] Fit create_fit(const ScoredCandidate& score) const {
     const std::vector<Member>& members = selection_.explanation.anomalies;

@@ -57,7 +57,7 @@ struct Weighing {
   std::vector<std::vector<WeighedAnomaly>> competitions;
   // If no border has been observed: the posterior at each bus that could be.
   std::vector<BorderPotential> border_potentials;
-  // If a closed tie has been observed: by vertex, those of the best explanation.
+  // Per phase, with a closed tie: by vertex, those of the best explanation.
   std::vector<AlternativeMagnitude> tied_magnitudes;
 };
 
