@@ -9,10 +9,15 @@ namespace {
 using grid::Component;
 using grid::JsonValue;
 
+constexpr double kMaxPower = 1e15;
 constexpr std::array<std::string_view, 2> kPowerNames = {"p_specified", "q_specified"};
 
 std::optional<double> parse_power(JsonValue value, std::string_view path) {
-  return value.is_null() ? std::nullopt : std::optional(grid::require_type<double>(value, path, "a number"));
+  if (value.is_null()) return std::nullopt;
+  const auto power = grid::require_type<double>(value, path, "a number");
+  if (std::abs(power) > kMaxPower)
+    throw InputError("{}: expected a magnitude of at most {:g}, got {:g}", path, kMaxPower, power);
+  return power;
 }
 
 std::array<std::optional<double>, grid::kPhaseCount> parse_powers(JsonValue value, Component component,
@@ -41,6 +46,9 @@ std::optional<std::string> extract_powers(JsonValue element, Component component
       change.powers[part - kPowerNames.begin()] = parse_powers(member.value, component, path);
       has_power = true;
       continue;
+    }
+    if (member.key != "id" && member.key != "status") {
+      throw InputError("{}: expected only id, status, p_specified or q_specified", path);
     }
     if (member.key == "id") id = grid::require_type<std::int64_t>(member.value, path, "an integer");
     other_members.push_back(simdjson::minify(member));
@@ -92,6 +100,14 @@ Update parse_update(std::string_view update_json, const grid::Network& network, 
   Update update;
   const std::vector<std::string> members =
       extract_all_powers(grid::JsonDocument(update_json).get_root(), index, update);
+  std::set<std::pair<Component, Index>> elements;
+  for (const PowerChange& change : update.powers) {
+    if (elements.emplace(change.element.component, change.element.index).second) continue;
+    grid::visit_element(network, change.element, [&](const auto& element) {
+      throw InputError("{} {}: the update sets its powers twice", grid::get_component_name(change.element.component),
+                       element.id);
+    });
+  }
   const std::string change_json = fmt::format("{{{}}}", fmt::join(members, ","));
   if (grid::normalize_topology_change(change_json) != "{}") {
     update.change = grid::parse_topology_change(change_json, network, index);

@@ -17,6 +17,8 @@ constexpr std::string_view kScheme = "Bearer ";
 constexpr std::size_t kFingerprintLength = 16;
 constexpr std::string_view kUserHeader = "X-Forwarded-User";
 constexpr std::string_view kGroupsHeader = "X-Forwarded-Groups";
+// The author of the topology versions that the cluster adds.
+constexpr std::string_view kClusterAuthor = "gridse";
 constexpr std::size_t kMaxUserNameBytes = 256;
 
 constexpr std::array<std::string_view, 4> kRoleNames = {"viewer", "ingest", "operator", "admin"};
@@ -34,10 +36,18 @@ std::vector<std::string_view> list_header_values(const net::HttpHeaders& headers
   return values;
 }
 
+// A proxy adds its token to every request with the user's cookie, including one that another site has caused. Browsers
+// send Sec-Fetch-Site only over HTTPS, but Origin with every request that can change anything.
+bool is_cross_origin(const net::HttpHeaders& headers) {
+  if (const std::optional<std::string_view> site = net::find_header(headers, "Sec-Fetch-Site")) {
+    return site != "same-origin" && site != "none";
+  }
+  const std::optional<std::string_view> origin = net::find_header(headers, "Origin");
+  return origin && !origin->ends_with(fmt::format("://{}", net::find_header(headers, "Host").value_or("")));
+}
+
 ClientIdentity identify_proxy_user(const AccessToken& token, const net::HttpHeaders& headers) {
-  // The proxy adds its token to every request with the user's cookie, including one that another site has caused.
-  const std::string_view site = net::find_header(headers, "Sec-Fetch-Site").value_or("none");
-  if (site != "same-origin" && site != "none") {
+  if (is_cross_origin(headers)) {
     throw HttpError(403, "a request through a sign-in proxy must come from the console's own origin");
   }
   const std::vector<std::string_view> names = list_header_values(headers, kUserHeader);
@@ -118,6 +128,10 @@ ClientIdentity AccessControl::authorize_client(const net::HttpHeaders& headers, 
   const bool is_proxy = !granted->group_roles.empty();
   ClientIdentity client =
       is_proxy ? identify_proxy_user(*granted, headers) : ClientIdentity{granted->name, granted->role};
+  const auto has_same_name = [&client](const auto& entry) { return entry.second.name == client.name; };
+  if (is_proxy && (client.name == kClusterAuthor || std::ranges::any_of(tokens_by_digest_, has_same_name))) {
+    throw HttpError(403, fmt::format("the user name {:?} is that of a token or of the cluster itself", client.name));
+  }
   if (!includes_role(client.role, required)) {
     throw HttpError(403, fmt::format("the request requires the role {}, but the {} has the role {}",
                                      get_role_name(required), is_proxy ? "user" : "token", get_role_name(client.role)));

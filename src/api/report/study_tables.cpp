@@ -53,6 +53,7 @@ results::NodePhases collect_study_phases(const study::BaseCase& base, std::span<
 
 std::vector<StudyBus> list_study_buses(const study::BaseCase& base, const study::StudyResult& result) {
   std::vector<std::pair<Id, Index>> nodes;
+  nodes.reserve(base.network.nodes.size());
   for (const grid::Node& node : base.network.nodes) nodes.emplace_back(node.id, nodes.size());
   std::ranges::sort(nodes);
   std::vector<StudyBus> rows;

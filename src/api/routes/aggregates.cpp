@@ -54,6 +54,21 @@ Future<protocol::PlanList> load_newest_plans(protocol::Reader& reader, const pro
   });
 }
 
+std::set<Id> list_element_ids(const protocol::PlanList& plans, const protocol::EstimateFilter& filter,
+                              const AggregateTable& table) {
+  std::set<Id> ids;
+  const auto add_ids = [&ids](const auto& elements) {
+    for (const auto& element : elements) ids.insert(element.id);
+  };
+  for (const protocol::SelectedPlan& selected : plans) {
+    for (const grid::ZonePlan& zone : selected.plan->zones) {
+      if (!filter.matches_zone(zone)) continue;
+      table.first_channel == Channel::kLoading ? add_ids(zone.branches) : add_ids(zone.get_owned_nodes());
+    }
+  }
+  return ids;
+}
+
 // The filters area, feeder and zone select their elements in the newest estimate.
 Future<ElementIds> select_elements(protocol::Reader& reader, const Request& request, const AggregateTable& table) {
   const std::set<Id> listed_ids = request.get_ids(table.id_parameter);
@@ -63,23 +78,12 @@ Future<ElementIds> select_elements(protocol::Reader& reader, const Request& requ
   if (filter.feeder_ids.empty() && filter.zone_ids.empty() && filter.area_ids.empty()) {
     return Future(listed_ids.empty() ? ElementIds() : listed_ids);
   }
-  const auto list_ids = [filter, listed_ids,
-                         is_loading = table.first_channel == Channel::kLoading](const protocol::PlanList& plans) {
-    std::set<Id> ids;
-    const auto add_ids = [&](const auto& elements) {
-      for (const auto& element : elements) {
-        if (listed_ids.empty() || listed_ids.contains(element.id)) ids.insert(element.id);
-      }
-    };
-    for (const protocol::SelectedPlan& selected : plans) {
-      for (const grid::ZonePlan& zone : selected.plan->zones) {
-        if (filter.matches_zone(zone)) is_loading ? add_ids(zone.branches) : add_ids(zone.get_owned_nodes());
-      }
-    }
-    return ElementIds(std::move(ids));
-  };
-  return load_newest_plans(reader, filter).then([&reader, list_ids](const protocol::PlanList& plans) {
-    return reader.bulk_tasks.run_task(std::bind_front(list_ids, plans));
+  return load_newest_plans(reader, filter).then([&reader, &table, filter, listed_ids](const protocol::PlanList& plans) {
+    return reader.bulk_tasks.run_task([&table, plans, filter, listed_ids] {
+      std::set<Id> ids = list_element_ids(plans, filter, table);
+      if (!listed_ids.empty()) std::erase_if(ids, [&](Id id) { return !listed_ids.contains(id); });
+      return ElementIds(std::move(ids));
+    });
   });
 }
 

@@ -148,6 +148,9 @@ def test_unanswerable_and_invalid_studies_are_refused(start_client):
         ({"update": {"sym_load": [{"id": load_id, "p_specified": "1"}]}}, 400, "p_specified: expected a number"),
         ({"update": {"line": [{"id": grid.tie, "r1": 1}]}}, 400, "r1"),
         ({"update": {"sym_power_sensor": [{"id": grid.flow_sensors[grid.head], "status": 0}]}}, 400, "no effect"),
+        ({"update": {"sym_load": [{"id": load_id, "p_specified": 1}] * 2}}, 400, "twice"),
+        ({"update": {"sym_load": [{"id": load_id, "p": 1}]}}, 400, "p_specified or q_specified"),
+        ({"update": {"sym_load": [{"id": load_id, "p_specified": 1e300}]}}, 400, "at most 1e+15"),
         ({"updates": {}}, 400, "unknown field"),
     ]:
         response = cluster.send_until_available("POST", f"/v1/estimates/{estimate.snapshot_id}/studies", json=body)

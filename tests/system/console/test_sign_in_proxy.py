@@ -48,6 +48,10 @@ def test_headers_give_the_name_and_the_highest_role(cluster):
     assert get_identity("planners", **{"X-Forwarded-User": ""}) == 401
     assert get_identity("planners", **{"X-Forwarded-User": b"\xff"}) == 401
     assert get_identity("planners", **{"Sec-Fetch-Site": "cross-site"}) == 403
+    assert get_identity("planners", Origin="http://other.example") == 403
+    assert get_identity("planners", Origin=cluster.read_cluster_file()["gateways"][0]) == (USER, "viewer")
+    for name in ("gridse", "admin"):
+        assert get_identity("planners", **{"X-Forwarded-User": name}) == 403
     admin_token = cluster.read_cluster_file()["token"]
     assert get_identity("planners", Authorization=f"Bearer {admin_token}") == ("admin", "admin")
     path = "/v1/calibration/resume?request_id=by-user"
