@@ -111,27 +111,48 @@ double Fit::append_pivots(const Hypothesis& hypothesis) {
   double determinant = 1;
   double chi_square = 0;
   const std::size_t size = pivots_.size() + hypothesis.equations.size();
-  // The new row of L.
-  boost::container::small_vector<double, kUsualPivotCount> factors(size, boost::container::default_init);
-  lower_.resize(get_row_start(size), boost::container::default_init);
-  for (const Equation& equation : hypothesis.equations) {
-    double diagonal = compute_covariance(equation, equation) + equation.curvature;
-    double residual = equation.target - project_values(equation.direction, model_->get_means());
-    double* const entries = lower_.data() + get_row_start(pivots_.size());
-    const double* earlier = lower_.data();
-    for (std::size_t row = 0; row < pivots_.size(); earlier += row++) {
-      double entry = compute_covariance(*pivots_[row].equation, equation);
-      for (std::size_t column = 0; column < row; ++column) entry -= earlier[column] * factors[column];
-      factors[row] = entry * pivots_[row].inverse_diagonal;
-      diagonal -= entry * factors[row];
-      residual -= pivots_[row].residual * factors[row];
-      entries[row] = entry;
-    }
+  // The new rows of L, for two equations at a time. The last one may be alone.
+  boost::container::small_vector<Vector2, kUsualPivotCount> factors(size, boost::container::default_init);
+  lower_.resize(get_row_start(size + 1), boost::container::default_init);
+  const auto append_pivot = [&](const Equation& equation, double diagonal, double residual) {
     pivots_.push_back({&equation, 1 / diagonal, residual});
     // A pivot has the sign of its curvature, unless rounding errors dominate it.
     determinant *= diagonal * equation.curvature < 0 ? kInfinity : std::abs(diagonal);
-    chi_square += square(residual) / diagonal;
+    chi_square += square(residual) * pivots_.back().inverse_diagonal;
+  };
+  for (const Equation* first = hypothesis.equations.data(); pivots_.size() < size;) {
+    const std::size_t count = pivots_.size();
+    const bool is_pair = count + 1 < size;
+    const auto compute_pair = [&](const auto& compute) {
+      return Vector2{compute(first[0]), is_pair ? compute(first[1]) : 0};
+    };
+    Vector2 diagonals = compute_pair(
+        [&](const Equation& equation) { return compute_covariance(equation, equation) + equation.curvature; });
+    Vector2 residuals = compute_pair([&](const Equation& equation) {
+      return equation.target - project_values(equation.direction, model_->get_means());
+    });
+    double mixed = is_pair ? compute_covariance(first[0], first[1]) : 0;
+    double* const entries = lower_.data() + get_row_start(count);
+    const double* earlier = lower_.data();
+    for (std::size_t row = 0; row < count; earlier += row++) {
+      const Pivot& pivot = pivots_[row];
+      Vector2 entry =
+          compute_pair([&](const Equation& equation) { return compute_covariance(*pivot.equation, equation); });
+      for (std::size_t column = 0; column < row; ++column) entry -= factors[column] * earlier[column];
+      factors[row] = entry * pivot.inverse_diagonal;
+      diagonals -= entry * factors[row];
+      mixed -= entry[0] * factors[row][1];
+      residuals -= factors[row] * pivot.residual;
+      entries[row] = entry[0];
+      entries[count + row] = entry[1];
+    }
+    append_pivot(*first++, diagonals[0], residuals[0]);
+    if (!is_pair) break;
+    entries[2 * count] = mixed;
+    const double factor = mixed * pivots_.back().inverse_diagonal;
+    append_pivot(*first++, diagonals[1] - (mixed * factor), residuals[1] - (residuals[0] * factor));
   }
+  lower_.resize(get_row_start(size), boost::container::default_init);
   const double gain = hypothesis.log_weight - ((chi_square + compute_logarithm(determinant)) / 2);
   return std::isfinite(gain) ? gain : -kInfinity;
 }
