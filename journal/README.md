@@ -136,6 +136,8 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Replaying 4 million buses from many processes](distributed-replay.md)
 - [A network of any size that fits the gateway's memory](large-network-downloads.md)
 - [Autonomous areas](autonomous-areas.md)
+- [Planning per area](planning-per-area.md)
+- [Traffic in the tree of areas](tree-traffic.md)
 
 ## Interfaces and operation
 
@@ -190,3 +192,4 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [An independent review of the outstations](datapath-review.md)
 - [An independent review of lasting exclusions, the telemetry role and the alarms' examinations](telemetry-and-alarms-review.md)
 - [A review of the per-phase cluster, the evaluation's deadline and the telemetry status](phase-cluster-review.md)
+- [An independent review of speculative attempts and cold backups](scale-review.md)

@@ -101,16 +101,9 @@ The costs: a snapshot takes 10 to 14 more steps. The stores of the directory ser
 | 615 | A late frame was announced under a model that was replaced before its first snapshot, so no area could name its stream, which stayed silent | A late frame is announced under the published model |
 | 132 | My invariant that a version starts after the last commit does not hold for a racing initial version | It exempts that version |
 
-## What remains, by measured bytes at 249 areas
+## What remained
 
-1. **Messages between ranges,** 1.2 MB per snapshot at the root, as much as the factors alone were before. The benchmark's substations form a ring, so I suspect rows that no level can check. Count them by kind in `border_benchmark`.
-2. **The start.** Split `Directory` by area, with stream names found through a hash of the name. Store the initial plans from `init` only. Let `PlanningModel` have one chunk per area.
-3. **Switching.** Fix each bus's area in the model, so that no replanning crosses areas. Move `PlannerDriver` and `LayoutPublisher` into `src/area`, with one planner per area. An offer then names
-   its area's layout digest and the digests of its ties' states instead of the version, so that a burst delays only its own areas. `LayoutIndex`, 0.2 MB of notices per snapshot, becomes a tree like the manifests.
-4. **Manifests,** 0.27 MB at the root. Each lowest region stores its areas' entries in a `Manifest` of its own, and the root lists those. `estimate_loader`, `history_loader`, `audit`, `estimate_scrubber`,
-   `calibration_scheduler` and `previous_estimate` then need one more read. The lists of streams and of zones that are not fresh move there too, and `FreshnessWriter` stops visiting every zone.
-5. **Periodic work at the root:** the placement, the calibration rounds, the probes of stores, node reports and gateways' polls of etcd. The last three still have intervals that grow.
-6. **A range whose hosts have both failed stays stale** until one returns, and for a region that is all its areas. The parent could run the range itself.
+Switching, the start, the messages between ranges, the periodic work at the root, and a range whose hosts have both failed. See [planning-per-area.md](planning-per-area.md) and [tree-traffic.md](tree-traffic.md), which lists what is still open.
 
 On real processes, on four shared cores, 40,000 buses with `--area-size 3000` and area nodes had 20 of 20 hits under field conditions, with a switch in every snapshot and two area nodes and a coordinator killed in turn.
 Nothing larger has run, and the effect on the wait of one area is not timed.

@@ -21,6 +21,7 @@ constexpr int kPresetBusCount = 40'000;
 struct Traffic {
   double message_count = 0;
   double byte_count = 0;
+  std::size_t max_manifest_size = 0;
   std::set<std::string> peers;
 };
 
@@ -88,6 +89,7 @@ class GeneratedCluster : public ServiceCluster {
         Traffic& entry = (*traffic)[node];
         ++entry.message_count;
         entry.byte_count += static_cast<double>(message.ByteSizeLong());
+        entry.max_manifest_size = std::max(entry.max_manifest_size, message.proposed_publication().manifest().size());
         entry.peers.insert(peer);
       }
       return std::vector{Duration(1)};
@@ -153,13 +155,13 @@ TEST(AreasTest, TrafficPerNodeDoesNotGrowWithTheNetwork) {
     const auto [message_count, peer_count, byte_count] = find_peak_traffic(large, role);
     // Substations differ in size, so the maximum over more nodes is somewhat higher.
     EXPECT_LE(message_count, 2 * small_message_count) << role;
-    // A coordinator probes every store, and the factors of regions grow with their borders.
+    // A coordinator announces the retention limit to every store.
     EXPECT_LE(peer_count, (role == "coordinator" ? kGrowth : 2) * small_peer_count) << role;
-    EXPECT_LE(byte_count, (role == "area" || role == "coordinator" ? 2 * kGrowth : 2) * small_byte_count) << role;
+    EXPECT_LE(byte_count, 2 * small_byte_count) << role;
   }
   // Expected failure: K24 of docs/known-issues.md.
-  const double byte_ratio = find_peak_traffic(large, "area").back() / find_peak_traffic(small, "area").back();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(byte_ratio, 2), "byte_ratio");
+  const std::size_t manifest_size = large.at("coordinator-0").max_manifest_size;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(manifest_size, 2 * small.at("coordinator-0").max_manifest_size), "manifest_size");
 }
 
 TEST(AreasTest, SwitchStoresAndLoadsOnlyTheChangedFeederOfAGroup) {
