@@ -3,6 +3,8 @@
 // Plans areas for the coordinators, and stores their layouts. It keeps the planners of the host's own areas loaded, and
 // loads any other at its first request. A request is complete in itself, so the service follows no log.
 
+#include <span>
+
 #include "cluster/cluster.h"
 #include "cluster/schema/messages.pb.h"
 #include "grid/types.h"

@@ -25,7 +25,7 @@ void ReportRelay::handle_message(const std::string& sender, const Envelope& mess
     child_times_[sender] = time;
   } else if (message.has_node_report_request()) {
     const bool is_first = !collection_;
-    (is_first ? collection_.emplace() : *collection_)
+    (is_first ? collection_.emplace(Collection()) : *collection_)
         .requests.emplace_back(sender, message.node_report_request().request_id());
     if (is_first) {
       start_collection();

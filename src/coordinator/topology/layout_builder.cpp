@@ -1,5 +1,7 @@
 #include "coordinator/topology/layout_builder.h"
 
+#include <ranges>
+
 #include "records/model/area_planner.h"
 
 namespace gridse::protocol {
