@@ -15,3 +15,6 @@ That bus at 0.985 and at 0.945 pu gives the same readings, before the sag as aft
 
 The first version stored that bus in the alarm, and the largest state then exceeded etcd's request limit. The examination now finds it in the violation's snapshot.
 Loadings keep their margin, because the branches of a feeder share no level.
+
+The second version cleared true alarms in the seeded test of lost readings, which I had not run: only rejected voltmeters showed them, so the "most significant" bus had never been in violation.
+That bus must now have had a significant violation, and no rejected reading may still show one. An alarm that only a rejected voltmeter showed therefore keeps the full margin.

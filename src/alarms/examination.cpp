@@ -301,8 +301,24 @@ bool is_inside_limit(const Alarm& alarm, Observation value, Settings settings, b
                        settings);
 }
 
+// Returns the rejected sensors that show a violation of the alarm's kind, and whether that is at one of its elements.
+std::map<Id, bool> list_trusted_sensors(const PublishedFeeders& feeders, const Alarm& alarm, const Settings& settings) {
+  std::map<Id, bool> sensors;
+  for (const auto& [feeder_id, feeder] : feeders) {
+    for (auto zone = feeder.zones.begin(); const grid::ZonePlan& plan : feeder.inputs.plan->zones) {
+      observe_unproven_readings(plan, *zone++, settings, [&](const Observation& value) {
+        if (value.kind == alarm.kind() && value.compute_significant_excess(settings.significance_sigmas()) > 0) {
+          sensors[value.lone_sensor_id.value_or(0)] = std::ranges::binary_search(alarm.element_ids(), value.element_id);
+        }
+      });
+    }
+  }
+  return sensors;
+}
+
 // The buses of a feeder share their voltage level. One that is far from every voltmeter may be within its margin in
 // normal operation too, so the bus that showed the violation most significantly decides for it.
+// A violation that the estimate lacked has no such bus, and a sigma that covers a rejected reading is no normal one.
 bool has_voltage_level_recovered(ElementSolver& earlier, ElementSolver& later, const Alarm& alarm,
                                  const Settings& settings) {
   ElementSet elements;
@@ -323,23 +339,10 @@ bool has_voltage_level_recovered(ElementSolver& earlier, ElementSolver& later, c
     return entry.second.compute_significant_excess(settings.significance_sigmas());
   });
   const Values values = ElementSolver(later.feeders, extended, settings).read_values(later.get_complete_results());
-  return leading != violations.end() && values.contains(leading->first) &&
+  return leading != violations.end() &&
+         leading->second.compute_significant_excess(settings.significance_sigmas()) > 0 &&
+         list_trusted_sensors(later.feeders, alarm, settings).empty() && values.contains(leading->first) &&
          is_inside_limit(alarm, values.at(leading->first), settings, /*counts_growth=*/false);
-}
-
-// Returns the rejected sensors that show a violation of the alarm's kind, and whether that is at one of its elements.
-std::map<Id, bool> list_trusted_sensors(const PublishedFeeders& feeders, const Alarm& alarm, const Settings& settings) {
-  std::map<Id, bool> sensors;
-  for (const auto& [feeder_id, feeder] : feeders) {
-    for (auto zone = feeder.zones.begin(); const grid::ZonePlan& plan : feeder.inputs.plan->zones) {
-      observe_unproven_readings(plan, *zone++, settings, [&](const Observation& value) {
-        if (value.kind == alarm.kind() && value.compute_significant_excess(settings.significance_sigmas()) > 0) {
-          sensors[value.lone_sensor_id.value_or(0)] = std::ranges::binary_search(alarm.element_ids(), value.element_id);
-        }
-      });
-    }
-  }
-  return sensors;
 }
 
 bool reads_other_phase(const grid::ZonePlan& zone, const grid::PlanSensor& sensor, Kind kind) {
