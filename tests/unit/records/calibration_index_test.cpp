@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "grid/planning/planner.h"
@@ -91,6 +92,18 @@ TEST(CalibrationIndexTest, OnlyACurrentEntrySparesLoadingTheOthers) {
     EXPECT_EQ(selector.select_proposals({named.list_proposals().back()}).has_value(), is_current);
     EXPECT_EQ(selector.get_candidate_indices().size(), is_current ? 1 : 3);
   }
+}
+
+// Expected failure: K99 of docs/known-issues.md.
+TEST(CalibrationIndexTest, UncalibratedFeederLoadsNoUnrelatedProposals) {
+  const Plans plans = plan_nodes(ThreeFeederNetwork().get_network());
+  NamedIndex named;
+  named.insert_plan(*plans.at(ThreeFeederNetwork::get_node_id(0, 0)), "a");
+  ProposalSelector selector(std::make_shared<CalibrationIndex>(named.index),
+                            *plans.at(ThreeFeederNetwork::get_node_id(2, 0)));
+  ASSERT_THAT(selector.get_candidate_indices(), testing::IsEmpty());
+  const bool is_selected = selector.select_proposals({}).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_selected), "is_selected");
 }
 
 // Returns a feeder that owns `node_ids`, and holds branch 9 between the nodes 1 and 2.
