@@ -156,3 +156,68 @@ The second replay shows the path at full load, from the sixth snapshot on. The l
 
 The long tail of the ingest, 210 ms, delays everything, because the root needs every area. A gateway there has four or five areas on one main thread. So the next run has two gateways and area nodes per machine.
 Its question is whether that, with the fixes for the repeated requests and for shedding, holds field conditions.
+
+## 5. 50 machines of 8 cores: 4 million buses hold, until the first calibration
+
+Commit `6f0311d3`, with `init --gateways 100`, so that a gateway and an area node have two areas each. The areas no longer repeat their requests, and only saturated workers or gateways cause shedding.
+The layout and the code changed together, so I have no figure for each. `init` took 107 s, and the gateways were ready after 29 s.
+
+**Under field conditions 38 of 40 snapshots were hits,** all but the first two. p50 was 1,004 ms, and the longest hit 1,263 ms. The limit is 156 ms, so this is **6.4 times the limit**. The RMS error was 7.3e-4 pu.
+
+| Phase | Nodes | Half | 90% | Last | Time of the first 90% | The last node's excess, ms |
+|---|---|---|---|---|---|---|
+| Ingest | 100 gateways | 115 | 146 | 288 | Waiting for the replayers 37%, messages 32%, computing 18%, run queue 11% | Run queue 94, computing 36; its machine was 1.3 times as slow |
+| Upward pass, with the backups' late ones | 50 workers | 220 | 836 | 914 | Waiting 43%, computing 33%, messages 20% | Waiting for a timer 288, computing 110 |
+| Reduction | 100 area nodes | 278 | 456 | 632 | Waiting for notices, factors and reports 63%, messages 19%, run queue 11% | Waiting for reports 114, messages 74: it hosts a top region, in 25 of 35 snapshots |
+| Root solve | 2 coordinators | 656 | 675 | 675 | Waiting for the regions 80%, messages 10%, run queue 6% | 10 |
+| Corrections, with hedges | 100 area nodes | 808 | 882 | 929 | Waiting 82%, messages 11% | Waiting for reports 112, messages 61 |
+| Downward pass and storing | 50 workers | 862 | 913 | 942 | Waiting for corrections 66%, for the stores 18%; computing 8%, messages 6% | Its machine was 1.1 times as slow |
+| Certificates | 100 area nodes | 869 | 932 | 950 | Waiting for shards 47%, for stores 10%; messages 26% | Messages 33: the top region's host again |
+| Commit | 2 coordinators | 972 | 974 | 974 | Waiting for the regions 69%, messages 20%, etcd 5% | |
+| Reader | 50 replayers | 962 | 976 | 990 | | |
+
+The machines' clocks differ by about 10 ms. In each 100 ms of the period, the nodes used this percentage of the 400 cores: 37, 61, 14, 6, 5, 5, 5, 37, 20, 12, 10, 1, 1, 1, 1, 11, 10, 5, 3, 4.
+
+| Role | CPU ms per snapshot | Of that, the main thread | Messages | Sent, MB |
+|---|---|---|---|---|
+| Workers | 44,402 | 7,364 | 30,163 | 433 |
+| Gateways, without HTTP bytes | 27,964 | 10,419 | 40,571 | 126 |
+| Area nodes | 21,333 | 17,397 | 24,529 | 145 |
+| Stores | 6,444 | 3,867 | 11,885 | 54 |
+| Coordinators | 461 | 399 | 834 | 2.7 |
+
+**Then 150 snapshots with ten switch changes a second, a burst of 500, and 27 faults.** Every 10 s from the sixteenth snapshot on, all processes of one machine were killed or paused for 5 s, each coordinator's and etcd member's among them.
+114 were hits, and all of those were among the first 118:
+
+| Snapshots | Result |
+|---|---|
+| 0 to 14, with switching only | All hits, 906 to 1,125 ms |
+| 15 to 117, with 21 faults | 99 of 103 hits. Three were late, by up to 129 ms, one of them after the kill of a coordinator's machine. The burst's snapshot was skipped |
+| 118 to 149 | **All skipped** |
+
+Six minutes after the first snapshot, the first calibration was applied. Every worker then read 195 MB of proposals, 9.6 GB in all, because `ProposalSelector` takes all entries as candidates for a plan that its neighbors' entries do not cover (K99).
+For 10 s no pass ended in time. 40 s later the workers still read 200 to 350 MB a second, and the coordinators rewrote the placement several times per snapshot, probably because busy workers missed their heartbeats. It did not recover within the run.
+
+## What stands in the way
+
+| Obstacle | Measurement | What would remove it |
+|---|---|---|
+| The calibration's index does not say where an element is | K99, above | An area in each entry, valid for its model version, so that the fallback ends at the area. |
+| The tree is serial, and idle cores cannot help | The areas have reduced at 278 ms, the root solves at 656, and half of the areas have their corrections at 808. That is 530 ms of the 1,004, with about 5% of the cores busy for most of it | Fewer levels, since the top ones have two children; reductions on several threads; covariances in single precision |
+| The root waits for the slowest ingest | 90% at 146 ms, the last at 288, on a slower machine | Nothing yet takes the faster twin's frames for the whole area at once |
+| The area nodes' main threads | 174 ms per area at 100 areas, against 46 at 10 | A profile; I have none at this size |
+| The first two snapshots | Skipped in four of four starts. Cold workers took 800 ms for their first passes, and no stream is silent yet | A pass on synthetic readings before a worker is ready |
+| One-core machines | No hit at `89c47695`, and not repeated | The same as for the tree |
+| One machine | 4 million buses need 101 s of CPU time per snapshot, and 32 cores have 48 s until the deadline | A quarter of the CPU time, as [planned](whole-cluster-cost.md) |
+
+Nothing above 4 million buses has run. `init` would need 25 GB and four minutes for 10 million, and the tree another level.
+
+## Smaller changes
+
+| Change | Its own effect |
+|---|---|
+| The generator keeps its channels in the order of the frames, and the replayer looks up the buses in a loop of their own | 207 to 166 ms per 40,000 buses on a loaded machine, with the same bytes generated. 73 ms of both are the power flow's new factorization after a switch, which 4 million buses need only in the switched regions |
+| The replayer assesses an estimate on another thread, and runs its matching once per snapshot instead of once per area | In the runs above, shedding made no replayer too late to send a snapshot |
+| `init` plans the areas in parallel | 23.4 to 22.0 s for a million buses, one run on a loaded machine. Parsing, validation and the graph take 11 s of 20 on one thread |
+| **Failed:** transparent huge pages for `init` | 16.6 to 21.7 s, one run each |
+| **Failed:** `gridse up` compiles the model itself, as `init` does | At 200,000 buses a coordinator's peak fell from 520 to 180 MB, but the start took 13 to 20 s instead of 11. I suspect the thousand synced files. Not kept |
