@@ -4,8 +4,8 @@ All readings here are simulated.
 
 ## The problem
 
-One thread needed 193 ms for a field snapshot of 40,000 buses, against a goal of 48 ms. Per phase it needed over 2 s, against a goal of a sixth of power-grid-model's time. **Both goals are missed.** The per-phase pass is
-about twice as fast as before, and the balanced one gained little. [The result](#result) has the figures.
+One thread needed 193 ms for a field snapshot of 40,000 buses, against a goal of 48 ms. Per phase it needed over 2 s, against a goal of a sixth of power-grid-model's time. **Both goals are missed.** The per-phase pass takes
+28% less time than before, and the balanced one 14% less. [The result](#result) has the figures.
 
 | Share of a pass before this work, % | Balanced | Per phase |
 |---|---|---|
@@ -62,6 +62,7 @@ The machine had a load average of 25 to 110, and one program's time varied by 60
 | The table: stored responses, a path's columns together, screening in lanes, no library calls (17c4c2d5 to f14c70d1) | 2%. Solves 1,300 to 780 instructions, screening 1,290 to 960 | 6% |
 | A stack of scratch memory (ce7981fc) | 0 to 5%; the screening went from 1.4% of the samples to 0.9% | 2% |
 | Phase moves listed once per plan (e1d2aab0) | | 10%, which a new hypothesis had just added |
+| A hypothesis's equations in pairs (75cf5a5e) | None; 7% with `--meshing urban` | Not timed |
 
 ## What failed
 
@@ -70,7 +71,7 @@ The machine had a load average of 25 to 110, and one program's time varied by 60
 | The whole library compiled for AVX2 | 1 to 5%, and it would drop older CPUs |
 | Link-time optimization | At most 1% |
 | Prefetching a zone's arrays just before their use, as before | The CPU drops most such requests. The way down spent 3.4% of a pass in three loads of the smoother. Real loads mostly moved that wait |
-| A hypothesis's four equations in four lanes, and then in pairs | As many instructions as before, and the same time. Looking up the covariances dominates. Removed before it was committed |
+| A hypothesis's four equations in four lanes | As many instructions as before, and the same time on the preset. Looking up the covariances dominates |
 | Stacking sooner only where a phase has no phasor | A wrong guess, see below |
 
 With fewer deferred rows, the 8500-node feeder's error with exact readings rose from 3e-7 to 1.3e-5 pu. The smoother was not the cause. One of its feeders has a distortion of 0.0095, and had exceeded the limit of 0.01 only at a border
@@ -79,7 +80,28 @@ The first guess was an unmeasured phase, but that feeder has phasors on all thre
 
 ## Result
 
-[docs/performance.md](../docs/performance.md#one-thread) has the times.
+Against f0a576c7, the start of this work, on one shared core. The later commit also has the hypotheses and other changes that were added meanwhile.
+
+| Median `solve_ms`, field conditions | Before | After |
+|---|---|---|
+| Balanced | 262 | 224 |
+| `--meshing urban`, a rough figure because the runs overlapped less | 521 | 383 |
+| Per phase | 2,093 | 1,506 |
+
+The runs behind [docs/performance.md](../docs/performance.md#one-thread), alternating on an otherwise idle VM. They precede 75cf5a5e.
+
+| Median `solve_ms` | 0.3.0 (4c5426b6) | 5c5adf03 |
+|---|---|---|
+| Clean | 112, 129, 111 | 152, 154, 209 |
+| Field | 122, 177, 123 | 189, 178, 182 |
+| Field, urban | 209, 212, 201 | 613, 536, 549 |
+| Field, sparse | 146, 115, 110 | 186, 184, 249 |
+| Field, scale 0.1 | 19, 19, 12 | 18, 24, 24 |
+| Field, scale 10 | 1,458, 1,480, 1,525 | 2,238, 1,984, 2,205 |
+| Field, per phase | | 1,125, 1,051, 1,147 |
+
+That is 9 times the roofline, and 17 times per phase. The simplified per-phase network of `benchmarks/peer.py` gained nothing: 1,278 ms against 1,122 ms at f0a576c7, in one run on the loaded machine.
+Its symmetric flow sensors keep their paths in the QR. Its RMS error, 2.5 times power-grid-model's, is no different at f0a576c7, and the cause was not examined.
 
 ## What stands in the way
 
@@ -95,4 +117,6 @@ The goal of 48 ms leaves about 7,000 instructions, and the table alone has about
 | Per phase: linearize a distorted feeder's zones again instead of stacking them | 8% |
 | Per phase: flows measured at a voltage between conductors, which keep their paths in the QR | 5% where sensors are symmetric |
 
-All of them together would not reach the goals. Those need fewer mechanisms per snapshot, not only faster ones.
+With `--meshing urban`, refitting the hypotheses for each loop (`refine_anomalies`) was about 30% of a pass before 75cf5a5e.
+
+All of these steps together would not reach the goals. Those need fewer mechanisms per snapshot, not only faster ones.

@@ -27,6 +27,8 @@ With `--three-phase --scale 0.05 --snapshots 3 --meshing dense` and no event, th
 | `harsh`, 904 | 0.8% | 88% |
 | `field`, 907 | 7% | 75% |
 
+93f112ff fixed that and added a test. Its author measured 0.3%; this check was not repeated.
+
 With sparse metering (seed 905), a change of the values by 2e-4 σ changed 6% of the suspect flags.
 
 ## Changed tests
