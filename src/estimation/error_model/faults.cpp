@@ -374,7 +374,7 @@ Vector2 compute_injection_variance(const Row& row, double fault_probability) {
                  FaultTest<double>::compute_injection_variance(get_tested_row(row), fault_probability, 1)};
 }
 
-void cover_voltage_fault(Row& row) {
+void cover_voltage_fault(Row& row, bool is_only_reading) {
   // Behind priors that are wider than this, a fault can hide a sag. That needs error bars for at most the second shift.
   constexpr double kHiddenSagSigma = 0.03;
   constexpr double kLargestHiddenShift = 0.12;
@@ -383,7 +383,7 @@ void cover_voltage_fault(Row& row) {
   const double gain = std::min(row.fault_variance[0] / variance, 1.0);
   double squared_shift = square(gain * row.prediction_error) + (gain * predicted_variance);
   // If nothing else shows the level, that would widen the currents too. cover_hidden_sag widens only the magnitudes.
-  if (predicted_variance < square(kLargestModelError)) {
+  if (!is_only_reading && predicted_variance < square(kLargestModelError)) {
     const double excess = (square(kHiddenSagScale) - 1) * gain * (predicted_variance - square(kHiddenSagSigma));
     squared_shift = std::max(squared_shift, std::min(squared_shift + excess, square(kLargestHiddenShift)));
   }

@@ -43,7 +43,7 @@ inline double get_sigma_without_sag(const VariableSolution& voltage) {
 // For a voltage reading that is used, before its last elimination. If no other confirms it, it may be faulty, however
 // improbable that is. So it gets the variance with which the error bars cover its error in that case, and the mean
 // with which the estimate stays the same.
-void cover_voltage_fault(Row& row);
+void cover_voltage_fault(Row& row, bool is_only_reading);
 
 // Gives a row the state that it has before any test. An observation is `start_residual` from the start point.
 void reset_row(Row& row, Vector2 start_residual = Vector2{});

@@ -319,13 +319,17 @@ Problem add_voltage_evidence(Problem problem) {
     BorderEvidence& evidence = problem.variables[problem.get_terms(row)[0].variable].evidence;
     if (!row.is_rejected()) {
       evidence.has_confirmed_voltage |= can_confirm_voltage(row);
-      if (problem.settings.covers_voltage_faults) cover_voltage_fault(row);
       const bool may_be_faulty = problem.settings.covers_voltage_faults && row.prior_odds >= kRarestFault;
       if (!row.is_weightless())
         problem.fragments[problem.get_fragment(row)].add_voltage_readings(may_be_faulty ? 1 : 2);
     } else if (is_possible_voltage(row.value[0])) {
       evidence.rejected_voltage = std::max(evidence.rejected_voltage, static_cast<float>(row.value[0]));
     }
+  }
+  for (Row& row : problem.rows) {
+    if (row.kind == RowKind::kVoltage && !row.is_deferred && row.is_delivered(0) && !row.is_rejected() &&
+        problem.settings.covers_voltage_faults)
+      cover_voltage_fault(row, problem.fragments[problem.get_fragment(row)].voltage_reading_count == 1);
   }
   return problem;
 }

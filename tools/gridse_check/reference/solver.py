@@ -130,6 +130,7 @@ class AugmentedSystem:
         hidden_squares = np.minimum(squared_shifts + excess, MAX_HIDDEN_SHIFT_PU**2) * (
             precisions * UNKNOWN_LEVEL_SIGMA_PU**2 > 1
         )
+        hidden_squares *= ~problem.select_single_voltage_buses(())[[problem.rows[index].bus for index in indices]]
         share = min(problem.sensor_fault_probability / MIN_LEARNED_PROBABILITY, 1) / COVERED_SIGMA_COUNT**2
         return np.asarray(share * np.maximum(squared_shifts, hidden_squares))
 
