@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "cluster/key_value.h"
 #include "grid/types.h"
 
