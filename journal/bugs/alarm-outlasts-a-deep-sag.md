@@ -18,3 +18,4 @@ Loadings keep their margin, because the branches of a feeder share no level.
 
 The second version cleared true alarms in the seeded test of lost readings, which I had not run: only rejected voltmeters showed them, so the "most significant" bus had never been in violation.
 That bus must now have had a significant violation, and no rejected reading may still show one. An alarm that only a rejected voltmeter showed therefore keeps the full margin.
+Seeds 1 and 101 to 106 then had no wrong clear and no held alarm.
