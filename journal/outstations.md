@@ -49,6 +49,17 @@ The first runs shared four cores with each other and with builds, at a load aver
 [bug](bugs/poll-after-switching-ends-hold.md). Both clusters skipped snapshots at the same time when tests started on those cores, one of them 43 in a row. Its logs were not kept.
 Pausing the outstations, etcd, both gateways or all nodes for 4 to 7 s did not reproduce that: each cost at most four snapshots.
 
+After the fix, `--seed 2` (20,601 points, 47 switchings) ran with both clusters and all 28 peers on the same four cores, at a load average that fell from 180 to 33:
+
+| Protocol | Hits | Wait, p50 | Wait, p99 |
+|---|---|---|---|
+| DNP3 | 300 of 300 | 212 ms | 416 ms |
+| IEC 104 | 289 of 300 | 250 ms | 826 ms |
+
+**IEC 104 has not shown 300 of 300.** All 11 misses fell in the first 161 snapshots, while builds and tests shared the machine. Two were skipped at the commit cutoff, and nine had other values than those
+scheduled for them. One of the nine had 6,742 unobservable buses, and the next one differed in whether a switching took effect. No gateway logged the loss of a link. The benchmark does not record when a peer really
+sent its values, so it cannot tell a late peer from a late master. Record that, and repeat the run on an idle machine.
+
 The telemetry thread took 120 to 130 ms per snapshot at the connected gateway, and 55 to 60 ms at the standby, on that loaded machine. Its profile is flat: the largest function,
 the lookup of a point's address, has 5% of the gateways' samples. That is 6 µs per value, against 0.3 µs for MQTT messages with many values, because each value is a message with a string as its address.
 An index by number would be the next step. It is off the critical path unless all events arrive at the snapshot's time.
