@@ -34,11 +34,15 @@ The preset under field conditions, with an interval of one snapshot, so that 34 
 | | |
 |---|---|
 | A merged block of 144 intervals, loadings included | 39.7 MB, which is 14.5 GB per year. With 300 samples per interval, the range and the sum are not 0: I estimate 4 more bytes per row, or 23 GB |
+| One bus's week, through the Python client | 19 to 27 ms in three reads, from the page cache. A year has 52 times the blocks, and was not run |
+| The week's report of all 40,000 buses | 16.5 s, with 32 other processes running. With 76 it took 173 s, because the gateway decodes at idle priority |
 
 ## What went wrong
 
 - An empty bucket had an empty reference. A backup finds references by reflection, and took it for a missing permanent blob.
 - The same run showed a leak that has nothing to do with aggregates: the alarms' kept readings wrote 670 MB of permanent blobs in 25 minutes.
+
+An independent tester compared 15,200 rows with 150 estimates through kills and pauses of both gateways and a store, and found them equal.
 
 ## What remains
 

@@ -29,3 +29,8 @@ Only the last two were built.
 
 The same code takes the conductors' voltages and the ports' currents. Its first run was 3.4e-3 pu from the estimate without any change: a plan has one pin per winding at a transformer's star point,
 the last overwrote the others, and only nodes had a shunt for the remainder. Now a star point's current is 0, and every conductor has that shunt.
+
+## Time
+
+Closing a tie of the preset, through the Python client on a busy machine: 421 ms for the first study, which parses the model, and 173 to 242 ms for the next seven, with a median of 209.
+The goal was 200. The profile is flat: two circuits, two factorizations and the tables, mostly lookups by ID.
