@@ -15,3 +15,4 @@ All runs used real processes, on the preset at `--scale 0.03` per phase under fi
 The response window was not reached, since it needs a saturated core.
 
 `VoltmeterThatTheViolationContradictedDoesNotClear` had become weaker: its alarm stayed active without kept causes too, so it passed without that mechanism.
+Both findings were fixed, with tests.

@@ -20,6 +20,23 @@ The supply is traced over the whole network, so a per-phase model is one area. M
 `buses` keeps one row per bus, so existing programs work. Its `u_pu` is the mean of the phases: the positive sequence does not exist for a lateral, and the worst phase jumps between both limits.
 Shards store the leg powers and wire currents, because coupled flows do not follow from one wire's voltages.
 
+## Speed
+
+The job is [that of the manual](../docs/three-phase.md#on-a-cluster): 40,000 buses, a switching in every snapshot, and ten host faults per run. A killed host restarts at once, and a pause lasts 5 s.
+
+| Run | Hits | Median wait, ms | CPU ms per snapshot: workers, gateways, coordinators |
+|---|---|---|---|
+| Busy machine without faults, first version | 14 of 15 | 1,083 | 2,838, 3,216, 479 |
+| The same, after the optimizations of the estimator and the gateway | 24 of 25 | 495 | 2,815, 1,536, 437 |
+| Quiet machine, `040b07a3` | 150 of 150 | 362 | 2,752, 1,142, 485 |
+| Quiet machine, `bfac5bae` | 150 of 150 | 325 | 2,103, 1,006, 436 |
+
+- Both misses were the first snapshot. In the second run, it cost the workers twice the usual CPU time. On the quiet machine, each of the first three took about 1,040 ms, which was not traced.
+- Of the last run's 322 ms, the ingest takes 49, the upward pass 65, the root solve 106, the downward pass 35, the commit 10, and the delivery 57.
+- A gateway's profile is led by the estimator, which it runs to examine alarms.
+- Per snapshot, factors are 5.8 MB, corrections 4.1 MB and the workers' writes 10 MB. Leg powers and wire currents are stored as plain floats; coding them was not tried.
+- No run used separate machines, or 300 snapshots in a row.
+
 ## Calibration
 
 Entries and row weights got a `conductor`. A tap needs the majority of a transformer's cores, and a shunt's status holds for all legs. The corrected network is refused, because the file has no impedance per wire.
