@@ -198,11 +198,41 @@ The machines' clocks differ by about 10 ms. In each 100 ms of the period, the no
 Six minutes after the first snapshot, the first calibration was applied. Every worker then read 195 MB of proposals, 9.6 GB in all, because `ProposalSelector` takes all entries as candidates for a plan that its neighbors' entries do not cover (K99).
 For 10 s no pass ended in time. 40 s later the workers still read 200 to 350 MB a second, and the coordinators rewrote the placement several times per snapshot, probably because busy workers missed their heartbeats. It did not recover within the run.
 
+### Why the plans were not covered
+
+**The first index had no entry for an estimated 30% of the groups.** After the index, each of the 50 workers sent 65 kB of read requests at once, two of them twice. That is about 975 references. The network has about 1,400 groups,
+extrapolated from 7 at 20,000 buses. The bytes agree: 195 MB are 69% of 71 bytes for each of 4 million buses. One plan without an entry makes a worker read everything.
+
+A group lacks an entry in the first index in two cases. The retained traces do not show the share of each.
+
+1. **No proposal won.** `CalibrationComputation::run_step` stores an entry without a new proposal only if the job already has a calibration.
+2. **No worker finished its job.** The round then publishes the entries that it has.
+
+Switching alone did not reproduce it. With `gridse up --demo --scale 0.5 --area-size 5000 --period-ms 600 --switch-every 1` and no faults, the first index had all 7 groups and all 102 feeders, in one run.
+
+**The selector alone cannot be fixed.** Only the proposals list elements. So an uncalibrated feeder looks the same in the index as a calibrated one that an activation has renamed, and the second must find its entries.
+
+| Option without a new stored field | Why it was rejected |
+|---|---|
+| End the search at the nearby entries | Gives the [wrong estimates](bugs/calibration-selected-by-feeder.md) again, after a transfer over a link or a new feeder ID |
+| Store an entry for every finished job, also before the first calibration | Removes only case 1. It also writes permanent blobs outside the storage limit for each switched group of a network that never gets a calibration |
+| Publish the first index only if every job has finished | One job that always fails prevents all calibration. An activation that adds one element still starts the search |
+| The coordinator adds an entry without elements for each unfinished job | It cannot show that no calibrated element has moved into the group since |
+| A Bloom filter of elements in each entry | At 10 bits for each of several elements per bus, the index grows from 270 kB to over 10 MB, and a plan's thousands of elements match nearly every filter |
+
+**Recommended design, not built.** Switching moves no element to another area, so the search can end at the plan's area: about 2.8 MB instead of 284 MB for a complete calibration.
+
+- `CalibrationIndex.Entry` gets the IDs of the areas that hold its elements, and the index gets the model version for which they are valid. The selector's fallback takes only the entries of the plan's area, and those without area IDs.
+  The selection stays the newest entry of each element, so workers, readers and audits agree, whichever entries they load.
+- An activation can change the areas. Before it takes effect, the coordinator stores an index with each entry's new areas, from one map of old to new areas. A rollback does the same.
+- Entries of 0.2.0 and 0.3.0 have no area IDs, and apply as they do now. The coordinator reads each of them once to assign the IDs.
+- `EstimatorCache` should run `select_proposals` as a task. It now runs on the main thread for every new plan, and copies the plan's unlisted IDs once per proposal. That may explain the missed heartbeats, but is not measured.
+
 ## What stands in the way
 
 | Obstacle | Measurement | What would remove it |
 |---|---|---|
-| The calibration's index does not say where an element is | K99, above | An area in each entry, valid for its model version, so that the fallback ends at the area. |
+| The calibration's index does not say where an element is | K99, above | [Area IDs in each entry](#why-the-plans-were-not-covered), so that the fallback ends at the area |
 | The tree is serial, and idle cores cannot help | The areas have reduced at 278 ms, the root solves at 656, and half of the areas have their corrections at 808. That is 530 ms of the 1,004, with about 5% of the cores busy for most of it | Fewer levels, since the top ones have two children; reductions on several threads; covariances in single precision |
 | The root waits for the slowest ingest | 90% at 146 ms, the last at 288, on a slower machine | Nothing yet takes the faster twin's frames for the whole area at once |
 | The area nodes' main threads | 174 ms per area at 100 areas, against 46 at 10 | A profile; I have none at this size |
