@@ -44,6 +44,7 @@ void run_benchmark(const std::string& network_path, const nlohmann::json& update
   const auto area_count = static_cast<double>(planners.size());
   fmt::print("loading, per area: {:.0f} ms\n", (get_cpu_time_ms() - start_ms) / area_count);
   std::vector<Blob> layouts;
+  layouts.reserve(planners.size());
   start_ms = get_cpu_time_ms();
   for (const std::unique_ptr<AreaPlanner>& area : planners) {
     layouts.push_back(area->plan_all_feeders({}, {stores}).blobs.back());

@@ -1,5 +1,7 @@
 #include "study/model_errors.h"
 
+#include <numeric>
+
 namespace gridse::study {
 namespace {
 

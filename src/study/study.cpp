@@ -83,9 +83,11 @@ LoadTotal sum_unsupplied_loads(const grid::Network& network, const Circuit& from
     }
   }
   for (Index node = 0; node < network.nodes.size(); ++node) {
-    const auto conductors = std::views::iota(node * from.phase_count, (node + 1) * from.phase_count);
-    const auto is_affected = [&](Index index) { return from.is_energized[index] && !to.is_energized[index]; };
-    total.bus_count += std::ranges::any_of(conductors, is_affected) ? 1 : 0;
+    bool is_affected = false;
+    for (Index conductor = node * from.phase_count; conductor < (node + 1) * from.phase_count; ++conductor) {
+      is_affected = is_affected || (from.is_energized[conductor] && !to.is_energized[conductor]);
+    }
+    total.bus_count += is_affected ? 1 : 0;
   }
   return total;
 }

@@ -17,25 +17,28 @@ bool is_voltage_dependent(Component component) {
 
 }  // namespace
 
+template <typename Element>
+void SwitchingGraph::add_element(const Element& element, Component component) {
+  const Index vertex = add_vertex(element.id, component);
+  if constexpr (requires { element.status; }) add_edge(vertex, vertex_indices_.at(element.node), element.status);
+  if constexpr (requires { element.from_status; }) {
+    add_edge(vertex, vertex_indices_.at(element.from_node), element.from_status);
+    add_edge(vertex, vertex_indices_.at(element.to_node), element.to_status);
+  }
+  if constexpr (requires { element.sides; }) {
+    for (const grid::TransformerSide& side : element.sides) {
+      add_edge(vertex, vertex_indices_.at(side.node), side.status);
+    }
+  }
+  if constexpr (requires { element.tap_pos; }) vertices_[vertex].tap = element.tap_pos.value_or(element.tap_nom);
+  if (component == Component::kSource) add_edge(vertex, kRoot, /*is_closed=*/true);
+}
+
 SwitchingGraph::SwitchingGraph(const IndexedNetwork& network, const PointMap& map) {
   for (const grid::Node& node : network.network.nodes) add_vertex(node.id, Component::kNode);
   grid::visit_equipment(network.network, [&](Component component, const auto& elements) {
     if (component == Component::kNode) return;
-    for (const auto& element : elements) {
-      const Index vertex = add_vertex(element.id, component);
-      if constexpr (requires { element.status; }) add_edge(vertex, vertex_indices_.at(element.node), element.status);
-      if constexpr (requires { element.from_status; }) {
-        add_edge(vertex, vertex_indices_.at(element.from_node), element.from_status);
-        add_edge(vertex, vertex_indices_.at(element.to_node), element.to_status);
-      }
-      if constexpr (requires { element.sides; }) {
-        for (const grid::TransformerSide& side : element.sides) {
-          add_edge(vertex, vertex_indices_.at(side.node), side.status);
-        }
-      }
-      if constexpr (requires { element.tap_pos; }) vertices_[vertex].tap = element.tap_pos.value_or(element.tap_nom);
-      if (component == Component::kSource) add_edge(vertex, kRoot, /*is_closed=*/true);
-    }
+    for (const auto& element : elements) add_element(element, component);
   });
   for (Vertex& vertex : vertices_) {
     const grid::Wiring* wiring = network.network.wirings.find_wiring(vertex.id);

@@ -76,6 +76,8 @@ class SwitchingGraph {
     std::vector<bool> is_passive;
   };
 
+  template <typename Element>
+  void add_element(const Element& element, grid::Component component);
   Index add_vertex(Id id, grid::Component component);
   void add_edge(Index element, Index node, bool is_closed);
   void add_held_points(const IndexedNetwork& network, const PointMap& map);

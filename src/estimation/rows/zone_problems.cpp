@@ -382,13 +382,17 @@ class ProblemBuilder {
         square(spread) * std::clamp(square(limit), square(base_power.imag()), compute_squared_magnitude(base_power));
   }
 
+  [[nodiscard]] LoadProfile select_profile(const RowSource& source) const {
+    if (source.sensor == kNoIndex && source.appliance != kNoIndex) {
+      if (const auto& own = zone_->appliances[source.appliance].profile) return {own->level, own->spread, 0, true};
+    }
+    return profiles_[is_generator(source) ? 1 : 0];
+  }
+
   void fill_appliance(const RowSource& source, const Reading& reading, Index vertex, Row& row) {
     const double squared_capacity = square(row.capacity * (settings_.is_plain ? kPlainPriorFactor : 1));
     const double squared_range = is_delivered(reading) ? set_power_reading(source, reading, row) : kInfinity;
-    LoadProfile profile = profiles_[is_generator(source) ? 1 : 0];
-    if (source.sensor == kNoIndex && source.appliance != kNoIndex) {
-      if (const auto& own = zone_->appliances[source.appliance].profile) profile = {own->level, own->spread, 0, true};
-    }
+    const LoadProfile profile = select_profile(source);
     const Complex base_power = find_base_power(source);
     const double squared_base = compute_squared_magnitude(base_power);
     const bool has_rating =
