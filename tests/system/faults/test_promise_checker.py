@@ -20,10 +20,12 @@ from gridse_check.promises.checks.summary import BusChecksum, merge_summaries, r
 from gridse_check.promises.checks.topology import TopologyLog
 from gridse_check.promises.checks.values import add_deviations, build_dataset
 from gridse_check.promises.checks.zones import BusValue, get_bus_values, get_feeder_ids
-from gridse_check.promises.grid import read_grid
+from gridse_check.promises.grid import Grid, Scope, read_grid
 from gridse_check.promises.record import FINAL_READER, Kind, open_record
 from gridse_check.reference.dataset import SENSORS, iterate_elements
 from gridse_check.reference.error_model import ErrorModel, Tolerances
+from gridse_check.reference.readings import ABSENT, ComplexReading, Scalar
+from gridse_check.reference.weights import NO_WEIGHT
 
 from .deployment import CHECKER_PROCESS_COUNT, PERIOD_MS, start_deployment
 
@@ -305,6 +307,25 @@ def test_stale_scope_beside_fresh_neighbors_has_no_deviation(editor, angle_offse
     add_deviations(editor.snapshot_id, compare_subnetwork(grid, dataset, model, values, set(), findings), findings)
     assert findings.coverage["estimates compared only with the local solve: a bus to be fixed has no value"] == 1
     assert findings.violations == []
+
+
+@pytest.mark.parametrize("angle_error", [0, 0.01])
+def test_section_without_phasor_supplied_from_outside_scope(angle_error):
+    """Node 1 is outside the scope and has an angle of 1.3 rad. Without a load, the other nodes have the same angle."""
+    line = {"from_status": 1, "to_status": 1, "r1": 0.2, "x1": 0.1, "c1": 0, "tan1": 0, "i_n": 200}
+    data = {
+        "node": [{"id": node_id, "u_rated": 20e3} for node_id in (1, 2, 3)],
+        "line": [line | {"id": 10 + node_id, "from_node": node_id, "to_node": node_id + 1} for node_id in (1, 2)],
+        "source": [],
+        "sym_voltage_sensor": [{"id": 20, "measured_object": 3, "u_measured": 20e3, "u_sigma": 20}],
+    }
+    grid = Grid({"version": "1.0", "type": "input", "is_batch": False, "data": data}, Scope([11], ["default"], []))
+    angles = {1: 1.3, 2: 1.3 + angle_error, 3: 1.3 + angle_error}
+    values = {node_id: BusValue("estimated", 1, angle, 1e-4) for node_id, angle in angles.items()}
+    weights = {(20, 0): NO_WEIGHT._replace(reading=ComplexReading(Scalar(1, 1e-6), ABSENT))}
+    model = ErrorModel(Tolerances(), feeder_by_node={2: 11, 3: 11}, weights=weights)
+    deviations = compare_subnetwork(grid, grid.dataset, model, values, set(), Findings())[Check.VOLTAGES]
+    assert [item.quantity for item in deviations if not item.is_accepted] == (["angle"] if angle_error else [])
 
 
 def test_values_from_another_topology_version(editor, case):

@@ -63,17 +63,17 @@ class Problem:
         self.is_live, rows = builder.is_live, builder.build_rows()
         self._subnetworks = _label_subnetworks(rows, network)
         phasor_buses = [row.bus for row in rows if row.quantity == Quantity.ANGLE]
-        has_phasor = self._select_subnetworks(phasor_buses)
+        has_phasor = self.select_subnetworks(phasor_buses)
         rows = [row for row in rows if has_phasor[row.bus] or not row.needs_voltage_phasor]
         self._subnetworks = _label_subnetworks(rows, network)
-        self.has_voltage_reading = self._select_subnetworks(
+        self.has_voltage_reading = self.select_subnetworks(
             [row.bus for row in rows if row.quantity == Quantity.MAGNITUDE]
         )
         sources = set(network.source_buses.values()) - {network.source_buses[bus] for bus in phasor_buses}
         reference_sources = sorted(bus for bus in sources if self.is_live[bus])
 
         self.flat_start = _get_flat_start(network, rows)
-        self.has_angle_reference = self._select_subnetworks(phasor_buses + reference_sources)
+        self.has_angle_reference = self.select_subnetworks(phasor_buses + reference_sources)
         first_buses = np.unique(self._subnetworks, return_index=True)[1]
         for bus in [*reference_sources, *first_buses[~self.has_angle_reference[first_buses]].tolist()]:
             angle = float(np.angle(self.flat_start[bus]))
@@ -92,7 +92,7 @@ class Problem:
         self._selectors = np.array([-1j if row.is_imaginary else 1 for row in rows], dtype=np.complex128)
         self._terms = stack_terms([row.terms for row in rows], network.state_size)
 
-    def _select_subnetworks(self, buses: list[int]) -> BoolArray:
+    def select_subnetworks(self, buses: list[int]) -> BoolArray:
         return np.isin(self._subnetworks, self._subnetworks[buses])
 
     def select_single_voltage_buses(self, rejected_ids: Container[int]) -> BoolArray:
@@ -100,9 +100,7 @@ class Problem:
         magnitudes = np.flatnonzero(self._quantities == Quantity.MAGNITUDE).tolist()
         used = [index for index in magnitudes if self.rows[index].sensor_id not in rejected_ids]
         counts = np.bincount(self._subnetworks[self._buses[used]], minlength=len(self._subnetworks))
-        is_measured = self._select_subnetworks(
-            self._buses[np.intersect1d(used, self.voltage_rows).astype(int)].tolist()
-        )
+        is_measured = self.select_subnetworks(self._buses[np.intersect1d(used, self.voltage_rows).astype(int)].tolist())
         return np.asarray(is_measured & (counts[self._subnetworks] == 1))
 
     def get_directions(self, state: ComplexArray) -> ComplexArray:

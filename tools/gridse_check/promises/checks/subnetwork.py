@@ -27,6 +27,7 @@ from gridse_check.promises.grid import Grid, get_element_nodes
 from gridse_check.reference.dataset import SENSORS, Dataset, iterate_elements
 from gridse_check.reference.error_model import ErrorModel
 from gridse_check.reference.observability import BusStatus
+from gridse_check.reference.rows import Origin
 from gridse_check.weight_comparison import WeightComparison
 
 DETERMINED_STATUSES = [BusStatus.ESTIMATED, BusStatus.MAGNITUDE_ONLY]
@@ -57,6 +58,24 @@ def _select_voltages(comparison: Comparison, node_ids: list[int]) -> Comparison:
     mask = np.where(np.isin(published.ids, node_ids), 1, np.nan)
     selected = published._replace(magnitudes=published.magnitudes * mask, angles=published.angles * mask)
     return Comparison(selected, comparison.reference)
+
+
+def _align_angles(comparison: Comparison, boundary_ids: set[int]) -> Comparison:
+    """Rotates the published angles of buses whose angle reference in the solve is one of `boundary_ids`.
+
+    Without a phasor, the solve takes the source that replaces the rest of the network as the angle reference. The true
+    one is outside the scope, so the solve determines only the differences from the angle of that source's node.
+    """
+    published, reference = comparison.published, comparison.reference
+    problem, angles = reference.problem, published.angles.copy()
+    node_buses = problem.network.node_buses
+    unaligned_buses = {row.bus for row in problem.rows if row.origin == Origin.ANGLE_REFERENCE}
+    for index in np.flatnonzero(np.isin(published.ids, list(boundary_ids)) & ~np.isnan(angles)):
+        if (bus := int(node_buses[index])) in unaligned_buses:
+            unaligned_buses.remove(bus)
+            offset = angles[index] - np.angle(reference.voltages[index])
+            angles[problem.select_subnetworks([bus])[node_buses]] -= offset
+    return Comparison(published._replace(angles=angles), reference)
 
 
 def _allocate_ids(dataset: Dataset) -> "itertools.count[int]":
@@ -90,8 +109,9 @@ def compare_subnetwork(
 ) -> DeviationsByCheck:
     """`values` has the buses of the estimate and their neighbors."""
     subnetwork = _select_subnetwork(grid, model.feeder_by_node.keys())
+    boundary_ids = subnetwork.external - {source["node"] for source in dataset["source"] if source["status"]}
     dataset = _cut_dataset(dataset, subnetwork, values)
-    local = create_comparison(grid, dataset, model, values)
+    local = _align_angles(create_comparison(grid, dataset, model, values), boundary_ids)
     local_limits = ONE_PASS_LIMITS._replace(voltage_sigmas=LOCAL_VOLTAGE_TOLERANCE_SIGMAS)
     voltage_deviations = list(local.compare_voltages(local_limits))
 
