@@ -162,13 +162,22 @@ def test_rollback_in_place_after_a_kill_is_noticed(deployment, run_gridse, tmp_p
 
     position_path = restored.directory / "data/store-1/consensus_position"
 
+    def move_leadership():
+        """Of two members, the former leader usually wins again. So the third returns for the election."""
+        lagging.start_process()
+        restored.signal_node("consensus-1", signal.SIGSTOP)
+        wait_until(client.is_ready, "the other two members have a quorum")
+        restored.kill_node("consensus-1")
+        wait_until_healthy(client)
+        lagging.stop_process()
+
     def pause_follower():
         """Pause the node but not its etcd, to extend the time after its last poll. Return None for a leader."""
         wait_until(lambda: client.send_request("GET", "/v1/snapshots").ok, "etcd has a quorum")
         time.sleep(1)
         os.kill(restored.get_pids()["consensus-1"], signal.SIGSTOP)
         time.sleep(1)
-        return is_position_recorded() or restored.kill_node("consensus-1")
+        return is_position_recorded() or move_leadership()
 
     def is_position_recorded():
         position = position_path.read_bytes()
@@ -186,7 +195,7 @@ def test_rollback_in_place_after_a_kill_is_noticed(deployment, run_gridse, tmp_p
                 lambda: client.exchange_json("GET", "/v1/estimates/latest")["snapshot_id"] > time_ms, "one follows"
             )
         response = wait_until(lambda: client.send_request("GET", "/v1/estimates/latest"), "etcd has a quorum")
-        return response if is_position_recorded() else restored.kill_node("consensus-1")
+        return response if is_position_recorded() else move_leadership()
 
     expected = wait_until(publish_after_copy, "the store has recorded the commit of an estimate")
     restored.kill_all_processes()
