@@ -11,6 +11,9 @@ and divides the time since its previous phase into **computing** (CPU time of ta
 Half, 90% and last are milliseconds after the snapshot's time, as medians over the snapshots from the sixth on. The shares are those of the nodes that had finished by the 90% mark.
 With fewer than ten nodes, that mark is the last node. A phase ends at its last such message, so a repeated pass can end after the next phase.
 
+In short: one machine of 32 cores holds [1.2 million buses](#6-one-machine-after-the-changes), and 50 machines of 8 cores hold
+[4 million until the first calibration](#5-50-machines-of-8-cores-4-million-buses-hold-until-the-first-calibration), both at about 6.5 times the limit.
+
 **The limit** is 142 ms of CPU time per 40,000 buses, [a sum of bounds](whole-cluster-cost.md#beside-the-goals), divided by the cores, plus 20 ms for the steps that follow each other: borders, two fsyncs and the response.
 It has no hypotheses, alarms or calibration. A snapshot in which a stream fails without notice cannot be complete before the input cutoff at 1,000 ms.
 
@@ -227,6 +230,40 @@ Switching alone did not reproduce it. With `gridse up --demo --scale 0.5 --area-
 - An activation can change the areas. Before it takes effect, the coordinator stores an index with each entry's new areas, from one map of old to new areas. A rollback does the same.
 - Entries of 0.2.0 and 0.3.0 have no area IDs, and apply as they do now. The coordinator reads each of them once to assign the IDs.
 - `EstimatorCache` should run `select_proposals` as a task. It now runs on the main thread for every new plan, and copies the plan's unlisted IDs once per proposal. That may explain the missed heartbeats, but is not measured.
+
+## 6. One machine, after the changes
+
+Commit `229bdbcb`, as in section 1, with 10 to 20 snapshots. The host was much busier: the vCPUs waited 10 to 137 s per run for its CPUs, against 0.1 to 18 s then. The runs did not alternate, so small differences mean nothing.
+
+| Buses | 40,000 | 600,000 | 800,000 | 1,200,000 | 1,600,000 | 1,200,000, meters every 15 minutes |
+|---|---|---|---|---|---|---|
+| Hits | 12 of 12 | 7 of 10 | 19 of 20 | **14 of 15** | 0 of 12 | 0 of 12 |
+| Wait: p50; p99, ms | 103; 1,005 | 1,047; a skip | 738; a skip | 988; a skip | 1,269; a skip | 1,168; a skip |
+| Limit | 24 | 87 | 109 | 153 | 198 | 153 |
+| CPU ms per snapshot, without replayers | 1,457 | 16,139 | 16,597 | 26,666 | 35,123, shedding | 23,922, shedding |
+| Replayers' CPU ms | 127 | 1,682 | 1,888 | 3,078 | 5,682 | 3,826 |
+| Pss of the nodes, GB | 1.1 | 9.1 | 10.9 | 15.3 | 22.9 | 22.5 |
+| Host wait, s | 10 | 137 | 40 | 32 | 46 | 50 |
+
+**1,200,000 buses hold,** except for the first snapshot, at 6.5 times the limit:
+
+| Phase | Nodes | Half | 90% and last | Time until then | The last node's excess, ms |
+|---|---|---|---|---|---|
+| Ingest | 9 gateways | 247 | 428 | Messages 35%, run queue 33%, computing 22%, waiting 8% | Run queue 65, waiting for a slice request 34 |
+| Upward pass, with the backups' late ones | 9 workers | 781 | 870 | Computing 60%, messages 18%, run queue 10%, waiting 10% | Computing 42, run queue 17 |
+| Reduction | 9 area nodes | 575 | 592 | Waiting for notices and factors 40%, run queue 32%, messages 16% | Run queue 16, computing 7 |
+| Root solve | 2 coordinators | 598 | 604 | Waiting for the areas 79%, run queue 13% | 4 |
+| Corrections, with hedges | 9 area nodes | 884 | 888 | Waiting 45%, run queue 26%, messages 16% | Waiting for reports 9, messages 8 |
+| Downward pass and storing | 9 workers | 851 | 877 | Computing 43%, waiting for corrections 31%, messages 15%, run queue 7%, waiting for the stores' disks 3% | None |
+| Certificates | 9 area nodes | 889 | 894 | Waiting 46%, messages 30%, run queue 17% | 2 |
+| Commit | 2 coordinators | 909 | 915 | Waiting for the areas 61%, run queue 15%, etcd 13%, messages 7% | 10 |
+| Reader | 8 replayers | 963 | 973 | | |
+
+The nodes used 60% to 87% of the cores in each of the first 800 ms, so here each needs less to do. Per 40,000 buses the workers took 446 ms, the gateways 282, the replayers 103, the area nodes 78 and the stores 54.
+At 800,000 buses the workers fell from 540 to 431 ms, the replayers from 128 to 94, and the gateways rose from 234 to 245.
+
+- At 600,000 buses, where the [hit rule](hit-rule.md) once failed every snapshot, seven were hits. Two were skipped and the next one was a miss, in the run with the longest host wait.
+- **Held meters are not cheaper.** With `--conditions field,held` the first five snapshots were skipped, and no later one was a hit. The area nodes sent twice the bytes and took 5.9 GB instead of 1.7. The cause is not diagnosed.
 
 ## What stands in the way
 
