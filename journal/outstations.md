@@ -63,3 +63,11 @@ sent its values, so it cannot tell a late peer from a late master. Record that, 
 The telemetry thread took 120 to 130 ms per snapshot at the connected gateway, and 55 to 60 ms at the standby, on that loaded machine. Its profile is flat: the largest function,
 the lookup of a point's address, has 5% of the gateways' samples. That is 6 µs per value, against 0.3 µs for MQTT messages with many values, because each value is a message with a string as its address.
 An index by number would be the next step. It is off the critical path unless all events arrive at the snapshot's time.
+
+## Two races in the system tests
+
+Both failed once in a full run, with DNP3. Neither was reproduced on demand; the causes come from the gateways' logs.
+
+- The takeover test expected `held` and got `measured`. Its snapshot fell on a full minute, when the default poll runs, so `measured` was right. The tests that expect `held` now poll once a day.
+- The stall test expected no value and got the held one. It had seen the breaker unknown less than a second after the reconnection, too early for the stall to cause that, and the link had not timed out
+  by the snapshot. The status probably still described the preceding restart. The test now waits until the breaker is known before it stalls the link.

@@ -154,6 +154,9 @@ def test_invalid_requests_cost_no_snapshot(cluster, open_connection):
                 response = cluster.send_request(endpoint.method, target, data=prefix + body)
                 # This cluster has no telemetry. telemetry_activation_test.cpp sends these bodies to one that has.
                 status, text = (404, "no telemetry") if endpoint.path == "/v1/telemetry" else (400, detail)
+                if endpoint.path == "/v1/load-profiles":  # It takes CSV.
+                    query = "?dry_run=true&time_zone=UTC"
+                    response, text = cluster.send_request(endpoint.method, target + query, data=body), "column"
                 assert (response.status_code, text in response.text) == (status, True), (endpoint, response.text)
 
             chunked_request = format_head(endpoint.method, target, "Transfer-Encoding: chunked") + "80000000\r\n"

@@ -125,7 +125,7 @@ def read_fields(capture_file, condition, field):
 
 def test_switchings_reach_the_next_snapshot_whatever_the_clock(site, protocol, tmp_path):
     site.link.chunks = []
-    site.start_gateways("poll_interval_s = 3600")
+    site.start_gateways("poll_interval_s = 86400")
     site.wait_for_master()
     assert site.read_power(get_next_snapshot_id(PERIOD_MS)) == (300, "held")
     wait_until(lambda: site.cluster.exchange_json("GET", "/v1/status")["healthy"], "the cluster is healthy")
@@ -182,6 +182,7 @@ def test_restart_and_stall_end_the_holds(site):
     site.wait_for_power(site.meters[0], 310)
     site.wait_for_statuses([0])
     site.wait_for_master()
+    wait_until(lambda: not site.list_unknown_switches(), "the status no longer reports the restart")
 
     site.link.is_passing.clear()
     site.outstation.set_values([BREAKER._replace(number=1), POWER._replace(number=330)])
@@ -195,7 +196,7 @@ def test_restart_and_stall_end_the_holds(site):
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 def test_other_gateway_takes_over_without_a_missing_value(site, fault):
     site.outstation.settings.accepts_one_master = fault == signal.SIGKILL
-    site.start_gateways()
+    site.start_gateways("poll_interval_s = 86400")  # A poll at the snapshot's time would make the value "measured".
     master = site.wait_for_master()
     site.wait_for_power(site.meters[0], 300, count=2)
     first_id = get_next_snapshot_id(300)
