@@ -8,6 +8,7 @@ import tempfile
 import time
 from pathlib import Path
 
+import gridse
 import numpy as np
 from cluster_processes import DEFAULT_EXECUTABLE, start_process, wait_until_ready
 
@@ -16,10 +17,10 @@ from gridse_check.reference.dataset import Dataset, read_dataset, read_scenarios
 INTERVALS_PER_DAY = 96
 
 
-def write_case(gridse: Path, scale: float, directory: Path) -> Dataset:
+def write_case(executable: Path, scale: float, directory: Path) -> Dataset:
     """Write input.json and updates.json, which keep the sensors of the substations, and return the network."""
     options = ["--preset", "cuvara", "--scale", str(scale), "--snapshots", "1", "--output", str(directory)]
-    subprocess.run([gridse, "generate", *options], check=True, capture_output=True)
+    subprocess.run([executable, "generate", *options], check=True, capture_output=True)
     network = read_dataset(directory / "input.json")
     high_nodes = {node["id"] for node in network["node"] if node["u_rated"] > 50e3}
     busbars = {branch["to_node"] for branch in network["transformer"] if branch["from_node"] in high_nodes}
@@ -80,8 +81,8 @@ def main() -> None:
                 time.sleep(6)
                 for age_days in range(arguments.days, 0, -1):
                     start_s, start_mb = time.monotonic(), read_permanent_mb(cluster_file.parent)
-                    upload = ("profiles", "upload", directory / f"{age_days}.csv", "--cluster", cluster_file)
-                    subprocess.run([arguments.gridse, *upload, "--time-zone=UTC", "--interval-minutes=15"], check=True)
+                    with gridse.Client.from_cluster_file(cluster_file) as client:
+                        client.upload_load_profiles(directory / f"{age_days}.csv", time_zone="UTC", interval_minutes=15)
                     growth_mb = read_permanent_mb(cluster_file.parent) - start_mb
                     print(f"upload: {time.monotonic() - start_s:.1f} s, {growth_mb:.1f} MB on a store", flush=True)
                     time.sleep(6)

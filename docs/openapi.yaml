@@ -2,7 +2,8 @@ openapi: 3.1.0
 info:
   title: gridse
   version: "1"
-  description: The API of every gateway. http-api.md defines the columns, the formats and the limits.
+  description: >-
+    The API of every gateway. http-api.md explains its use, the formats and the limits. HEAD works wherever GET does.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: http://127.0.0.1:7400
@@ -101,7 +102,9 @@ paths:
         - &bus {$ref: "#/components/parameters/Bus"}
         - name: allow_absent
           in: query
-          description: A feeder or zone that the topology version lacks selects nothing; so does a bus of the active model, and with `all` any bus
+          description: >-
+            A feeder or zone that the topology version lacks selects nothing. So does an area that only the active model has,
+            and a bus if that model has every listed one. With `all`, so does any bus
           schema: {type: string, enum: ["false", "true", all], default: "false"}
         - &table {$ref: "#/components/parameters/Table"}
         - &wait {$ref: "#/components/parameters/Wait"}
@@ -281,7 +284,7 @@ paths:
       operationId: subscribeToEvents
       summary: Every outcome in order
       parameters:
-        - {name: after, in: query, description: Defaults to the newest outcome, schema: *snapshot_id}
+        - {name: after, in: query, description: 0 replays everything. Defaults to the newest outcome, schema: *snapshot_id}
         - {name: Last-Event-ID, in: header, description: Overrides `after`, schema: *snapshot_id}
         - {name: values, in: query, schema: {type: boolean, default: false}}
         - *area
@@ -422,7 +425,7 @@ paths:
 
   /v1/topology/{version}/states:
     get:
-      operationId: getStates
+      operationId: getTopologyStates
       summary: The switch states and taps of a version, without its network
       parameters: [*version]
       responses:
@@ -670,6 +673,7 @@ paths:
     post:
       operationId: activateTelemetry
       summary: Validate telemetry files against the active model, and activate them without their credentials
+      description: The body may have up to 64 MB
       security: [token: [admin]]
       parameters:
         - {name: request_id, in: query, description: Required unless dry_run is true, schema: {type: string}}
@@ -807,8 +811,8 @@ paths:
                 type: object
                 required: [evaluated_snapshot_id, complete_snapshot_id, untracked_element_count, alarms]
                 properties:
-                  evaluated_snapshot_id: {type: [integer, "null"]}
-                  complete_snapshot_id: {type: [integer, "null"]}
+                  evaluated_snapshot_id: {type: [integer, "null"], description: The last snapshot that any alarm reflects}
+                  complete_snapshot_id: {type: [integer, "null"], description: The last snapshot that is evaluated in every area that it had}
                   untracked_element_count: {type: integer}
                   dropped_alarm_count: {type: integer, description: Cleared alarms that were evicted without an acknowledgement}
                   unevaluated_snapshots:
@@ -816,6 +820,29 @@ paths:
                     description: The newest range of snapshots that the evaluation omitted
                     properties: {first_snapshot_id: {type: integer}, last_snapshot_id: {type: integer}}
                   alarms: {type: array, items: &alarm {$ref: "#/components/schemas/Alarm"}}
+        default: *problem
+
+  /v1/alarms/log:
+    get:
+      operationId: getAlarmLog
+      summary: Every alarm that was active at some time of an inclusive range
+      parameters:
+        - {name: from, in: query, schema: {type: integer}}
+        - {name: to, in: query, schema: {type: integer}}
+        - {name: before, in: query, description: Only those raised before this time, schema: {type: integer}}
+        - *feeder
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 20000, default: 1000}}
+      responses:
+        "200":
+          description: Newest first. Only the alarms that were raised together with the last one exceed the limit
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [next_before_ms, alarms]
+                properties:
+                  next_before_ms: {type: [integer, "null"], description: "The `before` of the next page, if there is one"}
+                  alarms: {type: array, items: *alarm}
         default: *problem
 
   /v1/alarms/{alarm_id}/acknowledgement:
@@ -847,6 +874,7 @@ paths:
     put:
       operationId: putAlarmSettings
       summary: Replace the settings; an omitted member takes its default
+      description: The body may have up to 16 KiB. An outdated `version` gives 409
       security: *operator
       requestBody:
         required: true
@@ -872,7 +900,7 @@ paths:
   /v1/backup/blobs:
     post:
       operationId: readBlobs
-      summary: Answers a Protobuf GetRequest with a GetReply
+      summary: Answers a Protobuf GetRequest of up to 64 KiB with a GetReply
       security: [token: [admin]]
       requestBody: &protobuf_body {required: true, content: {application/octet-stream: {}}}
       responses: *protobuf_responses
@@ -880,7 +908,7 @@ paths:
   /v1/restore/blobs:
     post:
       operationId: restoreBlobs
-      summary: Store the blobs of a Protobuf PutRequest in a cluster without a log
+      summary: Store the blobs of a Protobuf PutRequest of up to 1 GiB in a cluster without a log
       security: [token: [admin]]
       parameters:
         - name: checkpoint_digest
@@ -897,7 +925,7 @@ paths:
   /v1/restore/checkpoint:
     post:
       operationId: restoreCheckpoint
-      summary: Install a Protobuf Checkpoint, whose blobs are stored, in a cluster without a log
+      summary: Install a Protobuf Checkpoint of up to 1 GiB, whose blobs are stored, in a cluster without a log
       security: [token: [admin]]
       requestBody: *protobuf_body
       responses: *restore_responses
@@ -951,7 +979,9 @@ paths:
                       required: [name, state]
                       properties:
                         name: {type: string}
-                        state: &node_state {enum: [joining, active, draining, removed]}
+                        state: &node_state
+                          enum: [joining, active, draining, removed]
+                          description: A worker is joining until it is in the placement, and a store until it has answered a coordinator
                         role: {enum: [worker, store]}
                         site: {type: string}
                         machine: {type: string}
@@ -963,6 +993,7 @@ paths:
     put:
       operationId: addNode
       summary: Add a worker or a store; see placement.md
+      description: A name is never used twice
       security: *model_security
       parameters: &node_parameters [&node_name {name: name, in: path, required: true, schema: {type: string}}]
       requestBody:
@@ -1089,7 +1120,7 @@ components:
       required: [id, bus_count, substation_ids, gateways, streams]
       properties:
         id: {type: integer}
-        bus_count: {type: integer}
+        bus_count: {type: integer, description: With the states of the network file}
         substation_ids: *ids
         gateways: {$ref: "#/components/schemas/Strings"}
         streams: {$ref: "#/components/schemas/Strings"}
@@ -1103,7 +1134,7 @@ components:
         reason: {type: string}
         too_late_for: &too_late_for
           type: object
-          description: The earlier snapshots that lack a change which was reported late
+          description: The earlier snapshots that lack a change which was reported late. Of snapshots that are skipped together, the last has it
           properties: {first_snapshot_id: *snapshot_id, last_snapshot_id: *snapshot_id}
 
     Publication:
@@ -1125,14 +1156,21 @@ components:
         feeder_id: {type: integer}
         status: {enum: [fresh, stale, unobservable, deenergized]}
         suspect: {type: boolean}
-        suspect_reason: {enum: [residuals, border_disagreement, linearization, switch_state, tap_position, unbalance, null]}
+        suspect_reason:
+          enum: [residuals, border_disagreement, linearization, switch_state, tap_position, unbalance, null]
+          description: Only estimates of release 0.1.0 have `tap_position`
         suspect_element_id: {type: [integer, "null"]}
-        border_disagreement_sigma: *number
-        cost: *number
-        degrees_of_freedom: *number
-        held_share: *number
-        pseudo_share: *number
-        last_fresh_snapshot_id: {type: [integer, "null"], format: int64}
+        border_disagreement_sigma:
+          type: [number, "null"]
+          description: How far the zone and the rest of the network disagreed on its border before reconciliation, in standard deviations
+        cost: {type: [number, "null"], description: The weighted sum of squared residuals}
+        degrees_of_freedom: {type: [number, "null"], description: The expected value of `cost`}
+        held_share: {type: [number, "null"], description: "From 0 to 1: how much the zone rests on held values (telemetry-states.md)"}
+        pseudo_share: {type: [number, "null"], description: The same for pseudo-measurements}
+        last_fresh_snapshot_id:
+          type: [integer, "null"]
+          format: int64
+          description: Of a stale zone; null if it has not been fresh since it was created
 
     Estimate:
       $ref: &publication "#/components/schemas/Publication"
@@ -1214,7 +1252,10 @@ components:
       $ref: *publication
       properties:
         zones: *zones
-        readings: {$ref: *columns, required: [id, zone_id, quantity, value, variance, origin]}
+        readings:
+          $ref: *columns
+          description: Per unit on 1 MVA. The `origin` is `measured`, `held` or `pseudo`
+          required: [id, zone_id, quantity, value, variance, origin]
 
     FrozenSensors:
       $ref: *publication
@@ -1224,33 +1265,33 @@ components:
 
     Alarm:
       type: object
-      description: alarms.md defines the fields
+      description: One feeder's violation of one kind of limit; see alarms.md
       properties:
-        id: {type: integer}
+        id: {type: integer, description: "Never reused. Those of area N count up from N × 10¹⁰ + 1"}
         kind: {enum: [undervoltage, overvoltage, overload, unreported_opening, unbalance]}
-        phase: {type: [integer, "null"], minimum: 1, maximum: 3}
-        feeder_id: {type: integer}
+        phase: {type: [integer, "null"], minimum: 1, maximum: 3, description: "Only of a voltage alarm in a per-phase network"}
+        feeder_id: {type: integer, description: "The feeder in which it began"}
         state: {enum: [active, cleared]}
         raised_snapshot_id: *snapshot_id
-        cleared_snapshot_id: {type: [integer, "null"]}
-        observed_snapshot_id: *snapshot_id
-        element_id: {type: integer}
+        cleared_snapshot_id: {type: [integer, "null"], description: "Null while it is active"}
+        observed_snapshot_id: {type: integer, description: The newest snapshot with a value for one of its elements}
+        element_id: {type: integer, description: "The bus or branch with the largest violation in observed_snapshot_id, after subtracting significance_sigmas times its sigma. value, limit, sigma and suspect are its own"}
         value: {type: number}
         limit: {type: number}
         sigma: {type: number}
-        peak_value: {type: number}
-        element_count: {type: integer}
-        data_missing: {type: boolean}
-        suspect: {type: boolean}
+        peak_value: {type: number, description: "The most extreme value so far"}
+        element_count: {type: integer, description: "The elements that are in the alarm"}
+        data_missing: {type: boolean, description: "The last snapshot lacked a value for one of them, or most of its readings"}
+        suspect: {type: boolean, description: "Whether the element's zone was suspect"}
         unconfirmed: {type: boolean}
         probable_cause:
           type: [object, "null"]
           description: What else can explain an unconfirmed alarm
           properties: {kind: {enum: [sensor_fault]}, element_id: {type: integer}}
-        uncertain_recovery: {type: boolean}
+        uncertain_recovery: {type: boolean, description: "A bus has left without its margin"}
         acknowledged: {type: boolean}
-        acknowledged_by: {type: [string, "null"]}
-        acknowledged_time_ms: {type: [integer, "null"]}
+        acknowledged_by: {type: [string, "null"], description: "The token's name"}
+        acknowledged_time_ms: {type: [integer, "null"], description: "The gateway's time"}
 
     AlarmSettings:
       type: object
@@ -1305,17 +1346,18 @@ components:
       type: object
       required: [counts, elements, streams, settings, retained_states]
       properties:
-        counts: {type: object, examples: [{line: {added: 1, removed: 0, changed: 2}}]}
+        counts: {type: object, description: By component, examples: [{line: {added: 1, removed: 0, changed: 2}}]}
         elements:
           type: array
+          description: With the attributes that differ, `id`, `name`, `external_id` and `stream` included. Measured values are not compared
           maxItems: 10000
           items:
             type: object
             required: [component, id, change, old, new]
             properties: {change: {enum: [added, removed, changed]}, old: {type: object}, new: {type: object}}
         renumbered_count: {type: integer, description: The elements of both models whose ID has changed}
-        streams: {type: object, required: [added, removed, changed]}
-        settings: {type: array, items: {enum: [frequency_hz, coordinates, zones, feeders, normal_states, tolerances]}}
+        streams: {type: object, required: [added, removed, changed], description: A changed stream has other sensors or another order}
+        settings: {type: array, description: Those that differ, items: {enum: [frequency_hz, coordinates, zones, feeders, normal_states, tolerances]}}
         retained_states: {type: object, description: The current states that override those of the file}
 
     Topology:
@@ -1331,16 +1373,27 @@ components:
           type: array
           items:
             type: object
+            description: A zone owns its `bus_ids`, and shares its `border_bus_ids`
             properties: {id: {type: integer}, feeder_id: {type: integer}, bus_ids: *ids, border_bus_ids: *ids}
 
     Status:
       type: object
       required: [healthy, problems, period_ms, redundancy, nodes]
       properties:
-        healthy: {type: boolean}
-        nodes_healthy: {type: boolean}
+        healthy:
+          type: boolean
+          description: >-
+            There is no problem, so any one machine may stop. Every node answers and has loaded its model or plans, every etcd member
+            votes and has an equal database, every feeder has its workers, no replicas share a machine, and the stores are
+            synchronized, checked, and write in less than half of the commit cutoff
+        nodes_healthy:
+          type: boolean
+          description: >-
+            There is no problem other than lost telemetry, unreadable estimates, or an estimate of the last 15 s in which over
+            half of the energized buses have no voltage. `gridse status --ignore-telemetry` exits by this
         retention:
           type: object
+          description: The value that applies, and that of each coordinator (storage.md). Absent without etcd
           required: [effective, confirmation, coordinators]
           properties:
             effective: {type: string, description: As in cluster.toml}
@@ -1348,6 +1401,9 @@ components:
             coordinators: {type: object, additionalProperties: {type: string}}
         streams:
           type: object
+          description: >-
+            A stream is missing without a frame for the last two decided snapshots, and late if its newest frame took over half
+            of `input_cutoff_ms`. Each list has up to 100 entries
           required: [count, input_cutoff_ms, missing_count, missing, late_count, late]
           properties:
             count: {type: integer}
@@ -1380,7 +1436,14 @@ components:
               missing_points: *strings
               message_age_s: {type: integer}
               last_error: {type: string}
-        problems: *strings
+        problems:
+          type: array
+          items: {type: string}
+          description: >-
+            They include a node whose reports have not reached a coordinator for about 4 s. After 10 s without an estimate, they
+            include any compute task that is older than 10 s, which is otherwise a warning, and the last skip of a snapshot that had
+            frames. That one ends once further frames are 10 s overdue, judging by the longest interval between such skips in the
+            last 256 snapshots
         period_ms: {type: integer}
         topology_version: {type: integer}
         decided_snapshot_id: *snapshot_id
@@ -1397,17 +1460,23 @@ components:
             summary: *strings
             tolerated_failures: {type: integer}
             copy_count: {type: integer}
-            new_copy_count: {type: integer}
+            new_copy_count: {type: integer, description: "The copies that a new estimate gets, of `copy_count`"}
             risks:
               type: array
+              description: >-
+                Each machine or site whose loss would now cost something. With `stops_publication`, too few nodes of a role would
+                remain. With `loses_data`, it may hold the only copies of an estimate. With `needs_operator`, no majority of the
+                consensus nodes would remain. Empty in a healthy cluster that has spare nodes of every role
               items:
                 type: object
                 required: [stops_publication, loses_data, needs_operator]
                 properties: {machine: {type: string}, site: {type: string}}
                 additionalProperties: {type: boolean}
-            etcd_quorum: {type: boolean}
-            synchronized_store_count: {type: integer}
-            workers_per_feeder: {type: integer}
+            etcd_quorum: {type: boolean, description: A write through etcd's log succeeded}
+            synchronized_store_count:
+              type: integer
+              description: The stores that have checked their copies, and lack none that a reachable store has
+            workers_per_feeder: {type: integer, description: The fewest reachable workers on different machines of any feeder}
         nodes:
           type: array
           items:
@@ -1420,6 +1489,7 @@ components:
               site: {type: string}
               state: *node_state
               reachable: {type: boolean}
+              release: {type: string}
               tls:
                 type: object
                 description: The TLS files in use, according to the node's last report
@@ -1436,11 +1506,22 @@ components:
                   revocation_count: {type: integer, description: That of its cluster.toml}
               telemetry_version: {type: integer, description: Of a gateway's telemetry files; 0 for its own}
               telemetry_sha256: {type: string, description: Of a gateway's own telemetry files while it uses them}
-              feeder_ids: *ids
+              feeder_ids: {type: array, items: {type: integer}, description: "Of a worker, one per group"}
               store:
                 type: object
+                description: >-
+                  `repaired_blob_count`, `corrupt_blob_count`, `lost_file_count` and `completed_scrub_count` count since the store started
                 properties:
-                  unsynchronized_stores: *strings
-                  seconds_until_full: {type: number}
+                  unsynchronized_stores:
+                    type: array
+                    items: {type: string}
+                    description: Those that are unreachable, or have blobs that this one may lack. If it is empty on every store, all copies exist
+                  unchecked_segment_count: {type: integer}
+                  missing_blob_count:
+                    type: integer
+                    description: Corrupt blobs, and one of each lost segment, that it has not replaced; at most 1,024
+                  available_bytes: {type: integer, format: int64, description: Free space above the reserve}
+                  capacity_bytes: {type: integer, format: int64, description: The size of the file system}
+                  seconds_until_full: {type: number, description: Absent without a forecast}
                   space_warning: {type: string}
                 additionalProperties: {type: integer, format: int64}

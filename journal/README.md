@@ -17,6 +17,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Wrong states that no single reading proves](weak-evidence.md)
 - [One error model in place of the special cases](error-model.md)
 - [Learning the tolerances](tolerance-learning.md)
+- [The error with voltmeters only at the sources](source-voltmeters.md)
 - [One prior for unmetered loads](load-prior.md)
 - [One table of hypotheses](hypothesis-table.md)
 - [Misleading values where readings are few or old](misleading-values.md)
@@ -41,6 +42,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Replacing the network model live](model-activation.md)
 - [The estimator per phase](per-phase-estimator.md)
 - [Hypotheses across phases, and error bars for idle loads and hidden sags](hypotheses-across-phases.md)
+- [Covering what a joint or a wrong tie does to other feeders](bus-shifts.md)
 - [The cluster per phase](per-phase-cluster.md)
 
 ## Alarms
@@ -51,6 +53,8 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Causes of alarms in the topology version](kept-causes.md)
 - [Fewer alarms than release 0.2.0 behind wrong taps](fewer-alarms-behind-wrong-taps.md)
 - [The cost of alarms](alarm-cost.md)
+- [The alarms' rules in full](alarm-rules.md)
+- [The alarm log](alarm-log.md)
 - [Alarms per phase](phase-alarms.md)
 
 ## Telemetry
@@ -75,6 +79,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [When to stop waiting](cutoffs.md)
 - [Waiting for a stream that may be dead](silent-streams.md)
 - [Attempts that run ahead of a cutoff](speculative-attempts.md)
+- [Four causes of misses at 4 million buses](skips-at-scale.md)
 - [Twins that always run, or hedging after a delay](twins-or-hedging.md)
 - [Which hedges and feedback rules to keep](timing-mechanisms.md)
 - [What a failed worker costs](worker-failure.md)
@@ -120,12 +125,15 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [The final figures of 0.2.0](final-figures.md)
 - [The cost of the table of hypotheses](hypothesis-table-speed.md)
 - [One smoother for one to four conductors, and a flat profile](block-smoother.md)
+- [Repeated fits in the table of hypotheses](repeated-fits.md)
 - [The data path](data-path.md)
 - [Why a worker costs more than the offline estimator](worker-cost.md)
 - [The cost of an idle etcd, and of the stores](idle-cost.md)
 - [The cost of the whole cluster](whole-cluster-cost.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The figures of 0.4.0](figures-of-0.4.md)
 - [Review of planning per area](limits-review.md)
+- [Review of the calibration's areas, and of early planning](calibration-areas-review.md)
 
 ## Scale
 
@@ -158,6 +166,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Rolling restarts](rolling-restart.md)
 - [Rotating certificates and the authority](certificate-rotation.md)
 - [Packaging](packaging.md)
+- [What the manual keeps](manual.md)
 
 ## Testing and the build
 
@@ -176,11 +185,14 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Fault runs under field conditions](field-fault-runs.md)
 - [The promise check at 40,000 buses on one host](local-fault-runs.md)
 - [Fault runs across calibrations](calibrated-fault-runs.md)
+- [The promise check of release 0.4.0](release-fault-runs.md)
+- [The checks of release 0.4.0](release-checks.md)
 
 ## Reviews
 
 - [Review of structure and style](style-review.md)
 - [An independent review of the load prior, the hypotheses, the kept causes and the importer](estimator-review.md)
+- [A review of the coordinators' bus shifts](bus-shifts-review.md)
 - [An independent review of telemetry and readings](telemetry-review.md)
 - [An independent review of studies, aggregates and the sign-in proxy](scada-review.md)
 - [An independent check of sites, repair, clock steps and model identity](sites-review.md)

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A normal value is no evidence of a recovery if it comes from priors or pseudo values that have replaced the readings of the violation. Five rounds of testers broke five sets of rules for that:
+A normal value is no evidence of a recovery if it comes from priors or pseudo values that have replaced the readings of the violation. Five rounds of black-box tests broke five sets of rules for that:
 a doubled standard deviation, the status `inferred`, shares of substitutes, a bound on a spanning tree, and a hash of the topology. Each was a proxy for how much a value depends on what is not measured.
 
 ## Options
@@ -27,7 +27,7 @@ a doubled standard deviation, the status `inferred`, shares of substitutes, a bo
 
 | Check | Result |
 |---|---|
-| A tester's 700 random scenarios on a cluster (core7), against a power flow | Before: 34 wrong clears and 7 held alarms. Now: none |
+| 700 random scenarios on a cluster, against a power flow | Before: 34 wrong clears and 7 held alarms. Now: none |
 | `AlarmFollowsThePowerFlow` with 60,000 seeds | 764 of 765 lasting violations whose estimate looked normal kept their alarm. All 8,579 recoveries without a relevant loss cleared |
 
 **Cost.** About 2.5 ms of a gateway's CPU time per snapshot and feeder with an open alarm. With alarms in nearly all feeders of the 40,000-bus preset, an evaluation took 0.52 to 0.79 s instead of 0.015 s, on a loaded machine.

@@ -44,3 +44,13 @@ The preset, live, one run on a shared machine at a load average of 75. All 24 sn
 
 That is five to nine times the rate at which the preset produces data. One request is in flight at a time, so a much larger
 network needs parallel requests to several gateways.
+
+## The rules in 0.4.0
+
+| Event | Result |
+|---|---|
+| The disk fills, and the backup has estimates that have expired in the cluster | `create` deletes those first, except the latest and its plans, and continues. Even if it then fails, they have expired in the previous backup too |
+| Estimates expire during `create` | It continues from a newer state of the logs, which does not need them |
+| A segment's index is corrupt | `verify` and `restore` search the segment's log instead, and `create` indexes it again and continues as with `--verify` |
+
+After a restore without an archive of the topology log, a lost activation has no author, and the `effective_snapshot_id` 0. The console, switch telemetry and `gridse replay` continue from later states.

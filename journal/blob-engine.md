@@ -90,3 +90,18 @@ Letting each store delete by its own clock was rejected: one wrong clock or one 
 copies, and a gateway could not tell "expired" from "unavailable". Each commit record instead carries the first retained
 snapshot ID, computed from the newest publication and never decreasing. Gateways answer 410 from it, and stores delete only
 what a committed record has released.
+
+## The rules of the retention in 0.4.0
+
+Each coordinator records its value in etcd when it starts. The longest recorded value applies, also while its coordinator is down, and
+nothing expires before both have recorded one. `gridse status` shows that value, and warns if the two differ.
+
+The confirmation changes once both coordinators have applied it, and whenever one lengthens its retention.
+
+The retention counts back from the newest published snapshot, and only the time with estimates counts. So an outage or a forward step
+of the clocks expires nothing, and `30d` keeps at least as many estimates as 30 days without a skip have. With more than eight gaps in
+that time, some expire later than that. Expiry is committed in the log and is final: a longer retention restores nothing.
+
+Releases 0.1.0 and 0.2.0 recorded no gaps. So before a retention first applies to their data, a coordinator reads their retained commit
+records, while publication goes on. Until that read is complete, which a lost archive prevents, their estimates expire only once those of
+0.3.0 fill the whole retention.

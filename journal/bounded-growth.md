@@ -39,3 +39,9 @@ on a log that repeats one update.
 
 That time is still linear in the versions since the last activation, and so is a coordinator's start: 1.2 s until its first
 change at 21,000 versions. Storing the accumulated states every few hundred versions would bound both; it is not built.
+
+## The rules in 0.4.0
+
+etcd inherits no environment variable and has no space quota; a NOSPACE alarm in its database is cleared and logged. It discards old revisions after 10 s and reuses their pages, so it needs no
+defragmentation. It holds up to about 512 records of each log, and 15 archive keys per level of each
+log's archive tree, which has five levels after ten years. Only hints add to that.

@@ -61,3 +61,50 @@ Ten seeds from 701 (`harsh`: 711), before the last three changes of the product 
 | `field`, dense meshing | 6.0 | 2.6 | 94.0% | at least 594 of 598 | 38 of 39 |
 | `harsh` | 16.5 | 13.6, 0.46 times WLS of the good sensors | 93.3% | 350 of 365 | 50 of 58 |
 | `field`, sparse metering | 36.6 | 36.2 | 91.3% | 97 of 97 | 1 of 39 |
+
+## Earlier figures
+
+These are of the same benchmark before release 0.4.0. A constant error of a sensor reads like one of the model, which is why it can raise the RMS error.
+
+Under `field`, all 275 findings are real. They include 14 of 17 wrong taps; the others are in feeders that are always suspect. They include 66 of the 76 faulty sensors that would move a voltage of plain WLS
+by 0.002 pu and raise its cost by 16. Both shares are below the benchmark's limit of 95%.
+
+From seed 701 at commit `93a4a19`, the estimate lags at most 2 s behind a drift of all voltages by 0.05% per minute.
+
+## The rules of release 0.4.0
+
+Each feeder is calibrated alone, from its own readings and published estimates.
+
+1. **Average.** The estimates are turned into one angle frame and averaged, which keeps Ohm's and Kirchhoff's laws. A sensor's mean reading is its value in that state plus its mean residual.
+   One or two consecutive outliers are left out; a third restarts that sensor's mean. A held value counts as one. At most 120 samples count, and older ones fade.
+   If the voltage or flow sensors of one kind scatter significantly less than they state, the rest of their variance is a constant error, which the mean keeps. No stated variance is reduced.
+2. **Fit.** The [estimator](../docs/estimator.md) solves the mean snapshot, with the tolerances as its prior, and the mean published voltages and flows at the feeder's borders as readings.
+   Each row's residual is divided among its errors by their variances. Voltage sensors up to 1 kV get a bias too, if their mean residuals scatter more than their noise explains.
+   Each bus's standard deviation in that solution is its *systematic sigma*.
+3. **Test.** The mean of the next six samples, a *window*, is solved with the candidate and with the calibration in force, each taken as exact. The candidate's model must lower the χ² by 6.
+   A verdict on a sensor's fault or variance is taken by itself, if the window favors it. So is one on a tap or shunt whose state in force the window rejects.
+4. **Follow.** If the χ² of a window is significantly above the previous one, and at least doubled, the grid has changed, and the averages start anew. They also do if a window newly rejects the state in force of a tap or shunt. So a repair or a change is in force after at most three windows, and that of a held sensor after three of its values more.
+
+A sample is not averaged if a zone of the feeder is stale or suspect, or if half of its usual readings are missing.
+Once the suspect samples outnumber the others by six, the calibration itself may be the cause, so all of it is withdrawn but wrong taps, wrong shunts and faulty sensors.
+A tap or shunt stays unless that sample rejects its calibrated state. A faulty voltage sensor stays only if the feeder's own readings in that sample prove its fault.
+A drift of the supply voltage changes no residual, so it is not learned either. Rejected voltages of one section that agree are never listed as faults.
+An impedance of several times its value is not learned, and the meters behind it stay rejected. At the starting `sensor_fault`, three of them make the feeder suspect.
+
+Switching and tap steps keep the calibration. Averages and windows hold for one topology of the feeder, and continue when it recurs. A feeder keeps those of its last eight topologies,
+each until another has had a whole window since its last sample.
+A feeder that has had no window for 12 samples, because it is suspect or its topologies do not recur, fits each sample alone. It then learns only the faulty sensors, taps and shunts on which six in a row agree.
+An average does not separate a transformer's ratio from its impedance, nor lines in series. Their sum is right at the mean load, and the `calibrated_` tolerances cover the rest.
+
+### Proof of a fault
+
+A listed sensor is ignored, and could no longer show an outage, a sag or an overload. So the fit must reject it with a probability above 0.6, must not suspect a switch state, and must rule out the grid as the cause:
+
+| Sensor | It is not listed, and gets no correction, if |
+|---|---|
+| Voltage | No accepted voltage reading is at or beyond its bus, and it is off by less than 0.3 pu: a bad joint or a wrong ratio looks the same. At a bus between feeders, also if it is within 5.5 published standard deviations |
+| Flow or current | It is accepted once every open branch of the feeder may carry any power, and the published flows at the borders are left out. Or the appliances beyond it that have no measured reading could explain it |
+| Injection | It is larger than its prior, as in an overload, and the probability is below 0.99 |
+
+An injection meter that has repeated its value three times counts as held, so frozen meters prove nothing. Each pass still rejects an unlisted sensor that is wrong.
+A listed sensor loses its entry when neither the fit nor a window proves its fault. So the false findings of release 0.2.0 end within three windows of the upgrade, unless the calibration is frozen.

@@ -59,3 +59,11 @@ Machine certificates were valid for ten years, and Apple's systems refuse more t
 of backdating count, so the validity is 790 days. A separate short certificate for HTTPS would have kept the nodes' own
 connections alive for ten years, but frames and readers use HTTPS too, so its expiry would stop the service all the same.
 An expiry is now within a cluster's life, and not every site runs Prometheus, so `gridse status` and the console warn too.
+
+## The rules in 0.4.0
+
+When its `ca.crt` changes, a node closes its inbound connections from other nodes, 20 per second, so that each peer
+authenticates again. etcd reads that file only when it starts, so its members restart one at a time, each only while
+all other members serve. After step 3, the old certificates are refused.
+
+A starting node with incomplete TLS files is retried every 2 s. `--revoke-old` lists the removed secrets' fingerprints in `site/revoked_fingerprints`, so that a later rotation can distinguish them from secrets that were added on a machine.

@@ -28,12 +28,12 @@ in `tests/`, `tools/gridse_check/`, `benchmarks/` and `docs/promises.md`. Change
 
 ## Later changes
 
-A tester read the changes from e070f19 to edbae52. The last five rows are later ones, read by a developer who did not write them.
+An independent review read the changes from e070f19 to edbae52. The last five rows are later ones, from a second independent review.
 
 | Change | Verdict |
 |---|---|
 | `CollectorTest::publish_status` returns nothing for a report with `is_out_of_order` | **Weaker.** It is [justified](bugs/gateway-reverts-older-report.md) for `ConflictingStatusWithAnEarlierTime…`. But a replay has that flag too, so `RepeatedOldReportIsNotPassedOn` now passes even if the replay is passed on, as without `&& !is_replay` in `collector.cpp:191`. It has since been repaired, and expects that `reports_` is empty |
-| Promises: the deadline "needs a cluster that is sized for its network" | **Weaker wording** than the brief, although the page did not name the deadline before. The README lists overloaded coordinators and gateways, with expected failures |
+| Promises: the deadline "needs a cluster that is sized for its network" | **Weaker wording** than the project's goal, although the page did not name the deadline before. The README lists overloaded coordinators and gateways, with expected failures |
 | The reference's check of widened sigmas | Stricter: it bounds their size, at twice the explained shift, and a substation's reading permits them only in the feeders at its bus. Too small a sigma still fails |
 | `UnsolicitedStreamUsesConfiguration3OnlyUntil…` is replaced by `UnsolicitedStreamTest` | [Justified](bugs/unsolicited-scales-guessed.md), with more orders of frames. Its last case has no replacement there: after a CFG-2 with other contents, the next CFG-3 applies again. That case has since been restored |
 | `SwitchingGraphTest` expects more affected sensors | As strict, since the lists are exact. Justified: [trip](bugs/held-voltage-after-trip.md), [tap](bugs/held-flow-after-tap.md) |
@@ -101,7 +101,7 @@ and make the same final check. `test_copy_that_has_run_on_the_original_data_is_r
 
 ## Second reading of the estimator's changes
 
-A tester, estimator4, read these changes.
+An independent review read these changes.
 
 | Commit | Verdict |
 |---|---|
@@ -147,3 +147,68 @@ A second reader, who wrote none of them, read these. Planted violations are reco
 | Three of `test_offline_commands.py` | Twice the σ, and the published resolution in place of 1e-6 | The resolution follows the σ |
 | `test_common_error_of_a_voltage_sensor_…` | All three channels must be rejected and no value misleading, in place of a suspect zone | The rule that flagged it is deleted |
 | The checker's limit on a widened σ | It allows an outage beyond zero readings, and 0.02 pu below a suspect busbar | The new shifts |
+
+## Changes from 0.3.0 to f6a69a79
+
+A second reader, who wrote none of them, read the changes that had no such check, and those that earlier reviews had left as weaker. *Justified* means that two states give the same inputs.
+
+| Promise | Verdict |
+|---|---|
+| A stream that returns late can miss one more estimate (K23 became a condition) | **Justified.** Before its frame arrives, it and a dead stream give the same inputs. Waiting for both would pass the deleted test within the deadline, at a second for every estimate of a network with one dead stream; the page now says so. `UsesTheSecondFrameOfASilentStreamThatReturnsLate` bounds the loss at one estimate, which names it |
+| An outstation's event is at most 0.4 s plus `tolerance_ms` late | **Justified:** no event and a later one read alike behind a backlog. The page was incomplete: values stay held during a stall or a takeover, 5.5 s in [one run](release-fault-runs.md#findings). It now states that |
+| A finished estimate is published late after a long election | **Stricter.** 0.3.0 skipped it. The expected failure became an assertion, which also requires the next estimate in time |
+
+| Sanitizer or checker | Verdict |
+|---|---|
+| TSan omits `alarms_test`, `api_test` and `roles_test` | **As strict.** Under strace, their 662 tests make no `clone` call; a control with one thread shows its call |
+| ASan and UBSan omit five checks in `lateral_smoother.cpp` | **Weaker**, for 15 minutes of compilation, and still so in CI. Built once with all checks at 1f3c344c, `estimation_test` had no report |
+| The checker allows an outage's σ beyond a zero flow | **Weaker, and wrong.** It allowed 0.23 pu at every bus beyond the sensor's, even with good voltmeters there, and at none above it, although the manual covers those. That failed 3 of about 290 correct estimates. Now a subtree qualifies only if no trusted reading in it shows a supply, and it has a zero flow or held loads, or a change was too late. A test plants both cases |
+| The checker took the smaller of two lower limits of a bus's σ | Wrong: the larger applies, so it failed a correct estimate and bounded the wrong limit. The same test has both |
+| It allows 0.02 pu below a suspect busbar; and in a feeder with a tie and fewer than four voltmeters, or a rejection | **Justified:** a transfer, and a busbar that is off, read like the reported state there. Too small a σ still fails |
+| It compares a scope's angles relative to its border, without a phasor | **Justified:** the scope's readings do not determine the offset. Its test plants 0.01 rad |
+| It accepts a contradicted tap's variance up to one step, and a voltage's mean shifted by 4 roots of its added variance | **Weaker**, and still so: it bounds both, and recomputes neither. The audit and the comparison with the truth in the estimator's tests remain |
+| The simulator excuses a returning stream if any area node is faulty | **Weaker** than needed, and still so: the exact rule needs the placement at each moment |
+| The simulator allows seven round trips between sites; its telemetry excuses equal times | A limit for a new feature, which the manual states; justified |
+
+| Test | Verdict |
+|---|---|
+| The rollback after a kill moves the leadership with the third member | **As strict.** Each move restarts the loop, so the copy and the estimate still follow that member's stop. No assertion changed |
+| Two outstation tests poll once a day | **As strict**, and no poll can repair a lost value |
+| The stall test first waits until the breaker is known | **Stricter:** the restart can no longer satisfy its wait for the stall |
+| The only voltmeter's σ may be 0.025 pu, and three offline tests | **Justified:** a sag behind a high reading equals a normal state. The new bound on the resolution is half a step |
+| A common error of three phases is rejected instead of suspect | **As strict:** exactly those channels, and no misleading value |
+| `VoltmeterThatTheViolationContradictedDoesNotClear` lost its control | Was **weaker. Restored** as `OnlyKeptCausesHoldAnAlarmAgainstTwoContradictedVoltmeters` |
+| `SeededLostReadingTest` skipped 1,578 seeds whose baseline keeps the alarm | Was **weaker. Tightened:** all 886 true violations among them must stay active, and do. Of their 133 clear recoveries, 37 keep the alarm in that snapshot, as the estimate alone does, and only an examination had raised 15 of those |
+| `test_rejected_load_falls_back_to_its_prior` got a second voltmeter | Was **weaker. Restored**, with the σ of one voltmeter |
+| Two of four variants of `test_telemetry_faults.py` | Were **lost. Restored**; they pass |
+| A dense mesh's σ ratio of 2.5 (K26); a high meter that is not listed (K27); 75% coverage at three times the tolerances | **Weaker**, since the readings do tell those states apart. Their goals are **expected failures** again, as K26, K27 and K125 |
+| Two expected failures of one pass had no row | They are K126 |
+| The calibrated RMS error under constant errors (K28) | Justified, but unbounded. **Tightened** to twice the uncalibrated one |
+| An idle tie with two zero flows (K31); twice the error of WLS on a small exact network; 4 of 40 light-load outages unflagged | **Justified:** an open tie, a slightly wrong model and lower loads read alike. Each test bounds the probability or the coverage, or requires the cause |
+| K24's expected failure moved from the tree's bytes to the manifest | **Stricter:** every role's bytes may now double at most, where two had a factor of 8 |
+| The tutorial's RMS error is below 2 σ | A new test, which also bounds σ by 0.002 pu |
+| Three tests that refused per-phase networks | **As strict:** the refusals are gone, and their successors test the features |
+| Two collector tests got a silent peer; the invalid requests send CSV to the load profiles | **As strict** |
+
+## Changes after f6a69a79
+
+The same reader read every hunk of `tests/`, `tools/` and `benchmarks/` that removes a line. The estimator's author read that reader's changes of the limits on weights, and found them sound.
+
+| Change | Verdict |
+|---|---|
+| The checker's limit on a widened σ includes a tap's absorbed drop, the feeder's voltage spread where a tie is in doubt, and the limits of feeders within three hops of a widened border bus | **Weaker**, for the error bars that fix K77. Each term comes from recomputed residuals, and too small a σ still fails. The spread applies with open ties too, since a transfer is a closure and an opening |
+| The simulator accepts another calibration digest after an activation or a rollback | As strict: the entries must be equal, apart from the areas that now locate them |
+| `UncalibratedFeederLoadsNoUnrelatedProposals` became an assertion, with the feeder in another area | Narrower, as is the fix of K99: a feeder still loads its own area's proposals |
+| The expected failures of K77 and K29 became assertions, with more seeds | Stricter |
+| The sign-in proxy's test takes the proxy from the build | Stricter: it now runs |
+| `Deployment.wait_for_complete_estimate` reads the zones instead of the buses; its reads time out after 6 s and are repeated | As strict: a bus is stale only if its zone is, and the whole wait keeps its limit |
+| The fixtures of `fault_tolerance_test.cpp`, `estimation_test.cpp` and the phasor unit | The same checks |
+| Four seeds of the noisy ring were replaced, because they had passed before the fix too | They are back, beside the new ones |
+
+Three rules of the new fault runs were widened after a failure. A reader who did not write them read two:
+
+| Rule | Verdict |
+|---|---|
+| Frozen sensors need no proof in a run's first snapshots, if the cluster had another load before | Justified: the record lacks the earlier values. Runs without an earlier load are checked as before |
+| A delayed report without a time may be logged at any time from its earliest to its arrival | Justified, as that is the ordering rule's interval. It cannot notice a time that is too early within that interval |
+| With telemetry, a model's first estimate is not solved | Not read. It follows the condition on activations |

@@ -146,3 +146,18 @@ Each zone has its own bit stream, because a store cuts one zone out of a shard f
 Not built. Before the codes it would have left 1.7 MB per snapshot, which misses the goal. After them, inputs with their index are 0.32 of
 0.95 MB. Dropping them would end the audit, the residuals, the appliance flows and the export of an old estimate, and would need a second series of segments with its own
 fsync. It saves no traffic.
+
+## Bytes per snapshot in 0.3.0
+
+On the Cuvara preset a snapshot is 410 blobs and takes 0.95 MB on each of three stores under field conditions: 1.7 GB per hour and 41 GB per
+day. Calibration, which is on by default, raises that to about **50 GB per day** per store.
+A topology change adds under 1 kB for ever. The plans of a snapshot's new version take 0.2 MB
+after one switch and at most 9.5 MB, and expire up to 750 periods after the last estimate that uses them.
+
+| Content | MB per snapshot | Encoding |
+|---|---|---|
+| Inputs | 0.29 | A value with up to seven decimal places in SI units is stored as an integer. Any other takes 8 bytes, and so does a sigma that differs from the model's. Expect that of currents, three-phase voltages and C37.118 phasors |
+| Results | 0.54 | Differences between neighboring buses, in steps of the published resolution |
+| Manifests, record headers, the index, and the plans of one switch in five snapshots | 0.12 | |
+
+If no reading is decimal, allow 0.8 MB more. Models use zstd. Blobs of release 0.1.0 keep their format.

@@ -91,3 +91,26 @@ reading the users of the changed types, and both have tests.
   estimator names.
 - A test of "within two periods" in real time would depend on the machine's load. It uses Playwright's simulated clock,
   installed before the page loads; advancing it on a running page left no way for the reconnection timer to fire.
+
+## Rendering at release 0.3.0
+
+`benchmarks/console_rendering.py` against the 40,000-bus demo, in Chromium 156 at 1920 by 1080 without a GPU. Three runs on a 32-core AMD EPYC at a load average of 90.
+
+| Measurement | Median | p99 | Maximum |
+|---|---|---|---|
+| Frame interval while zooming, of 600 | 17 ms | 33 to 51 ms | 150 to 267 ms |
+| Redraw of the whole map, of 20 | 67 to 84 ms | | 114 to 372 ms |
+
+The first estimate appeared 3.6 to 4.2 s after signing in.
+
+## Faults that hindered an operator
+
+| Fault | Change | What did not suffice |
+|---|---|---|
+| A substation's name found none of its buses | Four of ten results are kept for buses, and the rest is counted | Shorter names rank first, and its feeders and transformers have the shortest |
+| The row of a changed or searched element was behind "Show more" | A table appends that one row, marks it, and scrolls to it once | Expanding the table to that row could render thousands. Scrolling on every render would move buttons under the pointer |
+| A time without a snapshot gave the API's message, with raw IDs | The console reads the stored range, and names both ends as times | A field without a date fires no change event, so it is checked on Enter and on blur |
+| The demo's switching was logged as `admin` | A new demo cluster has the token `simulator` | An existing one keeps the old author |
+
+Left as they are: the dialog names an end by `from_status`, which is also the point map's term; a substation's profile starts at its busbar;
+acknowledging by keyboard loses the focus; a percent-encoded token in the link is refused; and signing out after a failover reloads the failed gateway's address.

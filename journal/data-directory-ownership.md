@@ -1,7 +1,7 @@
 # Which data a directory of `gridse up` may run on
 
 Releases up to 0.2.0 wrote absolute paths into `cluster.toml`, so [a copy ran on the original's data](bugs/copied-directory.md). The fixes asked who had written a path, the old release or the operator.
-They came to use a marker, `cluster.json` and the logs, and testers broke them three times, last with [a marker that outlasted its file](bugs/marker-keeps-absolute-paths.md).
+They came to use a marker, `cluster.json` and the logs, and black-box tests broke them three times, last with [a marker that outlasted its file](bugs/marker-keeps-absolute-paths.md).
 
 The question was wrong: a path that the operator wrote is copied too. A copy of a directory whose `data_directory`, or link `data`, led to another disk had always run on the original's data.
 

@@ -1,6 +1,6 @@
 # An independent review of areas, standby backups, readers and failed streams
 
-A tester who wrote none of them ran [autonomous areas](autonomous-areas.md), [standby backups](twins-or-hedging.md), [gateways under overload](readers-and-the-record.md),
+An independent test ran [autonomous areas](autonomous-areas.md), [standby backups](twins-or-hedging.md), [gateways under overload](readers-and-the-record.md),
 [failed streams](silent-streams.md) and [etcd's tuning](idle-cost.md) on real processes, on four cores of a busy host. The waits are only a guide.
 Each row is one run unless it says otherwise. The early runs used the changes before their last rebase.
 

@@ -54,6 +54,25 @@ Per 40,000 buses of 80,000, with TLS, after the standby and before the allocator
 
 Most of the gateways' gain is that of the [alarms](alarms.md).
 
+## A second profile
+
+80,000 buses with TLS on four busy cores, at `b3ba7bb4`, with call stacks. The figures are CPU ms per snapshot and 40,000 buses.
+
+| Thread | ms | Largest parts |
+|---|---|---|
+| Workers' tasks | 320 | The estimator 295 |
+| Gateways' tasks | 125 | The alarms' examinations 30, aggregates 24, decoding frames 17, slices 13, decoding shards 10, responses 8 |
+| Gateways' main threads | 79 | System calls 19. No function of the project has 4 |
+| Workers' main threads | 55 | Sending with TLS 17, freeing the passes 8 |
+
+| Change | Own effect, in two simultaneous clusters of 40,000 buses on the same cores |
+|---|---|
+| An interval's aggregates are a vector in the order of the estimates, and the hash table is read only where that order changes | The samples from 12.5 to 2.4 ms; gateways from 216 to 206 |
+| **Failed again:** huge pages for the nodes | 1,203 to 1,157 ms, but etcd, which the setting does not reach, fell by the same 4%. Memory rose from 889 to 1,079 MB |
+
+A worker's heap had 143 MB for its third of that network: 33 in elimination orders, 26 in compiled feeders, 24 in plans and 32 in scratch stacks. The passes add about 60 MB, which the allocator keeps for the next snapshot.
+A gateway's largest parts were the plans (34 MB), the sensor catalogs (28) and the routes (17). No single change would take a tenth off the whole.
+
 ## Not done
 
 | Idea | Why |
@@ -62,3 +81,6 @@ Most of the gateways' gain is that of the [alarms](alarms.md).
 | Let workers write the response columns | Saves about 12 ms per gateway, which decodes the shards for the alarms anyway |
 | 0.5 MB per stored copy, instead of 0.78 | By the [figures per guard bit](compression.md#results), steps of sigma/64 for voltages and sigma/16 for the rest reach only 0.65, and change every published value. The rest needs prediction from the previous snapshot, so that no blob could be read or expired alone |
 | An arena per group | Nearly all of a worker's allocations and copies are the estimator's |
+| Poll the membership and the hints every 5 s instead of every 500 ms | Saves 14 etcd requests, about 45 ms per snapshot. But those polls are how a coordinator learns of either, so a drain and the return of a lost copy would start later |
+| Merge those polls in the etcd client | Their timers drift apart, so it would have to delay reads, readers' among them |
+| Start a group's pass before the input cutoff, against [stale zones under jitter](speculative-attempts.md#what-it-does-not-cover) | A frame that then arrives waits for that pass and repeats it. At 800 ms, nearly every group still awaits one. The stale zones were a matter of saturated cores: [an idle machine](figures-of-0.4.md) has none |

@@ -1,6 +1,6 @@
 # An independent review of the outstations
 
-A tester who had not written the IEC 104 and DNP3 masters ran them on real processes with two gateways, at a period of 1 s, on four cores of a busy host.
+An independent test ran the IEC 104 and DNP3 masters on real processes with two gateways, at a period of 1 s, on four cores of a busy host.
 The outstation counted its power up every 0.1 to 0.4 s, so that each published value has a known age, and toggled its breaker at random.
 
 | Test | Result |
@@ -18,3 +18,14 @@ The outstation counted its power up every 0.1 to 0.4 s, so that each published v
 The changed tests are as strict as before. Two of the collector got a silent peer, and new ones cover a lone gateway.
 
 Not tested: TLS, concurrent masters, per-phase maps and load profiles.
+
+## The speculative manifest and the limit of deferred taps
+
+Commit `a246079e`, on real processes. Nothing was found.
+
+| Attempt | Result |
+|---|---|
+| The promise checker at 800 buses, with 45 pauses of one to three stores for 100 to 350 ms, between 350 and 1,050 ms | Passed. 45 of 48 snapshots were published, four with a missing stream and three with conflicting frames |
+| 12,000 buses in three areas, `field,held` and `harsh,held`, 12 snapshots, against `f6a69a79` | The same RMS error, largest error and coverage. That coverage is only 87% and 88% in both |
+
+The speculative manifest helps only a network with one area, because a region has no draft before its confirmation.

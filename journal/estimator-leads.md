@@ -1,6 +1,6 @@
 # Leads in the estimator
 
-A tester, estimator5, saw these in a differential search over random substations, with a power flow as the truth. Neither has been reduced to a test.
+A black-box test saw these in a differential search over random substations, with a power flow as the truth. Neither has been reduced to a test.
 
 | Lead | At ae1073d1 | 0.2.0 |
 |---|---|---|

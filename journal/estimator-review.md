@@ -1,6 +1,6 @@
 # An independent review of the load prior, the hypotheses, the kept causes and the importer
 
-The reviewer wrote none of these. The machine was overloaded, so nothing here says anything about time.
+This review is independent of their implementation. The machine was overloaded, so nothing here says anything about time.
 
 ## Replaced tests
 

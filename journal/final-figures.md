@@ -70,7 +70,7 @@ With 1,000 readers the replayer's p50 and p99 are 94 and 148 ms. Three runs of 0
 
 `gridse up --demo --snapshots 300` had 300 hits under field conditions, on a machine with a load average of 30 to 50. The waits were 113 ms (p50), 222 ms (p99) and at most
 984 ms. The RMS error was 5.3e-4 pu, the coverage 95.8%, and 0.9% of the buses were suspect. A run of slightly older code also had 300 hits.
-[docs/alarms.md](../docs/alarms.md#false-alarms) has the false alarms: none at the default significance. In an earlier run, seed 12 had one at 2 sigmas.
+There was no false alarm at the default significance. In an earlier run, seed 12 had one at 2 sigmas.
 
 ## Not measured again
 

@@ -157,3 +157,35 @@ published a first estimate with 39,662 buses withheld, and a complete one for th
 - A running cluster cannot grow from three members to four. The proofs above assume one member count.
 - A loss of only the last entries, whose commit the returning member had not stored, is a warning in its log and not in the status.
   It cannot be told from writes in flight, which a failed leader often has.
+
+## The rules in 0.4.0
+
+| Condition | Action |
+|---|---|
+| Its log is current | Resumes as soon as that completes a quorum, unless a store has seen a commit that the quorum could lack. It waits up to 2 s for the replies of all stores but one |
+| The others have a quorum | Has them commit a record without it, and starts in a later Raft term. An empty or corrupt log is refilled from the leader |
+| No quorum; all of three nodes are reachable, or all but one of four or five; at most one log is lost | They stop etcd and compare logs. One quorum starts, which includes the newest log. The others then join it |
+| Every node is reachable, and none has a log, or only a corrupt one from an unfinished creation | Creates a new cluster, unless a file `voted.NAME.CLUSTER_ID` beside a `cluster.toml` shows that it has run before, as when the data disks are not mounted |
+| Otherwise | Waits. Nothing is published, and `gridse status` says why |
+
+Nodes pass on each other's messages, so one cut link does not prevent a recovery. A member that does prevent one, because its disk is
+read-only, or because it has the newest log and its etcd fails three times, withdraws for 10 s at a time and counts as down. So does a running
+member that has not completed a read for about 4 s, as when its disk hangs. An etcd that does not serve is restarted after 7 s, and gets
+twice as long with each further attempt from the third on.
+
+Running members verify the checksums of their values before another joins them, so that corruption does not spread. Each also
+compares its whole database with the others', when it has started and every 10 minutes. `gridse status` is degraded until the first
+comparison, and while any differ. A member that differs from all others, which agree, is replaced. In any other case, stop the
+node that you trust least and delete its data directory.
+
+A log is **corrupt** if a record fails its checksum, if records that were synced later follow a gap, or if it ends before an entry
+that the member has applied, according to its database or to the file `etcd.progress`.
+
+A log is **current** if the node has a boot record for it, `/dev/shm/gridse-CLUSTER_ID-NAME`, which a reboot deletes. The
+record identifies the files, so that no copy matches it, and holds the log's position. That position is exact after a clean
+stop. After SIGKILL it is the last that the node polled, normally at most 200 ms earlier. If you restore a consensus node's
+data in place without a reboot, as with `zfs rollback` or `rsync --inplace`, delete the record. In a container, every restart
+counts as a reboot unless `/dev/shm` is the host's.
+
+A node records the number of members when it first votes, and refuses to start if `cluster.toml` has another. Data of 0.1.0 counts as that of at most three.
+A store keeps the last log position that the leader has reported in the file `consensus_position`. For `continue-without`, an added store counts if a remaining member has run since it was added.

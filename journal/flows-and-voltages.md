@@ -1,6 +1,6 @@
 # Flows do not follow from the published voltages
 
-A tester found that the worst branch's flow, computed from the published voltages, is off by 46% of (|p| + 10 kW) on exact readings. The published flows were right.
+A black-box test found that the worst branch's flow, computed from the published voltages, is off by 46% of (|p| + 10 kW) on exact readings. The published flows were right.
 
 On 800 clean buses, with the line's series impedance alone:
 

@@ -74,3 +74,52 @@ planner finds 190 feeders and 697 zones by itself, and 19,000 and 69,748 at scal
   that a run with other files had changed.
 
 Networks above scale 1 and their replay are in [distributed-replay.md](distributed-replay.md).
+
+## The preset in detail
+
+The manual had these details until it was shortened. The replayer sends the first copies of all frames, to each gateway in turn, before the second ones.
+
+### The preset
+
+| Property | With seed 1 |
+|---|---|
+| Size | 40,000 buses, 14 substations, 190 feeders; the planner draws 697 zones |
+| Voltage levels | two 400 kV infeeds, a meshed 110 kV grid, 20 kV feeders, 732 grids at 400 V |
+| Transformers | clock 0, 5 and 11; off-nominal taps; two in parallel in each substation |
+| Lines | from 1 m to several kilometres; urban cables and rural overhead lines |
+| Ties | within and between substations; one in seven closed, the others open at either end or both |
+| Injections | a fifth of the buses have no load; one feeder in six has heavy solar back-feed |
+| De-energized | one 400 V grid in 300 (101 buses) |
+| Voltages | 0.91 to 1.06 pu; all angles advance by about 0.44 rad per snapshot, and wrap |
+| Measurements | 119,897 values from 78,738 sensors in 218 streams |
+| Streams | `Almora-pmu` and `Almora-rtu` per substation, `Almora-F01-meters` per feeder |
+| Identification | IDs scattered below 10⁹, a name for every bus, planar coordinates in metres |
+
+Per phase, the loads of the 20 kV grid lie between phases. An overhead lateral with less than 400 kVA has two phases, a 400 V cable with less than 25 kVA has one, and so have 70% of the other
+customers below 12 kVA. Laterals with a tie keep three. With seed 1, 1% of the phases are below 0.92 pu.
+
+### Larger networks
+
+Above scale 1, the network consists of regions of up to 15 substations, each built like the preset. The 110 kV lines and the closed ties between regions have a border bus at their middle, with one generator for each side.
+Its voltage follows from the seed, and each generator supplies what its half of the line takes: typically 10 MVA at 110 kV and 1 MVA at 20 kV. So each region is solved alone, and the truth is still an exact power flow of the whole network.
+The regions take turns at switching. The effect of a switch ends at the border buses, and no load is transferred across them.
+
+### Options
+
+The options down to `--loading` determine the network. A replay must use the values that the cluster's network was generated with.
+
+| Option | Effect |
+|---|---|
+| `--seed S` | Default 1. |
+| `--scale K` | One connected network of 40,000 K buses, for K from 0.005 to 1000. At least 2 substations and 6 feeders. |
+| `--metering sparse` | See the sensor table. Observable in every switch state. |
+| `--meshing dense` | Three times the ties, four in seven closed: over 400 closed ties at scale 1. |
+| `--meshing urban` | Four times the ties, five in seven closed: about four closed ties per feeder. |
+| `--loading extreme` | Scales load and generation until the voltages span 0.85 to 1.1 pu. |
+| `--switch-every N` | One event every N snapshots: a tie closes or opens, up to 60 buses move to another feeder or substation, a tap steps, a 400 V grid is switched off or on, or the oldest such change is reverted. |
+| `--switch-events N` | N events instead of one at each of those times. The regions of a large network take turns. |
+| `--burst-at I --burst-events N` | N more events at the snapshot with index I. |
+| `--unreported-switch-every N` | In every Nth snapshot, one switch or tap is not in its reported state. |
+| `--gross-errors F` | Each sensor has a gross error with probability F, drawn anew for each snapshot. |
+| `--first-snapshot I`, `--snapshot-step N`, `--load-factor X` | Only for `generate`: it writes the snapshots I, I + N and so on, with X times the loads. |
+| `--sensor-dropout F`, `--stream-dropout F` | Likewise for a sensor or a whole stream that delivers nothing. |

@@ -28,7 +28,7 @@ Points are matched by a digest of their rows. A rolling restart that corrects a 
 `HoldReplicatorTest.EveryRunningGatewayHoldsExactlyTheLastValues` stalls, disconnects and crashes two gateways with different latencies in 300 seeds, and compares each frame of
 each with the published messages. It fails without the merge, and without the rule for retained messages.
 
-A tester's randomized script ran on real processes with three seeds of 150 s, about 4,200 checks in all. Its faults had their own generator, so that the builds got the same ones.
+A randomized script ran on real processes with three seeds of 150 s, about 4,200 checks in all. Its faults had their own generator, so that the builds got the same ones.
 
 | Build | Outdated | Missing |
 |---|---|---|

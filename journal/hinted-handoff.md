@@ -89,3 +89,16 @@ Seeds 2,000,000 to 2,099,999 had the new fault 3,649 times, and 810,042 blobs ac
 |---|---|
 | 2008785 | A defect of the simulator's older fault, which deletes the newest checkpoint from two disks. An activation with the same bytes was logged 2 ms later, so the fault had destroyed two acknowledged copies of a blob that it means to spare. It now leaves the hint that a missed write would have left |
 | 2065509, 2085525 | Stale zones in mode `single`: shards were not durable 50 ms after a late solve. Shards have no hints |
+
+## The rules in 0.4.0
+
+*Permanent* blobs never expire: log archives, calibrations, topology updates above 4 kB, checkpoints of the switch states, and models with their
+activations and first plans. If a store does not acknowledge one, the writer puts that copy into etcd as a *hint* before the write
+counts. It waits for the store for twice the other stores' time plus 25 ms, and not at all while the store stays silent.
+The coordinators deliver the hints when the store returns, or to its substitutes once it is drained, and then delete them.
+
+So with four or five consensus nodes, permanent blobs survive a lagging store, an old or empty disk and a dead machine together.
+While a store is down and no other takes its place, etcd grows by the compressed blobs that it misses: mostly calibrations,
+and 68 bytes per change in `benchmarks/switching_storm.py`. Only its disk limits that.
+
+Hints are delivered in the order of their digests. An activation of the current model stores all plans again, which replaces lost ones.

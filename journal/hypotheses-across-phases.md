@@ -40,7 +40,7 @@ Without the rule on borders it was 2.3%, and no further case misled. That rule s
 
 | Attempt | Result |
 |---|---|
-| Multiplying the likelihood ratios of a tie's wires, as for an outage (fb6f9362, removed in 93f112ff) | Dense meshes were 77% suspect instead of 0.3%. The free powers of other closed ties probably bias each wire's ratio. It gained one ring of 96. The first cases had only normal meshing; a reviewer found it |
+| Multiplying the likelihood ratios of a tie's wires, as for an outage (fb6f9362, removed in 93f112ff) | Dense meshes were 77% suspect instead of 0.3%. The free powers of other closed ties probably bias each wire's ratio. It gained one ring of 96. The first cases had only normal meshing; a review found it |
 | The positive-sequence impedance in the table | No gain in the rings, and 15% of those without an event were suspect |
 | Limiting a shift by its distance from the best competitor | It missed a tap that only the estimate had absorbed. The limit now ends when all errors of the model together exceed 0.5 |
 | Withholding an `inferred` bus that may be dead | 31 buses of a sparse network lost their value |
@@ -74,4 +74,4 @@ The only voltmeter was first recognized by the variance of its prediction. The c
 
 ## What stands in the way
 
-A feeder's hypotheses move only its own error bars, its tied neighbors' and its substation's. A joint also pulls the voltage level of the next substation (K77). The factor would have to carry the shift of its head under each probable hypothesis.
+A feeder's hypotheses move only its own error bars, its tied neighbors' and its substation's. A joint also pulls the voltage level of the next substation (K77). The factor would have to carry the shift of its head under each probable hypothesis. [bus-shifts.md](bus-shifts.md) has the design that was built instead.

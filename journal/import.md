@@ -35,6 +35,8 @@ A direct conversion would repeat OpenDSS's line constants and have no reference 
 Round trips through OpenDSS's own exporter can. They differ by 4e-5 pu on IEEE 13 and 123, 9e-4 on P4U and 2e-3 on IEEE 8500. Comparing all attributes showed what the export loses: switch impedances, and loads' rated voltages.
 It also writes `bch` 1e9 times too small and `b0ch` twice, and it aborted on Ckt5. It exports an ungrounded wye capacitor as grounded, and every leading transformer as lagging. One round trip with concentric-neutral and tape-shield cables differed by 7e-6 pu.
 
+Against their OpenDSS twins, CIMHub's ACEP_PSIL differs by 2e-9 pu and IEEE123 by 4e-5 pu. Its IEEE13 has other data, among them a neutral reactor, and differs by 0.03 pu, or 0.002 without that reactor.
+
 ## pandapower
 
 power-grid-model-io needed these corrections around it: an absent `vector_group`, `tan1` left uninitialized without capacitance, scaling applied twice to voltage-dependent loads, two switches at one end, absent tap limits

@@ -70,5 +70,5 @@ It was [measured later](alarm-cost.md), which also restored the two tests below 
 
 - An element whose sigma has grown by less than a quarter leaves an alarm unexamined while others stay in it.
 - The causes of all areas are one permanent blob, replaced by compare-and-swap. Areas therefore take turns, and a large network needs one blob per area.
-- A tester found 2 of 19 alarms clearing once their violation's snapshot had expired. Such an element now stays until its sigma is back, so even a small permanent loss can then hold it. Storing the causes at the first loss would avoid both.
+- A black-box test found 2 of 19 alarms clearing once their violation's snapshot had expired. Such an element now stays until its sigma is back, so even a small permanent loss can then hold it. Storing the causes at the first loss would avoid both.
 - The calibration keeps no cause without an alarm, so the estimate forgets an unalarmed capacitor until a round has learned it.

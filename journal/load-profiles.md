@@ -43,4 +43,9 @@ The sigmas are about twice the errors. SimBench's loads share few profiles and h
 ## The upload
 
 `CsvTable` kept every row, about 1 GB for a day of 40,000 meters. It now reads a meter file twice without storing rows: once for its decimal separator, and once for its values.
-An upload of 3.9 million rows took 15 s on four shared cores, with 24 of 24 hits meanwhile. That is 4 µs per row, far from the speed of parsing, and not profiled.
+An upload of 3.9 million rows took 15 s on four shared cores, with 24 of 24 hits meanwhile. That is 4 µs per row, far from the speed of parsing. Its profile is flat: no function has 5%.
+Through the Python client it took 17 to 19 s on four busy cores, with 26 of 26 hits, and 23 to 32 s on two, with 51 of 52. A day of the 800-bus preset took 0.3 s.
+
+## An attempt to break the spreadsheet dates
+
+A week in 21 forms of dates, and with names in both Unicode forms, was uploaded to a running cluster. Each gave the priors of the ISO file, or was refused with its row. Two-digit years and 12-hour times are refused.

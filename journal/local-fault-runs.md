@@ -10,10 +10,10 @@ four areas, on six cores of a host whose load average was 70 to 190. So their sk
 | 268d9ca | `--rounds 5` | `--switch-every=6 --snapshots=31` | 66 | 54, 10, 24 | [The reference did not converge](bugs/reference-damping.md) once |
 | eef4bd8 | `--rounds 40 --seed 2` | `--switch-every=10 --snapshots=41 --seed=28` | 544 | 464, 73, 134 | 13 violations of `voltages`, 12 of `standard_deviations`, 1 of `weights` |
 | 4ae06b4 | `--rounds 12 --seed 3 --calibrate --activate-every 60` | `--switch-every=10 --snapshots=41 --seed=29` | 164 | 181, 44, 52 | Passed, with voltages at 7% of the limit. The log had two calibration versions |
-| edbae52, by a tester on up to 14 cores | `--rounds 38 --seed 505 --calibrate --activate-every 60 --solve-every 40` | `--switch-every=20 --snapshots=41 --seed=505` | 516 | 499, 67, 80 | Passed. The check `areas` had no evidence; the tester's other checker covered it in a run with 463 faults |
-| 1f86e7a9, by a developer on 8 cores | `--rounds 39 --seed 606 --calibrate --activate-every 60 --solve-every 40` | `--switch-every=20 --snapshots=41 --seed=606` | 530 | 458, 57, 75 | Passed. The check `areas` had no evidence |
+| edbae52, independently, on up to 14 cores | `--rounds 38 --seed 505 --calibrate --activate-every 60 --solve-every 40` | `--switch-every=20 --snapshots=41 --seed=505` | 516 | 499, 67, 80 | Passed. The check `areas` had no evidence; a second checker covered it in a run with 463 faults |
+| 1f86e7a9, on 8 cores | `--rounds 39 --seed 606 --calibrate --activate-every 60 --solve-every 40` | `--switch-every=20 --snapshots=41 --seed=606` | 530 | 458, 57, 75 | Passed. The check `areas` had no evidence |
 
-On the final source, 4a8ee75b, a tester, core16, ran the last command with `--rounds 38` and both seeds 707: 516 faults, 465 published snapshots and 59 skipped ones. The tester's own checker found no violation of
+On the final source, 4a8ee75b, a black-box test ran the last command with `--rounds 38` and both seeds 707: 516 faults, 465 published snapshots and 59 skipped ones. A second checker found no violation of
 the README's five promises in the 237,472 recorded operations. It does not solve estimates, and the promise checker's result for that record is not in this table.
 
 The report prints five violations per check. Those of the second run show two causes, and `gridse estimate` reproduces both from the same readings, so no fault caused them.

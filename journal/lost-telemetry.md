@@ -42,3 +42,15 @@ Doubling from 0.5 s gives 4.0 to 5.0 s, against about 3 s for 0.1.0.
 One dead point made its stream take the whole wait in every snapshot. Ignoring every point that missed three snapshots would lose
 each value of a meter that reports once a minute, if it is slower than the others. So the limit is three of the point's own
 intervals. A gateway that has lost a source still waits in full, or it could overtake the gateway that has it.
+
+## The link monitor in 0.4.0
+
+A gateway probes the broker every 50 ms. The answers queue behind the messages, and so bound their delay.
+
+| Answer | Effect |
+|---|---|
+| Over 150 ms late | A value without a time is measured only if its whole possible delay is within `tolerance_ms` |
+| Over 500 ms late | A stall: the gateway's frames come last, and its states are unknown. It reconnects after 10 s |
+| Lost, or behind a silence and a backlog of 16 KB | A gap, like a disconnection: retained messages are requested again |
+
+A source counts as connected once each mapped topic has been requested.

@@ -26,3 +26,14 @@ appears to have moved, every match of that component that rests on IDs alone is 
 Without any name or external ID, a renumbering that maps the network onto itself is invisible. Alarms and a bus's history follow IDs.
 
 **Test.** `ElementMatchingTest` converts 500 random networks for each of five kinds of labels, before and after an added spur, a removed line and a reversed line. Every accepted activation must have each open point at its own end of its own line.
+
+## The rules in 0.4.0
+
+In the match by name and terminals: if the terminals have names, the element needs none, unless its external ID is another. A reversed branch keeps each status at its end.
+
+Other elements that share an ID, a name or terminals may be one element or two, as may parallel ones whose names and IDs have both shifted. If the file, or a rollback, gives such an element another state than the active one has,
+the activation is refused with 400, and names both. Then put the current states into the file, or give both models `external_ids`: activate the current file with them first.
+Once an ID appears to have moved, any two unnamed elements of its component between unnamed nodes may be one. If their states differ, only `external_ids` help.
+
+The IDs of a point map refer to the newest model that accepted it whole when it was activated, or
+when a gateway's own copy was last modified.

@@ -54,7 +54,7 @@ fitted worse or moved a magnitude by 4 σ from the first.
 
 ## Standard deviations next to undetermined flows
 
-The author believed that most remaining differences were the reference's. An independent review with an exact dense null space
+I believed that most remaining differences were the reference's. An independent review with an exact dense null space
 refuted that: of 14 status differences 4 were the check's and 7 the estimator's, and 156 of 158 differing estimates have a higher
 WLS cost. On held-out seeds it found right values with sigmas 20 and 90 times too small. Two causes were fixed:
 

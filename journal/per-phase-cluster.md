@@ -22,7 +22,7 @@ Shards store the leg powers and wire currents, because coupled flows do not foll
 
 ## Speed
 
-The job is [that of the manual](../docs/three-phase.md#on-a-cluster): 40,000 buses, a switching in every snapshot, and ten host faults per run. A killed host restarts at once, and a pause lasts 5 s.
+The job is [the command below](#the-command): 40,000 buses, a switching in every snapshot, and ten host faults per run. A killed host restarts at once, and a pause lasts 5 s.
 
 | Run | Hits | Median wait, ms | CPU ms per snapshot: workers, gateways, coordinators |
 |---|---|---|---|
@@ -56,3 +56,10 @@ Small feeders gain nothing. A neutral's impedance and mutual impedances are not 
 
 A second per-phase estimator in Python would repeat the wiring, the couplings and the priors. The checker runs `gridse estimate` on the recorded frames instead. That finds mixed snapshots, wrong labels and
 lost readings, but shares the estimator's bugs, which the power flow and PGM's validation cases have to find.
+
+## The command
+
+    python3 benchmarks/time_breakdown.py OUTPUT --three-phase --snapshots 150 --lead-s 12 --host-cores 8 --fault-scope host --fault-interval-s 30
+
+This runs the preset's 40,000 buses under field conditions on three loopback hosts of one 32-core VM, and kills or pauses all nodes of a host every 30 s.
+At commit `bfac5bae`, 150 of 150 snapshots were hits. The median wait was 325 ms. The first three took up to 1,048 ms, and the others up to 605 ms. The nodes without etcd used 3.9 s of CPU time per snapshot.

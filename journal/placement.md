@@ -97,3 +97,27 @@ and halves with each check that finds none. Meanwhile a failure is handled with 
 Deltas or pages for the record were designed and not built. At 4 million buses the unit of placement is a substation, so
 the record has 1,400 entries; I estimate 45 kB with 900 workers. It is written only when workers or costs change, or a
 switch creates or removes an entry, and it goes to gateways only.
+
+## The rules in 0.4.0
+
+| Quantity | Source |
+|---|---|
+| A feeder's cost | Its buses and sensors, times a factor that is learned from its CPU time |
+| A worker's capacity | Its cores, times its measured speed. A new worker starts with the median |
+
+Workers report the CPU times of their passes once in five snapshots. Coordinators balance each worker's total load, its load as a primary, and
+that load after any one other worker has failed.
+
+| Event | Effect |
+|---|---|
+| No coordinator has heard a worker for 2 s (above 250 nodes, 8 ms per node) | Its feeders get new backups |
+| A coordinator does not hear another | The stores relay their heartbeats, so a cut between two sites moves nothing |
+| A coordinator hears no majority of the stores | It moves nothing |
+| A coordinator hears only its own machine's workers | One worker of another machine remains as their twin |
+| A worker joins or returns | It takes its share from the most loaded ones |
+| A cost or capacity differs from the stored one by more than 20% | The value in use approaches the measured one as the difference grows |
+| Moves would lower the peak loads by more than 5% | They are made. While that repeats, the time between such placements grows from 5 to 320 periods |
+
+A placement is written in the second half of a period, when no snapshot is normally in flight. At most one live twin of
+a feeder moves at a time, and the twin that stays is the primary. A worker is sent only the list of its own plans, and
+only when that list changes.

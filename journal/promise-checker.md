@@ -4,7 +4,7 @@
 
 A torn or doubly counted estimate looks healthy: its borders agree by construction, and its labels are whatever the
 cluster wrote. Comparing responses with each other finds only promises 2 to 4. The checker was written from the requirements,
-the public interfaces, the user docs and observed responses, by an author who had not read `src/`. The source was
+the public interfaces, the user docs and observed responses, without reading `src/`. The source was
 opened only afterwards, to plant bugs.
 
 ## Choices
@@ -78,3 +78,40 @@ eight builds, and half of them had stopped applying. One still applied, but to a
 
 The two VM rows ran in one executable. Pauses and slow processors did not expose `latest-from-cache`; it takes a
 partition that clients can cross. The test for loss of quorum therefore asserts the 503 directly, and fails on this patch.
+
+## What the observers of a large network check
+
+`observe-area` reads each estimate and `latest` in the binary form from the area's two gateways, 0.6 periods after the
+snapshot's time. Afterwards the observer of area 0 audits every fourth estimate. One gateway recomputes the whole network for that, so pass
+`--no-audit` on a production cluster, or if that gateway lacks the memory. `observe` runs the readers above, filtered to the scope's feeders, on those gateways and on one other.
+Its readers pause for `--poll-interval` periods (default 0.05); raise that with many observers, because `latest` costs an
+etcd write. Afterwards it reads the weights of each estimate, for which a gateway recomputes the area and requires an operator's token. It solves every Nth estimate, and those before and after each switching in its region.
+
+| Promise | `observe-area`, for every bus of every estimate | `observe`, in its scope | `merge` |
+|---|---|---|---|
+| 1 | The ID and version, against the topology log | The same. The inputs of every estimate, and the voltages by the two solves below | All records have the same status and version for each snapshot |
+| 2 | Every zone that has a bus of another area, and 32 other zones per estimate | Up to 32 zones per estimate | |
+| 3 | Every outcome again from both gateways, against the bytes read during the run | The same, from three gateways | |
+| 4 | `latest` and events | The same, also at the moment of publication | |
+| 5 | Outcomes and statuses. `last_fresh_snapshot_id` once the zone has been fresh in the area | The same, and missing streams and observability | If every area has a record: the count and the sum of their bus IDs |
+| 6 | In area 0, the audit. It shows a substation that the reduction tree counted twice | In part: the weights, and each compared σ lies between those of the two solves, which differ by 1% at some buses and by far more at most | |
+| 7 | The log's order, unique `request_id`s and `too_late_for`, but not the acknowledgements | The same | |
+| 8 | Every snapshot | The same | |
+| 9 | In area 0 | | |
+
+| Solve | Tolerance |
+|---|---|
+| With the scope's outside neighbors, and the buses next to them, fixed at their published values (up to 1% of a substation). The network-wide optimum is the optimum of this problem too. Omitted, and counted in the report, if one of those buses has no value | As for a whole network |
+| With no bus fixed. It lacks the other substations' readings, and tests the fixed buses too | 2e-4 + 6 σ of that solve |
+
+Readings that a load transfer brings in from other streams are taken from the estimate's inputs. A feeder that has a bus with elements outside the
+scope's files is compared only with the second solve, and its priors are not checked; the report counts its buses.
+
+Outside the observed scopes no value is solved. There, `gridse replay-report` gives the largest error against the truth. The
+replayer sends each frame twice, but no early, missing or conflicting frames. To check a cluster with several areas
+exactly, use `run` on a small network with a small `--area-size`.
+
+| Per snapshot | Record | CPU time during the run | Afterwards |
+|---|---|---|---|
+| An area of 40,000 buses | 1.5 MB | 50 ms | 0.7 s |
+| A substation of 3,000 buses, with the options above | 1.4 MB | 50 ms | 0.2 s, and 1 to 4 s per solved estimate |

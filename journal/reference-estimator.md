@@ -164,7 +164,7 @@ tolerance of one pass, with gridse at zone size 7:
 | | Control, polar step | 3 | 89 | 35 | 51 |
 | | gridse | 5 | 46 | 21 | 65 |
 
-So the test was wrong for one pass. The author chose 0.01 after seeing failures at 0.02, but the control supports a limit near
+So the test was wrong for one pass. I chose 0.01 after seeing failures at 0.02, but the control supports a limit near
 it: its first miss is at 0.017 (rectangular) or 0.024 (polar).
 
 That explains only part of the differences. In 11 networks gridse misses a magnitude, and in 16 an angle, where an optimum exists
@@ -173,7 +173,7 @@ tolerances wherever an optimum exists.
 
 ### The replacement
 
-[docs/testing.md](../docs/testing.md#random-networks) lists the criteria. Three choices were not obvious:
+[benchmarks/accuracy](../benchmarks/accuracy/README.md#random-networks) lists the criteria. Three choices were not obvious:
 
 - Readings without noise put the optimum at the truth, so the tolerance of one pass applies to values again.
 - A small sigma is judged by the actual errors. On seed 29, one node's sigma in the reference alternates between 0.00038 and

@@ -58,3 +58,14 @@ reads now run four at a time on the thread for bulk reads. The gateway then grew
 of 15 estimates was late, at 1,850 ms. Both runs had a load average of 40 to 50 on 32 cores.
 
 The limits are constants. The way to serve more readers is another gateway.
+
+## The rules in 0.4.0
+
+The token, the role, the quota and `Content-Length` are checked before the body is read. Waiting reads are served by token name in turn. These limits are beside those of the manual:
+
+| Quantity | Limit | Beyond it |
+|---|---|---|
+| Concurrent topology changes, including those of telemetry; acknowledgements, or writes of alarm settings; histories; audits; reads of weights | 2,048 with 64 MB; 128; 32; 1; 1 | 429. Beyond the 128 and the 32, each token name can still have one request |
+| Uncached reads of estimates at least 6 s older than the newest outcome; of newer ones, except all voltages of the network or of an area | 4; 16 at a time | They wait |
+| Reads of networks; of anything else under `/v1/topology`; of each other resource without parameters | 1; 16; 3 at a time | They wait, and get 429 after 20 s |
+| Memory for downloading or planning a network; an audit or weights; an activation | 8 times the network file; 16 times; 8 times both files | 503 if the gateway's machine or control group has less available, after what running requests need |

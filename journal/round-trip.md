@@ -45,3 +45,15 @@ The leader times one empty commit between two snapshots. It hands over if five i
 | Time the existing linearizable read | Rejected. It does not wait for the leader's disk unless a write happens to be in progress |
 | Choose the fastest successor | Rejected. Every commit passes the slow leader, so no member can show that it would be faster. Successors rotate, and a member hands over for slowness once in ten minutes, which bounds the cost if all are slow |
 | Keep the leader on the witness | A centre's loss would then need no election, but every commit takes another round trip, and the witness fails as often as any machine. Not chosen |
+
+## The rules in 0.4.0
+
+| Follows from the round trip *r* | Value |
+|---|---|
+| The cutoffs `inputs` and `factors`, unless configured | 2 *r* earlier: 870 and 1,020 ms |
+| A hedge to a worker, or to another etcd member | *r*, or 2 *r*, later |
+| etcd's election timeout | 2.5 *r*, and at least 100 ms |
+
+etcd's leader hands over between two snapshots if its site has no coordinator, or if five commits in a row each take longer than the election timeout plus *r*.
+
+At 4,000 buses, all links together carried 8 Mbit/s, etcd's heartbeats included. At 40 ms and 40,000 buses the median wait was 0.45 to 0.7 s, with five machines as network namespaces on four cores.

@@ -1,6 +1,6 @@
 # Review of speculative attempts and cold backups
 
-The author of the control plane tried to break [speculative attempts](speculative-attempts.md), the backups that compile only when they run, and the workers' new order of passes.
+An independent test tried to break [speculative attempts](speculative-attempts.md), the backups that compile only when they run, and the workers' new order of passes.
 `benchmarks/time_breakdown.py` ran three loopback hosts with TLS and several areas on four cores of a heavily loaded machine, with switching in every snapshot.
 
 | Buses | Input | Faults | Hits |

@@ -198,3 +198,28 @@ intact copy that a concurrent write had just stored. The simulator cannot find t
 For the last row, checking again for announced frames just before the commit would only
 have moved the race by a few milliseconds. It was not built. That bug appeared twice in 100,000 seeds after 420,000 without
 it, so a clean run of this length does not exclude others as rare.
+
+## Runs before 0.4.0
+
+Seeds 0 to 19,999, before areas and standby backups, [found](sites.md#the-simulator) no lost or wrong estimate. One estimate took 1,534 ms, because a stream's first absence met a long election between sites.
+Seven planted bugs in placement and quorums were each caught within 200 seeds.
+A rare seed can exceed the limit of 750 ms, though not the deadline of 1.5 s. In 0.2.0, [5 of 60,000](switching-storms.md#the-restart-window) of mode `single` took 786 to 916 ms, because a switching storm held a snapshot
+until it froze, and a long election followed. Seed 4046253 took 835 ms at commit `00d48c7`, and seed 28282 of mode `single` 768 ms at an earlier one.
+
+A seed takes 140 ms of CPU time on an 8-core VM. Counters of 100,000 seeds from 3,000,000, at commit `c2f9cc8`:
+
+| Situation | Seeds | Occurrences |
+|---|---|---|
+| An estimate was published and recomputed | 100,000 | 1,434,581 |
+| It had a wholly stale feeder | 8,169 | 25,052 |
+| It had a partly stale feeder | 2,530 | 7,831 |
+| It had conflicting frames | 19,831 | 64,939 |
+| A switch applied to a snapshot in flight | 41,334 | 437,909 |
+| A switch moved buses between feeders | 72,825 | 688,233 |
+| A model was activated | 50,122 | 100,564 |
+| A store was removed | 23,306 | 32,963 |
+| etcd evaluated a write whose caller timed out | 7,140 | 107,529 |
+| A store lost data after another had | 21,233 | 66,164 |
+| A write was torn | 4,562 | 6,840 |
+
+For `--consensus`, `--seed 8000000 --seeds 30000` has no violation at commit `d633445`. A seed takes about 20 ms of one core.

@@ -26,7 +26,7 @@ and raises the stream's peak delay, so that it is not repeated. Meters that are 
 
 In virtual time, with 12 areas and tasks of 65 ms, the commit comes 41 ms after the input cutoff. The work before it takes 470 ms, which did not fit after the cutoff.
 
-An adopted attempt is not timed for the cutoffs' adjustment, because its duration says nothing about one that cannot run ahead.
+An adopted attempt is not timed for the cutoffs' adjustment, because its duration says nothing about one that cannot run ahead. That [cost a slow tree a snapshot](skips-at-scale.md#the-first-two-snapshots-were-skipped), and has changed.
 
 ## Result
 

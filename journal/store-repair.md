@@ -65,3 +65,20 @@ hold a part of it, and their hashes never match. That costs only time, and was l
   reads now end once every store has answered "not found"; the next scan tries again.
 - A read's later retries asked one store each. With one intact copy left, a read took 6.5 s (seed 24457). Each retry now
   goes through all stores.
+
+## The rules in 0.4.0
+
+For repair, a store polls the four stores before and after it in the cluster's order, and any other with which it shares
+a blob. During a drain, and in a cluster with sites, it polls all stores.
+
+After a restart, two stores compare one hash per segment, then 256 hashes within each segment that differs, and list only
+the parts that differ. Each computes them from its own disk, so an old or empty disk is synchronized only once it has caught up.
+An intact one takes seconds, plus the time to copy the writes that it missed. Without `summaries`, as in the first start on
+data of 0.1.0, or after a copy that changed the modification times, a store first reads every index once.
+
+Permanent blobs are repaired first. A check uses half of one disk thread. The scrub starts again 10 minutes after each pass; after a restart it resumes where it was, and the next pass follows at once.
+The forecast of a full disk uses the rate of the last hour, needs 20 minutes of uptime, and is logged every 10 minutes.
+
+The stores of a new blob follow from a consistent hash of its feeder or area. They are on different machines, and no site has half of them. A store that
+is down is replaced if possible. The blob's reference names them. The copy of a drained store belongs on an active store that follows from the blob's digest, so that
+data spreads evenly. So does a copy whose store breaks those rules, as after a restore into another layout. An added store takes over its share of those copies only; other old blobs stay until they expire.

@@ -34,3 +34,18 @@ the last overwrote the others, and only nodes had a shunt for the remainder. Now
 
 Closing a tie of the preset, through the Python client on a busy machine: 421 ms for the first study, which parses the model, and 173 to 242 ms for the next seven, with a median of 209.
 The goal was 200. The profile is flat: two circuits, two factorizations and the tables, mostly lookups by ID.
+
+On an idle machine, `benchmarks/study_latency.py` gave medians of 202, 222 and 256 ms at `aafd80c7`, and 21 to 27 ms at 2,000 buses. About 30% of the CPU time is cache misses in `ElementIndex`, whose IDs are scattered.
+Wall times on the busy machine could not resolve the changes below, so each is given as a share of the study's CPU time, normalized by the functions that did not change, in two alternating pairs of profiles.
+
+| Change | Gain | Verdict |
+|---|---|---|
+| The elimination keeps up to four neighbors without an allocation, and takes isolated vertices without the queue | 1.8%, and the allocator's part | Kept |
+| Whether a bus has a magnitude is computed once per node, not per terminal; a radix sort of the IDs | 1.4% | Kept |
+| A radix sort of the whole rows | A loss: the rows are large, and the sort took 4% | Dropped |
+| A hash map of the sinks; two lookups of each node in one loop | None | Dropped |
+
+In all, the profiles fell by 7 and 13%. A cache of the base case would shorten a second study of one estimate, but a live estimate is replaced every 2 s, so it would gain mostly in the benchmark.
+What stands in the way is that the plans, the network and the circuit refer to each other by ID.
+
+On the preset under field conditions, the power flow of an exported `power_flow.json` was within 3 σ of the estimate at 99.9% of the buses, and that of `input.json` at 25%.

@@ -23,3 +23,10 @@ The status needed no new state: a returning store is unsynchronized until it has
 synchronized for four missed polls, so after a pause of 2 to 4 s the status can be healthy for about a second before the copies have returned. Neither affects a tolerated loss: each such blob has three machines.
 
 **Tests.** `test_substitute_copies.py` repeats the loss on six machines: 0.3.0 answers 503, and this release the same bytes. `RedundancyTest` does so in virtual time for six and twelve stores.
+
+## The rules in 0.4.0
+
+Without sites, only the order of the stores says which ones fail together. So a store that returns also fetches the blobs that
+went to its substitutes, and those have up to five copies until they expire.
+
+A node that gets "not found" from two stores, and nothing from the third for about 400 ms, tells the coordinators. If the blob is a plan of a switched network, they plan the current version again.

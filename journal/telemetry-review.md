@@ -1,6 +1,6 @@
 # An independent review of telemetry and readings
 
-The reviewer wrote none of this code. The clusters had three nodes, a period of 1 s and a real mosquitto, on a machine with a load of 90 to 320,
+This review is independent of the implementation. The clusters had three nodes, a period of 1 s and a real mosquitto, on a machine with a load of 90 to 320,
 so nothing here measures time. The executable was that of 987df988.
 
 ## Faults

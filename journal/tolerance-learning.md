@@ -29,3 +29,16 @@ The first snapshot takes 3 or 4 rounds under field conditions, and up to 9 with 
 
 A network of a few dozen buses cannot judge most tolerances, and keeps the starting values. With sparse metering that holds up to some thousands of
 buses: at 800, the intervals of an exact model cover 98.9%. `learn_variance` has more branches than the design hoped for.
+
+## The rules of release 0.4.0
+
+Each snapshot gives the derivative of its marginal likelihood by each tolerance. A Newton step follows when that is significant over the last eight snapshots.
+A tolerance that the readings cannot judge keeps its starting value.
+
+- A real grid has all errors of equipment, so `ratio` and `instrument` shrink only to their optimum plus 1 σ, `impedance` to its optimum plus 3 σ, and each by at most half in a step.
+- They become 0 only if the readings favor an exact model by odds of 55 together. `impedance` and `ratio` each need those odds on their own too, times the number of snapshots.
+  An error at 4 σ brings them back.
+- A tolerance exceeds its starting value by itself only if it absorbs 16 degrees of freedom. With fewer, those three rise together if the residuals of several zones are too large.
+- `resistance` is the posterior mean under a prior of 0 ± 0.05. In an exact model it is 0 unless it is significant.
+- A probability becomes the share of faults among the tested rows, and at least 1e-5.
+- A wrong switch state must not become a tolerance. So suspect zones raise one beyond its starting value only if most feeders are suspect. Per phase, a feeder whose linearization fails explains 16 of them.

@@ -8,7 +8,7 @@ at 450 ms, the root solved at 795, the workers had their corrections at 900, and
 I had suspected rows that no level can check. That was wrong in the generated network.
 
 **In the simulator** the substations have their own sources, and most ties are open. Areas were drawn from the closed branches alone, so I blamed their random grouping, and an open tie now counts an eighth of a closed one.
-The root's factors did not shrink: they take 10, 68 and 1,077 kB at 9, 48 and 249 areas. That cause is still unknown. Count the fields of `encode_factor`'s result in the load meter first.
+The root's factors did not shrink: they take 10, 68 and 1,077 kB at 9, 48 and 249 areas. The cause is [one angle reference per island](skips-at-scale.md#issues-that-stay-open).
 
 **In the generated network** the dense triangle dominates. `border_benchmark --scale 100`, for the first child at each depth:
 

@@ -35,7 +35,7 @@ From `test_alarm_events.py`, one seed each. Release 0.3.0 has only confirmed ala
 | 18 openings: dense, sparse, SCADA | 0 | 6, 5, 4 | |
 | 18 each of load rises, drops, single stops and head sensors that read 0: openings | | 0 | |
 
-The 12 alarms of faulty voltmeters are the price of 10 more true ones behind taps and joints. A tester found that one load below two sensors passed for an opening; it now takes two appliances.
+The 12 alarms of faulty voltmeters are the price of 10 more true ones behind taps and joints. A black-box test found that one load below two sensors passed for an opening; it now takes two appliances.
 Removing a network's only voltmeter withholds every loading, which at first named it as the cause of overloads.
 
 ## What remains

@@ -11,8 +11,8 @@ and divides the time since its previous phase into **computing** (CPU time of ta
 Half, 90% and last are milliseconds after the snapshot's time, as medians over the snapshots from the sixth on. The shares are those of the nodes that had finished by the 90% mark.
 With fewer than ten nodes, that mark is the last node. A phase ends at its last such message, so a repeated pass can end after the next phase.
 
-In short: one machine of 32 cores holds [1.2 million buses](#6-one-machine-after-the-changes), and 50 machines of 8 cores hold
-[4 million until the first calibration](#5-50-machines-of-8-cores-4-million-buses-hold-until-the-first-calibration), both at about 6.5 times the limit.
+In short: one machine of 32 cores holds [1.2 million buses](#6-one-machine-after-the-changes), and 50 machines of 8 cores estimate
+[4 million, with too little margin](#7-50-machines-of-8-cores-with-the-calibration), both at over 6 times the limit.
 
 **The limit** is 142 ms of CPU time per 40,000 buses, [a sum of bounds](whole-cluster-cost.md#beside-the-goals), divided by the cores, plus 20 ms for the steps that follow each other: borders, two fsyncs and the response.
 It has no hypotheses, alarms or calibration. A snapshot in which a stream fails without notice cannot be complete before the input cutoff at 1,000 ms.
@@ -223,7 +223,7 @@ Switching alone did not reproduce it. With `gridse up --demo --scale 0.5 --area-
 | The coordinator adds an entry without elements for each unfinished job | It cannot show that no calibrated element has moved into the group since |
 | A Bloom filter of elements in each entry | At 10 bits for each of several elements per bus, the index grows from 270 kB to over 10 MB, and a plan's thousands of elements match nearly every filter |
 
-**Recommended design, not built.** Switching moves no element to another area, so the search can end at the plan's area: about 2.8 MB instead of 284 MB for a complete calibration.
+**The design,** which was then [built with two changes](bugs/calibration-of-all-areas.md). Switching moves no element to another area, so the search can end at the plan's area: about 2.8 MB instead of 284 MB for a complete calibration.
 
 - `CalibrationIndex.Entry` gets the IDs of the areas that hold its elements, and the index gets the model version for which they are valid. The selector's fallback takes only the entries of the plan's area, and those without area IDs.
   The selection stays the newest entry of each element, so workers, readers and audits agree, whichever entries they load.
@@ -265,17 +265,98 @@ At 800,000 buses the workers fell from 540 to 431 ms, the replayers from 128 to 
 - At 600,000 buses, where the [hit rule](hit-rule.md) once failed every snapshot, seven were hits. Two were skipped and the next one was a miss, in the run with the longest host wait.
 - **Held meters are not cheaper.** With `--conditions field,held` the first five snapshots were skipped, and no later one was a hit. The area nodes sent twice the bytes and took 5.9 GB instead of 1.7. The cause is not diagnosed.
 
+## 7. 50 machines of 8 cores, with the calibration
+
+**The question:** does the cluster now hold 150 snapshots through its first calibration, with ten switch changes a second, a burst of 500, and a machine fault every 10 s?
+One machine of 32 cores holds 1.2 million buses, and its 30 areas showed neither K99 nor the [other skips](skips-at-scale.md). 48 machines with half as many gateways did not hold 4 million, so the layout is that of section 5.
+
+**The answer is no: 181 of 280 snapshots were hits.** The calibration no longer stops publication, and the burst no longer costs a snapshot.
+
+Commit `d4b677e2`, with 50 one-core replayers, TLS and traces. `init` took 102 s and 10 GB, and the cluster was healthy 23 s after its start. The machines were held for 17 minutes, or 133 core-hours.
+From snapshot 27 to 254, all processes of one machine were killed or paused for 5 s, 47 times. 16 of those faults hit an etcd member, and two a coordinator.
+
+    gridse replay --preset cuvara --scale 100 --conditions field --switch-every 1 --switch-events 20 --burst-at 62 --burst-events 500 \
+        --frames-per-request 16 --snapshots 280 --part INDEX/50 ...
+
+| Snapshots | Hits | Skipped | With stale zones | Late | In time, but 1 to 3 buses withheld | Median wait, ms |
+|---|---|---|---|---|---|---|
+| 0 and 1 | 0 | 2 | | | | |
+| 2 to 26, without faults | 25 | | | | | 967 |
+| 27 to 46 | 18 | 1 | 1 | | | 1,039 |
+| 47 to 110, with the burst | 20 | 24 | 18 | 2 | | 1,336 |
+| 111 to 148 | 38 | | | | | 1,134 |
+| 149 to 279, calibrated | 80 | 1 | 1 | | 49 | 1,156 |
+| A second replay of 36, calibrated, with a burst and no faults | 16 | | | | 20 | 1,040 |
+
+No two readers disagreed, and no frame was lost. The RMS error was 6.6e-4 pu, and the coverage 97.3%. The promise checker did not run: it sends its own workload, and its record would take 800 MB per snapshot.
+
+- **The calibration.** Snapshots 149 and 255 were the first with a new one, and took 1,081 and 1,247 ms. The RMS error fell from 7.2e-4 to 6.1e-4 and then 5.0e-4 pu.
+  The median worker read 16 MB for the first, against 195 MB in section 5. The most was 59 MB.
+- **Withheld buses** appeared only with the calibration. The four that I examined had a systematic sigma of 0.09 to 0.10 pu, and a voltmeter that the calibration listed as faulty.
+  `4387424b` [fixes that](bugs/systematic-sigma-withholds-bus.md). In an offline calibration of 120,000 buses, those with a systematic sigma above 0.05 pu fell from 35 to 0. The run was not repeated.
+- **The burst** of the first replay met the pause of one coordinator's machine, and cost three snapshots. That of the second took 1,266 ms, and its ingest ended as early as usual: 121 and 170 ms for half and 90% of the gateways.
+- **Snapshots 47 to 110** are not fully explained. The machines waited for their hosts' CPUs for 25% as long as they ran, against 16% in section 5, and very unevenly.
+  One coordinator's machine had lost 910 s by snapshot 139, or two of its eight cores, and only 96 s in the rest of the run. I recorded that as a time series only from then on, so the link is likely, not shown.
+  Each two skips started shedding, which explains the 18 estimates with stale zones. At a median of 1,000 ms, a commit cutoff of 1,400 leaves no margin for a machine at half its speed on each path.
+- **The first two snapshots were skipped again,** despite the [warm-up](skips-at-scale.md#the-first-two-snapshots-were-skipped). The median worker took 1,673 and 1,621 ms of CPU time for them, and 900 for the third.
+  In the first, the last area node reduced at 1,302 ms, so the root had no attempt to time. The second thus still had the late cutoffs, and its root solved at 1,041 ms.
+  I had rejected a duration that is assumed until one is measured. That was probably wrong, and would be the next thing to try.
+
+Snapshots 5 to 26, at 6.2 times the limit of 156 ms:
+
+| Phase | Nodes | Half | 90% | Last | Time of the first 90% | The last node's excess, ms |
+|---|---|---|---|---|---|---|
+| Ingest | 100 gateways | 120 | 158 | 246 | Waiting for the replayers 34%, messages 33%, computing 19%, run queue 13% | Run queue 58, computing 38 |
+| Upward pass, with the backups' late ones | 50 workers | 242 | 860 | 918 | Waiting 45%, computing 31%, messages 19% | Waiting for a timer 231, computing 68 |
+| Reduction | 100 area nodes | 301 | 446 | 642 | Waiting for notices, factors and reports 63%, messages 18%, run queue 12% | Waiting for reports 105, computing 70: the same node in 13 of 22 snapshots |
+| Root solve | 2 coordinators | 659 | 690 | 690 | Waiting for the regions 85%, messages 6%, computing 4% | 12 |
+| Corrections, with hedges | 100 area nodes | 808 | 863 | 918 | Waiting 84%, messages 9% | Waiting for reports 170, messages 28 |
+| Downward pass and storing | 50 workers | 857 | 897 | 941 | Waiting for corrections 70%, for the stores 13%; computing 8%, messages 7% | None |
+| Certificates | 100 area nodes | 889 | 917 | 936 | Waiting for shards 50%, for stores 10%; messages 21% | Waiting for its children 23 |
+| Commit | 2 coordinators | 948 | 953 | 953 | Waiting for the regions 77%, etcd 11%, messages 11% | 4 |
+| Reader | 50 replayers | 937 | 955 | 962 | | |
+
+In each 100 ms of the period, the nodes used this percentage of the 400 cores: 36, 60, 19, 6, 5, 5, 7, 31, 19, 11, 9, 1, 1, 2, 7, 14, 13, 7, 4, 3. The work from 1,400 ms on includes the planning.
+
+| Role | CPU ms per snapshot | The same in the second replay | Sent, MB | Pss at the end, MB: median; most |
+|---|---|---|---|---|
+| Workers | 43,987 | 50,590 | 430 | 515; 602 |
+| Gateways, without HTTP bytes | 31,394 | 36,150 | 126 | 208; 600 |
+| Area nodes | 20,011 | 20,904 | 159 | 71; 160 |
+| Stores | 8,033 | 10,531 | 164 | 55; 59 |
+| Coordinators | 461 | 538 | 2.6 | 365; 384 |
+
+The nodes of one machine had at most 1.8 GB, without etcd. The stores held 84 GB after 280 snapshots.
+
+Without a margin at 4 million buses, I ran no larger network, and none with meters that send every 15 minutes.
+
+For comparison, 0.3.0 without a calibration had 29 hits of 30 at 400,000 buses on 90 one-core machines, with a median of 440 ms, and at 2 million buses on 8 machines of 8 cores, with 1,240 ms.
+
+## The load per node
+
+`simulate --load 10 50 250` at `b63d257c`, for the busiest node. The target was a growth of at most half, and only the messages per snapshot meet it, except at etcd.
+
+| At 9, 48 and 249 areas | Coordinator | Area node | Gateway | Worker | Store |
+|---|---|---|---|---|---|
+| Messages per snapshot | 698, 703, 698 | 613, 682, 694 | 108, 110, 109 | 106, 111, 106 | 229, 244, 198 |
+| kB per snapshot | 55, 184, 1,503 | 92, 172, 1,126 | 12, 19, 51 | 33, 49, 51 | 26, 32, 60 |
+| kB per switch | 19, 41, 223 | 18, 39, 230 | 5, 9, 42 | 2, 3, 7 | 13, 6, 38 |
+| kB at the start | 682, 3,443, 18,367 | 44, 136, 650 | 36, 68, 301 | 12, 14, 21 | 308, 2,121, 67,824 |
+| Memory, kB | 336, 1,359, 7,012 | 183, 643, 3,164 | 787, 1,537, 5,749 | 349, 493, 1,314 | 190, 319, 813 |
+
+etcd has 65, 140 and 192 messages per snapshot. Three quarters of the coordinator's bytes are [the islands' angle references](skips-at-scale.md#issues-that-stay-open).
+
 ## What stands in the way
 
 | Obstacle | Measurement | What would remove it |
 |---|---|---|
-| The calibration's index does not say where an element is | K99, above | [Area IDs in each entry](#why-the-plans-were-not-covered), so that the fallback ends at the area |
-| The tree is serial, and idle cores cannot help | The areas have reduced at 278 ms, the root solves at 656, and half of the areas have their corrections at 808. That is 530 ms of the 1,004, with about 5% of the cores busy for most of it | Fewer levels, since the top ones have two children; reductions on several threads; covariances in single precision |
-| The root waits for the slowest ingest | 90% at 146 ms, the last at 288, on a slower machine | Nothing yet takes the faster twin's frames for the whole area at once |
-| The area nodes' main threads | 174 ms per area at 100 areas, against 46 at 10 | A profile; I have none at this size |
-| The first two snapshots | Skipped in four of four starts. Cold workers took 800 ms for their first passes, and no stream is silent yet | A pass on synthetic readings before a worker is ready |
+| The tree is serial, and idle cores cannot help | The areas have reduced at 301 ms, the root solves at 659, and half of the areas have their corrections at 808. That is 510 ms of the 962, with about 6% of the cores busy for most of it | Fewer levels, since the top ones have two children; reductions on several threads; covariances in single precision |
+| A slow machine delays a large request | Its twin is asked only after 150 ms per level, as long as it repeats its acceptance | A hedge after the usual time of that range |
+| Two skips start shedding, whatever their cause | 18 estimates with stale zones, on machines that were mostly idle | Evidence of overload from most workers, instead of any one |
+| The first two snapshots | Skipped in five of five starts | An assumed duration of the tree until one is measured; the rest of the first passes' cost |
+| The area nodes' main threads | 159 ms per area at 100 areas, against 46 at 10 | A profile; I have none at this size |
 | One-core machines | No hit at `89c47695`, and not repeated | The same as for the tree |
-| One machine | 4 million buses need 101 s of CPU time per snapshot, and 32 cores have 48 s until the deadline | A quarter of the CPU time, as [planned](whole-cluster-cost.md) |
+| One machine | 4 million buses need 104 s of CPU time per snapshot, and 32 cores have 48 s until the deadline | A quarter of the CPU time, as [planned](whole-cluster-cost.md) |
 
 Nothing above 4 million buses has run. `init` would need 25 GB and four minutes for 10 million, and the tree another level.
 

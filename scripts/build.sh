@@ -18,6 +18,7 @@ case "$*" in
     install_python_packages
     unpack_executable usr/sbin/mosquitto mosquitto
     unpack_executable usr/bin/promtool promtool prometheus
+    build_go_program oauth2-proxy github.com/oauth2-proxy/oauth2-proxy/v7@v7.15.6
     target=all
     configure_options=(-DBUILD_TESTING=ON)
     ;;

@@ -59,6 +59,20 @@ unpack_executable() {
   rm -r "$download_directory"
 }
 
+# Usage: build_go_program NAME MODULE@VERSION
+# Builds a test's optional peer into the build directory. It needs Go 1.26, which Debian 12 and 13 lack, so without that
+# the test is skipped.
+build_go_program() {
+  [[ ! -x $BUILD_DIRECTORY/libexec/$1 ]] || return 0
+  if ! dpkg --compare-versions "$(go env GOVERSION 2>/dev/null | sed 's/^go//')" ge 1.26; then
+    echo "Omitting $1 and its test, because Go 1.26 or later is not on PATH" >&2
+    return 0
+  fi
+  echo "Building $1 into $BUILD_DIRECTORY/libexec" >&2
+  CGO_ENABLED=0 GOBIN=$PWD/$BUILD_DIRECTORY/libexec go install "$2" ||
+    echo "Omitting $1 and its test, because go install $2 failed" >&2
+}
+
 # Creates the virtual environment with the pinned packages and this repository's packages in editable mode.
 install_python_packages() {
   local requirements=scripts/packages/python.txt installed_requirements=$VENV_DIRECTORY/requirements.txt

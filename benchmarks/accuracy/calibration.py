@@ -93,7 +93,8 @@ def measure_accuracy(name: str, options: Options) -> Iterator[Metric]:
         f"{name}: coverage (uncalibrated {before['coverage']:.3g})", after["coverage"], *variant.coverage_range
     )
     for figure in ("max_error_pu", "answered_share", "suspect_share", "misleading_share"):
-        yield Metric(f"{name}: {figure} (uncalibrated {before[figure]:.3g})", after[figure])
+        maximum = 0 if figure == "misleading_share" else math.inf
+        yield Metric(f"{name}: {figure} (uncalibrated {before[figure]:.3g})", after[figure], maximum=maximum)
 
 
 def find_errors(conditions: str, options: Options, seed: int) -> Counter[str]:

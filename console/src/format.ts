@@ -46,6 +46,13 @@ export const formatShortDate = (timeMs: number) => SHORT_DATE_FORMAT.format(time
 export const formatDate = (timeMs: number) => DATE_FORMAT.format(timeMs);
 export const formatDay = (timeMs: number) => DAY_FORMAT.format(timeMs);
 
+export const formatDateAndTime = (timeMs: number) => `${formatTime(timeMs)}, ${formatDay(timeMs)}`;
+
+/** Returns the value of a datetime-local input, in whole seconds. */
+export function formatInputTime(timeMs: number): string {
+  return new Date(timeMs - new Date(timeMs).getTimezoneOffset() * 60_000).toISOString().slice(0, 19);
+}
+
 /** Returns the time of day, and also the date unless it is that of `referenceMs`. */
 export function formatTimeNear(timeMs: number, referenceMs: number): string {
   return formatTime(timeMs) + (formatDay(timeMs) === formatDay(referenceMs) ? "" : `\n${formatDay(timeMs)}`);

@@ -1,6 +1,6 @@
 # An alarm cleared when its meter stopped
 
-**Found by** a tester, core8-2. Release 0.2.0 has it too.
+**Found by** black-box testing. Release 0.2.0 has it too.
 
 **How it showed.** A transformer stayed at 137%. Its load's meter stopped, or only its Q, and the alarm cleared without `data_missing`. A meter that delivered in every second snapshot raised no alarm.
 

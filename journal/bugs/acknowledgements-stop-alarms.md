@@ -1,6 +1,6 @@
 # Acknowledgements stopped the evaluation of alarms
 
-**Found by** a tester, core3-1.
+**Found by** black-box testing.
 
 **How it showed.** While one client acknowledged 13 alarms a second at 40,000 buses, `complete_snapshot_id` stood still and a new violation raised nothing.
 

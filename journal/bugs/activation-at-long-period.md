@@ -1,6 +1,6 @@
 # An activation timed out at a long period
 
-**Found by** a reviewer (review-5).
+**Found by** a code review.
 
 **How it showed.** At a period of 15 minutes, `POST /v1/models` got 503 after 120 s on a healthy cluster.
 

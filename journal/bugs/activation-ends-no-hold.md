@@ -1,6 +1,6 @@
 # An activation ended no hold
 
-A tester's lead, after connectors4. A feeder's held flow stayed in use after a model had added a load to it. So did the value of a moved sensor.
+Suspected during black-box testing. A feeder's held flow stayed in use after a model had added a load to it. So did the value of a moved sensor.
 
 The gateway replaced its graph without comparing the two.
 

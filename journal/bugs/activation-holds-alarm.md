@@ -1,6 +1,6 @@
 # An alarm could not clear after an activation had raised the specified powers
 
-**Found by** a tester, core10-4. It came with the [exposure](../alarm-exposure.md).
+**Found by** black-box testing. It came with the [exposure](../alarm-exposure.md).
 
 **How it showed.** `p_specified` was tripled during an undervoltage in a half-metered feeder. The alarm stayed active at a published 0.997 pu, although no reading was lost.
 
@@ -8,7 +8,7 @@
 
 **Fix.** An alarm keeps the number of the nominal powers around its feeder, their sum, and that of their square roots. If those show that a new model scales all powers alike, it converts both by that factor.
 
-**What failed.** Converting by the sums after any change: an unrelated load then held an alarm (core12-1) or cleared one (core12-3). `ActivationThatAddsAnUnrelatedLoadDoesNotClear` covers the second, and `ActivationThatChangesAnUnrelatedLoadDoesNotHideARecovery` the first.
+**What failed.** Converting by the sums after any change: an unrelated load then held an alarm or cleared one. `ActivationThatAddsAnUnrelatedLoadDoesNotClear` covers the second, and `ActivationThatChangesAnUnrelatedLoadDoesNotHideARecovery` the first.
 
 **What remains.** Scaling only some loads' powers can [still hold or clear an alarm](partial-power-correction-holds-alarm.md).
 

@@ -1,6 +1,6 @@
 # Repeating `gridse add` did not cure its failures
 
-Found by a tester, operator-4. After a host had returned with fewer roles, every `add --store` chose a removed store's name and was refused.
+Found by black-box testing. After a host had returned with fewer roles, every `add --store` chose a removed store's name and was refused.
 And after a failure behind the saved `cluster.toml`, the repeated command refused the host, or registered it twice.
 
 The command took the used names from the site's file, from which it erases removed nodes, and the current nodes from one gateway's status, which lags

@@ -1,6 +1,6 @@
 # Adding stores to a restored cluster made its estimates unreadable
 
-Found by a tester, operator-14. References name their stores. When stores were added under the names of the backup's cluster, readers
+Found by black-box testing. References name their stores. When stores were added under the names of the backup's cluster, readers
 asked only those, which were still empty, and gave 503 until the repair had reached the blob. Only repairs and backups asked the others.
 
 | Option | Verdict |

@@ -1,6 +1,6 @@
 # An alarm showed the value of a prior
 
-**Found by** a developer, with a tester's script (core6-1).
+**Found by** the reproduction script of another bug.
 
 **How it showed.** The only meter of a transformer at 137% fell silent. Its alarm stayed active, but showed a value below the limit without `data_missing`.
 

@@ -1,6 +1,6 @@
 # The largest alarm state exceeded etcd's request limit
 
-**Found by** a tester, core6, by calculation; it was not seen on a cluster.
+**Found by** a calculation; it was not seen on a cluster.
 
 **Cause.** An element had grown from 4 to 9 bytes, with an unchanged limit of 120,000 per area. A negative feeder or element ID takes 10 bytes.
 

@@ -1,6 +1,6 @@
 # Alarms cleared, vanished or doubled when their elements changed area
 
-**Found by** three testers: core-1, operator-5, estimator-5 and estimator-13.
+**Found by** black-box testing.
 
 **How it showed.** After an activation, a rollback or the upgrade from 0.1.0, 60 of 61 acknowledged alarms were `cleared` while their violation lasted, and
 were raised again under new IDs. After a shrink, 30 were not listed at all. A load transfer between areas raised a second alarm for the same transformer.

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-A tester (reports-3) put a current magnitude on one of two parallel transformers. All nodes became `unobservable`, or a loading was half of the truth at 9 σ, or the ammeter was rejected.
+A black-box test put a current magnitude on one of two parallel transformers. All nodes became `unobservable`, or a loading was half of the truth at 9 σ, or the ammeter was rejected.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Assignments kept the addresses of expired plans
 
-**Found by** a reviewer, by reading (review-9). The test confirmed it.
+**Found by** a code review, by reading. The test confirmed it.
 
 **How it showed.** A switched plan is stored again before it expires, with the same digest. Workers kept the first address, so after a restart they could not preload that plan until a slice named the new one.
 

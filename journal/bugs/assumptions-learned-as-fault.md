@@ -1,6 +1,6 @@
 # The calibration listed good sensors that only priors or the model contradicted
 
-**Found by** a tester (estimator-3, estimator-4), and known for the lone meter (K7).
+**Found by** black-box testing, and known for the lone meter (K7).
 
 **How it showed.** The meter of a real overload, the transformer's flow sensor above 30 silent meters, and a lone voltage meter behind a bad joint were listed as `faulty_sensor`.
 From then on they were ignored, and the values were up to 13 standard deviations off.

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Foreseen by the reviewer who collected the wrong estimates: their fixes change the bits, so an audit after the upgrade would recompute other results and report tampering.
+Foreseen in the review of the wrong estimates: their fixes change the bits, so an audit after the upgrade would recompute other results and report tampering.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Reading a backup could damage it, and repairing it took one run per segment
 
-Found by a tester, operator-10. With one zeroed page in an index, `backup verify` renamed the intact log to `*.corrupt`, after which
+Found by black-box testing. With one zeroed page in an index, `backup verify` renamed the intact log to `*.corrupt`, after which
 every model was missing. With truncated logs, `create --verify` exited with 1 once per segment.
 
 All three commands opened the backup as a store's disk. A store quarantines a segment at the first SQLite error and throws, which is

@@ -1,6 +1,6 @@
 # `backup create` refused the root of a new disk
 
-Found by a tester, as a lead of operator4. A dedicated ext4 disk was "neither empty nor a backup", because its root has `lost+found`.
+Found by black-box testing. A dedicated ext4 disk was "neither empty nor a backup", because its root has `lost+found`.
 
 The check for an unrelated directory now ignores that entry, as a node's data directory already does.
 

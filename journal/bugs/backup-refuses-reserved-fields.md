@@ -1,6 +1,6 @@
 # No backup worked after the upgrade if 0.1.0 had ever shed load
 
-Found by two testers, operator-1 and review-1. `backup create`, `verify` and `restore` exited with "a gridse.protocol.LoadShedding has a
+Found by black-box testing. `backup create`, `verify` and `restore` exited with "a gridse.protocol.LoadShedding has a
 field that this release does not know". The commit log never expires, so that was permanent.
 
 0.1.0 stored the fields 3 and 4 of `LoadShedding`. 0.2.0 made them `reserved`, which is the usual way to retire a protobuf field, but

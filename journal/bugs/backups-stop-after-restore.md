@@ -1,6 +1,6 @@
 # No backup was saved again after a restore
 
-Found by a tester, operator9-3, and caused by [an earlier fix](lost-blob-stops-backups.md). A scheduled `create` ran after the old cluster had lost its stores. The backup was restored,
+Found by black-box testing, and caused by [an earlier fix](lost-blob-stops-backups.md). A scheduled `create` ran after the old cluster had lost its stores. The backup was restored,
 and every `create` of the new cluster in that directory exited with 1.
 
 `missing_blobs` kept the entries of the checkpoint that was not saved. Each run retried them and counted them as missing, although no checkpoint reached them any more.

@@ -1,6 +1,6 @@
 # Balanced generation was classified as an outage
 
-**Found by** a tester, core6-4. [An earlier fix](large-outage-lowers-load-level.md) made it frequent. While an unmetered generator balanced the loads beyond an ammeter, 59, 78, 38 and 48 of 100 estimates were suspect in four cases.
+**Found by** black-box testing. [An earlier fix](large-outage-lowers-load-level.md) made it frequent. While an unmetered generator balanced the loads beyond an ammeter, 59, 78, 38 and 48 of 100 estimates were suspect in four cases.
 
 **Cause.** The low head flow counted as evidence of an outage, although the generator gives the same flow.
 

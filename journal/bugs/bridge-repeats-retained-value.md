@@ -1,6 +1,6 @@
 # Open: a bridge's retained value is used as new
 
-Found by a tester, inputs-18. A site broker restarted, and its bridge renewed a value without a time for another `hold_s`.
+Found by black-box testing. A site broker restarted, and its bridge renewed a value without a time for another `hold_s`.
 
 The bridge publishes the message again, and the gateways' broker forwards it as a live one.
 

@@ -1,6 +1,6 @@
 # A broker's silent drop lost a switch report for good
 
-Found by a tester, connectors-19. A link stalled for 3 s under 3 MB/s. The breaker's retained `open` was never logged, and no
+Found by black-box testing. A link stalled for 3 s under 3 MB/s. The breaker's retained `open` was never logged, and no
 state was unknown.
 
 A broker with a full queue drops QoS 0 messages without a disconnect, and only a disconnect made states unknown.

@@ -1,6 +1,6 @@
 # A broker that restored its last save reverted a breaker
 
-Found by a tester, connectors5-4. mosquitto saved a retained `closed` without a time, received `open`, and was killed. After its restart
+Found by black-box testing. mosquitto saved a retained `closed` without a time, received `open`, and was killed. After its restart
 the gateways logged `closed`, and the state counted as known.
 
 A retained state that differs after an outage was taken for a change during the outage. Both send the same bytes.

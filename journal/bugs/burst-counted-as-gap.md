@@ -1,6 +1,6 @@
 # A large burst was counted as a gap
 
-Found by a tester, connectors3-3. A burst of 300 KB on a link of 200 KB/s arrived whole, but made the switch states unknown.
+Found by black-box testing. A burst of 300 KB on a link of 200 KB/s arrived whole, but made the switch states unknown.
 
 Any 16 KB that were read while the answer to a probe was 500 ms overdue counted as a possible overflow of the broker's queue. A burst
 that takes that long is such a backlog.

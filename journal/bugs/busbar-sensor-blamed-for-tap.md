@@ -1,6 +1,6 @@
 # A wrong tap of a substation was found, and its good busbar sensor was rejected as well
 
-**Found by** a developer: `test_tap_is_named_anywhere_in_its_range` passed only with a learned `sensor_fault` of 1e-4.
+**Found by** a test: `test_tap_is_named_anywhere_in_its_range` passed only with a learned `sensor_fault` of 1e-4.
 
 **How it showed.** At a `sensor_fault` of 0.002 or more, the sensor was listed as rejected with a normalized residual of 0.1.
 

@@ -1,6 +1,6 @@
 # A calibrated mesh rejected good flow sensors
 
-**Found by** a developer, on 16 meshes of 580 buses at 20 kV under field conditions. It is the cause of K15, acting on `calibrated_impedance`.
+**Found by** a run on 16 meshes of 580 buses at 20 kV under field conditions. It is the cause of K15, acting on `calibrated_impedance`.
 
 **How it showed.** Five of the meshes rejected three to six good flow sensors in single snapshots after their calibration, and 1.7% of the buses were suspect. Without the calibration none was.
 

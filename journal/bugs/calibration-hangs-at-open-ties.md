@@ -1,6 +1,6 @@
 # The calibration looped for ever at two open ties
 
-**Found by** a tester, core8-3. A regression of 5802051; no release has it.
+**Found by** black-box testing. A regression of 5802051; no release has it.
 
 **How it showed.** Two open branches end at one bus, the fit rejects a flow sensor, and the estimate with ties is suspect: 2 of about 950 random networks. `gridse calibrate` did not exit.
 In a cluster, each round blocked another compute thread, until every snapshot was skipped.

@@ -1,6 +1,6 @@
 # A tap three steps off became a ratio error, without a finding
 
-**Found by** a tester, reports-6.
+**Found by** black-box testing.
 
 **How it showed.** Every estimate named the tap, but `gridse calibrate` listed nothing, and the corrected network changed `u1` in place of `tap_pos`.
 

@@ -1,6 +1,6 @@
 # A pass used other calibration entries than its version had
 
-**Found by** two testers and a reviewer: core-8, core-9, estimator-6, estimator-7 and review-8. K8 was the first of this kind.
+**Found by** black-box testing and a code review. K8 was the first of this kind.
 
 **How it showed.** Estimates differed from their version's by up to 4.5e-3 pu, with wrong standard deviations: after a transfer over a link, after a new ID of a head line, and after the return from a whole
 transfer. Findings of a feeder that no longer existed were listed for ever.

@@ -1,6 +1,6 @@
 # An exported case did not say which feeders were stale: fixed
 
-**Found by** a tester, connectors14-12. The documented command estimated the stale feeders without their readings, and fresh buses differed by up to 1.2e-3 pu.
+**Found by** black-box testing. The documented command estimated the stale feeders without their readings, and fresh buses differed by up to 1.2e-3 pu.
 
 **Cause.** `gridse estimate` needs `--stale-feeder`, but neither the case nor the manual named the feeders or the option.
 

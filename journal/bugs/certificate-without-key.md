@@ -1,6 +1,6 @@
 # A certificate without its key stopped the consensus nodes
 
-Found by a tester, operator-13. During a slow copy of a rotation, a consensus node exited as soon as it made a new etcd client, and could not
+Found by black-box testing. During a slow copy of a rotation, a consensus node exited as soon as it made a new etcd client, and could not
 start again. With another machine rebooting, etcd had no quorum.
 
 A running client keeps its last valid files, but a new one has none. Sharing the last valid state between a process's clients was the obvious

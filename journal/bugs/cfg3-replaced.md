@@ -1,6 +1,6 @@
 # CFG-2 replaced CFG-3, and its scales were lost
 
-Found by a tester, connectors-3. After a device was paused for 8 s, 900 kW was measured as 9 kW.
+Found by black-box testing. After a device was paused for 8 s, 900 kW was measured as 9 kW.
 
 The client fell back to CFG-2 after 1 s. The device answered all requests in order, and the last answer won.
 

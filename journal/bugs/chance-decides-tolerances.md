@@ -1,6 +1,6 @@
 # Chance removed the tolerances of real grids, and left some in exact models
 
-**Known** as K21 and a part of K17. Found again with a new seed of estimator-2's script, and with power-grid-model's power flow as the truth.
+**Known** as K21 and a part of K17. Found again with a new seed of a black-box test, and with power-grid-model's power flow as the truth.
 
 **How it showed.** A `field` network of 800 buses learned `impedance` 0, `resistance` 0 and `tap_fault` 0.002. Its calibration then blamed the sensor of one of two parallel transformers for their
 unequal impedances. Of 30 such networks of 400 buses, four had `impedance` or `ratio` at a quarter of the truth or less, with a coverage down to 82%. A network without a rejected sensor learned a `sensor_fault` of 2e-5.

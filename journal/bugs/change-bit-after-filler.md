@@ -1,6 +1,6 @@
 # A configuration change was missed after filler blocks
 
-Found by a tester, connectors-20. A PMU that had been offline since the connection began returned with another scale and the
+Found by black-box testing. A PMU that had been offline since the connection began returned with another scale and the
 change bit. Its voltage was 5% off.
 
 The first bit seen was no edge.

@@ -1,6 +1,6 @@
 # A configuration change in test mode was never read
 
-Found by a tester, inputs-1. 1.000 pu was measured as 1.081 pu until the connection ended.
+Found by black-box testing. 1.000 pu was measured as 1.081 pu until the connection ended.
 
 Blocks with a data error hid both edges of the change bit.
 

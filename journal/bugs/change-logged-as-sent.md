@@ -1,6 +1,6 @@
 # The log held nulls, booleans and -128
 
-**Found by** a tester (console-2, console-3).
+**Found by** black-box testing.
 
 **How it showed.** `"transformer": null` in an accepted change broke every console, and `from_status: -128` showed an open transformer as closed.
 

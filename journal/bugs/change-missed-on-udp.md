@@ -1,6 +1,6 @@
 # A configuration change was missed when UDP frames were lost
 
-Found by a tester, inputs-2. A pause or an outage covered the minute of the change bit, and the old scale stayed in use.
+Found by black-box testing. A pause or an outage covered the minute of the change bit, and the old scale stayed in use.
 
 Silence was counted in timer ticks, which a pause stops, and an unsolicited stream never lost its configuration.
 

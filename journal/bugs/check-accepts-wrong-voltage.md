@@ -1,6 +1,6 @@
 # The dry run accepted voltages of 0.1 and 1.41 pu
 
-Found by a tester, inputs-11. It exited with 0.
+Found by black-box testing. It exited with 0.
 
 A voltage was suspect only if it matched a listed factor.
 

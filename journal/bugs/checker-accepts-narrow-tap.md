@@ -1,6 +1,6 @@
 # The checker accepted an unmeasured tap without its variance
 
-**Found by** the estimator's developer, with the first planted error of a tap's variance.
+**Found** with the first planted error of a tap's variance.
 
 **Cause.** The checker took the nearer of a tap's two documented variances. So half the variance of a tap that nothing measures passed for that of a confirmed one.
 

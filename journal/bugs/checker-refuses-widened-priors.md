@@ -13,7 +13,7 @@ so no widened prior could ever have support, and the ninth in a feeder was a vio
 **Fix.** The widened priors of a feeder have support if the χ² of their buses' documented rows, at the solution, add up to over 9. Priors that nothing contradicts count as before.
 Testing each bus alone does not work: n priors that share an error of 4 σ are each only 4 / √n σ off.
 
-The second reader (a tester, core9) agreed that the old check was wrong, but showed that one contradicted prior then excused any widening of the others, even by 10,000.
+An independent review agreed that the old check was wrong, but showed that one contradicted prior then excused any widening of the others, even by 10,000.
 So each variance is also bounded by the documented rule: four times the prior's own error times the sum of the errors. A planted factor of 1.1 still passes beside one contradicted prior, and one of 10 where all are contradicted.
 
 **Test.** `test_priors_may_widen_only_if_readings_contradict_them` in `test_reference_comparison.py`. Its last case fails without the fix. Each plants

@@ -1,6 +1,6 @@
 # An overload from a wrong tap of parallel transformers cleared when their sensors stopped
 
-**Found by** a tester, operator8-5. Release 0.2.0 has it too.
+**Found by** black-box testing. Release 0.2.0 has it too.
 
 **How it showed.** A tap that was two steps from the reported one kept a transformer at 122%. Without the flow sensors and the voltmeter, the estimate shared the load equally, and the alarm cleared.
 A random test showed the same for parallel lines of which one is open or has a wrong impedance.

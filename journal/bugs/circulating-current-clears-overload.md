@@ -1,6 +1,6 @@
 # The alarm of a circulating current cleared when its sensor stopped
 
-**Found by** a tester, core15-6. It came with cbc2bb5a.
+**Found by** black-box testing. It came with cbc2bb5a.
 
 **How it showed.** A closed tie joined two transformers, one with a wrong tap. Only a line's flow sensor showed the circulating current. When it stopped, 9 of 48 such alarms cleared, at a true loading of 1.15 or 1.5 and a published one of null.
 
@@ -8,4 +8,4 @@
 
 **Fix.** a41bc1a5 reverted cbc2bb5a, which reopens [the bug that it had fixed](small-meter-holds-overload.md).
 
-**Test.** `LossOfTheSensorOfACirculatingCurrentDoesNotClear`, which fails before the revert. The tester's case passes on a cluster after it.
+**Test.** `LossOfTheSensorOfACirculatingCurrentDoesNotClear`, which fails before the revert. The reproduction case passes on a cluster after it.

@@ -1,6 +1,6 @@
 # The clients took one gateway's 408 as a refusal
 
-Found by a tester, as a lead in connectors2.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # The Python client could not send with an ingest token
 
-Found by a tester, connectors-11.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # The Python client sent masked values as measured
 
-Found by a tester, inputs-14.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # The Python client multiplied its timeout
 
-Found by a tester, connectors-17.
+Found by black-box testing.
 
 ## Symptom
 

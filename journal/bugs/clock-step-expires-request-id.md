@@ -1,6 +1,6 @@
 # A forward step of the clocks expired a request_id early
 
-**Found by** a developer, in the simulator.
+**Found by** the simulator.
 
 **How it showed.** After a step of 10 minutes and over 1,000 later versions, a repeated request was applied again.
 

@@ -1,6 +1,6 @@
 # Quotes in a comment removed the rows after it
 
-Found by a tester, inputs-5. Two of nine rows were lost without a message.
+Found by black-box testing. Two of nine rows were lost without a message.
 
 libcsv stays in a quoted cell if text follows the closing quote, also across lines.
 

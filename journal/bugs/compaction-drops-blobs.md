@@ -1,6 +1,6 @@
 # The compaction of a full backup disk dropped intact blobs
 
-Found by a tester, operator12-1, and caused by [that compaction](plans-keep-backup-disk-full.md). After one flipped bit in an index entry, or one transient read error, a failed `create` left a backup that `verify` refused.
+Found by black-box testing, and caused by [that compaction](plans-keep-backup-disk-full.md). After one flipped bit in an index entry, or one transient read error, a failed `create` left a backup that `verify` refused.
 
 The compaction read through the index, and dropped each blob that it did not get, with all that the blob reaches. `verify` searches the log in that case.
 

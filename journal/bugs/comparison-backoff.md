@@ -1,6 +1,6 @@
 # One slow comparison of etcd's databases kept the status unhealthy for minutes
 
-A tester (core8) saw "has yet to compare etcd's database" for 2 min under continuous faults. On a loaded machine, 3 of 59 system tests also timed out in their first wait for a healthy status.
+A black-box test saw "has yet to compare etcd's database" for 2 min under continuous faults. On a loaded machine, 3 of 59 system tests also timed out in their first wait for a healthy status.
 With 7 clusters starting on 3 cores, the slowest of 28 took 24.8 s to become healthy, and this was its last problem.
 
 After an incomplete comparison, a member waited ten times its duration, to bound the load. That duration includes timeouts and pauses, so a pause of 10 s cost 100 s.

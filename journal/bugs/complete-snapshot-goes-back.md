@@ -1,6 +1,6 @@
 # `complete_snapshot_id` went back when an activation restored an area
 
-**Found by** a tester, as a lead of core8.
+**Found by** black-box testing.
 
 **How it showed.** It went back by 90 s for about 3 s, so a display would warn of a lagging list. For a new area it became null.
 

@@ -1,6 +1,6 @@
 # A request was applied twice after an intact copy had completed a restore
 
-Found by a tester, operator7-3, and caused by [an earlier fix](lost-archive-blocks-changes.md). The log showed a `request_id` at version 102, and its repetition became version 523.
+Found by black-box testing, and caused by [an earlier fix](lost-archive-blocks-changes.md). The log showed a `request_id` at version 102, and its repetition became version 523.
 
 A coordinator never returned to the versions that it had skipped. The first fix kept one read pending for each skipped range. The restore did not wait for that read, so a request that was repeated
 directly after the command was still applied twice.

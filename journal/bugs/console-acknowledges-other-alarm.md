@@ -1,6 +1,6 @@
 # A click acknowledged another alarm than the one read
 
-Found by a tester, console-1.
+Found by black-box testing.
 
 ## Symptom
 

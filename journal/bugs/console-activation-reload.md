@@ -1,6 +1,6 @@
 # An activation replaced the console with the browser's error page
 
-Found by a tester, console-17.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # Bad-sensor rows moved, and a missing reading restarted "Since"
 
-Found by a tester, console-16.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # Old values were live after the PC's clock was set back
 
-Found by a tester, console-7.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # Escape closed the dialog of a pending change
 
-Found by a tester, console-12.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # Findings showed the present while paused
 
-Found by a tester, console-11.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # The Cluster tab said "Healthy" while both gateways hung
 
-Found by a tester, console-17.
+Found by black-box testing.
 
 ## Symptom
 

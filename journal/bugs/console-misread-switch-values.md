@@ -1,6 +1,6 @@
 # Switching misread booleans and -128
 
-Found by a tester, console-3.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # "Active alarms: None" with 24 active
 
-Found by a tester, console-5.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A paused console never repeated a failed load
 
-Found by a tester, console-15.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # One accepted change broke every console
 
-Found by a tester, console-2.
+Found by black-box testing.
 
 ## Symptom
 

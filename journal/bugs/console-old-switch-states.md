@@ -1,6 +1,6 @@
 # Old switch states were shown as the newest
 
-Found by a tester, console-4.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A loaded three-winding transformer was drawn as open
 
-Found by a tester, console-9.
+Found by black-box testing.
 
 ## Symptom
 

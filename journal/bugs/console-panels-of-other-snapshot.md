@@ -1,6 +1,6 @@
 # Panels showed another snapshot while they loaded
 
-Found by a tester, console-10.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A removed token did not sign out a tab
 
-Found by a tester, console-14.
+Found by black-box testing.
 
 ## Symptom
 

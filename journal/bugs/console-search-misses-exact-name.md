@@ -1,6 +1,6 @@
 # The console's search selected another element than the one that was named
 
-**Found by** a tester, connectors14-7. "F12 Switch 12" was not listed, and Enter selected "F12 Switch 0".
+**Found by** black-box testing. "F12 Switch 12" was not listed, and Enter selected "F12 Switch 0".
 
 **Cause.** The exact match was taken from the ten shortest names that contain every word. Those need not have the words in that order, or more than once.
 

@@ -1,6 +1,6 @@
 # Four small faults of the console
 
-Found by a tester, console-18.
+Found by black-box testing.
 
 ## Symptom
 

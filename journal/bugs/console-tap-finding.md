@@ -1,6 +1,6 @@
 # A wrong-tap finding showed false positions
 
-Found by a tester, console-8.
+Found by black-box testing.
 
 ## Symptom
 

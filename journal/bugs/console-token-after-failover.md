@@ -1,6 +1,6 @@
 # An unrelated server got the token after a failover
 
-Found by a tester, console-13.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # The trend showed another bus's voltages
 
-Found by a tester, console-6.
+Found by black-box testing.
 
 ## Symptom
 

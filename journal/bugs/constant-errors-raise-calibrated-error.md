@@ -1,6 +1,6 @@
 # Open: with constant sensor errors, the calibration can raise the error
 
-**Found by** a tester, core8-4. It is the remainder of [that fix](constant-errors-shrink-variances.md).
+**Found by** black-box testing. It is the remainder of [that fix](constant-errors-shrink-variances.md).
 
 **How it showed.** Each sensor's error had its stated variance, of which 94% was constant. In 6 of 24 networks of 1,200 buses, the calibrated RMS error was 1.14 to 1.81 times the uncalibrated one.
 The calibration benchmark's limit is 1.1. The test has the seeds of the two worst networks, in which release 0.2.0 has a ratio of at most 1.12.

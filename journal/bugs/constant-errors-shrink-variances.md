@@ -1,6 +1,6 @@
 # Constant sensor errors made the calibration shrink variances
 
-**Found by** a tester, core8-4. Release 0.2.0 has it too.
+**Found by** black-box testing. Release 0.2.0 has it too.
 
 **How it showed.** Each sensor's error had its stated variance, of which 94% was constant, as within an accuracy class. The calibration then made a tenth of the zones suspect.
 

@@ -1,6 +1,6 @@
 # A wrong tie moved the substation's voltage by 6 σ, and only the feeder was suspect
 
-**Found by** a developer: `test_wrong_tie_state_is_named` passed only with a learned `sensor_fault` of 3e-4.
+**Found by** a test: `test_wrong_tie_state_is_named` passed only with a learned `sensor_fault` of 3e-4.
 
 **Cause.** A contradicted branch counted like one rejected sensor toward a cluster at the border. Two are no cluster where faults are common, but no sensor's fault explains them.
 

@@ -1,6 +1,6 @@
 # A voltmeter that the violation had contradicted cleared its alarm
 
-**Found by** a tester, core12-5. Release 0.2.0 has it too.
+**Found by** black-box testing. Release 0.2.0 has it too.
 
 **How it showed.** A wrong tap of a substation transformer kept a feeder at 0.93 pu. The alarm cleared when the 20 kV voltmeters stopped.
 

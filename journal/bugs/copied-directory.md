@@ -1,6 +1,6 @@
 # A copied data directory used and expired the original's data
 
-Found by a tester, operator-9. After one `gridse up --retention ...`, a copy of the directory wrote into the original, and a short
+Found by black-box testing. After one `gridse up --retention ...`, a copy of the directory wrote into the original, and a short
 retention in the copy expired the original's estimates. The service unit passes that option at every start.
 
 Resuming loaded `cluster.toml` with the function that resolves paths, and saved the result. It now keeps them as they are.
@@ -10,7 +10,7 @@ Files with absolute paths already exist, and an operator may also have written o
 | Evidence | Action |
 |---|---|
 | The paths are not `X/data` and `X/data/network.json`, the directory has no `data`, or X has data but is no cluster directory | The operator's own paths; kept |
-| X is this directory, its data is gone ([now refused](unmounted-data-disk.md)), or it has another `cluster_id` (missed at first; a tester, data3-5) | Made relative |
+| X is this directory, its data is gone ([now refused](unmounted-data-disk.md)), or it has another `cluster_id` (missed at first) | Made relative |
 | X is another cluster directory, and this one's logs are prefixes of its logs | A copy that has not run; made relative |
 | The same, but the logs have diverged | Refused, with both ways to go on |
 

@@ -1,6 +1,6 @@
 # A copied site file shortened the retention
 
-**Found by** a tester, data3-6, in the fix of [operator-2](retention-reverts.md).
+**Found by** black-box testing, in [an earlier fix](retention-reverts.md).
 
 **How it showed.** The site's file was edited by hand, or written by 0.2.0. The retention was then lengthened on the machines only. After that file
 was copied to both coordinators, its shorter value applied, and the history expired.
@@ -28,7 +28,7 @@ A cluster on one host has no second file, and needs no confirmation.
 | The node stamps its own file, which a copy removes | Keeps the plain edit, but the file may be read-only or managed by another tool |
 | A command that shortens | As safe, but needs a new route, which a paused gateway could repeat |
 
-The same fix covers operator3-4, where an editor broke the hard links of a site of 0.2.0, and the machines' older files were copied.
+The same fix covers a case in which an editor broke the hard links of a site of 0.2.0, and the machines' older files were copied.
 
 **Tests.** `RetentionTest`, and `test_site_files_do_not_shorten_the_retention` with the origins `editor` and `release_0_2_0`.
 

@@ -1,6 +1,6 @@
 # A copy ran on the original's data after the original's paths were edited
 
-Found by a tester, operator7-2, and caused by [an earlier fix](edited-data-directory-ignored.md). The absolute paths of 0.2.0 were made relative by hand in the original.
+Found by black-box testing, and caused by [an earlier fix](edited-data-directory-ignored.md). The absolute paths of 0.2.0 were made relative by hand in the original.
 Its copy then kept them, and its `--retention` expired 12 of 12 estimates of the original.
 
 That fix asked the original whether it had ever had those paths, which an edit erases. The evidence now comes from the starting directory itself; see [the other half](edit-before-copy.md).

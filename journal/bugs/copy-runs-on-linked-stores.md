@@ -1,6 +1,6 @@
 # A copy ran on the original's linked store directories
 
-Found by a tester, core11-2. Each `data/store-N` was a link to its own disk. A copy with a short retention deleted the original's segments.
+Found by black-box testing. Each `data/store-N` was a link to its own disk. A copy with a short retention deleted the original's segments.
 
 The [ownership](../data-directory-ownership.md) covered only `data_directory`. Each directory of a node, of its blobs or of its etcd that is a link now has an owner too. The fix costs nothing.
 

@@ -1,6 +1,6 @@
 # A copy that started first took the original's data on another disk (fixed in part)
 
-Found by the developer of the [rule of ownership](../data-directory-ownership.md). Data outside its directory has no file `owner` until 0.3.0 first starts on it there.
+Found during work on the [rule of ownership](../data-directory-ownership.md). Data outside its directory has no file `owner` until 0.3.0 first starts on it there.
 A copy that started before the original ran on that data, and could expire it. The contents of the two directories are equal.
 
 | Option | Verdict |

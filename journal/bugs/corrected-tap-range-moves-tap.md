@@ -1,6 +1,6 @@
 # Correcting a tap's range moved the tap
 
-**Found by** a tester, operator6-3. Release 0.2.0 has it too.
+**Found by** black-box testing. Release 0.2.0 has it too.
 
 **How it showed.** A file had `tap_pos` 7 with the wrong range -2 to 2. Activating the corrected range set the tap to 2, which no file or change had, and the reply listed nothing.
 The busbar was 1.026 ± 0.005 pu for 0.964.

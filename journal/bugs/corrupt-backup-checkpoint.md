@@ -1,6 +1,6 @@
 # One corrupt byte in the checkpoint made a backup useless
 
-A tester's lead (operator2), reproduced by overwriting the file: `restore` and `create --verify` both refused the directory. Nothing else leads to the blobs.
+Suspected during black-box testing, reproduced by overwriting the file: `restore` and `create --verify` both refused the directory. Nothing else leads to the blobs.
 
 The checkpoint is now written twice, before any expired blob is deleted, so either file is a valid backup. `verify` reports a corrupt one, and
 `create --verify` replaces it. Plain `create` still refuses: the checkpoint is what tells it that the directory is this cluster's. If both are

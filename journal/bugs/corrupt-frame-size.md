@@ -1,6 +1,6 @@
 # A corrupt FRAMESIZE discarded 5 s of valid frames
 
-Found by a tester, connectors-7. Three snapshots were skipped.
+Found by black-box testing. Three snapshots were skipped.
 
 The splitter waited for the announced size.
 

@@ -1,6 +1,6 @@
 # GridseStoreCorruption missed a store that returned with damage
 
-Found by a tester, recovery-7. There were two causes.
+Found by black-box testing. There were two causes.
 
 A store finds a truncated segment before its first scrape. After more than an hour of downtime the window held no earlier sample, so `increase`
 was 0. The rule now also fires for a positive count that had no sample an hour ago. `count > 0` alone would fire until the next restart.

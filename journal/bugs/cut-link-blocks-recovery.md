@@ -1,6 +1,6 @@
 # One cut link kept the whole cluster from recovering
 
-Found by a tester, recovery-2. With the link between two of four members cut, nothing was published after a reboot, although the
+Found by black-box testing. With the link between two of four members cut, nothing was published after a reboot, although the
 cluster would have recovered with either of them switched off.
 
 The planner named every waiting member that it heard. A member adopts a plan only if it hears all participants, and a voter starts only

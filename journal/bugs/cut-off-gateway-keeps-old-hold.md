@@ -1,6 +1,6 @@
 # A gateway without its broker kept a replaced held value
 
-- **Found by** a tester, connectors8-9.
+- **Found by** black-box testing.
 - **Symptom.** One gateway restarted, and the other then lost the broker. Estimates alternated between a meter's old and new value.
 - **Cause.** The disconnected gateway kept values from before its peer's start, and both released their frames at the same time.
 - **Fix.** It discards every value from before an outage that the peer covers. [The release times](silent-meter-delays-stream.md) differ too.

@@ -1,6 +1,6 @@
 # A gateway without a configuration stopped a shared UDP stream
 
-- **Found by** a tester, connectors11-7.
+- **Found by** black-box testing.
 - **Symptom.** While one gateway received no datagrams, 11 of 15 snapshots were skipped.
 - **Cause.** It sent the stop command between its unanswered requests.
 - **Fix.** With `listen`, it does so only if data arrives and half of `timeout_ms` has passed. A device that answers only while stopped then starts 2.5 s later.

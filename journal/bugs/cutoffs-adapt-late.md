@@ -16,5 +16,5 @@ Test: `StreamTimingTest.ClusterThatBecomesSlowLosesAtMostTwoSnapshots`. Expected
 Commit 6b1feec2 started the work early and kept the decision late. With an unknown or slow last attempt, one without the absent frames ran at the earlier cutoff, and was used
 at the regular time if no frame had come since. That passed the expected failure and the simulator.
 
-A tester, core11-L1, showed its cost on real processes. With workers at a duty cycle of 0.2, after a pause of the stores, frames at about 870 ms were missing from 4 of 8 estimates, and from none
+A black-box test showed its cost on real processes. With workers at a duty cycle of 0.2, after a pause of the stores, frames at about 870 ms were missing from 4 of 8 estimates, and from none
 before the commit. The likely cause is that the extra passes and shards occupy the workers. Leaving out punctual frames is no better than the skips, so it was removed.

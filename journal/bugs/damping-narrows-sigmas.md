@@ -1,6 +1,6 @@
 # Open: the damping makes sigmas smaller than the reference's
 
-**Found by** the estimator's developer. The [damping of tied substations](tied-substations-diverge.md) stays in the last elimination, so it is a prior that the reference lacks.
+**Found** during work on the estimator. The [damping of tied substations](tied-substations-diverge.md) stays in the last elimination, so it is a prior that the reference lacks.
 
 Random chains of two to six substations, with closed ties, no flow sensor and up to four silent streams:
 

@@ -1,6 +1,6 @@
 # A new cluster took the old cluster's log for its own
 
-Found by a tester, operator-15. A witness survived the loss of the cluster, and was used again for the restore. The new cluster
+Found by black-box testing. A witness survived the loss of the cluster, and was used again for the restore. The new cluster
 waited for an operator, and the command that the status printed adopted the old log without its blobs. A data directory did not record its cluster.
 
 It now does, in the name of an empty file. As content, a corrupt ID would have kept a member from starting that can otherwise repair itself.

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-A tester (estimator-1) tripped a transformer or its 110 kV line without a report, under plain SCADA metering. 73 dead buses had 1.03 ± 0.005 pu, and no zone was suspect.
+A black-box test tripped a transformer or its 110 kV line without a report, under plain SCADA metering. 73 dead buses had 1.03 ± 0.005 pu, and no zone was suspect.
 
 ## Cause
 

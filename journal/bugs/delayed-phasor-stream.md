@@ -1,6 +1,6 @@
 # A delayed C37.118 stream reverted a breaker
 
-Found by a tester, connectors5-7. One gateway's stream was 12 s behind. The breaker opened once, and the log got open, closed and open.
+Found by black-box testing. One gateway's stream was 12 s behind. The breaker opened once, and the log got open, closed and open.
 
 The fix for a [clock that is set back](phasor-unit-clock-set-back.md) let every report settle, and a settled report is ordered by its
 arrival. A C37.118 connection has no probes, so the delayed `closed` seemed later than the opening.

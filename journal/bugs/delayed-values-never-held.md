@@ -1,6 +1,6 @@
 # Held values that are delayed at every snapshot are in no estimate
 
-- **Found by** a tester, connectors10-1. Never released.
+- **Found by** black-box testing. Never released.
 - **Symptom.** 200 meters with `hold_s` and no timestamps report at each snapshot's time over 1 Mbit/s, at 14% utilization. Over half of them are
   usually absent, and without the voltage every bus is unobservable. The status is healthy, with no missing point. 0.2.0 uses all of them.
 - **Breaks** "Give a slower meter `hold_s`, and the next snapshot uses its value" (docs/telemetry.md).

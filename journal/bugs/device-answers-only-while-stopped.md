@@ -1,6 +1,6 @@
 # A device that answers only while stopped was withheld for good
 
-Found by a tester, connectors2-5. After a configuration change it delivered nothing.
+Found by black-box testing. After a configuration change it delivered nothing.
 
 The stop command was sent only without a valid configuration.
 

@@ -1,6 +1,6 @@
 # Two faulty flow sensors far apart made their substation suspect
 
-**Found by** a developer, in the fix of [estimator-10](feeders-below-suspect-substation.md).
+**Found** in [an earlier fix](feeders-below-suspect-substation.md).
 
 **Cause.** A contradicted zero flow and any other contradicted flow of one child counted as an open parallel branch. A child can be a substation, or a whole area.
 

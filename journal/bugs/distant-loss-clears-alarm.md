@@ -1,6 +1,6 @@
 # Pseudo values in another substation cleared a transmission line's alarm
 
-**Found** while fixing [core9-1](feeder-loss-clears-substation-alarm.md), in a unit test with the estimator.
+**Found** while fixing [an earlier bug](feeder-loss-clears-substation-alarm.md), in a unit test with the estimator.
 
 **How it showed.** A 110 kV line without a flow sensor was overloaded. A feeder of the substation at its to end turned to pseudo values, and the alarm cleared.
 

@@ -1,6 +1,6 @@
 # Open: a double-point breaker on a `single_point` source reads open as closed
 
-Found by a review (K23), and reproduced by a tester. A normally open tie sent 1, and was closed in the topology.
+Found by a review (K23), and reproduced by a black-box test. A normally open tie sent 1, and was closed in the topology.
 
 The declaration is wrong for this device, and its message equals that of a single-point switch that closes.
 

@@ -1,6 +1,6 @@
 # Two equal blobs in one write blocked all switching
 
-**Found by** a reviewer (review-2).
+**Found by** a code review.
 
 **How it showed.** With one store down, two requests with the same large update made every change get 503. A model with two equal sensor catalogs could not be activated.
 

@@ -1,6 +1,6 @@
 # A repeated root key was ignored
 
-**Found by** a tester, as a lead of connectors14. A network with a second key `gridse` was valid, and that key's `frequency_hz` had no effect. Updates and frames lost their labels likewise.
+**Found by** black-box testing. A network with a second key `gridse` was valid, and that key's `frequency_hz` had no effect. Updates and frames lost their labels likewise.
 
 **Cause.** The lookup returns the first member with a name. Only elements and components were checked for repetitions.
 
@@ -10,4 +10,4 @@
 
 **Test.** `test_duplicate_root_key_is_refused` fails without the fix.
 
-The same tester saw that a frame's sensor with a `status` of 0 is used. That stays: the manual says that a frame does not set it, and a refusal would stop sources that send it.
+The same test saw that a frame's sensor with a `status` of 0 is used. That stays: the manual says that a frame does not set it, and a refusal would stop sources that send it.

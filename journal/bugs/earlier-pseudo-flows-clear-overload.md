@@ -1,6 +1,6 @@
 # An overload that began under pseudo flows cleared when its meters stopped
 
-**Found by** a tester, core12-8. Release 0.2.0 has it too.
+**Found by** black-box testing. Release 0.2.0 has it too.
 
 **How it showed.** Six of eight overload alarms cleared when the load meters turned to pseudo values too.
 

@@ -1,6 +1,6 @@
 # An earlier sample beat the one for the snapshot
 
-Found by a tester, inputs-15. A sample 100 ms before the snapshot was used instead of the exact one. An invalid sample 5 ms after
+Found by black-box testing. A sample 100 ms before the snapshot was used instead of the exact one. An invalid sample 5 ms after
 it was replaced by the previous value.
 
 The first sample within the tolerance stood, and an invalid one counted as absent.

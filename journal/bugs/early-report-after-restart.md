@@ -1,6 +1,6 @@
 # A restarted gateway applied an obsolete early report
 
-Left open by [an earlier fix](early-report-overrides-entry.md) of a tester's lead. A retained `closed`, 15 s ahead, was refused, and an operator entered `open`.
+Left open by [an earlier fix](early-report-overrides-entry.md). A retained `closed`, 15 s ahead, was refused, and an operator entered `open`.
 A gateway that restarted after the report's time logged `closed`. The refusal was only in the gateways' memory.
 
 When an entry or a report supersedes an early report, the gateways now log the unchanged state once more, with the early report's time in the request ID.

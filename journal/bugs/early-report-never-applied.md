@@ -1,6 +1,6 @@
 # An early report was never applied
 
-- **Found by** a tester, connectors9-4.
+- **Found by** black-box testing.
 - **Symptom.** A retained `open` that was 4 s ahead stayed unknown, and the line closed, until a gateway restarted.
 - **Cause.** Only a repetition applied it, and the audit discards known payloads.
 - **Fix.** The collector keeps an early report while it is its point's last message, and repeats it once the source has progressed to its time without a gap.

@@ -1,6 +1,6 @@
 # A report that was refused as early overrode a later entry
 
-A tester listed it as a lead (connectors6), and a developer reproduced it on real processes. A device with a clock 8 s ahead retained `closed`,
+Suspected during black-box testing, and reproduced on real processes. A device with a clock 8 s ahead retained `closed`,
 which both gateways refused. An operator entered `open` 2 s later. After the report's time had passed, a restart of the broker or of one gateway
 logged `closed`, with an `unknown_switch_count` of 0. With a correct time in the report, the entry stood.
 

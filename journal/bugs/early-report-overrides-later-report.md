@@ -1,6 +1,6 @@
 # An early report overrode its device's later report
 
-Found by a tester, operator5-1. A retained `closed`, 8 s ahead, was refused. The device's clock was corrected, and its `open` was logged.
+Found by black-box testing. A retained `closed`, 8 s ahead, was refused. The device's clock was corrected, and its `open` was logged.
 When `closed` was delivered again after its time, it was logged and counted as known.
 
 The first arrival bounded such a report [only against an entry](early-report-overrides-entry.md). Among the device's reports, its wrong time still ordered it.

@@ -1,6 +1,6 @@
 # `gridse up` undid an edit of `data_directory` that preceded the copy
 
-Left open by the developer of [an earlier fix](edited-data-directory-ignored.md). If the file was edited first and the directory copied afterwards, both files equalled those of an original of 0.2.0 and its copy.
+Left open by [an earlier fix](edited-data-directory-ignored.md). If the file was edited first and the directory copied afterwards, both files equalled those of an original of 0.2.0 and its copy.
 
 But every release lists the data directories of its last run in `cluster.json`. Paths that 0.2.0 wrote name the same directory, and edited ones do not. After its first start, 0.3.0 writes `paths_checked`,
 and never changes the paths of that directory again. This replaces `former_data_directory`.

@@ -1,6 +1,6 @@
 # `gridse up` undid an edit of `data_directory`
 
-Found by a tester, as a variant of [operator6-1](unmounted-data-disk.md). The whole directory was copied to a new disk, and the old directory's `cluster.toml` was edited to name the
+Found by black-box testing, as a variant of [an earlier bug](unmounted-data-disk.md). The whole directory was copied to a new disk, and the old directory's `cluster.toml` was edited to name the
 copy's data. The next start made those paths relative and kept writing to the old disk.
 
 The old directory was taken for [a copy with the absolute paths of 0.2.0](copied-directory.md). But such a copy inherits its paths, so the directory that they name must have had them too.

@@ -1,6 +1,6 @@
 # A batch that starts with the base case was refused
 
-**Found by** a tester, connectors14-10.
+**Found by** black-box testing.
 
 **How it showed.** A batch that power-grid-model-io had saved as `[{}, {"line": ...}]` gave `data: missing`.
 

@@ -1,6 +1,6 @@
 # An empty payload did not end a hold
 
-Found by a tester, inputs-16. The last value stayed `held`.
+Found by black-box testing. The last value stayed `held`.
 
 Every empty payload was skipped as the deletion of a retained message.
 

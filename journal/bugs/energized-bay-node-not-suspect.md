@@ -1,6 +1,6 @@
 # An energized bay node was `deenergized` and not suspect
 
-**Found by** a tester, core5-6. A feeder's breaker was wrongly reported open, while its first line showed 2.7 MW. The feeder was suspect, but the node between the breaker and the line was not.
+**Found by** black-box testing. A feeder's breaker was wrongly reported open, while its first line showed 2.7 MW. The feeder was suspect, but the node between the breaker and the line was not.
 
 **Cause.** That node belongs to the substation, and the sensor to the feeder. A de-energized border has no variable that could carry the evidence.
 

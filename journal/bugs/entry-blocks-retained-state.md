@@ -1,6 +1,6 @@
 # An old entry blocked a retained state for good
 
-From a tester's lead. An operator entered `open`, and the device confirmed it. It closed while both gateways were down, retained and
+Suspected during black-box testing. An operator entered `open`, and the device confirmed it. It closed while both gateways were down, retained and
 without a time. After their start the line stayed open, counted as unknown, until the device's next message.
 
 A retained state without a time [must not undo an entry](waiting-switch-report.md), because it may be the report that the operator

@@ -1,14 +1,14 @@
 # With several areas, the estimate was not the offline one
 
-**Found by** a tester, core-10. K11 has the same levels.
+**Found by** black-box testing. K11 has the same levels.
 
-**How it showed.** Every estimate differed from `gridse estimate` by up to 4e-6 pu, by 6e-4 pu with missing streams, and by 8e-3 in suspect zones. A later tester saw 1e-3 pu without either.
+**How it showed.** Every estimate differed from `gridse estimate` by up to 4e-6 pu, by 6e-4 pu with missing streams, and by 8e-3 in suspect zones. A later test saw 1e-3 pu without either.
 
 **Cause.** With several areas, a substation's feeders are reduced as a group and the areas in a tree. Each level has its own linearization point and chooses some weights.
-The later tester's case differs by 4e-4 pu with groups, for any number of areas. Only two weights differ there: one flow has a fault probability of 0.04 at the root and 0.08 in its group, which quadruples its variance.
+The later case differs by 4e-4 pu with groups, for any number of areas. Only two weights differ there: one flow has a fault probability of 0.04 at the root and 0.08 in its group, which quadruples its variance.
 So that is a marginal verdict, and no error of the linearization.
 
-**Fix.** `gridse estimate` runs the same groups and tree if its `--updates` file has `gridse.areas`. The export writes that key from `GET /v1/areas?version=`. The tester's script now shows a difference of 0 in all 20 estimates.
+**Fix.** `gridse estimate` runs the same groups and tree if its `--updates` file has `gridse.areas`. The export writes that key from `GET /v1/areas?version=`. The reproduction script now shows a difference of 0 in all 20 estimates.
 Two clusters with different area sizes still differ from each other, as with different zone sizes.
 
 | Option | Why not |

@@ -1,6 +1,6 @@
 # `rotate verify` passed while etcd still presented its old certificate
 
-Found by a developer, when `test_certificates_and_authority_rotate_without_a_miss` failed once: right after `rotate verify`, an etcd
+Found when `test_certificates_and_authority_rotate_without_a_miss` failed once: right after `rotate verify`, an etcd
 port presented the previous certificate.
 
 So that half-copied files do no harm, etcd reads a copy in memory, which follows the machine's files within 200 ms. The node still reported the

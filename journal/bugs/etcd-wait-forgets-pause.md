@@ -1,6 +1,6 @@
 # A request that waited through a pause, and then for etcd, restored older alarm settings
 
-**Found by** a tester, core14-2.
+**Found by** black-box testing.
 
 **How it showed.** A `PUT` waited in a paused gateway, while a later one set `loading_limit` to 0.8. The gateway resumed without etcd for 2.5 s, and then restored the limit of 2.
 

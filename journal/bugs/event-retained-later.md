@@ -1,6 +1,6 @@
 # An event that was retained a moment later blocked the next retained change
 
-Found by a tester, connectors5-5. A device sent `open` without the retain flag, and 0.5 s later with it. A `closed` that it retained during
+Found by black-box testing. A device sent `open` without the retain flag, and 0.5 s later with it. A `closed` that it retained during
 an outage was never applied, although 0.2.0 applied it.
 
 The fix for an [older retained state](older-retained-state.md) fetched a topic only after a change, so the gateways and the log went on

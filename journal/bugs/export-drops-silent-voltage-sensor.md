@@ -1,6 +1,6 @@
 # An exported case lacked its silent voltage sensors
 
-**Found by** a tester, core3-6, in one of about 700 cases.
+**Found by** black-box testing, in one of about 700 cases.
 
 **How it showed.** A bus was published with a standard deviation of 0.0077 pu, and recomputed with 0.0106.
 

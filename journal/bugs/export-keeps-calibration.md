@@ -1,6 +1,6 @@
 # A case export kept another snapshot's calibration
 
-**Found by** a tester (connectors-21).
+**Found by** black-box testing.
 
 **How it showed.** An uncalibrated snapshot, exported into a used directory, recomputed up to 1.5e-3 pu off.
 

@@ -1,6 +1,6 @@
 # An export failed if one model lacked a selected bus
 
-Found by a tester, inputs-17.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # An export of only skipped snapshots failed
 
-Found by a tester, connectors2-13.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # An exported case did not recompute its estimate
 
-**Found by** three testers: core-3, connectors-10 and estimator-16. It explains K10.
+**Found by** black-box testing. It explains K10.
 
 **How it showed.** `gridse estimate` on an exported case differed from the published estimate by up to 0.027 pu, and had other zones.
 

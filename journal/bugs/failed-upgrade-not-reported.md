@@ -1,6 +1,6 @@
 # The status did not name a model that the upgrade could not compile
 
-A lead of a tester (operator4), and one found by reading. Above 256 MiB, estimates used the earlier release's plans under a healthy status; only the log said that they may be wrong.
+Suspected during black-box testing, and a second case was found by reading. Above 256 MiB, estimates used the earlier release's plans under a healthy status; only the log said that they may be wrong.
 With a chunk of the file lost on all stores, every snapshot was skipped, and the status said only that the upgrade was in progress.
 
 A node could report only why it was unready. Its report now has a list of problems, and a coordinator lists the cause, the effect and `gridse model activate` until a model of this release is active.

@@ -1,6 +1,6 @@
 # With several areas, one failed worker made whole substations stale
 
-Found by a tester, areas-1; the project had recorded its second cause as K34. While a snapshot waited for a missing frame, one worker was
+Found by black-box testing; the project had recorded its second cause as K34. While a snapshot waited for a missing frame, one worker was
 killed. In 6 of 9 trials, 118 to 258 of 697 zones were published as stale, although the twin was healthy.
 
 ## Causes

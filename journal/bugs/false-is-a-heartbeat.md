@@ -1,6 +1,6 @@
 # The payload `false` counts as a heartbeat
 
-- **Found by** a tester, connectors13-6. As a last will in place of JSON it kept 2 MW held, while `False` ended the hold.
+- **Found by** black-box testing. As a last will in place of JSON it kept 2 MW held, while `False` ended the hold.
 - **Cause.** `is_heartbeat` accepts every sample with a value, which a boolean has.
 - **Fix.** `false` is no heartbeat.
 - **Test.** `test_only_a_heartbeat_keeps_an_unchanged_value`, which failed before.

@@ -1,6 +1,6 @@
 # A fast meter never had a held value
 
-Found by a tester, connectors-4. A meter that reported every 500 ms, off the snapshot's time, was replaced by its pseudo value in
+Found by black-box testing. A meter that reported every 500 ms, off the snapshot's time, was replaced by its pseudo value in
 every snapshot.
 
 Only the two newest values were kept, and both were later than the snapshot.

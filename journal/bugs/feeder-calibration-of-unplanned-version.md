@@ -1,6 +1,6 @@
 # A feeder's calibration was the whole network's for an unplanned version
 
-**Found by** a reviewer (review-6).
+**Found by** a code review.
 
 **How it showed.** `GET /v1/topology/V/calibration?feeder=F` had 716 branch entries instead of 160, depending on the time and the gateway.
 

@@ -1,6 +1,6 @@
 # A feeder's pseudo values cleared the overload alarm of its substation
 
-**Found by** a tester, core9-1. It came with the [exposure](../alarm-exposure.md).
+**Found by** black-box testing. It came with the [exposure](../alarm-exposure.md).
 
 **How it showed.** The alarm of a substation's transformer, or of a feeder's first cable, cleared at a true loading of 1.3 when that feeder turned to pseudo values.
 

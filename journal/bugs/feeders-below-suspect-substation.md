@@ -2,7 +2,7 @@
 
 ## Symptom
 
-A tester (estimator-10) tripped one of two 110 kV lines. The substation was suspect, but its feeders were up to 0.073 pu off at 14 σ, and were not.
+A black-box test tripped one of two 110 kV lines. The substation was suspect, but its feeders were up to 0.073 pu off at 14 σ, and were not.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Fetching the retained messages caused the next gap
 
-Found by a tester, connectors3-3. After one gap, a gateway fetched 1,200 topics of 10 KB over 1 MB/s again and again, and at least 400
+Found by black-box testing. After one gap, a gateway fetched 1,200 topics of 10 KB over 1 MB/s again and again, and at least 400
 states were always unknown.
 
 The first guess was that the fetch counted as a [burst](burst-counted-as-gap.md), but a fetch was already exempt. The gaps were real.

@@ -1,6 +1,6 @@
 # A fetched heartbeat kept the hold of a plain value that had been withdrawn
 
-- **Found by** a tester, connectors15-4. The meter retained `offline` and then `online` during a gap of both gateways.
+- **Found by** black-box testing. The meter retained `offline` and then `online` during a gap of both gateways.
 - **Cause.** [Skipping heartbeat words](heartbeat-ends-plain-hold.md) also skipped a fetched one, although it shows that the retained value has been replaced.
 - **Fix.** Only a live one is skipped.
 - **Cost.** A meter that retains its heartbeat loses its hold at a gap of all gateways, as before that change.

@@ -1,6 +1,6 @@
 # A timed last will from a disconnect did not end a hold
 
-- **Found by** a tester, connectors13-1. It was retained while neither gateway was connected. 2 MW stayed held, with a healthy status.
+- **Found by** black-box testing. It was retained while neither gateway was connected. 2 MW stayed held, with a healthy status.
 - **Cause.** `record_value` dropped a fetched message with an older time, so the [fix](timed-last-will-keeps-hold.md) covered only a live one. A copy was ordered by that time too.
 - **Fix.** A fetched withdrawal counts as sent at any time up to its fetch, also against another gateway's value. A gateway without a gap still overrides it.
   The exceptions are the last eight withdrawals that arrived in order and at their own time, which no last will does. The gateways copy those times.

@@ -1,7 +1,7 @@
 # After a reconnect, a known retained report passed as a new one
 
-Found by a tester, with a device that retains a periodic `closed` and then sends `open` without retaining it. connectors6-12: both had the same second, and
-a broker's restart reverted the breaker. connectors6-13: the event had an earlier time and had not settled, and the restart made `closed` count as known.
+Found by black-box testing, with a device that retains a periodic `closed` and then sends `open` without retaining it. In one case, both had the same second, and
+a broker's restart reverted the breaker. In another, the event had an earlier time and had not settled, and the restart made `closed` count as known.
 
 The fetched report was not older than the newest one, so it counted as the device's next statement. A retained report that the gateway has already
 received, and that another state has followed, is now not passed on. After a gap the state is unknown until the device reports.

@@ -1,6 +1,6 @@
 # A fetched value was not updated from the other gateway
 
-- **Found by** a tester, connectors12-2.
+- **Found by** black-box testing.
 - **Symptoms.** A disconnected gateway kept a withdrawn value. An `on_change` value whose key was no longer retained expired after one reset of each gateway.
 - **Causes.** A copy needed a later time than the fetched value. A fetched value's copy did not say until when its gateway had had no gap.
 - **Fixes.** A live message wins at an equal time. A fetched value's copy has its source's progress while it can be confirmed, and a gateway with the same record

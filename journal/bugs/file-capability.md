@@ -1,6 +1,6 @@
 # With a file capability, etcd never started
 
-Found by a tester, operator3-6.
+Found by black-box testing.
 
 ## Symptom
 

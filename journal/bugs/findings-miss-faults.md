@@ -1,6 +1,6 @@
 # The findings miss faulty sensors
 
-**Known** as K22. A tester also counted 243 findings in 30 networks, against 274 with 0.2.0, and a calibrated error of 4.2e-4 against 4.0e-4 pu. **Open:** the attempt below [listed good meters](idle-loads-list-good-meter.md), and was undone.
+**Known** as K22. A black-box test also counted 243 findings in 30 networks, against 274 with 0.2.0, and a calibrated error of 4.2e-4 against 4.0e-4 pu. **Open:** the attempt below [listed good meters](idle-loads-list-good-meter.md), and was undone.
 
 **Causes.** Of the 31 findings that only 0.2.0 has, 12 are lone voltage sensors that a bad joint would explain too, 9 are meters with a fault probability below 0.6, and 10 are high meters with one of 0.89 to 0.99.
 The [limit of 0.99](assumptions-learned-as-fault.md) stands for a contradiction by 4 σ from prior odds of 0.75. Most meters have odds of at most 0.05, and so needed far more evidence.

@@ -1,6 +1,6 @@
 # The release fixtures' cutoffs left 100 ms to publish a first estimate
 
-A developer saw `test_only_new_estimates_withhold_an_undetermined_link_flow` fail on a loaded machine: "the estimate was not committed before the cutoff".
+`test_only_new_estimates_withhold_an_undetermined_link_flow` failed on a loaded machine: "the estimate was not committed before the cutoff".
 A snapshot without frames is skipped early at the factor cutoff plus three resend intervals. With the fixtures' cutoffs that was after the commit cutoff of 7,000 ms,
 so the next snapshot had one period for its manifest and commit, and was published after 6,909 ms.
 

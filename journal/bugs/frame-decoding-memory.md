@@ -1,6 +1,6 @@
 # Decoding a frame took up to 30 times its size
 
-Found by a tester, stress-5. A binary frame of 64 MiB that repeats one sensor took 1.2 GB and 6 s before its 400. A MessagePack frame with a
+Found by black-box testing. A binary frame of 64 MiB that repeats one sensor took 1.2 GB and 6 s before its 400. A MessagePack frame with a
 large ignored array took 1.8 GB, and got 202. The limit of 512 MB counted only the bodies.
 
 The decoder stored every row before it looked for repetitions, and a document is parsed whole. Both are now bounded by the stream instead of

@@ -1,6 +1,6 @@
 # The status was healthy after each snapshot without frames, although all others were skipped
 
-**Found by** a developer's review of [the status of lasting skips](healthy-without-estimates.md).
+**Found by** a review of [the status of lasting skips](healthy-without-estimates.md).
 
 **How it showed.** Sources send less than once per period, and every snapshot with frames is skipped. The status was unhealthy for one period after each, and healthy in between.
 

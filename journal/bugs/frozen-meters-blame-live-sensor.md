@@ -1,6 +1,6 @@
 # Frozen meters made the calibration list the one live sensor
 
-**Found by** a tester, estimator-12.
+**Found by** black-box testing.
 
 **How it showed.** A concentrator repeated the values of 30 meters while their loads rose. All 30 were `frozen_sensor`, and yet the transformer's good flow sensor was `faulty_sensor`.
 If a whole feeder froze, at most 8 meters were listed.

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-A tester (estimator-12) froze the 30 meters of a 400 V grid and raised its load by half. The loading was 0.75 ± 0.005 for 1.17, and a bus 10 σ off.
+A black-box test froze the 30 meters of a 400 V grid and raised its load by half. The loading was 0.75 ± 0.005 for 1.17, and a bus 10 σ off.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A full backup disk stayed full after a shorter retention
 
-A lead of a tester (operator4), reproduced on a small tmpfs. `create` deleted expired segments only after it had copied the new blobs, so every run failed.
+Suspected during black-box testing, and reproduced on a small tmpfs. `create` deleted expired segments only after it had copied the new blobs, so every run failed.
 
 | Option | Verdict |
 |---|---|

@@ -1,6 +1,6 @@
 # A run that failed on a full disk broke the previous backup
 
-Found by a tester, operator9-1, and caused by [an earlier fix](failed-backup-keeps-disk-full.md). After the failed `create`, `verify` exited with 1 and `restore` refused the backup.
+Found by black-box testing, and caused by [an earlier fix](failed-backup-keeps-disk-full.md). After the failed `create`, `verify` exited with 1 and `restore` refused the backup.
 
 That fix assumed that a checkpoint needs no segment after its last snapshot. But the `snapshot_id` of a plan is its expiry, which is hundreds of periods later.
 

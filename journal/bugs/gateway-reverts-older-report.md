@@ -1,6 +1,6 @@
 # One gateway logged an older report, and the other reverted it for good
 
-Found by a tester, connectors5-1. A breaker repeated `closed` with a time, and then opened with an older time. Up to 17 of 20 openings
+Found by black-box testing. A breaker repeated `closed` with a time, and then opened with an older time. Up to 17 of 20 openings
 were logged and reverted, and all 20 after a gateway's restart.
 
 The report was older than the last report but newer than the log, so it was logged at the device's time. A gateway on which it had not

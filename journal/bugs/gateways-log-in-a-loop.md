@@ -1,6 +1,6 @@
 # Two gateways logged an unchanged state without end
 
-Found by a tester, connectors6-2. A device sent `open` without a time, and later retained it with the time of the change. After one gateway's
+Found by black-box testing. A device sent `open` without a time, and later retained it with the time of the change. After one gateway's
 restart, the log grew by 8 to 15 versions a second.
 
 The running gateway dropped the retained report as older than the event's arrival, and kept logging that the broker retains another state. The

@@ -1,6 +1,6 @@
 # A gateway with a stalled connection won with an emptier frame
 
-Found by a review (K25), and reproduced by a tester. The fourth snapshot of a stall had a pseudo value, although the other gateway
+Found by a review (K25), and reproduced by a black-box test. The fourth snapshot of a stall had a pseudo value, although the other gateway
 had the measurement.
 
 The stalled gateway took the source's points for stopped, and no longer waited for them.

@@ -1,6 +1,6 @@
 # A cluster hung if its only log was lost during its creation
 
-K38, recorded in [the journal](../fixed-membership.md) and shown on real processes by a tester. One member had a log, the power failed,
+K38, recorded in [the journal](../fixed-membership.md) and shown on real processes by a black-box test. One member had a log, the power failed,
 and that log came back corrupt. No rule applied, and the status printed no command.
 
 If all other members have agreed to create the cluster and have stored no entry since, nothing can have been committed, and the cluster

@@ -1,6 +1,6 @@
 # A row whose first cell started with `#` was dropped
 
-Found by a tester, inputs-7. A breaker named `#3 feeder` was not followed.
+Found by black-box testing. A breaker named `#3 feeder` was not followed.
 
 Every such row was a comment.
 

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-A tester (estimator-9) reported a closed breaker as open: 24 live buses were `deenergized` although its sensor read 5 MW. An unreported trip left 24 dead buses at 1.01 pu.
+A black-box test reported a closed breaker as open: 24 live buses were `deenergized` although its sensor read 5 MW. An unreported trip left 24 dead buses at 1.01 pu.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A pseudo value cleared an overload below a flow sensor
 
-**Found by** a tester, core6-1. [An earlier fix](lost-readings-judged-by-feeder.md) caused it. A 160 kVA transformer stayed above 130%, but its alarm cleared when a pseudo value replaced its meter.
+**Found by** black-box testing. [An earlier fix](lost-readings-judged-by-feeder.md) caused it. A 160 kVA transformer stayed above 130%, but its alarm cleared when a pseudo value replaced its meter.
 
 **Cause.** A measured flow above the only unmeasured load made the exposure 0, even with a sigma of 100 kW.
 

@@ -1,6 +1,6 @@
 # The status was healthy after an activation had moved sensors to another stream
 
-Found by a tester, connectors4-9. After a stream was renamed, 1 of 7 readings remained, and `gridse status` exited with 0.
+Found by black-box testing. After a stream was renamed, 1 of 7 readings remained, and `gridse status` exited with 0.
 
 A gateway keeps the streams of its start, and did not compare them with the active model's.
 

@@ -1,6 +1,6 @@
 # The status was healthy before a store had checked its disk
 
-Found by two testers, operator-7 and core-5. Two stores returned in turn with corrupt blobs, the status was healthy within 2 s of each,
+Found by black-box testing. Two stores returned in turn with corrupt blobs, the status was healthy within 2 s of each,
 and the replacement of the third disk lost the estimates. Afterwards the status was healthy again. The scrub also began anew at each
 restart (K51), so old data might never be read.
 

@@ -1,6 +1,6 @@
 # The status was healthy with a cut link
 
-**Found by** a tester, operator6-2.
+**Found by** black-box testing.
 
 **How it showed.** On four machines, the link between a coordinator and a store was cut. `gridse status` exited with 0, and the runbook's restart of another machine then stopped publication.
 
@@ -11,7 +11,7 @@ or the status could turn unhealthy again just after a restart. Reporting the coo
 
 **Test.** `LinkStatusTest.NodeThatOnlyACoordinatorCannotHearIsAProblem`.
 
-**Other links.** A tester (operator9-4) cut the link between the second gateway's machine and a store's, among seven. The status was healthy, and stopping another machine made zones stale.
+**Other links.** A black-box test cut the link between the second gateway's machine and a store's, among seven. The status was healthy, and stopping another machine made zones stale.
 Each node now reports the peers to which its connections have failed for 2 s, and that is a problem if both answer the gateway. Probing every pair would need a quadratic number of connections,
 so above 64 nodes a link shows once it is used. Test: `test_status_names_a_link_between_nodes_that_the_gateway_and_the_coordinators_reach`, which fails without the fix.
 

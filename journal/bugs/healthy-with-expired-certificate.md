@@ -1,6 +1,6 @@
 # The status was healthy after a certificate had expired
 
-Found by a tester, operator2-2. Open connections outlive the certificate, so every node answered, and the expiry stayed a warning. The next
+Found by black-box testing. Open connections outlive the certificate, so every node answered, and the expiry stayed a warning. The next
 machine that restarted could not connect to that one.
 
 An expiry that has passed is now a problem of each affected node. It is computed from the nodes' reports; probing with new connections would cost a

@@ -1,6 +1,6 @@
 # The status was healthy while nothing was published
 
-**Found by** a tester, core8-3, whose input kept compute threads in an endless loop. The estimator was fixed, but any other stuck thread would have been as invisible.
+**Found by** a black-box test, whose input kept compute threads in an endless loop. The estimator was fixed, but any other stuck thread would have been as invisible.
 
 **Cause.** The status judged only nodes, and their main threads still answered. It did not look at the outcomes.
 

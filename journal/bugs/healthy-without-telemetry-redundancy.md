@@ -1,6 +1,6 @@
 # The status was healthy while only one gateway reached the broker
 
-Found by two testers, connectors-12 and operator-8. An operator who followed the runbook then stopped all publication.
+Found by black-box testing. An operator who followed the runbook then stopped all publication.
 
 Only the best gateway's report counted.
 

@@ -1,6 +1,6 @@
 # Held flows of parallel transformers survived a tap change
 
-Found by a tester, connectors4-1. `/flows` had 4.07 and 1.60 Mvar instead of 8.17 and -2.38, and was not suspect.
+Found by black-box testing. `/flows` had 4.07 and 1.60 Mvar instead of 8.17 and -2.38, and was not suspect.
 
 The rule listed what each kind of change alters, and kept everything else. It took a tap to alter only voltages. The
 [transformer's trip](held-voltage-after-trip.md) was a second gap in the same list.

@@ -1,6 +1,6 @@
 # The loss of another feeder's held voltage cleared an alarm
 
-**Found by** a tester, core13-2. Release 0.2.0 has it too.
+**Found by** black-box testing. Release 0.2.0 has it too.
 
 **How it showed.** During an undervoltage, the only voltage reading was a correct held value in another feeder of the busbar. When a pseudo value replaced it, the alarm cleared at a true 0.89 pu.
 
@@ -9,7 +9,7 @@
 **Fix.** An alarm has the voltage deviations of all feeders that can give its level, and a held voltage counts there as in its own. The alarms of a busbar thus have the same ones.
 So at the area's limit, copies of a sensor's deviation are dropped first (`CopiesOfASensorDeviationEvictNoOther`).
 
-**Cost,** together with that of [core13-1](held-voltmeter-above-wrong-tap.md) and [core13-5](held-meters-clear-overload.md). One run each of 80 snapshots of the 40,000-bus preset under field conditions, on a loaded machine:
+**Cost,** together with that of [this fix](held-voltmeter-above-wrong-tap.md) and [this one](held-meters-clear-overload.md). One run each of 80 snapshots of the 40,000-bus preset under field conditions, on a loaded machine:
 
 | Open alarms | CPU s per evaluation: before | After | Alarms with `data_missing`: before | After |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Held meters cleared an overload that contradicted pseudo values
 
-**Found by** a tester, core13-5, in one of about 240 random networks.
+**Found by** black-box testing, in one of about 240 random networks.
 
 **How it showed.** Load meters showed an overload against pseudo flows and voltages. When the same meter values were held, the alarm cleared at a true loading of 1.40.
 

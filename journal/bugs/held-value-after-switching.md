@@ -1,6 +1,6 @@
 # A held flow survived a switching operation
 
-Found by a review (K25), and reproduced by a tester. A feeder's head flow from before the switching gave 0.933 +- 0.017 pu instead
+Found by a review (K25), and reproduced by a black-box test. A feeder's head flow from before the switching gave 0.933 +- 0.017 pu instead
 of 0.9965, and was not suspect.
 
 Holds knew nothing of the topology, and without redundancy the bad-data test cannot reject a reading.

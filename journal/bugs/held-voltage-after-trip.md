@@ -1,6 +1,6 @@
 # A held voltage survived the trip of a step-up transformer
 
-Found by a tester, connectors4-7. The bus stayed at 1.044 pu after it had returned to 1.0.
+Found by black-box testing. The bus stayed at 1.044 pu after it had returned to 1.0.
 
 The search for the transformer that supplies a switched element stopped at the switched transformer itself.
 

@@ -1,6 +1,6 @@
 # A held or distant voltmeter above a wrong tap cleared an alarm
 
-**Found by** a tester, core13-1. Release 0.2.0 has it too. It is the remainder of [an earlier fix](contradicted-voltmeter-clears-alarm.md).
+**Found by** black-box testing. Release 0.2.0 has it too. It is the remainder of [an earlier fix](contradicted-voltmeter-clears-alarm.md).
 
 **How it showed.** A wrong substation tap kept a feeder at 0.93 pu, and the 20 kV voltmeters stopped. The alarm cleared when the correct 110 kV reading was held between two reports.
 It also cleared if that reading was fresh, but 100 m of line from the transformer.

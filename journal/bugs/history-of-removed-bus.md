@@ -1,6 +1,6 @@
 # The history of a removed bus was 404
 
-Found by a tester, connectors-22.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # An outdated value is held until the other gateway's report arrives (partly open)
 
-- **Found by** a developer, with the randomized script of connectors8-9.
+- **Found by** a randomized script on real processes.
 - **Symptom.** In the first seconds of one gateway's outage, an estimate can have a held value that was since replaced or withdrawn.
 - **Cause.** A gateway keeps its holds until it learns that the other one still receives the source. Reports are written and read once
   a second. Workers prefer the frame with more values, and a frame without values is not sent.

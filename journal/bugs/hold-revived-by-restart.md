@@ -1,6 +1,6 @@
 # A restart after an activation revived an ended hold
 
-Found by a tester, connectors4-2. A retained flow from before an opening was in every estimate, because the restarted gateway's frame was fuller.
+Found by black-box testing. A retained flow from before an opening was in every estimate, because the restarted gateway's frame was fuller.
 
 The gateway replayed the whole log on the states of the active model's file. A change to a state that this file already had was no change.
 

@@ -1,6 +1,6 @@
 # Two changes within one frame's wait revived an ended hold
 
-Found by a tester, connectors4-3. One snapshot had a flow from before an earlier opening.
+Found by black-box testing. One snapshot had a flow from before an earlier opening.
 
 A point kept its two newest switching times. Both were after the snapshot, and the one that decided it was gone.
 

@@ -1,6 +1,6 @@
 # A held value survived a switching whose time the log does not give
 
-- **Found by** a tester, connectors8-1, connectors8-3 and connectors8-6.
+- **Found by** black-box testing.
 - **Symptom.** A value from before a switching stayed for `hold_s`, and a bus was wrong by 0.06 pu without being suspect.
 - **Cause.** Holds ended only at a logged change's effective time. That is a lower bound for a delayed report without a time and for
   a time in whole seconds, and a state that is reversed before it is logged forms no change.

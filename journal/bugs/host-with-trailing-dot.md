@@ -1,6 +1,6 @@
 # A cluster with a trailing dot in its host names never started
 
-Found by a tester, operator2-4.
+Found by black-box testing.
 
 ## Symptom
 
@@ -13,8 +13,7 @@ The name was sent as the TLS server name, where a trailing dot is not allowed.
 ## Fix
 
 The server name and the certificate omit the dot; the lookup keeps it. The first fix refused such names in `init` and in new
-certificates. Once etcd always used TLS, that stopped an upgraded cluster without `[tls]`, which had worked (a tester,
-operator3-3). Cost: none.
+certificates. Once etcd always used TLS, that stopped an upgraded cluster without `[tls]`, which had worked. Cost: none.
 
 ## Test
 

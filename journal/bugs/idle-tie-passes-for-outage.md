@@ -1,6 +1,6 @@
 # A closed tie without current makes zones suspect
 
-**Found by** a tester, as a lead of core10. **Open.** Release 0.2.0 does not have it.
+**Found by** black-box testing. **Open.** Release 0.2.0 does not have it.
 
 **How it shows.** Two feeders without load meters share their load so evenly that the sensor of their closed tie, or of a line on the path to it, reads zero. Zones are then suspect with `switch_state`, although all states are right.
 

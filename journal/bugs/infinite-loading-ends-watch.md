@@ -1,6 +1,6 @@
 # An infinite loading ended the watch
 
-**Found by** a tester, as a lead of connectors14. With an `i_n` of 1e-307, an alarm's `value` was null, and `gridse watch` exited with a JSON type error.
+**Found by** black-box testing. With an `i_n` of 1e-307, an alarm's `value` was null, and `gridse watch` exited with a JSON type error.
 
 **Cause.** The current divided by the rating overflowed, and JSON has no infinite number. The API promises a number, and null means an unknown loading.
 

@@ -1,6 +1,6 @@
 # `Q` hid the quality `q`, and `T` the time `t`
 
-Found by a tester, inputs-8. Invalid and hour-old values were measured.
+Found by black-box testing. Invalid and hour-old values were measured.
 
 Keys were indexed in lower case, and only the first of two was kept.
 

@@ -1,6 +1,6 @@
 # Under lag, a loss directly after the first violation cleared an alarm
 
-**Found by** a tester, core12. It came with the [limit of the lag](exposures-delay-alarms.md).
+**Found by** black-box testing. It came with the [limit of the lag](exposures-delay-alarms.md).
 
 **How it showed.** While the evaluation lagged, a meter showed an overload in one snapshot and then turned to pseudo values. In the simulator, 6 of 8 such alarms cleared.
 

@@ -1,6 +1,6 @@
 # Under lag, a short recovery neither cleared an alarm nor restarted its delay
 
-**Found by** a developer, as a consequence of the [limit of the lag](exposures-delay-alarms.md).
+**Found** as a consequence of the [limit of the lag](exposures-delay-alarms.md).
 
 **How it showed.** In the simulator, half of the recoveries of one snapshot were missed. So violations that had never lasted for `delay_ms` raised an alarm.
 

@@ -1,13 +1,13 @@
 # A large customer's meter or prior got good flow sensors rejected
 
-**Found by** a tester, on a live cluster.
+**Found by** black-box testing, on a live cluster.
 
-| Find | How it showed |
+| Case | How it showed |
 |---|---|
-| estimator3-1 | A real load above twice the capacity: its meter and two flows were rejected, and no alarm was raised. [Starting from the prior](metered-overload-in-tie.md) had caused that |
-| estimator3-2 | A meter that read 3 MW for 0.2 MW got two good flows rejected, and raised two false alarms |
-| estimator3-3 | A real load of 25 times its specified power: its meter and three flows were rejected, and later listed as faulty |
-| estimator3-6 | As estimator3-2, but a whole substation was withheld or up to 0.07 pu off |
+| 1 | A real load above twice the capacity: its meter and two flows were rejected, and no alarm was raised. [Starting from the prior](metered-overload-in-tie.md) had caused that |
+| 2 | A meter that read 3 MW for 0.2 MW got two good flows rejected, and raised two false alarms |
+| 3 | A real load of 25 times its specified power: its meter and three flows were rejected, and later listed as faulty |
+| 4 | As case 2, but a whole substation was withheld or up to 0.07 pu off |
 
 **Causes.**
 

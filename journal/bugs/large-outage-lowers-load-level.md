@@ -1,6 +1,6 @@
 # A large outage passed for light load
 
-**Found by** a tester, core5-2. A recloser cut off 19 of 20 unmetered loads, and its ammeter fell from 61 A to 0. 36 of 40 estimates had no suspect zone.
+**Found by** black-box testing. A recloser cut off 19 of 20 unmetered loads, and its ammeter fell from 61 A to 0. 36 of 40 estimates had no suspect zone.
 
 **Cause.** The flow at the feeder's head gave the loads' level, and the outage had lowered it to 5%. Every level was equally likely, so light load explained the readings at no cost.
 
@@ -22,7 +22,7 @@ Suspect estimates of 40 on that feeder, with 1% of its charging, before and afte
 
 **Cost.** The last two rows. There the true current is within 3 σ of zero, so one snapshot can have the same readings as the outage.
 
-**Left.** An outage of three loads is missed with a flow sensor too (core5-3). Three idle loads give the same zero flow, and are 34 times as likely as a wrong switch. Flagging it would flag every such idle section.
+**Left.** An outage of three loads is missed with a flow sensor too. Three idle loads give the same zero flow, and are 34 times as likely as a wrong switch. Flagging it would flag every such idle section.
 `test_outage_of_three_metered_loads_without_a_voltage_sensor_is_suspect` has it as an expected failure.
 
 That is also what remains of K12 with sparse metering: dead ends of 1 to 7 buses, whose only readings are those of 0 to 4 loads. Without any reading there, an outage changes only an upstream flow, exactly as idle loads would.

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-A tester (stress-1) gave one load meter a sigma of 1e13 W. 15 of 60 meters made all buses `diverged`, or gave values up to 293,963 pu. A `c1` of 1e300 spread in the same way.
+A black-box test gave one load meter a sigma of 1e13 W. 15 of 60 meters made all buses `diverged`, or gave values up to 293,963 pu. A `c1` of 1e300 spread in the same way.
 
 ## Cause
 

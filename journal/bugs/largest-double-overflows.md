@@ -1,6 +1,6 @@
 # A reading of the largest double made the exported case invalid
 
-**Found by** a tester, connectors14-2. Sources send that value for a missing one. It was rejected as bad data, but the case had `inf`, so `gridse estimate` refused it.
+**Found by** black-box testing. Sources send that value for a missing one. It was rejected as bad data, but the case had `inf`, so `gridse estimate` refused it.
 `rejected.measured` was infinite in the binary format and null in the others.
 
 **Cause.** Readings are stored per unit. The division and the multiplication both round, here beyond the range of a double.

@@ -1,6 +1,6 @@
 # Stores that started late made an upgraded cluster expire too much
 
-Found by reading, and shown by a tester (operator5), whose stores started 15 s after the other nodes.
+Found by reading, and shown by a black-box test, whose stores started 15 s after the other nodes.
 
 [The scan for the gaps of earlier releases](outage-before-upgrade.md) let expiry resume after 16 failed reads, so that a lost archive could not fill the stores.
 An outage of the stores gives the same failures, and the earlier outages then counted toward the retention.

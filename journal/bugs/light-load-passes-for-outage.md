@@ -1,6 +1,6 @@
 # Light load passed for an outage
 
-**Found by** a tester, estimator2-3. At a tenth of the specified loads, which had no meters, 19 of 40 clean snapshots were suspect.
+**Found by** black-box testing. At a tenth of the specified loads, which had no meters, 19 of 40 clean snapshots were suspect.
 
 **Cause.** A small flow was compared with the priors of the loads beyond it. Without metered loads those have a level of 0.7, although the flow at the feeder's head showed 0.1.
 The reading's own value was not subtracted from the expected one either.

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Known from the benchmarks (K7), and shown by a tester: behind a bad joint, a bus was 0.048 pu off with a sigma of 0.0017.
+Known from the benchmarks (K7), and shown by a black-box test: behind a bad joint, a bus was 0.048 pu off with a sigma of 0.0017.
 
 ## Cause
 

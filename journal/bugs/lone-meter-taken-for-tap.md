@@ -2,7 +2,7 @@
 
 ## Symptom
 
-A tester (estimator2-2, estimator2-4) let the only voltage sensor behind a transformer read 4 to 7% off. In 11 to 22 of 100 snapshots, the buses there were up to 16 σ off and not suspect.
+A black-box test let the only voltage sensor behind a transformer read 4 to 7% off. In 11 to 22 of 100 snapshots, the buses there were up to 16 σ off and not suspect.
 The median error was 0.055 pu, against 0.026 in 0.2.0. Errors of 2 to 3% gave up to 8 σ in 0.2.0 too.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-A tester (estimator2-4) let the only 20 kV voltage sensor of a substation read 4% high. In 48 of 100 snapshots, `rejected_states` had the transformer.
+A black-box test let the only 20 kV voltage sensor of a substation read 4% high. In 48 of 100 snapshots, `rejected_states` had the transformer.
 
 ## Cause
 

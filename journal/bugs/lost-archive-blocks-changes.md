@@ -1,6 +1,6 @@
 # Without a recent archive of the topology log, a restored cluster accepted no change
 
-A tester (operator4-5) corrupted such an archive in a backup. `restore --allow-missing` exited with 0 and the cluster was healthy, but each change got 503.
+A black-box test corrupted such an archive in a backup. `restore --allow-missing` exited with 0 and the cluster was healthy, but each change got 503.
 
 A coordinator appends nothing until it has indexed the `request_id` of at least the last 1,000 versions, and only an append moves that window.
 

@@ -1,6 +1,6 @@
 # A lost archive of the topology log stopped switch telemetry and `gridse replay`
 
-Left open by the developer of [an earlier fix](lost-archive-blocks-changes.md). Both read the log from its start, and repeated the failed read for ever.
+Left open by [an earlier fix](lost-archive-blocks-changes.md). Both read the log from its start, and repeated the failed read for ever.
 
 They could not tell a lost archive from an outage. After a failed read, a gateway now consults `gridse/omissions`. A page ends before such an archive, and one that starts in it gives 410.
 The replayer then takes the states of the newest network. Switch telemetry takes those of the first version after the gap whose checkpoint covers it, so that all gateways derive the same request IDs.

@@ -1,6 +1,6 @@
 # One lost blob stopped every later backup
 
-A tester's lead (recovery), reproduced by corrupting one snapshot in all three stores: `backup create` failed at that blob and wrote no
+Suspected during black-box testing, and reproduced by corrupting one snapshot in all three stores: `backup create` failed at that blob and wrote no
 checkpoint, for ever under `retention = "forever"`. One corrupt blob in a backup likewise prevented the restore of all others.
 
 The traversal threw at the first missing blob. Going on is not enough, because an update skips whatever is below a present blob, and

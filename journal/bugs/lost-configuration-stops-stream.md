@@ -1,6 +1,6 @@
 # A gateway that lost only configuration frames stopped a shared stream
 
-- **Found by** a tester, connectors12-7. 13 of 15 snapshots were skipped.
+- **Found by** black-box testing. 13 of 15 snapshots were skipped.
 - **Cause.** The device [seemed to answer only while stopped](cut-off-gateway-stops-stream.md), and no start followed a stop that brought no answer.
 - **Fix.** Each stop is an attempt of limited duration that ends with a start command, before the session ends. The attempts back off across sessions.
 - **Cost.** The gateway cannot tell the two cases apart without an attempt, and each can cost the other receivers one snapshot.

@@ -1,6 +1,6 @@
 # Without one plan, a restored cluster never became ready
 
-A tester (operator4-1) flipped one bit of a feeder's first plan in a backup. `restore --allow-missing` exited with 0, the cluster stayed
+A black-box test flipped one bit of a feeder's first plan in a backup. `restore --allow-missing` exited with 0, the cluster stayed
 unready, and activating the same network changed nothing.
 
 An activation reused each reference of the previous layout with an equal digest, so it computed the lost plan and did not write it.

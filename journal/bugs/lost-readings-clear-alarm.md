@@ -1,6 +1,6 @@
 # A dead stream cleared an undervoltage alarm
 
-**Found by** a tester (estimator-11).
+**Found by** black-box testing.
 
 **How it showed.** A 400 V grid was at 0.90 pu. Its meters fell silent, its buses became `inferred` at 0.97 ± 0.010 pu, and the alarm cleared.
 

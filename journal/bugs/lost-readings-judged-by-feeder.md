@@ -1,6 +1,6 @@
 # Lost readings were judged by feeder, so alarms stayed or cleared wrongly
 
-**Found by** a tester, core5-1 and core5-4. The [previous fix](permanent-substitutes-hold-alarm.md) left the first and caused the second.
+**Found by** black-box testing. The [previous fix](permanent-substitutes-hold-alarm.md) left the first and caused the second.
 
 **How it showed.** An overvoltage at night ended by day, but its alarm stayed active, because a 1 kW load had no meter, or a remote 5 kW meter had become a pseudo value.
 Conversely, an overload of 135% cleared when a pseudo value replaced its only meter, because two of 50 other loads had pseudo values already.

@@ -1,6 +1,6 @@
 # A cluster whose switch states were lost could not continue
 
-Found by a developer. If a restored backup lacks an archive of the topology log, and also every checkpoint that covers it, no node can derive the switch states.
+Found during development. If a restored backup lacks an archive of the topology log, and also every checkpoint that covers it, no node can derive the switch states.
 Later versions then have no estimates. Without another copy of the backup only a new cluster helped, because an activation retains the current states, and so waited too.
 
 | Option | Verdict |

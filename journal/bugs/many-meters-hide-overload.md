@@ -1,6 +1,6 @@
 # The meters' fault probabilities hid real overloads
 
-**Found by** testers: operator5-3 (168% behind 12 or more meters with low specified powers), connectors7-4 (below 118% behind a few meters) and core5-5 (one meter, in a loop or at a feeder's head).
+**Found by** black-box testing, in three cases: 168% behind 12 or more meters with low specified powers; below 118% behind a few meters; and one meter, in a loop or at a feeder's head.
 
 **Cause.** Each meter's variance includes its prior fault probability times the size of that fault. The [earlier limit](metered-overload-raises-no-alarm.md) omits one such term, and only in a radial branch.
 Behind parallel transformers, the odds of a fault also rose at twice the rating of one of them.

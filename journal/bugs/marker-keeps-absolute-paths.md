@@ -1,6 +1,6 @@
 # After a return to 0.2.0, a copy ran on the original's data
 
-Found by a tester, operator8-4. The upgrade was rolled back by unpacking the saved files over the directory, and then repeated. A copy's `--retention` afterwards expired 6 of 6 estimates of the original.
+Found by black-box testing. The upgrade was rolled back by unpacking the saved files over the directory, and then repeated. A copy's `--retention` afterwards expired 6 of 6 estimates of the original.
 One start of 0.2.0 with an option has the same effect, although that cluster does not become healthy.
 
 Both bring back the absolute paths, while [`paths_checked`](edit-before-copy.md) remains. `restore_relative_paths` then takes them for the operator's, in the original and in every copy.

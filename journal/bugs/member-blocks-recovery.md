@@ -1,9 +1,9 @@
 # One member that could not take part blocked every recovery
 
-| ID | Found by | The member | What happened |
+| Case | Found by | The member | What happened |
 |---|---|---|---|
-| recovery-3 | A tester | Has a read-only disk | It could not record a plan, so it never adopted one, but it stayed a participant |
-| A lead of two testers | Reproduced in a unit test | Alone has the newest log, and its etcd exits at each start | Every plan made it a voter |
+| 1 | A black-box test | Has a read-only disk | It could not record a plan, so it never adopted one, but it stayed a participant |
+| 2 | A unit test | Alone has the newest log, and its etcd exits at each start | Every plan made it a voter |
 | K39 | The journal | Alone has the newest log, which is that of a learner of 0.1.0 | The same, with a stall in place of the exit |
 
 In each case the cluster would have gone on, or offered `continue-without`, had that machine been off. So the member now acts as if it

@@ -1,6 +1,6 @@
 # A fourth consensus node was accepted during the upgrade from 0.1.0
 
-K5, shown by a tester: three members voted under a configuration with four. The proofs assume one count, and 0.1.0 recorded none.
+K5, shown by a black-box test: three members voted under a configuration with four. The proofs assume one count, and 0.1.0 recorded none.
 
 It did not need to, since it ran only one or three members. What was missing is a way to tell its log from that of a later release
 that crashed before it recorded the count. A later release either has the marker `etcd.unused`, or has created the log itself, with a

@@ -13,9 +13,9 @@ A tie, the heads and lines of both tied feeders and their substation's transform
 **Fix.** The odds are at most 0.05 up to five times the capacity, which replaces two limits by one. A meter with a large fault term is sent up beside its feeder's factor anyway.
 So each higher level solves its problem once more without those terms, and sends the result down with its branches' currents. A feeder takes it as the prior of its border flows, and linearizes at those flows.
 With those odds alone, four faulty meters at four times the capacity made the first sweep diverge, and `test_inconsistent_readings_do_not_affect_the_rest_of_the_feeder` failed. So a zone starts from the prior of a reading above twice the capacity.
-A tester (estimator3-4) then showed that a group without such a meter of its own skipped its second solution, and so missed the overload of its head. It now also runs if the level above has halved the variance of a border flow.
+A black-box test then showed that a group without such a meter of its own skipped its second solution, and so missed the overload of its head. It now also runs if the level above has halved the variance of a border flow.
 `test_overload_that_a_meter_of_another_group_in_the_area_shows_is_significant` covers that.
-The same tester (estimator3-5) missed an alarm at 128% in a tied feeder, whose second solution doubled the sigma of the tie. That factor, a guard against counting rows twice, no longer applies to such a flow.
+The same test missed an alarm at 128% in a tied feeder, whose second solution doubled the sigma of the tie. That factor, a guard against counting rows twice, no longer applies to such a flow.
 So a sigma there can be up to √2 times too small, but is still at least 1/4.5 of the overload. `test_small_overload_that_a_meter_of_a_tied_feeder_shows_is_significant` fails without that.
 
 | 100 sparsely metered networks of 8,000 buses under `field`, from seed 61000 | Before | Limit of 3 | Limit of 5 |

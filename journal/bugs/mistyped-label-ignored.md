@@ -1,6 +1,6 @@
 # A mistyped label made a substitute count as measured
 
-**Found by** a tester, connectors14-9. A frame with `"gridse": {"Pseudo": [7]}`, or with an array or a string there, got 202, and the reading was published as `measured`.
+**Found by** black-box testing. A frame with `"gridse": {"Pseudo": [7]}`, or with an array or a string there, got 202, and the reading was published as `measured`.
 
 **Cause.** The parser looked up `held` and `pseudo`, and read nothing else. So it also ignored the second of two equal keys.
 

@@ -1,6 +1,6 @@
 # A mistyped sensor left a partial sum
 
-A tester's lead, after connectors4. A gateway skips a row whose element the model lacks. If that was an export row, the import passed for the sum,
+Suspected during black-box testing. A gateway skips a row whose element the model lacks. If that was an export row, the import passed for the sum,
 and the status was healthy.
 
 Such a row looks like one of a sensor that an activation has removed.

@@ -1,6 +1,6 @@
 # A gateway with over 1,000 connections never reconnected to its broker
 
-Found by a tester, connectors-5. Each attempt failed with "Invalid function arguments", and every snapshot was skipped.
+Found by black-box testing. Each attempt failed with "Invalid function arguments", and every snapshot was skipped.
 
 `mosquitto_loop` uses `select`, and refuses a descriptor of 1,024 or more.
 

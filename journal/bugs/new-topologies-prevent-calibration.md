@@ -7,8 +7,8 @@
 **Cause.** Averages hold for one topology, eight are kept, and a window needs six samples.
 
 **What failed.** In 36630625, if a new topology evicted one, and no kept one had had a window, its first sample was a window by itself. That occurred at most once in eight topologies, so one spike was not in both the fit and its test.
-It gave findings and followed repairs, but averaged nothing. A tester then showed that [a frozen meter lost its finding](switching-drops-frozen-finding.md) (core13-3),
-and that [two separate spikes listed a good sensor](two-spikes-list-good-sensor.md) (core13-4). Those wrong findings, which release 0.2.0 does not have, are worse than learning nothing, so the change was removed.
+It gave findings and followed repairs, but averaged nothing. A black-box test then showed that [a frozen meter lost its finding](switching-drops-frozen-finding.md),
+and that [two separate spikes listed a good sensor](two-spikes-list-good-sensor.md). Those wrong findings, which release 0.2.0 does not have, are worse than learning nothing, so the change was removed.
 
 **What remains.** Such a feeder keeps the calibration that it has, and learns neither a fault nor a repair.
 

@@ -1,6 +1,6 @@
 # `{"power": null}` renewed the hold of `power.p`
 
-Found by a tester, connectors-13. The old value was still held long after `hold_s`.
+Found by black-box testing. The old value was still held long after `hold_s`.
 
 Only exact keys were matched, so the null was unmapped and the message a heartbeat.
 

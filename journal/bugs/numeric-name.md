@@ -1,6 +1,6 @@
 # A numeric name mapped a row to the element with that ID
 
-Found by a tester, inputs-6. Two meters were exchanged without a finding.
+Found by black-box testing. Two meters were exchanged without a finding.
 
 An ID was tried first, and ended the search.
 

@@ -1,6 +1,6 @@
 # A numeric `q` was ignored although the row listed codes
 
-Found by a tester, inputs-9. `"q": "24"` was measured with `good_values` of `192|216`.
+Found by black-box testing. `"q": "24"` was measured with `good_values` of `192|216`.
 
 A numeric `q` was always taken for a reactive power.
 

@@ -1,6 +1,6 @@
 # The Python client took a NumPy integer for a path
 
-Found by a tester, as a lead in connectors4.
+Found by black-box testing.
 
 ## Symptom
 

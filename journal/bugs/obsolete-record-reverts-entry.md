@@ -1,6 +1,6 @@
 # The record of an obsolete early report reverted an entry
 
-Found by a tester, connectors9-3. After an early `open`, an operator entered `closed` and at once `open`. In 4 of 16 trials the log ended with `closed`.
+Found by black-box testing. After an early `open`, an operator entered `closed` and at once `open`. In 4 of 16 trials the log ended with `closed`.
 
 The gateway [repeats the logged state](early-report-after-restart.md) to record that the report is obsolete. It had read the first entry, and its request was
 recorded after the second.

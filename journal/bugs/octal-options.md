@@ -1,6 +1,6 @@
 # The command line read a zero-padded ID as octal
 
-Found by a tester, connectors2-12.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A remaining coordinator of 0.2.0 expired estimates during the upgrade
 
-A tester's lead (operator6), reproduced on three machines with TLS and a retention of 15 s. Two were stopped for 20 s and upgraded, while the third kept running 0.2.0. When the frames stopped,
+Suspected during black-box testing, reproduced on three machines with TLS and a retention of 15 s. Two were stopped for 20 s and upgraded, while the third kept running 0.2.0. When the frames stopped,
 its coordinator committed a skip, and all 17 estimates from before the outage gave 410.
 
 The nodes of the two releases refuse each other, but share etcd. The old coordinator read the new commit records, ignored their publication gaps, and [counted the outage](retention-after-outage.md).

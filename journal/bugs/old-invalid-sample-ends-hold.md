@@ -1,6 +1,6 @@
 # An old invalid sample ended a newer hold (open)
 
-- **Found by** a tester, connectors11-10.
+- **Found by** black-box testing.
 - **Symptom.** A backlog sample from an hour ago removed a current value.
 - **Cause.** Every older withdrawal was moved to the newest record's time, in case the clock had been set back.
 - **Failed.** Ignoring older withdrawals [kept a value after a last will](timed-last-will-keeps-hold.md), which is the same message and a wrong answer. That was undone.

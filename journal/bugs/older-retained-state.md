@@ -1,6 +1,6 @@
 # An older retained state replaced a newer live one
 
-Found by a tester, connectors3-2. The broker retained `closed`, and the device then sent `open` without the retain flag. Neither had a
+Found by black-box testing. The broker retained `closed`, and the device then sent `open` without the retain flag. Neither had a
 time. After a gap, the gateway fetched `closed` and logged it. A restart did the same, also in 0.2.0.
 
 A fetched state that differed from the last one was taken for a change during the gap. MQTT 3.1.1 clears the retain flag of live

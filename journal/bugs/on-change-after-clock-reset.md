@@ -1,6 +1,6 @@
 # A replaced `on_change` value was confirmed without limit
 
-Found by a tester, inputs-3. A meter restarted and reported with a slow clock. Its later heartbeats confirmed the previous value.
+Found by black-box testing. A meter restarted and reported with a slow clock. Its later heartbeats confirmed the previous value.
 
 A value older than the newest was dropped without a trace.
 

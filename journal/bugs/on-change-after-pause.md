@@ -1,6 +1,6 @@
 # An outdated `on_change` value was confirmed without limit after a pause
 
-Found by a tester, connectors-9. The broker dropped the change while one gateway was paused. Its heartbeats confirmed the old
+Found by black-box testing. The broker dropped the change while one gateway was paused. Its heartbeats confirmed the old
 value 50 s later.
 
 Nothing marked the source as interrupted.

@@ -1,6 +1,6 @@
 # Files of 0.2.0 stopped all telemetry after the upgrade
 
-Found by a tester, connectors4-5. One `listen` address without `senders`, or a bus that was named like a mapped sensor's ID, left 0 of 7 readings.
+Found by black-box testing. One `listen` address without `senders`, or a bus that was named like a mapped sensor's ID, left 0 of 7 readings.
 
 Two fixes had made such files invalid, and a gateway treated any error as one of the whole configuration.
 

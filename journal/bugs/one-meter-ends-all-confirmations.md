@@ -1,6 +1,6 @@
 # One meter's bad message ended every confirmation of the broker
 
-Found by a tester, connectors2-3. All steady `on_change` points expired after one `offline`.
+Found by black-box testing. All steady `on_change` points expired after one `offline`.
 
 A fault of one topic raised the source's interruption count.
 

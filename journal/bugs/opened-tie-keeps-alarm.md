@@ -1,6 +1,6 @@
 # Opening an overloaded tie between areas left its alarm active
 
-**Found by** a tester (core2-4).
+**Found by** black-box testing.
 
 **How it showed.** The tie's published loading was 0, but its alarm kept the value 1.82, with `data_missing`, for ever.
 

@@ -1,6 +1,6 @@
 # An outage after a reported transfer was not marked
 
-**Found by** a tester, estimator5-1, as a regression of 32f70b82. Release 0.2.0 has it too. **Fixed in part.**
+**Found by** black-box testing, as a regression of 32f70b82. Release 0.2.0 has it too. **Fixed in part.**
 
 **How it showed.** The utility had its own zones or feeders, and a load transfer was reported. One unreported opening at a flow sensor then left 35 de-energized buses near 1 pu, outside suspect zones, in 8 of 8 snapshots.
 

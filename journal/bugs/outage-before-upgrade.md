@@ -1,6 +1,6 @@
 # An outage from before the upgrade counted toward the retention
 
-A tester (operator4-4) upgraded a cluster of 0.2.0 with 10 s of estimates around an outage, and set `25s`. Half of the estimates expired, as they would in 0.2.0.
+A black-box test upgraded a cluster of 0.2.0 with 10 s of estimates around an outage, and set `25s`. Half of the estimates expired, as they would in 0.2.0.
 Only commit records of 0.3.0 [list the gaps](retention-after-outage.md).
 
 Each commit record now names the snapshot up to which its list is incomplete. Once the retention is finite, `GapScanner` reads the retained records up to

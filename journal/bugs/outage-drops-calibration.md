@@ -1,6 +1,6 @@
 # A reported outage deleted the calibration of its section
 
-**Found by** a tester (estimator-14).
+**Found by** black-box testing.
 
 **How it showed.** A section was switched off for a few rounds. None of its 29 entries remained, and the finding of an unrepaired sensor was gone.
 

@@ -1,9 +1,9 @@
 # A `create` during an outage of all stores replaced a complete checkpoint
 
-Found by a tester, operator11. With all stores paused, `create` took every new blob for missing and saved the new checkpoint. `verify` then failed, and the restore needed `--allow-missing`.
+Found by black-box testing. With all stores paused, `create` took every new blob for missing and saved the new checkpoint. `verify` then failed, and the restore needed `--allow-missing`.
 
 The gateway gave the same reply for a lost blob and for an outage. If a blob is not returned, it now probes the stores, and responds with 503 if none answers.
-Otherwise it reads those blobs once more, because an outage can end during the probe, as another tester showed (operator12-3).
+Otherwise it reads those blobs once more, because an outage can end during the probe, as another black-box test showed.
 
 | Option | Verdict |
 |---|---|

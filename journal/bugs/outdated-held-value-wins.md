@@ -1,6 +1,6 @@
 # A reconnected gateway's outdated held value won
 
-Found by a tester, connectors2-1. After a disconnect of 1 s, half of the estimates used a replaced value, and all used a withdrawn
+Found by black-box testing. After a disconnect of 1 s, half of the estimates used a replaced value, and all used a withdrawn
 one.
 
 Neither rank nor digest knew that the value predated an outage.

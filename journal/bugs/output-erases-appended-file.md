@@ -1,6 +1,6 @@
 # `--output /dev/stdout >> FILE` erased the file
 
-Found by a tester, connectors4-10.
+Found by black-box testing.
 
 ## Symptom
 

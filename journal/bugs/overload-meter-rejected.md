@@ -2,7 +2,7 @@
 
 ## Symptom
 
-A tester (estimator-3) loaded a transformer to 140%. The prior alone rejected the meter, so the bus was 0.11 pu off and the overload invisible.
+A black-box test loaded a transformer to 140%. The prior alone rejected the meter, so the bus was 0.11 pu off and the overload invisible.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # An activation that scales only some specified powers holds or clears an alarm
 
-**Found by** a tester, core10-4. It is the remainder of [that fix](activation-holds-alarm.md). Release 0.2.0 clears the alarm after the recovery.
+**Found by** black-box testing. It is the remainder of [that fix](activation-holds-alarm.md). Release 0.2.0 clears the alarm after the recovery.
 
 **How it showed.** During an undervoltage in a half-metered feeder, an activation tripled the specified powers of the unmetered loads. The alarm stayed active after the supply had recovered, although no reading was lost.
 If all specified powers were tripled, it cleared.

@@ -1,6 +1,6 @@
 # A gateway that was cut off from etcd restored older alarm settings
 
-**Found by** a tester, core3-3.
+**Found by** black-box testing.
 
 **How it showed.** A `PUT /v1/alarms/settings` without `version` timed out on a gateway that was cut off for a second. The client repeated it elsewhere, and then set another limit. The first request then replaced that.
 

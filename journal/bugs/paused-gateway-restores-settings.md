@@ -1,6 +1,6 @@
 # A paused gateway restored older alarm settings
 
-**Found by** a tester as a lead of core-7, and shown by another (core2-5).
+**Found by** black-box testing.
 
 **How it showed.** A `PUT /v1/alarms/settings` without `version` waits in a paused gateway. The client repeats it elsewhere, and later sets other limits. The gateway resumes and applies the old request.
 

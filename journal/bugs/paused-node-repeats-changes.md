@@ -1,6 +1,6 @@
 # A resumed node recorded acknowledged changes again
 
-**Found by** a tester (core-7) and a reviewer (review-3).
+**Found by** black-box testing and a code review.
 
 **How it showed.** A coordinator or a gateway was paused for over 10 minutes and 1,000 versions. On resuming it appended up to 872
 acknowledged changes a second time, and a closed line was open again.

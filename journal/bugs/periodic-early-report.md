@@ -1,6 +1,6 @@
 # A periodic report with a fast clock was never applied
 
-- **Found by** a tester, connectors12-6.
+- **Found by** black-box testing.
 - **Symptom.** A breaker whose clock was 3 s fast repeated `open` every 2 s, and stayed closed in the log.
 - **Cause.** Each message replaced the postponed report before its time.
 - **Fix.** The first and the last report of the current value are both kept. The first alone would lose a repetition that follows an operator's entry.

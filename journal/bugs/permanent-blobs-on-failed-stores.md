@@ -1,6 +1,6 @@
 # Two failed stores of many stopped all switching, and one filled etcd with hints
 
-Recorded by the project as K45; a tester found the stop, core3-2. Results, manifests and switched plans avoided failed stores, but archives, checkpoints,
+Recorded by the project as K45; a black-box test found the stop. Results, manifests and switched plans avoided failed stores, but archives, checkpoints,
 updates above 4 kB, calibrations and models still named their usual three.
 
 - With one of them down, each became a hint, so etcd grew although a spare store was idle.

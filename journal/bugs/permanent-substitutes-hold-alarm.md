@@ -1,6 +1,6 @@
 # One permanent pseudo value kept an alarm active
 
-**Found by** a tester, core4-1. A regression from the [fix for substitutes](substitutes-clear-alarm.md).
+**Found by** black-box testing. A regression from the [fix for substitutes](substitutes-clear-alarm.md).
 
 **How it showed.** An overvoltage at night ended by day, at 0.957 ± 0.011 pu. No reading was lost, but the alarm stayed active with `data_missing`. A pending alarm did not end either.
 

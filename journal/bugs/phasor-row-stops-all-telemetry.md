@@ -1,6 +1,6 @@
 # An activation that invalidated one C37.118 row stopped all telemetry
 
-Found by a tester, connectors4-8. After the gateways' restarts, 0 of 8 readings remained. Until then, a global angle was used as a local one.
+Found by black-box testing. After the gateways' restarts, 0 of 8 readings remained. Until then, a global angle was used as a local one.
 
 The checks of a row against its source ran after the step that skips invalid rows. A running gateway did not compare the angle type.
 

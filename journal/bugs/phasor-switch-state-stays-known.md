@@ -1,6 +1,6 @@
 # A phasor unit's switch state stayed known without its channel
 
-Found by a tester, connectors2-11. A renamed, removed or withheld digital channel kept its last state.
+Found by black-box testing. A renamed, removed or withheld digital channel kept its last state.
 
 Only a disconnect ended a state.
 

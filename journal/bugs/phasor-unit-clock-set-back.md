@@ -1,6 +1,6 @@
 # A phasor unit's breaker was not followed after its clock was set back
 
-Found by a tester, connectors4-4. A unit lost its time and went back an hour, and its breaker's next opening was never logged. If the
+Found by black-box testing. A unit lost its time and went back an hour, and its breaker's next opening was never logged. If the
 breaker had never operated, the opening was logged an hour back, and `too_late_for` named an hour of correct estimates.
 
 An [older report](switch-clock.md) applies only after its source has progressed, and only a broker reported progress. The time was

@@ -1,6 +1,6 @@
 # A placeholder for a specified power kept an alarm active
 
-**Found by** a tester, core9-2. It came with the [exposure](../alarm-exposure.md).
+**Found by** black-box testing. It came with the [exposure](../alarm-exposure.md).
 
 **How it showed.** One metered load of 50 kW had a `p_specified` of 50 W. A tap change ended an overvoltage, and no reading was lost, but the alarm stayed active at 1.034 pu.
 
@@ -9,6 +9,6 @@
 **Fix.** A ratio above 20, the estimator's limit for a plausible one, and above 20 times the feeder's mean, does not count. The alarm stores that appliance's power instead, which is its error once its meter is lost.
 By reasoning, a limit alone would let the loss of that meter clear an alarm.
 
-**Result.** In the tester's 150 random substations on a cluster, 107 had an alarm. None cleared wrongly, and none stayed active after a recovery by the deadband.
+**Result.** In 150 random substations on a cluster, 107 had an alarm. None cleared wrongly, and none stayed active after a recovery by the deadband.
 
 **Tests.** `LostReadingTest.PlaceholderPowerDoesNotScaleTheErrorsOfOtherLoads` and `LossOfAMeterWithAPlaceholderPowerDoesNotClear`.

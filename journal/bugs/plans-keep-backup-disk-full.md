@@ -1,7 +1,7 @@
 # The previous backup's plans kept expired estimates on a full disk
 
-Found by a tester, core11-4, and caused by [an earlier fix](full-disk-breaks-previous-backup.md). It kept every segment up to that of the previous plans, so a failed run's expired estimates
-in those could make each later `create` fail. Keeping only the segments that the previous checkpoint refers to was not enough: the tester's estimates were in the plans' own segment.
+Found by black-box testing, and caused by [an earlier fix](full-disk-breaks-previous-backup.md). It kept every segment up to that of the previous plans, so a failed run's expired estimates
+in those could make each later `create` fail. Keeping only the segments that the previous checkpoint refers to was not enough: the reproduction's estimates were in the plans' own segment.
 
 | Option for such a segment | Verdict |
 |---|---|

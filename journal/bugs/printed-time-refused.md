@@ -1,6 +1,6 @@
 # The commands refused the times that they print
 
-Found by a tester, as a lead in connectors4.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # The promise check needed separate machines, and omitted most views
 
-Found by a review of the checker, K74 and K59. It read only JSON voltages, zones and inputs, while testers found bugs in alarms, activations and exports. Its partitions and power losses needed virtual machines.
+Found by a review of the checker, K74 and K59. It read only JSON voltages, zones and inputs, while black-box tests found bugs in alarms, activations and exports. Its partitions and power losses needed virtual machines.
 
 ## Machines
 

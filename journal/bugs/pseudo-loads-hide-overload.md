@@ -1,6 +1,6 @@
 # Pseudo loads hide a measured overload
 
-**Found** by a tester, estimator4-3. 0.2.0 has it too. **Fixed** for radial branches inside a feeder and at its head.
+**Found by** black-box testing. 0.2.0 has it too. **Fixed** for radial branches inside a feeder and at its head.
 
 **How it showed.** A good head sensor measured a loading of 1.33, and the loads had pseudo values. The sensor was rejected, and 0.61 was published without an alarm or a suspect zone.
 
@@ -26,7 +26,7 @@ In eight networks of 4,000 buses with forecasts and held values, half of them at
 **Cost.** The false overloads above. A lone sensor that reads twice too high and loads that have doubled give the same readings.
 With widened loads, one pass missed the checker's limit for a magnitude in 4 of 69 estimates, against none.
 
-A tester, estimator5, then found three regressions: a [hidden transfer](widening-hides-transfer.md), which is fixed, a [rejected transformer sensor](widening-rejects-transformer-sensor.md) and a [false overload](widening-ignores-voltages.md).
+A black-box test then found three regressions: a [hidden transfer](widening-hides-transfer.md), which is fixed, a [rejected transformer sensor](widening-rejects-transformer-sensor.md) and a [false overload](widening-ignores-voltages.md).
 The fix, 98b5b783, stays because the old bug was worse. It needed no fault and hid 88 overloads of 300, while the two open regressions need a sensor with a gain of 2 or more.
 
 **Left.** An [ammeter's overload](ammeter-overload-above-pseudo-loads.md), and an export where the injections sum to an import. A flow in a loop, or with another feeder beyond it, is not the sum of the feeder's injections. A coordinator would have to widen rows that its children have already eliminated. Two strict expected failures show that.
@@ -47,6 +47,6 @@ These are the smallest planted factors that it reports, of 1.5, 3, 5, 10, 30, 10
 | Loads at 0.4 times | 30 | 30 |
 
 A flow now counts only if it is above the estimate, and its error is below four times the sum of the feeder's powers. In 200 random feeders with wrong flows, of which 85 had accepted widenings, that refused none of them.
-`test_checker_reports_pseudo_loads_that_widen_for_a_flow_that_cannot_widen_them` plants a factor of 2 beside a flow of 0 and an absurd one. Both passed the checker before. The author's test now plants 1.5 and 10 instead of 2 and 20.
+`test_checker_reports_pseudo_loads_that_widen_for_a_flow_that_cannot_widen_them` plants a factor of 2 beside a flow of 0 and an absurd one. Both passed the checker before. The original test now plants 1.5 and 10 instead of 2 and 20.
 
 The last two rows **remain weaker** than the old check, which refused every widening. The checker has no tree of the feeder, so it cannot tell which flow refutes another, or whether a smaller injection raises a flow.

@@ -1,6 +1,6 @@
 # Pseudo voltages cleared an undervoltage in a feeder with a head sensor
 
-**Found by** a tester, core12-7. Release 0.2.0 has it too.
+**Found by** black-box testing. Release 0.2.0 has it too.
 
 **How it showed.** All voltmeters turned to pseudo values at a true 0.929 pu, and the alarm cleared within seven snapshots.
 

@@ -1,6 +1,6 @@
 # A rotation did not notice a revoked secret that was added again on the machines
 
-Found by a tester, operator7-6. The next copy of the site's files revoked that secret again.
+Found by black-box testing. The next copy of the site's files revoked that secret again.
 
 The gateways reported the same fingerprints as between `--revoke-old` and its copy, when rotations [must work](rotation-deletes-added-secret.md).
 Pruning `revoked_fingerprints` once no gateway has the secret does not help, because no command runs on the site between the copy and the edit.

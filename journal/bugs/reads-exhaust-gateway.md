@@ -1,6 +1,6 @@
 # A viewer's reads exhausted a gateway's memory, and stopped the alarms
 
-Found by a tester. In stress-2, 600 reads of `/network`, each for another version, took a gateway from 90 MB to 4 GB in seconds. In stress-3,
+Found by black-box testing. 600 reads of `/network`, each for another version, took a gateway from 90 MB to 4 GB in seconds. In another test,
 1,500 filtered reads of a version that no snapshot uses stopped the alarms for over 20 s. The leads add that each read of the alarms was its
 own write to etcd.
 

@@ -1,6 +1,6 @@
 # `/readyz` was 200 while no snapshot could be published
 
-Found by a tester, core-2. With full stores, both gateways were ready before each of six snapshots, and each was skipped with "no feeder had a usable result".
+Found by black-box testing. With full stores, both gateways were ready before each of six snapshots, and each was skipped with "no feeder had a usable result".
 The same held for two failed manifest stores among five.
 
 Readiness only required that a majority of the stores answers the clock's probe. It now also requires a writable majority of the manifests' stores, by the

@@ -1,6 +1,6 @@
 # `create` made a backup incomplete when it rebuilt an index
 
-Found by a tester, operator11-1. A segment had corrupt record headers, which no read notices, and later a corrupt index page. `verify` accepted that backup. `create` exited with 0, and `restore` then refused it.
+Found by black-box testing. A segment had corrupt record headers, which no read notices, and later a corrupt index page. `verify` accepted that backup. `create` exited with 0, and `restore` then refused it.
 
 A rebuilt index omits the records whose headers are corrupt. An update does not look below a blob that is present, so no later run copied them again, and `--verify` could have passed them already.
 

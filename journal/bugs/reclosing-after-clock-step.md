@@ -1,6 +1,6 @@
 # After a phasor unit's clock went back, one change blocked the next
 
-Found by a tester, connectors6-10. A clock went back by 38 s with STAT 0. An opening was logged on arrival, and the next closing only when the
+Found by black-box testing. A clock went back by 38 s with STAT 0. An opening was logged on arrival, and the next closing only when the
 unit's clock had passed that time.
 
 The closing was later than the unit's newest report from before the step, so it was in order, and was taken for part of a delayed stream.

@@ -1,6 +1,6 @@
 # A refused message left its switch state known
 
-Found by a tester, inputs-4. A breaker reported `open` with a reset clock, or with one Latin-1 character. The line stayed closed,
+Found by black-box testing. A breaker reported `open` with a reset clock, or with one Latin-1 character. The line stayed closed,
 and no state was unknown.
 
 The subscriber dropped the message before any point saw it.

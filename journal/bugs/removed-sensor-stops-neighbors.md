@@ -1,6 +1,6 @@
 # A removed meter stopped the meters of the adjacent rows
 
-Found by a tester, connectors8-5; a regression from 0.2.0. An activation removed the meter of `power/102`, whose row had the sign -1. Restarted gateways
+Found by black-box testing; a regression from 0.2.0. An activation removed the meter of `power/102`, whose row had the sign -1. Restarted gateways
 also dropped `power/101` and `power/103`, and the cluster was unhealthy.
 
 The [rule against partial sums](mistyped-row-leaves-partial-sum.md) could not tell a removed sensor from a mistyped one.

@@ -1,6 +1,6 @@
 # The entry of a repaired capacitor kept its zone suspect
 
-**Found by** a tester, core10-1.
+**Found by** black-box testing.
 
 **How it showed.** A blown fuse was learned and then replaced. With a second, similar capacitor in the other state, the zone stayed suspect on correct input, and an alarm could not clear.
 

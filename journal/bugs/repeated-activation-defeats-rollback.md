@@ -1,6 +1,6 @@
 # A rollback kept a model that had been activated twice
 
-**Found by** a tester, operator6-4.
+**Found by** black-box testing.
 
 **How it showed.** An interrupted `gridse model activate` was repeated, and both were logged. `gridse model rollback` then exited with 0 and kept the bad model.
 

@@ -1,6 +1,6 @@
 # Repeating a rollback after an error undid it
 
-Found by two testers, as a lead in connectors and inputs, and shown by a third, connectors2-8.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A restore that had succeeded failed when it was repeated
 
-A tester's lead (recovery), reproduced by running the command twice. An operator whose command was killed just behind its last request
+Suspected during black-box testing, and reproduced by running the command twice. An operator whose command was killed just behind its last request
 was told to create a new cluster.
 
 The last request is idempotent, but the uploads before it get 409 once the cluster has a log. After that 409 the command now goes on to

@@ -1,6 +1,6 @@
 # Repeating an `on_change` value discarded its confirmations
 
-Found by a tester, connectors2-7. The value was replaced by its pseudo value at once.
+Found by black-box testing. The value was replaced by its pseudo value at once.
 
 A record with the same time replaced the confirmed one, and a message confirmed with the value's own time.
 

@@ -1,6 +1,6 @@
 # A replay after a gateway's restart left the wrong topology
 
-Found by a tester, connectors3-1. A breaker had opened and closed. A gateway restarted, and the device sent both reports again. With
+Found by black-box testing. A breaker had opened and closed. A gateway restarted, and the device sent both reports again. With
 2 ms between them the line stayed open for good; with 10 to 100 ms it opened and closed again in the log.
 
 The fix for a [clock that is set back](switch-clock.md) applied an older live report at once, unless the gateway remembered it,

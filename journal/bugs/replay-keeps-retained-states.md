@@ -1,6 +1,6 @@
 # After an activation, the replayer sent its readings to the wrong topology
 
-**Found by** a tester, connectors14-3. A new file moved an open point. After its activation, `gridse replay` of that file left the old point open. Every zone was suspect, and every snapshot a hit.
+**Found by** black-box testing. A new file moved an open point. After its activation, `gridse replay` of that file left the old point open. Every zone was suspect, and every snapshot a hit.
 
 **Cause.** The replayer took the cluster's states to be those of its file plus the log's updates. An activation retains the earlier states, and its record lists none.
 

@@ -1,6 +1,6 @@
 # The replayer could not send a stream whose name has a space
 
-Found by a tester, access-4.
+Found by black-box testing.
 
 ## Symptom
 

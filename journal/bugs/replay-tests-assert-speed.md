@@ -1,6 +1,6 @@
 # The telemetry replay tests failed on an overloaded machine
 
-Found by a developer. With 14 clusters on four shared cores, 10 of 28 runs of `test_telemetry_replay.py` failed.
+Found during development. With 14 clusters on four shared cores, 10 of 28 runs of `test_telemetry_replay.py` failed.
 
 The tests were wrong. The clusters lacked CPU time or waited for a shared disk, and skipped those snapshots with a reason; around 53 of 60, etcd was unavailable. The tests required the
 deadline on any machine, took a 503 for a failure, and killed the second gateway while the first, which once needed 11 s, was still starting.

@@ -1,6 +1,6 @@
 # One switch report became two changes
 
-Found by a tester, connectors-16. 30 reports without a time gave 34 to 39 changes.
+Found by black-box testing. 30 reports without a time gave 34 to 39 changes.
 
 The request ID contained the arrival time, on which the gateways differ by a millisecond.
 

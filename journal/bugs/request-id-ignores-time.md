@@ -1,6 +1,6 @@
 # A reused request ID with another time got 200
 
-**Found by** a tester (core-4).
+**Found by** black-box testing.
 
 **How it showed.** "Open", "close", and "open" again with the first ID and a later `effective_time_ms`: 200 with the first record, and the line stayed closed.
 

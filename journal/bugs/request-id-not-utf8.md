@@ -1,6 +1,6 @@
 # A request ID that is not UTF-8 got 503
 
-**Found by** a reviewer (review-7).
+**Found by** a code review.
 
 **How it showed.** `POST /v1/calibration/freeze?request_id=%E9` got "repeat it" after 5 s.
 

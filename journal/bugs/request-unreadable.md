@@ -1,6 +1,6 @@
 # `continue-without` failed for root with a strict umask
 
-Found by a tester, operator2-7. The command created its request as `root:root 0640`. The node, under the service's user, read that as no
+Found by black-box testing. The command created its request as `root:root 0640`. The node, under the service's user, read that as no
 request, and the command blamed the node.
 
 The request holds only node names, so the command now makes it readable for all. The node's directory still limits who can reach it.

@@ -1,6 +1,6 @@
 # A restarted gateway did not wait for a slow point without a hold
 
-- **Found by** a tester, connectors12-4.
+- **Found by** black-box testing.
 - **Symptom.** A meter reported every 12 s with 300 ms of latency. After a restart, 3 of 4 buses were unobservable in its snapshot.
 - **Cause.** The gateway had not learned the point's interval, as in 0.2.0. [Copying held values](../held-value-replication.md) deleted the rule that covered this.
 - **Fix.** The transfer of held values also copies the last two snapshots of each expected slow point. The last one is needed too, or the next interval would count from the restart.

@@ -1,6 +1,6 @@
 # A restarted coordinator did not learn of accepted frames
 
-Found by a tester, core-6. Frames arrived 5 s early, one coordinator restarted, the status was healthy, and the other coordinator stopped. The snapshot was
+Found by black-box testing. Frames arrived 5 s early, one coordinator restarted, the status was healthy, and the other coordinator stopped. The snapshot was
 skipped with "no frame reached a coordinator", although both gateways held its frames.
 
 Only a message creates a round, and gateways and workers send each once. A coordinator that has started now asks each gateway, with the reply to its first

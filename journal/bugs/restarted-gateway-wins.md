@@ -1,6 +1,6 @@
 # A restarted gateway's emptier frames won
 
-Found by a tester, connectors-6. A held 900 kW was replaced by its pseudo value in many or all snapshots after one gateway's
+Found by black-box testing. A held 900 kW was replaced by its pseudo value in many or all snapshots after one gateway's
 restart.
 
 With one silent point, both gateways had the same rank, or the restarted one stopped waiting first.

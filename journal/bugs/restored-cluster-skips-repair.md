@@ -1,6 +1,6 @@
 # A restored cluster did not refill an empty disk after a power loss
 
-Found by a tester, operator9-5 and operator9-6; 0.2.0 has both. The cluster was restored from one whose stores had other names. After a power loss with one empty
+Found by black-box testing; 0.2.0 has both. The cluster was restored from one whose stores had other names. After a power loss with one empty
 disk, the status was healthy although that disk lacked blobs. Three such disks in turn lost 4 of 4 estimates. After a plain power loss, its workers needed 31 s to load their plans.
 
 **Cause.** A blob's reference keeps the foreign names, and only the membership record says which stores replace them. That record needs etcd, so after a power loss the stores

@@ -1,6 +1,6 @@
 # A broker's restored state replaced an operator's entry, and counted as known
 
-Found by a tester, connectors6-3. An operator entered `open`, and a killed broker restored `closed` without a time. `unknown_switch_count` was 0.
+Found by black-box testing. An operator entered `open`, and a killed broker restored `closed` without a time. `unknown_switch_count` was 0.
 
 Such a change was marked as undated only if it replaced a reported one. It now is unless it replaces the model file's state.
 

@@ -13,7 +13,7 @@ and still has the last polled position. The two resumed, and acknowledged estima
 If no reachable log has a store's position, the members wait for the absent one, or for `continue-without --accept-loss`.
 
 The first version compared only the newest reachable log. When the third member returned, all three resumed, and the two old ones elected one of themselves.
-The second let no member resume that lacked the position, if a plan was possible. A tester (core11-1) showed that a merely lagging member then forced a plan, which a read-only third disk
+The second let no member resume that lacked the position, if a plan was possible. A black-box test showed that a merely lagging member then forced a plan, which a read-only third disk
 made fail after it had invalidated two current logs. Now a member refuses only if it and the others that lack the position are a quorum, which cannot happen without an old copy.
 
 ## What remains

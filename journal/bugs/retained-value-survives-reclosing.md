@@ -1,6 +1,6 @@
 # A retained value survives a reclosing that was never logged (partly open)
 
-- **Found by** a developer, from the code of the fix for connectors8-6.
+- **Found by** reading the code of an earlier fix.
 - **Symptom.** A gateway that starts after the reclosing holds a retained value from before it, for up to `hold_s`.
 - **Cause.** The opening was reversed before it was logged, so only the gateways that ran then know it.
 - **Rejected, not built.** Taking the time of each retained state as a transition. A device that repeats its state with a new time

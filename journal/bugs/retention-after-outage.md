@@ -1,6 +1,6 @@
 # An outage or a step of the clocks expired every earlier estimate
 
-K6 was documented: the first publication after an outage longer than the retention expired everything before it. A tester (core2-2) showed
+K6 was documented: the first publication after an outage longer than the retention expired everything before it. A black-box test showed
 that one publication while the clocks are a year ahead does the same, although no promise but the eighth depends on a clock.
 To the log the two are identical, a publication long after the previous one.
 

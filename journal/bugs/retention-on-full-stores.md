@@ -1,6 +1,6 @@
 # A shorter retention freed nothing on full stores
 
-Found by a tester, operator3-5.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # The site's files reverted the retention, and the history expired
 
-Found by a tester, operator-2. The manual had the operator edit `retention` on the coordinators' machines. A disk replacement or a
+Found by black-box testing. The manual had the operator edit `retention` on the coordinators' machines. A disk replacement or a
 rotation then copied the site's older file over it. Whichever coordinator committed applied its own value, expiry is final, and the
 status showed nothing.
 
@@ -23,10 +23,10 @@ That alone fails after a rotation and a rolling restart, which revert both coord
 
 A disagreement is a warning and not a problem, because a rolling change passes through it while the operator waits for health.
 
-A second tester (data3-2) found that only `rotate token` rewrote the files. The other rotations distributed a machine's old copy if an editor
+A second black-box test found that only `rotate token` rewrote the files. The other rotations distributed a machine's old copy if an editor
 had broken its hard link, and a file of 0.2.0 without `site_retention`. Every rotation now rewrites them.
 
-A hand-edited site file still looked like an edit on the machine (data3-6), so `site_retention` was replaced by a confirmation for former values before its
+A hand-edited site file still looked like an edit on the machine, so `site_retention` was replaced by a confirmation for former values before its
 release; see [bugs/copied-file-shortens-retention.md](copied-file-shortens-retention.md).
 
 Cost: with a finite retention, one comparison per commit, and one repeated commit after each start of the twin.

@@ -1,6 +1,6 @@
 # A revoked token stayed valid
 
-Found by two testers, stress-4 and recovery-4. Ten seconds after a revocation both gateways still answered 200, and the status was
+Found by black-box testing. Ten seconds after a revocation both gateways still answered 200, and the status was
 healthy, without a warning.
 
 ## Causes

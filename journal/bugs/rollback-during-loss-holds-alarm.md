@@ -1,6 +1,6 @@
 # A rollback during a loss of meters held an alarm
 
-**Found by** a tester, core15-4. It came with 0e6aed3f.
+**Found by** black-box testing. It came with 0e6aed3f.
 
 **How it showed.** During an undervoltage, tripled specified powers were rolled back while the meters were silent. They returned and the feeder recovered, but the alarm stayed active.
 
@@ -8,4 +8,4 @@
 
 **Fix.** a41bc1a5 reverted 0e6aed3f, which reopens [the bug that it had fixed](partial-power-correction-holds-alarm.md).
 
-**Test.** `RollbackDuringALossHidesNoLaterRecovery`, which fails before the revert. The tester's case passes on a cluster after it.
+**Test.** `RollbackDuringALossHidesNoLaterRecovery`, which fails before the revert. The reproduction case passes on a cluster after it.

@@ -1,6 +1,6 @@
 # A second model rollback closed an opened line
 
-**Found by** a tester (operator-11).
+**Found by** black-box testing.
 
 **How it showed.** Activate a model that adds a line, open the line, roll back twice: the isolated bus was `estimated` again.
 

@@ -1,6 +1,6 @@
 # A rollback kept an alarm's load ratio too high
 
-**Found by** a tester, core15-3. It came with 0e6aed3f.
+**Found by** black-box testing. It came with 0e6aed3f.
 
 **How it showed.** During an undervoltage, a model with a tenth or less of the specified powers was activated and rolled back. Then one redundant meter stopped, and the alarm stayed active after the recovery.
 
@@ -8,4 +8,4 @@
 
 **Fix.** a41bc1a5 reverted 0e6aed3f, which reopens [the bug that it had fixed](partial-power-correction-holds-alarm.md).
 
-**Test.** `RedundantLossAfterARollbackOfSmallerPowersHidesNoRecovery`, which fails before the revert. The tester's case passes on a cluster after it.
+**Test.** `RedundantLossAfterARollbackOfSmallerPowersHidesNoRecovery`, which fails before the revert. The reproduction case passes on a cluster after it.

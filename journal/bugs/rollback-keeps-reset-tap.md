@@ -1,6 +1,6 @@
 # A rollback did not restore a tap that the wrong model had reset
 
-**Found by** a tester, operator6-6.
+**Found by** black-box testing.
 
 **How it showed.** A tap was changed to 7. A model with the wrong range -2 to 2 reset it to the file's 0, as documented. After the rollback it was still 0, and the busbar was 1.051 ± 0.005 pu for 0.963.
 
@@ -14,4 +14,4 @@ A rollback now parses each of those models, and reads their changes if a tap was
 
 **Test.** `test_tap_rollback.py`. Its three cases that expect a restored position fail without the fix.
 
-At first the search ended at the newest model with an equal file, so uploading the right file before the rollback kept the reset (a tester, core12-2). It now ends at the requested version, which the last case of the test shows.
+At first the search ended at the newest model with an equal file, so uploading the right file before the rollback kept the reset. It now ends at the requested version, which the last case of the test shows.

@@ -1,6 +1,6 @@
 # A pending rollback overrode a change that confirmed a reset tap
 
-**Found by** a tester, core14-1.
+**Found by** black-box testing.
 
 **How it showed.** An activation had reset a tap to 2. While a rollback was pending, an operator reported position 2. The rollback then moved the tap to 9.
 
@@ -8,4 +8,4 @@
 
 **Fix.** Its planner records the last version that has set each tap, and compares that with the [version of the restored states](rollback-restores-outdated-states.md).
 
-**Test.** The third case of `ChangeWhileTheModelLoadsOverridesTheRestoredPosition`. It needs the new parameter, so only the tester's script was seen to fail without the fix.
+**Test.** The third case of `ChangeWhileTheModelLoadsOverridesTheRestoredPosition`. It needs the new parameter, so only the reproduction script was seen to fail without the fix.

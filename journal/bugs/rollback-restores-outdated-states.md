@@ -1,6 +1,6 @@
 # A rollback that waited for another activation closed an opened line
 
-**Found by** a tester, core14-1.
+**Found by** black-box testing.
 
 **How it showed.** A line was opened. A rollback arrived while an activation that removed the line was pending, and the line returned closed, although the reply listed it as open.
 

@@ -1,6 +1,6 @@
 # The upgrade could revert an edited `data_directory` that has been in use
 
-Found by a tester, operator8-1. A directory of 0.2.0 was copied to another disk, and its paths were edited to name the copy. The cluster published there.
+Found by black-box testing. A directory of 0.2.0 was copied to another disk, and its paths were edited to name the copy. The cluster published there.
 The upgrade made the paths relative and was healthy on the outdated data: 10 of 14 estimates read differently, and the topology version fell from 9 to 6. A restart of 0.2.0 keeps them.
 
 [The check of `cluster.json`](edit-before-copy.md) recognizes only an edit after the last run. `has_run_since_copy` then decides, and finds no run if each log is a prefix of the other directory's.

@@ -1,6 +1,6 @@
 # A rotation deleted a secret that was added on the machines
 
-Left open by the developer of [an earlier fix](rotation-revives-secret.md). A second secret was added to a name on the machines only. `gridse rotate` accepted that, and the copy deleted the secret.
+Left open by [an earlier fix](rotation-revives-secret.md). A second secret was added to a name on the machines only. `gridse rotate` accepted that, and the copy deleted the secret.
 
 A gateway with one more secret than the site is also the state between `--revoke-old` and its copy, in which further rotations must work.
 

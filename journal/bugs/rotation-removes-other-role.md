@@ -1,6 +1,6 @@
 # `rotate token --revoke-old` removed the token of another role
 
-Found by a tester, access-3. A viewer's and an ingest token had the same name. The rotation gave only the first a new secret, and
+Found by black-box testing. A viewer's and an ingest token had the same name. The rotation gave only the first a new secret, and
 `--revoke-old` removed every other secret of that name, so frames got 401.
 
 The command takes all secrets of a name for generations of one token. Both steps now refuse a name with several roles, and change nothing.

@@ -1,6 +1,6 @@
 # A rotation made a replaced secret valid again
 
-Found by a tester, operator3-2.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # Rotations gave new secrets to a removed machine
 
-Found by a tester, operator2-5. After `drain --lost`, the lost machine's directory in the site got the new token and a certificate of the new
+Found by black-box testing. After `drain --lost`, the lost machine's directory in the site got the new token and a certificate of the new
 authority, and the manual's loop copies every directory. Deleting the directory made rotations fail. The hosts came from `cluster.toml`, which keeps removed nodes.
 
 | Option | Verdict |

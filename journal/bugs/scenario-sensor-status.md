@@ -1,6 +1,6 @@
 # A scenario's sensor status was ignored
 
-Found by a tester, inputs-12.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # The audit missed a dropped state that equalled an old live message
 
-Found by a tester, connectors9-1. Without times, `open` arrived live, `closed` was dropped and fetched, and 15 s later `open` was dropped. The log stayed
+Found by black-box testing. Without times, `open` arrived live, `closed` was dropped and fetched, and 15 s later `open` was dropped. The log stayed
 closed, and the state counted as known.
 
 `RetainedAudit` accepts the last live payload because a broker may retain it late. It kept that payload until the next live message.

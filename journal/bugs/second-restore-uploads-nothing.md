@@ -1,6 +1,6 @@
 # The restore of an intact copy reported success and uploaded nothing
 
-A tester (operator4-2) restored a corrupt backup with `--allow-missing`, and then an intact copy. That printed "Restored 0 blobs" and exited
+A black-box test restored a corrupt backup with `--allow-missing`, and then an intact copy. That printed "Restored 0 blobs" and exited
 with 0, while the estimate stayed unreadable. Repeating the corrupt one without the flag succeeded too.
 
 A gateway refused blobs once the cluster had a log. To make a restore repeatable, the client ignored that 409, and then the equal checkpoint was accepted.

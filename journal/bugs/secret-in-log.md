@@ -1,6 +1,6 @@
 # A configuration error wrote a secret into the logs
 
-Found by a tester, access-5. With `[access_token]` instead of `[[access_token]]`, both gateways logged the whole table. Its secret was
+Found by black-box testing. With `[access_token]` instead of `[[access_token]]`, both gateways logged the whole table. Its secret was
 valid after the correction.
 
 `take_value` printed any value of the wrong type. Looking for the same mistake found two more: a secret of digits without quotation

@@ -1,6 +1,6 @@
 # The lone sensor above a wrong tap was learned as faulty
 
-**Found by** a tester, estimator2-1. With the substation's tap five steps off, the calibration listed the only 110 kV sensor, and that bus was then 0.06 pu off at 15 σ.
+**Found by** black-box testing. With the substation's tap five steps off, the calibration listed the only 110 kV sensor, and that bus was then 0.06 pu off at 15 σ.
 
 **Cause.** A rejected voltage counted as proven wrong if a reading at or beyond its bus was accepted. Readings beyond a tap changer prove nothing about the side that supplies it.
 

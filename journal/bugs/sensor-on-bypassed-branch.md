@@ -2,7 +2,7 @@
 
 ## Symptom
 
-A tester (reports-1) closed a link across a measured line. The network was published at 0.10 pu for 1.005, not suspect. Release 0.1.0 was right.
+A black-box test closed a link across a measured line. The network was published at 0.10 pu for 1.005, not suspect. Release 0.1.0 was right.
 
 ## Cause
 

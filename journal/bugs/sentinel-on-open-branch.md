@@ -1,6 +1,6 @@
 # A sentinel value on an open branch makes zones suspect
 
-**Found by** a tester, as a lead of estimator2.
+**Found by** black-box testing.
 
 **How it shows.** A power sensor on an open tie delivers 2147483647 W. Its feeder is suspect, although all states are right.
 

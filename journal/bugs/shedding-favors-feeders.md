@@ -1,6 +1,6 @@
 # Shedding favored some substations, and could omit the largest for good
 
-A tester's lead in the report on areas: of 26 estimates under overload, some substations were fresh in 3 and others in 21. A unit test with four groups
+Suspected during black-box testing: of 26 estimates under overload, some substations were fresh in 3 and others in 21. A unit test with four groups
 confirmed the rest of the suspicion: the largest was admitted only if all four draws began at it.
 
 Each snapshot drew four ranges and took the one whose cost was nearest to the admitted cost, which is always the same few. Now one feeder is drawn, and the

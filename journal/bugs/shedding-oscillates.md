@@ -1,6 +1,6 @@
 # Shedding oscillated under a constant overload
 
-A tester's lead in the report on areas: shedding ended after one to four snapshots, and up to four skips followed each time.
+Suspected during black-box testing: shedding ended after one to four snapshots, and up to four skips followed each time.
 
 It ends when the work time divided by the admitted fraction fits the commit cutoff. That assumes proportional work, but a small fraction can run within a CPU
 quota's burst, or on the cores of otherwise idle workers. Nothing remembered that the same step had just failed.

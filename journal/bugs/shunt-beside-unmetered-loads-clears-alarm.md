@@ -1,6 +1,6 @@
 # An alarm from an unreported shunt can clear beside unmetered loads
 
-**Found by** a developer, in a variant of `AlarmOutlastsTheSensorsThatShowTheError`.
+**Found** in a variant of `AlarmOutlastsTheSensorsThatShowTheError`.
 
 **How it showed.** An unreported capacitor caused an overvoltage, in a feeder where up to six loads had no reading. One more meter stopped, and so did the sensors that showed the capacitor.
 In 7 of 300 seeds the alarm cleared while the violation lasted.

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Two testers (reports-5, estimator-8) switched a capacitor without a report. The metered load at its bus was published with the capacitor's Q, 170 σ from its accepted reading.
+Two black-box tests switched a capacitor without a report. The metered load at its bus was published with the capacitor's Q, 170 σ from its accepted reading.
 
 ## Cause
 

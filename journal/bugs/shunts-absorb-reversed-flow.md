@@ -1,6 +1,6 @@
 # Two capacitors absorbed a reversed Q reading
 
-**Found by** a tester, core9-3. A regression of [42422ba](equal-shunts.md); no release has it.
+**Found by** black-box testing. A regression of [42422ba](equal-shunts.md); no release has it.
 
 **How it showed.** The only flow sensor above two capacitors has the wrong sign of Q. It was kept, the capacitors were published as reactors, and no zone was suspect.
 

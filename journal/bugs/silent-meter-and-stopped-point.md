@@ -1,10 +1,10 @@
 # A silent meter still delays a stream that also has a stopped point
 
-- **Found by** a developer, as the remainder of [connectors8-2](silent-meter-delays-stream.md).
+- **Found** as the remainder of [an earlier bug](silent-meter-delays-stream.md).
 - **Symptom.** A stream with a silent `hold_s` meter or an invalid row leaves 14 ms before the input cutoff if it also lacks a point
   without `hold_s`, or has no expected point. A large one can miss its estimates.
 - **Cause.** A gateway knows neither whether the other one holds the meter's value, nor whether it awaits the missing point.
-- **Failed.** An early release in these cases brought connectors-6 back, in which a pseudo value replaces a held one.
+- **Failed.** An early release in these cases brought [an earlier bug](restarted-gateway-wins.md) back, in which a pseudo value replaces a held one.
 - **Measured.** With one such meter and one stopped point in a stream of 118,000 points, 6 of 6 estimates lacked it. Release 0.2.0 lost none.
 - **Fix.** Each gateway reports when it expected no point of a source with an interval above the period. After such a report from after
   its own last outage, the other one knows that both await the same points, and ends its wait early. Until then, it reads the reports every second.

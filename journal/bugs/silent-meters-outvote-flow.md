@@ -2,7 +2,7 @@
 
 ## Symptom
 
-A tester (estimator-4) stopped the meter stream of a 400 V grid whose loads differed from the rest of the feeder. Its transformer's flow was rejected, and a bus was 5 to 8 σ off.
+A black-box test stopped the meter stream of a 400 V grid whose loads differed from the rest of the feeder. Its transformer's flow was rejected, and a bus was 5 to 8 σ off.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Found by reading (K26); a tester then showed two zone sizes with different results and no message.
+Found by reading (K26); a black-box test then showed two zone sizes with different results and no message.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # An unsolicited stream with a single CFG-3 delivered no scaled channel (partly open)
 
-- **Found by** a developer, as a cost of [an earlier fix](unsolicited-type-from-timing.md). Release 0.2.0 read it.
+- **Found** as a cost of [an earlier fix](unsolicited-type-from-timing.md). Release 0.2.0 read it.
 - **Cause.** A stream with both types can start with the same frame, and its point map may then contain the scales.
 - **Fix.** The frames cannot decide that, but a row often can. If it has no ratio, and no other unit would explain the scale, it is right only with CFG-3,
   and uses the first one at once.

@@ -1,6 +1,6 @@
 # A single zone with several sources published an unconverged step
 
-**Found by** the estimator's developer, while checking the [fix of estimator4-5](tied-substations-diverge.md) against the truth.
+**Found** while checking [an earlier fix](tied-substations-diverge.md) against the truth.
 
 **How it showed.** Tied substations with silent streams gave 1.10 ± 0.011 pu for a true 1.02, in a zone that was not suspect. It was more frequent with `--keep-bad-data`.
 

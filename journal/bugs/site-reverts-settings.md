@@ -1,6 +1,6 @@
 # The site's files reverted tokens and telemetry files
 
-A tester noted by reading, in operator-2, that the copy after a rotation or a disk replacement reverts more than the retention. The manual had
+Reading the code showed that the copy after a rotation or a disk replacement reverts more than the retention. The manual had
 the operator edit tokens and point maps on the machines. A revoked token would be valid again, and a restarted gateway would use an old map.
 
 The retention could be kept in etcd. These cannot: a gateway must authorize clients and read its sources without a quorum. So the site

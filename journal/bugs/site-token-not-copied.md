@@ -1,6 +1,6 @@
 # A token that was removed from the site stayed valid
 
-Found by a tester, operator3-1.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # Overloaded gateways kept delivering late estimates to subscribers: fixed in part
 
-**Found by** a tester, connectors9-5.
+**Found by** black-box testing.
 
 **How it showed.** A reader waits on `/v1/snapshots` and then reads the outcome, as `Client.subscribe` does. During an [overload of the gateways](overloaded-gateways.md),
 it got a late estimate after every few skips.
@@ -22,8 +22,8 @@ Ending the wait only with a publication was tried and removed: an estimate that 
 
 ## Still open
 
-The tester's script still fails: in one run with both fixes, a reader was up to 48 s behind. Other tests overloaded the same cores, so it was 20 s behind before the gateways were limited.
+The reproduction script still fails: in one run with both fixes, a reader was up to 48 s behind. Other tests overloaded the same cores, so it was 20 s behind before the gateways were limited.
 A reader that has fallen behind gets old estimates from the slower bulk queue, which no delivery report covers.
 
-The faster gateway sets the pace. In the tester's script, with 120,000 buses and a duty cycle of 0.055, the other was 5 to 15 s behind. Counting the slower one would let one faulty machine
+The faster gateway sets the pace. In the reproduction script, with 120,000 buses and a duty cycle of 0.055, the other was 5 to 15 s behind. Counting the slower one would let one faulty machine
 cause skips. Expected to fail: `SlowerOfTwoOverloadedGatewaysHasABoundedBacklog`.

@@ -1,6 +1,6 @@
 # A device that needed 1.6 s per configuration never delivered
 
-Found by a tester, connectors2-6. The gateways reconnected for ever.
+Found by black-box testing. The gateways reconnected for ever.
 
 The start command waited behind four repeated requests, and their answers did not reset the timeout.
 

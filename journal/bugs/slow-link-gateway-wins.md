@@ -1,6 +1,6 @@
 # A gateway with a slow link won every snapshot
 
-Found by a tester, connectors2-2. With 1 s of delay to one source, its frames lacked that source and came first.
+Found by black-box testing. With 1 s of delay to one source, its frames lacked that source and came first.
 
 A late value did not count as a sign of life, so the gateway stopped waiting for the point.
 

@@ -1,6 +1,6 @@
 # With meters that report in turn, an alarm never cleared, or cleared on pseudo values
 
-**Found by** a tester, core10-3 and core10-5. The first came with the [exposure](../alarm-exposure.md), and release 0.2.0 has the second too.
+**Found by** black-box testing. The first came with the [exposure](../alarm-exposure.md), and release 0.2.0 has the second too.
 
 **How it showed.** All meters reported the step of the load, and were then held in turn. The alarm stayed at 1.40 while the published loading was 0.31. Conversely, when such meters turned to pseudo values at 141%, it cleared.
 
@@ -16,4 +16,4 @@
 
 **Tests.** `HeldValueTest`, against a power flow. Both of its tests fail without the fix, and pass with 1,200 seeds.
 
-At first a held voltage of another feeder could set the level, without its deviation, and clear an alarm (a tester, core12-4). Only a fresh one does now: `OldHeldVoltageOfAnotherFeederDoesNotClear`.
+At first a held voltage of another feeder could set the level, without its deviation, and clear an alarm. Only a fresh one does now: `OldHeldVoltageOfAnotherFeederDoesNotClear`.

@@ -1,6 +1,6 @@
 # One host name whose lookup timed out blocked all others
 
-Found by a tester, operator2-3.
+Found by black-box testing.
 
 ## Symptom
 

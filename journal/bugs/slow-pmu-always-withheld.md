@@ -1,6 +1,6 @@
 # A slow PMU behind a concentrator never delivered
 
-Found by a tester, connectors8-7; a regression from 0.2.0. The PMU had a valid block every 6 s, and filler blocks between them.
+Found by black-box testing; a regression from 0.2.0. The PMU had a valid block every 6 s, and filler blocks between them.
 
 Each block followed more than `timeout_ms` without a valid one, so it was withheld until the configuration had been read again. The answer came, but
 the block had been discarded.

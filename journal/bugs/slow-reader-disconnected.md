@@ -1,6 +1,6 @@
 # A steady slow reader was disconnected
 
-Found by a tester, access-2. A client that read 20 kB every second lost its connection after 4 MB, as if it had read nothing for 30 s.
+Found by black-box testing. A client that read 20 kB every second lost its connection after 4 MB, as if it had read nothing for 30 s.
 
 The timeout restarted only when a write completed. Linux reports a full socket as writable after a third of its buffer has drained, which
 took over 30 s. The server now polls the socket's unsent bytes (`SIOCOUTQ`) 30 times per timeout, and any change restarts it.

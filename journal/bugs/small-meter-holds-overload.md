@@ -1,6 +1,6 @@
 # The loss of a small meter holds an overload alarm
 
-**Found by** a tester, core10-9. Release 0.2.0 has it too.
+**Found by** black-box testing. Release 0.2.0 has it too.
 
 **How it showed.** After a meter of 1 kW stopped, the alarm of a cable stayed active at a true loading of 0.29.
 

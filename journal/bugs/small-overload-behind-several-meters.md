@@ -1,6 +1,6 @@
 # A small overload behind several meters is often not significant
 
-**Found by** a tester, connectors7-4. **Fixed in part.** A transformer at 119% had 2, 3 or 6 good load meters, specified powers of half its rating, and no flow sensor.
+**Found by** black-box testing. **Fixed in part.** A transformer at 119% had 2, 3 or 6 good load meters, specified powers of half its rating, and no flow sensor.
 Its loading exceeded the limit by 4 σ in 9, 23 and 44 of 60 snapshots, and in all with 0.2.0.
 
 **Cause.** The [fix for one meter](metered-overload-raises-no-alarm.md) omits only the largest fault term from the sigma. The other meters kept fault odds that their distance from the prior
@@ -23,5 +23,5 @@ had raised, to at most 0.05. But if one high reading is good, the priors are too
 
 The benchmark ran with `--loading-limit 0.8 --snapshots 40` and seeds 7301 to 7305. The faulty meters had gains of -1, 0, 1.2, 1.5, 2 or 10.
 
-**Left, and [fixed later](many-meters-hide-overload.md).** The tester's overload is significant in all snapshots from 118%, and in half of them at 114%. 0.2.0 reached half at 108 to 112%.
+**Left, and [fixed later](many-meters-hide-overload.md).** The reproduction's overload is significant in all snapshots from 118%, and in half of them at 114%. 0.2.0 reached half at 108 to 112%.
 Test: `test_small_overload_that_two_meters_show_is_significant`, at 114%.

@@ -1,6 +1,6 @@
 # Error bars are too narrow with sparse metering and three times the usual errors
 
-**Found by** a developer, with the field benchmark. **Fixed in part.**
+**Found** with the field benchmark. **Fixed in part.**
 
 **How it shows.** In `field_conditions.py --scale 0.1 --networks 6 --snapshots 1 --first-seed 1400 --metering sparse --severity 3`, the 95% intervals cover 53%, and 3.3% of the values are misleading.
 

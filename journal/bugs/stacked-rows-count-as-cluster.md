@@ -1,6 +1,6 @@
 # Scattered faulty sensors made a heavily loaded mesh suspect
 
-**Found by** a developer, while forcing every feeder coordinator to take its zones' rows.
+**Found** while forcing every feeder coordinator to take its zones' rows.
 
 **How it showed.** A lattice of 256 buses with six faulty voltage sensors far apart had 30 suspect zones.
 

@@ -1,6 +1,6 @@
 # One stall of a fast link suspends the retained audit for minutes
 
-- **Found by** a tester, connectors10-4.
+- **Found by** black-box testing.
 - **Symptom.** 21 bays retain 1.2 KB each, and the round trip takes 80 ms. After a stall of 3 s, a proxy drops a retained `open` with a time. The line
   is still closed after 20 s, with a healthy status and no unknown switch. Without the stall, it opens in 0.4 s.
 - **Breaks** the audit that finds the retained states "that the broker has dropped" (docs/telemetry.md).

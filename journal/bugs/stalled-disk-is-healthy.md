@@ -1,6 +1,6 @@
 # A stalled disk counted as healthy, and blocked a recovery
 
-Found by a tester, operator2-1. With one etcd member's fsync hanging, the status was healthy. Stopping another machine then stopped
+Found by black-box testing. With one etcd member's fsync hanging, the status was healthy. Stopping another machine then stopped
 publication, and after that machine's reboot the three good members never recovered. A store whose fsync took 1.5 s was healthy too.
 
 etcd's status call reports the last known leader, from a variable that its blocked Raft thread no longer updates. While any member
@@ -16,7 +16,7 @@ A member reads once a second, and stops counting as serving after 20 answered st
 time keeps a paused or starved machine from failing the test.
 
 A store is not ready if three writes of the last 10 s took over half of the commit cutoff, since a snapshot needs two in sequence, or if one has
-been hanging for 3 s. The first version took the shortest of the last three writes. It passed its unit test and failed the tester's script, presumably
+been hanging for 3 s. The first version took the shortest of the last three writes. It passed its unit test and failed the reproduction script, presumably
 because a write of blobs that are already stored needs no sync.
 
 Tests: `tests/system/faults/test_stalled_log.py`, and `IsNotReadyWhileItsWritesAreTooSlowForASnapshot` in

@@ -1,6 +1,6 @@
 # A stalled zone cost its whole feeder when frames were late
 
-Found by a tester, core-11. With frames at 750 ms, or one missing stream, a stalled zone made all zones of its feeder stale, and with several areas those
+Found by black-box testing. With frames at 750 ms, or one missing stream, a stalled zone made all zones of its feeder stale, and with several areas those
 of its substation.
 
 A stall was detected after 400 to 500 ms, but the factor cutoff is only 150 ms after the input cutoff.

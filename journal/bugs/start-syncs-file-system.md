@@ -1,6 +1,6 @@
 # `gridse start` waited for every program's writes
 
-A lead of a tester (operator4): two clusters on one file system stalled together for about 25 s. That stall was not reproduced, but the suspected cause exists.
+Suspected during black-box testing: two clusters on one file system stalled together for about 25 s. That stall was not reproduced, but the suspected cause exists.
 `gridse start` called `syncfs` to make the copied configuration durable. With 400 MB of another program's unwritten data, on a loaded machine, that call took 0.7, 4.8 and 2.9 s.
 
 | Option | Verdict |

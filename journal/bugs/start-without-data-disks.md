@@ -1,6 +1,6 @@
 # `gridse start` created an empty cluster on unmounted disks
 
-A developer's lead, from [the same bug of `gridse up`](unmounted-disk-creates-empty-cluster.md). If the data disks of all machines were absent, as after one mistake in a shared `fstab`,
+Suspected from [the same bug of `gridse up`](unmounted-disk-creates-empty-cluster.md). If the data disks of all machines were absent, as after one mistake in a shared `fstab`,
 the members created a new cluster, in which the acknowledged estimates did not exist.
 
 One machine cannot refuse an empty `data_directory`, because that is how a disk is replaced, and it catches up. The harm is only the creation. So a member writes a file beside `cluster.toml`

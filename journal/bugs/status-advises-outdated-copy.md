@@ -1,6 +1,6 @@
 # The status advised to copy a file that revived a token
 
-Found by a tester, core4-6.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A gateway's shutdown stopped the other gateway's UDP stream
 
-Found by a tester, connectors-15. Each orderly restart cost about 5 s of that source.
+Found by black-box testing. Each orderly restart cost about 5 s of that source.
 
 Closing always sent the stop command.
 

@@ -1,6 +1,6 @@
 # The calibration's storage limit kept an outdated tap offset in force
 
-**Found by** a tester, core10-7.
+**Found by** black-box testing.
 
 **How it showed.** A tap moved every four rounds while its reported position was stuck. After six calibrations the offset no longer followed. Without its voltmeters, the bus was 0.962 ± 0.005 pu for 1.038.
 

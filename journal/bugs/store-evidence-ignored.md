@@ -4,8 +4,8 @@ The [stores' positions](continue-without-old-disk.md) make the command ask for `
 
 | Found by | Cause | Fix |
 |---|---|---|
-| A tester, operator9-2 | A store from `gridse add` is listed only in etcd, which had no quorum | A consensus node saves the membership. Members relay the stores' replies, because the old disk may predate the store |
-| The author of the first fix | A member whose etcd still ran reported no position, so nothing was compared. The status could also name the wrong log as the newest | It reads the end of its log when it lacks a quorum, and every 10 s then |
+| A black-box test | A store from `gridse add` is listed only in etcd, which had no quorum | A consensus node saves the membership. Members relay the stores' replies, because the old disk may predate the store |
+| A review of the first fix | A member whose etcd still ran reported no position, so nothing was compared. The status could also name the wrong log as the newest | It reads the end of its log when it lacks a quorum, and every 10 s then |
 | The test of that case | A leader that resumed from a pause overwrote the stores' position with its old one | A store keeps the later position of a history |
 
 etcd's status gives only the commit index, which lags behind the leader's and would report false losses. Letting the added store announce itself would need the transport to accept unknown names.

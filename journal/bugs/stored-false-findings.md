@@ -1,6 +1,6 @@
 # False findings of release 0.2.0 would have outlasted the upgrade
 
-**Found by** a tester (estimator-2), whose false finding was still there seven rounds after the outage.
+**Found by** a black-box test, whose false finding was still there seven rounds after the outage.
 
 **Cause.** A window kept a finding for as long as it rejected the sensor, and without that sensor the published estimate, and so the window, went on contradicting it.
 A feeder that was always suspect kept its faulty sensors for ever, even if ignoring one of them was the cause.

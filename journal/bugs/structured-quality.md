@@ -1,6 +1,6 @@
 # A quality that was an object or an array counted as good
 
-Found by a tester, connectors2-4. `"quality": ["invalid"]` was measured, and opened a line.
+Found by black-box testing. `"quality": ["invalid"]` was measured, and opened a line.
 
 Flattening gave it another key.
 

@@ -1,6 +1,6 @@
 # A subscription to one area could not pass an estimate that lacked the area
 
-Found by a tester, core10-2; 0.2.0 has it too. An activation merged two areas, and a rollback restored them. `/v1/events?values=true&area=1` ended with a 404 comment at
+Found by black-box testing; 0.2.0 has it too. An activation merged two areas, and a rollback restored them. `/v1/events?values=true&area=1` ended with a 404 comment at
 the first estimate of the merged model, on every attempt to resume. [The fix for exports](export-across-added-area.md) had missed the event stream, which implied
 `allow_absent` only for feeders and zones.
 

@@ -1,6 +1,6 @@
 # A subscription could not pass an estimate from before one of its buses was added
 
-**Found by** a tester, connectors14-11. `subscribe(after=ID, bus=[old, added])` and `gridse watch --after` got 404 at the first estimate before the activation, on every attempt.
+**Found by** black-box testing. `subscribe(after=ID, bus=[old, added])` and `gridse watch --after` got 404 at the first estimate before the activation, on every attempt.
 
 **Cause.** `allow_absent=true` exempts buses, so that a mistyped one is an error. Only [the export](export-of-absent-bus.md) told those from added ones.
 

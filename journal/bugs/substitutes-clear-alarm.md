@@ -1,6 +1,6 @@
 # Pseudo values cleared an alarm
 
-**Found by** a tester, core3-7, who also noted the gradual loss as a lead.
+**Found by** black-box testing, which also suggested the gradual loss.
 
 **How it showed.** A 400 V grid was at 0.917 pu and overloaded. Its meters stopped, its loads got pseudo values, and both alarms cleared at 1.013 ± 0.025 pu.
 

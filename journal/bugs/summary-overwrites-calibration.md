@@ -1,6 +1,6 @@
 # The summary overwrote a calibration on standard output
 
-**Found by** a tester, connectors8-8. Never released.
+**Found by** black-box testing. Never released.
 
 **How it showed.** `gridse calibrate --output /dev/stdout > FILE` exited with 0, and the file began with the summary line.
 

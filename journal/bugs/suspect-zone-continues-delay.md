@@ -1,6 +1,6 @@
 # Two short dips raised an alarm in a suspect zone
 
-**Found by** a tester (estimator-17).
+**Found by** black-box testing.
 
 **How it showed.** Two dips of 2 snapshots, 60 snapshots apart, raised an alarm with a delay of 10.
 

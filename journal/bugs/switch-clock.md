@@ -1,6 +1,6 @@
 # A device's wrong clock decided the topology
 
-Found by a review (K24), and reproduced by a tester. After a clock was set back, the next real change was not applied. With a fast
+Found by a review (K24), and reproduced by a black-box test. After a clock was set back, the next real change was not applied. With a fast
 clock, a report reverted an entry that the operator made after it.
 
 Only the device's time ordered reports and the log.

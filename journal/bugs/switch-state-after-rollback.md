@@ -1,6 +1,6 @@
 # A state that a rollback reset was never applied again
 
-Found by a tester, connectors-8. A rollback restored a line with the file's state, although its breaker had reported `open`.
+Found by black-box testing. A rollback restored a line with the file's state, although its breaker had reported `open`.
 
 The logged value was reset, but not its time, which was that of the report itself.
 

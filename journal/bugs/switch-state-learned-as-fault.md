@@ -1,6 +1,6 @@
 # The calibration learned an outage or a closed tie as faults of good sensors
 
-**Found by** a tester, estimator-2.
+**Found by** black-box testing.
 
 **How it showed.** After four minutes of an unreported outage, the busbar's voltage sensor was a `faulty_sensor`, and stayed ignored after the restoration. An unreported tie
 got one to three good flow sensors listed, for 5 of 18 ties, and that calibration could end the suspicion of the feeder.
@@ -11,7 +11,7 @@ A rejection in the mean estimate was then enough, although the prior odds of a s
 **Fix.** The pass now marks the outage. `FaultProof` lists nothing while the mean estimate suspects a switch. For a rejected flow it solves the mean snapshot once more, with a free
 injection at each end of every open branch and without the published flows at the borders. The sensor is listed only if it is still rejected.
 
-| Attempt | Ties with a false finding, in the tester's networks of seeds 1 to 8 |
+| Attempt | Ties with a false finding, in the reproduction's networks of seeds 1 to 8 |
 |---|---|
 | The pass's own list of unproven sensors, and its suspicion of a switch | 12 |
 | With the further estimate | 0 |

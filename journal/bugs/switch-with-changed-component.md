@@ -1,6 +1,6 @@
 # A switch whose component changed was ignored, and known
 
-Found by a tester, connectors2-10. A line became a link with the same ID, and its breaker's `open` had no effect.
+Found by black-box testing. A line became a link with the same ID, and its breaker's `open` had no effect.
 
 The element counted as removed.
 

@@ -1,6 +1,6 @@
 # Topologies that did not recur ended the finding of a frozen meter
 
-**Found by** a tester, core13-3. It came with [windows of one sample](new-topologies-prevent-calibration.md); release 0.2.0 keeps the finding.
+**Found by** black-box testing. It came with [windows of one sample](new-topologies-prevent-calibration.md); release 0.2.0 keeps the finding.
 
 **How it showed.** A cluster had listed a load meter as `frozen_sensor`. After 16 rounds with a new topology each, the finding was gone, although the meter still repeated its value.
 

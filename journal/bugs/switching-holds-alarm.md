@@ -1,6 +1,6 @@
 # Switching kept recovered alarms active
 
-**Found by** a tester, core6-2 and core6-3. [An earlier fix](lost-readings-judged-by-feeder.md) caused both. An operator ended an overload by closing a parallel cable, or an overvoltage by reconnecting a section.
+**Found by** black-box testing. [An earlier fix](lost-readings-judged-by-feeder.md) caused both. An operator ended an overload by closing a parallel cable, or an overvoltage by reconnecting a section.
 The alarm stayed active with `data_missing`, because an unrelated load always had a pseudo value.
 
 **Cause.** Switching raised the exposure, and that counted as a loss of readings.

@@ -1,6 +1,6 @@
 # A gateway without its broker kept a hold that a report had ended (partly open)
 
-- **Found by** a tester, connectors13-2. A timed report confirmed an entry, and the estimates kept a flow from between the two.
+- **Found by** black-box testing. A timed report confirmed an entry, and the estimates kept a flow from between the two.
 - **Cause.** The [copy](copy-revives-ended-hold.md) has the switching times, but recording one did not advance `update_time_ms`, so an incremental copy omitted the point.
 - **Fix.** A copy also selects by the [time at which a switching was recorded](switching-copied-repeatedly.md).
 - **Cost.** During an outage, a switching copies the points of its island once more.

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-A tester (reports-2, reports-4) moved a substation's tap by four to six steps. Voltages were 13 to 31 σ off, and nothing was suspect. On side 1 of a three-winding transformer, two steps sufficed.
+A black-box test moved a substation's tap by four to six steps. Voltages were 13 to 31 σ off, and nothing was suspect. On side 1 of a three-winding transformer, two steps sufficed.
 
 ## Cause
 

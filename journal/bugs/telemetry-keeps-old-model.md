@@ -1,6 +1,6 @@
 # Telemetry kept the previous model's sigmas and tap range
 
-Found by a tester, connectors-14. After an activation, a disabled sensor was still used, and a valid tap was refused.
+Found by black-box testing. After an activation, a disabled sensor was still used, and a valid tap was refused.
 
 The points copied them from the model at the gateway's start.
 

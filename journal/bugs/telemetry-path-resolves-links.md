@@ -1,6 +1,6 @@
 # A moved directory of `gridse up` lost its telemetry if its data was on a linked disk
 
-A tester's lead, operator11. `--telemetry` stored the path of its copy with the links resolved, such as `../disk/telemetry/telemetry.toml`. That is wrong after a move to another depth.
+Suspected during black-box testing. `--telemetry` stored the path of its copy with the links resolved, such as `../disk/telemetry/telemetry.toml`. That is wrong after a move to another depth.
 
 The path is now that of the `data_directory` as written. The fix costs nothing. A path that was stored earlier is corrected by passing `--telemetry` again.
 

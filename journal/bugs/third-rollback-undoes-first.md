@@ -1,6 +1,6 @@
 # A rollback command that was repeated twice undid itself
 
-Found by a tester, connectors4-6.
+Found by black-box testing.
 
 ## Symptom
 

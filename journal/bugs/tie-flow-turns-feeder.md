@@ -1,6 +1,6 @@
 # One pass missed the checker's limit beside a closed tie
 
-**Known** as the [rest of K9](one-pass-misses-limit.md). A developer replayed the fault tests' workload offline, with random missing streams, late changes and stale feeders.
+**Known** as the [rest of K9](one-pass-misses-limit.md). The fault tests' workload was replayed offline, with random missing streams, late changes and stale feeders.
 
 **How it showed.** Magnitudes were up to 1e-3 pu from the reference, 3.4 times the limit, in the feeders at a closed tie between two substations. `--converge` had no such error.
 

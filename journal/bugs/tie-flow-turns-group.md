@@ -1,6 +1,6 @@
 # With several areas, one pass missed the checker's limit more often
 
-**Found by** a developer, who ran the [replay of K9](tie-flow-turns-feeder.md) with two areas.
+**Found by** the [replay of K9](tie-flow-turns-feeder.md) with two areas.
 
 **How it showed.** 23 of 2,000 estimates were beyond a limit, by up to 8.7 times. With one area, 3 of 3,000 are.
 

@@ -1,6 +1,6 @@
 # Silent streams made the estimate of tied substations diverge
 
-**Found by** a tester, estimator4-5.
+**Found by** black-box testing.
 
 **How it showed.** In a chain of substations with closed ties and no flow sensors, two or three silent streams gave 2.18 ± 0.002 pu for a true 1.02, in zones that were not suspect.
 

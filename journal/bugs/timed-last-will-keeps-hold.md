@@ -1,6 +1,6 @@
 # A last will with a time did not end a hold
 
-- **Found by** a tester, connectors12-3.
+- **Found by** black-box testing.
 - **Cause.** Its time is that of the connection, so it passed for [an old sample](old-invalid-sample-ends-hold.md).
 - **Fix.** That change is undone.
 - **Test.** `CollectorTest.WithdrawalWithAnOlderTimeOrNoneEndsAHold`.

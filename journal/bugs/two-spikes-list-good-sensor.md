@@ -1,6 +1,6 @@
 # Two separate spikes listed a good sensor as faulty
 
-**Found by** a tester, core13-4. It came with [windows of one sample](new-topologies-prevent-calibration.md); release 0.2.0 lists nothing.
+**Found by** black-box testing. It came with [windows of one sample](new-topologies-prevent-calibration.md); release 0.2.0 lists nothing.
 
 **How it showed.** Each topology lasted four samples. A voltmeter had two spikes of 8%, 32 samples apart, and `gridse calibrate` listed it as `faulty_sensor` for at least 40 samples. A listed sensor is ignored.
 In two of five runs, a `noisy_sensor` without a bias became a `faulty_sensor` too.

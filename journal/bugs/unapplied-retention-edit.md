@@ -1,6 +1,6 @@
 # A retention that had never applied expired the history when its file was copied
 
-Found by the developer of [an earlier fix](copied-file-shortens-retention.md), who left it open. The site's file got `2s`, the machines then got
+Left open by [an earlier fix](copied-file-shortens-retention.md). The site's file got `2s`, the machines then got
 `forever`, and a later copy of the site's file expired the estimates.
 
 The coordinators asked for a confirmation only for a value that they had recorded before. No coordinator had seen this one, and the file equals a new edit byte for byte.

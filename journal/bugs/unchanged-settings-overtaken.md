@@ -1,6 +1,6 @@
 # Delayed alarm settings replaced a later request that changed nothing
 
-**Found by** a tester, core4-4.
+**Found by** black-box testing.
 
 **How it showed.** A `PUT /v1/alarms/settings` timed out at a paused gateway. The operator sent the former settings to another gateway and got 200. After the pause, the first request applied.
 

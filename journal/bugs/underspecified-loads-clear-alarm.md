@@ -1,6 +1,6 @@
 # An alarm cleared on the priors of loads that drew four times their specified power
 
-**Found by** a tester, core10-6. Release 0.2.0 has it too.
+**Found by** black-box testing. Release 0.2.0 has it too.
 
 **How it showed.** The head sensor and the voltmeters around unmetered loads stopped. The alarm cleared at a true 0.899 pu.
 

@@ -1,6 +1,6 @@
 # An undetermined overload of a feeder's first cable raised no alarm
 
-**Found by** a tester, core10-8. Release 0.2.0 has it too.
+**Found by** black-box testing. Release 0.2.0 has it too.
 
 **How it showed.** With one unmetered load of 1 kW, the first cable raised no alarm at 130%.
 

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-A tester (reports-7) joined two nodes with unmetered loads of 2,000 and 100 kW by a link. Its flow was published as 1,050 kW.
+A black-box test joined two nodes with unmetered loads of 2,000 and 100 kW by a link. Its flow was published as 1,050 kW.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # An overload raised no alarm if its flow depended on any prior
 
-**Found by** a tester, core8-5. Release 0.2.0 has it too.
+**Found by** black-box testing. Release 0.2.0 has it too.
 
 **How it showed.** Two ammeters and 25 load meters showed a cable at 154%. One load of 1 kW on each side had no meter, so its loading was null, and no alarm was raised.
 

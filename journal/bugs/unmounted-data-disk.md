@@ -1,6 +1,6 @@
 # One start without the data disk reverted to an outdated copy
 
-Found by a tester, operator6-1, in the fix of [operator-9](copied-directory.md). The data of `gridse up` was copied to another disk, `cluster.toml` named it, and the old `data/` stayed.
+Found by black-box testing, in [an earlier fix](copied-directory.md). The data of `gridse up` was copied to another disk, `cluster.toml` named it, and the old `data/` stayed.
 One start without that mount rewrote the paths to the old copy. Acknowledged estimates then read as skipped, under a healthy status.
 
 An absent `data_directory` counted as evidence that a directory with the absolute paths of 0.2.0 had been moved. An unmounted disk leaves the same files, and 0.2.0 recorded nothing that distinguishes them.

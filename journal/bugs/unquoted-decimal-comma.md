@@ -1,6 +1,6 @@
 # An unquoted decimal comma shifts a point's cells (open)
 
-- **Found by** a tester, connectors14, from the code. A developer reproduced it; 0.2.0 reads the row alike.
+- **Found by** reading the code, and reproduced; 0.2.0 reads the row alike.
 - **Symptom.** Under the header `address,sensor,unit,ratio,accuracy`, the cells `2,5,` give a ratio of 2 and an accuracy of 5 instead of a ratio of 2.5. `gridse points check --snapshots 0` exits with 0.
   Spreadsheets quote such a cell, so it takes a typed or scripted row.
 - **Cause.** Trailing empty cells are dropped before a row's cell count is compared with the header's.

@@ -1,6 +1,6 @@
 # An unreadable date was replaced by the arrival time
 
-Found by a tester, inputs-10. An hour-old value with a zone's name in its timestamp was measured.
+Found by black-box testing. An hour-old value with a zone's name in its timestamp was measured.
 
 Whatever did not parse was skipped as a possible uptime.
 

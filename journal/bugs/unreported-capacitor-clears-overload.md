@@ -1,6 +1,6 @@
 # An overload alarm from an unreported capacitor can clear when its sensor stops
 
-**Found by** a tester, core15-7.
+**Found by** black-box testing.
 
 **How it showed.** A capacitor that was reported as disconnected overloaded a line, whose flow sensor showed that. Within three snapshots after that sensor had stopped, 4 of 58 such alarms cleared, all in fully metered feeders.
 In one, the true loading was 1.5 and the published one 0.56. Release 0.2.0 clears 15.

@@ -1,6 +1,6 @@
 # An alarm from a wrongly reported shunt cleared when its sensors stopped
 
-**Found by** a tester, operator8-3. Release 0.2.0 has it too.
+**Found by** black-box testing. Release 0.2.0 has it too.
 
 **How it showed.** A capacitor that was reported as disconnected kept a bus at 1.065 pu. Without the voltmeters the estimate was 1.015 pu, and the alarm cleared.
 

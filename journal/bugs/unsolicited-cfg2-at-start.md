@@ -1,6 +1,6 @@
 # An unsolicited stream was read with CFG-2 until its CFG-3 came
 
-From a tester's lead. With `configuration = 3`, a gateway that started just before a CFG-2 used it, and so lacked the scales of CFG-3
+Suspected during black-box testing. With `configuration = 3`, a gateway that started just before a CFG-2 used it, and so lacked the scales of CFG-3
 until that frame arrived.
 
 Only a device that takes requests was given time to send the preferred frame.

@@ -1,6 +1,6 @@
 # One CFG-3 made an unsolicited stream ignore CFG-2
 
-From a tester's lead. A stream that is configured for CFG-2 sent one CFG-3. Its scales then stayed in use, and after the next change of
+Suspected during black-box testing. A stream that is configured for CFG-2 sent one CFG-3. Its scales then stayed in use, and after the next change of
 the configuration the stream was withheld until the gateway restarted.
 
 The rule that [CFG-2 never replaces CFG-3](cfg3-replaced.md) did not depend on the key `configuration`.

@@ -1,7 +1,7 @@
 # An unsolicited stream with both configuration types was read with the wrong scales
 
-Found by a tester, three ways. connectors5-2: a gateway that started before a CFG-3 multiplied its scales with a ratio meant for CFG-2.
-connectors5-3: a stream that sends CFG-3 right after CFG-2, which 0.2.0 read correctly, was 100 times too small. connectors5-6: one CFG-2
+Found by black-box testing, three ways. (1) A gateway that started before a CFG-3 multiplied its scales with a ratio meant for CFG-2.
+(2) A stream that sends CFG-3 right after CFG-2, which 0.2.0 read correctly, was 100 times too small. (3) One CFG-2
 did the same to a stream of CFG-3, and stopped it after its next gap.
 
 The [earlier fix](unsolicited-cfg3-stays.md) took a missing `configuration` for a choice of CFG-2, and yet used a first CFG-3 at once.

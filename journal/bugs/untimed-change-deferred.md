@@ -1,6 +1,6 @@
 # A change without a time missed a snapshot silently
 
-**Found by** a tester (core2-3).
+**Found by** black-box testing.
 
 **How it showed.** One client sent a tap change for 1.9 s ahead, and another opened a line without a time. The next snapshot had the line closed, and nothing had `too_late_for`.
 

@@ -1,6 +1,6 @@
 # Commands exited with 0 although their output was not written
 
-Found by a tester, connectors-18.
+Found by black-box testing.
 
 ## Symptom
 

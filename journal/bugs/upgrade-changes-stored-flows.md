@@ -1,6 +1,6 @@
 # The flows of a stored estimate changed with the upgrade
 
-Found by a tester, operator3-8.
+Found by black-box testing.
 
 ## Symptom
 

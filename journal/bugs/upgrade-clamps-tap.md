@@ -1,6 +1,6 @@
 # The upgrade changed a tap that was outside its range
 
-**Found by** a tester, core9-4, in the [fix of the corrected range](corrected-tap-range-moves-tap.md). Never released.
+**Found by** black-box testing, in the [fix of the corrected range](corrected-tap-range-moves-tap.md). Never released.
 
 **How it showed.** The upgrade's own activation changed a file's `tap_pos` from 7 to 2, so a later correction of the range kept 2.
 

@@ -1,6 +1,6 @@
 # After an upgrade, a mistyped element in the point map was not reported
 
-Found by a tester, core4-2.
+Found by black-box testing.
 
 ## Symptom
 

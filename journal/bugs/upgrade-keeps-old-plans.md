@@ -1,6 +1,6 @@
 # An upgraded cluster kept the plans of 0.2.0, and their wrong answers
 
-Found by a tester, operator3-7.
+Found by black-box testing.
 
 ## Symptom
 

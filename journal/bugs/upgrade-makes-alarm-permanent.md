@@ -1,6 +1,6 @@
 # An alarm that was active at the upgrade from 0.2.0 never cleared
 
-**Found by** a tester, core4-3. A regression from the [fix for substitutes](substitutes-clear-alarm.md).
+**Found by** black-box testing. A regression from the [fix for substitutes](substitutes-clear-alarm.md).
 
 **How it showed.** All buses returned to 1.00 pu with the same sensors, and the alarm stayed active with `data_missing`.
 

@@ -1,6 +1,6 @@
 # The upgrade listed hidden alarms as duplicates
 
-**Found by** a tester, operator3-9.
+**Found by** black-box testing.
 
 **How it showed.** Under 0.2.0 an activation had reduced the number of areas. After the upgrade, 61 feeders had 92 active alarms, 30 of them unacknowledged.
 

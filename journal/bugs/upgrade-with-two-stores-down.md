@@ -1,6 +1,6 @@
 # An upgraded cluster never became ready while two of five stores were down
 
-Found by a tester, core4-5.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # Validation counted values that a sensor cannot deliver
 
-Found by a tester, inputs-13.
+Found by black-box testing.
 
 ## Symptom
 

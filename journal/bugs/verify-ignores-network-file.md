@@ -1,6 +1,6 @@
 # `backup verify` accepted a corrupt network.json
 
-Found by a tester, recovery-9: the first command of the restore then failed. `verify` read only the checkpoint and the blobs.
+Found by black-box testing: the first command of the restore then failed. `verify` read only the checkpoint and the blobs.
 
 It now compares the file's digest with those of the backup's models. Comparing it with the newest model only would have been wrong: the
 file and the checkpoint are replaced one after the other, and an interrupted `create` must leave an intact backup. The file used to be

@@ -1,6 +1,6 @@
 # A viewer's requests made the cluster skip snapshots: fixed in part
 
-**Found by** a developer's review of the [fix for overloaded gateways](overloaded-gateways.md).
+**Found by** a review of the [fix for overloaded gateways](overloaded-gateways.md).
 
 **How it showed.** A viewer asked both gateways for all voltages in 18 ways: three media types, with and without `area=0`, and three values of `allow_absent`.
 Real processes, 40,000 buses, gateways at a duty cycle of 0.06 for the last 15 of 17 snapshots, on one loaded core:
@@ -38,7 +38,7 @@ Simulated threads share no core. Real ones do, so running responses still delay 
 | Binary; 0.12 | Skips | Not run | 0 |
 | Binary, JSON and CSV; 0.12 | Skips | 3 | 2 |
 | The same; 0.15 and 0.18 | Skips | 0 | 0 |
-| JSON and CSV; 0.055 ([connectors9-5](skips-hide-readers.md)) | The JSON readers' longest wait, s | 16, 14, 17, 27, 13, 17 | 25 |
+| JSON and CSV; 0.055 ([an earlier bug](skips-hide-readers.md)) | The JSON readers' longest wait, s | 16, 14, 17, 27, 13, 17 | 25 |
 
 So these runs show no gain, and the last row a loss. Its cause is not isolated. Three variants did not remove it, and were not kept:
 

@@ -1,6 +1,6 @@
 # A switch report that had waited reverted a later state
 
-Found by a tester, connectors-1. A gateway resumed from a pause of 3 s, or its link from a stall of 2 s. It logged a breaker's old
+Found by black-box testing. A gateway resumed from a pause of 3 s, or its link from a stall of 2 s. It logged a breaker's old
 `open` after an operator had entered `closed`, and the bus stayed de-energized.
 
 A message without a time was stamped when the gateway handled it.

@@ -1,6 +1,6 @@
 # Values that had waited were measured for a later snapshot
 
-Found by a tester, connectors-2. A gateway that resumed within `tolerance_ms` of a snapshot used readings of 4 s earlier as
+Found by black-box testing. A gateway that resumed within `tolerance_ms` of a snapshot used readings of 4 s earlier as
 `measured`, and won with its complete frame.
 
 The time of handling was taken for the time of arrival.

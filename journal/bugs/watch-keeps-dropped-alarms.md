@@ -1,6 +1,6 @@
 # The watch left alarms active that had cleared
 
-**Found by** a tester, connectors14-8. 251 alarms cleared at once, and the last line of 51 said active.
+**Found by** black-box testing. 251 alarms cleared at once, and the last line of 51 said active.
 
 **Cause.** The cluster keeps 200 cleared alarms. The command compared only the listed ones with its previous read.
 

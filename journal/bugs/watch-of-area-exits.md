@@ -1,6 +1,6 @@
 # The watch of an area exited if the cluster was unavailable at its start
 
-**Found by** a tester, connectors14-1. Without `--area` the command waits.
+**Found by** black-box testing. Without `--area` the command waits.
 
 **Cause.** The request for the area's gateways was the only one outside the retry loop.
 

@@ -1,6 +1,6 @@
 # The watch command was silent while both coordinators were down
 
-Found by a tester, connectors2-9.
+Found by black-box testing.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A faulty head sensor above pseudo loads prevails against good voltmeters
 
-**Found by** a tester, estimator5-4, as a regression of 98b5b783. Release 0.2.0 does not have it. **Open.**
+**Found by** black-box testing, as a regression of 98b5b783. Release 0.2.0 does not have it. **Open.**
 
 **How it shows.** A head sensor has a gain of 2, the loads have pseudo values, and four good voltmeters show the normal drop. A loading of 0.59 is published as 1.14 and raises an alarm. Nothing is rejected or suspect, and `calibrate` can miss the sensor.
 

@@ -1,6 +1,6 @@
 # A faulty head sensor above pseudo loads gets the transformer's sensor rejected
 
-**Found by** a tester, estimator5-3, as a regression of 98b5b783. Release 0.2.0 does not have it. **Open.**
+**Found by** black-box testing, as a regression of 98b5b783. Release 0.2.0 does not have it. **Open.**
 
 **How it shows.** A head sensor has a gain of 2.5 to 4, and the loads have pseudo values. The good sensor of the transformer above is rejected in up to 8 of 8 snapshots, and a loading of 0.59 is published as 0.52 ± 0.88. `calibrate` still finds the faulty sensor.
 

@@ -1,6 +1,6 @@
 # An undervoltage behind a wrong tap cleared when its voltmeters stopped
 
-**Found by** two testers, core8-2 and core9-6.
+**Found by** black-box testing.
 
 **How it showed.** The true voltage stayed at 0.914 pu. Without the two voltmeters, the estimate was 0.960 ± 0.006 pu, and the alarm cleared.
 

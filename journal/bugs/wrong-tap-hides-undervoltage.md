@@ -1,6 +1,6 @@
 # Open: a wrong tap can prevent the alarm of a measured undervoltage
 
-**Found by** a tester, operator8, as [48 alarms against the 56 of release 0.2.0](../fewer-alarms-behind-wrong-taps.md).
+**Found by** black-box testing, as [48 alarms against the 56 of release 0.2.0](../fewer-alarms-behind-wrong-taps.md).
 
 **How it showed.** A tap is one step from its reported position, and the bus behind it has one correct voltmeter with a sigma of 0.002 pu.
 The estimate is 0.941 ± 0.0047 pu, which does not pass the limit of 0.95 pu by 4 σ. That of release 0.2.0 does.

@@ -1,6 +1,6 @@
 # A zeroed block in etcd's log forked the members
 
-Found by a tester, recovery-1. One block in the middle of a log read as zeros. After `continue-without`, or unattended with
+Found by black-box testing. One block in the middle of a log read as zeros. After `continue-without`, or unattended with
 `disks_never_restored`, the cluster published; a later clean restart turned those estimates into skips, under a healthy status.
 
 Like etcd, the reader took any zeroed sector for the torn end of the log. The member kept its database, which had applied about 200

@@ -18,13 +18,12 @@ void Accumulator::add_estimate(const protocol::Estimate& estimate) {
 }
 
 void Accumulator::add_rows(const std::vector<Row>& rows) {
-  for (const Row& row : rows) series_[{row.element_id, row.channel}].merge(row.statistics);
+  for (const Row& row : rows) find_or_add_series(row.element_id, row.channel).merge(row.statistics);
 }
 
 std::vector<Row> Accumulator::list_rows(std::int64_t start_time_ms) const {
-  std::vector<Row> rows;
-  rows.reserve(series_.size());
-  for (const auto& [key, statistics] : series_) rows.push_back({key.first, key.second, start_time_ms, statistics});
+  std::vector<Row> rows = rows_;
+  for (Row& row : rows) row.start_time_ms = start_time_ms;
   return rows;
 }
 
@@ -60,7 +59,17 @@ void Accumulator::add_loadings(const grid::ZonePlan& plan, const estimation::Zon
 }
 
 void Accumulator::add_sample(Id element_id, Channel channel, double value, const estimation::ZoneResult& result) {
-  series_[{element_id, channel}].merge(Statistics::from_sample(value, result.suspicion.has_value()));
+  find_or_add_series(element_id, channel).merge(Statistics::from_sample(value, result.suspicion.has_value()));
+}
+
+Statistics& Accumulator::find_or_add_series(Id element_id, Channel channel) {
+  if (next_index_ == rows_.size() || rows_[next_index_].element_id != element_id ||
+      rows_[next_index_].channel != channel) {
+    const auto [entry, is_new] = row_indices_.try_emplace({element_id, channel}, rows_.size());
+    if (is_new) rows_.push_back({element_id, channel});
+    next_index_ = entry->second;
+  }
+  return rows_[next_index_++].statistics;
 }
 
 }  // namespace gridse::aggregates

@@ -14,15 +14,19 @@ class Accumulator {
   void add_estimate(const protocol::Estimate& estimate);
   void add_rows(const std::vector<Row>& rows);
 
-  [[nodiscard]] bool is_empty() const { return series_.empty(); }
+  [[nodiscard]] bool is_empty() const { return rows_.empty(); }
   [[nodiscard]] std::vector<Row> list_rows(std::int64_t start_time_ms) const;
 
  private:
   void add_voltages(const grid::ZonePlan& plan, const estimation::ZoneResult& result);
   void add_loadings(const grid::ZonePlan& plan, const estimation::ZoneResult& result);
   void add_sample(Id element_id, Channel channel, double value, const estimation::ZoneResult& result);
+  Statistics& find_or_add_series(Id element_id, Channel channel);
 
-  boost::unordered_flat_map<std::pair<Id, Channel>, Statistics> series_;
+  // In the order of their first samples. Estimates repeat that order, so most lookups end at `next_index_`.
+  std::vector<Row> rows_;
+  Index next_index_ = 0;
+  boost::unordered_flat_map<std::pair<Id, Channel>, Index> row_indices_;
 };
 
 }  // namespace gridse::aggregates

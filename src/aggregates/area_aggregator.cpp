@@ -16,15 +16,9 @@ using protocol::CommitRecord;
 using protocol::Duration;
 using protocol::UnavailableError;
 
-// A day of the default intervals.
-constexpr int kIntervalsPerBlock = 144;
-// Bounds the size of the state in etcd.
-constexpr int kBlocksPerPage = 128;
 // Longer than a gateway needs for one interval.
 constexpr std::size_t kTakeoverPollCount = 30;
 constexpr std::size_t kReportedFailureCount = 5;
-// Unlike a permanent blob, a block with such an expiry has its own segment, and no hints that would fill etcd.
-constexpr std::chrono::years kUnlimitedRetention{1000};
 // An estimate that is newer is probably in the cache of the live reads.
 constexpr int kLivePeriodCount = 2;
 
@@ -238,7 +232,6 @@ AreaAggregator::Step AreaAggregator::save_interval() {
               : blocks_.write_interval(list_rows, interval_start_ms_, is_complete ? state.merge_time_ms() : end_ms)
                     .then(add_block))
       .then(std::bind_front(&AreaAggregator::merge_intervals, this))
-      .then(std::bind_front(&AreaAggregator::archive_page, this))
       .then([this, is_complete](const AggregateState& saved_state) {
         if (is_complete) accumulator_.reset();
         return write_state(saved_state);
@@ -255,21 +248,12 @@ Future<AggregateState> AreaAggregator::merge_intervals(AggregateState state) {
   state.clear_intervals();
   return omit_lost_blocks(intervals).then([this, state](const Blocks& blocks) {
     if (blocks.empty()) return Future(state);
-    const Duration retention = reader_.cluster.aggregate_retention.value_or(kUnlimitedRetention);
-    return blocks_.merge_blocks(blocks, state.merge_time_ms() + retention.count())
-        .then([state = state](const AggregateBlock& block) mutable {
-          *state.mutable_merged()->add_blocks() = block;
+    return blocks_.merge_blocks(blocks, state.merge_time_ms())
+        .then(std::bind_front(&BlockStore::append_block, &blocks_, state.merged()))
+        .then([state = state](const protocol::AggregatePage& page) mutable {
+          *state.mutable_merged() = page;
           return state;
         });
-  });
-}
-
-Future<AggregateState> AreaAggregator::archive_page(AggregateState state) {
-  if (state.merged().blocks_size() < kBlocksPerPage) return Future(std::move(state));
-  return blocks_.write_page(state.merged()).then([state](const protocol::BlobReference& page) mutable {
-    state.mutable_merged()->clear_blocks();
-    *state.mutable_merged()->mutable_earlier_page() = page;
-    return state;
   });
 }
 

@@ -35,7 +35,6 @@ class AreaAggregator {
   Future<std::monostate> add_publication(const protocol::Publication& publication);
   Step save_interval();
   Future<protocol::AggregateState> merge_intervals(protocol::AggregateState state);
-  Future<protocol::AggregateState> archive_page(protocol::AggregateState state);
   Step write_state(const protocol::AggregateState& state);
   // Omits each block that is unreadable, if an operator has accepted a loss in its time.
   Future<Blocks> omit_lost_blocks(const Blocks& blocks);

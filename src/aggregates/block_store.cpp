@@ -15,11 +15,8 @@ using protocol::SnapshotId;
 
 // A bucket of 40,000 buses has up to 500 kB, and a read has kForegroundTransferTimeout.
 constexpr std::size_t kBucketsPerRead = 48;
-
-std::string_view require_content(const BlobContents& contents, std::size_t index, const BlobReference& reference) {
-  if (!contents[index]) protocol::throw_missing_blob(reference);
-  return *contents[index];
-}
+// Unlike a permanent blob, a block with such an expiry has its own segment, and no hints that would fill etcd.
+constexpr std::chrono::years kUnlimitedRetention{1000};
 
 std::shared_ptr<AggregateIndex> make_empty_index(Index bucket_count) {
   const auto index = std::make_shared<AggregateIndex>();
@@ -47,6 +44,11 @@ std::vector<BlobReference> select_buckets(const AggregateIndex& index, const std
 
 }  // namespace
 
+std::string_view require_content(const BlobContents& contents, std::size_t index, const BlobReference& reference) {
+  if (!contents[index]) protocol::throw_missing_blob(reference);
+  return *contents[index];
+}
+
 std::set<Index> list_part_buckets(Index part, Index part_count) {
   std::set<Index> buckets;
   for (Index bucket = part; bucket < kMergedBucketCount; bucket += part_count) buckets.insert(bucket);
@@ -62,7 +64,8 @@ Future<AggregateBlock> BlockStore::write_interval(std::function<std::vector<Row>
       .then(std::bind_front(make_block, start_time_ms, start_time_ms));
 }
 
-Future<AggregateBlock> BlockStore::merge_blocks(const Blocks& blocks, SnapshotId expiry_id) {
+Future<AggregateBlock> BlockStore::merge_blocks(const Blocks& blocks, std::int64_t merge_time_ms) {
+  const SnapshotId expiry_id = compute_expiry_id(merge_time_ms);
   const SharedIndex index = make_empty_index(kMergedBucketCount);
   const auto [first, last] = std::ranges::minmax(blocks, {}, &AggregateBlock::first_start_ms);
   return merge_parts(blocks, 0, index, expiry_id)
@@ -82,10 +85,34 @@ Future<std::monostate> BlockStore::merge_parts(const Blocks& blocks, Index part,
       .then([=, this](std::monostate) { return merge_parts(blocks, part + 1, index, expiry_id); });
 }
 
-Future<BlobReference> BlockStore::write_page(const AggregatePage& page) {
+Future<AggregateBlock> BlockStore::write_single_bucket(std::string content, std::int64_t first_ms,
+                                                       std::int64_t last_ms) {
+  // Each further expiry would be another segment in the stores.
+  const std::int64_t span_ms = kIntervalsPerBlock * reader_.cluster.aggregate_interval.count();
+  const SnapshotId expiry_id = compute_expiry_id(last_ms - (last_ms % span_ms) + span_ms);
+  return write_record(std::move(content), expiry_id)
+      .then([this, expiry_id](const BlobReference& bucket) {
+        AggregateIndex index;
+        *index.add_buckets()->mutable_rows() = bucket;
+        return write_record(protocol::encode_record(index), expiry_id);
+      })
+      .then(std::bind_front(make_block, first_ms, last_ms));
+}
+
+Future<AggregatePage> BlockStore::append_block(AggregatePage page, const AggregateBlock& block) {
+  *page.add_blocks() = block;
+  if (page.blocks_size() < kBlocksPerPage) return Future(std::move(page));
   SnapshotId expiry_id = page.earlier_page().snapshot_id();
-  for (const AggregateBlock& block : page.blocks()) expiry_id = std::max(expiry_id, block.index().snapshot_id());
-  return write_record(protocol::encode_record(page), expiry_id);
+  for (const AggregateBlock& listed : page.blocks()) expiry_id = std::max(expiry_id, listed.index().snapshot_id());
+  return write_record(protocol::encode_record(page), expiry_id).then([](const BlobReference& full_page) {
+    AggregatePage empty_page;
+    *empty_page.mutable_earlier_page() = full_page;
+    return empty_page;
+  });
+}
+
+SnapshotId BlockStore::compute_expiry_id(std::int64_t time_ms) const {
+  return time_ms + reader_.cluster.aggregate_retention.value_or(kUnlimitedRetention).count();
 }
 
 Future<std::monostate> BlockStore::write_buckets(std::function<std::vector<Row>()> list_rows, const SharedIndex& index,
@@ -132,7 +159,7 @@ Future<Blocks> BlockStore::list_blocks(const AggregatePage& page, const RowFilte
            !has_expired(block.index());
   });
   if (!page.has_earlier_page() || has_expired(page.earlier_page()) ||
-      (!page.blocks().empty() && page.blocks(0).first_start_ms() < filter.first_start_ms)) {
+      (!page.blocks().empty() && page.blocks(0).last_start_ms() < filter.first_start_ms)) {
     return Future(std::move(blocks));
   }
   const auto decode_page = [reference = page.earlier_page()](const BlobContents& contents) {
@@ -142,11 +169,10 @@ Future<Blocks> BlockStore::list_blocks(const AggregatePage& page, const RowFilte
       .then([this, filter, blocks](const AggregatePage& earlier) { return list_blocks(earlier, filter, blocks); });
 }
 
-Future<SharedRows> BlockStore::read_rows(const Blocks& blocks, const BlockQuery& query) {
-  if (blocks.empty()) return Future(std::make_shared<std::vector<Row>>());
+Future<BlockStore::References> BlockStore::list_buckets(const Blocks& blocks, const std::set<Index>& buckets) {
   std::vector<BlobReference> indices(blocks.size());
   std::ranges::transform(blocks, indices.begin(), &AggregateBlock::index);
-  const auto list_buckets = [indices, buckets = query.buckets](const BlobContents& contents) {
+  const auto decode_indices = [indices, buckets](const BlobContents& contents) {
     const auto references = std::make_shared<std::vector<BlobReference>>();
     for (std::size_t block = 0; block < contents.size(); ++block) {
       const auto index = protocol::decode_record<AggregateIndex>(require_content(contents, block, indices[block]));
@@ -154,10 +180,14 @@ Future<SharedRows> BlockStore::read_rows(const Blocks& blocks, const BlockQuery&
     }
     return References(references);
   };
-  return read_and_decode_blobs(reader_.blobs, reader_.bulk_tasks, indices, list_buckets)
-      .then([this, query](const References& references) {
-        return read_buckets(references, 0, query, std::make_shared<std::vector<Row>>());
-      });
+  return read_and_decode_blobs(reader_.blobs, reader_.bulk_tasks, indices, decode_indices);
+}
+
+Future<SharedRows> BlockStore::read_rows(const Blocks& blocks, const BlockQuery& query) {
+  if (blocks.empty()) return Future(std::make_shared<std::vector<Row>>());
+  return list_buckets(blocks, query.buckets).then([this, query](const References& references) {
+    return read_buckets(references, 0, query, std::make_shared<std::vector<Row>>());
+  });
 }
 
 Future<SharedRows> BlockStore::read_buckets(const References& references, std::size_t offset, const BlockQuery& query,

@@ -15,6 +15,10 @@ using Blocks = std::vector<AggregateBlock>;
 // Shared, because a Future copies its value into each Future that is chained to it.
 using SharedRows = std::shared_ptr<std::vector<Row>>;
 
+// A day of the default intervals.
+inline constexpr int kIntervalsPerBlock = 144;
+// Bounds the size of the newest page, which is in etcd.
+inline constexpr int kBlocksPerPage = 128;
 inline constexpr Index kIntervalBucketCount = 16;
 inline constexpr Index kMergedBucketCount = 256;
 
@@ -31,19 +35,31 @@ struct BlockQuery {
 // Returns the buckets of one of `part_count` equal parts of the elements, which is a power of two.
 std::set<Index> list_part_buckets(Index part, Index part_count);
 
+// Throws UnavailableError if no store has returned `reference`, whose entry of `contents` is `index`.
+std::string_view require_content(const protocol::BlobContents& contents, std::size_t index,
+                                 const protocol::BlobReference& reference);
+
 // Each operation fails with UnavailableError if the stores do not complete it.
 class BlockStore {
  public:
+  using References = std::shared_ptr<const std::vector<protocol::BlobReference>>;
+
   explicit BlockStore(protocol::Reader& reader) : reader_(reader) {}
 
   // The blobs expire with the snapshot `expiry_id`.
   Future<AggregateBlock> write_interval(std::function<std::vector<Row>()> list_rows, std::int64_t start_time_ms,
                                         protocol::SnapshotId expiry_id);
-  Future<AggregateBlock> merge_blocks(const Blocks& blocks, protocol::SnapshotId expiry_id);
-  Future<protocol::BlobReference> write_page(const protocol::AggregatePage& page);
+  // The aggregate retention of the result counts from `merge_time_ms`.
+  Future<AggregateBlock> merge_blocks(const Blocks& blocks, std::int64_t merge_time_ms);
+  // Writes a block whose only bucket is `content`. It is retained at least as long as the aggregates of `last_ms`.
+  Future<AggregateBlock> write_single_bucket(std::string content, std::int64_t first_ms, std::int64_t last_ms);
+  // Returns the newest page with `block`, which must not end before any other. A full page is written as a blob.
+  Future<protocol::AggregatePage> append_block(protocol::AggregatePage page, const AggregateBlock& block);
 
   // Returns the unexpired blocks of `page` and of the earlier ones that have an interval of `filter`.
   Future<Blocks> list_blocks(const protocol::AggregatePage& page, const RowFilter& filter, Blocks blocks = {});
+  // `buckets` are as in BlockQuery. The result omits the empty ones.
+  Future<References> list_buckets(const Blocks& blocks, const std::set<Index>& buckets);
   // The rows have no order.
   Future<SharedRows> read_rows(const Blocks& blocks, const BlockQuery& query);
 
@@ -52,7 +68,6 @@ class BlockStore {
   }
 
  private:
-  using References = std::shared_ptr<const std::vector<protocol::BlobReference>>;
   using SharedIndex = std::shared_ptr<protocol::AggregateIndex>;
 
   Future<std::monostate> write_buckets(std::function<std::vector<Row>()> list_rows, const SharedIndex& index,
@@ -63,6 +78,7 @@ class BlockStore {
   Future<std::monostate> write_blobs(std::vector<protocol::Blob> blobs);
   Future<SharedRows> read_buckets(const References& references, std::size_t offset, const BlockQuery& query,
                                   const SharedRows& rows);
+  [[nodiscard]] protocol::SnapshotId compute_expiry_id(std::int64_t time_ms) const;
   [[nodiscard]] std::vector<std::string> select_random_stores() const;
 
   protocol::Reader& reader_;

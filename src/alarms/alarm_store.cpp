@@ -10,7 +10,6 @@ namespace {
 using protocol::TransactionResult;
 
 constexpr int kUpdateAttemptLimit = 16;
-constexpr std::string_view kAreaKeyPrefix = "gridse/alarms/area/";
 // A backup omits these keys.
 constexpr std::string_view kClaimKeyPrefix = "gridse/alarm_claims/";
 constexpr std::string_view kExchangeKeyPrefix = "gridse/alarm_exchanges/";
@@ -75,7 +74,7 @@ void copy_acknowledgements(const AlarmState& source, AlarmState& target) {
       }
     }
   }
-  for (auto* list : {target.mutable_open_alarms(), target.mutable_cleared_alarms()}) {
+  for (auto* list : {target.mutable_open_alarms(), target.mutable_cleared_alarms(), target.mutable_evicted_alarms()}) {
     for (Alarm& alarm : *list) {
       if (const auto match = acknowledged.find(alarm.id()); match != acknowledged.end()) {
         alarm.set_acknowledged_by(match->second->acknowledged_by());
@@ -90,6 +89,10 @@ void copy_acknowledgements(const AlarmState& source, AlarmState& target) {
 std::string get_area_key(std::int64_t area) { return format_key(kAreaKeyPrefix, area); }
 
 std::string get_progress_key(std::int64_t area) { return format_key(kProgressKeyPrefix, area); }
+
+std::string get_eviction_key(std::int64_t area, std::int64_t snapshot_id) {
+  return fmt::format("{}/{:020}", format_key(kEvictionKeyPrefix, area), snapshot_id);
+}
 
 Future<StoredState> AlarmStore::read_state(const std::string& key, Consistency consistency) {
   return read_ranges(environment_,
@@ -109,7 +112,7 @@ Future<ClaimResult> AlarmStore::claim_alarms(std::int64_t area, const AlarmState
   Operations operations{
       protocol::RangeOperation{get_exchange_key(claim.evaluated_snapshot_id() + 1), get_exchange_key(INT64_MAX), 1}};
   for (const std::int64_t other : reads_all ? std::set<std::int64_t>{0} : *related.areas) {
-    for (const std::string_view prefix : {kAreaKeyPrefix, kClaimKeyPrefix}) {
+    for (const std::string_view prefix : {std::string_view(kAreaKeyPrefix), kClaimKeyPrefix}) {
       operations.emplace_back(reads_all ? make_area_range(prefix, 0)
                                         : protocol::RangeOperation{format_key(prefix, other)});
     }
@@ -147,14 +150,27 @@ Future<AlarmState> AlarmStore::store_evaluation(std::int64_t area, const StoredS
     }
     copy_acknowledgements(std::exchange(current, state), current);
   };
-  return replace_state(get_area_key(area), stored.revision, state, operations).then([=, this](bool is_replaced) {
-    return is_replaced ? Future(state) : update_state(get_area_key(area), merge_states, operations);
-  });
+  return replace_state(get_area_key(area), stored.revision, state, operations)
+      .then([=, this](bool is_replaced) {
+        return is_replaced ? Future(state) : update_state(get_area_key(area), merge_states, operations);
+      })
+      .then([](AlarmState written) {
+        written.clear_evicted_alarms();
+        return written;
+      });
 }
 
 Future<bool> AlarmStore::replace_state(const std::string& key, std::int64_t revision, AlarmState state,
                                        Operations operations) {
   protocol::Transaction transaction{.comparisons = {{key, revision}}, .on_success = std::move(operations)};
+  if (!state.evicted_alarms().empty()) {
+    AlarmState batch;
+    batch.set_evaluated_snapshot_id(state.evaluated_snapshot_id());
+    batch.mutable_evicted_alarms()->Swap(state.mutable_evicted_alarms());
+    transaction.on_success.emplace_back(protocol::PutOperation{
+        get_eviction_key(state.last_alarm_id() / kAlarmIdsPerArea, state.evaluated_snapshot_id()),
+        protocol::encode_record(batch)});
+  }
   transaction.on_success.emplace_back(protocol::PutOperation{key, protocol::encode_record(std::move(state))});
   return run_transaction(environment_, std::move(transaction)).then([](const TransactionResult& result) {
     return result.succeeded;

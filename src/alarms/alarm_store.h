@@ -15,12 +15,16 @@ namespace gridse::alarms {
 using protocol::Future;
 
 inline constexpr const char* kSettingsKey = "gridse/alarms/settings";
+inline constexpr const char* kAreaKeyPrefix = "gridse/alarms/area/";
+inline constexpr const char* kEvictionKeyPrefix = "gridse/alarms/evicted/";
 // The IDs of the alarms of area N follow N times this number.
 inline constexpr std::int64_t kAlarmIdsPerArea = 10'000'000'000;
 
 std::string get_area_key(std::int64_t area);
 // Its state has only the evaluated_snapshot_id and the evaluator_id of the area's. Releases up to 0.3.0 lack it.
 std::string get_progress_key(std::int64_t area);
+// Its state has only the evicted_alarms and the evaluated_snapshot_id of one evaluation.
+std::string get_eviction_key(std::int64_t area, std::int64_t snapshot_id);
 
 // By area.
 using AreaStates = std::map<std::int64_t, AlarmState>;
@@ -68,7 +72,8 @@ class AlarmStore {
   // claimed alarms after an exchange that is later than claim.evaluated_snapshot_id.
   Future<ClaimResult> claim_alarms(std::int64_t area, const AlarmState& claim, const RelatedAreas& related);
   // Replaces `stored` with `state`, and ends the area's claim. It keeps the acknowledgements since `stored` was read,
-  // and fails with UnavailableError if there has been another evaluation. Returns the stored state.
+  // and fails with UnavailableError if there has been another evaluation. The same transaction stores the evicted
+  // alarms under their own key. Returns the stored state, which lacks them.
   Future<AlarmState> store_evaluation(std::int64_t area, const StoredState& stored, const AlarmState& state);
   // Returns the updated state once it is durable. `update` runs again after a conflict, so it must be idempotent. If it
   // throws or changes nothing, nothing is written. Otherwise `operations` are applied with the write. The updates of

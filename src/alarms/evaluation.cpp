@@ -61,11 +61,13 @@ void record_elements(const std::map<Id, double>& elements, Alarm& alarm) {
 void append_cleared_alarm(Alarm alarm, AlarmState& state) {
   auto& cleared = *state.mutable_cleared_alarms();
   if (cleared.size() >= kClearedAlarmLimit) {
-    const auto acknowledged = std::find_if(cleared.begin(), cleared.end(), std::mem_fn(&Alarm::has_acknowledged_by));
-    if (acknowledged == cleared.end()) {
+    auto evicted = std::find_if(cleared.begin(), cleared.end(), std::mem_fn(&Alarm::has_acknowledged_by));
+    if (evicted == cleared.end()) {
       state.set_dropped_alarm_count(state.dropped_alarm_count() + 1);
+      evicted = cleared.begin();
     }
-    cleared.erase(acknowledged == cleared.end() ? cleared.begin() : acknowledged);
+    *state.add_evicted_alarms() = std::move(*evicted);
+    cleared.erase(evicted);
   }
   cleared.Add(std::move(alarm));
 }

@@ -118,10 +118,11 @@ std::set<std::int64_t> list_related_areas(const AreaStates& states, Id area, pro
 
 }  // namespace
 
-Monitor::Monitor(protocol::Reader& reader, protocol::Ingest& ingest, AlarmStore& store, Duration period)
+Monitor::Monitor(protocol::Reader& reader, protocol::Ingest& ingest, AlarmStore& store, AlarmLog& log, Duration period)
     : reader_(reader),
       ingest_(ingest),
       store_(store),
+      log_(log),
       period_(period),
       evaluator_id_(reader.environment.generate_random_number()) {}
 
@@ -176,6 +177,7 @@ void Monitor::poll_area(Id area) {
     progress.is_polling = false;
     write_causes(progress);
     write_archives(area);
+    archive_evicted_alarms(area);
     if (std::exchange(progress.has_backlog, false) && progress.stored_state) {
       poll_area(area);
     }
@@ -211,6 +213,19 @@ void Monitor::write_archives(Id area) {
         log_failure(write);
         progress.is_saving_archives = false;
       });
+}
+
+// After a failure, the alarms stay in etcd until the next eviction.
+void Monitor::archive_evicted_alarms(Id area) {
+  AreaProgress& progress = areas_[area];
+  if (!progress.has_new_evictions || std::exchange(progress.is_archiving_evictions, true)) {
+    return;
+  }
+  progress.has_new_evictions = false;
+  log_.archive_evicted_alarms(area).on_ready([&progress](const Future<bool>& write) {
+    log_failure(write);
+    progress.is_archiving_evictions = false;
+  });
 }
 
 Future<bool> Monitor::evaluate_without_etcd(Id area) {
@@ -251,6 +266,7 @@ Future<bool> Monitor::synchronize_area(Id area, bool is_taking_over) {
         const auto store_state = [this, area, &progress, stored](AlarmState state) {
           state.set_format_version(protocol::kRecordFormatVersion);
           state.set_evaluator_id(evaluator_id_);
+          progress.has_new_evictions |= !state.evicted_alarms().empty();
           return store_.store_evaluation(area, stored, state).then([&progress](const AlarmState& written) {
             progress.stored_state = progress.current_state = written;
             return true;
@@ -361,7 +377,9 @@ Future<AlarmState> Monitor::evaluate_backlog(Id area, const AlarmState& initial,
     for (const protocol::CommitRecord& record : records) {
       remaining_count -= protocol::is_published(record) ? 1 : 0;
       state = state.then([=, this](const AlarmState& last) {
-        const bool is_interrupted = reader_.environment.get_monotonic_time() > end_time;
+        // Only the evictions of one snapshot are sure to fit into an etcd request, in the space of their alarms.
+        const bool is_interrupted =
+            reader_.environment.get_monotonic_time() > end_time || !last.evicted_alarms().empty();
         areas_[area].has_backlog = is_interrupted;
         return is_interrupted ? Future(last) : apply_record(area, record, remaining_count > 0, last);
       });

@@ -4,7 +4,7 @@
 // begins, the one that evaluated last continues, and another takes over when the state stops following the commit log.
 // The gateways of area 0 also evaluate the areas of earlier models, until their alarms have cleared.
 
-#include "alarms/alarm_store.h"
+#include "alarms/alarm_log.h"
 #include "alarms/evaluator.h"
 #include "gateway/ingest.h"
 #include "reader/reader.h"
@@ -13,7 +13,8 @@ namespace gridse::alarms {
 
 class Monitor {
  public:
-  Monitor(protocol::Reader& reader, protocol::Ingest& ingest, AlarmStore& store, protocol::Duration period);
+  Monitor(protocol::Reader& reader, protocol::Ingest& ingest, AlarmStore& store, AlarmLog& log,
+          protocol::Duration period);
 
   // Schedules the next poll, which schedules the one after it.
   void schedule_poll();
@@ -26,7 +27,7 @@ class Monitor {
     // Consecutive polls that found the stored state behind the commit log, at last_polled_id.
     int stalled_poll_count = 0;
     bool is_polling = false;
-    // The last evaluation has run out of time, so the next follows at once.
+    // The last evaluation has run out of time or evicted alarms, so the next follows at once.
     bool has_backlog = false;
     // The state that this gateway stored last, and the result of the evaluations since then.
     std::optional<AlarmState> stored_state;
@@ -40,6 +41,8 @@ class Monitor {
     std::shared_ptr<ExaminationHistory> history = std::make_shared<ExaminationHistory>();
     bool is_writing_causes = false;
     bool is_saving_archives = false;
+    bool has_new_evictions = false;
+    bool is_archiving_evictions = false;
     // The retention midpoint of the last evaluated record.
     protocol::SnapshotId renewal_id = 0;
   };
@@ -68,12 +71,14 @@ class Monitor {
   Future<std::shared_ptr<const protocol::KeptCauses>> load_kept_causes(protocol::TopologyVersion version);
   void write_causes(AreaProgress& progress);
   void write_archives(Id area);
+  void archive_evicted_alarms(Id area);
   // Returns whether there is one.
   bool record_unevaluated_range(protocol::SnapshotId last_id, AlarmState& state) const;
 
   protocol::Reader& reader_;
   protocol::Ingest& ingest_;
   AlarmStore& store_;
+  AlarmLog& log_;
   protocol::Duration period_;
   std::uint64_t evaluator_id_;
   std::int64_t poll_count_ = 0;

@@ -120,7 +120,9 @@ bool Attempt::advance_descent(Descent& descent) {
 
 void Attempt::advance_solve(bool is_speculative) {
   Descent& descent = descents_[Digest()];
-  was_speculative_ |= is_speculative;
+  if (is_speculative && !speculation_start_ms_) {
+    speculation_start_ms_ = round_.get_elapsed_ms();
+  }
   // The stages that have ended before the confirmation delayed nothing.
   if (!is_speculative && !std::exchange(descent.is_confirmed, true)) {
     statistics_.set_factors_ms(round_.get_elapsed_ms());
@@ -152,7 +154,8 @@ void Attempt::advance_solve(bool is_speculative) {
       [this, &descent](Solution solved) {
         descent.solution = std::move(solved);
         is_solving_ = false;
-        statistics_.set_solve_ms(round_.get_elapsed_ms());
+        solve_end_ms_ = round_.get_elapsed_ms();
+        statistics_.set_solve_ms(solve_end_ms_);
         round_.record_progress();
         advance_descent(descent);
         round_.schedule_advance();
@@ -167,6 +170,12 @@ const Draft* Attempt::find_draft() const {
   }
   const std::optional<Draft>& draft = descent->second.draft;
   return draft && descent->second.has_streams ? &*draft : nullptr;
+}
+
+std::optional<Draft> Attempt::predict_draft() const {
+  const auto descent = descents_.find(Digest());
+  std::optional<Draft> draft = descent == descents_.end() ? std::nullopt : descent->second.draft;
+  return draft && add_streams(*draft->certificate.mutable_manifest()) ? draft : std::nullopt;
 }
 
 SkipReason Attempt::describe_failure() const {

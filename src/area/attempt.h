@@ -44,10 +44,14 @@ class Attempt {
 
   // The remaining methods are for the root. This one starts or continues the solve.
   void advance_solve(bool is_speculative);
-  // Whether the solve began as a speculative one, so that the statistics omit a part of its work.
-  [[nodiscard]] bool was_speculative() const { return was_speculative_; }
+  // From the start of a speculative attempt to the end of its solve, which the statistics omit. Empty for any other.
+  [[nodiscard]] std::optional<Duration> find_speculative_solve_duration() const {
+    return speculation_start_ms_ ? std::optional(Duration(solve_end_ms_ - *speculation_start_ms_)) : std::nullopt;
+  }
   // Returns nullptr until every shard, and every manifest that another range writes, is durable.
   [[nodiscard]] const Draft* find_draft() const;
+  // Before the confirmation: the draft that a confirmation would give now, once every shard is durable.
+  [[nodiscard]] std::optional<Draft> predict_draft() const;
   // Whether a compute task of the solve is running.
   [[nodiscard]] bool is_solving() const { return is_solving_; }
   // The times of the stages so far.
@@ -97,7 +101,9 @@ class Attempt {
   // By solve digest. The root has one, under an empty key.
   std::map<Digest, Descent> descents_;
   bool is_solving_ = false;
-  bool was_speculative_ = false;
+  // Both are from the snapshot's time.
+  std::optional<std::int64_t> speculation_start_ms_;
+  std::int64_t solve_end_ms_ = 0;
   std::optional<std::string> solve_refusal_;
   PublicationStatistics statistics_;
 };

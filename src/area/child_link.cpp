@@ -139,13 +139,16 @@ bool ChildLink::is_superseded(const Digest& offer_digest) const {
 // A host that has accepted the request recently does not get it again, because its answer may be in flight.
 void ChildLink::repeat_request_if_due(SentRequest& sent) {
   const Duration interval = round_.get_resend_interval();
-  Duration delay = interval;
+  std::int64_t due_time_ms = sent.last_time_ms + interval.count();
   if (sent.partner && !sent.acceptance_times_ms.contains(*sent.partner)) {
-    delay = round_.get_hedge_delay();
+    due_time_ms = sent.last_time_ms + round_.get_hedge_delay().count();
   } else if (sent.partner) {
-    delay = count_levels(range_) * interval;
+    // A working partner repeats its acceptance twice per interval.
+    const std::int64_t acceptance_time_ms = std::max(sent.last_time_ms, sent.acceptance_times_ms.at(*sent.partner));
+    due_time_ms =
+        std::min(sent.last_time_ms + (count_levels(range_) * interval).count(), acceptance_time_ms + interval.count());
   }
-  if (!round_.check_time_reached(sent.last_time_ms + delay.count())) {
+  if (!round_.check_time_reached(due_time_ms)) {
     return;
   }
   sent.last_time_ms = round_.host.get_time_ms();

@@ -4,7 +4,8 @@
 // Offers and answers are addressed by digest and nothing is accumulated, so duplicates and their order have no effect.
 //
 // A large factor or correction passes only between partners, the hosts with the same position among their twins. The
-// other hosts get the request if the partner does not accept it at once, or is slow (journal/tree-traffic.md).
+// other hosts get the request if the partner does not accept it at once, falls silent, or is slow
+// (journal/tree-traffic.md).
 //
 // If all hosts of the child leave two polls unanswered, this host runs the child too, as their substitute.
 

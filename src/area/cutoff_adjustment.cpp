@@ -6,7 +6,13 @@ namespace {
 // The shortest of them counts, so that one slow snapshot costs the next one no late frame.
 constexpr int kAttemptDurationCount = 3;
 
+Duration add_margin(Duration attempt_duration) { return attempt_duration * 3 / 2; }
+
 }  // namespace
+
+bool is_within_cutoffs(Duration attempt_duration, const Cutoffs& cutoffs) {
+  return add_margin(attempt_duration) <= cutoffs.commit - cutoffs.factors;
+}
 
 void record_attempt_duration(const CommitRecord& previous, const SnapshotLoad& load, CommitRecord& record) {
   auto& durations_ms = *record.mutable_attempt_durations_ms() = previous.attempt_durations_ms();
@@ -31,7 +37,7 @@ Cutoffs adjust_cutoffs(const Cutoffs& configured, const CommitRecord& head) {
   if (head.attempt_durations_ms().empty()) {
     return configured;
   }
-  const Duration reserved_duration = Duration(std::ranges::min(head.attempt_durations_ms())) * 3 / 2;
+  const Duration reserved_duration = add_margin(Duration(std::ranges::min(head.attempt_durations_ms())));
   const Duration shift =
       std::clamp(configured.factors + reserved_duration - configured.commit, Duration(0), configured.inputs / 2);
   return {configured.inputs - shift, configured.factors - shift, configured.commit};

@@ -12,4 +12,7 @@ void record_attempt_duration(const CommitRecord& previous, const SnapshotLoad& l
 
 Cutoffs adjust_cutoffs(const Cutoffs& configured, const CommitRecord& head);
 
+// Otherwise attempts of this duration move `cutoffs` earlier, if they are not at their earliest.
+bool is_within_cutoffs(Duration attempt_duration, const Cutoffs& cutoffs);
+
 }  // namespace gridse::protocol

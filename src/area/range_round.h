@@ -25,6 +25,7 @@ class RangeRound {
   [[nodiscard]] RoundContext& get_context() { return round_; }
   // The last one is current.
   [[nodiscard]] virtual std::vector<Attempt*> list_attempts() = 0;
+  [[nodiscard]] virtual Attempt* find_speculative_attempt() = 0;
   [[nodiscard]] OfferStatus assess_attempt(const Attempt& attempt);
   // Without an attempt: whether a child has reported anything, and whether one still has work to do.
   [[nodiscard]] virtual bool has_results() const = 0;
@@ -34,7 +35,6 @@ class RangeRound {
   // Discards the attempts after a change of the context's topology. Returns false while a blob is loading.
   virtual bool adopt_topology() = 0;
   virtual void advance_selection() = 0;
-  [[nodiscard]] virtual Attempt* find_speculative_attempt() = 0;
   virtual void add_child_message(const std::string& /*sender*/, const RangeMessage& /*message*/) {}
   virtual void add_eligible_frames(const FrameList& frames) = 0;
 

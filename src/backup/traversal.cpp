@@ -166,6 +166,9 @@ void traverse_blobs(const Checkpoint& checkpoint, const BlobVisitor& visitor,
     if (entry.key().starts_with(protocol::kAggregateStatePrefix)) {
       add_record_references(protocol::AggregateState::descriptor(), entry.value(), references);
     }
+    if (entry.key().starts_with(protocol::kAlarmPagePrefix)) {
+      add_record_references(protocol::AggregatePage::descriptor(), entry.value(), references);
+    }
     for (const protocol::LogKeys& log : {protocol::kCommitLog, protocol::kTopologyLog}) {
       if (log.is_archive_key(entry.key())) {
         add_record_references(protocol::ArchiveRecord::descriptor(), entry.value(), references);

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "calibration/fault_proof.h"
 #include "calibration/plan_elements.h"
 #include "calibration/sensor_fit.h"
 #include "estimation/error_model/constants.h"
@@ -79,9 +80,9 @@ class Fitter {
     add_meter_variances(fit_);
     fit_.estimate = estimate_mean(fit_.layout, fit_.plan, fit_.snapshot, fit_.tolerances);
     trust_agreeing_voltages(fit_);
-    for (Index zone = 0; zone < fit_.plan.zones.size(); ++zone) {
-      for (const estimation::RejectedState& state : fit_.estimate.zones[zone].rejected_states)
-        correct_state(zone, state);
+    for (Index zone = 0; const estimation::ZoneResult& result : estimate_states()) {
+      for (const estimation::RejectedState& state : result.rejected_states) correct_state(zone, state, result);
+      ++zone;
     }
     if (!fit_.findings.empty()) repeat_estimate();
     for (Index zone = 0; zone < fit_.plan.zones.size(); ++zone) {
@@ -105,7 +106,32 @@ class Fitter {
   }
 
  private:
-  void correct_state(Index zone_index, const estimation::RejectedState& state) {
+  // A suspect zone lists no rejected states. If faulty sensors are the cause, an estimate without those does.
+  [[nodiscard]] std::vector<estimation::ZoneResult> estimate_states() const {
+    const std::vector<estimation::ZoneResult>& zones = fit_.estimate.zones;
+    if (std::ranges::none_of(zones, &estimation::ZoneResult::is_contradicted) || suspects_switch_state(zones))
+      return zones;
+    FitState trial = fit_;
+    fit_sensors(trial);
+    grid::FeederPlan plan = fit_.plan;
+    for (Index zone = 0; zone < plan.zones.size(); ++zone) {
+      for (const grid::PlanSensor* fitted = trial.plan.zones[zone].sensors.data();
+           grid::PlanSensor & sensor : plan.zones[zone].sensors)
+        sensor.correction.is_faulty = (fitted++)->correction.is_faulty;
+    }
+    MeanEstimate estimate = estimate_mean(fit_.layout, plan, fit_.snapshot, fit_.tolerances);
+    // Another rejection may be the price of a false state.
+    for (const grid::ZonePlan* zone = plan.zones.data(); const estimation::ZoneResult& result : estimate.zones) {
+      const std::vector<grid::PlanSensor>& sensors = (zone++)->sensors;
+      if (std::ranges::any_of(result.rejected_values, [&](const estimation::RejectedValue& value) {
+            return value.sensor >= sensors.size() || !sensors[value.sensor].correction.is_faulty;
+          }))
+        return zones;
+    }
+    return std::move(estimate.zones);
+  }
+
+  void correct_state(Index zone_index, const estimation::RejectedState& state, const estimation::ZoneResult& result) {
     if (state.attribute == estimation::StateAttribute::kResistance) return;
     grid::ZonePlan& zone = fit_.plan.zones[zone_index];
     if (state.attribute == estimation::StateAttribute::kStatus) {
@@ -125,10 +151,9 @@ class Fitter {
     const double effect = std::abs(offset * branch.tap_step);
     if (effect > kLargestError || std::abs(offset) > INT8_MAX) return;
     // All cores of a transformer have one tap position.
-    const auto agreeing_count =
-        std::ranges::count_if(fit_.estimate.zones[zone_index].rejected_states, [&](const auto& other) {
-          return other.element_id == state.element_id && std::round(other.estimated_offset) == offset;
-        });
+    const auto agreeing_count = std::ranges::count_if(result.rejected_states, [&](const auto& other) {
+      return other.element_id == state.element_id && std::round(other.estimated_offset) == offset;
+    });
     if (2 * agreeing_count <= std::ranges::distance(wires)) return;
     for (grid::PlanBranch& wire : wires) wire.correction = {.tap_offset = static_cast<std::int8_t>(offset)};
     fit_.add_finding(branch.id, FindingKind::kWrongTap, 0, offset, state.normalized_residual, effect);
@@ -181,10 +206,16 @@ class Fitter {
     }
   }
 
+  // Each estimate widens a bus anew for a rejected reading. That width in its systematic sigma would withhold the bus
+  // whenever it is inferred.
   void set_systematic_sigmas() {
-    for (std::size_t zone = 0; zone < fit_.plan.zones.size(); ++zone) {
-      for (std::size_t index = 0; grid::PlanBus & bus : fit_.plan.zones[zone].buses)
-        bus.systematic_sigma = round_value(fit_.estimate.zones[zone].buses[index++].u_sigma_pu);
+    for (const estimation::ZoneResult* result = fit_.estimate.zones.data(); grid::ZonePlan & zone : fit_.plan.zones) {
+      for (const estimation::BusEstimate* estimate = (result++)->buses.data(); grid::PlanBus & bus : zone.buses) {
+        const double sigma = (estimate++)->u_sigma_pu;
+        const bool is_widened = fit_.estimate.find_weight({bus.id, estimation::RowWeight::kBusLeg,
+                                                           get_row_key(zone, bus).conductor}) != nullptr;
+        bus.systematic_sigma = round_value(is_widened ? std::min(sigma, estimation::kSigmaLimit / 2) : sigma);
+      }
     }
   }
 

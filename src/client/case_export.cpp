@@ -131,7 +131,7 @@ void apply_readings(const Readings& readings, grid::Network& network) {
   network.streams.clear();
   for (const grid::SensorCatalog::Entry& entry : catalog.get_entries()) {
     if (readings.contains(entry.sensor.id)) {
-      network.sensors.push_back(restore_sensor(entry.sensor, readings.at(entry.sensor.id)[0], entry.u_rated));
+      network.sensors.emplace_back() = restore_sensor(entry.sensor, readings.at(entry.sensor.id)[0], entry.u_rated);
     } else if (const auto quantity = grid::get_quantity(entry.sensor.component); quantity != grid::Quantity::kCurrent) {
       const bool is_power = quantity == grid::Quantity::kPower;
       grid::Sensor& sensor = network.sensors.emplace_back(entry.sensor);

@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kProbeCountLimit = 32;
 constexpr std::size_t kRecentProbeCount = 4;
 constexpr std::size_t kProbesPerRoundTrip = 100;
+// Synchronized clocks differ by far less.
+constexpr Duration kMinStep{1000};
 
 }  // namespace
 
@@ -22,7 +24,7 @@ std::uint64_t ClusterClock::start_probe() {
   if (probes_.size() == kProbeCountLimit) {
     probes_.pop_front();
   }
-  probes_.push_back({environment_.generate_random_number(), environment_.get_monotonic_time()});
+  probes_.push_back({environment_.generate_random_number(), environment_.get_monotonic_time(), quorum_size_});
   return probes_.back().id;
 }
 
@@ -36,7 +38,7 @@ void ClusterClock::add_reply(std::uint64_t probe_id, const std::string& source, 
   shortest = std::min(shortest, round_trip);
   probe->replies.try_emplace(source, Duration(time_ms) - environment_.get_monotonic_time(),
                              Duration(time_ms) - probe->start_time);
-  if (probe->replies.size() >= quorum_size_) {
+  if (probe->replies.size() >= probe->quorum_size) {
     adjust_offset(*probe);
     probes_.erase(probes_.begin(), probe);
   }
@@ -50,10 +52,12 @@ void ClusterClock::adjust_offset(const Probe& probe) {
     earlier_source_count += bounds.upper < offset_ ? 1 : 0;
   }
   std::ranges::sort(lower_bounds);
-  if (earlier_source_count >= quorum_size_) {
-    offset_ = lower_bounds[quorum_size_ - 1];
+  if (earlier_source_count >= probe.quorum_size) {
+    // A step back voids what earlier probes proved, and the latest of these clocks may be a wrong one.
+    const Duration latest = lower_bounds[probe.quorum_size - 1];
+    offset_ = *offset_ - latest < kMinStep ? std::optional(latest) : std::nullopt;
   }
-  offset_ = std::max(offset_.value_or(Duration::min()), lower_bounds[lower_bounds.size() - quorum_size_]);
+  offset_ = std::max(offset_.value_or(Duration::min()), lower_bounds[lower_bounds.size() - probe.quorum_size]);
 }
 
 std::optional<std::int64_t> ClusterClock::get_time_ms() const {

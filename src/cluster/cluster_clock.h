@@ -29,6 +29,7 @@ class ClusterClock {
   ClusterClock(Environment& environment, std::size_t quorum_size)
       : environment_(environment), quorum_size_(quorum_size) {}
 
+  // It applies to later probes, since the earlier ones went to the earlier sources.
   void set_quorum_size(std::size_t quorum_size) { quorum_size_ = quorum_size; }
 
   // Returns the ID that the caller sends to every source now. Called once per heartbeat interval.
@@ -53,6 +54,7 @@ class ClusterClock {
   struct Probe {
     std::uint64_t id = 0;
     Duration start_time{};
+    std::size_t quorum_size = 0;
     std::map<std::string, OffsetBounds> replies;
   };
 

@@ -25,11 +25,12 @@ std::int64_t CoordinatorContext::get_time_ms() const {
 
 bool CoordinatorContext::is_time_confirmed() const {
   const LogHeads& heads = view.get_heads();
-  if (!heads.commit || !heads.topology) {
+  if (!heads.commit) {
     return true;
   }
-  const SnapshotId confirmed_id =
-      std::max({heads.commit->record.snapshot_id(), heads.topology->record.effective_snapshot_id(), newest_frame_id});
+  // A notice can supply the commit head alone.
+  const SnapshotId version_start_id = heads.topology ? heads.topology->record.effective_snapshot_id() : 0;
+  const SnapshotId confirmed_id = std::max({heads.commit->record.snapshot_id(), version_start_id, newest_frame_id});
   return Duration(clock.get_time_ms().value_or(0) - confirmed_id) <=
          cluster.period + cluster.cutoffs.commit + kUnconfirmedTimeLimit;
 }

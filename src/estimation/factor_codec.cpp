@@ -105,7 +105,7 @@ void visit_members(Record& record, const Visitor& visit) {
   } else if constexpr (std::is_same_v<Record, TieSide>) {
     visit_all(record.branch_id, record.end, record.wire, record.is_closed, record.feeder_id, record.path_impedance,
               record.has_head, record.head_id, record.anchor_id, record.head_conductor, record.anchor_conductor,
-              record.head_magnitude, record.head_angle, record.modes);
+              record.head_magnitude, record.head_angle, record.has_joint, record.modes);
   } else if constexpr (std::is_same_v<Record, TieMode>) {
     visit_all(record.state, record.open_branch_id, record.log_evidence, record.port.mean, record.port.covariance);
   } else if constexpr (std::is_same_v<Record, TieFinding>) {

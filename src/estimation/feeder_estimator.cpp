@@ -294,13 +294,16 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
   const PassSettings& settings = pass.level->get_problem().settings;
   const auto suspicions = diagnose_feeder(model_->tree, solutions, settings,
                                           check_energization(*model_, solutions, correction.loaded_open_branch_ids));
-  const Alternatives alternatives = settings.is_plain ? Alternatives() : find_alternatives(*model_, solutions);
+  const Alternatives alternatives =
+      settings.is_plain ? Alternatives()
+                        : find_alternatives(*model_, solutions, !correction.loaded_open_branch_ids.empty());
   const Mixture mixture = mix_hypotheses(*model_, pass, solutions, correction);
   if (!settings.is_plain && !model_->is_per_phase()) {
     limit_current_sigmas(model_->tree, alternatives, settings.tolerances[grid::Tolerance::kSensorFault], solutions);
     limit_overload_sigmas({model_.get(), pass.zone_indices, pass.zones}, alternatives, solutions);
   }
   const bool is_unbalanced = std::ranges::any_of(solutions, shows_unbalance);
+  const bool has_joint = mixture.has_probable_joint();
   FeederResult result{.id = get_plan().id, .unproven_sensor_ids = alternatives.unproven_sensor_ids};
   auto* const row_weights = reports_weights_ ? &result.row_weights : nullptr;
   result.zones.reserve(get_plan().zones.size());
@@ -320,12 +323,13 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
     if (!zone.suspicion) zone.rejected_states = find_rejected_states(model_->tree, solutions, solution);
     report_causes(mixture, solution.zone, zone);
     if (model_->is_per_phase()) report_phase_labels(solution, zone);
-    add_evidence(solution, problem.settings, zone.suspicion.has_value(), result.evidence);
+    add_evidence(solution, problem.settings, zone.suspicion || has_joint, result.evidence);
     if (!zone.suspicion && is_unbalanced) zone.suspicion = {SuspectReason::kUnbalance};
     if (reports_weights_) append_row_weights(solution, result.row_weights);
   }
   list_zero_sensors(model_->tree, get_plan(), pass.readings, result.zones);
   if (!solutions.empty()) add_feeder_evidence(*model_, solutions, suspicions[0], result.evidence);
+  if (has_joint) result.evidence.discount_distorted_feeders();
   return result;
 }
 

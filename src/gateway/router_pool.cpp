@@ -144,9 +144,10 @@ std::unique_ptr<FreezeExchange> RouterPool::make_freeze_exchange(
     for (Index reading = 0;
          stride == model.catalog->get_readings_per_sensor() && reading < model.catalog->get_reading_count();
          ++reading) {
-      if (const std::optional<Index> sensor =
-              catalog->find_sensor(model.catalog->get_reading_entry(reading).sensor.id)) {
-        exchange->get_detector().copy_history(model.freezes->get_detector(), reading,
+      const grid::SensorCatalog::Entry& entry = model.catalog->get_reading_entry(reading);
+      if (const std::optional<Index> sensor = catalog->find_sensor(entry.sensor.id)) {
+        exchange->get_detector().copy_history(model.freezes->get_detector(), entry.stream, reading,
+                                              catalog->get_entries()[*sensor].stream,
                                               (stride * *sensor) + (reading % stride));
       }
     }

@@ -154,8 +154,11 @@ void FreezeDetector::adopt_value(Index stream, std::int64_t snapshot_id, const O
   }
 }
 
-void FreezeDetector::copy_history(const FreezeDetector& source, Index source_sensor, Index sensor) {
+void FreezeDetector::copy_history(const FreezeDetector& source, Index source_stream, Index source_sensor, Index stream,
+                                  Index sensor) {
   histories_.at(sensor) = source.histories_.at(source_sensor);
+  std::int64_t& snapshot_id = streams_.at(stream).snapshot_id;
+  snapshot_id = std::max(snapshot_id, source.streams_.at(source_stream).snapshot_id);
 }
 
 }  // namespace gridse::grid

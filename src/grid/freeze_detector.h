@@ -44,7 +44,8 @@ class FreezeDetector {
   // Continues another detector's history of a value in the frame of `stream` and `snapshot_id`, unless this one knows
   // a later value, or enough for a verdict of its own.
   void adopt_value(Index stream, std::int64_t snapshot_id, const OverdueValue& overdue);
-  void copy_history(const FreezeDetector& source, Index source_sensor, Index sensor);
+  // The frames that `source` has counted in that history are not new to `stream`.
+  void copy_history(const FreezeDetector& source, Index source_stream, Index source_sensor, Index stream, Index sensor);
 
  private:
   struct History {

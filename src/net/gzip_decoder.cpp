@@ -28,7 +28,7 @@ bool GzipDecoder::decode_input(std::string input, std::size_t max_output_bytes, 
     stream_.next_out = reinterpret_cast<Bytef*>(&output[offset]);
     stream_.avail_out = kOutputBlockBytes;
     const int status = inflate(&stream_, Z_NO_FLUSH);
-    output.resize(output.size() - stream_.avail_out);
+    output.erase(output.size() - stream_.avail_out);
     is_complete_ = status == Z_STREAM_END;
     if ((is_complete_ ? inflateReset(&stream_) : status) != Z_OK) {
       return false;

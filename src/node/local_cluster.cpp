@@ -27,6 +27,9 @@ namespace {
 
 // Has the value of the last --retention, and is empty if there was none. Releases up to 0.2.0 did not write it.
 constexpr std::string_view kRetentionOptionFileName = "retention_option";
+// The author of the demo's switching, and the file with which its replayer connects.
+constexpr const char* kSimulatorTokenName = "simulator";
+constexpr const char* kSimulatorFileName = ".simulator.json";
 
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
@@ -153,6 +156,9 @@ void create_cluster(const LocalClusterOptions& options, const std::string& netwo
   config.area_size = options.area_size.value_or(config.area_size);
   config.should_await_restore = options.should_await_restore;
   config.should_pin_threads = options.should_pin_threads;
+  if (options.demo) {
+    config.access_tokens.push_back({generate_secret(), api::AccessRole::kAdmin, kSimulatorTokenName});
+  }
   config.nodes = lay_out_local_nodes(options.worker_count.value_or(kDefaultLocalWorkerCount),
                                      options.base_port.value_or(kDefaultBasePort));
   check_new_data_directory(options.directory, config);
@@ -263,6 +269,13 @@ bool resume_cluster(const LocalClusterOptions& options, const std::optional<std:
   return compute_installed_digest() != previous_digest;
 }
 
+// A cluster without the simulator's token, such as one of an earlier release, gives it that of cluster.json.
+void save_simulator_file(const fs::path& path, ClusterConfig config) {
+  const auto token = std::ranges::find(config.access_tokens, kSimulatorTokenName, &api::AccessToken::name);
+  if (token != config.access_tokens.end()) config.token = token->secret;
+  save_client_file(path, config, {});
+}
+
 // Only a terminal gets the token, since redirected output is usually a log. A browser does not send the fragment.
 void print_console_address(const ClusterConfig& config) {
   const std::string url = config.get_urls(NodeRole::kGateway, &NodeConfig::http_port).front();
@@ -318,8 +331,11 @@ void run_local_cluster(const LocalClusterOptions& options) {
   }
 
   if (options.demo) {
-    Subcommand replayer(loop, "replay",
-                        {options.demo->preset_arguments, options.demo->replay_arguments, {"--cluster", client_path}});
+    const fs::path simulator_path = directory / kSimulatorFileName;
+    save_simulator_file(simulator_path, config);
+    Subcommand replayer(
+        loop, "replay",
+        {options.demo->preset_arguments, options.demo->replay_arguments, {"--cluster", simulator_path}});
     loop.run();
     replayer.terminate_process(kReplayerStopTimeout);
   } else {

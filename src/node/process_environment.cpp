@@ -127,14 +127,14 @@ std::uint64_t generate_seed() {
 ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig& config, const NodeConfig& node,
                                        MessageHandler on_message)
     : loop_(loop),
-      core_count_(static_cast<int>(count_available_cores(config, node))),
+      core_count_(std::max(static_cast<int>(count_available_cores(config, node)), 1)),
       trace_(node.name),
       transport_(loop, make_transport_options(config, node), make_message_decoder(trace_, std::move(on_message))),
       etcd_credentials_(loop, config, node),
       etcd_client_(loop, make_etcd_options(config, node, get_etcd_tls_files())),
       random_engine_(generate_seed()),
       compute_pool_(make_compute_pool(config, node)),
-      background_pool_(make_background_pool(std::max(core_count_, 1))),
+      background_pool_(make_background_pool(core_count_)),
       disk_pool_(std::make_unique<ThreadPool>(kDiskThreadCount)) {
   membership_.add_observer([this] { update_peers(membership_.get_record().value()); });
   for (const NodeConfig& peer : config.nodes) {

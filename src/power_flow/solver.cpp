@@ -43,6 +43,18 @@ double compute_power_ratio(grid::LoadType type, double rated_voltage, Complex vo
   return type == grid::LoadType::kConstantCurrent ? ratio : ratio * ratio;
 }
 
+Complex compute_model_current(const Circuit& circuit, const ElementRange& range, Index row,
+                              std::span<const Complex> voltages, std::span<const Complex> internal_voltages) {
+  const std::span<const Port> ports = circuit.get_ports(range);
+  Complex current;
+  for (Index column = 0; column < ports.size(); ++column) {
+    Complex voltage = compute_voltage(ports[column].conductors, voltages);
+    if (!internal_voltages.empty()) voltage -= internal_voltages[column];
+    current += circuit.get_admittance(range, row, column) * voltage;
+  }
+  return current;
+}
+
 Solver::Solver(Circuit circuit)
     : circuit_(std::move(circuit)),
       variables_(assign_variables(circuit_)),
@@ -194,15 +206,10 @@ std::array<std::vector<Complex>, 2> Solver::compute_first_step(const Inputs& inp
 Complex Solver::compute_current(grid::ElementLocation element, Index row, Complex rotation,
                                 std::span<const Complex> voltages) const {
   const ElementRange& range = circuit_.get_range(element);
-  const std::span<const Port> ports = circuit_.get_ports(range);
-  Complex current;
-  for (Index column = 0; column < ports.size(); ++column) {
-    Complex voltage = compute_voltage(ports[column].conductors, voltages);
-    if (element.component == grid::Component::kSource)
-      voltage -= rotation * circuit_.source_voltages[element.index][column];
-    current += circuit_.get_admittance(range, row, column) * voltage;
-  }
-  return current;
+  if (element.component != grid::Component::kSource) return compute_model_current(circuit_, range, row, voltages);
+  std::array<Complex, grid::kPhaseCount> internal_voltages = circuit_.source_voltages[element.index];
+  for (Complex& voltage : internal_voltages) voltage = rotation * voltage;
+  return compute_model_current(circuit_, range, row, voltages, internal_voltages);
 }
 
 Complex Solver::compute_consumed_power(Index load_index, Complex power, Complex voltage) const {

@@ -21,6 +21,11 @@ struct Inputs {
 // Returns the power at `voltage` relative to that at `rated_voltage`.
 double compute_power_ratio(grid::LoadType type, double rated_voltage, Complex voltage);
 
+// Returns the current into port `row` of an element that has a matrix. `internal_voltages` are those behind a source's
+// admittance, by port, and empty for any other element.
+Complex compute_model_current(const Circuit& circuit, const ElementRange& range, Index row,
+                              std::span<const Complex> voltages, std::span<const Complex> internal_voltages = {});
+
 // Calls visit(grid::ElementLocation) for each element that has a matrix.
 template <typename Visitor>
 void visit_linear_elements(const Circuit& circuit, Visitor visit) {

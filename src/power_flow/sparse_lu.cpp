@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container/flat_set.hpp>
+#include <boost/container/small_vector.hpp>
 #include <functional>
 #include <queue>
 
@@ -13,16 +14,22 @@ namespace {
 // Relative to the diagonal entry, a smaller pivot is a rounding error.
 constexpr double kZeroPivot = 1e-14;
 
-using NeighborSets = std::vector<boost::container::flat_set<Index>>;
+using NeighborSets = std::vector<boost::container::small_flat_set<Index, 4>>;
 
 // Returns the minimum-degree elimination order. Leaves each vertex with its neighbors at the time of its elimination.
 std::vector<Index> eliminate_vertices(NeighborSets& neighbors) {
   using DegreeAndVertex = std::pair<std::size_t, Index>;
   std::priority_queue<DegreeAndVertex, std::vector<DegreeAndVertex>, std::greater<>> queue;
-  for (Index vertex = 0; vertex < neighbors.size(); ++vertex) queue.emplace(neighbors[vertex].size(), vertex);
+  std::vector<Index> order;
+  for (Index vertex = 0; vertex < neighbors.size(); ++vertex) {
+    if (neighbors[vertex].empty()) {
+      order.push_back(vertex);
+    } else {
+      queue.emplace(neighbors[vertex].size(), vertex);
+    }
+  }
 
   std::vector<bool> is_eliminated(neighbors.size());
-  std::vector<Index> order;
   while (!queue.empty()) {
     const auto [degree, vertex] = queue.top();
     queue.pop();

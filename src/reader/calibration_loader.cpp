@@ -72,18 +72,20 @@ Future<ProposalSelection> CalibrationLoader::load_selection(const std::shared_pt
 Future<std::vector<Finding>> CalibrationLoader::load_findings(const CalibrationIndex& index,
                                                               const std::set<Id>& feeder_ids) {
   // Only the proposals tell which findings a newer entry has replaced.
-  if (std::ranges::any_of(index.entries(),
-                          [](const auto& entry) { return entry.has_findings() && !entry.is_current(); })) {
-    return load_proposals(index).then([this, feeder_ids](const SelectedProposals& all) {
-      return tasks_.run_task([=] { return rank_findings(merge_selected_proposals(all).findings, feeder_ids); });
-    });
-  }
+  const std::set<int> overlapping_indices = list_overlapping_entries(index);
+  CalibrationIndex overlapping;
   std::vector<Future<FindingLists::value_type>> lists;
-  for (const CalibrationIndex::Entry& entry : index.entries()) {
-    if (entry.has_findings()) {
+  for (int position = 0; const CalibrationIndex::Entry& entry : index.entries()) {
+    if (overlapping_indices.contains(position++)) {
+      *overlapping.add_entries() = entry;
+    } else if (entry.has_findings()) {
       lists.push_back(findings_.load_blob(entry.findings()));
     }
   }
+  lists.push_back(load_proposals(overlapping).then([this](const SelectedProposals& selected) {
+    return tasks_.run_task(
+        [selected] { return std::make_shared<const calibration::Calibration>(merge_selected_proposals(selected)); });
+  }));
   return join_futures(lists).then([this, feeder_ids](const FindingLists& loaded) {
     return tasks_.run_task([=] {
       std::vector<Finding> findings;

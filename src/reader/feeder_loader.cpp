@@ -49,12 +49,13 @@ Future<PublishedFeeders> load_group(Reader& reader, const EstimateFilter& filter
   return reader.calibrations.load_index(group.inputs ? group.inputs->tolerances() : ToleranceRecord())
       .then([&reader, filter, group](const std::shared_ptr<const CalibrationIndex>& index) {
         std::vector<Future<std::pair<Id, ProposalSelection>>> selections;
+        const ModelArea area{group.inputs ? group.inputs->model_version() : 0, group.area};
         for (const std::shared_ptr<const grid::FeederPlan>& plan : group.plan->members) {
           if (matches_feeder(filter, plan)) {
             selections.push_back(
                 (index->entries().empty()
                      ? Future(ProposalSelection())
-                     : reader.calibrations.load_selection(std::make_shared<ProposalSelector>(index, *plan)))
+                     : reader.calibrations.load_selection(std::make_shared<ProposalSelector>(index, *plan, area)))
                     .then([id = plan->id](const ProposalSelection& selection) { return std::pair(id, selection); }));
           }
         }

@@ -7,8 +7,7 @@ namespace gridse::protocol {
 
 struct PlannedVersion {
   int area_count = 0;
-  // With the area of each.
-  std::vector<std::pair<VersionFeeder, Id>> feeders;
+  std::vector<VersionFeeder> feeders;
 };
 
 namespace {
@@ -46,7 +45,8 @@ VersionFeeders list_stored_feeders(const PlanList& plans) {
   VersionFeeders feeders;
   for (const SelectedPlan& selected : plans) {
     for (auto plan = selected.plan->members.begin(); const auto& member : selected.get_contents().members()) {
-      feeders[member.feeder_id()] = {*plan++, {member.streams().begin(), member.streams().end()}};
+      feeders[member.feeder_id()] = {
+          *plan++, {member.streams().begin(), member.streams().end()}, selected.get_layout().area()};
     }
   }
   return feeders;
@@ -61,7 +61,7 @@ SizedValue<PlannedPointer> plan_feeders(const PlannerSources& sources) {
   for (const std::unique_ptr<AreaPlanner>& planner : make_area_planners(parts, states)) {
     for (const Id feeder_id : planner->list_feeder_ids()) {
       if (const std::optional<StreamedFeeder> streamed = planner->plan_feeder(feeder_id)) {
-        planned.feeders.emplace_back(VersionFeeder{streamed->feeder.plan, streamed->streams}, planned.area_count);
+        planned.feeders.push_back({streamed->feeder.plan, streamed->streams, static_cast<Index>(planned.area_count)});
       }
     }
     ++planned.area_count;
@@ -73,7 +73,7 @@ VersionFeeders select_feeders(const PlannedVersion& planned, const EstimateFilte
   check_areas_exist(planned.area_count, filter);
   VersionFeeders feeders;
   EstimateFilter absent = filter;
-  for (const auto& [feeder, area] : planned.feeders) {
+  for (const VersionFeeder& feeder : planned.feeders) {
     absent.feeder_ids.erase(feeder.plan->id);
     for (const grid::ZonePlan& zone : feeder.plan->zones) {
       absent.zone_ids.erase(zone.id);
@@ -81,7 +81,7 @@ VersionFeeders select_feeders(const PlannedVersion& planned, const EstimateFilte
         absent.bus_ids.erase(node.id);
       }
     }
-    if (filter.area_ids.empty() || filter.area_ids.contains(area)) {
+    if (filter.area_ids.empty() || filter.area_ids.contains(static_cast<Id>(feeder.area))) {
       feeders[feeder.plan->id] = feeder;
     }
   }

@@ -11,6 +11,7 @@ struct VersionFeeder {
   std::shared_ptr<const grid::FeederPlan> plan;
   // Ascending indices into Directory.stream_names.
   std::vector<Index> streams;
+  Index area = 0;
 };
 
 // By feeder ID.

@@ -10,6 +10,8 @@ namespace gridse::protocol {
 inline constexpr const char* kAggregateKeyPrefix = "gridse/aggregates/";
 inline constexpr const char* kAggregateCursorPrefix = "gridse/aggregates/cursor/";
 inline constexpr const char* kAggregateStatePrefix = "gridse/aggregates/state/";
+// The newest AggregatePage of an area's alarm log.
+inline constexpr const char* kAlarmPagePrefix = "gridse/alarms/page/";
 
 std::string format_aggregate_key(const char* prefix, Index area);
 RangeOperation make_prefix_range(const char* prefix);

@@ -30,6 +30,8 @@ struct StoredEstimate {
   std::vector<std::vector<std::string>> plans;
   std::vector<Shard> shards;
   std::vector<std::string> inputs;
+  std::int64_t model_version = 0;
+  // Without the entries of other areas.
   CalibrationIndex calibration;
   // Encoded, one per entry of `calibration`.
   std::vector<std::string> proposals;
@@ -59,7 +61,8 @@ std::vector<estimation::FeederResult> recompute_results(const StoredEstimate& st
   std::vector<estimation::TreeLeaf> leaves;
   for (std::size_t index = 0; index < stored.feeders.size(); ++index) {
     const grid::FeederPlan plan = decode_group_plan(stored.plans[index]);
-    SelectedProposals selected = select_proposals(stored.calibration, plan, proposals).proposals;
+    SelectedProposals selected =
+        select_proposals(stored.calibration, plan, {stored.model_version, stored.areas[index]}, proposals).proposals;
     selected.insert(selected.end(), {causes, priors});
     estimators.push_back(*compile_calibrated_plan(plan, selected, options));
     const auto inputs = decode_record<FeederInputs>(stored.inputs[index]);
@@ -189,6 +192,7 @@ class Audit : public std::enable_shared_from_this<Audit> {
     stored_.inputs = std::move(inputs);
     const auto first = stored_.inputs.empty() ? FeederInputs() : decode_record<FeederInputs>(stored_.inputs.front());
     tolerances_ = first.tolerances();
+    stored_.model_version = first.model_version();
     if (!stored_.inputs.empty() && first.estimator_version() != estimation::kEstimatorVersion) {
       callback_(AuditReport{.other_release = describe_release(first)});
     } else if (tolerances_.has_causes()) {
@@ -222,6 +226,7 @@ class Audit : public std::enable_shared_from_this<Audit> {
 
   void read_proposals(std::vector<std::string> index) {
     stored_.calibration = decode_record<CalibrationIndex>(index.front());
+    keep_area_entries(stored_.model_version, {stored_.areas.begin(), stored_.areas.end()}, stored_.calibration);
     std::vector<BlobReference> references;
     std::ranges::transform(stored_.calibration.entries(), std::back_inserter(references),
                            &CalibrationIndex::Entry::proposals);

@@ -126,7 +126,7 @@ void complete_currents(std::span<const Complex> solved_voltages, BaseCase& base)
     const ElementRange& range = circuit.get_range(element);
     for (Index row = 0; element.component != Component::kSource && row < range.port_count; ++row) {
       Complex& current = currents[range.first_port + row];
-      if (!is_known(current)) current = compute_model_current(circuit, range, row, solved_voltages);
+      if (!is_known(current)) current = power_flow::compute_model_current(circuit, range, row, solved_voltages);
     }
   });
   for (Index index = 0; const power_flow::Load& load : circuit.loads) {
@@ -171,15 +171,6 @@ BaseCase build_base_case(grid::Network network, const grid::ElementIndex& index,
   complete_currents(solved_voltages, base);
   estimate_source_voltages(base);
   return base;
-}
-
-Complex compute_model_current(const Circuit& circuit, const ElementRange& range, Index row,
-                              std::span<const Complex> voltages) {
-  Complex current;
-  for (Index column = 0; const Port& port : circuit.get_ports(range)) {
-    current += circuit.get_admittance(range, row, column++) * compute_voltage(port.conductors, voltages);
-  }
-  return current;
 }
 
 std::vector<Index> find_islands(const Circuit& circuit) {

@@ -44,10 +44,6 @@ struct BaseCase {
 // `zones` are all those of an estimate of `network`. Throws StudyError.
 BaseCase build_base_case(grid::Network network, const grid::ElementIndex& index, std::span<const EstimatedZone> zones);
 
-// Returns the current into port `row` of an element that is not a source, by its matrix.
-Complex compute_model_current(const power_flow::Circuit& circuit, const power_flow::ElementRange& range, Index row,
-                              std::span<const Complex> voltages);
-
 // Returns, by conductor, one conductor of its galvanic or magnetic island.
 std::vector<Index> find_islands(const power_flow::Circuit& circuit);
 

@@ -25,7 +25,7 @@ void add_element_error(const BaseCase& base, const ElementRange& range, Circuit&
   if (voltage_norm < kMinVoltageNorm) return;
   for (Index row = 0; row < ports.size(); ++row) {
     const Complex residual = base.state.currents[range.first_port + row] -
-                             compute_model_current(base.circuit, range, row, base.state.voltages);
+                             power_flow::compute_model_current(base.circuit, range, row, base.state.voltages);
     for (Index column = 0; column < ports.size(); ++column) {
       if (!ports[column].is_closed) continue;
       circuit.admittances[range.first_value + (row * range.port_count) + column] +=

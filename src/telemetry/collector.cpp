@@ -49,6 +49,7 @@ void Collector::record_message(Index source, const Message& message, std::int64_
   monitor_.record_message(source, arrival_time_ms);
   Delivery delivery{
       {arrival_time_ms - message.max_delay.count(), arrival_time_ms}, message.is_retained, message.is_unsynchronized};
+  if (message.max_age) delivery.sent_after_ms = arrival_time_ms - message.max_age->count();
   const std::vector<PointSample> samples = matcher_.match_message(source, message, arrival_time_ms);
   // A message's points are scattered over the map, and each would otherwise stall on its own cache miss.
   for (const PointSample& sample : samples) {

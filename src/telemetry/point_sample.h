@@ -31,6 +31,7 @@ struct Delivery {
   // snapshot for which it is measured.
   std::optional<TimeRange> occurrence;
   std::int64_t measured_snapshot_id = 0;
+  std::int64_t sent_after_ms = 0;  // 0 if unknown. Unlike the source's progress, it advances within a backlog
 
   [[nodiscard]] TimeRange get_time_range(const PointSample& sample) const {
     return sample.time_ms ? TimeRange{*sample.time_ms, *sample.time_ms} : occurrence.value_or(arrival);

@@ -59,9 +59,10 @@ struct Message {
   std::vector<Sample> samples;
   std::string time_error;                                          // why the payload's time is unusable
   std::optional<std::chrono::steady_clock::time_point> read_time;  // if another thread read it
-  Milliseconds max_delay{};        // how long it may have waited before it was read, beyond the link's latency
-  bool is_unsynchronized = false;  // the device states that its clock may be wrong
-  bool is_withheld = false;        // its samples were sent, but this gateway cannot use them
+  Milliseconds max_delay{};             // how long it may have waited before it was read, beyond the link's latency
+  std::optional<Milliseconds> max_age;  // when it was read, including that latency
+  bool is_unsynchronized = false;       // the device states that its clock may be wrong
+  bool is_withheld = false;             // its samples were sent, but this gateway cannot use them
 };
 
 class SourceStatus {

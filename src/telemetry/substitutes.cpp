@@ -73,7 +73,8 @@ void Substitutes::record_live_sample(const PointSample& sample, const Delivery& 
   append_record(record, state);
   const SourceStatus& status = get_status(sample.point);
   state.arrival_time_ms = delivery.arrival.latest_ms;
-  state.sent_after_ms = state.known_until_ms = status.get_progress_time_ms();
+  state.known_until_ms = status.get_progress_time_ms();
+  state.sent_after_ms = std::max(state.known_until_ms, delivery.sent_after_ms);
   state.is_fetched = false;
   entry.current_count = entry.confirmable_count = status.get_interruption_count();
 }
@@ -111,12 +112,14 @@ void Substitutes::append_record(HoldRecord record, HoldRegister& state) const {
 // The other gateway's earlier records may be of messages that have waited, and so seem later than their successors
 // here.
 void Substitutes::take_last_write(const HoldRegister& other, HoldRegister& state) const {
-  const auto records = std::exchange(state, other).records;
-  state.records = records;
+  const HoldRegister own = std::exchange(state, other);
+  state.records = own.records;
   for (const HoldRecord& record : other.records) {
-    if (records.empty() || &record == &other.records.back() ||
-        (record.value ? std::min(record.time_ms, record.confirmation_time_ms) : record.time_ms) >
-            records.back().time_ms) {
+    // A last will has an older time than the value that it has withdrawn.
+    if (own.records.empty() || &record == &other.records.back() ||
+        (record.value ? std::min(record.time_ms, record.confirmation_time_ms) >
+                            std::max(own.records.back().time_ms, own.device_time_ms)
+                      : record.time_ms > own.records.back().time_ms)) {
       append_record(record, state);
     }
   }

@@ -1,6 +1,9 @@
 #include "telemetry/text.h"
 
+#include <utf8proc.h>
+
 #include <boost/locale/encoding_utf.hpp>
+#include <memory>
 
 namespace gridse::telemetry {
 
@@ -25,6 +28,14 @@ std::string normalize_keyword(std::string_view text) {
     keyword += character == ' ' || character == '-' ? '_' : static_cast<char>(std::tolower(character));
   }
   return keyword;
+}
+
+std::string normalize_name(std::string_view text) {
+  utf8proc_uint8_t* bytes = nullptr;
+  const utf8proc_ssize_t size =
+      utf8proc_map(reinterpret_cast<const utf8proc_uint8_t*>(text.data()), std::ssize(text), &bytes, UTF8PROC_COMPOSE);
+  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> owner(bytes, &std::free);
+  return size < 0 ? std::string(text) : std::string(bytes, bytes + size);
 }
 
 }  // namespace gridse::telemetry

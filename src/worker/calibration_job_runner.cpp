@@ -27,7 +27,8 @@ void CalibrationJobRunner::add_jobs(const std::string& coordinator, const Calibr
 
 void CalibrationJobRunner::start_next_job() {
   const CalibrationJob& job = jobs_.front();
-  const EstimatorCache::Pointer estimator = estimators_.find_or_load(job.plan(), job.calibration());
+  const EstimatorCache::Pointer estimator =
+      estimators_.find_or_load(job.plan(), {job.model_version(), job.area()}, job.calibration());
   if (!estimator) {
     finish_job();
     return;

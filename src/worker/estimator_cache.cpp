@@ -1,5 +1,7 @@
 #include "worker/estimator_cache.h"
 
+#include <ranges>
+
 #include "records/calibration/kept_causes.h"
 #include "records/calibration/load_priors.h"
 
@@ -26,8 +28,9 @@ EstimatorCache::EstimatorCache(Environment& environment, BlobClient& blobs, cons
           [](const std::string& content) { return std::make_shared<const Proposals>(decode_load_priors(content)); },
           on_load) {}
 
-EstimatorCache::Pointer EstimatorCache::find_or_load(const BlobReference& plan, const BlobReference& calibration,
-                                                     const BlobReference& causes, const BlobReference& priors) {
+EstimatorCache::Pointer EstimatorCache::find_or_load(const BlobReference& plan, ModelArea area,
+                                                     const BlobReference& calibration, const BlobReference& causes,
+                                                     const BlobReference& priors) {
   const std::shared_ptr<const DecodedPlan> uncalibrated = plans_.find_or_load(plan);
   const bool is_calibrated = !calibration.digest().empty();
   const bool has_causes = !causes.digest().empty();
@@ -45,15 +48,13 @@ EstimatorCache::Pointer EstimatorCache::find_or_load(const BlobReference& plan, 
     return selection.estimator;
   }
   if (index) {
-    if (!selection.selector) {
-      selection.selector.emplace(index, uncalibrated->view);
-    }
-    std::optional<ProposalSelection> result = select_when_loaded(*selection.selector);
-    if (!result) {
+    const std::shared_ptr<ProposalSearch>& search =
+        find_or_start_search({plan.digest(), calibration.digest()}, index, uncalibrated, area);
+    select_when_loaded(search);
+    if (!search->result) {
       return nullptr;
     }
-    selection.selector.reset();
-    selection.result = *std::move(result);
+    selection.result = *search->result;
   }
   if (has_causes) {
     for (const grid::ZonePlan& zone : uncalibrated->view.zones) {
@@ -65,19 +66,41 @@ EstimatorCache::Pointer EstimatorCache::find_or_load(const BlobReference& plan, 
   return selection.estimator;
 }
 
-std::optional<ProposalSelection> EstimatorCache::select_when_loaded(ProposalSelector& selector) {
-  std::optional<ProposalSelection> selection;
-  while (!selection) {
-    SelectedProposals loaded;
-    for (const BlobReference* reference : selector.list_candidates()) {
-      loaded.push_back(proposals_.find_or_load(*reference));
-    }
-    if (std::ranges::count(loaded, nullptr) > 0) {
-      break;
-    }
-    selection = selector.select_proposals(loaded);
+const std::shared_ptr<EstimatorCache::ProposalSearch>& EstimatorCache::find_or_start_search(
+    const std::pair<Digest, Digest>& key, const std::shared_ptr<const CalibrationIndex>& index,
+    const std::shared_ptr<const DecodedPlan>& plan, ModelArea area) {
+  std::shared_ptr<ProposalSearch>& search = searches_[key];
+  if (!search) {
+    search = std::make_shared<ProposalSearch>();
+    run_task(
+        environment_, [=] { return std::make_shared<ProposalSelector>(index, plan->view, area); },
+        [this, search](std::shared_ptr<ProposalSelector> selector) {
+          search->selector = std::move(selector);
+          on_load_();
+        });
   }
-  return selection;
+  return search;
+}
+
+void EstimatorCache::select_when_loaded(const std::shared_ptr<ProposalSearch>& search) {
+  if (!search->selector) {
+    return;
+  }
+  SelectedProposals loaded;
+  for (const BlobReference* reference : search->selector->list_candidates()) {
+    loaded.push_back(proposals_.find_or_load(*reference));
+  }
+  if (std::ranges::count(loaded, nullptr) > 0) {
+    return;
+  }
+  const std::shared_ptr<ProposalSelector> selector = std::exchange(search->selector, nullptr);
+  run_task(
+      environment_, [=] { return selector->select_proposals(loaded); },
+      [this, search, selector](std::optional<ProposalSelection> result) {
+        search->selector = result ? nullptr : selector;
+        search->result = std::move(result);
+        on_load_();
+      });
 }
 
 EstimatorCache::Pointer EstimatorCache::find_or_add_estimator(const Digest& plan_digest,
@@ -105,8 +128,12 @@ EstimatorCache::Pointer EstimatorCache::find_or_add_estimator(const Digest& plan
 
 bool EstimatorCache::precompile_estimator(const Pointer& estimator) {
   estimator->record_use();
-  const auto [entry, is_new] = precompiled_.try_emplace(estimator, false);
-  if (is_new) {
+  if (const auto entry = precompiled_.find(estimator); entry != precompiled_.end()) {
+    return entry->second;
+  }
+  // Compute tasks run in order, so a pass would wait for all that are queued.
+  if (std::ranges::count(std::views::values(precompiled_), false) < environment_.get_core_count()) {
+    precompiled_[estimator] = false;
     run_task(
         environment_,
         [estimator] {
@@ -118,12 +145,17 @@ bool EstimatorCache::precompile_estimator(const Pointer& estimator) {
           on_load_();
         });
   }
-  return entry->second;
+  return false;
 }
 
 void EstimatorCache::evict_idle_entries() {
   const Duration oldest_use_time = environment_.get_monotonic_time() - kCacheIdleTimeout;
   std::erase_if(selections_, [&](const auto& selection) { return selection.second.last_use_time < oldest_use_time; });
+  std::erase_if(searches_, [this](const auto& entry) {
+    const auto& [plan, calibration] = entry.first;
+    const auto selection = selections_.lower_bound({plan, calibration});
+    return selection == selections_.end() || selection->first[0] != plan || selection->first[1] != calibration;
+  });
   std::set<Pointer> estimators;
   for (const auto& [key, selection] : selections_) {
     if (selection.estimator && estimators.insert(selection.estimator).second &&

@@ -17,11 +17,11 @@ class EstimatorCache {
   EstimatorCache(Environment& environment, BlobClient& blobs, const Callback& on_load);
 
   // The last three are those of a ToleranceRecord, or empty. Returns nullptr while a blob is loading.
-  Pointer find_or_load(const BlobReference& plan, const BlobReference& calibration, const BlobReference& causes,
-                       const BlobReference& priors);
+  Pointer find_or_load(const BlobReference& plan, ModelArea area, const BlobReference& calibration,
+                       const BlobReference& causes, const BlobReference& priors);
   // Without causes, and with the assigned load priors.
-  Pointer find_or_load(const BlobReference& plan, const BlobReference& calibration) {
-    return find_or_load(plan, calibration, {}, assigned_priors_);
+  Pointer find_or_load(const BlobReference& plan, ModelArea area, const BlobReference& calibration) {
+    return find_or_load(plan, area, calibration, {}, assigned_priors_);
   }
   void set_assigned_priors(const BlobReference& priors) { assigned_priors_ = priors; }
   // Requires that the second find_or_load has just returned an estimator.
@@ -35,9 +35,14 @@ class EstimatorCache {
   void evict_idle_entries();
 
  private:
+  // Its steps are compute tasks, because a new calibration starts one for every plan, while a snapshot is in flight.
+  struct ProposalSearch {
+    // Null while a step is running, and once `result` is set.
+    std::shared_ptr<ProposalSelector> selector;
+    std::optional<ProposalSelection> result;
+  };
+
   struct Selection {
-    // Until it has set `result`.
-    std::optional<ProposalSelector> selector;
     ProposalSelection result;
     std::vector<grid::KeptCause> causes;      // of the plan's elements
     std::shared_ptr<const Proposals> priors;  // may be null
@@ -46,8 +51,12 @@ class EstimatorCache {
     Duration last_use_time{};
   };
 
-  // Returns std::nullopt while a candidate is loading.
-  std::optional<ProposalSelection> select_when_loaded(ProposalSelector& selector);
+  const std::shared_ptr<ProposalSearch>& find_or_start_search(const std::pair<Digest, Digest>& key,
+                                                              const std::shared_ptr<const CalibrationIndex>& index,
+                                                              const std::shared_ptr<const DecodedPlan>& plan,
+                                                              ModelArea area);
+  // Starts the next step of `search`, unless one is running or a candidate is loading.
+  void select_when_loaded(const std::shared_ptr<ProposalSearch>& search);
   Pointer find_or_add_estimator(const Digest& plan_digest, const std::shared_ptr<const DecodedPlan>& plan,
                                 const Selection& selection);
 
@@ -61,6 +70,8 @@ class EstimatorCache {
   BlobReference assigned_priors_;
   // By the digests of the plan, the calibration, the causes and the priors.
   std::map<std::array<Digest, 4>, Selection> selections_;
+  // By the first two of those, while a Selection has them.
+  std::map<std::pair<Digest, Digest>, std::shared_ptr<ProposalSearch>> searches_;
   std::shared_ptr<FeederRegistry> registry_ = std::make_shared<FeederRegistry>();
   // The arguments of precompile_estimator, each with whether its task has ended.
   std::map<Pointer, bool> precompiled_;

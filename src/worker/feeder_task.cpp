@@ -85,8 +85,8 @@ void FeederTask::advance_task() {
 void FeederTask::enqueue_pass_if_due() {
   if (!estimator_) {
     const ToleranceRecord& tolerances = common_inputs_.tolerances();
-    estimator_ = estimators_.find_or_load(feeder_.plan(), tolerances.calibration(), tolerances.causes(),
-                                          tolerances.load_priors());
+    estimator_ = estimators_.find_or_load(feeder_.plan(), {common_inputs_.model_version(), feeder_.area()},
+                                          tolerances.calibration(), tolerances.causes(), tolerances.load_priors());
   }
   if (!estimator_) {
     return;

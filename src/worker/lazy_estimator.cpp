@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/readings/slices.h"
 #include "estimation/dense_mesh_error.h"
 
 namespace gridse::protocol {
@@ -10,6 +9,25 @@ namespace {
 
 bool are_zones_equal(const grid::ZonePlan& left, const grid::ZonePlan& right) {
   return &left == &right || left == right;
+}
+
+// Without readings, each zone would have the variables of the load priors, and so another elimination order. The
+// variance is wide enough that none is rejected.
+std::vector<grid::Reading> make_no_load_readings(const grid::PlanView& plan) {
+  constexpr double kVariance = 0.01;
+  std::vector<grid::Reading> readings;
+  for (const grid::ZonePlan& zone : plan.zones) {
+    for (const grid::PlanSensor& sensor : zone.sensors) {
+      grid::Reading& reading = readings.emplace_back();
+      if (sensor.kind == grid::SensorKind::kVoltage) {
+        reading.value[0] = 1;
+        reading.variance[0] = kVariance;
+      } else {
+        reading = {{0, 0}, {kVariance, kVariance}};
+      }
+    }
+  }
+  return readings;
 }
 
 }  // namespace
@@ -57,7 +75,7 @@ void LazyEstimator::compile_and_warm_up() {
   lock.unlock();
   for (const EstimatorPointer& feeder : feeders) {
     try {
-      std::ignore = feeder->estimate_zones(assemble_readings({}, feeder->get_plan().zones), {});
+      std::ignore = feeder->estimate_zones(make_no_load_readings(feeder->get_plan()), {});
     } catch (const estimation::DenseMeshError& error) {
       spdlog::warn("feeder {}: {}", feeder->get_plan().id, error.what());
     }
@@ -65,9 +83,9 @@ void LazyEstimator::compile_and_warm_up() {
 }
 
 std::vector<EstimatorPointer> LazyEstimator::compile_plan() {
-  std::vector<EstimatorPointer> calibrated_feeders;
+  std::vector<EstimatorPointer> new_feeders;
   if (estimator_) {
-    return calibrated_feeders;
+    return new_feeders;
   }
   const calibration::Calibration merged = merge_selected_proposals(selected_);
   members_.clear();
@@ -75,12 +93,12 @@ std::vector<EstimatorPointer> LazyEstimator::compile_plan() {
     const auto plan = selected_.empty() ? member : apply_calibration(merged, member);
     const auto [feeder, is_new] = registry_->find_or_compile(plan);
     members_.push_back(feeder);
-    if (is_new && plan != member) {
-      calibrated_feeders.push_back(feeder);
+    if (is_new) {
+      new_feeders.push_back(feeder);
     }
   }
   estimator_ = members_.size() == 1 ? members_.front() : std::make_shared<const estimation::GroupEstimator>(members_);
-  return calibrated_feeders;
+  return new_feeders;
 }
 
 bool LazyEstimator::release_if_idle(int limit) {

@@ -47,7 +47,7 @@ class LazyEstimator {
 
   // These two can take as long as a pass.
   EstimatorPointer get_or_compile();
-  // Also runs each newly calibrated feeder without readings. That computes its zones' elimination orders, which the
+  // Also runs each new feeder on readings of no load. That computes its zones' elimination orders, which the
   // first snapshot would otherwise wait for.
   void compile_and_warm_up();
 
@@ -56,7 +56,7 @@ class LazyEstimator {
   void record_use() { idle_count_ = 0; }
 
  private:
-  // Returns the new feeders that have a calibration. Requires `mutex_`.
+  // Returns the feeders that the registry lacked. Requires `mutex_`.
   std::vector<EstimatorPointer> compile_plan();
 
   std::shared_ptr<FeederRegistry> registry_;

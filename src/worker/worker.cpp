@@ -48,6 +48,8 @@ class Worker final : public Role {
         break;
       case Envelope::kAssignment:
         assignment_ = message.assignment();
+        // A handshake would delay the first ProgressNotice until the backup has repeated the passes.
+        open_connections(context_.environment, assignment_.backups());
         load_assigned_plans();
         break;
       case Envelope::kCalibrationJobs:
@@ -133,11 +135,6 @@ class Worker final : public Role {
         FeederTask& task = get_task(batch.snapshot_id(), entry.feeder());
         task.set_area(entry.feeder().area(), batch.area_count());
         task.add_slice(sender, entry);
-        if (task.get_priority() == TaskPriority::kBackup) {
-          backup_feeder_ids_.insert(entry.feeder().feeder_id());
-        } else {
-          backup_feeder_ids_.erase(entry.feeder().feeder_id());
-        }
         task.advance_task();
       }
     }
@@ -203,10 +200,11 @@ class Worker final : public Role {
   void load_assigned_plans() {
     bool is_loaded = !assignment_.digest().empty();
     estimators_.set_assigned_priors(assignment_.load_priors());
-    for (const BlobReference& plan : assignment_.plans()) {
-      const EstimatorCache::Pointer estimator = estimators_.find_or_load(plan, assignment_.calibration());
-      is_loaded &= estimator && (backup_feeder_ids_.contains(estimator->get_plan().id) ||
-                                 estimators_.precompile_estimator(estimator));
+    for (int index = 0; index < assignment_.plans_size(); ++index) {
+      const BlobReference& plan = assignment_.plans(index);
+      const ModelArea area{assignment_.model_version(), assignment_.areas().at(index)};
+      const EstimatorCache::Pointer estimator = estimators_.find_or_load(plan, area, assignment_.calibration());
+      is_loaded &= estimator && (!assignment_.is_primary().at(index) || estimators_.precompile_estimator(estimator));
       open_connections(context_.environment, plan.stores());
     }
     has_loaded_plans_ |= is_loaded;
@@ -288,8 +286,6 @@ class Worker final : public Role {
   EstimatorCache estimators_;
   CalibrationJobRunner calibration_jobs_{context_, estimators_, [this] { return is_snapshot_in_flight(); }};
   Assignment assignment_;
-  // According to their last slices.
-  std::set<Id> backup_feeder_ids_;
   bool has_loaded_plans_ = false;
   bool has_write_progress_ = false;
   // The last expired snapshot still had waiting passes.

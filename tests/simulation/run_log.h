@@ -12,7 +12,7 @@
 
 namespace gridse::simulation {
 
-// The properties that docs/simulator.md defines.
+// The properties that tests/simulation/README.md defines.
 inline constexpr std::string_view kProvenance = "provenance";
 inline constexpr std::string_view kBorderAgreement = "border agreement";
 inline constexpr std::string_view kPhysicalState = "physical state";

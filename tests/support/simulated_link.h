@@ -196,6 +196,7 @@ inline void Link::read_packets() {
       report_gap();
       if (packet.kind == Packet::Kind::kLargeMessage) continue;
       packet.publication.message.max_delay = monitor_->get_max_delay(get_time());
+      packet.publication.message.max_age = monitor_->get_max_age(get_time());
       on_publication_(packet.publication);
       collector_.handle_message(source_, packet.publication.message, get_time_ms_());
     }

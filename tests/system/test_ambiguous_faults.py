@@ -156,7 +156,13 @@ DECLARED_TOLERANCES = {"impedance": 0.36, "ratio": 0.009, "instrument": 0.009, "
 
 
 @pytest.mark.parametrize(
-    ("seed", "scale", "tolerances"), [(1402, 0.1, {}), (1405, 0.1, {}), (1400, 0.05, DECLARED_TOLERANCES)]
+    ("seed", "scale", "tolerances"),
+    [
+        (1402, 0.1, {}),
+        (1405, 0.1, {}),
+        (1400, 0.05, DECLARED_TOLERANCES),
+        pytest.param(1400, 0.05, {}, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K125")),
+    ],
 )
 def test_intervals_cover_a_sparsely_metered_network_with_three_times_the_usual_errors(case, seed, scale, tolerances):
     case.tolerances = tolerances

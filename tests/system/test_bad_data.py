@@ -160,3 +160,11 @@ def test_report_lists_exactly_the_sensors_that_nothing_can_check(case, zone_opti
     estimate = case.estimate_network(network, zone_option)
 
     assert set(estimate.report["unchecked_sensors"]) == {voltage_sensor, *critical_flow_sensors}
+
+
+def test_meter_that_decides_a_status_is_not_rejected_by_a_coordinator(case):
+    """Its neighbor's reading is missing, which only their zone knows."""
+    case.generate_files("--seed=14", "--scale=0.05", "--snapshots=4", "--conditions=field", "--severity=2")
+    snapshot, *_ = case.iterate_generated_snapshots()
+
+    assert case.estimate_files("--weights")[0].find_disagreements(snapshot.dataset) == {}

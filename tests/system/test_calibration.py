@@ -304,6 +304,12 @@ def test_constant_errors_within_the_stated_sigmas_stay_within_the_calibrated_err
     assert np.mean(errors < 1.96) > 0.95
     assert errors.max() < 4
 
+    def compute_rms_error(estimates):
+        magnitudes = [get_node_column(estimate.output, "u_pu") for estimate in estimates]
+        return np.sqrt(np.nanmean(np.subtract(magnitudes, abs(truth.node_voltages)) ** 2))
+
+    assert compute_rms_error(estimates) < 2 * compute_rms_error(case.estimate_files())
+
 
 def test_biases_of_customer_meters_are_not_taken_for_errors_of_the_model(case):
     def generate_biased_minutes(first_minute, count):
@@ -425,6 +431,25 @@ def test_meters_behind_a_bad_joint_are_not_listed(case, village, cable_index, re
     calibration = calibrate_network(case, village, village.simulate_history(24, true_network))
 
     assert {finding["id"] for finding in calibration["findings"]}.isdisjoint(village.meters)
+
+
+def test_rejected_voltage_does_not_withhold_its_bus_after_the_calibration(case, village):
+    """Without that bus's load reading, a sigma above 0.05 pu would withhold it."""
+    history = village.simulate_history(25, village.change_element(village.transformer, u2=404))
+    change_voltages(history, village.meters[-1], lambda voltage: 0.55 * voltage)
+    case.tolerances = {"impedance": 0.12, "ratio": 0.005}
+    calibrate_network(case, village, history[:-1])
+    house_loads = {load["id"] for load in village.dataset["sym_load"] if load["node"] in village.houses[-3:]}
+    missing_ids = {item["id"] for item in village.dataset["sym_power_sensor"] if item["measured_object"] in house_loads}
+    history[-1]["sym_power_sensor"] = [
+        item for item in history[-1]["sym_power_sensor"] if item["id"] not in missing_ids
+    ]
+    case.write_files(village.dataset, history[-1:])
+
+    (estimate,) = case.estimate_files(CALIBRATED)
+
+    assert find_element(estimate.output, village.houses[-1])["status"] == "inferred"
+    assert estimate.has_magnitude.all()
 
 
 def test_short_history_and_overwritten_input_are_refused(case, village):

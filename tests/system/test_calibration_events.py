@@ -135,16 +135,16 @@ def test_good_meter_beside_idle_unmetered_loads_is_not_listed(case):
     assert grid.meter not in {finding["id"] for finding in case.calibrate_files()["findings"]}
 
 
-def test_high_meter_that_may_show_an_overload_is_rejected_but_not_excluded(case):
-    """Its fault probability is just below 0.99, and an excluded meter could show no overload."""
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="K27: its fault probability is just below 0.99")
+def test_high_meter_that_other_readings_refute_is_rejected_and_listed(case):
     meter = 545261251
     case.generate_files("--seed=86", "--scale=0.03", "--conditions=field", "--snapshots=60", "--snapshot-step=30")
     assert meter in next(case.iterate_generated_snapshots()).bad_sensor_ids
 
     findings = {finding["id"]: finding["kind"] for finding in case.calibrate_files()["findings"]}
 
-    assert meter not in findings
     assert np.mean([meter in estimate.rejected_sensor_ids for estimate in case.estimate_files()]) > 0.8
+    assert findings[meter] == "faulty_sensor"
 
 
 def test_flow_that_contradicts_the_priors_of_silent_meters_is_not_listed(case):

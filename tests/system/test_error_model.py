@@ -68,9 +68,10 @@ def test_unmetered_loads_give_inferred_voltages_whose_error_bars_hold(case):
     assert sigmas[1] < sigmas[-1] < 0.01
 
 
-def test_rejected_load_falls_back_to_its_prior(case, zone_option):
+@pytest.mark.parametrize(("voltmeter_count", "max_sigma_pu"), [(1, 0.025), (2, 0.005)])
+def test_rejected_load_falls_back_to_its_prior(case, zone_option, voltmeter_count, max_sigma_pu):
     feeder = Feeder(12)
-    for _ in range(2):
+    for _ in range(voltmeter_count):
         feeder.add_voltage_sensor(feeder.nodes[0])
     *_, leaf_sensor = (feeder.add_power_sensor(load) for load in feeder.loads.values())
     network = feeder.simulate_network()
@@ -82,7 +83,7 @@ def test_rejected_load_falls_back_to_its_prior(case, zone_option):
     assert estimate.rejected_sensor_ids == {leaf_sensor}
     assert set(estimate.statuses[1:]) == {"inferred"}
     assert all(errors < 2 * sigmas)
-    assert sigmas.max() < 0.005
+    assert sigmas.max() < max_sigma_pu
 
 
 def test_capacitor_that_is_on_although_reported_off_is_absorbed(case, zone_option):

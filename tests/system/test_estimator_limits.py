@@ -32,6 +32,10 @@ def mark_known_failure(reason):
         ),
         "calibration.py --scale=0.1 --first-seed=3203 --tests=findings",
         pytest.param(
+            "calibration.py --scale=0.1 --first-seed=3203 --tests=harsh",
+            marks=mark_known_failure("K113: calibrated values are over 6 sigma off"),
+        ),
+        pytest.param(
             "random_networks.py --first-seed=1317",
             marks=mark_known_failure("--keep-bad-data misses the optimum where a flow is barely determined"),
         ),
@@ -80,7 +84,7 @@ def test_outage_behind_frozen_meters_is_suspect(case):
     assert scenario.estimate_and_compare(case).list_wrong_nodes(village.nodes) == []
 
 
-@pytest.mark.parametrize("seed", [10516, 11230, 20537, 21860])
+@pytest.mark.parametrize("seed", [10516, 11230, 20537, 21860, 50956, 51348, 54705, 56487])
 def test_combined_events_leave_no_misleading_value(case, seed):
     assert EventScenario.draw(seed).estimate_and_compare(case).misleading == {}
 
@@ -121,14 +125,15 @@ def test_small_exact_network_with_sparse_metering_stays_within_its_error_bars(ca
     assert learned_error < 2 * compute_error()
 
 
-def test_tap_that_only_all_readings_together_confirm_widens_only_the_sigmas_behind_it(case):
+@pytest.mark.parametrize("max_ratio", [2.5, pytest.param(1.1, marks=mark_known_failure("K26: a zone doubts the tap"))])
+def test_tap_that_only_all_readings_together_confirm_widens_only_the_sigmas_behind_it(case, max_ratio):
     case.generate_files("--scale=0.005", "--snapshots=1", "--seed=1404", "--meshing=dense")
     (snapshot,) = case.iterate_generated_snapshots()
     case.tolerances = EXACT_MODEL | {"impedance": 0.03, "sensor_fault": 0.002, "tap_fault": 0.03}
 
     comparison = case.estimate_network(snapshot.dataset).compare_with_reference(snapshot.dataset)
 
-    assert 0.98 < np.nanmin(comparison.sigma_ratios) < np.nanmax(comparison.sigma_ratios) < 2.5
+    assert 0.98 < np.nanmin(comparison.sigma_ratios) < np.nanmax(comparison.sigma_ratios) < max_ratio
     assert np.mean(comparison.sigma_ratios > 1.1) < 0.1
 
 
@@ -139,6 +144,19 @@ def test_two_faulty_phasors_of_one_substation_leave_most_zones_trusted(case):
     (estimate,) = case.estimate_files()
 
     assert len(estimate.suspect_zones) < len(estimate.report["zones"]) / 2
+
+
+@pytest.mark.parametrize("tolerances", [{"ratio": 0.003}, {}], ids=["declared", "learned"])
+def test_ratio_errors_stay_within_the_error_bars_under_harsh_conditions(case, tolerances):
+    case.generate_files("--seed=3100", "--scale=0.2", "--snapshots=1", "--conditions=harsh")
+    case.tolerances = tolerances
+    (snapshot,) = case.iterate_generated_snapshots()
+
+    (estimate,) = case.estimate_files()
+
+    node_ids, magnitudes, sigmas = (get_node_column(estimate.output, name) for name in ("id", "u_pu", "u_sigma_pu"))
+    is_wrong = abs(magnitudes - abs(snapshot.true_voltages)) > np.maximum(0.005, 6 * sigmas)
+    assert set(node_ids[is_wrong].tolist()) <= set(estimate.suspect_node_ids)
 
 
 def calibrate_suspect_feeder(case):
@@ -165,8 +183,24 @@ def test_faulty_sensors_that_make_their_feeder_suspect_are_listed(case):
     assert finding_ids - {transformer} == faulty_ids
 
 
-@mark_known_failure("the calibration finds no tap in a feeder that is always suspect")
 def test_wrong_tap_of_a_suspect_feeder_is_listed(case):
     finding_ids, _, transformer = calibrate_suspect_feeder(case)
 
     assert transformer in finding_ids
+
+
+@mark_known_failure("a transformer's ratio absorbs the noise of its power balance")
+def test_power_imbalance_of_a_transformer_does_not_move_the_voltage_beyond_it(case):
+    """Any ratio conserves the power, so an error of 3% in the flow says nothing about the tap."""
+    feeder = MeteredFeeder()
+    node = feeder.add_node(400)
+    flow_sensor = feeder.add_power_sensor(feeder.add_transformer(feeder.nodes[-1], node, rating=250e3), sigma=1e3)
+    feeder.add_power_sensor(feeder.add_load(node, 1e5 + 3e4j), sigma=1e3)
+    case.tolerances = STARTING_TOLERANCES._asdict() | {"sensor_fault": 1e-5}
+    network = feeder.simulate_network()
+    first_magnitude = case.estimate_network(network).elements[node]["u_pu"]
+    find_element(network, flow_sensor)["p_measured"] *= 1.03
+
+    second_magnitude = case.estimate_network(network).elements[node]["u_pu"]
+
+    assert abs(second_magnitude - first_magnitude) < 1e-3

@@ -26,3 +26,13 @@ def test_known_issue(gridse_binary, name):
     if "1 test from 1 test suite ran" not in process.stdout:
         raise RuntimeError(f"the test did not run to its end: {process.stdout}{process.stderr}")
     assert process.returncode == 0, process.stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K130: the status shows an outdated state as known")
+@pytest.mark.parametrize("seed", [78039957, 81006219])
+def test_status_shows_no_outdated_state_as_known(gridse_binary, seed):
+    executable = gridse_binary.with_name("simulate")
+    if not executable.exists():
+        pytest.skip(f"{executable} does not exist")
+    process = subprocess.run([executable, "--telemetry", f"--seed={seed}"], capture_output=True, text=True)
+    assert process.returncode == 0, process.stdout

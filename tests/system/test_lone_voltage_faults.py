@@ -10,6 +10,7 @@ from gridse_check.simulation import PowerFlow
 from small_networks import Feeder, find_element
 
 SNAPSHOT_COUNT = 60
+DEEP_HIDDEN_SAG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K111: the sag exceeds 6 sigma")
 
 
 def build_substation(has_low_voltage_sensors):
@@ -99,7 +100,9 @@ def test_error_bars_cover_the_fault_of_the_only_voltage_sensor(case, gain):
     assert good[feeder.nodes[0]]["u_sigma_pu"] < 0.025
 
 
-@pytest.mark.parametrize(("true_voltage", "gain"), [(0.9, 1.11), (0.88, 1.14), (0.88, 1.2)])
+@pytest.mark.parametrize(
+    ("true_voltage", "gain"), [(0.9, 1.11), (0.88, 1.14), (0.88, 1.2), pytest.param(0.82, 1.22, marks=DEEP_HIDDEN_SAG)]
+)
 def test_error_bars_cover_a_sag_that_the_only_voltage_sensor_hides(case, true_voltage, gain):
     feeder = Feeder(6)
     sensor = feeder.add_voltage_sensor(feeder.nodes[0], 0.002)

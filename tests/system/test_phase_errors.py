@@ -45,11 +45,11 @@ def network(phase_case):
     return generate_half_loaded_network(phase_case)
 
 
-def estimate_event(phase_case, network, true_network, seed):
+def estimate_event(phase_case, network, true_network, seed, *options):
     truth = phase_case.solve_power_flow(true_network)
     set_exact_readings(network, truth)
     add_noise(network, np.random.default_rng(seed))
-    return phase_case.estimate_network(network, truth)
+    return phase_case.estimate_network(network, truth, *options)
 
 
 def select_loaded_line(phase_case, network, seed):
@@ -174,11 +174,43 @@ def test_error_bars_cover_a_busbar_that_a_joint_in_another_feeder_distorts(phase
     assert estimate_bad_joint(phase_case, network, seed=30).count_misleading_values() == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a feeder's hypotheses do not reach other substations")
-def test_error_bars_cover_a_substation_that_a_joint_in_another_one_distorts(phase_case):
-    network = generate_half_loaded_network(phase_case, "--seed=704")
-    keep_tenth_of_voltmeters(network, seed=704)
-    assert estimate_bad_joint(phase_case, network, seed=704).count_misleading_values() == 0
+def estimate_joint_in_sparse_network(phase_case, seed):
+    network = generate_half_loaded_network(phase_case, f"--seed={seed}")
+    keep_tenth_of_voltmeters(network, seed)
+    return estimate_bad_joint(phase_case, network, seed)
+
+
+@pytest.mark.parametrize("seed", [704, 798, 846, 996, 998, 1085])
+def test_error_bars_cover_a_substation_that_a_joint_in_another_one_distorts(phase_case, seed):
+    assert estimate_joint_in_sparse_network(phase_case, seed).count_misleading_values() == 0
+
+
+def test_joint_is_not_learned_as_a_tolerance(phase_case):
+    estimate = estimate_joint_in_sparse_network(phase_case, seed=966)
+    assert estimate.report["tolerances"]["instrument"] < 0.005
+    assert estimate.count_misleading_values() == 0
+
+
+@pytest.mark.parametrize("seed", [779, 923, 997, 1003, 1052])
+def test_error_bars_cover_a_joint_that_reads_like_a_wrong_tap(phase_case, seed):
+    assert estimate_joint_in_sparse_network(phase_case, seed).count_misleading_values() == 0
+
+
+@pytest.mark.parametrize("seed", [734, 766, 788, 832, 1086])
+def test_error_bars_of_each_phase_cover_the_largest_drop_of_a_joint(phase_case, seed):
+    assert estimate_joint_in_sparse_network(phase_case, seed).count_misleading_values() == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K110: the error bars omit events that no sensor shows")
+def test_error_bars_cover_a_joint_above_no_voltage_sensor(phase_case):
+    assert estimate_joint_in_sparse_network(phase_case, seed=700).count_misleading_values() == 0
+
+
+def test_error_bars_cover_both_coils_that_a_possibly_open_phase_lowers(phase_case):
+    network = generate_half_loaded_network(phase_case, "--seed=788")
+    keep_tenth_of_voltmeters(network, seed=788)
+    estimate, _ = estimate_open_conductors(phase_case, network, [1], seed=788)
+    assert estimate.count_misleading_values() == 0
 
 
 @pytest.mark.parametrize("seed", [12, 15, 21, 25, 29, 112, 133, 152, 154])
@@ -263,6 +295,18 @@ def test_opening_of_a_ring_of_two_feeders_misleads_nobody(phase_case, gridse_bin
     estimate = phase_case.estimate_network(network, truth, "--zone-size=6")
     assert estimate.count_misleading_values() == 0
     assert model.get_id("Line.a10") in estimate.get_named_ids()
+
+
+@pytest.mark.parametrize(
+    ("seed", "line"),
+    [(701, "b5"), (704, "b4"), (704, "b5"), (707, "a7"), (711, "a8"), (734, "a7"), (768, "b5"), (892, "b4")],
+)
+def test_opening_of_a_ring_with_noisy_readings_misleads_nobody(phase_case, gridse_binary, tmp_path, seed, line):
+    model = import_model(gridse_binary, write_circuit(tmp_path, build_ring_circuit(10)), tmp_path)
+    network = phase_case.add_sensors(model.path, f"--seed={seed}")
+    true_network = copy.deepcopy(network)
+    index_elements(true_network["data"])[model.get_id(f"Line.{line}")]["from_status"] = 0
+    assert estimate_event(phase_case, network, true_network, seed, "--zone-size=6").count_misleading_values() == 0
 
 
 def test_wrong_tap_is_named(phase_case, network):

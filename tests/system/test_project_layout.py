@@ -1,6 +1,7 @@
-"""Checks the libraries against the source map, the links of the manual, and the index of the journal."""
+"""Checks the libraries against the source map, the manual's links and operation IDs, and the index of the journal."""
 
 import re
+from collections import Counter
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
@@ -38,7 +39,8 @@ def test_source_map_lists_every_library():
 
 def test_links_of_the_manual_resolve():
     broken_links = []
-    for page in [*ROOT.glob("*.md"), *(ROOT / "docs").rglob("*.md")]:
+    pages = [page for name in ("docs", "benchmarks", "tests", "tools") for page in (ROOT / name).rglob("*.md")]
+    for page in [*ROOT.glob("*.md"), *pages]:
         for target in list_link_targets(page):
             name, _, anchor = target.partition("#")
             path = page.parent / name if name else page
@@ -52,3 +54,8 @@ def test_journal_index_lists_every_design_entry():
     assert {path.name for path in index.parent.glob("*.md")} - {index.name} == {
         target for target in list_link_targets(index) if target.endswith(".md")
     }
+
+
+def test_operation_ids_of_the_api_description_are_unique():
+    operation_ids = re.findall(r"operationId: (\w+)", (ROOT / "docs/openapi.yaml").read_text())
+    assert [operation_id for operation_id, count in Counter(operation_ids).items() if count > 1] == []

@@ -292,6 +292,26 @@ def test_listed_limit_of_a_sigma_requires_a_contradicted_reading(case):
     assert "widened bus" in estimate.find_disagreements(network)
 
 
+@pytest.mark.parametrize("has_far_voltmeter", [False, True])
+def test_sigma_may_cover_an_outage_near_a_zero_flow_unless_a_reading_shows_the_supply(case, has_far_voltmeter):
+    feeder = Feeder(6)
+    for node in feeder.nodes[: 6 if has_far_voltmeter else 3]:
+        feeder.add_voltage_sensor(node)
+    feeder.add_power_sensor(feeder.lines[-1], sigma=1e6)
+    network = feeder.simulate_network()
+    estimate = case.estimate_network(network, "--weights")
+    assert estimate.find_disagreements(network) == {}
+
+    for node_id in feeder.nodes[3:]:
+        for sigma in 0.01, 0.23:
+            entry = {"id": node_id, "leg": BUS_LEG, "variance_0": sigma**2}
+            for name, column in estimate.report["weights"].items():
+                column.append(entry.get(name, 0))
+        find_element(estimate.output, node_id)["u_sigma_pu"] = 0.23
+
+    assert estimate.find_disagreements(network).keys() == ({"widened bus"} if has_far_voltmeter else set())
+
+
 def test_listed_limit_of_a_sigma_is_bounded_by_the_error_of_the_rejected_reading(case):
     feeder = MeteredFeeder()
     network = apply_update(feeder.dataset, PowerFlow(feeder.dataset).simulate_readings())

@@ -34,6 +34,14 @@ class Settings:
     # The authority, the certificate and the private key. The master needs a certificate too.
     tls_files: Sequence[str] = ()
     accepts_one_master: bool = False  # IEC 104 then refuses a second connection. DNP3 always closes the first.
+    host: str = "127.0.0.1"
+
+
+def format_address(protocol: str, kind: Kind, address: int) -> str:
+    """Returns a point's address in the point map, without its source."""
+    if protocol == "iec104":
+        return f"{COMMON_ADDRESS}/{address}"
+    return f"{ {'single': 'binary', 'double': 'double_bit'}.get(kind, 'analog') }/{address}"
 
 
 class Outstation:
@@ -45,14 +53,12 @@ class Outstation:
         self.process: subprocess.Popen[str] | None = None
 
     def format_address(self, value: Value) -> str:
-        if self.settings.protocol == "iec104":
-            return f"{COMMON_ADDRESS}/{value.address}"
-        return f"{ {'single': 'binary', 'double': 'double_bit'}.get(value.kind, 'analog') }/{value.address}"
+        return format_address(self.settings.protocol, value.kind, value.address)
 
     def format_source(self, name: str, port: int | None = None) -> str:
         """Returns the source's table for telemetry.toml."""
         text = f'[sources.{name}]\nprotocol = "{self.settings.protocol}"\n'
-        text += f'address = "127.0.0.1:{port or self.settings.port}"\n'
+        text += f'address = "{self.settings.host}:{port or self.settings.port}"\n'
         if self.settings.protocol == "dnp3":
             text += f"outstation_address = {OUTSTATION_ADDRESS}\nmaster_address = {MASTER_ADDRESS}\n"
         return text
@@ -62,9 +68,18 @@ class Outstation:
             [sys.executable, Path(__file__)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
         )
         self._send_line({"settings": dataclasses.asdict(self.settings), "values": list(self.values.values())})
-        assert self.process.stdout is not None
+        self._wait_for_reply()
+
+    def _wait_for_reply(self) -> None:
+        assert self.process is not None and self.process.stdout is not None
         if self.process.stdout.readline() != "ready\n":
-            raise RuntimeError(f"the outstation of {self.settings} has not started")
+            raise RuntimeError(f"the outstation of {self.settings} has exited")
+
+    def wait_until_applied(self) -> None:
+        """Waits until a running outstation has taken on all values that were set."""
+        if self.process is not None:
+            self._send_line({})
+            self._wait_for_reply()
 
     def close(self) -> None:
         if self.process is not None:
@@ -93,7 +108,7 @@ class _Iec104Server:
             security.set_ca_certificate(settings.tls_files[0])
             security.set_certificate(*settings.tls_files[1:])
         self.server = c104.Server(
-            ip="127.0.0.1",
+            ip=settings.host,
             port=settings.port,
             max_connections=int(settings.accepts_one_master),
             transport_security=security,
@@ -136,7 +151,7 @@ class _Dnp3Server:
 
         self.dnp3 = dnp3 = opendnp3
         self.manager = dnp3.DNP3Manager(1)
-        endpoint = dnp3.IPEndpoint("127.0.0.1", settings.port)
+        endpoint = dnp3.IPEndpoint(settings.host, settings.port)
         arguments = ("server", dnp3.levels.NOTHING, dnp3.ServerAcceptMode.CloseExisting, endpoint)
         if settings.tls_files:
             self.channel = self.manager.AddTLSServer(*arguments, dnp3.TLSConfig(*settings.tls_files), None)
@@ -177,6 +192,9 @@ def _serve_values() -> None:
     server = server_type(settings, [Value(*value) for value in start["values"]])
     print("ready", flush=True)
     for update in map(json.loads, sys.stdin):
+        if not update:
+            print("ready", flush=True)
+            continue
         values = [Value(*value) for value in update["values"]]
         server.set_values(values, time.time() + update["clock_error_ms"] / 1000, has_events=update["has_events"])
 

@@ -1,4 +1,4 @@
-"""Checks that the weights with which the reference solved follow from the readings and from docs/estimator.md.
+"""Checks that the weights with which the reference solved follow from the readings and from src/estimation/README.md.
 
 A mean and the smallest variance are functions of the reading and of the listed fault probability, and are checked for
 each row. A zone chooses that probability and a branch's current by its own readings, so those are checked in aggregate.
@@ -42,11 +42,12 @@ CONTRADICTING_CHI_SQUARE = 9
 # A feeder may have this many, or this share of, readings that lose weight to a contradiction with another.
 MAX_UNSUPPORTED_COUNT = 8
 MAX_UNSUPPORTED_SHARE = 0.1
-# From docs/estimator.md.
+# From src/estimation/README.md.
 SUSPECT_CHI_SQUARE = 40
 IGNORED_PROBABILITY = 0.05
 SHIFT_SIGMA_COUNT = 4.5
 OUTAGE_SHIFT_PU = 1
+MIN_BRANCH_COUNT_BESIDE_STALE_ZONES = 10
 MIN_FACTOR_VARIANCE = 1e-6
 # Of the variance that covers a voltage's fault. The shift is 1 / 4.5 of that times the chi-square of a used reading.
 MAX_COVERING_SHIFT_SIGMAS = 4
@@ -382,12 +383,19 @@ class WeightComparison:
             if self._model.feeder_by_node.get(node) not in self._incomplete_feeder_ids
         }
         rejected_ids = {key for (key, _), weight in self._weights.items() if weight.fault_probability > 0.5}
+        widened_buses = {bus_by_node[node] for node, leg in self._weights if leg == BUS_LEG and node in bus_by_node}
         limits = compute_shift_limits(
-            self._documented, self._model, self._state, rejected_ids, self._doubted_tie_ids, self._suspect_buses
+            self._documented,
+            self._model,
+            self._state,
+            rejected_ids,
+            self._doubted_tie_ids,
+            self._suspect_buses,
+            widened_buses,
         )
         readings = self._builder.collect_appliance_readings()
-        meters = ((item.bus, reading) for item in self._network.appliances for reading in readings[item.id].values())
-        limits |= dict.fromkeys(find_idle_buses(self._documented, self._model, meters), OUTAGE_SHIFT_PU)
+        meters = [(item.bus, *entry) for item in self._network.appliances for entry in readings[item.id].items()]
+        limits |= dict.fromkeys(find_idle_buses(self._documented, self._model, meters, rejected_ids), OUTAGE_SHIFT_PU)
         margins = {
             node: SHIFT_SIGMA_COUNT * sigma / (SHIFT_TOLERANCE_FACTOR * limit)
             if (limit := limits[bus_by_node[node]])
@@ -441,7 +449,9 @@ class WeightComparison:
         if wrong_ids:
             message = f"branch {wrong_ids[0]} is open and listed, or closed and not listed"
             return Deviation("listed branch", len(ratios), math.inf, message)
-        median = float(np.median(list(ratios.values()) or [1]))
+        # A single branch's ratio depends on the current that its zone has assumed.
+        has_median = len(ratios) >= (MIN_BRANCH_COUNT_BESIDE_STALE_ZONES if self._model.stale_node_ids else 1)
+        median = float(np.median(list(ratios.values()))) if has_median else 1
         message = f"the median branch has {median:.3g} times its documented standard deviation"
         return Deviation("listed branch", len(ratios), abs(median - 1) / BRANCH_SIGMA_TOLERANCE, message)
 

@@ -134,6 +134,7 @@ export interface Study {
 
 export interface Finding {
   id: number;
+  feeder_id: number;
   kind: string;
   since: number;
   reported: number | null;

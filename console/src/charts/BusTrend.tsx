@@ -131,7 +131,7 @@ function SnapshotTrend({ model, snapshot, bus }: BusProps) {
     <>
       {trend.ageNote && <span>{trend.ageNote}</span>}
       {worst.phase && <span>Phase {formatPhase(worst.phase, worst.isBetweenPhases)}</span>}
-      {conditions.length > 0 ? "At times" : getBusName(model, bus)}
+      <span>{conditions.length > 0 ? "At times" : getBusName(model, bus)}</span>
       {conditions.map((condition) => (
         <ConditionSymbol key={condition} condition={condition} />
       ))}
@@ -162,7 +162,7 @@ export function BusTrend(props: BusProps) {
   const { phase } = getVoltage(props.snapshot, props.bus);
   const note = (
     <>
-      {phase ? `Phase ${formatPhase(phase, false)}` : getBusName(props.model, props.bus)}
+      <span>{phase ? `Phase ${formatPhase(phase, false)}` : getBusName(props.model, props.bus)}</span>
       <DurationSelector />
     </>
   );

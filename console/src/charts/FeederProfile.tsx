@@ -29,8 +29,10 @@ export function FeederProfile({ model, snapshot, bus }: BusProps) {
       {[...conditions].map((condition) => (
         <ConditionSymbol key={condition} condition={condition} />
       ))}
-      {getFeederName(model, feederId)} · {formatCount(members.length, "bus", "buses")}
-      {snapshot.phases && " · worst phase"}
+      <span>
+        {getFeederName(model, feederId)} · {formatCount(members.length, "bus", "buses")}
+      </span>
+      {snapshot.phases && <span>worst phase</span>}
     </>
   );
   return (

@@ -5,6 +5,7 @@ import { describeComponent, type Element, getElementName, getFeederName, type Ne
 import type { Snapshot } from "./snapshot";
 
 const MAX_RESULT_COUNT = 10;
+const RESERVED_BUS_COUNT = 4;
 
 export interface SearchEntry {
   id: number;
@@ -12,17 +13,26 @@ export interface SearchEntry {
   /** "feeder", "zone", or the component of `element`. */
   kind: string;
   element?: Element;
-  lowerCaseName: string;
+  /** The folded name, and the kind. */
+  searchText: string;
 }
 
-/** Returns a function that tests whether a lower-case text contains every word of `query`. */
+/** Removes case and diacritics, so that "Müllerstraße" becomes "mullerstrasse". */
+export const foldText = (text: string) =>
+  text
+    .toUpperCase()
+    .toLowerCase()
+    .normalize("NFKD")
+    .replace(/\p{Mn}/gu, "");
+
+/** Returns a function that tests whether a result of foldText contains every word of `query`. */
 export function makeMatcher(query: string): (text: string) => boolean {
-  const words = query.toLowerCase().match(/\S+/g) ?? [];
+  const words = foldText(query).match(/\S+/g) ?? [];
   return (text) => words.every((word) => text.includes(word));
 }
 
 function makeEntry(id: number, name: string, kind: string, element?: Element): SearchEntry {
-  return { id, name, kind, element, lowerCaseName: name.toLowerCase() };
+  return { id, name, kind, element, searchText: `${foldText(name)} ${kind}` };
 }
 
 /** Shorter names come first. */
@@ -41,17 +51,31 @@ export function indexFeedersAndZones(network: Network, { zones }: Snapshot): Sea
   ].sort(compareNames);
 }
 
-/** Returns the entries that `query` names as "ID" or "KIND ID", and then those whose names contain all of its words. */
-export function findEntries(indices: SearchEntry[][], query: string): SearchEntry[] {
-  if (!query.trim()) return [];
+export interface SearchResult {
+  entries: SearchEntry[];
+  /** The matches that `entries` omits. */
+  remainingCount: number;
+}
+
+/** Returns the entries that `query` names as "ID" or "KIND ID", and then those whose name and kind have all its words. */
+export function findEntries(indices: SearchEntry[][], query: string): SearchResult {
+  if (!query.trim()) return { entries: [], remainingCount: 0 };
   const [, kind = "", id] = query.match(/^\s*(.*\s)?(-?\d+)\s*$/) ?? [];
-  const [matchesKind, matchesName] = [kind, query].map(makeMatcher);
+  const [matchesKind, matchesQuery] = [kind, query].map(makeMatcher);
   const selectEntries = (isMatch: (entry: SearchEntry) => boolean) =>
-    indices.flatMap((entries) => entries.filter(isMatch).slice(0, MAX_RESULT_COUNT));
+    indices.flatMap((entries) => entries.filter(isMatch));
   const idMatches = selectEntries((entry) => entry.id === Number(id) && matchesKind(entry.kind));
-  const nameMatches = selectEntries((entry) => matchesName(entry.lowerCaseName)).sort(compareNames);
+  const matches = selectEntries((entry) => matchesQuery(entry.searchText));
   // A bus that is named "Bus 7" precedes the bus with the ID 7.
-  const lowerCaseQuery = query.trim().toLowerCase();
-  const exactMatches = selectEntries((entry) => entry.lowerCaseName === lowerCaseQuery);
-  return [...new Set([...exactMatches, ...idMatches, ...nameMatches])].slice(0, MAX_RESULT_COUNT);
+  const foldedQuery = foldText(query.trim());
+  const exactMatches = matches.filter(({ searchText, kind }) => searchText.slice(0, -kind.length - 1) === foldedQuery);
+  // The feeders and transformers of a substation have its name too, and must not crowd out its buses.
+  const [buses, others] = [true, false].map((isBus) => matches.filter(({ kind }) => (kind === "bus") === isBus));
+  const nameMatches = others.sort(compareNames).slice(0, MAX_RESULT_COUNT - Math.min(buses.length, RESERVED_BUS_COUNT));
+  nameMatches.push(...buses.slice(0, MAX_RESULT_COUNT));
+  const entries = [...new Set([...exactMatches, ...idMatches, ...nameMatches.sort(compareNames)])].slice(
+    0,
+    MAX_RESULT_COUNT,
+  );
+  return { entries, remainingCount: new Set([...idMatches, ...matches]).size - entries.length };
 }

@@ -26,6 +26,7 @@ export function NetworkMap({ model }: { model: Model }) {
   }, [scene]);
   useLayoutEffect(() => () => viewport.current?.dispose(), []);
   useSignalEffect(() => {
+    hover.value = undefined;
     if (focusedBuses.value.length > 0) viewport.current?.showBuses(focusedBuses.value);
   });
 

@@ -4,7 +4,7 @@ import type { RejectedReading } from "../api/types";
 import { formatFixed, formatQuantity } from "../format";
 import { describeComponent, type Element, getBusName, getElementName, getFeederName } from "../grid/network";
 import { formatPhase } from "../grid/phases";
-import { makeMatcher } from "../grid/search";
+import { foldText, makeMatcher } from "../grid/search";
 import { getFeederId, type Snapshot } from "../grid/snapshot";
 import { type Column, ConditionSymbol, Section, type SnapshotProps, Table } from "../shell/widgets";
 import { useFrozenRows } from "./frozenRows";
@@ -123,7 +123,7 @@ export function BadSensors({ model, snapshot }: SnapshotProps) {
     ].join(" ");
   };
   const sensors = keepOrder(rankBadSensors(snapshot), listedIds);
-  const matches = filter ? sensors.filter((sensor) => matchesFilter(describeSensor(sensor).toLowerCase())) : sensors;
+  const matches = filter ? sensors.filter((sensor) => matchesFilter(foldText(describeSensor(sensor)))) : sensors;
   const controls = (
     <>
       <input

@@ -7,7 +7,7 @@ import type { Attributes, TopologyChange, Update } from "../api/types";
 import { formatTime } from "../format";
 import { type Element, getBusName, getElementName, getStatusKeys, isSensor } from "../grid/network";
 import { type Resource, settleResource } from "../state/resource";
-import { pausedId } from "../state/selection";
+import { pausedId, revealElement } from "../state/selection";
 import { type Model, readOnlyReason } from "../state/session";
 import { isModelOutdated, loadChangesUpTo, modelVersion } from "../state/topologyLog";
 import { StudySummary } from "./StudySummary";
@@ -100,6 +100,7 @@ function ProposalDialog(props: Proposal) {
   const closeDialog = () => {
     if (isPending) dialog.current?.showModal();
     else proposal.value = undefined;
+    if (change) revealElement(element.id);
   };
   const isOutdated = !change && (isModelOutdated.value || modelVersion.value !== model.version);
   const canConfirm = !isPending && !isOutdated && (isRelease || selectedKeys.length > 0);
@@ -131,6 +132,7 @@ function ProposalDialog(props: Proposal) {
       {!change && !isOutdated && selectedKeys.length > 0 && !isSensor(element) && (
         <StudySummary key={JSON.stringify(update)} model={model} update={update} />
       )}
+      {isPending && <p role="status">Saving…</p>}
       {error && <p class="error">{error}</p>}
       {isOutdated && <p class="error">Another network model was activated. Select the element again.</p>}
       <footer>

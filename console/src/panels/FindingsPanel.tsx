@@ -1,6 +1,15 @@
 import { getJson } from "../api/client";
 import type { Finding } from "../api/types";
-import { formatCount, formatDay, formatFixed, formatLabel, formatTapOffset, formatTime } from "../format";
+import {
+  formatCount,
+  formatDay,
+  formatFixed,
+  formatLabel,
+  formatQuantity,
+  formatTapOffset,
+  formatTime,
+} from "../format";
+import { describeComponent, type Element, getBusName, getFeederName } from "../grid/network";
 import { formatPhase } from "../grid/phases";
 import { type Column, ElementLink, Placeholder, Section, Table } from "../shell/widgets";
 import { useResource } from "../state/resource";
@@ -9,29 +18,60 @@ import type { Model } from "../state/session";
 
 const FINDING_LIMIT = 500;
 
+const SENSOR_UNITS: Record<string, string | undefined> = {
+  "voltage sensor": "V",
+  "power sensor": "W",
+  "current sensor": "A",
+};
+
+const loadList = (version: number, limit: number) =>
+  getJson<{ finding_count: number; findings: Finding[] }>(`topology/${version}/findings?limit=${limit}`);
+
 async function loadFindings(version: number, isLive: boolean) {
   const [list, status] = await Promise.all([
-    getJson<{ finding_count: number; findings: Finding[] }>(`topology/${version}/findings?limit=${FINDING_LIMIT}`),
+    loadList(version, FINDING_LIMIT),
     isLive ? getJson<{ frozen: boolean; round_snapshot_id: number | null }>("calibration") : undefined,
   ]);
   return { ...list, frozen: status?.frozen, hasRound: Boolean(status?.round_snapshot_id) };
 }
 
-function describeEvidence({ kind, reported, estimated, normalized_residual }: Finding): string {
-  const formatValue = (value: number | null) => value?.toLocaleString("en-US", { maximumSignificantDigits: 4 }) ?? "–";
-  const error =
-    kind === "wrong_tap" && estimated !== null
-      ? formatTapOffset(estimated)
-      : `${formatValue(reported)} reported, ${formatValue(estimated)} estimated`;
-  return `${error}, ${formatFixed(normalized_residual, 0)} σ`;
+function getUnit(kind: string, element?: Element): string {
+  if (kind === "wrong_impedance") return "Ω";
+  return SENSOR_UNITS[element ? describeComponent(element) : ""] ?? "";
+}
+
+function describeError({ kind, reported, estimated }: Finding, element?: Element): string {
+  if (kind === "wrong_tap" && estimated !== null) return formatTapOffset(estimated);
+  if (kind === "wrong_shunt_status") return reported ? "Reported on, but off" : "Reported off, but on";
+  const [first, second] = [reported, estimated].map((value) => formatQuantity(value, getUnit(kind, element)));
+  if (kind === "noisy_sensor") return `Noise of ${second}, declared as ${first}`;
+  if (kind === "frozen_sensor") return `Repeats ${first}${estimated === null ? "" : `, ${second} estimated`}`;
+  return kind === "wrong_impedance"
+    ? `${first} in the model, ${second} estimated`
+    : `${first} read, ${second} estimated`;
+}
+
+function describeLocation(model: Model, { id, feeder_id }: Finding): string {
+  const busNames = (model.elements.get(id)?.buses ?? []).map((bus) => getBusName(model, bus));
+  return `${busNames.join(" – ")} · ${getFeederName(model, feeder_id)}`;
+}
+
+function selectVersion(model: Model) {
+  const isLive = pausedId.value === undefined;
+  const calibrationVersion = listedTopology.value.changes.at(-1)?.calibration_version;
+  const version = Math.max(calibrationVersion ?? 0, model.version);
+  return { isLive, calibrationVersion, version, key: isLive ? "live" : String(version) };
+}
+
+export function useFindingCount(model: Model): number | undefined {
+  const { key, version } = selectVersion(model);
+  return useResource(() => loadList(version, 1), key, version).value?.finding_count;
 }
 
 export function FindingsPanel({ model }: { model: Model }) {
-  const isLive = pausedId.value === undefined;
   const { changes } = listedTopology.value;
-  const calibrationVersion = changes.at(-1)?.calibration_version;
-  const version = Math.max(calibrationVersion ?? 0, model.version);
-  const { value, error } = useResource(() => loadFindings(version, isLive), isLive ? "live" : String(version), version);
+  const { isLive, calibrationVersion, version, key } = selectVersion(model);
+  const { value, error } = useResource(() => loadFindings(version, isLive), key, version);
   if (!value) return <Placeholder error={error} />;
   // A round's samples may all precede a change, so a later calibration can repeat the finding too.
   const isChanged = ({ id, since }: Finding) =>
@@ -50,7 +90,11 @@ export function FindingsPanel({ model }: { model: Model }) {
             {formatLabel(finding.kind)}
             {finding.phase ? `, phase ${formatPhase(finding.phase)}` : ""}
           </div>
-          <div class="detail">{describeEvidence(finding)}</div>
+          <div class="detail">
+            {describeError(finding, model.elements.get(finding.id))}
+            {finding.normalized_residual !== null && `, ${formatFixed(finding.normalized_residual, 0)} σ`}
+          </div>
+          <div class="detail">{describeLocation(model, finding)}</div>
           {isChanged(finding) && <div class="error">Changed since it was found, so it may be corrected</div>}
         </>
       ),

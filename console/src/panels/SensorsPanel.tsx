@@ -30,7 +30,12 @@ function BusSensors({ model, snapshot, bus }: BusProps) {
         </>
       }
     >
-      <Table rows={model.elementsByBus[bus].filter(isSensor)} columns={columns} getKey={({ id }) => id} />
+      <Table
+        rows={model.elementsByBus[bus].filter(isSensor)}
+        columns={columns}
+        getKey={({ id }) => id}
+        hasElementRows
+      />
     </Section>
   );
 }
@@ -46,7 +51,12 @@ export function SensorsPanel({ model, snapshot }: SnapshotProps) {
       <BadSensors model={model} snapshot={snapshot} />
       <RejectedStates model={model} snapshot={snapshot} />
       <Section title="Excluded sensors">
-        <Table rows={excludedSensors} columns={addSensorColumns<Element>(model, [])} getKey={({ id }) => id} />
+        <Table
+          rows={excludedSensors}
+          columns={addSensorColumns<Element>(model, [])}
+          getKey={({ id }) => id}
+          hasElementRows
+        />
       </Section>
       <Section title="Missing streams">
         <Table rows={snapshot.missing_streams} columns={[{ title: "Stream", renderCell: String }]} getKey={String} />

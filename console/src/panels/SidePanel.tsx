@@ -5,7 +5,7 @@ import { AlarmsPanel } from "./AlarmsPanel";
 import { BordersPanel } from "./BordersPanel";
 import { BusesPanel } from "./BusesPanel";
 import { ClusterPanel } from "./ClusterPanel";
-import { FindingsPanel } from "./FindingsPanel";
+import { FindingsPanel, useFindingCount } from "./FindingsPanel";
 import { SensorsPanel } from "./SensorsPanel";
 import { SwitchingPanel } from "./SwitchingPanel";
 
@@ -14,7 +14,7 @@ const SNAPSHOT_PANELS = { Buses: BusesPanel, Borders: BordersPanel, Sensors: Sen
 const PRESENT_PANELS: PanelName[] = ["Alarms", "Cluster"];
 
 /** Returns the number of problems in each panel, in tab order, or "?" if it is unknown. */
-function countProblems(): [PanelName, number | "?" | undefined][] {
+function countProblems(findingCount?: number): [PanelName, number | "?" | undefined][] {
   const snapshot = displayedSnapshot.value;
   const status = clusterStatus.value.value;
   return [
@@ -22,7 +22,7 @@ function countProblems(): [PanelName, number | "?" | undefined][] {
     ["Alarms", alarmList.value.error ? "?" : alarms.value?.filter((alarm) => !alarm.acknowledged).length],
     ["Borders", snapshot?.zones.suspect.filter(Boolean).length],
     ["Sensors", new Set(snapshot?.rejected.map(({ id }) => id)).size],
-    ["Findings", 0],
+    ["Findings", findingCount],
     ["Switching", 0],
     ["Cluster", clusterStatus.value.error ? "?" : status && status.problems.length + status.warnings.length],
   ];
@@ -44,10 +44,11 @@ function PanelContent({ model }: { model: Model }) {
 }
 
 export function SidePanel({ model }: { model: Model }) {
+  const findingCount = useFindingCount(model);
   return (
     <aside class="side-panel">
       <div role="tablist">
-        {countProblems().map(([name, problemCount]) => (
+        {countProblems(findingCount).map(([name, problemCount]) => (
           <button
             key={name}
             type="button"

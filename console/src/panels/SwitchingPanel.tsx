@@ -123,7 +123,7 @@ function SwitchTable({ model, elements, rowCount }: { model: Model; elements: El
     { title: "State", isRightAligned: true, renderCell: renderState },
     { title: "", isRightAligned: true, renderCell: renderActions },
   ];
-  return <Table rows={elements} columns={columns} getKey={({ id }) => id} initialRowCount={rowCount} />;
+  return <Table rows={elements} columns={columns} getKey={({ id }) => id} initialRowCount={rowCount} hasElementRows />;
 }
 
 function EarlierChangesButton({ version }: { version: number }) {
@@ -172,7 +172,9 @@ function RecentChanges({ model }: { model: Model }) {
               <>
                 {formatTime(change.effective_snapshot_id)}
                 <div class="detail">{formatDay(change.effective_snapshot_id)}</div>
-                <div class="detail">{change.author}</div>
+                <div class="detail author" title={change.author}>
+                  {change.author}
+                </div>
               </>
             ),
           },

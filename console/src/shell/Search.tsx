@@ -1,8 +1,9 @@
 import { useMemo, useState } from "preact/hooks";
-import { isSensor } from "../grid/network";
+import { formatInteger } from "../format";
+import { getFeederName, isSensor } from "../grid/network";
 import { findEntries, indexElements, indexFeedersAndZones, type SearchEntry } from "../grid/search";
 import { getFeederId } from "../grid/snapshot";
-import { displayedSnapshot, focusBuses, selectPanel } from "../state/selection";
+import { displayedSnapshot, focusBuses, revealElement, selectPanel } from "../state/selection";
 import type { Model } from "../state/session";
 
 function focusEntry(model: Model, { id, kind, element }: SearchEntry): void {
@@ -10,17 +11,27 @@ function focusEntry(model: Model, { id, kind, element }: SearchEntry): void {
   if (element) {
     focusBuses(element.buses);
     if (element.component !== "node") selectPanel(isSensor(element) ? "Sensors" : "Switching");
+    revealElement(id);
   } else if (snapshot) {
     const getGroupId = (bus: number) => (kind === "zone" ? snapshot.buses.zone_id[bus] : getFeederId(snapshot, bus));
     focusBuses(model.supplyOrder.filter((bus) => getGroupId(bus) === id));
   }
 }
 
+/** An element with the name and kind of another result also has its ID and feeder. */
+function describeEntry(model: Model, entry: SearchEntry, results: SearchEntry[]): string {
+  const { id, name, kind, element } = entry;
+  if (!results.some((other) => other !== entry && other.name === name && other.kind === kind)) return kind;
+  const snapshot = displayedSnapshot.peek();
+  const feederName = snapshot && element && getFeederName(model, getFeederId(snapshot, element.buses[0]));
+  return feederName ? `${kind} ${id} · ${feederName}` : `${kind} ${id}`;
+}
+
 export function Search({ model }: { model: Model }) {
   const [query, setQuery] = useState("");
   const [activeIndex, setActiveIndex] = useState(0);
   const elementIndex = useMemo(() => indexElements(model), [model]);
-  const results = useMemo(() => {
+  const { entries: results, remainingCount } = useMemo(() => {
     const snapshot = displayedSnapshot.peek();
     return findEntries([elementIndex, snapshot ? indexFeedersAndZones(model, snapshot) : []], query);
   }, [model, elementIndex, query]);
@@ -33,7 +44,10 @@ export function Search({ model }: { model: Model }) {
     focusEntry(model, entry);
     changeQuery("");
   };
-  const handleKey = ({ key }: KeyboardEvent) => {
+  const handleKey = (event: KeyboardEvent) => {
+    const { key } = event;
+    // By default these keys move the caret.
+    if (key === "ArrowDown" || key === "ArrowUp") event.preventDefault();
     if (key === "ArrowDown") setActiveIndex(Math.min(activeIndex + 1, results.length - 1));
     if (key === "ArrowUp") setActiveIndex(Math.max(activeIndex - 1, 0));
     if (key === "Enter" && results[activeIndex]) selectEntry(results[activeIndex]);
@@ -65,10 +79,13 @@ export function Search({ model }: { model: Model }) {
               aria-selected={index === activeIndex}
               onPointerDown={() => selectEntry(entry)}
             >
-              {entry.name} <span class="muted">{entry.kind}</span>
+              {entry.name} <span class="muted">{describeEntry(model, entry, results)}</span>
             </div>
           ))}
           {results.length === 0 && <div class="muted">No match</div>}
+          {remainingCount > 0 && (
+            <div class="muted">{formatInteger(remainingCount)} more; add a word to narrow the search</div>
+          )}
         </div>
       )}
     </div>

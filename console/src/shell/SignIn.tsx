@@ -1,9 +1,10 @@
-import { useRef } from "preact/hooks";
+import { useEffect, useRef } from "preact/hooks";
 import { endSession, signIn } from "../state/session";
 import { Brand } from "./Header";
 
 export function SignIn({ isLoading, error }: { isLoading: boolean; error?: string }) {
   const input = useRef<HTMLInputElement>(null);
+  useEffect(() => input.current?.focus(), [isLoading]);
   const submitToken = (event: Event) => {
     event.preventDefault();
     signIn(input.current?.value.trim() ?? "");

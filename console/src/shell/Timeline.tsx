@@ -1,5 +1,6 @@
 import { range } from "d3-array";
-import { formatLabel, formatTime } from "../format";
+import { useEffect, useRef, useState } from "preact/hooks";
+import { formatInputTime, formatLabel, formatTime } from "../format";
 import { newestOutcome, periodMs } from "../state/live";
 import { pausedId, pauseOnSnapshot, resumeLiveView } from "../state/selection";
 import { TIMELINE_LENGTH, timelineEntries } from "../state/timeline";
@@ -20,9 +21,39 @@ function TimelineBar({ snapshotId }: { snapshotId: number }) {
   );
 }
 
-function pauseAtTime(localTime: string): void {
-  const timeMs = new Date(localTime).getTime();
-  if (timeMs > 0) void pauseOnSnapshot(timeMs - (timeMs % periodMs.value));
+/** Shows the paused time, and is empty while the console is live. */
+function TimeField() {
+  const field = useRef<HTMLInputElement>(null);
+  const [isIncomplete, setIncomplete] = useState(false);
+  const snapshotId = pausedId.value;
+  useEffect(() => {
+    // While the user types, the paused time lags the field, and is rounded.
+    if (!field.current || (snapshotId !== undefined && field.current === document.activeElement)) return;
+    field.current.value = snapshotId === undefined ? "" : formatInputTime(snapshotId);
+    setIncomplete(false);
+  }, [snapshotId]);
+  const checkField = () => setIncomplete(Boolean(field.current?.validity.badInput));
+  const pauseAtTime = () => {
+    const timeMs = Math.max(new Date(field.current?.value ?? "").getTime(), 0);
+    if (Number.isNaN(timeMs)) return;
+    setIncomplete(false);
+    void pauseOnSnapshot(timeMs - (timeMs % periodMs.value));
+  };
+  return (
+    <>
+      <input
+        ref={field}
+        type="datetime-local"
+        step={1}
+        max="9999-12-31T23:59:59"
+        aria-label="Go to time"
+        onChange={pauseAtTime}
+        onBlur={checkField}
+        onKeyDown={({ key }) => key === "Enter" && checkField()}
+      />
+      {isIncomplete && <span class="error">Enter both a date and a time</span>}
+    </>
+  );
 }
 
 export function Timeline() {
@@ -52,12 +83,7 @@ export function Timeline() {
           Go live
         </button>
       )}
-      <input
-        type="datetime-local"
-        step={1}
-        aria-label="Go to time"
-        onChange={(event) => pauseAtTime(event.currentTarget.value)}
-      />
+      <TimeField />
       <span class="muted">{formatTime(snapshotIds[0])}</span>
       <div class="bars">
         {snapshotIds.map((id) => (

@@ -1,12 +1,12 @@
 // Small components that several views use.
 
 import { type ComponentChildren, Fragment } from "preact";
-import { useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { formatInteger, formatLabel, formatPerUnit } from "../format";
 import { getElementName } from "../grid/network";
 import { type Extreme, formatPhase, getVoltage } from "../grid/phases";
 import { getCondition, hasVoltage, isInferred, type Qualifier, type Snapshot } from "../grid/snapshot";
-import { focusBuses } from "../state/selection";
+import { focusBuses, revealedElement } from "../state/selection";
 import type { Model } from "../state/session";
 import { CONDITION_SYMBOLS, HIGH_VOLTAGE_PU, LOW_VOLTAGE_PU } from "../theme";
 
@@ -115,11 +115,30 @@ interface TableProps<Row> {
   getKey: (row: Row) => string | number;
   emptyText?: string;
   initialRowCount?: number;
+  /** The keys are element IDs, so the table shows the row of `revealedElement`. */
+  hasElementRows?: boolean;
 }
 
-export function Table<Row>({ rows, columns, getKey, emptyText = "None", initialRowCount = 8 }: TableProps<Row>) {
+function scrollToRevealedRow(body: HTMLElement | null): void {
+  const row = body?.querySelector("[aria-current]");
+  const request = revealedElement.peek();
+  if (!row || !request || request.isScrolled) return;
+  request.isScrolled = true;
+  row.scrollIntoView({ block: "nearest" });
+}
+
+export function Table<Row>(props: TableProps<Row>) {
+  const { rows, columns, getKey, emptyText = "None", initialRowCount = 8, hasElementRows } = props;
   const [rowCount, setRowCount] = useState(initialRowCount);
+  const body = useRef<HTMLTableSectionElement>(null);
+  useEffect(() => scrollToRevealedRow(body.current));
   if (rows.length === 0) return <p class="message">{emptyText}</p>;
+  const revealedId = hasElementRows ? revealedElement.value?.id : undefined;
+  const isRevealed = (row: Row) => getKey(row) === revealedId;
+  const visibleRows =
+    revealedId === undefined
+      ? rows.slice(0, rowCount)
+      : rows.filter((row, index) => index < rowCount || isRevealed(row));
   const getClass = (column: Column<Row>) => (column.isRightAligned ? "right-aligned" : undefined);
   return (
     <>
@@ -133,9 +152,9 @@ export function Table<Row>({ rows, columns, getKey, emptyText = "None", initialR
             ))}
           </tr>
         </thead>
-        <tbody>
-          {rows.slice(0, rowCount).map((row) => (
-            <tr key={getKey(row)}>
+        <tbody ref={body}>
+          {visibleRows.map((row) => (
+            <tr key={getKey(row)} aria-current={isRevealed(row) || undefined}>
               {columns.map((column) => (
                 <td key={column.title} class={getClass(column)}>
                   {column.renderCell(row)}
@@ -145,9 +164,9 @@ export function Table<Row>({ rows, columns, getKey, emptyText = "None", initialR
           ))}
         </tbody>
       </table>
-      {rows.length > rowCount && (
+      {rows.length > visibleRows.length && (
         <button type="button" class="link message" onClick={() => setRowCount(rowCount + 50)}>
-          Show more ({formatInteger(rows.length - rowCount)} remaining)
+          Show more ({formatInteger(rows.length - visibleRows.length)} remaining)
         </button>
       )}
     </>

@@ -5,7 +5,7 @@ import type { Network } from "../grid/network";
 import { type Outcome, sortBusesByVoltage } from "../grid/snapshot";
 import { Topology } from "../grid/topology";
 import { isOutcomeOutdated, newestOutcome, newestSnapshot, serviceLossReason } from "./live";
-import { loadOutcome } from "./outcomes";
+import { loadSelectedOutcome } from "./outcomes";
 import { loadWithRetries, type Resource } from "./resource";
 import { logStart, topologyChanges } from "./topologyLog";
 
@@ -15,6 +15,13 @@ export const selectedPanel = signal<PanelName>("Buses");
 export const selectedBus = signal<number | undefined>(undefined);
 /** Each assignment zooms the map to these buses. */
 export const focusedBuses = signal<number[]>([]);
+
+/** The element whose rows the side panel marks and does not omit. The first of them scrolls into view, once. */
+export const revealedElement = signal<{ id: number; isScrolled: boolean } | undefined>(undefined);
+
+export function revealElement(id: number): void {
+  revealedElement.value = { id, isScrolled: false };
+}
 
 /** The snapshot that the operator has paused on; undefined while the console is live. */
 export const pausedId = signal<number | undefined>(undefined);
@@ -63,7 +70,7 @@ export async function pauseOnSnapshot(snapshotId: number): Promise<void> {
   const setOutcome = (outcome: Resource<Outcome>) => {
     if (isSelected()) pausedOutcome.value = outcome;
   };
-  await loadWithRetries(() => loadOutcome(snapshotId), setOutcome, isSelected);
+  await loadWithRetries(() => loadSelectedOutcome(snapshotId), setOutcome, isSelected);
 }
 
 export function resumeLiveView(): void {
@@ -84,6 +91,7 @@ export function transferSelection(previous: Network | undefined, network: Networ
   activationNotice.value =
     effects.length > 0 ? ["Another network model was activated.", ...effects].join(" ") : undefined;
   resumeLiveView();
+  revealedElement.value = undefined;
   selectedBus.value = bus < 0 ? undefined : bus;
   focusedBuses.value = bus < 0 || focusedBuses.value.length === 0 ? [] : [bus];
 }

@@ -51,11 +51,16 @@ results::NodePhases collect_study_phases(const study::BaseCase& base, std::span<
   return phases;
 }
 
+// In the order of their IDs.
 std::vector<StudyBus> list_study_buses(const study::BaseCase& base, const study::StudyResult& result) {
-  std::vector<std::pair<Id, Index>> nodes;
+  struct NodeKey {
+    Id id;
+    Index index;
+  };
+  std::vector<NodeKey> nodes;
   nodes.reserve(base.network.nodes.size());
-  for (const grid::Node& node : base.network.nodes) nodes.emplace_back(node.id, nodes.size());
-  std::ranges::sort(nodes);
+  for (const grid::Node& node : base.network.nodes) nodes.push_back({node.id, static_cast<Index>(nodes.size())});
+  sort_by_id(nodes);
   std::vector<StudyBus> rows;
   rows.reserve(nodes.size());
   for (const auto& [id, index] : nodes) {
@@ -69,10 +74,12 @@ std::vector<StudyBus> list_study_buses(const study::BaseCase& base, const study:
 
 std::vector<StudyBranch> list_study_branches(const study::BaseCase& base, const grid::ElementIndex& index,
                                              const study::StudyResult& result) {
-  const auto has_voltage = [&](Id node) {
-    const results::NodePhases phases = collect_study_phases(base, base.buses, index.get_element(node).index);
-    return results::has_magnitude(summarize_phases(phases).bus);
-  };
+  std::vector<bool> has_magnitude;
+  has_magnitude.reserve(base.network.nodes.size());
+  for (Index node = 0; node < base.network.nodes.size(); ++node) {
+    has_magnitude.push_back(results::has_magnitude(summarize_phases(collect_study_phases(base, base.buses, node)).bus));
+  }
+  const auto has_voltage = [&](Id node) -> bool { return has_magnitude[index.get_element(node).index]; };
   std::vector<StudyBranch> rows;
   grid::visit_equipment(base.network, [&](grid::Component component, const auto& elements) {
     for (Index number = 0; number < elements.size(); ++number) {

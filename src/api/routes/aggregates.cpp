@@ -133,12 +133,7 @@ Future<net::HttpResponse> get_aggregates(Services& services, const Request& requ
   const ReportFormat format = negotiate_format(request.message.headers);
   const AggregateTable& table = select_aggregate_table(request);
   aggregates::BlockQuery query{.buckets = select_part_buckets(request), .row_limit = kAggregateRowLimit};
-  query.filter.first_start_ms = request.find_integer("from").value_or(query.filter.first_start_ms);
-  query.filter.last_start_ms = request.find_integer("to").value_or(query.filter.last_start_ms);
-  if (query.filter.first_start_ms > query.filter.last_start_ms) {
-    throw InputError("from: expected at most the value of to, {}, got {}", query.filter.last_start_ms,
-                     query.filter.first_start_ms);
-  }
+  std::tie(query.filter.first_start_ms, query.filter.last_start_ms) = parse_time_range(request);
   protocol::Reader& reader = services.reader;
   const auto encode_result = [&reader, &table, format](const aggregates::QueryResult& result) {
     const Json metadata = {{"interval_ms", reader.cluster.aggregate_interval.count()},

@@ -17,6 +17,9 @@ using ListTasks = std::shared_ptr<protocol::TaskQueue>;
 
 constexpr std::size_t kUpdateSizeLimit = std::size_t{16} << 10;
 constexpr int kConcurrentUpdateLimit = 128;
+constexpr int kConcurrentLogReadLimit = 32;
+constexpr std::int64_t kDefaultLogLimit = 1000;
+constexpr std::int64_t kMaxLogLimit = 20'000;
 // By enumerator of alarms::Kind, for those without a phase.
 constexpr std::array kKindNames = {"undervoltage", "overvoltage", "overload", "unreported_opening", "unbalance"};
 
@@ -65,7 +68,7 @@ std::map<std::int64_t, Alarm*, std::greater<>> index_alarms(AlarmState& state) {
 Alarm& get_alarm(AlarmState& state, std::int64_t alarm_id) {
   const auto index = index_alarms(state);
   if (!index.contains(alarm_id)) {
-    throw protocol::NotFoundError(fmt::format("alarm {} does not exist", alarm_id));
+    throw protocol::NotFoundError(fmt::format("alarm {} does not exist, or is no longer listed", alarm_id));
   }
   return *index.at(alarm_id);
 }
@@ -168,6 +171,27 @@ Future<net::HttpResponse> get_alarms(Services& services, const ListTasks& tasks,
   });
 }
 
+net::HttpResponse make_log_response(const alarms::LogPage& page) {
+  Json::array_t list(page.alarms.size());
+  std::ranges::transform(page.alarms, list.begin(), describe_alarm);
+  Json body = {{"next_before_ms", make_nullable(page.next_before_ms.has_value(), page.next_before_ms.value_or(0))}};
+  body["alarms"] = std::move(list);
+  return make_json_response(body);
+}
+
+Future<net::HttpResponse> get_alarm_log(Services& services, const Request& request) {
+  const auto [from_ms, to_ms] = parse_time_range(request);
+  const alarms::LogQuery query{
+      from_ms, to_ms, request.find_integer("before").value_or(INT64_MAX), request.get_ids("feeder"),
+      static_cast<std::size_t>(request.find_integer("limit", {1, kMaxLogLimit}).value_or(kDefaultLogLimit))};
+  const auto start_read = [&services, query] {
+    return services.alarm_log.read_alarms(query).then([&services](const std::shared_ptr<alarms::LogPage>& page) {
+      return services.reader.bulk_tasks.run_task([page] { return make_log_response(*page); });
+    });
+  };
+  return services.reader.bulk_reads.run_read(start_read, request.client_name);
+}
+
 Future<net::HttpResponse> post_acknowledgement(Services& services, const Request& request) {
   const std::int64_t alarm_id = request.find_integer("alarm_id").value();
   const auto acknowledge_alarm = [alarm_id, author = request.client_name,
@@ -241,6 +265,12 @@ void add_alarm_routes(Router& router, Services& services) {
                     {},
                     std::bind_front(get_alarms, std::ref(services),
                                     std::make_shared<protocol::TaskQueue>(services.reader.environment, 1))});
+  router.add_route(
+      {"GET",
+       "/v1/alarms/log",
+       AccessRole::kViewer,
+       {"from", "to", "before", "feeder", "limit"},
+       limit_concurrency(kConcurrentLogReadLimit, bind_services(get_alarm_log, services), /*has_reserve=*/true)});
   router.add_route({"GET", "/v1/alarms/settings", AccessRole::kViewer, {}, bind_services(get_settings, services)});
   protocol::Environment& environment = services.reader.environment;
   const auto pauses = std::make_shared<PauseDetector>(environment, [&services, &environment] {

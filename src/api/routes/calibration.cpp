@@ -164,9 +164,11 @@ Future<SelectedProposals> load_feeder_proposals(protocol::Reader& reader, const 
   return load_version_feeders(reader, record, {.feeder_ids = {feeder_id}})
       .then([=, &reader](const protocol::VersionFeeders& feeders) {
         return reader.calibrations.load_index(record.tolerances())
-            .then([=, &reader, plan = feeders.at(feeder_id).plan](const IndexPointer& index) {
-              return reader.calibrations.load_selection(std::make_shared<protocol::ProposalSelector>(index, *plan))
-                  .then(std::bind_front(restrict_selection, plan));
+            .then([=, &reader, feeder = feeders.at(feeder_id)](const IndexPointer& index) {
+              const protocol::ModelArea area{record.model_version(), feeder.area};
+              return reader.calibrations
+                  .load_selection(std::make_shared<protocol::ProposalSelector>(index, *feeder.plan, area))
+                  .then(std::bind_front(restrict_selection, feeder.plan));
             });
       });
 }

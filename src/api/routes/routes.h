@@ -32,7 +32,8 @@ struct Services {
   BodyCache bodies{reader.environment, kBodyCacheBytes};
   EstimateEncoder encoder{reader, bodies};
   alarms::AlarmStore alarm_store{reader.environment};
-  alarms::Monitor alarm_monitor{reader, *ingest, alarm_store, cluster.period};
+  alarms::AlarmLog alarm_log{reader};
+  alarms::Monitor alarm_monitor{reader, *ingest, alarm_store, alarm_log, cluster.period};
   aggregates::Aggregator aggregator{reader};
   aggregates::BlockStore aggregate_blocks{reader};
   AccessControl access;
@@ -53,6 +54,14 @@ inline Future<net::HttpResponse> respond_with_body(const Future<net::SharedBytes
                                                    std::string_view media_type = kJsonMediaType) {
   return body.then(
       [media_type](const net::SharedBytes& bytes) { return net::HttpResponse{200, make_headers(media_type), bytes}; });
+}
+
+// Returns the parameters `from` and `to`. An absent one is unbounded.
+inline std::pair<std::int64_t, std::int64_t> parse_time_range(const Request& request) {
+  const std::int64_t from_ms = request.find_integer("from").value_or(0);
+  const std::int64_t to_ms = request.find_integer("to").value_or(std::numeric_limits<std::int64_t>::max());
+  if (from_ms > to_ms) throw InputError("from: expected at most the value of to, {}, got {}", to_ms, from_ms);
+  return {from_ms, to_ms};
 }
 
 // Returns `handler` with `services` as its first argument.

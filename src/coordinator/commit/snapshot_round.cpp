@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "area/cutoff_adjustment.h"
 #include "cluster/areas.h"
 #include "cluster/record_codec.h"
 #include "cluster/round_trip.h"
@@ -58,6 +59,8 @@ void SnapshotRound::advance_round() {
       std::exchange(topology_version_, version) != version) {
     proposal_scope_.cancel_pending_work();
     proposals_.clear();
+    manifest_writes_.clear();
+    speculative_digest_.clear();
     announced_digest_.clear();
   }
   if (root != nullptr) {
@@ -93,6 +96,9 @@ std::optional<Publication> SnapshotRound::prepare_publication(PeerTimeout& peer_
   if (root == nullptr || !topology || topology->version != topology_version_) {
     return std::nullopt;
   }
+  if (const Attempt* attempt = root->find_speculative_attempt()) {
+    store_speculative_manifest(*topology, *attempt);
+  }
   std::map<Gaps, Publication> publications;
   for (const Attempt* attempt : root->list_attempts()) {
     const OfferStatus status = root->assess_attempt(*attempt);
@@ -114,14 +120,50 @@ std::optional<Publication> SnapshotRound::prepare_publication(PeerTimeout& peer_
   return publications.empty() ? std::nullopt : std::optional(publications.begin()->second);
 }
 
-void SnapshotRound::store_manifest(const LoadedTopology& topology, const Attempt& attempt, Draft draft) {
+void SnapshotRound::add_manifest_blob(const LoadedTopology& topology, Draft& draft) const {
   Manifest& manifest = *draft.certificate.mutable_manifest();
   manifest.set_snapshot_id(snapshot_id_);
   manifest.set_topology_version(topology.version);
   *manifest.mutable_layout() = topology.layout_reference;
   manifest.set_solve_digest(draft.solve_digest);
-  const Blob& blob = draft.blobs.emplace_back(
+  draft.blobs.push_back(
       make_blob(encode_record(manifest), snapshot_id_, context_.store_monitor.select_stores(kManifestKey)));
+}
+
+void SnapshotRound::write_manifest(std::vector<Blob> blobs, Callback on_durable) {
+  const auto [entry, is_new] = manifest_writes_.try_emplace(blobs.back().reference().SerializeAsString());
+  const auto record_result = [this, entry](bool is_durable) {
+    entry->second.is_durable = is_durable;
+    if (!is_durable) {
+      manifest_writes_.erase(entry);
+    } else if (entry->second.on_durable) {
+      entry->second.on_durable();
+    }
+  };
+  entry->second.on_durable = std::move(on_durable);
+  if (is_new) {
+    context_.blobs.put_blobs(std::move(blobs), context_.cluster.get_frame_lead_limit(),
+                             proposal_scope_.guard_callback(record_result));
+  } else if (entry->second.is_durable) {
+    record_result(true);
+  }
+}
+
+void SnapshotRound::store_speculative_manifest(const LoadedTopology& topology, const Attempt& attempt) {
+  if (attempt.get_offer().digest() == speculative_digest_) {
+    return;
+  }
+  if (std::optional<Draft> draft = attempt.predict_draft();
+      draft && !draft->certificate.border().has_mismatched_bus_id()) {
+    speculative_digest_ = attempt.get_offer().digest();
+    add_manifest_blob(topology, *draft);
+    write_manifest(std::move(draft->blobs), nullptr);
+  }
+}
+
+void SnapshotRound::store_manifest(const LoadedTopology& topology, const Attempt& attempt, Draft draft) {
+  add_manifest_blob(topology, draft);
+  const Blob& blob = draft.blobs.back();
   context_.blobs.cache_blob(blob.content());
 
   Envelope message;
@@ -137,20 +179,20 @@ void SnapshotRound::store_manifest(const LoadedTopology& topology, const Attempt
 
   PublicationStatistics statistics = attempt.get_statistics();
   statistics.set_stale_zone_count(draft.certificate.stale_zone_count());
-  statistics.set_missing_stream_count(manifest.missing_streams_size());
+  statistics.set_missing_stream_count(draft.certificate.manifest().missing_streams_size());
   const std::int64_t wait_ms = context_.get_time_ms() - snapshot_id_ - statistics.shards_ms();
-  auto on_written = [this, digest = attempt.get_offer().digest(), publication, statistics, wait_ms,
-                     is_timed = !attempt.was_speculative()](bool is_durable) mutable {
-    if (is_durable) {
-      statistics.set_manifest_ms(context_.get_time_ms() - snapshot_id_);
-      *publication.mutable_statistics() = statistics;
-      const Duration duration(statistics.manifest_ms() - statistics.factors_ms() - wait_ms);
-      proposals_[digest] = {publication, is_timed ? std::optional(duration) : std::nullopt};
-      context_.trigger.schedule_run();
-    }
+  auto on_durable = [this, digest = attempt.get_offer().digest(), publication, statistics, wait_ms,
+                     speculative_duration = attempt.find_speculative_solve_duration()]() mutable {
+    statistics.set_manifest_ms(context_.get_time_ms() - snapshot_id_);
+    *publication.mutable_statistics() = statistics;
+    // The results of a speculative attempt may have awaited its confirmation, so its duration is a lower bound.
+    const Duration duration = speculative_duration.value_or(Duration(statistics.solve_ms() - statistics.factors_ms())) +
+                              Duration(statistics.manifest_ms() - statistics.solve_ms() - wait_ms);
+    const bool is_timed = !speculative_duration || !is_within_cutoffs(duration, context_.get_cutoffs());
+    proposals_[digest] = {publication, is_timed ? std::optional(duration) : std::nullopt};
+    context_.trigger.schedule_run();
   };
-  context_.blobs.put_blobs(std::move(draft.blobs), context_.cluster.get_frame_lead_limit(),
-                           proposal_scope_.guard_callback(std::move(on_written)));
+  write_manifest(std::move(draft.blobs), std::move(on_durable));
   context_.send_to_role(NodeRole::kGateway, message);
   context_.freshness.add_proposal(publication, *topology.network, draft.certificate);
 }

@@ -40,12 +40,23 @@ class SnapshotRound {
     // Empty until the manifest is durable.
     std::optional<Publication> publication;
     // From the start of the attempt until then, without the wait for earlier snapshots. Empty if the attempt
-    // was speculative.
+    // was speculative, and may fit between the cutoffs.
     std::optional<Duration> duration;
+  };
+
+  struct ManifestWrite {
+    bool is_durable = false;
+    Callback on_durable;
   };
 
   std::vector<Attempt*> list_attempts();
   void announce_attempt(RangeRound& root);
+  // Completes the root's manifest, and appends it to the blobs of `draft`.
+  void add_manifest_blob(const LoadedTopology& topology, Draft& draft) const;
+  // Repeats no write of the same manifest to the same stores. `on_durable` may be empty.
+  void write_manifest(std::vector<Blob> blobs, Callback on_durable);
+  // After the cutoff, a confirmed attempt then needs no disk but etcd's.
+  void store_speculative_manifest(const LoadedTopology& topology, const Attempt& attempt);
   void store_manifest(const LoadedTopology& topology, const Attempt& attempt, Draft draft);
   // From the snapshot's time.
   Duration get_publication_delay(const OfferStatus& status);
@@ -58,6 +69,10 @@ class SnapshotRound {
   TopologyVersion topology_version_ = 0;
   // By the digest of the attempt's offer.
   std::map<Digest, Proposal> proposals_;
+  // By the encoded reference of the root's manifest.
+  std::map<std::string, ManifestWrite> manifest_writes_;
+  // The offer of the speculative attempt whose manifest has been stored.
+  Digest speculative_digest_;
   CancellationScope proposal_scope_{context_.environment};
   Digest announced_digest_;
   // The busy duration at the start of the first attempt.

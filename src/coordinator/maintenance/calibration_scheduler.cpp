@@ -129,6 +129,8 @@ void CalibrationScheduler::add_job(const FeederLayout& feeder) {
   CalibrationJob& job = round_.pending_jobs[feeder.feeder_id()];
   job.set_snapshot_id(round_.snapshot_id);
   *job.mutable_plan() = feeder.plan();
+  job.set_model_version(round_.topology.model_version());
+  job.set_area(feeder.area());
   *job.mutable_calibration() = round_.topology.tolerances().calibration();
   *job.mutable_state() = state;
   const auto is_within_burst = [&](int limit) {
@@ -176,12 +178,15 @@ void CalibrationScheduler::send_pending_jobs(std::size_t twin_index) {
 
 void CalibrationScheduler::add_report(const CalibrationReport& report) {
   const SnapshotId snapshot_id = round_.snapshot_id;
-  if (report.state().snapshot_id() != snapshot_id || round_.pending_jobs.erase(report.state().feeder_id()) == 0) {
+  const auto job = round_.pending_jobs.find(report.state().feeder_id());
+  if (report.state().snapshot_id() != snapshot_id || job == round_.pending_jobs.end()) {
     return;
   }
+  const ModelArea area{job->second.model_version(), job->second.area()};
+  round_.pending_jobs.erase(job);
   CalibrationState& state = round_.states.at(report.state().feeder_id()) = report.state();
   if (report.has_entry()) {
-    insert_entry(report, round_.index);
+    insert_entry(report, area, round_.index);
     round_.used_digests.insert(report.entry().proposals().digest());
     // The entry of an uncalibrated feeder only shortens the selection, which is not worth a version.
     if (report.entry().snapshot_id() != 0 || !report.selected_digests().empty()) {
@@ -190,6 +195,9 @@ void CalibrationScheduler::add_report(const CalibrationReport& report) {
     }
   } else {
     round_.used_digests.insert(report.selected_digests().begin(), report.selected_digests().end());
+    // Releases up to 0.3.0 stored no areas, and an activation assigns none if it cannot read a blob.
+    round_.has_new_index |=
+        round_.samples.back().layout->areas.size() > 1 && locate_covered_entries(report, area, round_.index);
   }
   // Only all feeders together show that the remaining elements of an entry have left the network.
   if (--round_.unreported_count == 0) {

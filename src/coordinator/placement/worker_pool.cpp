@@ -128,7 +128,7 @@ void WorkerPool::advance_pool() {
   const bool has_placement = context_.view.get_placement_revision() > 0;
   if (has_placement) {
     update_assignments(topology->layout);
-    assign_calibration(context_.view.get_tolerances());
+    assign_calibration(topology->model_version, context_.view.get_tolerances());
   }
   if (is_placement_check_due_ &&
       (!has_placement || !is_ready_ || !context_.is_time_confirmed() || check_idle_phase())) {
@@ -182,9 +182,9 @@ void WorkerPool::update_assignments(const std::shared_ptr<const Layout>& layout)
   std::ranges::for_each(changed_workers, std::bind_front(&WorkerPool::update_assignment, this));
 }
 
-void WorkerPool::assign_calibration(const ToleranceRecord& tolerances) {
-  const std::array digests{tolerances.calibration().digest(), tolerances.load_priors().digest()};
-  if (std::exchange(assigned_digests_, digests) != digests) {
+void WorkerPool::assign_calibration(TopologyVersion model_version, const ToleranceRecord& tolerances) {
+  const std::tuple sources{model_version, tolerances.calibration().digest(), tolerances.load_priors().digest()};
+  if (std::exchange(assigned_sources_, sources) != sources) {
     for (const auto& [name, worker] : workers_) {
       update_assignment(name);
     }
@@ -194,9 +194,19 @@ void WorkerPool::assign_calibration(const ToleranceRecord& tolerances) {
 void WorkerPool::update_assignment(const std::string& worker) {
   WorkerState& state = workers_.at(worker);
   Assignment assignment;
+  std::set<std::string> backups;
   for (const int index : state.feeder_indices) {
-    *assignment.add_plans() = assigned_layout_->feeders(index).plan();
+    const FeederLayout& feeder = assigned_layout_->feeders(index);
+    *assignment.add_plans() = feeder.plan();
+    assignment.add_areas(feeder.area());
+    const std::vector<std::string> twins = context_.view.get_workers(feeder.feeder_id());
+    assignment.add_is_primary(twins.at(0) == worker);
+    if (twins.front() == worker) {
+      backups.insert(twins.begin() + 1, twins.end());
+    }
   }
+  assignment.mutable_backups()->Assign(backups.begin(), backups.end());
+  assignment.set_model_version(context_.view.get_heads().topology.value().record.model_version());
   *assignment.mutable_calibration() = context_.view.get_calibration();
   *assignment.mutable_load_priors() = context_.view.get_tolerances().load_priors();
   assignment.set_digest(compute_digest(assignment.SerializeAsString()));

@@ -40,7 +40,7 @@ class WorkerPool {
   void update_workers();
   void relay_to_silent_peers(Envelope heartbeat);
   void update_assignments(const std::shared_ptr<const Layout>& layout);
-  void assign_calibration(const ToleranceRecord& tolerances);
+  void assign_calibration(TopologyVersion model_version, const ToleranceRecord& tolerances);
   void update_assignment(const std::string& worker);
   void send_assignment(const std::string& worker);
   [[nodiscard]] std::vector<NodeDescription> get_live_workers() const;
@@ -62,7 +62,8 @@ class WorkerPool {
   // The placement revision and the layout of the assignments.
   std::int64_t assigned_revision_ = 0;
   std::shared_ptr<const Layout> assigned_layout_;
-  std::array<Digest, 2> assigned_digests_;  // of the calibration and the load priors
+  // The model version, and the digests of the calibration and the load priors.
+  std::tuple<TopologyVersion, Digest, Digest> assigned_sources_;
   bool is_placement_check_due_ = false;
   bool is_writing_placement_ = false;
   bool is_ready_ = false;

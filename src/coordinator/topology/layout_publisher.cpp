@@ -59,7 +59,7 @@ void LayoutPublisher::advance_publisher(const TopologyRecord& topology_head, con
                                       : 0;
     const bool is_due = listed.version() == record->version()
                             ? get_expiry_id(listed.layout()) < std::max(view.get_requested_snapshot_id(), renewal_id)
-                            : check_planning_due(*record, topology_head);
+                            : check_planning_due(*record, listed.version(), topology_head);
     if (is_due && planners_.contains(record->model_version())) {
       advance_layout(*record,
                      std::max({undecided_id, record->effective_snapshot_id(), view.get_requested_snapshot_id()}));
@@ -89,7 +89,11 @@ void LayoutPublisher::withdraw_layouts_with(const UnavailableBlobs& unavailable)
 // A version is planned shortly before its snapshot, so that the other nodes can load it. The more versions it has
 // superseded, the more likely it is to be superseded too, and the longer it waits for that. A change after the freeze
 // cutoff ends the wait, and the margin beyond that cutoff is for an append in flight.
-bool LayoutPublisher::check_planning_due(const TopologyRecord& record, const TopologyRecord& head) {
+//
+// The first layout for a snapshot may start once the previous snapshot is past its commit cutoff, because a burst takes
+// longer than that margin. A second one then has only the later changes to plan.
+bool LayoutPublisher::check_planning_due(const TopologyRecord& record, TopologyVersion listed_version,
+                                         const TopologyRecord& head) {
   const SnapshotId snapshot_id = record.effective_snapshot_id();
   const std::int64_t freeze_ms = context_.cluster.cutoffs.get_freeze_cutoff().count();
   const std::int64_t margin_ms = freeze_ms / 4;
@@ -99,8 +103,11 @@ bool LayoutPublisher::check_planning_due(const TopologyRecord& record, const Top
       head.effective_snapshot_id() > snapshot_id
           ? 0
           : record.recorded_time_ms() + (freeze_ms * superseded_count / kVersionCountOfLongestWait);
+  const std::int64_t idle_ms = (context_.cluster.period - context_.cluster.cutoffs.commit).count();
+  const std::int64_t lead_ms =
+      listed_version < get_first_version_of_snapshot(record) ? std::max(idle_ms, margin_ms) : margin_ms;
   return context_.check_time_reached(
-      std::clamp(wait_end_ms, snapshot_id - margin_ms, snapshot_id + freeze_ms + margin_ms));
+      std::clamp(wait_end_ms, snapshot_id - lead_ms, snapshot_id + freeze_ms + margin_ms));
 }
 
 void LayoutPublisher::advance_layout(const TopologyRecord& record, SnapshotId snapshot_id) {

@@ -28,7 +28,7 @@ class LayoutPublisher {
   void withdraw_layouts_with(const UnavailableBlobs& unavailable);
 
  private:
-  bool check_planning_due(const TopologyRecord& record, const TopologyRecord& head);
+  bool check_planning_due(const TopologyRecord& record, TopologyVersion listed_version, const TopologyRecord& head);
   // Takes one step toward a layout of `record` that lasts until `snapshot_id`, and longer than any listed one.
   void advance_layout(const TopologyRecord& record, SnapshotId snapshot_id);
   void advance_build();

@@ -30,6 +30,7 @@ class PlannerDriver {
   // Throws InputError for an invalid change.
   void validate_update(std::string_view update_json) const { planner_->validate_update(update_json); }
   [[nodiscard]] bool has_element(Id id) const { return planner_->has_element(id); }
+  [[nodiscard]] const Model& get_model() const { return planner_->get_model(); }
   [[nodiscard]] const std::shared_ptr<const Directory>& get_directory() const { return planner_->get_directory(); }
   // It is that of get_read_version().
   [[nodiscard]] const SwitchTable& get_switch_table() const { return switch_table_; }

@@ -305,7 +305,12 @@ void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitReco
         make_next_record(records.empty() ? head : records.back(), *request, context_.cluster, commit_head, time_ms));
     record.set_recorded_time_ms(context_.clock.get_time_ms().value());  // Also while that time is unconfirmed.
     record.set_first_recognized_version(window_start);
-    planners_.at(head.model_version()).attach_checkpoint(record);
+    const PlannerDriver& driver = planners_.at(head.model_version());
+    driver.attach_checkpoint(record);
+    if (request->calibration_change().action() == CalibrationChange::ROLLBACK &&
+        !locate_calibration(driver.get_model(), driver.get_directory(), record)) {
+      return;
+    }
   }
   if (const TopologyRequest& first = *requests.front(); first.has_model()) {
     if (!proposal_ || proposal_->version() != head.version() + 1 || proposal_->request_id() != first.request_id() ||
@@ -314,10 +319,30 @@ void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitReco
       return;
     }
     set_activated_model(*proposal_, records.front());
+    if (const std::shared_ptr<const TopologyPlanner> planner = loader_.find_planner(first.model());
+        !locate_calibration(planner->get_model(), planner->get_directory(), records.front())) {
+      return;
+    }
   }
   if (move_updates_to_blobs(records)) {
     append_versions(std::move(records));
   }
+}
+
+bool TopologyWriter::locate_calibration(const Model& model, const std::shared_ptr<const Directory>& directory,
+                                        TopologyRecord& record) {
+  if (!record.tolerances().has_calibration() || directory->areas_size() == 1) {
+    return true;
+  }
+  const CalibrationLocator::Request request{record.tolerances().calibration(), record.model_version(), model,
+                                            directory};
+  if (const std::optional<BlobReference> index = locator_.find_index(request)) {
+    *record.mutable_tolerances()->mutable_calibration() = *index;
+    return true;
+  }
+  is_step_in_flight_ = true;
+  locator_.store_index(request, [this] { finish_step(Duration(0)); });
+  return false;
 }
 
 bool TopologyWriter::move_updates_to_blobs(std::vector<TopologyRecord>& records) {

@@ -11,6 +11,7 @@
 #include "coordinator/coordinator.h"
 #include "coordinator/maintenance/log_archiver.h"
 #include "coordinator/maintenance/report_queue.h"
+#include "coordinator/topology/calibration_locator.h"
 #include "coordinator/topology/layout_publisher.h"
 #include "coordinator/topology/model_loader.h"
 #include "coordinator/topology/request_index.h"
@@ -58,6 +59,9 @@ class TopologyWriter {
   // Refuses an overtaken `request` of a gateway if the log up to `head` has replaced its source state.
   void refuse_if_outdated(const TopologyRequest& request, const TopologyRecord& head);
   [[nodiscard]] std::int64_t get_max_report_time_ms() const;
+  // Gives the calibration of `record` the areas of its model. Returns false, and starts that, unless it is finished.
+  bool locate_calibration(const Model& model, const std::shared_ptr<const Directory>& directory,
+                          TopologyRecord& record);
   // Replaces each large update by its blob. Returns false, and starts to store them, unless all are durable.
   bool move_updates_to_blobs(std::vector<TopologyRecord>& records);
   void plan_activation(const TopologyRequest& request, const TopologyRecord& head);
@@ -73,6 +77,7 @@ class TopologyWriter {
   ReportQueue reports_;
   RequestIndex index_;
   ModelLoader loader_{context_};
+  CalibrationLocator locator_{context_};
   BlobCache<StateCheckpoint> checkpoints_{context_.environment, context_.blobs, decode_shared_record<StateCheckpoint>,
                                           [this] { context_.trigger.schedule_run(); }, ReadPurpose::kRecomputable};
   // The record whose checkpoint, if it has one, the next planner starts from.

@@ -38,6 +38,8 @@ constexpr double kCalibratedInstrumentShare = std::numbers::sqrt2 / 2;
 constexpr std::array kBranchTolerances{grid::Tolerance::kImpedance, grid::Tolerance::kRatio};
 constexpr std::array kEquipmentTolerances{grid::Tolerance::kImpedance, grid::Tolerance::kRatio,
                                           grid::Tolerance::kInstrument};
+// These are a part of the noise against which the errors of the branches are judged.
+constexpr std::array kHeldTolerances{grid::Tolerance::kHeldVoltage, grid::Tolerance::kHeldPower};
 // A tolerance that absorbs more may exceed its starting value by itself.
 constexpr double kSufficientDegreesOfFreedom = 16;
 // The log likelihood ratio that decides for an exact model. Biased instruments subtract at most as much.
@@ -356,11 +358,17 @@ std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Toler
   const double smallest_sigma_count =
       round_count_ < kRoundLimit ? 0.5 : kVisibleSigmaCount / std::sqrt(snapshot_count_);
   round_count_ = std::min(round_count_ + 1, kRoundLimit);
-  const bool may_be_exact = may_model_be_exact(may_explore);
   grid::Tolerances proposal;
   const auto get_proposed = [&](grid::Tolerance tolerance) -> double& {
     return proposal.values[static_cast<std::size_t>(tolerance)];
   };
+  // Overstated noise leaves residuals as small as those of an exact model.
+  bool is_noise_overstated = false;
+  for (const grid::Tolerance tolerance : kHeldTolerances) {
+    get_proposed(tolerance) = learn_sigma(tolerance, /*is_present=*/false, may_explore);
+    is_noise_overstated |= !fixed_[static_cast<std::size_t>(tolerance)] && get_proposed(tolerance) < used[tolerance];
+  }
+  const bool may_be_exact = may_model_be_exact(may_explore && !is_noise_overstated);
   for (const grid::Tolerance tolerance : kBranchTolerances) {
     const std::optional<double> value =
         test_absence(mean_evidence_, used, tolerance, {may_be_exact, may_explore, snapshot_count_},
@@ -381,7 +389,7 @@ std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Toler
                                 is_exact ? 1 : 1 / definition.starting_value);
     } else if (tolerance == grid::Tolerance::kInstrument) {
       value = learn_instrument(may_be_exact, may_explore);
-    } else if (std::ranges::count(kBranchTolerances, tolerance) == 0) {
+    } else if (std::ranges::count(kBranchTolerances, tolerance) + std::ranges::count(kHeldTolerances, tolerance) == 0) {
       // In a mesh, a calibration corrects the impedances only for the mean flows.
       value = learn_sigma(tolerance, tolerance == grid::Tolerance::kCalibratedImpedance && !is_exact, may_explore);
     }

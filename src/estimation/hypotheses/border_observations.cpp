@@ -90,7 +90,7 @@ bool shifts_vertex(std::span<const WeighedAnomaly> competition, Index vertex, do
 std::optional<Weighing> weigh_without_borders(const FeederModel& model, HypothesisTable&& table,
                                               const Selection& selection) {
   std::vector<BorderPotential> potentials;
-  Fit fit = selection.explanation.create_fit();
+  const Fit fit = selection.explanation.create_fit();
   for (const FeederBorder& border : model.borders) {
     const bool is_head = table.nodes[border.foreign_vertex].parent == kNoIndex;
     const Index vertex = is_head ? border.foreign_vertex : border.own_vertex;
@@ -98,9 +98,9 @@ std::optional<Weighing> weigh_without_borders(const FeederModel& model, Hypothes
       continue;
     Hypothesis probe;
     probe.add_observation({{get_unknown(vertex, kPotential), 1}}, 0, 1);
-    const auto [means, variances] = fit.predict_values(probe);
-    if (!(variances[0] < square(kHeadMagnitudeSigma))) return std::nullopt;
-    potentials.push_back({vertex, means[0], variances[0]});
+    const AugmentedMatrix prediction = fit.predict_values(probe);
+    if (!(prediction[0][0] < square(kHeadMagnitudeSigma))) return std::nullopt;
+    potentials.push_back({vertex, prediction.get_last_entry(0), prediction[0][0]});
   }
   Weighing weighing = weigh_hypotheses(model, std::move(table), selection, {});
   const auto is_shifted = [&](const BorderPotential& border) {

@@ -1,5 +1,7 @@
 #include "estimation/hypotheses/fit.h"
 
+#include "estimation/linear/lanes.h"
+
 namespace gridse::estimation {
 namespace {
 
@@ -108,17 +110,14 @@ inline double Fit::compute_covariance(const Equation& first, const Equation& sec
 }
 
 double Fit::append_pivots(const Hypothesis& hypothesis) {
-  double determinant = 1;
-  double chi_square = 0;
+  PivotScore score;
   const std::size_t size = pivots_.size() + hypothesis.equations.size();
   // The new rows of L, for two equations at a time. The last one may be alone.
   boost::container::small_vector<Vector2, kUsualPivotCount> factors(size, boost::container::default_init);
   lower_.resize(get_row_start(size + 1), boost::container::default_init);
   const auto append_pivot = [&](const Equation& equation, double diagonal, double residual) {
     pivots_.push_back({&equation, 1 / diagonal, residual});
-    // A pivot has the sign of its curvature, unless rounding errors dominate it.
-    determinant *= diagonal * equation.curvature < 0 ? kInfinity : std::abs(diagonal);
-    chi_square += square(residual) * pivots_.back().inverse_diagonal;
+    score.add_pivot(equation.curvature, diagonal, residual);
   };
   for (const Equation* first = hypothesis.equations.data(); pivots_.size() < size;) {
     const std::size_t count = pivots_.size();
@@ -153,8 +152,7 @@ double Fit::append_pivots(const Hypothesis& hypothesis) {
     append_pivot(*first++, diagonals[1] - (mixed * factor), residuals[1] - (residuals[0] * factor));
   }
   lower_.resize(get_row_start(size), boost::container::default_init);
-  const double gain = hypothesis.log_weight - ((chi_square + compute_logarithm(determinant)) / 2);
-  return std::isfinite(gain) ? gain : -kInfinity;
+  return score.compute_gain(hypothesis.log_weight);
 }
 
 void Fit::truncate_pivots(std::size_t count) {
@@ -164,33 +162,99 @@ void Fit::truncate_pivots(std::size_t count) {
 
 void Fit::add_member(Member member) { log_evidence_ += append_pivots(*members_.emplace_back(std::move(member))); }
 
+double Fit::compute_branch_gain(const Hypothesis& hypothesis) const {
+  // The position of each equation's unknown among those of the branch.
+  static constexpr std::array<std::size_t, 4> kPositions{0, 2, 1, 3};
+  const Index first = get_unknown(hypothesis.node, kDropMultiplier);
+  // By unknown: its covariances. The last row has the means.
+  std::array<std::array<double, 4>, 5> rows{};
+  // The new columns of L.
+  boost::container::small_vector<double, 8 * kUsualPivotCount> factors(4 * pivots_.size(),
+                                                                       boost::container::default_init);
+  PivotScore score;
+  run_vectorized<4>([&]<std::size_t kLaneCount>() {
+    using Quad = Panel<kLaneCount, 4>;
+    std::array<Quad, 5> sums;
+    const auto get_block = [&](Index row, Index column) {
+      return model_->get_covariance(hypothesis.node, row, column);
+    };
+    const auto load_rows = [&](const Matrix2& left, const Matrix2& right, std::size_t row) {
+      visit_unrolled<2>([&](std::size_t index) {
+        const int part = static_cast<int>(index);
+        rows[row + index] = {left(part, 0), left(part, 1), right(part, 0), right(part, 1)};
+        sums[row + index] = Quad::load(rows[row + index].data());
+      });
+    };
+    load_rows(get_block(kDropMultiplier, kDropMultiplier), get_block(kDropMultiplier, kExport), 0);
+    load_rows(get_block(kDropMultiplier, kExport).transpose(), get_block(kExport, kExport), 2);
+    sums[4] = Quad::load(&model_->get_means()[first]);
+    const double* lower = lower_.data();
+    for (std::size_t row = 0; const Pivot& pivot : pivots_) {
+      Quad entries = Quad::load(&pivot.equation->column->values[first]);
+      for (std::size_t column = 0; column < row; ++column)
+        entries = entries - Quad::load(&factors[4 * column]) * *lower++;
+      double* const scaled = &factors[4 * row++];
+      (entries * pivot.inverse_diagonal).store(scaled);
+      visit_unrolled<4>([&](std::size_t index) { sums[index] = sums[index] - entries * scaled[index]; });
+      sums[4] = sums[4] + Quad::load(scaled) * pivot.residual;
+    }
+    visit_unrolled<4>([&](std::size_t index) {
+      const Equation& equation = hypothesis.equations[index];
+      const std::size_t position = kPositions[index];
+      sums[position].store(rows[position].data());
+      sums[4].store(rows[4].data());
+      const double diagonal = rows[position][position] + equation.curvature;
+      const double residual = equation.target - rows[4][position];
+      score.add_pivot(equation.curvature, diagonal, residual);
+      const Quad scaled = sums[position] * (1 / diagonal);
+      visit_unrolled<4>([&](std::size_t other) { sums[other] = sums[other] - scaled * rows[position][other]; });
+      sums[4] = sums[4] + scaled * residual;
+    });
+  });
+  return score.compute_gain(hypothesis.log_weight);
+}
+
 double Fit::compute_gain(const Hypothesis& hypothesis) {
+  if (hypothesis.spans_branch) return compute_branch_gain(hypothesis);
   const std::size_t count = pivots_.size();
   const double gain = append_pivots(hypothesis);
   truncate_pivots(count);
   return gain;
 }
 
-std::pair<std::vector<double>, std::vector<double>> Fit::predict_values(const Hypothesis& probe) {
-  const std::size_t count = pivots_.size();
-  const std::size_t size = probe.equations.size();
-  append_pivots(probe);
-  const auto get_row = [&](std::size_t index) { return lower_.data() + get_row_start(count + index); };
-  std::vector<double> means;
-  std::vector<double> covariance(size * size);
-  for (std::size_t row = 0; row < size; ++row) {
-    double& mean = means.emplace_back(project_values(probe.equations[row].direction, model_->get_means()));
-    for (std::size_t index = 0; index < count; ++index)
-      mean += get_row(row)[index] * pivots_[index].inverse_diagonal * pivots_[index].residual;
-    for (std::size_t column = 0; column <= row; ++column) {
-      double entry = compute_covariance(probe.equations[row], probe.equations[column]);
-      for (std::size_t index = 0; index < count; ++index)
-        entry -= get_row(row)[index] * pivots_[index].inverse_diagonal * get_row(column)[index];
-      covariance[(row * size) + column] = covariance[(column * size) + row] = entry;
-    }
+AugmentedMatrix Fit::predict_values(std::span<const Equation* const> equations) const {
+  const std::size_t count = equations.size();
+  AugmentedMatrix posterior(count, count);
+  for (std::size_t row = 0; row < count; ++row) {
+    for (std::size_t column = 0; column <= row; ++column)
+      posterior[row][column] = posterior[column][row] = compute_covariance(*equations[row], *equations[column]);
+    posterior[row][count] = project_values(equations[row]->direction, model_->get_means());
   }
-  truncate_pivots(count);
-  return {std::move(means), std::move(covariance)};
+  // The new columns of D L'.
+  AugmentedMatrix upper(pivots_.size(), count);
+  for (std::size_t row = 0; row < pivots_.size(); ++row) {
+    for (std::size_t column = 0; column < count; ++column)
+      upper[row][column] = compute_covariance(*pivots_[row].equation, *equations[column]);
+  }
+  run_vectorized([&]<std::size_t kLaneCount>() {
+    const double* lower = lower_.data();
+    for (std::size_t row = 0; row < pivots_.size(); ++row) {
+      for (std::size_t earlier = 0; earlier < row; ++earlier)
+        upper.subtract_row<kLaneCount>(upper[earlier], *lower++ * pivots_[earlier].inverse_diagonal, upper[row]);
+      upper[row][count] = -pivots_[row].residual;
+      for (std::size_t column = 0; column < count; ++column) {
+        posterior.subtract_row<kLaneCount>(upper[row], upper[row][column] * pivots_[row].inverse_diagonal,
+                                           posterior[column]);
+      }
+    }
+  });
+  return posterior;
+}
+
+AugmentedMatrix Fit::predict_values(const Hypothesis& probe) const {
+  boost::container::small_vector<const Equation*, kUsualPivotCount> equations;
+  for (const Equation& equation : probe.equations) equations.push_back(&equation);
+  return predict_values({equations.data(), equations.size()});
 }
 
 std::vector<double> Fit::compute_amplitudes() const {

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "estimation/hypotheses/tree_model.h"
+#include "estimation/linear/augmented_matrix.h"
 #include "estimation/result.h"
 
 namespace gridse::estimation {
@@ -40,14 +41,36 @@ struct Equation {
   std::shared_ptr<const Column> column;  // once it is solved
 };
 
+// What the pivots of one hypothesis add to the log evidence.
+class PivotScore {
+ public:
+  void add_pivot(double curvature, double diagonal, double residual) {
+    // A pivot has the sign of its curvature, unless rounding errors dominate it.
+    determinant_ *= diagonal * curvature < 0 ? kInfinity : std::abs(diagonal);
+    chi_square_ += square(residual) * (1 / diagonal);
+  }
+
+  [[nodiscard]] double compute_gain(double log_weight) const {
+    const double gain = log_weight - ((chi_square_ + compute_logarithm(determinant_)) / 2);
+    return std::isfinite(gain) ? gain : -kInfinity;
+  }
+
+ private:
+  double determinant_ = 1;
+  double chi_square_ = 0;
+};
+
 struct Hypothesis {
   // Its probability is unset, and its offset is per unit of the first amplitude. Empty if it names no element.
   std::optional<Cause> cause;
   Index node = 0;
   // The log of its prior odds, plus the normalization of its equations.
   double log_weight = 0;
-  boost::container::small_vector<Equation, 2> equations;
+  boost::container::small_vector<Equation, 4> equations;
   const Anomaly* compact_form = nullptr;  // in its table, if it has one
+  // Its directions are the four unknowns of the branch of `node`: for each component, the multiplier and then the
+  // export.
+  bool spans_branch = false;
 
   // An extra term with the prior `mean` and `variance`, in a direction of multipliers.
   Hypothesis& add_error(Direction direction, double mean, double variance);
@@ -63,6 +86,9 @@ struct Hypothesis {
 };
 
 using Member = std::shared_ptr<const Hypothesis>;
+
+// The result does not own `hypothesis`.
+inline Member borrow_member(const Hypothesis& hypothesis) { return {Member(), &hypothesis}; }
 
 // Returns `hypothesis` with all its columns. With a `path` from a node to its root, it must be on that path, and so
 // must each equation of its fits that has no larger column.
@@ -94,8 +120,9 @@ class Fit {
   void add_member(Member member);
   // Returns the log posterior odds of adding `hypothesis`.
   [[nodiscard]] double compute_gain(const Hypothesis& hypothesis);
-  // Returns the posterior of g'x for the equations of `probe`: their means, and their covariance by rows.
-  [[nodiscard]] std::pair<std::vector<double>, std::vector<double>> predict_values(const Hypothesis& probe);
+  // Returns the posterior of g'x for `equations`: their covariance, with their means in the last column.
+  [[nodiscard]] AugmentedMatrix predict_values(std::span<const Equation* const> equations) const;
+  [[nodiscard]] AugmentedMatrix predict_values(const Hypothesis& probe) const;
 
   [[nodiscard]] const TreeModel& get_model() const { return *model_; }
   [[nodiscard]] std::size_t get_member_count() const { return members_.size(); }
@@ -116,6 +143,8 @@ class Fit {
   };
 
   [[nodiscard]] double compute_covariance(const Equation& first, const Equation& second) const;
+  // For a hypothesis that spans its branch, whose entries are adjacent in each column. Each pivot must have a column.
+  [[nodiscard]] double compute_branch_gain(const Hypothesis& hypothesis) const;
   // Returns the gain.
   double append_pivots(const Hypothesis& hypothesis);
   void truncate_pivots(std::size_t count);

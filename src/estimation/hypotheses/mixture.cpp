@@ -2,9 +2,11 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "estimation/error_model/constants.h"
+#include "estimation/hypotheses/bus_shifts.h"
 #include "estimation/hypotheses/priors.h"
 #include "estimation/report/row_weights.h"
 
@@ -45,13 +47,10 @@ class MixtureBuilder {
 
   Mixture build_mixture(const Correction& correction, bool covers_outages) && {
     for (const TieFinding& finding : correction.tie_findings) add_finding(finding);
-    // The other side of a tie may have an error of its model, which the estimate has spread over both feeders.
-    std::vector<double> tied_shifts = compute_shifts(weighing_.tied_magnitudes, /*is_limited=*/false);
-    std::ranges::replace_if(tied_shifts, [](double shift) { return shift < kNegligibleShift; }, 0);
-    add_shifts(tied_shifts, 1, 1);
+    add_tied_shifts();
     const double reported_probability = weigh_changes();
     for (const auto& competition : weighing_.competitions) add_anomalies(competition, reported_probability);
-    for (const BusShift& shift : correction.bus_shifts) add_bus_shift(shift);
+    add_bus_shifts(correction.bus_shifts);
     // The readings that contradict a busbar's feeder have also pulled the estimate of that busbar.
     if (std::ranges::any_of(list_border_evidence(model_, zones_), [&](const BorderEntry& entry) {
           return weighing_.nodes[entry.first->foreign_vertex].parent == kNoIndex && entry.second.has_contradicted_side;
@@ -74,6 +73,25 @@ class MixtureBuilder {
   }
 
  private:
+  // The other side of a tie may have an error of its model, which the estimate has spread over both feeders. A table
+  // per phase can itself be off by twice the negligible shift, so a smaller one makes no zone suspect.
+  void add_tied_shifts() {
+    for (Index vertex = 0; const double shift : compute_shifts(weighing_.tied_magnitudes, /*is_limited=*/false))
+      add_shift(vertex++, shift < kNegligibleShift ? 0 : shift, 1, /*can_mislead=*/shift > 2 * kNegligibleShift);
+  }
+
+  // The path between an open branch and the tie is supplied from the tie, so its drop changes sign.
+  [[nodiscard]] double compute_reversed_drop(const TableTie& tie, const TieOutcome& outcome) const {
+    const Index port = weighing_.nodes[tie.leaf].parent;
+    for (Index vertex = port; outcome.has_open_branch && weighing_.nodes[vertex].parent != kNoIndex;
+         vertex = weighing_.nodes[vertex].parent) {
+      if (weighing_.nodes[vertex].branch->id == outcome.open_branch_id && estimates_[vertex] != nullptr &&
+          estimates_[port] != nullptr)
+        return 2 * std::abs(compute_magnitude(estimates_[vertex]->value) - compute_magnitude(estimates_[port]->value));
+    }
+    return 0;
+  }
+
   void add_finding(const TieFinding& finding) {
     const TableTie* const tie = find_tie(weighing_.nodes, weighing_.ties, finding);
     if (tie == nullptr) return;
@@ -82,7 +100,7 @@ class MixtureBuilder {
       changes_.push_back({.log_odds = outcome.log_odds,
                           .open_id = outcome.has_open_branch ? std::optional(outcome.open_branch_id) : std::nullopt,
                           .closed_id = is_closed ? std::nullopt : std::optional(finding.branch_id),
-                          .port_shift = outcome.port_shift});
+                          .port_shift = std::abs(outcome.port_shift) + compute_reversed_drop(*tie, outcome)});
     }
   }
 
@@ -166,7 +184,9 @@ class MixtureBuilder {
       add_cause(anomaly.zone, cause, probability);
       std::vector<double> shifts =
           compute_shifts(anomaly.magnitudes, !is_model_error(cause.kind) || model_error_probability <= 0.5);
-      if (cause.kind == CauseKind::kPhaseLabel) spread_across_phases(shifts);
+      // The trees lack the mutual impedances, and so misjudge which phase moves most.
+      if (model_.is_per_phase() && (cause.kind == CauseKind::kPhaseLabel || cause.kind == CauseKind::kBadJoint))
+        spread_across_phases(shifts);
       add_shifts(shifts, anomaly.shift_scale, probability);
       if (cause.kind >= CauseKind::kSensorFault) continue;
       double& sum = probabilities[{cause.element_id, cause.kind, cause.conductor}];
@@ -186,13 +206,13 @@ class MixtureBuilder {
     entry->probability = static_cast<float>(std::min(entry->probability + probability, 1.0));
   }
 
-  void add_shift(Index vertex, double shift, double probability) {
+  void add_shift(Index vertex, double shift, double probability, bool can_mislead = true) {
     if (estimates_[vertex] == nullptr) return;
     const double sigma = estimates_[vertex]->magnitude_sigma;
     Shifts& shifts = shifts_[vertex];
     shifts.second_moment += probability * square(shift);
     shifts.largest = std::max(shifts.largest, std::abs(shift));
-    if (std::abs(shift) > std::max(kUncoveredSigmaCount * sigma, kNegligibleShift))
+    if (can_mislead && std::abs(shift) > std::max(kUncoveredSigmaCount * sigma, kNegligibleShift))
       shifts.misleading_probability += probability;
   }
 
@@ -225,10 +245,31 @@ class MixtureBuilder {
     for (Index vertex = 0; vertex < shifts.size(); ++vertex) add_shift(vertex, scale * shifts[vertex], probability);
   }
 
+  void spread_outages() {
+    for (Index vertex = 0; vertex < estimates_.size(); ++vertex) {
+      if (const Index parent = weighing_.nodes[vertex].parent; parent != kNoIndex)
+        shifts_[vertex].may_be_dead |= shifts_[parent].may_be_dead;
+    }
+  }
+
+  // A dead phase also lowers each coil between it and another phase, which belongs to that phase's tree.
+  void spread_outages_across_coils() {
+    std::set<Id> transformer_ids;
+    const auto nodes = std::span(weighing_.nodes).first(estimates_.size());
+    for (const TableNode& node : nodes) {
+      if (node.is_between_phases && shifts_[node.parent].may_be_dead) transformer_ids.insert(node.branch->id);
+    }
+    if (transformer_ids.empty()) return;
+    for (Shifts* shifts = shifts_.data(); const TableNode& node : nodes)
+      (shifts++)->may_be_dead |= node.is_between_phases && transformer_ids.contains(node.branch->id);
+    spread_outages();
+  }
+
   void cover_outages() {
+    spread_outages();
+    if (model_.is_per_phase()) spread_outages_across_coils();
     for (Index vertex = 0; vertex < estimates_.size(); ++vertex) {
       const TableNode& node = weighing_.nodes[vertex];
-      if (node.parent != kNoIndex) shifts_[vertex].may_be_dead |= shifts_[node.parent].may_be_dead;
       if (shifts_[vertex].may_be_dead && node.is_energized && estimates_[vertex] != nullptr &&
           !mixture_.suspicions[node.zone])
         mixture_.sigmas[vertex] = compute_magnitude(estimates_[vertex]->value) / kAlternativeSigmaCount;
@@ -248,9 +289,25 @@ class MixtureBuilder {
     }
   }
 
-  void add_bus_shift(const BusShift& shift) {
-    if (std::ranges::count(weighing_.nodes, shift.bus_id, &TableNode::bus_id) == 0) return;
-    add_common_shift(shift.shift, shift.probability);
+  // Each moves the subtree of its bus.
+  void add_bus_shifts(std::span<const BusShift> shifts) {
+    if (shifts.empty()) return;
+    std::vector<BusShift> largest_shifts(estimates_.size());
+    for (Index vertex = 0; vertex < estimates_.size(); ++vertex) {
+      const TableNode& node = weighing_.nodes[vertex];
+      BusShift& largest = largest_shifts[vertex];
+      if (node.parent != kNoIndex) largest = largest_shifts[node.parent];
+      for (const BusShift& shift : shifts) {
+        if (shift.bus_id == node.bus_id && shift.shift > largest.shift) largest = shift;
+      }
+      // A shared bus that the coordinator has not named is beyond the reach of the shift.
+      const bool is_named = std::ranges::count(shifts, node.bus_id, &BusShift::bus_id) > 0;
+      // The shift adds to the bus's own error, which is large behind unmetered loads.
+      const bool has_own_error = !is_named && largest.shift > 0 && estimates_[vertex] != nullptr;
+      add_shift(vertex, largest.shift + (has_own_error ? 2 * estimates_[vertex]->magnitude_sigma : 0),
+                largest.probability, /*can_mislead=*/is_named);
+    }
+    std::ranges::transform(shifts, std::back_inserter(mixture_.shared_sigmas), compute_covering_sigma);
   }
 
   void add_common_shift(double shift, double probability) {
@@ -268,6 +325,13 @@ class MixtureBuilder {
 };
 
 }  // namespace
+
+bool Mixture::has_probable_joint() const {
+  double probability = 0;
+  for (const Cause& cause : causes | std::views::join)
+    probability += cause.kind == CauseKind::kBadJoint ? cause.probability : 0;
+  return probability > 0.5;
+}
 
 Mixture compute_mixture(const FeederModel& model, const Weighing& weighing, std::span<const ZoneSolution> zones,
                         const Correction& correction, bool covers_outages) {
@@ -306,9 +370,9 @@ void widen_sigmas(const FeederTree& tree, const Mixture& mixture, ZoneSolution& 
       if (floor > kSigmaLimit && sigma <= kSigmaLimit) zone.idle_buses.push_back(bus);
       sigma = std::max(sigma, floor);
     }
-    // A coordinator may have given a shared bus the same limit.
-    if (weights != nullptr && bus < zone.plan->owned_bus_count && sigma == floor)
-      weights->push_back(make_bus_weight(*zone.plan, bus, floor));
+    if (weights != nullptr && bus < zone.plan->owned_bus_count &&
+        (sigma == floor || std::ranges::count(mixture.shared_sigmas, sigma) > 0))
+      weights->push_back(make_bus_weight(*zone.plan, bus, sigma));
   }
 }
 

@@ -9,10 +9,15 @@ namespace gridse::estimation {
 struct Mixture {
   // By vertex: the lowest standard deviation of its magnitude that covers the hypotheses.
   std::vector<double> sigmas;
+  // Those that a coordinator may have given to a shared bus.
+  std::vector<double> shared_sigmas;
   // By zone.
   std::vector<std::optional<Suspicion>> suspicions;
   std::vector<std::vector<Cause>> causes;
   std::vector<std::vector<RejectedState>> rejected_states;
+
+  // The estimate knows no joints, so their drops seem to be errors of the equipment and of the sensors.
+  [[nodiscard]] bool has_probable_joint() const;
 };
 
 // With `covers_outages`, the error bars of a subtree that may be without supply reach down to 0 pu.

@@ -107,9 +107,9 @@ void describe_supply(const FeederModel& model, const HypothesisTable& table, con
     return !is_at_border[outage.node] || !outages.has_zero_reading[outage.node];
   });
   std::vector<double> log_odds(table.nodes.size(), -kInfinity);
-  const double origin = explanation.create_fit().get_log_evidence();
-  for (const ScoredCandidate& score : score_changes(explanation.anomalies, explanation, outages.hypotheses))
-    log_odds[score.candidate->node] = score.log_evidence - origin;
+  const FittedExplanation reported{explanation};
+  for (const ScoredCandidate& score : score_changes(explanation.anomalies, reported, outages.hypotheses))
+    log_odds[score.candidate->node] = score.log_evidence - reported.fit.get_log_evidence();
   const std::vector<SupplyReadings> supplies = sum_supply_readings(model, table, borders);
   for (const FeederBorder& border : model.borders) {
     const auto variable = std::ranges::find(

@@ -35,7 +35,8 @@ class PhaseScreen {
       if (std::exchange(branch_id, node.branch->id) != node.branch->id) add_sizes();
       const double mean = anomaly.get_prior_mean();
       auto size = std::ranges::find_if(sizes, [&](const auto& entry) { return entry.first >= mean; });
-      if (size == sizes.end() || size->first > mean) size = sizes.emplace(size, mean, Parts());
+      if (size == sizes.end() || size->first > mean) size = sizes.emplace(size);
+      size->first = mean;
       Parts& parts = size->second;
       const auto has_same_tree = [&](const Anomaly* part) { return table_.nodes[part->get_node()].root == node.root; };
       if (std::ranges::none_of(parts, has_same_tree)) parts.push_back(&anomaly);

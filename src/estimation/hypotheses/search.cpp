@@ -1,6 +1,9 @@
 #include "estimation/hypotheses/search.h"
 
+#include <numeric>
+
 #include "estimation/hypotheses/priors.h"
+#include "estimation/hypotheses/subset_scorer.h"
 
 namespace gridse::estimation {
 namespace {
@@ -32,11 +35,11 @@ std::vector<Competition> select_anomalies(std::span<const Hypothesis> candidates
   bool has_changed = true;
   for (int round = 0; round < kRoundLimit && std::exchange(has_changed, false); ++round) {
     std::vector<ScoredCandidate> additions;
-    while (explanation.anomalies.size() < kAnomalyLimit) {
-      additions = rank_candidates(explanation, candidates, kAdditionLogOdds);
-      if (additions.empty() || additions[0].log_evidence < explanation.create_fit().get_log_evidence()) break;
-      explanation.anomalies.push_back(
-          solve_columns(explanation.fixed->get_model(), *std::exchange(additions, {})[0].candidate));
+    for (Fit fit = explanation.create_fit(); explanation.anomalies.size() < kAnomalyLimit;) {
+      additions = rank_candidates({explanation, fit}, candidates, kAdditionLogOdds);
+      if (additions.empty() || additions[0].log_evidence < fit.get_log_evidence()) break;
+      fit.add_member(explanation.anomalies.emplace_back(
+          solve_columns(fit.get_model(), *std::exchange(additions, {})[0].candidate)));
     }
     const std::size_t count = explanation.anomalies.size();
     double log_evidence = refine_anomalies({}, explanation);
@@ -46,8 +49,9 @@ std::vector<Competition> select_anomalies(std::span<const Hypothesis> candidates
       if (!explanation.anomalies[index]->cause) continue;
       auto& [ranking, log_total] = competitions[index];
       Explanation reduced = remove_anomaly(explanation, index);
-      const double own_gain = log_evidence - reduced.create_fit().get_log_evidence();
-      ranking = rank_candidates(reduced, candidates, std::max(own_gain, 0.0) + kCompetitorLogOdds);
+      FittedExplanation rest{reduced};
+      const double own_gain = log_evidence - rest.fit.get_log_evidence();
+      ranking = rank_candidates(std::move(rest), candidates, std::max(own_gain, 0.0) + kCompetitorLogOdds);
       log_total = refine_anomalies({}, reduced);
       for (const ScoredCandidate& score : ranking) log_total = add_logarithms(log_total, score.log_evidence);
       if (ranking.empty() || ranking[0].log_evidence < log_evidence + kSmallestGain) continue;
@@ -89,44 +93,54 @@ Fit Explanation::create_fit() const {
 }
 
 Fit ScoredCandidate::create_fit() const {
-  Fit fit = rest->create_fit();
-  fit.add_member(std::make_shared<const Hypothesis>(*candidate));
+  Fit fit = rest->fit;
+  fit.add_member(borrow_member(*candidate));
   return fit;
 }
 
-std::vector<ScoredCandidate> rank_candidates(const Explanation& explanation, std::span<const Hypothesis> candidates,
+std::vector<ScoredCandidate> rank_candidates(FittedExplanation rest, std::span<const Hypothesis> candidates,
                                              double min_gain) {
-  std::shared_ptr<const Explanation> rest;
-  Fit fit = explanation.create_fit();
   std::vector<ScoredCandidate> ranking;
-  for (const Hypothesis* const candidate : screen_candidates(fit, candidates, min_gain)) {
-    const double gain = fit.compute_gain(*candidate);
-    if (!(gain > min_gain) || is_excluded(explanation, *candidate)) continue;
-    if (!rest) rest = std::make_shared<const Explanation>(explanation);
-    ranking.push_back({candidate, fit.get_log_evidence() + gain, rest});
+  for (const Hypothesis* const candidate : screen_candidates(rest.fit, candidates, min_gain)) {
+    const double gain = rest.fit.compute_gain(*candidate);
+    if (!(gain > min_gain) || is_excluded(rest.explanation, *candidate)) continue;
+    ranking.reserve(candidates.size());
+    ranking.push_back({candidate, rest.fit.get_log_evidence() + gain});
   }
+  if (ranking.empty()) return ranking;
   sort_by_evidence(ranking);
+  const auto shared_rest = std::make_shared<const FittedExplanation>(std::move(rest));
+  for (ScoredCandidate& score : ranking) score.rest = shared_rest;
   return ranking;
 }
 
 double refine_anomalies(std::span<const Member> pool, Explanation& explanation) {
-  std::vector<Member>& anomalies = explanation.anomalies;
+  std::vector<Member> members = explanation.anomalies;
+  std::vector<Index> selected(members.size());
+  std::iota(selected.begin(), selected.end(), 0);
+  std::ranges::copy_if(pool, std::back_inserter(members),
+                       [&](const Member& member) { return std::ranges::count(explanation.anomalies, member) == 0; });
+  if (members.empty() || explanation.fixed->get_log_evidence() == -kInfinity)
+    return explanation.fixed->get_log_evidence();
+  SubsetScorer scorer(*explanation.fixed, members);
   for (std::size_t step = 0;; ++step) {
-    // The evidence after the best change, and the anomaly that it adds or removes.
-    std::pair<double, Member> best{-kInfinity, nullptr};
-    Fit fit = *explanation.fixed;
-    for (std::size_t index = 0; index < anomalies.size(); fit.add_member(anomalies[index++])) {
-      Fit reduced = fit;
-      for (const Member& member : std::span(anomalies).subspan(index + 1)) reduced.add_member(member);
-      if (reduced.get_log_evidence() > best.first) best = {reduced.get_log_evidence(), anomalies[index]};
+    const double log_evidence = scorer.select_members(selected);
+    explanation.anomalies.clear();
+    // The gain of the best change, and the member that it adds or removes.
+    std::pair<double, Index> best{kSmallestGain, kNoIndex};
+    for (const Index index : selected) {
+      explanation.anomalies.push_back(members[index]);
+      const double gain = scorer.compute_gain(index, /*is_selected=*/true);
+      if (gain > best.first) best = {gain, index};
     }
     for (const Member& member : pool) {
       if (is_excluded(explanation, *member)) continue;
-      const double log_evidence = fit.get_log_evidence() + fit.compute_gain(*member);
-      if (log_evidence > best.first) best = {log_evidence, member};
+      const Index index = std::ranges::find(members, member) - members.begin();
+      const double gain = scorer.compute_gain(index, /*is_selected=*/false);
+      if (gain > best.first) best = {gain, index};
     }
-    if (!(best.first > fit.get_log_evidence() + kSmallestGain) || step > kAnomalyLimit) return fit.get_log_evidence();
-    if (std::erase(anomalies, best.second) == 0) anomalies.push_back(best.second);
+    if (best.second == kNoIndex || step > kAnomalyLimit) return log_evidence;
+    if (std::erase(selected, best.second) == 0) selected.push_back(best.second);
   }
 }
 
@@ -145,9 +159,10 @@ Selection select_explanation(std::span<const Anomaly> anomalies, std::span<const
   return selection;
 }
 
-std::vector<ScoredCandidate> score_changes(std::span<const Member> pool, const Explanation& explanation,
+std::vector<ScoredCandidate> score_changes(std::span<const Member> pool, const FittedExplanation& start,
                                            std::span<const Hypothesis> changes) {
   if (changes.empty()) return {};
+  const Explanation& explanation = start.explanation;
   std::vector<ScoredCandidate> scores(changes.size(), {nullptr, -kInfinity});
   std::vector<std::vector<Member>> tested_sets;
   // Anomalies hide where a change acts, and without them an unrelated fault dominates. So both sets are starts.
@@ -155,14 +170,15 @@ std::vector<ScoredCandidate> score_changes(std::span<const Member> pool, const E
     for (int round = 0; round < kRoundLimit; ++round) {
       const auto is_current = [&](const auto& set) { return std::ranges::is_permutation(set, current.anomalies); };
       if (std::ranges::any_of(tested_sets, is_current)) break;
+      const auto ranking =
+          rank_candidates(tested_sets.empty() ? start : FittedExplanation{current}, changes, -kInfinity);
       tested_sets.push_back(current.anomalies);
-      const auto ranking = rank_candidates(current, changes, -kInfinity);
       for (const ScoredCandidate& entry : ranking) {
         ScoredCandidate& score = scores[entry.candidate - changes.data()];
         if (entry.log_evidence > score.log_evidence) score = entry;
       }
       if (ranking.empty() || pool.empty()) break;
-      current.add_fixed(std::make_shared<const Hypothesis>(*ranking[0].candidate));
+      current.add_fixed(borrow_member(*ranking[0].candidate));
       refine_anomalies(pool, current);
       current.fixed = explanation.fixed;
     }

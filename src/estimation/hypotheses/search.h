@@ -14,18 +14,23 @@ struct Explanation {
   [[nodiscard]] Fit create_fit() const;
 };
 
+struct FittedExplanation {
+  Explanation explanation;
+  Fit fit = explanation.create_fit();
+};
+
 // One of a list of candidates, with the anomalies that remain probable beside it.
 struct ScoredCandidate {
   const Hypothesis* candidate = nullptr;
   double log_evidence = 0;
-  std::shared_ptr<const Explanation> rest;
+  std::shared_ptr<const FittedExplanation> rest;
 
-  // The candidate is its last member.
+  // The candidate is its last member, and must outlive it.
   [[nodiscard]] Fit create_fit() const;
 };
 
 // Returns those of `candidates` that no anomaly excludes and whose gain exceeds `min_gain`, the best first.
-std::vector<ScoredCandidate> rank_candidates(const Explanation& explanation, std::span<const Hypothesis> candidates,
+std::vector<ScoredCandidate> rank_candidates(FittedExplanation rest, std::span<const Hypothesis> candidates,
                                              double min_gain);
 
 // The candidates that could stand in place of one anomaly, itself included, the best first.
@@ -52,7 +57,7 @@ Selection select_explanation(std::span<const Anomaly> anomalies, std::span<const
 double refine_anomalies(std::span<const Member> pool, Explanation& explanation);
 
 // Scores each of the topology `changes` without the anomalies that it explains. The best is first.
-std::vector<ScoredCandidate> score_changes(std::span<const Member> pool, const Explanation& explanation,
+std::vector<ScoredCandidate> score_changes(std::span<const Member> pool, const FittedExplanation& start,
                                            std::span<const Hypothesis> changes);
 
 }  // namespace gridse::estimation

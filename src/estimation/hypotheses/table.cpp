@@ -27,7 +27,9 @@ Selection HypothesisTable::explain_readings(std::vector<Member> observations) co
 }
 
 std::vector<Index> HypothesisTable::list_path(const TableTie& tie) const {
+  constexpr std::size_t kUsualPathLength = 64;
   std::vector<Index> path;
+  path.reserve(kUsualPathLength);
   Index lower = tie.leaf;
   Index upper = tie.other_node == kNoIndex ? nodes[lower].root : tie.other_node;
   // Two trees of the forest meet above their roots.
@@ -50,7 +52,7 @@ double HypothesisTable::compute_loop_determinant(const TableTie& tie) const {
 
 Hypothesis HypothesisTable::create_opening(Index node, double odds, double path_determinant) const {
   Hypothesis opening = create_hypothesis(CauseKind::kOpenBranch, nodes[node].branch->id, node, odds / path_determinant);
-  opening.equations.reserve(4);
+  opening.spans_branch = true;
   for (Index component = 0; component < 2; ++component) {
     opening.add_free_term({{get_unknown(node, kDropMultiplier, component), 1}}, kPotentialRange);
     opening.add_observation({{get_unknown(node, kExport, component), 1}}, 0,

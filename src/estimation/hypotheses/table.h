@@ -24,6 +24,7 @@ struct TableNode {
   double squared_magnitude = 1;
   Complex export_power;
   bool is_energized = false;
+  bool is_between_phases = false;  // its branch is a transformer's core with a coil between two phases
   // The numbers of its bus and of its branch in a per-phase plan.
   std::uint8_t conductor = 0;
   std::uint8_t wire = 0;

@@ -404,6 +404,7 @@ class TableBuilder {
     const Complex rise = std::conj(get_voltage(zone, *branch.ends[is_at_to_end ? 1 : 0].bus)) *
                          get_equivalent(zone).compute_drop_offset(source, row) * (is_at_to_end ? 1 : -branch.ratio);
     const bool is_between_phases = row.coupling_count > row.mutual_count && row.is_transformer();
+    nodes_[index].is_between_phases = is_between_phases;
     blocks_[index].branch_right_side.top += Vector2{rise.real(), rise.imag() / nodes_[index].squared_magnitude};
     blocks_[index].branch.top_left +=
         Matrix2::create_identity() *

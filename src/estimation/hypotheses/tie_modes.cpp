@@ -11,29 +11,45 @@ constexpr std::size_t kAnomalyModeLimit = 4;
 // A mode is left out if its own feeder's readings favor another by this log ratio.
 constexpr double kModeLogRatio = 12;
 
-// Only a shunt makes the modes of a tie differ outside these nodes.
-std::vector<Index> list_solved_path(const HypothesisTable& table, const TableTie& tie) {
-  std::vector<Index> path = table.list_path(tie);
-  path.push_back(table.nodes[tie.leaf].root);
-  return path;
+// Returns by node the number of closed ties whose path has it.
+std::vector<int> count_closed_ties(const HypothesisTable& table) {
+  std::vector<int> counts(table.nodes.size());
+  for (const TableTie& tie : table.ties) {
+    if (!table.nodes[tie.leaf].branch->is_closed()) continue;
+    for (const Index node : table.list_path(tie)) ++counts[node];
+  }
+  return counts;
+}
+
+// What the ties of one table share.
+struct TieContext {
+  const HypothesisTable& table;
+  FittedExplanation reported;
+  std::vector<int> closed_tie_counts = count_closed_ties(table);
+};
+
+bool has_joint_on_path(const HypothesisTable& table, const TableTie& tie, const Explanation& explanation) {
+  return std::ranges::any_of(explanation.anomalies, [&](const Member& anomaly) {
+    return anomaly->cause && anomaly->cause->kind == CauseKind::kBadJoint &&
+           std::ranges::count(table.list_path(tie), anomaly->node) > 0;
+  });
 }
 
 class ModeFinder {
  public:
-  ModeFinder(const HypothesisTable& table, const TableTie& tie, const Explanation& reported)
-      : table_(table),
-        tie_(tie),
-        pool_(reported.anomalies),
-        solved_path_(list_solved_path(table, tie)),
-        probe_(solve_columns(table.model, create_port_probe(table, tie), solved_path_)),
-        origin_(reported.create_fit().get_log_evidence()) {}
+  ModeFinder(const TieContext& context, const TableTie& tie)
+      : context_(context), table_(context.table), tie_(tie), path_(table_.list_path(tie)) {
+    // Only a shunt makes the modes of a tie differ outside these nodes.
+    path_.push_back(table_.nodes[tie.leaf].root);
+    probe_ = solve_columns(table_.model, create_port_probe(table_, tie), path_);
+  }
 
-  std::vector<TieMode> find_modes(Explanation loaded) && {
+  std::vector<TieMode> find_modes() && {
     const TableNode& leaf = table_.nodes[tie_.leaf];
-    Explanation idle = loaded;
+    const bool is_closed = leaf.branch->is_closed();
     Hypothesis change;
     for (Index component = 0; component < 2; ++component) {
-      if (leaf.branch->is_closed()) {
+      if (is_closed) {
         change.add_observation({{get_unknown(tie_.leaf, kExport, component), 1}}, 0,
                                square(kPowerFloor * leaf.capacity));
       } else {
@@ -41,28 +57,30 @@ class ModeFinder {
                              kHighestLoading * leaf.capacity);
       }
     }
-    Explanation& changed = leaf.branch->is_closed() ? idle : loaded;
-    changed.add_fixed(solve_columns(table_.model, std::move(change), solved_path_));
-    refine_anomalies(pool_, changed);
-    add_mode(TieState::kIdle, idle.create_fit());
-    add_mode(TieState::kLoaded, loaded.create_fit());
-    std::vector<Index> path = table_.list_path(tie_);
-    if (leaf.branch->is_closed()) add_anomaly_modes(loaded, path);
-    // An opening above another closed tie leaves this one's power undetermined, so only the path below that counts.
-    for (const TableTie& other : table_.ties) {
-      if (other.leaf == tie_.leaf || !table_.nodes[other.leaf].branch->is_closed()) continue;
-      const std::vector<Index> other_path = table_.list_path(other);
-      path.erase(std::find_first_of(path.begin() + 1, path.end(), other_path.begin(), other_path.end()), path.end());
-    }
+    const std::span<const Member> pool = context_.reported.explanation.anomalies;
+    Explanation explanation = context_.reported.explanation;
+    explanation.add_fixed(solve_columns(table_.model, std::move(change), path_));
+    refine_anomalies(pool, explanation);
+    const FittedExplanation changed{std::move(explanation)};
+    const FittedExplanation& loaded = is_closed ? context_.reported : changed;
+    add_mode(TieState::kIdle, (is_closed ? changed : context_.reported).fit);
+    add_mode(TieState::kLoaded, loaded.fit);
+    const std::span<const Index> branches = std::span(path_).first(path_.size() - 1);
+    if (is_closed) add_anomaly_modes(loaded, branches);
     std::vector<Hypothesis> openings;
-    for (const Index node : std::span(path).subspan(1)) openings.push_back(table_.create_opening(node, 1));
-    add_modes(TieState::kSupplied, score_changes(pool_, loaded, openings), kOpeningModeLimit);
+    openings.reserve(branches.size());
+    for (const Index node : branches.subspan(1)) {
+      // An opening above another closed tie leaves this one's power undetermined.
+      if (context_.closed_tie_counts[node] > (is_closed ? 1 : 0)) break;
+      openings.push_back(table_.create_opening(node, 1));
+    }
+    add_modes(TieState::kSupplied, score_changes(pool, loaded, openings), kOpeningModeLimit);
     return std::move(modes_);
   }
 
  private:
   // The free power of a closed tie hides these anomalies, and only the other side can reveal them.
-  void add_anomaly_modes(const Explanation& loaded, std::span<const Index> path) {
+  void add_anomaly_modes(const FittedExplanation& loaded, std::span<const Index> path) {
     std::vector<Hypothesis> candidates = table_.level_changes;
     for (const Anomaly& anomaly : table_.anomalies) {
       if (anomaly.get_kind() == CauseKind::kShuntStatus ||
@@ -76,38 +94,36 @@ class ModeFinder {
     for (const ScoredCandidate& entry : ranking.first(std::min(limit, ranking.size()))) {
       if (entry.log_evidence < std::max(origin_, ranking[0].log_evidence) - kModeLogRatio) return;
       const Hypothesis& candidate = *entry.candidate;
-      Fit fit = entry.rest->create_fit();
+      Fit fit = entry.rest->fit;
       fit.add_member(candidate.cause && candidate.cause->kind == CauseKind::kShuntStatus
                          ? solve_columns(table_.model, candidate)
-                         : std::make_shared<const Hypothesis>(candidate));
-      add_mode(state, std::move(fit), state == TieState::kSupplied ? candidate.cause->element_id : 0);
+                         : borrow_member(candidate));
+      add_mode(state, fit, state == TieState::kSupplied ? candidate.cause->element_id : 0);
     }
   }
 
-  void add_mode(TieState state, Fit fit, Id open_branch_id = 0) {
-    auto [means, covariance] = fit.predict_values(*probe_);
+  void add_mode(TieState state, const Fit& fit, Id open_branch_id = 0) {
+    AugmentedMatrix port = fit.predict_values(*probe_);
     // The amplitude of a factor is its prior variance times the value of its direction, plus an independent error.
     constexpr double kVariance = square(kLoadLevelSigma);
-    means[kLoadLevel] *= kVariance;
-    for (double& entry : std::span(covariance).last(kPortVariableCount)) entry *= kVariance;
-    covariance.back() = kVariance * (1 + covariance.back());
+    for (double& entry : std::span(port[kLoadLevel], kPortVariableCount + 1)) entry *= kVariance;
+    port[kLoadLevel][kLoadLevel] = kVariance * (1 + port[kLoadLevel][kLoadLevel]);
     TieMode mode{state, open_branch_id, static_cast<float>(fit.get_log_evidence() - origin_)};
     float* entry = mode.port.covariance.data();
     double sum = mode.log_evidence;
     for (std::size_t row = 0; row < kPortVariableCount; ++row) {
-      sum += mode.port.mean[row] = static_cast<float>(means[row]);
-      for (std::size_t column = 0; column <= row; ++column)
-        sum += * entry++ = static_cast<float>(covariance[(row * kPortVariableCount) + column]);
+      sum += mode.port.mean[row] = static_cast<float>(port.get_last_entry(row));
+      for (std::size_t column = 0; column <= row; ++column) sum += * entry++ = static_cast<float>(port[row][column]);
     }
     if (std::isfinite(sum)) modes_.push_back(mode);
   }
 
+  const TieContext& context_;
   const HypothesisTable& table_;
   const TableTie& tie_;
-  std::span<const Member> pool_;
-  std::vector<Index> solved_path_;
+  std::vector<Index> path_;  // with the root
   Member probe_;
-  double origin_;
+  double origin_ = context_.reported.fit.get_log_evidence();
   std::vector<TieMode> modes_;
 };
 
@@ -130,6 +146,7 @@ Hypothesis create_port_probe(const HypothesisTable& table, const TableTie& tie) 
 
 std::vector<TieSide> describe_ties(const FeederModel& model, const HypothesisTable& table,
                                    const Explanation& explanation) {
+  const TieContext context{table, {explanation}};
   std::vector<TieSide> sides;
   for (const TableTie& tie : table.ties) {
     if (tie.other_node != kNoIndex) continue;
@@ -140,6 +157,7 @@ std::vector<TieSide> describe_ties(const FeederModel& model, const HypothesisTab
                      .end = static_cast<std::uint8_t>(tie.end),
                      .wire = leaf.wire,
                      .is_closed = leaf.branch->is_closed(),
+                     .has_joint = leaf.branch->is_closed() && has_joint_on_path(table, tie, explanation),
                      .feeder_id = model.plan->id,
                      .path_impedance = {static_cast<float>(impedance.real()), static_cast<float>(impedance.imag())},
                      .has_head = !model.tree.vertices[root].is_owned,
@@ -147,7 +165,7 @@ std::vector<TieSide> describe_ties(const FeederModel& model, const HypothesisTab
                      .anchor_id = table.nodes[root].bus_id,
                      .head_conductor = table.nodes[root].conductor,
                      .anchor_conductor = table.nodes[root].conductor,
-                     .modes = ModeFinder(table, tie, explanation).find_modes(explanation)});
+                     .modes = ModeFinder(context, tie).find_modes()});
   }
   return sides;
 }

@@ -47,6 +47,7 @@ struct TieSide {
   std::uint8_t end = 0;
   std::uint8_t wire = 0;  // this and the conductors are numbers in a per-phase plan, and else 0
   bool is_closed = false;
+  bool has_joint = false;  // the best explanation has one between the head and this closed tie
   Id feeder_id = 0;
   std::array<float, 2> path_impedance{};  // R and X from the head to the port
   // The head is another feeder's bus. Once a level has eliminated it, the anchor is one of that level's border buses.

@@ -5,6 +5,7 @@
 #include <numbers>
 
 #include "estimation/error_model/significance.h"
+#include "estimation/hypotheses/bus_shifts.h"
 #include "estimation/hypotheses/priors.h"
 
 namespace gridse::estimation {
@@ -27,6 +28,10 @@ struct TieKey {
 
 using BusKey = std::pair<Id, std::uint8_t>;  // with the number of the conductor
 using Weights = std::initializer_list<std::pair<std::size_t, double>>;
+
+double compute_log_density(double residual, double variance) {
+  return -((square(residual) / variance) + compute_logarithm(2 * std::numbers::pi * variance)) / 2;
+}
 
 // The variables of two modes.
 class PairPosterior {
@@ -68,35 +73,37 @@ class PairPosterior {
     return sum;
   }
 
-  [[nodiscard]] double compute_log_density(Weights weights, double value, double variance) const {
-    const double total = compute_covariance(weights, weights) + variance;
-    return -((square(value - compute_mean(weights)) / total) + compute_logarithm(2 * std::numbers::pi * total)) / 2;
-  }
-
   void add_observation(Weights weights, double value, double variance, double log_weight = 0) {
-    log_evidence_ += log_weight + compute_log_density(weights, value, variance);
-    const double precision = 1 / (compute_covariance(weights, weights) + variance);
+    const double total = compute_covariance(weights, weights) + variance;
+    const double precision = 1 / total;
     const double residual = value - compute_mean(weights);
+    log_evidence_ += log_weight + compute_log_density(residual, total);
     chi_square_ += square(residual) * precision;
-    std::array<double, kSize> cross{};
-    for (std::size_t row = 0; row < kSize; ++row) cross[row] = compute_covariance({{row, 1}}, weights);
-    for (std::size_t row = 0; row < kSize; ++row) {
-      means_[row] += cross[row] * precision * residual;
-      for (std::size_t column = 0; column < kSize; ++column)
-        covariance_[row][column] -= cross[row] * cross[column] * precision;
-    }
+    run_vectorized<4>([&]<std::size_t kLaneCount>() {
+      using Row = Panel<kLaneCount, kSize>;
+      Row cross{};
+      for (const auto& [index, weight] : weights) cross = cross + Row::load(covariance_[index].data()) * weight;
+      (Row::load(means_.data()) + cross * precision * residual).store(means_.data());
+      std::array<double, kSize> entries{};
+      cross.store(entries.data());
+      for (std::size_t row = 0; row < kSize; ++row)
+        (Row::load(covariance_[row].data()) - cross * entries[row] * precision).store(covariance_[row].data());
+    });
   }
 
   // With `odds`, the observation has a further error of `sigma`. A feeder may have judged its few voltage readings
   // wrongly, so the defaults are those of a potential.
   void add_robust_observation(Weights weights, double value, double variance, double odds = kWrongBorderOdds,
                               double sigma = kWrongPotentialSigma) {
-    const double wrong_variance = variance + square(sigma);
-    const double log_odds = compute_logarithm(odds);
+    const double total = compute_covariance(weights, weights) + variance;
+    const double residual = value - compute_mean(weights);
+    // Odds below 1 / e need a chi-square above 2.
     const bool is_wrong =
-        log_odds + compute_log_density(weights, value, wrong_variance) > compute_log_density(weights, value, variance);
-    if (is_wrong) chi_square_ = kInfinity;
-    add_observation(weights, value, is_wrong ? wrong_variance : variance, is_wrong ? log_odds : 0);
+        square(residual) > 2 * total && compute_logarithm(odds) + compute_log_density(residual, total + square(sigma)) >
+                                            compute_log_density(residual, total);
+    if (!is_wrong) return add_observation(weights, value, variance);
+    chi_square_ = kInfinity;
+    add_observation(weights, value, variance + square(sigma), compute_logarithm(odds));
   }
 
  private:
@@ -187,6 +194,7 @@ class TieScorer {
     if (!side.is_closed) return finding;
     finding.other_side = describe_other_side(observe_heads(*reported_modes_[0], *reported_modes_[1]), end);
     finding.is_consistent = reported_->get_chi_square() < kConsistentChiSquare &&
+                            (finding.outcomes.empty() || finding.outcomes[0].log_odds < 0) &&
                             reported_modes_[end] == &*std::ranges::find(side.modes, TieState::kLoaded, &TieMode::state);
     return finding;
   }
@@ -360,33 +368,6 @@ BusShift compute_head_shift(Id head_id, const TieFinding& finding) {
           static_cast<float>(compute_exponential(log_odds - add_logarithms(0, log_odds)))};
 }
 
-// Only the level that solves a shared bus can widen its standard deviation. This covers `head` and the buses next to
-// it.
-void widen_shared_sigmas(const Problem& problem, Index head, double shift, const BorderFactor& factor,
-                         std::span<VariableSolution> variables) {
-  for (const Row& row : problem.rows) {
-    if (row.kind != RowKind::kDrop || std::ranges::count(problem.get_terms(row), head, &Term::variable) == 0) continue;
-    for (const Term& term : problem.get_terms(row).first(2)) {
-      double& sigma = variables[term.variable].magnitude_sigma;
-      if (std::ranges::count(factor.variables, problem.variables[term.variable].get_key(), &Variable::get_key) == 0)
-        sigma = std::max(sigma, std::min(shift / kAlternativeSigmaCount, kSigmaLimit));
-    }
-  }
-}
-
-// A shift applies to all conductors of its bus.
-bool is_shifted(const Variable& variable, const BusShift& shift) {
-  return variable.kind == VariableKind::kBusVoltage && variable.id == shift.bus_id;
-}
-
-void widen_shifted_bus(const Level& level, const BusShift& shift, std::span<VariableSolution> variables) {
-  const Problem& problem = level.get_problem();
-  for (Index index = 0; index < problem.variables.size(); ++index) {
-    if (is_shifted(problem.variables[index], shift))
-      widen_shared_sigmas(problem, index, shift.shift, level.get_factor(), variables);
-  }
-}
-
 // Returns the parent's findings for `sides`, and those of the ties whose two sides meet at this level.
 std::map<TieKey, TieFinding> collect_findings(const std::map<TieKey, ResolvedSide>& sides, const Correction& parent) {
   std::map<TieKey, TieFinding> findings;
@@ -459,26 +440,24 @@ std::vector<Correction> distribute_corrections(const Level& level, LevelSolution
   }
   std::map<TieKey, TieFinding> findings = collect_findings(sides, parent);
 
-  std::vector<BusShift> shifts = parent.bus_shifts;
+  std::vector<BusShift> shifts = find_bus_shifts(problem, solution);
+  shifts.insert(shifts.end(), parent.bus_shifts.begin(), parent.bus_shifts.end());
   for (const auto& [key, finding] : findings) {
-    const BusShift shift = compute_head_shift(sides.at(key).side->head_id, finding);
-    if (shift.probability > kSuspectHarmlessProbability && buses.contains(get_head_key(*sides.at(key).side)))
-      shifts.push_back(shift);
+    BusShift shift = compute_head_shift(sides.at(key).side->head_id, finding);
+    // A joint in a loop moves the flows of both feeders, as an opening does.
+    const auto other = sides.find(key.get_other_end());
+    if (sides.at(key).side->has_joint || (other != sides.end() && other->second.side->has_joint)) shift.probability = 1;
+    if (shift.probability > 0.5 && buses.contains(get_head_key(*sides.at(key).side))) shifts.push_back(shift);
   }
-  for (const BusShift& shift : shifts) widen_shifted_bus(level, shift, solution.variables);
+  widen_shared_sigmas(level, shifts, solution.variables);
   std::vector<Correction> corrections(problem.children.size());
-  for (std::size_t child = 0; child < corrections.size(); ++child)
+  for (std::size_t child = 0; child < corrections.size(); ++child) {
     corrections[child] = solution.take_correction(problem, child);
+    corrections[child].bus_shifts = select_shifts(problem.children[child], shifts);
+  }
   for (auto& [key, finding] : findings) {
     if (!finding.outcomes.empty() || finding.other_side.covariance[0] > 0)
       corrections[sides.at(key).child].tie_findings.push_back(std::move(finding));
-  }
-  for (const BusShift& shift : shifts) {
-    for (std::size_t child = 0; child < corrections.size(); ++child) {
-      if (std::ranges::any_of(problem.children[child].variables,
-                              [&](Index index) { return is_shifted(problem.variables[index], shift); }))
-        corrections[child].bus_shifts.push_back(shift);
-    }
   }
   return corrections;
 }

@@ -37,7 +37,7 @@ class HypothesisScorer {
         const Fit fit = create_fit(score);
         if (anomaly.cause.kind != CauseKind::kShuntStatus)
           anomaly.cause.estimated_offset *= static_cast<float>(fit.compute_first_amplitude(fit.get_member_count() - 1));
-        if (rest.empty()) rest = score.rest->create_fit().compute_potentials();
+        if (rest.empty()) rest = score.rest->fit.compute_potentials();
         if (is_solved) {
           const std::vector<double> potentials = fit.compute_potentials();
           anomaly.magnitudes = convert_potentials(model_, potentials);
@@ -50,10 +50,8 @@ class HypothesisScorer {
   }
 
   std::vector<TopologyChange> weigh_changes(std::span<const BorderEntry> borders) && {
-    const Explanation& reported = selection_.explanation;
-    origin_ = reported.create_fit().get_log_evidence();
     const Outages outages = list_outages(model_, table_, borders);
-    for (const ScoredCandidate& score : score_changes(selection_.pool, reported, outages.hypotheses)) {
+    for (const ScoredCandidate& score : score_changes(selection_.pool, reported_, outages.hypotheses)) {
       const Hypothesis& outage = *score.candidate;
       add_change(score, {.open_id = outage.cause ? std::optional(outage.cause->element_id) : std::nullopt,
                          .outage_node = outage.node,
@@ -88,13 +86,13 @@ class HypothesisScorer {
     const std::vector<Member>& members = selection_.explanation.anomalies;
     const auto member = std::ranges::find(members, score.candidate->compact_form, &Hypothesis::compact_form);
     if (member == members.end() || score.candidate->compact_form == nullptr) return score.create_fit();
-    Fit fit = score.rest->create_fit();
+    Fit fit = score.rest->fit;
     fit.add_member(*member);
     return fit;
   }
 
   void add_change(const ScoredCandidate& score, TopologyChange change) {
-    change.log_odds = score.log_evidence - origin_;
+    change.log_odds = score.log_evidence - reported_.fit.get_log_evidence();
     scores_.emplace_back(score, std::move(change));
   }
 
@@ -124,7 +122,8 @@ class HypothesisScorer {
     }
   }
 
-  void add_openings(const Explanation& explanation, std::vector<Hypothesis> openings, std::optional<Id> closed_id) {
+  void add_openings(const FittedExplanation& explanation, std::vector<Hypothesis> openings,
+                    std::optional<Id> closed_id) {
     for (const ScoredCandidate& score :
          score_changes(selection_.pool, explanation, candidates_.emplace_back(std::move(openings))))
       add_change(score, {.open_id = score.candidate->cause->element_id, .closed_id = closed_id});
@@ -140,24 +139,25 @@ class HypothesisScorer {
       is_tested[node] = is_tested[node] || branch.is_closed();
       openings.push_back(table_.create_opening(node, branch.is_closed() ? kOpeningOdds : kTransferOdds, determinant));
     }
-    if (branch.is_closed()) return add_openings(selection_.explanation, std::move(openings), std::nullopt);
+    if (branch.is_closed()) return add_openings(reported_, std::move(openings), std::nullopt);
     const Member closure = solve_columns(table_.model, table_.create_closure(tie, kClosureOdds));
     for (const ScoredCandidate& score :
-         score_changes(selection_.pool, selection_.explanation, candidates_.emplace_back(1, *closure))) {
+         score_changes(selection_.pool, reported_, candidates_.emplace_back(1, *closure))) {
       add_change(score, {.closed_id = branch.id});
-      Explanation closed = *score.rest;
+      Explanation closed = score.rest->explanation;
       closed.add_fixed(closure);
-      add_openings(closed, openings, branch.id);
+      add_openings({closed}, openings, branch.id);
     }
   }
 
   [[nodiscard]] std::optional<RejectedState> describe_state(const ScoredCandidate& score) const {
     const Cause& cause = *score.candidate->cause;
     const TableNode& node = table_.nodes[score.candidate->node];
-    const auto [gradient, curvature] = score.rest->create_fit().predict_values(*score.candidate);
-    const double amplitude = -gradient[0] / curvature[0];
+    const AugmentedMatrix prediction = score.rest->fit.predict_values(*score.candidate);
+    const double gradient = prediction.get_last_entry(0);
+    const double amplitude = -gradient / prediction[0][0];
     RejectedState state{cause.element_id, StateAttribute::kStatus, cause.estimated_offset,
-                        std::abs(gradient[0]) / std::sqrt(-curvature[0])};
+                        std::abs(gradient) / std::sqrt(-prediction[0][0])};
     if (cause.kind == CauseKind::kTapPosition) {
       state.attribute = StateAttribute::kTapPosition;
       state.estimated_offset = amplitude + (node.branch->correction ? node.branch->correction->tap_offset : 0);
@@ -195,7 +195,7 @@ class HypothesisScorer {
   const FeederModel& model_;
   const HypothesisTable& table_;
   const Selection& selection_;
-  double origin_ = 0;                               // the log evidence of the reported topology
+  FittedExplanation reported_{selection_.explanation};
   std::deque<std::vector<Hypothesis>> candidates_;  // which scores_ refer to
   std::vector<std::pair<ScoredCandidate, TopologyChange>> scores_;
 };

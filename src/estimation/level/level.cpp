@@ -91,6 +91,16 @@ void judge_row(const Problem& problem, const Row& row, const RowStatistics& stat
     score_tolerances(problem, row, prediction, weight * remainder, multiplier, verdict);
 }
 
+// For a level that has a prior. A higher one did not know of that when it rejected a row that keeps its weight.
+void withdraw_late_rejections(const Problem& problem, std::span<Verdict> verdicts) {
+  for (std::size_t index = 0; Verdict & verdict : verdicts) {
+    if (problem.rows[index++].kind != RowKind::kInjection || !verdict.is_rejected || verdict.fault_probability >= 0.5)
+      continue;
+    verdict.is_rejected = false;
+    verdict.is_used = true;
+  }
+}
+
 // Flows that a coordinator added may outweigh an injection that its zone could not check. It has then lost its
 // influence, and is reported as rejected. Its neighbors may seem faulty for the same reason, so only the most likely
 // one is.
@@ -103,7 +113,8 @@ void reject_overruled_injection(const Problem& problem, const Posterior& posteri
     const Row& row = problem.rows[index];
     if (row.kind != RowKind::kInjection) continue;
     // Beside a prior, a reading that seems redundant may still decide a status.
-    if (row.is_rejected() || !row.is_delivered(0) || !row.is_delivered(1)) return;
+    if (row.is_rejected() || !row.is_delivered(0) || !row.is_delivered(1))
+      return withdraw_late_rejections(problem, verdicts);
     if (row.is_deferred || row.is_checked || row.prior_odds == 0) continue;
     if (verdicts[index].is_used && verdicts[index].redundancy > 1)
       best = std::max(best, {compute_fault_odds(problem, row, predict(index)), index});

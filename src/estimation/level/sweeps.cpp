@@ -1,4 +1,5 @@
 #include <boost/container/small_vector.hpp>
+#include <functional>
 
 #include "estimation/error_model/faults.h"
 #include "estimation/level/level.h"
@@ -12,6 +13,8 @@ constexpr double kFreeLevelSigma = 100;
 constexpr std::size_t kFactorEntriesPerRow = 64;
 // Pseudo voltages cannot check each other, and each that is deferred adds variables to a dense factor.
 constexpr std::size_t kDeferredPseudoLimit = 16;
+// Held voltages can leave every tap of a group unchecked, and each that is deferred adds variables to a dense factor.
+constexpr std::size_t kDeferredTapLimit = 8;
 
 struct Boundaries {
   int count = 0;
@@ -108,7 +111,14 @@ bool is_contradicted_injection(const Row& row) {
   return row.kind == RowKind::kInjection && row.is_rejected() && row.prior_odds < 1;
 }
 
-bool is_undecided(const Row& row) { return (!row.is_checked || is_contradicted_injection(row)) && is_refutable(row); }
+// A level can rule out a gross fault of a flow, and still leave a smaller one that the next level shows.
+bool is_doubted_flow(const Row& row) {
+  return row.is_flow() && !row.is_rejected() && row.fault_probability > 2 * row.prior_odds;
+}
+
+bool is_undecided(const Row& row) {
+  return (!row.is_checked || is_contradicted_injection(row) || is_doubted_flow(row)) && is_refutable(row);
+}
 
 // Whether a higher level has more to say about a row that this level has left unchecked.
 bool is_checkable_above(const Problem& problem, const Row& row, const Partition& partition,
@@ -150,14 +160,30 @@ void defer_voltages_at_taps(Problem& problem) {
   }
 }
 
+// Of the deferred rows that `is_selected` accepts, only the `limit` with the largest `get_priority` stay deferred.
+void limit_deferred_rows(std::vector<Row*> rows, std::size_t limit, const auto& is_selected, const auto& get_priority) {
+  std::erase_if(rows, [&](const Row* row) { return !row->is_deferred || !is_selected(*row); });
+  if (rows.size() <= limit) return;
+  std::ranges::stable_sort(rows, std::greater(), [&](const Row* row) { return get_priority(*row); });
+  for (Row* const row : std::span(rows).subspan(limit)) row->is_deferred = false;
+}
+
+double compute_expected_squared_error(const Row& row) {
+  return row.fault_probability * sum_entries(row.fault_variance);
+}
+
+// A tap's error reaches every bus behind it, so a large transformer goes first.
+void limit_deferred_taps(const Problem& problem, std::vector<Row*> rows) {
+  if (!problem.is_above_feeders) return;
+  limit_deferred_rows(
+      std::move(rows), kDeferredTapLimit, [](const Row& row) { return row.kind == RowKind::kDrop; },
+      [](const Row& row) { return compute_expected_squared_error(row) * row.capacity; });
+}
+
 // In a mesh, the priors of the boundaries leave most flows unchecked. Deferring all of them would make a factor grow
 // with the mesh's area instead of its perimeter, so only those with the largest expected squared error are deferred.
 void limit_deferred_flows(std::vector<Row*> rows, std::size_t limit) {
-  std::erase_if(rows, [](const Row* row) { return !row->is_deferred || !row->is_flow(); });
-  if (rows.size() <= limit) return;
-  std::ranges::stable_sort(rows, std::greater(),
-                           [](const Row* row) { return row->fault_probability * sum_entries(row->fault_variance); });
-  for (Row* const row : std::span(rows).subspan(limit)) row->is_deferred = false;
+  limit_deferred_rows(std::move(rows), limit, std::mem_fn(&Row::is_flow), compute_expected_squared_error);
 }
 
 // Keeps at most kDeferredPseudoLimit deferred, evenly spaced. No higher level could refute the others, so they lose
@@ -407,6 +433,7 @@ void defer_rows(Problem& problem, PartitionCache& cache, std::size_t flow_limit)
                        is_checkable_above(problem, *row, *partition, boundaries[problem.get_fragment(*row)]);
   }
   limit_deferred_pseudo_voltages(problem, candidates);
+  limit_deferred_taps(problem, candidates);
   limit_deferred_flows(std::move(candidates), flow_limit);
   if (!problem.children.empty()) defer_voltages_at_taps(problem);
   defer_phasors_without_frame(problem);

@@ -1,5 +1,7 @@
 #include "estimation/report/alternatives.h"
 
+#include <map>
+
 #include "estimation/error_model/significance.h"
 #include "estimation/report/row_weights.h"
 
@@ -9,11 +11,18 @@ namespace {
 // A smaller shift of a voltage misleads nobody.
 constexpr double kNegligibleShift = 0.005;
 
+// A transformer with the right tap has a smaller error.
+constexpr double kVisibleRatioError = 0.01;
+
 struct Subtree {
   // It has a precise voltage reading that is used, or leads to a feeder with a voltage reading.
   bool is_confirmed = false;
   // The same without what lies beyond a tap changer.
   bool is_confirmed_before_taps = false;
+  // The same without what lies beyond a `tap_error`.
+  bool is_measured = false;
+  // The error of the tap above it, if a joint farther up would give its readings the same one.
+  double tap_error = 0;
   bool has_neighbor = false;
   bool has_tie = false;
   // The largest error of its rejected voltage readings, if it is not confirmed.
@@ -47,11 +56,12 @@ double compute_power_error(const Row& row, const Verdict& verdict) {
 
 class AlternativeFinder {
  public:
-  AlternativeFinder(const FeederModel& model, std::span<const ZoneSolution> zones)
-      : tree_(model.tree), subtrees_(tree_.vertices.size()) {
+  AlternativeFinder(const FeederModel& model, std::span<const ZoneSolution> zones, bool has_loaded_open_branch)
+      : tree_(model.tree), has_loaded_open_branch_(has_loaded_open_branch), subtrees_(tree_.vertices.size()) {
     for (const ZoneSolution& zone : zones) {
       add_rejections(zone);
       add_foreign_buses(zone);
+      add_doubted_taps(zone);
     }
     std::vector<Index> contradicted_roots;
     for (const auto& [border, evidence] : list_border_evidence(model, zones)) {
@@ -62,7 +72,7 @@ class AlternativeFinder {
         subtrees_[border->foreign_vertex].is_confirmed |= evidence.sides[1 - border->own_end].has_voltage_reading;
       }
     }
-    if (voltages_.empty() && flows_.empty() && contradicted_roots.empty()) return;
+    if (voltages_.empty() && flows_.empty() && taps_.empty() && contradicted_roots.empty()) return;
     for (const ZoneSolution& zone : zones) add_evidence(zone);
     sum_subtrees();
     result_.has_contradicted_supply =
@@ -70,8 +80,10 @@ class AlternativeFinder {
     result_.voltage_shifts.resize(subtrees_.size());
     result_.current_shifts.resize(subtrees_.size());
     for (const Rejection& voltage : voltages_) add_voltage_alternative(voltage);
+    for (const Index tap : taps_) add_joint_alternative(tap);
     for (const Rejection& flow : flows_) add_flow_alternative(flow);
     propagate_shifts();
+    if (!joints_.empty()) propagate_joint_errors(zones);
   }
 
   Alternatives take_result() && { return std::move(result_); }
@@ -94,6 +106,20 @@ class AlternativeFinder {
         rejection.error = compute_power_error(row, verdict);
         if (rejection.vertex != kNoIndex && std::isfinite(rejection.error)) flows_.push_back(rejection);
       }
+    }
+  }
+
+  void add_doubted_taps(const ZoneSolution& zone) {
+    for (const Verdict* next = zone.verdicts.data(); const RowSource& source : zone.circuit->rows) {
+      const Verdict& verdict = *next++;
+      if (source.tap_step == 0 || !(std::abs(verdict.estimate[0]) > kVisibleRatioError)) continue;
+      const Index vertex = tree_.branch_vertices[zone.zone][source.branch];
+      const Complex power = zone.variables[zone.circuit->bus_variables[source.bus]].value *
+                            std::conj(zone.variables[zone.circuit->branch_variables[source.branch]].value);
+      // A resistance lowers the voltage in the direction of the active power.
+      if (vertex == kNoIndex || !(verdict.error[0] * power.real() > 0)) continue;
+      subtrees_[vertex].tap_error = std::abs(verdict.error[0]) + kNegligibleShift;
+      taps_.push_back(vertex);
     }
   }
 
@@ -150,11 +176,12 @@ class AlternativeFinder {
   }
 
   void sum_subtrees() {
-    for (Subtree& subtree : subtrees_) subtree.is_confirmed_before_taps = subtree.is_confirmed;
+    for (Subtree& subtree : subtrees_) subtree.is_confirmed_before_taps = subtree.is_measured = subtree.is_confirmed;
     for (std::size_t index = subtrees_.size(); index-- > 0;) {
       if (tree_.vertices[index].parent == kNoIndex) continue;
       Subtree& parent = subtrees_[tree_.vertices[index].parent];
       parent.is_confirmed |= subtrees_[index].is_confirmed;
+      parent.is_measured |= subtrees_[index].is_measured && subtrees_[index].tap_error == 0;
       parent.is_confirmed_before_taps |= subtrees_[index].is_confirmed_before_taps && !is_behind_tap(index);
       parent.has_neighbor |= subtrees_[index].has_neighbor;
       parent.has_tie |= subtrees_[index].has_tie;
@@ -187,6 +214,16 @@ class AlternativeFinder {
       result_.unproven_sensor_ids.push_back(voltage.sensor_id);
   }
 
+  // The joint could be in any line above the transformer that leads to no other voltage reading.
+  void add_joint_alternative(Index tap) {
+    Index top = kNoIndex;
+    for (Index vertex = tree_.vertices[tap].parent;
+         !subtrees_[vertex].is_measured && tree_.vertices[vertex].parent != kNoIndex;
+         vertex = tree_.vertices[vertex].parent)
+      top = vertex;
+    if (top != kNoIndex) joints_.emplace_back(top, subtrees_[tap].tap_error);
+  }
+
   // The injections beyond the sensor could all be wrong, unless another flow on their path would show that.
   void add_flow_alternative(const Rejection& flow) {
     for (Index vertex = flow.vertex; vertex != kNoIndex; vertex = tree_.vertices[vertex].parent) {
@@ -199,7 +236,7 @@ class AlternativeFinder {
     if (subtree.has_tie || kArbitraryLoadRatio * subtree.unmeasured_power > flow.error)
       result_.unproven_sensor_ids.push_back(flow.sensor_id);
     // The other side judges a flow at a border. The calibration has seen that the meters are not frozen.
-    if (!subtree.has_neighbor && tree_.vertices[vertex.parent].is_owned && !flow.is_listed)
+    if (!subtree.has_neighbor && (tree_.vertices[vertex.parent].is_owned || has_loaded_open_branch_) && !flow.is_listed)
       result_.current_shifts[flow.vertex] = std::max(result_.current_shifts[flow.vertex], flow.error);
   }
 
@@ -220,17 +257,40 @@ class AlternativeFinder {
     }
   }
 
+  // A joint has about the same drop in the other wires of its line.
+  void propagate_joint_errors(std::span<const ZoneSolution> zones) {
+    std::vector<Id> bus_ids(subtrees_.size());
+    for (const ZoneSolution& zone : zones) {
+      for (const Index* vertex = tree_.bus_vertices[zone.zone].data(); const grid::PlanBus& bus : zone.plan->buses)
+        bus_ids[*vertex++] = bus.id;
+    }
+    std::map<Id, double> bus_errors;
+    for (const auto& [top, error] : joints_) bus_errors[bus_ids[top]] = std::max(bus_errors[bus_ids[top]], error);
+    std::vector<double> errors(subtrees_.size());
+    for (std::size_t index = 0; index < subtrees_.size(); ++index) {
+      const Index parent = tree_.vertices[index].parent;
+      if (parent == kNoIndex || subtrees_[index].is_measured) continue;
+      const auto own = bus_errors.find(bus_ids[index]);
+      errors[index] = std::max(errors[parent], own == bus_errors.end() ? 0 : own->second);
+      result_.voltage_shifts[index] = std::max(result_.voltage_shifts[index], errors[index]);
+    }
+  }
+
   const FeederTree& tree_;
+  bool has_loaded_open_branch_;
   std::vector<Subtree> subtrees_;  // by vertex
   std::vector<Rejection> voltages_;
   std::vector<Rejection> flows_;
+  std::vector<Index> taps_;                       // the vertices that have a tap_error
+  std::vector<std::pair<Index, double>> joints_;  // the highest vertex that each could shift, and its drop
   Alternatives result_;
 };
 
 }  // namespace
 
-Alternatives find_alternatives(const FeederModel& model, std::span<const ZoneSolution> zones) {
-  return AlternativeFinder(model, zones).take_result();
+Alternatives find_alternatives(const FeederModel& model, std::span<const ZoneSolution> zones,
+                               bool has_loaded_open_branch) {
+  return AlternativeFinder(model, zones, has_loaded_open_branch).take_result();
 }
 
 bool cover_alternatives(const FeederTree& tree, const Alternatives& alternatives, ZoneSolution& zone,

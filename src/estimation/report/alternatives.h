@@ -22,7 +22,9 @@ struct Alternatives {
   }
 };
 
-Alternatives find_alternatives(const FeederModel& model, std::span<const ZoneSolution> zones);
+// With `has_loaded_open_branch`, a power that the topology omits may have outvoted the flow at the feeder's head.
+Alternatives find_alternatives(const FeederModel& model, std::span<const ZoneSolution> zones,
+                               bool has_loaded_open_branch);
 
 // Widens the standard deviations of `zone`, and appends the widened ones of its own buses to `weights` if that is not
 // null. A bus that another feeder holds must keep its bits. Returns false if that leaves an alternative uncovered.

@@ -42,9 +42,20 @@ bool remove_entries(CalibrationIndex& index, const auto& is_removed) {
   auto& entries = *index.mutable_entries();
   const int count = entries.size();
   for (auto entry = entries.begin(); entry != entries.end();) {
-    entry = is_removed(entry->proposals().digest()) ? entries.erase(entry) : entry + 1;
+    entry = is_removed(*entry) ? entries.erase(entry) : entry + 1;
   }
   return entries.size() < count;
+}
+
+void set_entry_area(ModelArea area, CalibrationIndex::Entry& entry) {
+  entry.set_model_version(area.model_version);
+  entry.clear_areas();
+  entry.add_areas(area.area);
+}
+
+bool may_be_in_area(const CalibrationIndex::Entry& entry, ModelArea area) {
+  return entry.model_version() == 0 || entry.model_version() != area.model_version ||
+         std::ranges::binary_search(entry.areas(), area.area);
 }
 
 }  // namespace
@@ -58,9 +69,10 @@ CalibrationIndex::Entry make_entry(const grid::PlanView& plan) {
   return entry;
 }
 
-void insert_entry(const CalibrationReport& report, CalibrationIndex& index) {
+void insert_entry(const CalibrationReport& report, ModelArea area, CalibrationIndex& index) {
   CalibrationIndex::Entry entry = report.entry();
   entry.set_is_current(true);
+  set_entry_area(area, entry);
   const auto is_taken = [&entry](Id id) { return std::ranges::binary_search(entry.feeder_ids(), id); };
   for (CalibrationIndex::Entry& other : *index.mutable_entries()) {
     auto& ids = *other.mutable_feeder_ids();
@@ -70,14 +82,35 @@ void insert_entry(const CalibrationReport& report, CalibrationIndex& index) {
       entry.set_snapshot_id(std::max(entry.snapshot_id(), other.snapshot_id()));
     }
   }
-  remove_entries(index, [&](const Digest& digest) {
+  remove_entries(index, [&](const CalibrationIndex::Entry& other) {
+    const Digest& digest = other.proposals().digest();
     return digest == entry.proposals().digest() || std::ranges::count(report.covered_digests(), digest) > 0;
   });
   *index.add_entries() = std::move(entry);
 }
 
+bool locate_covered_entries(const CalibrationReport& report, ModelArea area, CalibrationIndex& index) {
+  bool has_changed = false;
+  for (CalibrationIndex::Entry& entry : *index.mutable_entries()) {
+    if (entry.model_version() != area.model_version &&
+        std::ranges::count(report.covered_digests(), entry.proposals().digest()) > 0) {
+      set_entry_area(area, entry);
+      has_changed = true;
+    }
+  }
+  return has_changed;
+}
+
 bool remove_unused_entries(const std::set<Digest>& used_digests, CalibrationIndex& index) {
-  return remove_entries(index, [&used_digests](const Digest& digest) { return !used_digests.contains(digest); });
+  return remove_entries(index, [&used_digests](const CalibrationIndex::Entry& entry) {
+    return !used_digests.contains(entry.proposals().digest());
+  });
+}
+
+void keep_area_entries(std::int64_t model_version, const std::set<Index>& areas, CalibrationIndex& index) {
+  remove_entries(index, [&](const CalibrationIndex::Entry& entry) {
+    return std::ranges::none_of(areas, [&](Index area) { return may_be_in_area(entry, {model_version, area}); });
+  });
 }
 
 std::uint64_t count_findings(const CalibrationIndex& index) {
@@ -88,14 +121,36 @@ std::uint64_t count_findings(const CalibrationIndex& index) {
   return count;
 }
 
-std::vector<int> list_nearby_entries(const CalibrationIndex& index, const grid::PlanView& plan) {
+CandidateEntries list_candidate_entries(const CalibrationIndex& index, const grid::PlanView& plan, ModelArea area) {
   const std::set<Id> feeder_ids = list_feeder_ids(plan);
   const std::set<Id> inner_ids = classify_branches(plan).inner_ids;
-  std::vector<int> indices;
+  CandidateEntries candidates;
+  for (int position = 0; position < index.entries_size(); ++position) {
+    if (const CalibrationIndex::Entry& entry = index.entries(position); may_be_in_area(entry, area)) {
+      candidates.all.push_back(position);
+      if (contains_any(feeder_ids, entry.feeder_ids()) || contains_any(inner_ids, entry.tie_ids())) {
+        candidates.nearby.push_back(position);
+      }
+    }
+  }
+  return candidates;
+}
+
+std::set<int> list_overlapping_entries(const CalibrationIndex& index) {
+  std::set<int> indices;
   for (int position = 0; position < index.entries_size(); ++position) {
     const CalibrationIndex::Entry& entry = index.entries(position);
-    if (contains_any(feeder_ids, entry.feeder_ids()) || contains_any(inner_ids, entry.tie_ids())) {
-      indices.push_back(position);
+    if (!entry.has_findings() || entry.is_current()) {
+      continue;
+    }
+    indices.insert(position);
+    for (int later = position + 1; later < index.entries_size(); ++later) {
+      const auto may_overlap = [&](Index area) {
+        return may_be_in_area(index.entries(later), {entry.model_version(), area});
+      };
+      if (entry.areas().empty() || std::ranges::any_of(entry.areas(), may_overlap)) {
+        indices.insert(later);
+      }
     }
   }
   return indices;

@@ -1,9 +1,6 @@
 #include "records/calibration/selection.h"
 
-#include <numeric>
 #include <ranges>
-
-#include "records/calibration/index.h"
 
 namespace gridse::protocol {
 namespace {
@@ -38,6 +35,7 @@ bool remove_listed_ids(const Proposals& proposals, std::vector<Id>& ids) {
   const std::size_t count = ids.size();
   for (const calibration::Proposal& proposal : proposals) {
     std::vector<Id> remaining;
+    remaining.reserve(ids.size());
     std::ranges::set_difference(ids, proposal.element_ids, std::back_inserter(remaining));
     ids = std::move(remaining);
   }
@@ -73,14 +71,15 @@ std::vector<Id> list_proposal_elements(const Proposals& proposals) {
   return ids;
 }
 
-ProposalSelector::ProposalSelector(std::shared_ptr<const CalibrationIndex> index, const grid::PlanView& plan)
+ProposalSelector::ProposalSelector(std::shared_ptr<const CalibrationIndex> index, const grid::PlanView& plan,
+                                   ModelArea area)
     : index_(std::move(index)),
       element_ids_(list_plan_elements(plan)),
-      candidates_(list_nearby_entries(*index_, plan)) {}
+      candidates_(list_candidate_entries(*index_, plan, area)) {}
 
 std::vector<const BlobReference*> ProposalSelector::list_candidates() const {
   std::vector<const BlobReference*> references;
-  std::ranges::transform(candidates_, std::back_inserter(references),
+  std::ranges::transform(candidates_.nearby, std::back_inserter(references),
                          [this](int candidate) { return &index_->entries(candidate).proposals(); });
   return references;
 }
@@ -89,18 +88,17 @@ std::optional<ProposalSelection> ProposalSelector::select_proposals(const Select
   ProposalSelection selection;
   std::vector<Id> unlisted_ids = element_ids_;
   bool are_all_current = true;
-  for (std::size_t position = candidates_.size(); position-- > 0 && !unlisted_ids.empty();) {
+  for (std::size_t position = candidates_.nearby.size(); position-- > 0 && !unlisted_ids.empty();) {
     if (remove_listed_ids(*loaded.at(position), unlisted_ids)) {
-      const CalibrationIndex::Entry& entry = index_->entries(candidates_[position]);
+      const CalibrationIndex::Entry& entry = index_->entries(candidates_.nearby[position]);
       selection.references.insert(selection.references.begin(), entry.proposals());
       selection.proposals.insert(selection.proposals.begin(), loaded[position]);
       are_all_current &= entry.is_current();
     }
   }
   const bool is_complete = are_all_current && unlisted_ids.empty();
-  if (!is_complete && std::ssize(candidates_) < index_->entries_size()) {
-    candidates_.resize(index_->entries_size());
-    std::iota(candidates_.begin(), candidates_.end(), 0);
+  if (!is_complete && candidates_.nearby.size() < candidates_.all.size()) {
+    candidates_.nearby = candidates_.all;
     return std::nullopt;
   }
   selection.is_exact = is_complete && selection.proposals.size() == 1 &&
@@ -108,9 +106,9 @@ std::optional<ProposalSelection> ProposalSelector::select_proposals(const Select
   return selection;
 }
 
-ProposalSelection select_proposals(const CalibrationIndex& index, const grid::PlanView& plan,
+ProposalSelection select_proposals(const CalibrationIndex& index, const grid::PlanView& plan, ModelArea area,
                                    const SelectedProposals& proposals) {
-  ProposalSelector selector({std::shared_ptr<void>(), &index}, plan);
+  ProposalSelector selector({std::shared_ptr<void>(), &index}, plan, area);
   while (true) {
     SelectedProposals loaded;
     for (const int candidate : selector.get_candidate_indices()) {

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "records/calibration/index.h"
 #include "records/calibration/proposals.h"
 
 namespace gridse::protocol {
@@ -26,24 +27,25 @@ struct ProposalSelection {
 
 // Only the proposals list the elements, and a large network has too many to load them all. So the first candidates are
 // the entries of the plan's feeders and of their neighbors. They suffice if they are current and list every element.
+// Otherwise the candidates are the entries of the plan's area. The result does not depend on the area.
 class ProposalSelector {
  public:
-  ProposalSelector(std::shared_ptr<const CalibrationIndex> index, const grid::PlanView& plan);
+  ProposalSelector(std::shared_ptr<const CalibrationIndex> index, const grid::PlanView& plan, ModelArea area);
 
   [[nodiscard]] std::vector<const BlobReference*> list_candidates() const;
-  [[nodiscard]] const std::vector<int>& get_candidate_indices() const { return candidates_; }
-  // `loaded` are the decoded candidates. Returns std::nullopt if they do not suffice; then all entries are candidates.
+  [[nodiscard]] const std::vector<int>& get_candidate_indices() const { return candidates_.nearby; }
+  // `loaded` are the decoded candidates. Returns std::nullopt if they do not suffice; then there are more candidates.
   std::optional<ProposalSelection> select_proposals(const SelectedProposals& loaded);
 
  private:
   std::shared_ptr<const CalibrationIndex> index_;
   std::vector<Id> element_ids_;
-  // Indices into the entries, ascending.
-  std::vector<int> candidates_;
+  // `nearby` is replaced by `all` if it does not suffice.
+  CandidateEntries candidates_;
 };
 
 // Runs a ProposalSelector. `proposals` has those of every entry.
-ProposalSelection select_proposals(const CalibrationIndex& index, const grid::PlanView& plan,
+ProposalSelection select_proposals(const CalibrationIndex& index, const grid::PlanView& plan, ModelArea area,
                                    const SelectedProposals& proposals);
 
 // Returns the part of `merged` that concerns `element_ids`, which are ascending.

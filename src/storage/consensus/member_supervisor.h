@@ -16,7 +16,7 @@
 //
 // An old copy can pass for current, if the operator breaks the conditions for restored disks. So a resume that
 // completes a quorum starts in a term above all earlier ones, and the members pass on the position of its first entry.
-// A member that has committed more then keeps its log and reports the loss (journal/bug-resume-on-old-disk.md).
+// A member that has committed more then keeps its log and reports the loss (journal/bugs/resume-on-old-disk.md).
 //
 // A member that makes plans fail withdraws for a while: it sends nothing, so the others treat it as absent. That is as
 // safe as a partition.

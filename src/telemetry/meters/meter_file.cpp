@@ -7,6 +7,7 @@
 #include "grid/violation.h"
 #include "telemetry/mqtt/timestamp.h"
 #include "telemetry/points/csv_table.h"
+#include "telemetry/text.h"
 
 namespace gridse::telemetry {
 namespace {
@@ -45,18 +46,33 @@ std::optional<int> parse_integer(std::string_view text) {
   return parse_number<int>(text.substr(0, text.size() - (text.ends_with(".0") || text.ends_with(",0") ? 2 : 0)));
 }
 
+// Also reads a spreadsheet's local times, except 01/02/2027, whose order of day and month depends on the locale.
+std::optional<mqtt::Timestamp> parse_start_time(const std::string& text) {
+  if (const auto timestamp = mqtt::parse_timestamp({.value = parse_number<double>(text), .text = text}))
+    return timestamp;
+  for (const std::string_view date_format : {"%d.%m.%E4Y", "%E4Y/%m/%d", "%d %b %E4Y", "%d-%b-%E4Y"}) {
+    for (const std::string_view time_format : {"%H:%M", "%H:%M:%S"}) {
+      cctz::time_point<Milliseconds> time;
+      if (cctz::parse(fmt::format("{} {}", date_format, time_format), text, cctz::utc_time_zone(), &time)) {
+        return mqtt::Timestamp{time.time_since_epoch().count(), false};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 class MeterReader {
  public:
   MeterReader(const grid::Network& network, const MeterFileOptions& options)
       : options_(options), ids_(list_meterable_ids(network)) {
     for (const auto* texts : {&network.names, &network.external_ids}) {
       for (const auto& [id, text] : *texts) {
-        if (std::ranges::binary_search(ids_, id)) ids_by_name_[text].insert(id);
+        if (std::ranges::binary_search(ids_, id)) ids_by_name_[normalize_name(text)].insert(id);
       }
     }
   }
 
-  [[nodiscard]] bool has_name(std::string_view text) const { return ids_by_name_.contains(text); }
+  [[nodiscard]] bool has_name(std::string_view text) const { return ids_by_name_.contains(normalize_name(text)); }
 
   // An empty energy is a missing reading.
   void add_row(const CsvTable& table, const CsvRow& row) {
@@ -67,7 +83,8 @@ class MeterReader {
     const auto read_energy = [&table](std::string_view text) {
       const std::optional<double> number = table.convert_number(text);
       if (!text.empty() && !(number && std::abs(*number) <= kMaxEnergyKwh)) {
-        throw InputError("expected a number up to {:g}, got {:?}", kMaxEnergyKwh, text);
+        throw InputError("expected a number up to {:g}, or an empty cell for a missing reading, got {:?}",
+                         kMaxEnergyKwh, text);
       }
       return number;
     };
@@ -98,7 +115,7 @@ class MeterReader {
  private:
   Id find_load(std::string_view text) const {
     constexpr std::string_view kIdPrefix = "id:";
-    const auto entry = ids_by_name_.find(text);
+    const auto entry = ids_by_name_.find(normalize_name(text));
     std::set<Id> ids = entry == ids_by_name_.end() ? std::set<Id>() : entry->second;
     if (const auto id = parse_integer(text.substr(text.starts_with(kIdPrefix) ? kIdPrefix.size() : 0));
         id && std::ranges::binary_search(ids_, *id)) {
@@ -114,7 +131,7 @@ class MeterReader {
 
   StartTime read_start(std::string_view text) {
     if (const auto entry = starts_.find(text); entry != starts_.end()) return entry->second;
-    const auto timestamp = mqtt::parse_timestamp({.value = parse_number<double>(text), .text = std::string(text)});
+    const auto timestamp = parse_start_time(std::string(text));
     if (!timestamp || timestamp->time_ms < kFirstTimeMs) {
       throw InputError("expected a time since the year 2000 such as 2027-01-31T08:15+01:00, got {:?}", text);
     }
@@ -162,7 +179,7 @@ class MeterReader {
 
   const MeterFileOptions& options_;
   std::vector<Id> ids_;
-  std::map<std::string_view, std::set<Id>> ids_by_name_;
+  std::map<std::string, std::set<Id>> ids_by_name_;       // by normalize_name
   std::map<std::string, StartTime, std::less<>> starts_;  // by their text, which every load repeats
   std::array<std::unordered_map<Id, std::array<HourSums, kHoursPerDay>>, protocol::kDaysPerWeek> sums_;
 };

@@ -205,6 +205,7 @@ void Connection::handle_message(const Publication& publication) {
   if (subscriptions_) subscriptions_->record_message(publication.topic, publication.is_retained);
   Publication timed_publication = publication;
   timed_publication.max_delay = monitor_->get_max_delay(publication.time);
+  timed_publication.max_age = monitor_->get_max_age(publication.time);
   if (!callbacks_.on_message(timed_publication)) monitor_->record_gap();
   report_gap();
 }

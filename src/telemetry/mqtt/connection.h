@@ -28,6 +28,7 @@ class Connection {
     bool is_retained = false;
     LinkMonitor::Time time;  // of its reading
     Milliseconds max_delay{};
+    Milliseconds max_age{};
   };
 
   // They run on the connection's thread and must not throw. A client that only publishes omits all but the first two.

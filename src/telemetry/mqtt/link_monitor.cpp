@@ -28,7 +28,7 @@ std::optional<LinkMonitor::Time> LinkMonitor::record_acknowledgement(int request
   min_round_trip_time_ = std::min(min_round_trip_time_.value_or(Time::duration::max()), time - acknowledged_time_);
   if (!first_acknowledgement_time_) first_acknowledgement_time_ = time;
   const bool is_late = get_lag(time) > kDelayResolution;
-  if (!is_late || acknowledged_time_ >= silence_end_time_) {
+  if (acknowledged_time_ >= silence_end_time_) {
     silence_end_time_.reset();
     backlog_byte_count_ = 0;
   }
@@ -41,8 +41,9 @@ std::optional<LinkMonitor::Time> LinkMonitor::record_acknowledgement(int request
 
 void LinkMonitor::record_poll(bool has_input, Time time) {
   if (min_round_trip_time_) {
-    if (time - input_time_ > kStallDelay) silence_end_time_ = time;
-    if (silence_end_time_ || (!fetch_end_time_ && get_lag(time) > kStallDelay)) is_stalled_ = true;
+    const bool is_silent = time - input_time_ > kStallDelay;
+    if (is_silent) silence_end_time_ = time;
+    if (is_silent || (!fetch_end_time_ && get_lag(time) > kStallDelay)) is_stalled_ = true;
   }
   if (has_input) input_time_ = time;
 }

@@ -37,6 +37,10 @@ class LinkMonitor {
 
   // Returns how long a message that is read at `time` may have waited. 0 within the resolution of the probes.
   [[nodiscard]] Milliseconds get_max_delay(Time time) const;
+  // Returns how long ago the broker may have received it. That also holds during a stall or a gap.
+  [[nodiscard]] Milliseconds get_max_age(Time time) const {
+    return std::chrono::ceil<Milliseconds>(time - acknowledged_time_);
+  }
   // Returns when the newest acknowledged probe was sent.
   [[nodiscard]] Time get_acknowledged_time() const { return acknowledged_time_; }
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }

@@ -73,6 +73,7 @@ class Subscriber final : public Source {
       message.is_retained = publication.is_retained;
       message.read_time = publication.time;
       message.max_delay = publication.max_delay;
+      message.max_age = publication.max_age;
       on_message_(message);
     });
     return true;

@@ -133,7 +133,7 @@ void rebind_points(const IndexedNetwork& network, PointMap& map) {
 }
 
 RowParser::RowParser(const CsvTable& table, const IndexedNetwork& network) : table_(table), network_(network) {
-  for (const auto& [id, name] : network.network.names) ids_by_name_.emplace(name, id);
+  for (const auto& [id, name] : network.network.names) ids_by_name_.emplace(normalize_name(name), id);
 }
 
 Point RowParser::parse_row(const CsvRow& row) {
@@ -212,7 +212,7 @@ std::optional<Id> RowParser::read_id() const {
 
 std::set<Id> RowParser::find_elements() const {
   std::set<Id> ids;
-  for (auto [entry, end] = ids_by_name_.equal_range(get_text("sensor")); entry != end; ++entry) {
+  for (auto [entry, end] = ids_by_name_.equal_range(normalize_name(get_text("sensor"))); entry != end; ++entry) {
     ids.insert(entry->second);
   }
   if (const std::optional<Id> id = read_id(); id && network_.index.find_element(*id)) ids.insert(*id);

@@ -54,7 +54,7 @@ class RowParser {
   const CsvTable& table_;
   const IndexedNetwork& network_;
   SensorPhases phases_{network_.network};
-  std::multimap<std::string_view, Id> ids_by_name_;
+  std::multimap<std::string, Id> ids_by_name_;  // by normalize_name
   const CsvRow* row_ = nullptr;
 };
 

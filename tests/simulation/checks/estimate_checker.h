@@ -19,6 +19,7 @@ class EstimateChecker {
   // Both are called in the order of the logs.
   void add_version(const protocol::TopologyRecord& record);
   ExpectedEstimate check_publication(const protocol::Publication& publication);
+  protocol::CalibrationIndex read_calibration(const protocol::TopologyRecord& record);
 
  private:
   using FeederPass = std::shared_ptr<const estimation::GroupPass>;
@@ -43,7 +44,6 @@ class EstimateChecker {
   auto get_blob_reader() { return std::bind_front(&AcknowledgedBlobs::add_blob, &blobs_); }
   // Returns one entry per substation.
   grid::NetworkPlan group_substations(const grid::NetworkPlan& plan);
-  protocol::CalibrationIndex read_calibration(const protocol::TopologyRecord& record);
   const estimation::GroupEstimator& get_estimator(const grid::PlannedFeeder& feeder, TopologyVersion version);
 
   Context& context_;

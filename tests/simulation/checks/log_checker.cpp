@@ -145,11 +145,24 @@ void LogChecker::check_calibration(const TopologyRecord& record, const TopologyR
       has_action(Change::ROLLBACK) ? history_.versions.at(record.calibration_change().source_version()) : previous;
   const bool is_frozen = has_action(Change::FREEZE) || has_action(Change::ROLLBACK) ||
                          (previous.is_calibration_frozen() && !has_action(Change::RESUME));
-  check_property(record.is_calibration_frozen() == is_frozen &&
-                     (has_action(Change::UPDATE) ||
-                      record.tolerances().calibration().digest() == source.tolerances().calibration().digest()),
+  const auto encode_without_areas = [this](const TopologyRecord& version) {
+    protocol::CalibrationIndex index = estimates_.read_calibration(version);
+    for (protocol::CalibrationIndex::Entry& entry : *index.mutable_entries()) {
+      entry.clear_model_version();
+      entry.clear_areas();
+    }
+    return index.SerializeAsString();
+  };
+  const bool has_same_calibration =
+      record.tolerances().calibration().digest() == source.tolerances().calibration().digest() ||
+      ((protocol::is_activation(record) || has_action(Change::ROLLBACK)) &&
+       encode_without_areas(record) == encode_without_areas(source));
+  check_property(record.is_calibration_frozen() == is_frozen && (has_action(Change::UPDATE) || has_same_calibration),
                  kTopologyLog, "version {} lacks the calibration of version {}, or is_calibration_frozen is not {}",
                  record.version(), source.version(), is_frozen);
+  context_.log.increment_counter("calibration: located in another model",
+                                 !has_action(Change::UPDATE) && record.tolerances().calibration().digest() !=
+                                                                    source.tolerances().calibration().digest());
   context_.log.increment_counter("calibration: updated", has_action(Change::UPDATE));
   context_.log.increment_counter("calibration: rolled back",
                                  has_action(Change::ROLLBACK) && previous.tolerances().has_calibration());

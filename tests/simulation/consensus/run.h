@@ -4,7 +4,7 @@
 
 namespace gridse::simulation {
 
-// Runs three to five consensus members under the seed's faults (docs/simulator.md). Thread-safe.
+// Runs three to five consensus members under the seed's faults (tests/simulation/README.md). Thread-safe.
 RunResult run_consensus_seed(std::uint64_t seed);
 
 }  // namespace gridse::simulation

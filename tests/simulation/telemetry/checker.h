@@ -7,7 +7,7 @@
 
 namespace gridse::simulation::telemetry {
 
-// The properties that docs/simulator.md defines.
+// The properties that tests/simulation/README.md defines.
 inline constexpr std::string_view kMeasuredValue = "measured value";
 inline constexpr std::string_view kHeldValue = "held value";
 inline constexpr std::string_view kSwitchOrder = "switch order";

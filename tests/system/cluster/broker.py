@@ -14,8 +14,8 @@ BROKER_PORT_OFFSET = 35
 
 
 class Broker:
-    def __init__(self, executable, directory, port):
-        self.executable = executable
+    def __init__(self, executable, directory, port, host="127.0.0.1"):
+        self.executable, self.host = executable, host
         self.config_file = directory / "mosquitto.conf"
         self.port = port
         self.start_process()
@@ -26,22 +26,22 @@ class Broker:
             "user root",
             "allow_anonymous true",
             "set_tcp_nodelay true",
-            f"listener {self.port} 127.0.0.1",
+            f"listener {self.port} {self.host}",
             *settings,
         ]
         self.config_file.write_text("\n".join(lines) + "\n")
         self.process = subprocess.Popen([self.executable, "-c", self.config_file])
-        wait_until(lambda: connect_to_port(self.port), "the broker listens").close()
+        wait_until(lambda: connect_to_port(self.port, self.host), "the broker listens").close()
 
     def stop_process(self):
         self.process.kill()
         self.process.wait()
 
     def publish_json(self, topic, payload, **options):
-        publish.single(topic, json.dumps(payload), qos=1, hostname="127.0.0.1", port=self.port, **options)
+        publish.single(topic, json.dumps(payload), qos=1, hostname=self.host, port=self.port, **options)
 
     def publish_messages(self, messages):
-        publish.multiple([message | {"qos": 1} for message in messages], hostname="127.0.0.1", port=self.port)
+        publish.multiple([message | {"qos": 1} for message in messages], hostname=self.host, port=self.port)
 
 
 def write_broker_config(directory, port, *settings):
@@ -52,8 +52,8 @@ def write_broker_config(directory, port, *settings):
     return path
 
 
-def connect_to_port(port):
+def connect_to_port(port, host="127.0.0.1"):
     """Return a socket, or None if nothing listens on the port."""
     with contextlib.suppress(ConnectionRefusedError):
-        return socket.create_connection(("127.0.0.1", port), TIMEOUT_S)
+        return socket.create_connection((host, port), TIMEOUT_S)
     return None

@@ -101,7 +101,7 @@ class ClusterClient:
     def read_cluster_file(self):
         return json.loads(self.cluster_file.read_text())
 
-    def send_request(self, method, path, gateway_index=0, headers=None, **options):
+    def send_request(self, method, path, gateway_index=0, headers=None, timeout=TIMEOUT_S, **options):
         cluster = self.read_cluster_file()
         with requests.Session() as session:
             session.trust_env = False
@@ -109,7 +109,7 @@ class ClusterClient:
             if "certificate_authority" in cluster:
                 session.verify = str(self.directory / cluster["certificate_authority"])
             url = cluster["gateways"][gateway_index] + path
-            return session.request(method, url, headers=headers, timeout=TIMEOUT_S, **options)
+            return session.request(method, url, headers=headers, timeout=timeout, **options)
 
     def send_until_available(self, method, path, **options):
         """Repeat the request after 503, which an election or a slow disk of etcd can cause."""

@@ -115,12 +115,24 @@ def test_compliance_counts_the_intervals_outside_each_range(tmp_path):
     assert result.index[0] == 2
 
 
+def test_ansi_range_a_is_narrower_above_600_volts():
+    buses = pd.DataFrame({"u_rated": [480, 600, 12_470]}, index=[1, 2, 3])
+
+    result = compute_compliance([make_rows([1, 2, 3], 0.96)], buses, load_limits("ansi-c84.1")).set_index("bus_id")
+
+    assert result.is_violated.to_dict() == {1: False, 2: False, 3: True}
+
+
 @pytest.mark.parametrize(
     ("text", "message"),
     [
         ("title = 1", "the key 'range' is required"),
         ('title = ""\n[[range]]\nname = ""', "low_pu"),
         ('title = ""\n[[range]]\nname = "a"\nmin_u_rated = 0\nlow_pu = 90\nhigh_pu = 110\nshare = 1', "range 'a'"),
+        (
+            'title = ""\n[[range]]\nname = ""\nmin_u_rated = 0\nlow_pu = "0.9"\nhigh_pu = 1.1\nshare = 1',
+            "low_pu: .*'0.9'",
+        ),
         ("title", "line 1|end of document"),
     ],
 )

@@ -1,15 +1,20 @@
 """Meter data becomes the priors of a feeder that has sensors only at its substation."""
 
 import datetime
+import io
 import json
 import re
 
+import gridse
 import numpy as np
+import pandas as pd
 import pytest
 
 from gridse_check.reference.dataset import write_dataset
 from gridse_check.simulation import PowerFlow
 from small_networks import Feeder
+
+from .harness import TIMEOUT_S
 
 # The model's loads are equal, but the power is drawn near the substation.
 LOAD_FACTORS = (2.5, 2.0, 1.5, 0.5, 0.2, 0.2, 0.1, 0.0)
@@ -79,3 +84,35 @@ def test_upload_lowers_the_error_and_each_estimate_can_be_reproduced(start_clust
 
     run_profiles("remove")
     assert publish_estimate()[1] > first_error / 2
+
+
+def test_python_client_uploads_tables_and_files(start_cluster, tmp_path):
+    feeder = Feeder(node_count=4)
+    feeder.add_voltage_sensor(feeder.nodes[0])
+    write_dataset(tmp_path / "network.json", feeder.dataset)
+    first_load, *other_loads = feeder.loads.values()
+    (tmp_path / "meters.csv").write_text(format_week({first_load: 40}))
+    table = pd.read_csv(io.StringIO(format_week(dict.fromkeys(other_loads, 70))), parse_dates=["start"])
+    cluster = start_cluster("--workers", 2, network=tmp_path / "network.json")
+    with gridse.Client.from_cluster_file(cluster.cluster_file, timeout_s=TIMEOUT_S) as client:
+
+        def read_priors():
+            return {row["id"]: row for row in client.get_calibration().get("loads", [])}
+
+        trial = client.upload_load_profiles(table.assign(note=""), time_zone="UTC", interval_minutes=60, dry_run=True)
+        assert trial == gridse.ProfileUpload(2 * 168, 2, "UTC", ["note"])
+        with pytest.raises(gridse.RequestError, match="row 2: load: "):
+            client.upload_load_profiles(table.assign(load=999), time_zone="UTC", interval_minutes=60)
+        assert read_priors() == {}
+
+        first = client.upload_load_profiles(tmp_path / "meters.csv", time_zone="America/New_York", interval_minutes=60)
+        assert (first.row_count, first.load_count, first.time_zone) == (168, 1, "America/New_York")
+        indexed = table.set_index(["load", "start"]).assign(minutes=60)
+        second, repeated = (client.upload_load_profiles(indexed, request_id="week") for _ in range(2))
+        assert second == repeated
+        assert second.topology_version > first.topology_version
+        powers = {load: row["p"] for load, row in read_priors().items()}
+        assert powers == pytest.approx({first_load: 40e3} | dict.fromkeys(other_loads, 70e3), rel=0.01)
+
+        assert client.remove_load_profiles().topology_version > second.topology_version
+        assert read_priors() == {}

@@ -33,3 +33,4 @@ def test_old_continued_and_new_backups_restore_the_same_responses(path, gridse_b
                 alarms = cluster.exchange_json("GET", "/v1/alarms")["alarms"]
                 for alarm, expected_alarm in zip(alarms, json.loads(alarms_file.read_text()), strict=True):
                     assert alarm.items() >= expected_alarm.items()
+                assert cluster.exchange_json("GET", "/v1/alarms/log")["alarms"] == alarms

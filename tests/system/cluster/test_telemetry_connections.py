@@ -11,11 +11,12 @@ import time
 
 import pytest
 
+from gridse_check.phasor_frames import START_COMMAND, STOP_COMMAND
 from gridse_check.reference.dataset import write_dataset
 from small_networks import Feeder
 
 from .broker import write_broker_config
-from .phasor_unit import FRAME_INTERVAL_MS, START_COMMAND, STOP_COMMAND, PhasorUnit
+from .phasor_unit import FRAME_INTERVAL_MS, PhasorUnit
 from .telemetry_site import TcpServer, get_time_ms, run_periodically
 from .test_unsolicited_stream import DATA_FRAME, encode_configuration, encode_frame
 

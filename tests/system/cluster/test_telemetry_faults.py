@@ -237,7 +237,8 @@ class FaultRun:
                 assert earliest_ms - MAX_TIME_ERROR_MS <= snapshot_id <= latest_ms + max_age_ms + MAX_TIME_ERROR_MS
 
 
-@pytest.mark.parametrize(("has_device_times", "has_phasor_breaker"), [(True, False), (False, True)])
+@pytest.mark.parametrize("has_device_times", [False, True])
+@pytest.mark.parametrize("has_phasor_breaker", [False, True])
 def test_values_and_switch_states_stay_right_under_faults(telemetry_site, has_device_times, has_phasor_breaker):
     site = telemetry_site
     seed = int(os.environ.get("GRIDSE_TELEMETRY_SEED", "1"))

@@ -1,6 +1,5 @@
 """An unsolicited C37.118 stream over UDP, encoded independently of gridse."""
 
-import binascii
 import socket
 import struct
 import subprocess
@@ -8,17 +7,9 @@ import time
 
 import pytest
 
+from gridse_check.phasor_frames import CONFIGURATION_FRAME, DATA_FRAME, encode_frame
 from gridse_check.reference.dataset import write_dataset
 from small_networks import Feeder
-
-DATA_FRAME, CONFIGURATION_FRAME = 0, 3
-
-
-def encode_frame(frame_type, body, time_ms=None):
-    """The time base is 1000, and the default time is the start of the current second."""
-    second, fraction = divmod(time_ms or int(time.time()) * 1000, 1000)
-    frame = struct.pack(">BBHHII", 0xAA, frame_type << 4 | 2, len(body) + 16, 9, second, fraction) + body
-    return frame + struct.pack(">H", binascii.crc_hqx(frame, 0xFFFF))
 
 
 def encode_configuration(pmu_ids, valid_mask):

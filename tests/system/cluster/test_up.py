@@ -82,3 +82,13 @@ def test_invalid_network_is_reported_and_creates_no_cluster(run_gridse, base_por
     assert process.returncode == 2
     assert "truncated.json" in process.stderr
     assert list(tmp_path.iterdir()) == [network]
+
+
+def test_more_workers_than_cores_become_ready(start_cluster):
+    cpu_ids = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cpu_ids)[-2:])
+    try:
+        cluster = start_cluster("--workers", 3)
+    finally:
+        os.sched_setaffinity(0, cpu_ids)
+    assert cluster.is_ready()

@@ -118,3 +118,32 @@ def test_viewer_has_no_enabled_button_for_a_change(console, buttons):
         ).to_have_count(0)
     expect(console.page.get_by_role("banner")).to_contain_text("wall (viewer)")
     console.save_screenshot("viewer")
+
+
+def test_log_is_searched_by_time_and_has_pages(console, cluster, buttons):
+    alarms = list_alarms(cluster)
+    console.click_button("Open the log")
+    log = console.get_region("Alarm log")
+    expect(console.get_rows("Alarm log")).to_have_count(len(alarms))
+    expect(buttons).to_have_count(0)
+    console.save_screenshot("alarm-log")
+
+    def search_log(from_time, to_time):
+        log.get_by_label("From").fill(from_time)
+        log.get_by_label("To").fill(to_time)
+        console.click_button("Search the log")
+
+    search_log("2020-01-01T00:00", "2020-01-02T00:00")
+    expect(log).to_contain_text("No alarm was active in this range")
+    search_log("2020-01-02T00:00", "2020-01-01T00:00")
+    expect(log).to_contain_text("The range ends before it starts")
+
+    next_ms = min(alarm["raised_snapshot_id"] for alarm in alarms)
+    console.edit_responses("**/alarms/log?from=0&limit=*", lambda document: document.update(next_before_ms=next_ms))
+    search_log("", "")
+    console.click_button("Older alarms")
+    expect(log).to_contain_text("0 alarms, raised before")
+    console.click_button("Newer alarms")
+    expect(console.get_rows("Alarm log")).to_have_count(len(alarms))
+    console.click_button("Show the current alarms")
+    expect(console.get_rows("Active alarms")).to_have_count(len(alarms))

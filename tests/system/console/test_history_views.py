@@ -72,3 +72,11 @@ def test_change_list_has_every_change_with_its_date(console, cluster, transforme
     while button.is_visible():
         button.click()
     expect(console.get_rows("Recent changes", re.compile(r"\d \w+ 20\d\d"))).to_have_count(expected_count)
+
+
+def test_changes_of_the_simulator_have_their_own_author(start_cluster, open_console):
+    cluster = start_cluster("--demo", *SMALL_SCALE, "--switch-every", 1, "--workers", 2)
+    with open_console(cluster) as console:
+        console.open_tab("Switching")
+        expect(console.get_rows("Recent changes").first).to_contain_text("simulator")
+        expect(console.get_region("Recent changes")).not_to_contain_text("admin")

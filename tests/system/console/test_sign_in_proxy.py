@@ -4,7 +4,6 @@ import base64
 import hashlib
 import json
 import os
-import shutil
 import subprocess
 
 import pytest
@@ -68,8 +67,10 @@ def test_group_above_the_token_is_refused(cluster, run_gridse, tmp_path):
     assert "group_roles: planners is admin" in process.stderr
 
 
-@pytest.mark.skipif(not shutil.which("oauth2-proxy"), reason="oauth2-proxy is not on PATH")
 def test_console_behind_oauth2_proxy_records_the_user(cluster, browser, tmp_path):
+    executable = cluster.binary.parent / "libexec/oauth2-proxy"
+    if not executable.exists():
+        pytest.skip("scripts/build.sh --with-tests builds oauth2-proxy only if Go 1.26 or later is on PATH")
     password = "correct password"
     (tmp_path / "users").write_text(
         f"{USER}:{{SHA}}{base64.b64encode(hashlib.sha1(password.encode()).digest()).decode()}"
@@ -92,7 +93,7 @@ def test_console_behind_oauth2_proxy_records_the_user(cluster, browser, tmp_path
             "injectRequestHeaders": [{"name": name, "values": [value]} for name, value in headers.items()],
         }
         (tmp_path / "proxy.yaml").write_text(json.dumps(config))
-        command = ["oauth2-proxy", "--alpha-config", tmp_path / "proxy.yaml", "--htpasswd-file", tmp_path / "users"]
+        command = [executable, "--alpha-config", tmp_path / "proxy.yaml", "--htpasswd-file", tmp_path / "users"]
         command += ["--htpasswd-user-group=dispatchers", f"--cookie-secret={'0' * 32}", "--cookie-secure=false"]
         environment = os.environ | {"GRIDSE_AUTHORIZATION": f"Bearer {SECRET}"}
         with subprocess.Popen(command, env=environment) as proxy, browser.new_context() as context:

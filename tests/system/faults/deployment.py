@@ -20,6 +20,8 @@ from gridse_check.promises.workload.runner import GridOptions, WorkloadOptions, 
 HOSTS = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
 PERIOD_MS = 500
 CHECKER_PROCESS_COUNT = 2
+# To connect, and to wait for a response. A gateway may be paused or without power.
+READ_TIMEOUT_S = 1, 6
 CLOCK_OFFSET_SOURCE = Path(__file__).with_name("clock_offset.c")
 
 
@@ -97,7 +99,7 @@ class Deployment(ClusterClient):
         """Returns the response of the first gateway that has one, else an empty dictionary."""
         for gateway_index in range(len(self.read_cluster_file()["gateways"])):
             with contextlib.suppress(requests.RequestException):
-                if (response := self.send_request("GET", path, gateway_index)).ok:
+                if (response := self.send_request("GET", path, gateway_index, timeout=READ_TIMEOUT_S)).ok:
                     return response.json()
         return {}
 
@@ -106,12 +108,12 @@ class Deployment(ClusterClient):
         start_ms = 1000 * time.time()
 
         def is_latest_complete():
-            estimate = self.read_document("/v1/estimates/latest")
+            estimate = self.read_document("/v1/estimates/latest?table=zones")
             is_new = estimate.get("snapshot_id", 0) > start_ms
             return (
                 is_new
                 and (self.has_stream_outages or not estimate["missing_streams"])
-                and "stale" not in estimate["buses"]["status"]
+                and all(zone["status"] != "stale" for zone in estimate["zones"])
             )
 
         wait_until(is_latest_complete, "a complete estimate is published")
@@ -138,18 +140,17 @@ class Deployment(ClusterClient):
             error.add_note(f"problems: {self.read_document('/v1/status').get('problems')}")
             raise
 
-    def run_workload(self, seed=WorkloadOptions.seed, activation_interval=None):
-        grid_options = replace(self._grid_options, activation_interval=activation_interval)
-        return run_workload(replace(self._options, seed=seed), grid_options)
+    def run_workload(self, seed=WorkloadOptions.seed, **grid_options):
+        return run_workload(replace(self._options, seed=seed), replace(self._grid_options, **grid_options))
 
     @contextlib.contextmanager
-    def expect_promises_kept(self, *expected_situations, is_learning=False, activation_interval=None):
+    def expect_promises_kept(self, *expected_situations, is_learning=False, **grid_options):
         """Runs the workload around the body. Then the cluster must recover, and the record must pass every check.
 
         Each of `expected_situations` is a key of the checker's coverage that the body's faults must have caused.
         The body begins once the cluster has learned its tolerances or, with `is_learning`, before the first snapshot.
         """
-        with self.run_workload(activation_interval=activation_interval):
+        with self.run_workload(**grid_options):
             if not is_learning:
                 self._wait_for_exact_model()
                 self.wait_for_recovery()

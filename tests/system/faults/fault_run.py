@@ -5,143 +5,106 @@ cd tests/system && ../../build/venv/bin/python -m faults.fault_run OUTPUT_DIRECT
 
 import argparse
 import contextlib
+import itertools
+import math
 import os
-import random
 import subprocess
 import sys
 import time
 import traceback
-from collections import Counter
 from pathlib import Path
 
 from gridse_check.promises.checks.findings import Check
 from gridse_check.promises.checks.runner import check_record
+from gridse_check.promises.checks.summary import Summary, write_summary
+from gridse_check.promises.workload.runner import GridOptions
 
-from .deployment import PERIOD_MS, pause_processes, start_deployment
-from .local_machines import SUBNET, LocalMachine, build_isolation_command, keep_powered_off
+from .deployment import PERIOD_MS, start_deployment
+from .device_site import DeviceSite
+from .fault_injector import MACHINE_FAULTS, NETWORK_FAULTS, FaultInjector
+from .local_machines import CLIENT_HOST, SUBNET, LocalMachine, build_isolation_command
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[3] / "build/release/gridse"
 DEFAULT_GENERATOR_OPTIONS = "--preset=cuvara", "--scale=0.02", "--snapshots=61", "--switch-every=2"
-NETWORK_FAULTS = "partition", "one-way partition", "broken link", "packet loss"
-# Their number has no common factor with that of NETWORK_FAULTS.
-MACHINE_FAULTS = (
-    "power loss",
-    "paused machine",
-    "empty disk",
-    "old disk",
-    "power loss of all machines",
-    "corrupt disk",
-    "full disk",
-    "clock ahead",
-    "clock behind",
-)
-CLOCK_OFFSETS_S = 2, 60, 86_400
 CALIBRATION_TIMEOUT_PERIODS = 600
+AGGREGATE_INTERVAL_S = 10
+BROKER_PORT = 7600
+SERVER_SITES, WITNESS_SITE = ("north", "south"), "office"
 
 
-class FaultInjector:
-    """Each round overlaps one fault of a machine, one of the network and several of single nodes."""
-
-    def __init__(self, deployment, seed, period_ms):
-        self.counts = Counter()
-        self._deployment, self._rng, self._period_s = deployment, random.Random(seed), period_ms / 1000
-
-    def _log_fault(self, kind, target):
-        self.counts[kind] += 1
-        print(f"{1000 * time.time():.0f} {kind}: {target}", flush=True)
-
-    def _wait_for_snapshot_in_flight(self):
-        time.sleep(self._period_s - time.time() % self._period_s + self._rng.uniform(0, 0.1 * self._period_s))
-
-    def _inject_node_faults(self, machines, count):
-        for _ in range(count):
-            machine = self._rng.choice(machines)
-            name, kind = self._rng.choice(machine.get_node_names()), self._rng.choice(["kill", "pause"])
-            if self._rng.random() < 0.5:
-                self._wait_for_snapshot_in_flight()
-            self._log_fault(kind, name)
-            # A node that has just exited by itself has no process.
-            with contextlib.suppress(ProcessLookupError, KeyError):
-                if kind == "kill":
-                    machine.kill_node(name)
-                else:
-                    machine.pause_node(name, self._rng.uniform(0.05, 1) * self._period_s)
-
-    def _inject_network_fault(self, kind, stack):
-        machine, *others = self._rng.sample(self._deployment.machines, len(self._deployment.machines))
-        others = others[:1] if kind == "broken link" else others
-        self._log_fault(kind, machine.host)
-        stack.enter_context(machine.drop_packets(others, 10 if kind == "packet loss" else 100))
-        for other in others if kind in ("partition", "broken link") else ():
-            stack.enter_context(other.drop_packets([machine]))
-
-    def _inject_machine_fault(self, kind, machine, stack):
-        self._log_fault(kind, machine.host)
-        if kind == "paused machine":
-            stack.enter_context(pause_processes(list(machine.get_pids().values())))
-        elif kind == "full disk":
-            stack.enter_context(machine.fill_disk())
-        elif kind in ("clock ahead", "clock behind"):
-            machine.set_clock_offset(self._rng.choice(CLOCK_OFFSETS_S) * (1 if kind == "clock ahead" else -1))
-            stack.callback(machine.set_clock_offset, 0)
-        elif kind == "power loss of all machines":
-            stack.enter_context(keep_powered_off(self._deployment.machines))
-        else:
-            stack.enter_context(keep_powered_off([machine]))
-        if kind == "empty disk":
-            machine.format_disk()
-        elif kind == "old disk":
-            machine.restore_disk_image()
-        elif kind == "corrupt disk":
-            machine.corrupt_disk()
-
-    def _run_round(self, machine_fault, network_fault):
-        """Begins and ends with a healthy cluster, so that only one disk at a time is lost."""
-        machine, *others = self._rng.sample(self._deployment.machines, len(self._deployment.machines))
-        if machine_fault == "old disk":
-            with keep_powered_off([machine]):
-                machine.save_disk_image()
-            self._deployment.wait_for_recovery()
-        with contextlib.ExitStack() as stack:
-            self._wait_for_snapshot_in_flight()
-            self._inject_network_fault(network_fault, stack)
-            self._inject_node_faults([machine, *others], count=4)
-            self._wait_for_snapshot_in_flight()
-            self._inject_machine_fault(machine_fault, machine, stack)
-            self._inject_node_faults(others, count=0 if machine_fault == "power loss of all machines" else 4)
-        self._deployment.wait_for_recovery()
-        self._inject_node_faults([machine, *others], count=4)
-        self._deployment.wait_for_recovery()
-
-    def run_rounds(self, round_count):
-        """Returns False if the cluster failed to recover, so that the record is checked all the same."""
-        try:
-            self._deployment.wait_for_complete_estimate()
-            for index in range(round_count):
-                self._run_round(
-                    MACHINE_FAULTS[index % len(MACHINE_FAULTS)], NETWORK_FAULTS[index % len(NETWORK_FAULTS)]
-                )
-        except AssertionError:
-            traceback.print_exc()
-            return False
-        return True
+def wait_until_calibrated(deployment, period_ms, is_load_running):
+    deadline = time.monotonic() + CALIBRATION_TIMEOUT_PERIODS * period_ms / 1000
+    while not deployment.is_calibrated():
+        assert is_load_running(), "the load has ended before the first calibration"
+        assert time.monotonic() < deadline, f"no calibration after {CALIBRATION_TIMEOUT_PERIODS} periods"
+        time.sleep(1)
 
 
 def replay_until_calibrated(deployment, generator_options, period_ms):
     """A calibration needs minutes without an activation and with a running coordinator, which the rounds never give."""
     options = [option for option in generator_options if not option.startswith(("--snapshots", "--switch-"))]
     command = [deployment.binary, "replay", "--cluster", deployment.cluster_file, *options]
-    deadline = time.monotonic() + CALIBRATION_TIMEOUT_PERIODS * period_ms / 1000
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as replay:
         try:
-            while not deployment.is_calibrated():
-                assert replay.poll() is None, f"gridse replay exited with {replay.returncode}"
-                assert time.monotonic() < deadline, f"no calibration after {CALIBRATION_TIMEOUT_PERIODS} periods"
-                time.sleep(1)
+            wait_until_calibrated(deployment, period_ms, lambda: replay.poll() is None)
         finally:
             replay.kill()
     # The replayer may have sent frames ahead, and the record must have every frame of its snapshots.
     time.sleep(3 * period_ms / 1000)
+
+
+def assign_sites(arguments):
+    """Returns each host's site or None. With sites, the last host is the witness."""
+    hosts = [f"{SUBNET}.{index + 1}" for index in range(arguments.machines)]
+    if not arguments.sites:
+        return dict.fromkeys(hosts)
+    return dict(zip(hosts[:-1], itertools.cycle(SERVER_SITES))) | {hosts[-1]: WITNESS_SITE}
+
+
+def list_failure_groups(machines, site_by_host, tolerated_failures):
+    """Returns the largest sets of machines whose common failure the cluster tolerates, or its sites."""
+    sites = sorted(filter(None, set(site_by_host.values())))
+    groups = [[machine for machine in machines if site_by_host[machine.host] == site] for site in sites]
+    return groups or list(map(list, itertools.combinations(machines, tolerated_failures)))
+
+
+def start_cluster(arguments, directory, device_site):
+    hosts = [f"{host}@{site}" if site else host for host, site in assign_sites(arguments).items()]
+    options = [
+        f"--area-size={arguments.area_size}",
+        f"--tolerated-failures={arguments.tolerated_failures}",
+        f"--aggregate-interval={AGGREGATE_INTERVAL_S}s",
+        *([f"--witness={hosts.pop()}"] if arguments.sites else []),
+        *([f"--gateways={arguments.gateways}"] if arguments.gateways else []),
+        *([f"--telemetry={device_site.config_path}"] if device_site else []),
+    ]
+    return start_deployment(
+        arguments.gridse.resolve(),
+        directory / "workload",
+        directory / "deployment",
+        init_options=options,
+        period_ms=arguments.period_ms,
+        hosts=hosts,
+        create_machine=LocalMachine,
+    )
+
+
+def inject_faults(arguments, deployment, injector, schedule):
+    """Returns the errors of the rounds. A failed recovery ends them, and the record is checked all the same."""
+    faults = zip(itertools.cycle(MACHINE_FAULTS), itertools.cycle(NETWORK_FAULTS))
+    try:
+        deployment.wait_for_complete_estimate()
+        if arguments.calibrate and arguments.telemetry:
+            wait_until_calibrated(deployment, arguments.period_ms, lambda: not schedule.stop_event.is_set())
+        for machine_fault, network_fault in itertools.islice(faults, arguments.rounds):
+            assert not schedule.stop_event.is_set(), "a client of the workload has failed"
+            if time.time() < arguments.end_time_s:
+                injector.run_round(machine_fault, network_fault)
+        injector.restart_all_machines()
+    except AssertionError as error:
+        traceback.print_exc()
+        return [str(error)]
+    return []
 
 
 def parse_arguments():
@@ -150,11 +113,17 @@ def parse_arguments():
     parser.add_argument("generator_options", nargs="*", help=f"override {' '.join(DEFAULT_GENERATOR_OPTIONS)}")
     parser.add_argument("--gridse", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--machines", type=int, default=3)
-    parser.add_argument("--rounds", type=int, default=36, help="each has 10 to 14 faults; 36 give every combination")
+    parser.add_argument("--sites", action="store_true", help="two centres and a witness, each of which fails whole")
+    parser.add_argument("--tolerated-failures", type=int, default=1, help="without sites, so many fail together")
+    parser.add_argument("--gateways", type=int, help="as for `gridse init`")
+    parser.add_argument("--telemetry", action="store_true", help="send the load by C37.118, MQTT, IEC 104 and DNP3")
+    parser.add_argument("--rounds", type=int, default=36, help="each has 10 to 17 faults; 36 give every combination")
+    parser.add_argument("--end-time-s", type=float, default=math.inf, help="begin no round after this Unix time")
+    parser.add_argument("--poll-interval", type=float, default=GridOptions.poll_interval, help="as for the checker")
     parser.add_argument("--period-ms", type=int, default=PERIOD_MS)
     parser.add_argument("--area-size", type=int, default=40_000)
     parser.add_argument("--activate-every", type=int, default=20, metavar="N")
-    parser.add_argument("--calibrate", action="store_true", help="first replay until the cluster has a calibration")
+    parser.add_argument("--calibrate", action="store_true", help="inject no fault until the cluster has a calibration")
     parser.add_argument("--solve-every", type=int, default=1, metavar="N")
     parser.add_argument("--skip-contradicted", action="store_true", help="as for the checker")
     parser.add_argument("--jobs", type=int, help="processes that check estimates (default: one per core)")
@@ -174,26 +143,34 @@ def main():
     options = dict(option.partition("=")[::2] for option in (*DEFAULT_GENERATOR_OPTIONS, *arguments.generator_options))
     generator_options = [f"{name}={value}" if value else name for name, value in options.items()]
     subprocess.run([binary, "generate", *generator_options, "--output", directory / "workload"], check=True)
-    with start_deployment(
-        binary,
-        directory / "workload",
-        directory / "deployment",
-        init_options=[f"--area-size={arguments.area_size}"],
-        period_ms=arguments.period_ms,
-        hosts=[f"{SUBNET}.{index + 1}" for index in range(arguments.machines)],
-        create_machine=LocalMachine,
-    ) as deployment:
+    with contextlib.ExitStack() as stack:
+        device_site = None
+        if arguments.telemetry:
+            device_site = DeviceSite(binary, directory / "workload", arguments.period_ms, CLIENT_HOST, BROKER_PORT)
+            stack.callback(device_site.close)
+        deployment = stack.enter_context(start_cluster(arguments, directory, device_site))
         deployment.has_stream_outages = "--conditions" in options
-        if arguments.calibrate:
+        if arguments.calibrate and not device_site:
             replay_until_calibrated(deployment, generator_options, arguments.period_ms)
-        injector = FaultInjector(deployment, arguments.seed, arguments.period_ms)
-        with deployment.run_workload(arguments.seed, arguments.activate_every):
-            has_recovered = injector.run_rounds(arguments.rounds)
+        groups = list_failure_groups(deployment.machines, assign_sites(arguments), arguments.tolerated_failures)
+        injector = FaultInjector(deployment, groups, device_site, arguments.seed, arguments.period_ms)
+        with deployment.run_workload(
+            arguments.seed,
+            activation_interval=arguments.activate_every,
+            poll_interval=arguments.poll_interval,
+            aggregate_interval_ms=1000 * AGGREGATE_INTERVAL_S,
+            devices=device_site.devices if device_site else (),
+        ) as schedule:
+            errors = inject_faults(arguments, deployment, injector, schedule)
+            print(f"{1000 * time.time():.0f} reading every outcome again", flush=True)
+    print(f"{1000 * time.time():.0f} checking the record", flush=True)
     findings = check_record(
-        deployment.record_path, arguments.jobs, arguments.solve_every, arguments.skip_contradicted
+        deployment.record_path, arguments.jobs, arguments.solve_every, arguments.skip_contradicted, binary
     ).findings
     findings.coverage.update({f"faults: {kind}": count for kind, count in injector.counts.items()})
-    findings.add_result(Check.OUTCOMES, has_recovered, "the cluster did not recover from a round", evidence_count=0)
+    for error in errors:
+        findings.add_violation(Check.OUTCOMES, f"the cluster did not recover from a round: {error}")
+    write_summary(Summary(findings, []), directory / "summary.json")
     print(findings.format_report())
     return 0 if findings.has_passed else 1
 

@@ -18,7 +18,8 @@ from cluster.harness import delete_boot_records, wait_until
 from .deployment import Machine
 from .injection import corrupt_files, list_data_files
 
-SUBNET = "10.77.0"
+SUBNET = "10.20.30"
+CLIENT_HOST = f"{SUBNET}.254"
 # Sparse. A store refuses writes below 512 MB of free space.
 DISK_SIZE = "8G"
 EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
@@ -32,7 +33,7 @@ def build_isolation_command(*command):
     """Runs `command` in new network, mount and PID namespaces, under a shell that reaps orphans."""
     setup = (
         "mount -t tmpfs tmpfs /dev/shm && ip link set lo up && ip link add switch type bridge"
-        f" && ip address add {SUBNET}.254/24 dev switch && ip link set switch up"
+        f" && ip address add {CLIENT_HOST}/24 dev switch && ip link set switch up"
     )
     namespaces = "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"
     return ["unshare", *namespaces, "bash", "-c", f'{setup} && "$@"; exit $?', "bash", *map(str, command)]
@@ -108,11 +109,17 @@ class LocalMachine(Machine):
         yield
         filler_path.unlink()
 
-    @contextlib.contextmanager
     def drop_packets(self, sources, percentage=100):
         """Drops incoming packets of the machines `sources`. Clients still reach this machine."""
         hosts = ", ".join(source.host for source in sources)
-        rule = f"ip saddr {{ {hosts} }} numgen random mod 100 <= {percentage - 1} drop"
+        return self._apply_input_rule(f"ip saddr {{ {hosts} }} numgen random mod 100 <= {percentage - 1} drop")
+
+    def drop_packets_from_ports(self, ports):
+        """Drops incoming packets of the servers on `ports` of CLIENT_HOST."""
+        return self._apply_input_rule(f"ip saddr {CLIENT_HOST} tcp sport {{ {', '.join(map(str, ports))} }} drop")
+
+    @contextlib.contextmanager
+    def _apply_input_rule(self, rule):
         table = f"table ip faults {{\nchain input {{\ntype filter hook input priority 0;\n{rule}\n}}\n}}\n"
         run_shell(f"{self._enter_namespace} nft -f -", input=table)
         yield

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from .deployment import CHECKER_PROCESS_COUNT
-from .fault_run import MACHINE_FAULTS
+from .fault_injector import MACHINE_FAULTS
 from .local_machines import can_create_machines
 
 

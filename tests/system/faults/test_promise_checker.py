@@ -13,12 +13,11 @@ import pytest
 
 from cluster.harness import SMALL_PRESET, wait_until
 from gridse_check.promises.checks.findings import Check, Findings
-from gridse_check.promises.checks.inputs import read_sent_frames
 from gridse_check.promises.checks.runner import check_record
 from gridse_check.promises.checks.subnetwork import compare_subnetwork
 from gridse_check.promises.checks.summary import BusChecksum, merge_summaries, read_summary
 from gridse_check.promises.checks.topology import TopologyLog
-from gridse_check.promises.checks.values import add_deviations, build_dataset
+from gridse_check.promises.checks.values import add_deviations
 from gridse_check.promises.checks.zones import BusValue, get_bus_values, get_feeder_ids
 from gridse_check.promises.grid import Grid, Scope, read_grid
 from gridse_check.promises.record import FINAL_READER, Kind, open_record
@@ -28,10 +27,7 @@ from gridse_check.reference.readings import ABSENT, ComplexReading, Scalar
 from gridse_check.reference.weights import NO_WEIGHT
 
 from .deployment import CHECKER_PROCESS_COUNT, PERIOD_MS, start_deployment
-
-VALUE_COLUMNS = ("u_pu", "u_angle", "u_sigma_pu")
-ESTIMATE_KINDS = (Kind.ESTIMATE, Kind.LATEST, Kind.EVENT, Kind.ZONE, Kind.NEIGHBORS, Kind.INPUTS, Kind.SENSORS)
-VIEW_KINDS = (Kind.FLOWS, Kind.CSV, Kind.BINARY, Kind.HISTORY, Kind.ALARMS)
+from .record_editor import VALUE_COLUMNS, RecordEditor
 
 
 def edit_records(*names):
@@ -105,84 +101,6 @@ def area_record_path(observed_directory):
     """The record of an area that has a zone with a bus of the other area."""
     paths = sorted(observed_directory.glob("area*.summary"))
     return next(path for path in paths if "another area" in path.read_text()).with_suffix(".sqlite")
-
-
-class RecordEditor:
-    """Edits the responses of one complete estimate, `estimate`. `earlier_estimate` has an older topology version.
-
-    Without `keeps_views` it deletes the reads of VIEW_KINDS, which would contradict every edited value.
-    """
-
-    def __init__(self, path, record, keeps_views=False):
-        self._path = path
-        if not keeps_views:
-            for kind in VIEW_KINDS:
-                record.execute_sql("DELETE FROM operations WHERE kind = ?", kind)
-        self.record = record
-        self.log = TopologyLog(record)
-        estimates = [
-            estimate
-            for estimate in sorted(record.read_responses(Kind.ESTIMATE), key=lambda body: body["snapshot_id"])
-            if estimate.get("missing_streams") == [] and "stale" not in estimate["buses"]["status"]
-            if not self.log.has_late_change(estimate["snapshot_id"])
-            if estimate["snapshot_id"] in record.read_run().snapshot_ids
-        ]
-        self.earlier_estimate, *_, self.estimate = estimates
-        self.snapshot_id = self.estimate["snapshot_id"]
-        zone_ids = self.estimate["buses"]["zone_id"]
-        self.zone_id = max(zone_ids, key=zone_ids.count)
-        self.zone_bus_ids = np.array(self.estimate["buses"]["id"])[np.equal(zone_ids, self.zone_id)].tolist()
-        # Only this snapshot is solved again.
-        record.execute_sql("UPDATE run SET first_snapshot_id = ?1, last_snapshot_id = ?1", self.snapshot_id)
-
-    def edit_operation(self, operation, **columns):
-        assignments = ", ".join(f"{name} = ?" for name in columns)
-        statement = f"UPDATE operations SET {assignments} WHERE path = ? AND end_ms = ?"
-        self.record.execute_sql(statement, *columns.values(), operation.path, operation.end_ms)
-
-    def edit_response(self, operation, edit_body):
-        edit_body(body := self.record.read_document(operation.response_digest))
-        self.edit_operation(operation, response_digest=self.record.add_body(json.dumps(body).encode()))
-
-    def edit_responses(self, edit_body, kinds=ESTIMATE_KINDS):
-        """Edits every view of the estimate alike, so that the views do not contradict each other."""
-        for operation in self.record.read_operations(*kinds, snapshot_id=self.snapshot_id):
-            if operation.is_ok:
-                self.edit_response(operation, edit_body)
-
-    def set_bus_values(self, values_by_bus, kinds=ESTIMATE_KINDS):
-        def edit_body(body):
-            for index, bus_id in enumerate(body.get("buses", {}).get("id", [])):
-                for name in values_by_bus.get(bus_id, {}).keys() & {"status", *VALUE_COLUMNS}:
-                    body["buses"][name][index] = values_by_bus[bus_id][name]
-
-        self.edit_responses(edit_body, kinds)
-
-    def set_zone_stale(self, last_fresh_snapshot_id):
-        def edit_body(body):
-            for zone in body.get("zones", []):
-                if zone["id"] == self.zone_id:
-                    zone.update(status="stale", last_fresh_snapshot_id=last_fresh_snapshot_id)
-
-        self.edit_responses(edit_body)
-
-    def get_final_read(self):
-        return self.record.read_operations(Kind.ESTIMATE, snapshot_id=self.snapshot_id)[-1]
-
-    def read_view(self, kind, snapshot_id=None):
-        return self.record.read_responses(kind, snapshot_id or self.snapshot_id)[0]
-
-    def build_dataset(self, topology_version):
-        frames, inputs = read_sent_frames(self.record, self.snapshot_id), self.read_view(Kind.INPUTS)
-        return build_dataset(read_grid(self.record), self.log.states[topology_version], frames, inputs)
-
-    def recompute_values(self, case, dataset):
-        case.tolerances = self.read_view(Kind.TOPOLOGY)["tolerances"]
-        self.set_bus_values(case.estimate_network(dataset).elements)
-
-    def find_violated_checks(self):
-        self.record.commit_changes()
-        return check_record(self._path, process_count=1).findings.violated_checks
 
 
 @pytest.fixture
@@ -304,7 +222,7 @@ def test_stale_scope_beside_fresh_neighbors_has_no_deviation(editor, angle_offse
     feeder_ids = get_feeder_ids(editor.estimate)
     model = ErrorModel(Tolerances(), feeder_by_node=feeder_ids, stale_node_ids=stale_node_ids, weights={})
     findings = Findings()
-    add_deviations(editor.snapshot_id, compare_subnetwork(grid, dataset, model, values, set(), findings), findings)
+    add_deviations(str(editor.snapshot_id), compare_subnetwork(grid, dataset, model, values, set(), findings), findings)
     assert findings.coverage["estimates compared only with the local solve: a bus to be fixed has no value"] == 1
     assert findings.violations == []
 
@@ -467,6 +385,21 @@ def test_outcome_before_the_snapshot_time(editor):
     assert Check.NOT_EARLY in editor.find_violated_checks()
 
 
+@pytest.mark.parametrize("is_logged", [False, True])
+def test_acknowledged_rollback_of_the_calibration(editor, is_logged):
+    change = next(operation for operation in editor.record.read_operations(Kind.CHANGE) if operation.is_ok)
+    version = editor.log.changes[-1]["topology_version"] + 1
+    reply = editor.log.changes[-1] | {"topology_version": version, "calibration_version": version, "update": {}}
+    reply |= {"request_id": "planted", "calibration_action": "rollback", "effective_snapshot_id": 2**50}
+    reply |= {"effective_time_ms": 2**50}
+    digest, path = editor.record.add_body(json.dumps(reply).encode()), "/v1/calibration/rollback?request_id=planted"
+    editor.record.add_operation(change._replace(kind=Kind.CALIBRATION_CHANGE, path=path, response_digest=digest))
+    if is_logged:
+        last_page = editor.record.read_operations(Kind.TOPOLOGY_LOG)[-1]
+        editor.edit_response(last_page, lambda body: body["changes"].append(reply))
+    assert editor.find_violated_checks() == (set() if is_logged else {Check.TOPOLOGY_LOG})
+
+
 def test_audit_mismatch(editor):
     editor.edit_response(editor.record.read_operations(Kind.AUDIT)[-1], lambda body: body.update(confirmed=False))
     assert editor.find_violated_checks() == {Check.AUDIT}
@@ -514,6 +447,7 @@ def test_wrong_history(view_editor, bug):
 
 ALARM_BUGS = {
     "lost": lambda alarms, _: alarms.clear(),
+    "repeated": lambda alarms, _: alarms.append(alarms[0]),
     "reused_id": lambda alarms, _: alarms[0].update(raised_snapshot_id=PERIOD_MS),
     "lost_acknowledgement": lambda alarms, _: alarms[0].update(acknowledged=False),
     "wrong_value": lambda alarms, snapshot_id: alarms.append(
@@ -522,21 +456,26 @@ ALARM_BUGS = {
 }
 
 
-@pytest.mark.parametrize("bug", [None, *ALARM_BUGS])
-def test_wrong_alarm_list(view_editor, bug):
-    """Appends two reads of one acknowledged alarm to the record. The second has the bug."""
+@pytest.mark.parametrize(
+    ("kind", "bug"),
+    [(Kind.ALARMS, bug) for bug in (None, *ALARM_BUGS)]
+    + [(Kind.ALARM_LOG, bug) for bug in (None, "lost", "repeated", "lost_acknowledgement")],
+)
+def test_wrong_alarm_list(view_editor, kind, bug):
+    """Appends two reads of one acknowledged alarm to the record. The second is of `kind`, and has the bug."""
     record, buses = view_editor.record, view_editor.estimate["buses"]
     read = record.read_operations(Kind.ALARMS)[-1]
-    record.execute_sql("DELETE FROM operations WHERE kind IN (?, ?)", Kind.ALARMS, Kind.ACKNOWLEDGEMENT)
+    record.execute_sql("DELETE FROM operations WHERE path LIKE '/v1/alarms%' AND kind != ?", Kind.ALARM_SETTINGS)
     alarm = {"id": 1, "kind": "undervoltage", "feeder_id": 1, "state": "active", "acknowledged": True}
     alarm |= dict.fromkeys(("raised_snapshot_id", "observed_snapshot_id"), view_editor.snapshot_id)
     alarm |= {"element_id": buses["id"][0], "value": buses["u_pu"][0], "acknowledged_by": "", "acknowledged_time_ms": 1}
-    body = {"alarms": [alarm], "complete_snapshot_id": None, "evaluated_snapshot_id": None}
-    for index in range(2):
+    body = {"alarms": [alarm], "complete_snapshot_id": None, "evaluated_snapshot_id": None, "next_before_ms": None}
+    for index, read_kind in enumerate([Kind.ALARMS, kind]):
         if bug and index:
             ALARM_BUGS[bug](body["alarms"], view_editor.snapshot_id)
         times = {"start_ms": read.end_ms + 2 * index, "end_ms": read.end_ms + 2 * index + 1}
-        record.add_operation(read._replace(response_digest=record.add_body(json.dumps(body).encode()), **times))
+        digest = record.add_body(json.dumps(body).encode())
+        record.add_operation(read._replace(kind=read_kind, response_digest=digest, **times))
     assert view_editor.find_violated_checks() == ({Check.ALARMS} if bug else set())
 
 
@@ -575,7 +514,14 @@ def test_merged_summaries_pass(observed_directory):
     report = subprocess.run(command, capture_output=True, text=True, check=True).stdout
     uncovered_checks = {line.split()[1] for line in report.splitlines() if "not covered" in line}
     # An observer reads a history only by chance.
-    assert uncovered_checks - {"histories"} == {"flows", "topology_log", "alarms"}
+    assert uncovered_checks - {"histories"} == {
+        "flows",
+        "topology_log",
+        "alarms",
+        "aggregates",
+        "device_values",
+        "device_states",
+    }
 
 
 def test_areas_with_different_topology_versions(summaries):

@@ -574,6 +574,16 @@ TEST_F(LostReadingTest, VoltmeterThatTheViolationContradictedDoesNotClear) {
   EXPECT_FALSE(evaluate_snapshot(UNDERVOLTAGE));
 }
 
+TEST_F(LostReadingTest, OnlyKeptCausesHoldAnAlarmAgainstTwoContradictedVoltmeters) {
+  add_transmission_lines(0);
+  for (int count = 0; count < 2; ++count) add_voltmeter(network.sources[0].node);
+  ratio_factor = 0.92;
+  ASSERT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+  set_origins({busbar_voltmeter_id, own.end_voltmeter_id, other.end_voltmeter_id}, std::nullopt);
+  EXPECT_TRUE(evaluate_snapshot(UNDERVOLTAGE));
+  EXPECT_FALSE(has_active_alarm(state_without_causes, UNDERVOLTAGE));
+}
+
 TEST_F(LostReadingTest, HeldValueOfAContradictedVoltmeterDoesNotClear) {
   add_transmission_lines(0);
   const Id voltmeter_id = add_voltmeter(network.sources[0].node);
@@ -768,15 +778,13 @@ TEST_P(SeededLostReadingTest, AlarmFollowsThePowerFlow) {
     const bool is_loss_negligible = scenario.lose_readings();
     const bool is_active = scenario.evaluate_snapshot(kind);
     // Only these estimates show a recovery.
-    if (AlarmScenario::has_active_alarm(scenario.state_without_causes, kind)) {
-      continue;
-    }
+    const bool is_recovery_shown = !AlarmScenario::has_active_alarm(scenario.state_without_causes, kind);
     const double excess = scenario.true_excesses.at(kind);
     SCOPED_TRACE(fmt::format("seed={} {} excess={:.3f} {}", seed, Kind_Name(kind), excess, scenario.description));
     if (excess > 0) {
       EXPECT_TRUE(is_active);
-      ++kept_count;
-    } else if (is_loss_negligible && excess < (kind == OVERLOAD ? -0.15 : -0.015)) {
+      kept_count += static_cast<int>(is_recovery_shown);
+    } else if (is_recovery_shown && is_loss_negligible && excess < (kind == OVERLOAD ? -0.15 : -0.015)) {
       EXPECT_FALSE(is_active);
       ++cleared_count;
     }

@@ -294,6 +294,45 @@ TEST(AreasTest, SlowTreeFinishesTheEstimateWithoutAFailedStreamBeforeTheInputCut
   EXPECT_EQ(cluster.get_json(fmt::format("/v1/estimates/{}/audit", snapshot_id)).at("confirmed"), true);
 }
 
+// Late frames delay the speculation, in their own snapshot and in the next.
+TEST(AreasTest, SlowSpeculativeAttemptsMoveTheCutoffsBeforeASkip) {
+  GeneratedCluster cluster(12, 3000);
+  cluster.simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
+    return Duration(name.starts_with("area") || name.starts_with("coordinator") ? 110 : 1);
+  };
+  for (int area = 0; const int frame_delay_ms : {0, 0, 0, 600, 0}) {
+    cluster.frame_delay = Duration(frame_delay_ms);
+    cluster.failed_stream = cluster.areas.at(area++).at("streams").back();
+    EXPECT_EQ(cluster.read_estimate(cluster.send_generated_snapshot(), "area=0").value("reason", ""), "") << area;
+  }
+}
+
+TEST(AreasTest, TwinReplacesAPartnerThatFallsSilentAfterItsAcceptance) {
+  GeneratedCluster cluster(20, 3000, std::nullopt, /*large_range_boundary_count=*/0);
+  cluster.publish_generated_snapshot();
+  cluster.simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
+    return Duration(name.starts_with("area") ? 30 : 1);
+  };
+  const SnapshotId first_id = cluster.publish_generated_snapshot();
+  const Duration usual_wait(cluster.simulation.get_time_ms() - first_id);
+  // Each coordinator loses its partner in another half of the network.
+  const auto silent_hosts = std::make_shared<std::map<std::string, std::string>>();
+  cluster.simulation.get_fault_model().get_message_delays = [=](const auto& sender, const auto& receiver,
+                                                                const protocol::Envelope& message) {
+    const auto hosts = std::views::values(*silent_hosts);
+    const bool is_lost = std::ranges::count(hosts, sender) + std::ranges::count(hosts, receiver) > 0;
+    if (message.range().has_accepted_request_digest() &&
+        receiver == (message.range().sender_first_area() == 0 ? "coordinator-0" : "coordinator-1")) {
+      silent_hosts->try_emplace(receiver, sender);
+    }
+    return std::vector(is_lost ? 0 : 1, Duration(1));
+  };
+  const SnapshotId snapshot_id = cluster.publish_generated_snapshot();
+  EXPECT_EQ(silent_hosts->size(), 2);
+  EXPECT_LT(Duration(cluster.simulation.get_time_ms() - snapshot_id),
+            usual_wait + (2 * cluster.cluster.cutoffs.get_resend_interval()));
+}
+
 // Returns the shed fraction after three snapshots that are skipped because tasks take these durations.
 double measure_shedding(int worker_task_ms, int area_task_ms) {
   GeneratedCluster cluster(4, 2000);

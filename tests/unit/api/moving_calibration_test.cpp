@@ -171,5 +171,82 @@ TEST_P(MovingCalibrationTest, CalibrationOfAFeederIsTheSameBeforeAndAfterItsVers
   EXPECT_EQ(list_faulty_entries(query), std::set{meter_id});
 }
 
+TEST_P(MovingCalibrationTest, EntryFollowsItsSubstationToAnotherArea) {
+  learn_faults({meter_id});
+  freeze_calibration();
+  const Json version = get_json("/v1/topology/latest").at("topology_version");
+  activate_model(make_network({0, 1, 2, 3}));
+  expect_entry(meter_id, true);
+  const std::string target = "/v1/calibration/rollback?request_id=rollback&to=" + version.dump();
+  ASSERT_EQ(post_body(target, "").status, 200);
+  expect_entry(meter_id, true);
+}
+
+// Has one area and one worker per substation. Every second substation has a faulty meter, so the first calibration
+// does not cover the others.
+class HalfCalibratedCluster : public SubstationCluster {
+ public:
+  explicit HalfCalibratedCluster(int area_count) {
+    cluster = protocol::describe_test_cluster(protocol::kDefaultPeriod, area_count);
+    cluster.periods_per_calibration_sample = 1;
+    for (int substation = 2; std::ssize(substations_) < area_count; substation += 2) {
+      substations_.insert(substation);
+      if (substation % 4 == 0) {
+        faulty_meter_ids.insert(get_meter_id(substation, 0, 8));
+      }
+    }
+    start_substations(make_network(substations_));
+    lose_messages([this](const std::string& receiver, const protocol::Envelope& message) {
+      if (message.calibration_report().has_entry()) {
+        proposal_digests_.insert(message.calibration_report().entry().proposals().digest());
+      }
+      for (const protocol::Blob& blob : message.store().get_reply().blobs()) {
+        if (receiver.starts_with("worker") && proposal_digests_.contains(blob.reference().digest())) {
+          loaded_bytes_[receiver] += blob.content().size();
+        }
+      }
+      return false;
+    });
+  }
+
+  // Both return the bytes of proposals that the busiest worker has loaded so far.
+  std::size_t learn_faults() {
+    for (int round = 0;
+         round < kMovingRoundLimit && get_json("/v1/calibration").at("finding_count") != faulty_meter_ids.size();
+         ++round) {
+      publish_snapshots(kSnapshotsPerMovingRound);
+    }
+    EXPECT_EQ(get_json("/v1/calibration").at("finding_count"), faulty_meter_ids.size());
+    EXPECT_EQ(post_body("/v1/calibration/freeze?request_id=freeze", "").status, 200);
+    return audit_and_get_loaded_bytes();
+  }
+  std::size_t add_first_substation() {
+    substations_.insert(0);
+    activate_model(make_network(substations_));
+    return audit_and_get_loaded_bytes();
+  }
+
+ private:
+  std::size_t audit_and_get_loaded_bytes() {
+    EXPECT_EQ(get_json(fmt::format("/v1/estimates/{}/audit", publish_snapshots(2))).at("confirmed"), true);
+    const std::size_t byte_count = std::ranges::max(std::views::values(loaded_bytes_));
+    fmt::print("{} areas: at most {} bytes\n", substations_.size(), byte_count);
+    return byte_count;
+  }
+
+  std::set<int> substations_;
+  std::set<Digest> proposal_digests_;
+  std::map<std::string, std::size_t> loaded_bytes_{{"", 0}};
+};
+
+TEST(CalibrationLoadTest, WorkerLoadsOnlyTheProposalsOfItsAreas) {
+  HalfCalibratedCluster small(12);
+  HalfCalibratedCluster large(48);
+  const std::size_t small_byte_count = small.learn_faults();
+  EXPECT_GT(small_byte_count, 0);
+  EXPECT_LE(large.learn_faults(), 2 * small_byte_count);
+  EXPECT_LE(large.add_first_substation(), 2 * small.add_first_substation());
+}
+
 }  // namespace
 }  // namespace gridse::api

@@ -48,5 +48,24 @@ TEST_F(ClusterClockTest, FollowsAMajorityInBothDirections) {
   EXPECT_EQ(run_probe({0, 0, kHourMs}), 0);
 }
 
+TEST_F(ClusterClockTest, StepBackDoesNotEndOnOneFastClock) {
+  EXPECT_EQ(run_probe({kHourMs, kHourMs, kHourMs}), kHourMs);
+  EXPECT_EQ(run_probe({5000, 0}), 0);
+}
+
+TEST_F(ClusterClockTest, ProbeKeepsTheQuorumOfItsSources) {
+  clock.set_quorum_size(3);
+  const std::uint64_t probe_id = clock.start_probe();
+  clock.set_quorum_size(2);
+  for (const char* source : {"0", "1"}) clock.add_reply(probe_id, source, simulation.get_time_ms() + kHourMs);
+  EXPECT_EQ(clock.get_time_ms(), std::nullopt);
+  EXPECT_EQ(run_probe({0, 0}), 0);
+}
+
+TEST_F(ClusterClockTest, SmallCorrectionDoesNotEndOnOneSlowClock) {
+  EXPECT_EQ(run_probe({30, 30, 0}), 30);
+  EXPECT_EQ(run_probe({-kHourMs, 0}), 0);
+}
+
 }  // namespace
 }  // namespace gridse::protocol

@@ -1,8 +1,10 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <ranges>
 
 #include "estimation/hypotheses/anomaly.h"
+#include "estimation/hypotheses/subset_scorer.h"
 
 namespace gridse::estimation {
 namespace {
@@ -99,6 +101,32 @@ TEST_F(HypothesisFitTest, SumsStandForTheirDirections) {
 
   EXPECT_NEAR(short_fit.get_log_evidence(), long_fit.get_log_evidence(), 1e-7);
   EXPECT_NEAR(short_fit.compute_potentials()[7], long_fit.compute_potentials()[7], 1e-12);
+}
+
+TEST_F(HypothesisFitTest, SubsetScoresEqualThoseOfSeparateFits) {
+  const Fit fixed(model_, draw_members());
+  std::vector<Member> members;
+  for (Index node = 1; node < kTreeNodeCount; node += 6)
+    members.push_back(solve_columns(model_, draw_anomaly(node).create_hypothesis()));
+  const auto fit_subset = [&](unsigned mask) {
+    Fit fit = fixed;
+    for (Index index = 0; index < members.size(); ++index) {
+      if ((mask >> index) % 2 == 1) fit.add_member(members[index]);
+    }
+    return fit.get_log_evidence();
+  };
+  SubsetScorer scorer(fixed, members);
+
+  for (unsigned mask = 0; mask < 1U << members.size(); ++mask) {
+    std::vector<Index> indices;
+    std::ranges::copy_if(std::views::iota(0U, members.size()), std::back_inserter(indices),
+                         [&](Index index) { return (mask >> index) % 2 == 1; });
+    ASSERT_NEAR(scorer.select_members(indices), fit_subset(mask), 1e-7) << mask;
+    for (Index index = 0; index < members.size(); ++index) {
+      EXPECT_NEAR(scorer.compute_gain(index, (mask >> index) % 2 == 1),
+                  fit_subset(mask ^ (1U << index)) - fit_subset(mask), 1e-7);
+    }
+  }
 }
 
 }  // namespace

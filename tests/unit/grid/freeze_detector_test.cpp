@@ -162,5 +162,17 @@ TEST_F(FreezeAdoptionTest, VerdictOnAnEarlierValueIsIgnored) {
   EXPECT_THAT(repeat_value(1, 4), IsEmpty());
 }
 
+TEST_F(FreezeDetectorTest, FrameThatTheNextModelReceivesAgainIsNoRepetition) {
+  vary_value(10);
+  const double last_value = draw_value();
+  repeat_value(1, last_value);
+  FreezeDetector next_detector(2, 2);
+  for (const Index index : {0, 1}) next_detector.copy_history(detector_, index, index, index, index);
+  detector_ = next_detector;
+  --snapshot_id_;
+  EXPECT_THAT(repeat_value(1, last_value), IsEmpty());
+  EXPECT_THAT(repeat_value(1, last_value), ElementsAre(0));
+}
+
 }  // namespace
 }  // namespace gridse::grid

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "grid/planning/planner.h"
@@ -11,6 +10,9 @@ namespace gridse::protocol {
 namespace {
 
 using Plans = std::map<Id, std::shared_ptr<const grid::FeederPlan>>;
+
+constexpr ModelArea kFirstArea{1, 0};
+constexpr ModelArea kSecondArea{1, 1};
 
 // Returns the plan that owns each node.
 Plans plan_nodes(const grid::Network& network) {
@@ -34,20 +36,20 @@ struct NamedIndex {
     return proposals;
   }
 
-  [[nodiscard]] std::vector<std::string> select_names(const grid::FeederPlan& plan) const {
+  [[nodiscard]] std::vector<std::string> select_names(const grid::FeederPlan& plan, ModelArea area = kFirstArea) const {
     std::vector<std::string> names;
-    std::ranges::transform(select_proposals(index, plan, list_proposals()).references, std::back_inserter(names),
+    std::ranges::transform(select_proposals(index, plan, area, list_proposals()).references, std::back_inserter(names),
                            &BlobReference::digest);
     return names;
   }
 
-  void insert_plan(const grid::FeederPlan& plan, const std::string& name) {
+  void insert_plan(const grid::FeederPlan& plan, const std::string& name, ModelArea area = kFirstArea) {
     CalibrationReport report;
     *report.mutable_entry() = make_entry(plan);
     report.mutable_entry()->mutable_proposals()->set_digest(name);
-    std::ranges::copy(select_names(plan), RepeatedPtrFieldBackInserter(report.mutable_selected_digests()));
+    std::ranges::copy(select_names(plan, area), RepeatedPtrFieldBackInserter(report.mutable_selected_digests()));
     proposals_by_name[name] = std::make_shared<Proposals>(Proposals{{plan.id, list_plan_elements(plan)}});
-    insert_entry(report, index);
+    insert_entry(report, area, index);
   }
 
   CalibrationIndex index;
@@ -87,23 +89,50 @@ TEST(CalibrationIndexTest, OnlyACurrentEntrySparesLoadingTheOthers) {
   for (const bool is_current : {true, false}) {
     named.index.mutable_entries(2)->set_is_current(is_current);
     ProposalSelector selector(std::make_shared<CalibrationIndex>(named.index),
-                              *plans.at(ThreeFeederNetwork::get_node_id(2, 0)));
+                              *plans.at(ThreeFeederNetwork::get_node_id(2, 0)), kFirstArea);
     ASSERT_THAT(selector.get_candidate_indices(), testing::ElementsAre(2));
     EXPECT_EQ(selector.select_proposals({named.list_proposals().back()}).has_value(), is_current);
     EXPECT_EQ(selector.get_candidate_indices().size(), is_current ? 1 : 3);
   }
 }
 
-// Expected failure: K99 of docs/known-issues.md.
 TEST(CalibrationIndexTest, UncalibratedFeederLoadsNoUnrelatedProposals) {
   const Plans plans = plan_nodes(ThreeFeederNetwork().get_network());
   NamedIndex named;
   named.insert_plan(*plans.at(ThreeFeederNetwork::get_node_id(0, 0)), "a");
   ProposalSelector selector(std::make_shared<CalibrationIndex>(named.index),
-                            *plans.at(ThreeFeederNetwork::get_node_id(2, 0)));
+                            *plans.at(ThreeFeederNetwork::get_node_id(2, 0)), kSecondArea);
   ASSERT_THAT(selector.get_candidate_indices(), testing::IsEmpty());
-  const bool is_selected = selector.select_proposals({}).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_selected), "is_selected");
+  EXPECT_TRUE(selector.select_proposals({}).has_value());
+}
+
+TEST(CalibrationIndexTest, EntryOfAnotherModelOrReleaseIsACandidateUntilARoundLocatesIt) {
+  const grid::FeederPlan plan =
+      *plan_nodes(ThreeFeederNetwork().get_network()).at(ThreeFeederNetwork::get_node_id(0, 0));
+  for (const std::int64_t model_version : {0, 7}) {
+    NamedIndex named;
+    named.insert_plan(plan, "a", {model_version, kSecondArea.area});
+    EXPECT_THAT(named.select_names(plan), testing::ElementsAre("a"));
+    CalibrationReport report;
+    report.add_covered_digests("a");
+    EXPECT_TRUE(locate_covered_entries(report, kFirstArea, named.index));
+    EXPECT_FALSE(locate_covered_entries(report, kFirstArea, named.index));
+    EXPECT_THAT(named.select_names(plan), testing::ElementsAre("a"));
+    EXPECT_THAT(list_candidate_entries(named.index, plan, kSecondArea).all, testing::IsEmpty());
+  }
+}
+
+TEST(CalibrationIndexTest, ReplacedFindingsNeedOnlyTheLaterEntriesOfTheirArea) {
+  const Plans plans = plan_nodes(ThreeFeederNetwork().get_network());
+  NamedIndex named;
+  for (const int feeder : {0, 1, 2}) {
+    named.insert_plan(*plans.at(ThreeFeederNetwork::get_node_id(feeder, 0)), std::to_string(feeder),
+                      feeder == 1 ? kSecondArea : kFirstArea);
+  }
+  named.index.mutable_entries(0)->mutable_findings()->set_digest("findings");
+  EXPECT_THAT(list_overlapping_entries(named.index), testing::IsEmpty());
+  named.index.mutable_entries(0)->set_is_current(false);
+  EXPECT_THAT(list_overlapping_entries(named.index), testing::ElementsAre(0, 2));
 }
 
 // Returns a feeder that owns `node_ids`, and holds branch 9 between the nodes 1 and 2.

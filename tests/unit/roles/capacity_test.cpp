@@ -132,6 +132,25 @@ TEST_F(CapacityTest, BackupsOmitTheirPassesUntilThePrimaryFailsAfterItsFactors) 
   EXPECT_LT(outcome.wait, normal_wait + Duration(50));
 }
 
+TEST_F(CapacityTest, AssignmentNamesEachReceiverOfProgressNotices) {
+  worker_task_ms = 20;
+  std::map<std::string, std::set<std::string>> assigned_backups;
+  std::map<std::string, std::set<std::string>> notified_backups;
+  drop_messages([&](const auto& sender, const auto& receiver, const Envelope& message) {
+    if (message.has_assignment()) {
+      assigned_backups[receiver].insert(message.assignment().backups().begin(), message.assignment().backups().end());
+    } else if (message.has_progress_notice()) {
+      notified_backups[sender].insert(receiver);
+    }
+    return false;
+  });
+  start_cluster();
+  ASSERT_TRUE(is_complete(run_generated_snapshot()));
+  EXPECT_FALSE(notified_backups.empty());
+  std::erase_if(assigned_backups, [](const auto& entry) { return entry.second.empty(); });
+  EXPECT_EQ(notified_backups, assigned_backups);
+}
+
 // Passes take far longer than the standby delay, and one worker's messages pause as on a busy machine.
 TEST_F(CapacityTest, BusyWorkersRepeatNoPassOnceTheHedgeDelaysHaveAdapted) {
   worker_task_ms = 20;

@@ -50,6 +50,26 @@ TEST_F(ClockStepTest, PublicationResumesWithTheChangesOfTheGap) {
   EXPECT_GE(outcome.record.last_publication().topology_version(), 3);
 }
 
+TEST_F(ClockStepTest, CoordinatorThatKnowsOnlyTheCommitHeadExpiresNoFutureSnapshot) {
+  start_cluster();
+  run_snapshot();
+  set_all_clocks(1h);
+  simulation.get_fault_model().get_transaction_delays = [](const std::string& node, const Transaction&) {
+    return FaultModel::TransactionDelays{node == "coordinator-1" ? std::nullopt : std::optional(1ms)};
+  };
+  start_node(*std::ranges::find(cluster.nodes, "coordinator-1", &NodeDescription::name));
+  const auto& head = simulation.get_key_value_store().get_entries().at(kCommitLog.get_head_key());
+  Envelope notice;
+  notice.mutable_commit_notice()->set_record(head.value);
+  notice.mutable_commit_notice()->set_revision(head.mod_revision);
+  simulation.get_node("coordinator-0").send_message("coordinator-1", notice);
+  simulation.run_for(2s);
+  simulation.get_fault_model() = {};
+  set_all_clocks(0ms);
+  simulation.run_for(10s);
+  expect_complete_estimate(run_snapshot());
+}
+
 TEST_F(ClockStepTest, FirstFrameAfterALongOutageIsPublishedAndTheOutageSkipped) {
   start_cluster();
   const SnapshotId last_id = run_snapshot().record.snapshot_id();

@@ -9,7 +9,26 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-using FaultToleranceTest = ClusterTest;
+
+class FaultToleranceTest : public ClusterTest {
+ protected:
+  // A pass takes 3 s once it reaches the zone whose ID is assigned to the result.
+  std::optional<Id>& start_cluster_with_stalls() {
+    worker_options.before_zone_estimate = [this](SnapshotId, Id zone_id) {
+      is_task_stalled_ |= zone_id == stalled_zone_id_;
+      return !is_task_stalled_;
+    };
+    simulation.get_fault_model().get_compute_duration = [this](auto&&) {
+      return Duration(std::exchange(is_task_stalled_, false) ? 3000 : 1);
+    };
+    start_cluster();
+    return stalled_zone_id_;
+  }
+
+ private:
+  std::optional<Id> stalled_zone_id_;
+  bool is_task_stalled_ = false;
+};
 
 auto match_stale_zone(Id zone_id, SnapshotId last_fresh_snapshot_id) {
   return testing::AllOf(testing::Property(&StaleZone::zone_id, zone_id),
@@ -181,16 +200,7 @@ TEST_F(FaultToleranceTest, FirstSnapshotAfterAPauseHasMoreThanAPeriodToCommit) {
 }
 
 TEST_F(FaultToleranceTest, StalledZoneAloneIsStale) {
-  std::optional<Id> stalled_zone_id;
-  bool is_task_stalled = false;
-  worker_options.before_zone_estimate = [&](SnapshotId, Id zone_id) {
-    is_task_stalled |= zone_id == stalled_zone_id;
-    return !is_task_stalled;
-  };
-  simulation.get_fault_model().get_compute_duration = [&](auto&&) {
-    return Duration(std::exchange(is_task_stalled, false) ? 3000 : 1);
-  };
-  start_cluster();
+  std::optional<Id>& stalled_zone_id = start_cluster_with_stalls();
   const SnapshotOutcome fresh = run_snapshot();
   const FeederLayout feeder = read_feeder_layouts(fresh.manifest.layout(), get_blob_reader()).back();
   ASSERT_GT(feeder.zone_ids_size(), 1);
@@ -208,16 +218,7 @@ TEST_F(FaultToleranceTest, StalledZoneAloneIsStale) {
 }
 
 TEST_F(FaultToleranceTest, StalledZoneCostsNoSnapshotIfItsWritesOutlastTheTimeAfterTheFactorCutoff) {
-  std::optional<Id> stalled_zone_id;
-  bool is_task_stalled = false;
-  worker_options.before_zone_estimate = [&](SnapshotId, Id zone_id) {
-    is_task_stalled |= zone_id == stalled_zone_id;
-    return !is_task_stalled;
-  };
-  simulation.get_fault_model().get_compute_duration = [&](auto&&) {
-    return Duration(std::exchange(is_task_stalled, false) ? 3000 : 1);
-  };
-  start_cluster();
+  std::optional<Id>& stalled_zone_id = start_cluster_with_stalls();
   stalled_zone_id = read_feeder_layouts(run_snapshot().manifest.layout(), get_blob_reader()).back().zone_ids(0);
   simulation.get_fault_model().get_disk_duration = [](auto&&) { return Duration(170); };
   const SnapshotOutcome outcome = run_snapshot();
@@ -225,17 +226,20 @@ TEST_F(FaultToleranceTest, StalledZoneCostsNoSnapshotIfItsWritesOutlastTheTimeAf
   EXPECT_THAT(outcome.get_stale_zones(), ElementsAre(testing::Property(&StaleZone::zone_id, *stalled_zone_id)));
 }
 
+TEST_F(FaultToleranceTest, StalledZoneCostsNoSnapshotIfAllDisksStallFromTheFactorCutoffToTheCommitCutoff) {
+  std::optional<Id>& stalled_zone_id = start_cluster_with_stalls();
+  stalled_zone_id = read_feeder_layouts(run_snapshot().manifest.layout(), get_blob_reader()).back().zone_ids(0);
+  const SnapshotId snapshot_id = begin_snapshot();
+  send_frames(snapshot_id);
+  simulation.run_for(cluster.cutoffs.factors - Duration(10));
+  simulation.get_fault_model().get_disk_duration = [](auto&&) { return Duration(350); };
+  const SnapshotOutcome outcome = wait_for_outcome(snapshot_id);
+  ASSERT_EQ(outcome.record.skip_reason(), "");
+  EXPECT_THAT(outcome.get_stale_zones(), ElementsAre(testing::Property(&StaleZone::zone_id, *stalled_zone_id)));
+}
+
 TEST_F(FaultToleranceTest, StalledZoneAloneIsStaleIfFramesAreLate) {
-  std::optional<Id> stalled_zone_id;
-  bool is_task_stalled = false;
-  worker_options.before_zone_estimate = [&](SnapshotId, Id zone_id) {
-    is_task_stalled |= zone_id == stalled_zone_id;
-    return !is_task_stalled;
-  };
-  simulation.get_fault_model().get_compute_duration = [&](auto&&) {
-    return Duration(std::exchange(is_task_stalled, false) ? 3000 : 1);
-  };
-  start_cluster();
+  std::optional<Id>& stalled_zone_id = start_cluster_with_stalls();
   stalled_zone_id = read_feeder_layouts(run_snapshot().manifest.layout(), get_blob_reader()).back().zone_ids(0);
   for (const Duration frame_delay : {Duration(750), cluster.cutoffs.inputs - Duration(10)}) {
     const SnapshotId snapshot_id = begin_snapshot();

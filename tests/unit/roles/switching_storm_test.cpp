@@ -80,6 +80,18 @@ TEST_F(SwitchingStormTest, ThousandLateChangesPerSecondCostNoSnapshotAndUnderTwo
   EXPECT_LT(count_stored_bytes(kNoExpiry) - initial_byte_count, 2000 * kChangeCount);
 }
 
+TEST_F(SwitchingStormTest, BurstBetweenTwoSnapshotsIsPlannedBeforeTheNextOne) {
+  start_cluster();
+  const SnapshotId snapshot_id = run_snapshot().record.snapshot_id() + cluster.period.count();
+  simulation.run_for(cluster.period / 2);
+  schedule_changes(20, Duration(1), Duration(0));
+  simulation.get_fault_model().get_disk_duration = [&](auto&&) {
+    return Duration(simulation.get_time_ms() < snapshot_id ? 200 : 1);
+  };
+  expect_complete_estimate(run_snapshot());
+  expect_one_version_per_change();
+}
+
 TEST_F(SwitchingStormTest, ChangeAfterTheFreezeCutoffIsTooLateForTheSnapshotInFlight) {
   start_cluster();
   const SnapshotId snapshot_id = begin_snapshot();

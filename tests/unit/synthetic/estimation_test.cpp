@@ -33,8 +33,13 @@ struct GeneratedNetwork {
   grid::NetworkPlan plan;
 };
 
-// Returns the results by zone ID, with one group per substation.
-std::map<Id, ZoneResult> estimate_in_groups(const grid::NetworkPlan& plan, const Readings& readings) {
+struct GroupedEstimate {
+  std::map<Id, ZoneResult> zones;
+  std::size_t factor_byte_count = 0;
+};
+
+// With one group per substation.
+GroupedEstimate estimate_in_groups(const grid::NetworkPlan& plan, const Readings& readings) {
   std::map<Id, std::pair<std::vector<std::shared_ptr<const GroupEstimator>>, std::vector<grid::Reading>>> inputs;
   for (auto feeder_readings = readings.begin(); const grid::PlannedFeeder& feeder : plan.feeders) {
     auto& [members, group_readings] = inputs[feeder.substation_id];
@@ -45,19 +50,21 @@ std::map<Id, ZoneResult> estimate_in_groups(const grid::NetworkPlan& plan, const
   std::vector<std::shared_ptr<const GroupPass>> passes;
   std::deque<BorderFactor> received_factors;
   std::vector<const BorderFactor*> factors;
+  GroupedEstimate estimate;
   for (const auto& [id, input] : inputs) {
     const GroupEstimator& group = groups.emplace_back(input.first);
     passes.push_back(group.estimate_zones(input.second, {}));
-    factors.push_back(&received_factors.emplace_back(decode_factor(encode_factor(get_border_factor(*passes.back())))));
+    const std::string encoded_factor = encode_factor(get_border_factor(*passes.back()));
+    estimate.factor_byte_count += encoded_factor.size();
+    factors.push_back(&received_factors.emplace_back(decode_factor(encoded_factor)));
   }
-  std::map<Id, ZoneResult> results;
   for (std::size_t index = 0; const Correction& correction : solve_substation(factors)) {
     const FeederResult result =
         groups[index].apply_correction(*passes[index], decode_correction(encode_correction(correction)));
-    for (const ZoneResult& zone : result.zones) results[zone.id] = zone;
+    for (const ZoneResult& zone : result.zones) estimate.zones[zone.id] = zone;
     ++index;
   }
-  return results;
+  return estimate;
 }
 
 struct Differences {
@@ -68,7 +75,7 @@ struct Differences {
 Differences compare_with_groups(const synthetic::GeneratorOptions& options) {
   GeneratedNetwork network(options);
   const Readings readings = network.generate_readings(1);
-  const std::map<Id, ZoneResult> grouped = estimate_in_groups(network.plan, readings);
+  const std::map<Id, ZoneResult> grouped = estimate_in_groups(network.plan, readings).zones;
   Differences largest;
   for (const FeederResult& feeder : network.create_estimator().estimate(readings)) {
     for (const ZoneResult& zone : feeder.zones) {
@@ -93,6 +100,20 @@ TEST(GroupEstimator, DefersGrossErrorsThatOnlyOtherGroupsCanCheck) {
 
 TEST(GroupEstimator, KeepsStandardDeviationsWhenStreamsAreMissing) {
   const Differences largest = compare_with_groups({.seed = 35, .stream_dropout_fraction = 0.1});
+  EXPECT_LT(largest.magnitude_pu, 5e-5);
+  EXPECT_LT(largest.relative_sigma, 0.1);
+}
+
+TEST(GroupEstimator, KeepsItsFactorSmallIfHeldVoltagesLeaveTheTapsUnchecked) {
+  synthetic::GeneratorOptions options{.scale = 0.5, .conditions = {synthetic::kFieldEffects}};
+  const auto count_factor_bytes = [&options] {
+    GeneratedNetwork network(options);
+    return estimate_in_groups(network.plan, network.generate_readings(1)).factor_byte_count;
+  };
+  const std::size_t measured_byte_count = count_factor_bytes();
+  options.conditions.effects |= synthetic::make_effect_mask({synthetic::Effect::kHeld});
+  EXPECT_LT(count_factor_bytes(), 10 * measured_byte_count);
+  const Differences largest = compare_with_groups(options);
   EXPECT_LT(largest.magnitude_pu, 5e-5);
   EXPECT_LT(largest.relative_sigma, 0.1);
 }

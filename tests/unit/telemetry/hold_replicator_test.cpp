@@ -396,6 +396,40 @@ TEST_F(HoldScenarioTest, MergeKeepsASuccessorThatTheOtherGatewayHasLostUnnoticed
   }
 }
 
+TEST_F(HoldScenarioTest, MergeKeepsASuccessorFromTheBacklogOfAConnectionThatThenEnds) {
+  start_gateways("address,sensor,unit,hold_s\nmq/20,20,V,900");
+  simulation_.gateways[1].latency_ms = kTickMs;
+  simulation_.publish_payload(20, "1");
+  simulation_.advance_time(kTickMs);
+  simulation_.gateways[0].fault = Fault::kStall;
+  simulation_.advance_time(2000);
+  Message successor = mqtt::decode_payload("2");
+  successor.group = "20";
+  successor.max_age = successor.max_delay = Milliseconds(1000);
+  simulation_.gateways[0].collector->handle_message(kBroker, successor, simulation_.time_ms);
+  run_faults(Fault::kDisconnect, Fault::kNone);
+  run_faults(Fault::kNone, Fault::kNone);
+  EXPECT_EQ(simulation_.get_values(0), (Values{{20, 2}}));
+}
+
+TEST_F(HoldScenarioTest, MergeAfterALastWillRevivesNoReplacedValue) {
+  start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900");
+  auto& [first, second] = simulation_.gateways;
+  const std::string last_will = format_payload("null");
+  simulation_.advance_time(1100);
+  publish_payload(format_payload("1"));
+  for (const std::string& payload : {format_payload("2"), last_will}) {
+    simulation_.publish_payload(20, payload);
+    second.backlog.pop_back();
+    simulation_.advance_time(2100);
+  }
+  const std::int64_t open_snapshot_id = kTiming.get_next_snapshot_id(simulation_.time_ms - 1000);
+  first.fault = Fault::kDisconnect;
+  publish_payload(format_payload("3"));
+  EXPECT_EQ(first.frames[open_snapshot_id], Values{});
+  expect_values({{20, 3}});
+}
+
 TEST_F(HoldScenarioTest, ValueThatHasWaitedBehindALastWillIsHeld) {
   start_gateways("address,sensor,unit,hold_s\nmq/20#u,20,V,900");
   run_faults(Fault::kStall, Fault::kStall);

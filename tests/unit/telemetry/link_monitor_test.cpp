@@ -53,6 +53,14 @@ TEST_F(LinkMonitorTest, LargeBacklogIsAGapOnlyAfterASilence) {
   EXPECT_TRUE(monitor_.has_gap());
 }
 
+TEST_F(LinkMonitorTest, BacklogBehindTheLastProbeOfASilenceIsAGap) {
+  EXPECT_TRUE(exchange_probe(1950, 2000));
+  monitor_.record_poll(/*has_input=*/true, get_time(2000));
+  EXPECT_FALSE(monitor_.is_stalled());
+  monitor_.record_message(20'000);
+  EXPECT_TRUE(monitor_.has_gap());
+}
+
 TEST_F(LinkMonitorTest, BurstThatArrivesSteadilyIsLateButNoGap) {
   monitor_.record_probe(1, get_time(1050));
   for (int time_ms = 1100; time_ms <= 3000; time_ms += 100) {

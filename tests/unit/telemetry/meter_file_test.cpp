@@ -79,10 +79,30 @@ TEST_F(LoadProfileTest, ReadsASpreadsheetAndTheHourThatDaylightSavingRepeats) {
   EXPECT_EQ(get_power_kw(48 - 7), 3);
 }
 
+TEST_F(LoadProfileTest, ReadsASpreadsheetsUnambiguousDates) {
+  int energy_kwh = 0;
+  for (const char* start :
+       {"11.01.2027 09:00", "11.1.2027 9:00:00", "2027/01/11 09:00", "11 Jan 2027 09:00:00", "11-Jan-2027 09:00"}) {
+    upload_rows(fmt::format("13,{},{}", start, ++energy_kwh));
+    EXPECT_EQ(get_power_kw(0), 4 * energy_kwh) << start;
+  }
+}
+
+TEST_F(LoadProfileTest, NameMatchesInEitherUnicodeNormalForm) {
+  network_.names[13] = "S\u00FCd";
+  upload_rows("Su\u0308d,2027-01-11 09:00,1");
+  EXPECT_EQ(get_power_kw(0), 4);
+  network_.names[13] = "Su\u0308d";
+  upload_rows("S\u00FCd,2027-01-11 09:00,2");
+  EXPECT_EQ(get_power_kw(0), 8);
+}
+
 TEST_F(LoadProfileTest, RefusesAnInvalidFileWithItsRow) {
   for (const auto& [rows, error] : std::vector<std::pair<std::string, std::string>>{
            {"10,2027-01-11 09:00,1", "row 2: load: the network has no load or generator"},
            {"13,11/01/2027 09:00,1", "row 2: start: expected a time"},
+           {"13,11.01.27 09:00,1", "row 2: start: expected a time"},
+           {"13,11.01.2027 09:00 PM,1", "row 2: start: expected a time"},
            {"13,2027-01-15 09:15,1", "is in the future"},
            {"13,2027-01-11 09:00,1\n13,2027-01-11 09:10,1", "row 3: start: the interval overlaps"},
            {"13,2027-01-11 09:00,n/a", "row 2: kwh: expected a number"},

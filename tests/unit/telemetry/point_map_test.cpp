@@ -130,6 +130,14 @@ TEST(PointMapTest, RefusesACellThatIsOneElementsIdAndAnothersName) {
   EXPECT_EQ(parse_point_map("address,sensor,unit\nmq/a,10,status", make_named_network(10, "10")).points.size(), 1);
 }
 
+TEST(PointMapTest, NameMatchesInEitherUnicodeNormalForm) {
+  for (const auto& [name, cell] :
+       {std::pair<std::string, std::string>("S\u00FCd", "Su\u0308d"), {"Su\u0308d", "S\u00FCd"}}) {
+    const PointMap map = parse_point_map("address,unit,sensor\nmq/a,status," + cell, make_named_network(10, name));
+    EXPECT_EQ(map.points.at(0).element_id, 10);
+  }
+}
+
 TEST(PointMapTest, NameOrSpreadsheetErrorThatStartsWithAHashIsNoComment) {
   const IndexedNetwork network = make_named_network(10, "#3 feeder");
   for (const std::string cell : {"#3 feeder", "\"#3 feeder\""}) {

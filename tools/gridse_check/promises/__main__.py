@@ -62,6 +62,7 @@ def add_workload_arguments(command: argparse.ArgumentParser) -> None:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m gridse_check.promises", description=__doc__)
     parser.set_defaults(scope=None, start_time_ms=None, solve_every=1, activate_every=None, skip_contradicted=False)
+    parser.set_defaults(aggregate_interval_ms=None)
     commands = parser.add_subparsers(dest="command", required=True)
     run, observe, area, check, merge = (
         commands.add_parser(name, help=text, description=text) for name, text in COMMANDS.items()
@@ -75,6 +76,8 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--snapshots", type=parse_count, default=60, help=description)
     description = "activate a variant of the network and the network in turn, about every N snapshots (default: never)"
     run.add_argument("--activate-every", type=parse_count, metavar="N", help=description)
+    description = "the cluster's aggregate interval, to check its aggregates too"
+    run.add_argument("--aggregate-interval-ms", type=parse_count, metavar="MS", help=description)
     observe.add_argument("--scope", type=parse_existing_path, required=True, help="scope.json of `generate --part`")
     observe.add_argument("--start-time-ms", type=int, required=True, help="that of the replay")
     area.add_argument("area", type=int, help="the area's ID")
@@ -104,7 +107,12 @@ def record_run(arguments: argparse.Namespace) -> None:
         workload = observe_area(options, arguments.area, not arguments.no_audit)
     else:
         grid_options = GridOptions(
-            arguments.network, arguments.updates, arguments.scope, arguments.poll_interval, arguments.activate_every
+            arguments.network,
+            arguments.updates,
+            arguments.scope,
+            arguments.poll_interval,
+            arguments.activate_every,
+            arguments.aggregate_interval_ms,
         )
         workload = run_workload(options, grid_options)
     with workload as schedule:

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 from gridse_check.promises.bodies import Document, decode_body
 
-FORMAT_VERSION = 6
+FORMAT_VERSION = 7
 
 FINAL_READER = "final reader"
 """The client that reads everything again after the load has ended."""
@@ -43,9 +43,16 @@ class Kind(StrEnum):
     BINARY = "binary"
     HISTORY = "history"
     ALARMS = "alarms"
+    ALARM_LOG = "alarm_log"
     ALARM_SETTINGS = "alarm_settings"
     ACKNOWLEDGEMENT = "acknowledgement"
     ACTIVATION = "activation"
+    CALIBRATION_LOG = "calibration_log"
+    CALIBRATION_CHANGE = "calibration_change"
+    AGGREGATES = "aggregates"
+    SOURCES = "sources"
+    DEVICE_STATES = "device_states"
+    TELEMETRY = "telemetry"
 
 
 class Operation(NamedTuple):
@@ -79,7 +86,7 @@ class Operation(NamedTuple):
 class Run(NamedTuple):
     """The workload sent the snapshots from `first_snapshot_id` to `last_snapshot_id`, both included.
 
-    The record of an area has an `area_id` and no network.
+    The record of an area has an `area_id` and no network. Aggregates were read if it has `aggregate_interval_ms`.
     """
 
     period_ms: int
@@ -88,6 +95,7 @@ class Run(NamedTuple):
     network_digest: str | None = None
     scope_digest: str | None = None
     area_id: int | None = None
+    aggregate_interval_ms: int | None = None
 
     @property
     def is_filtered(self) -> bool:

@@ -1,4 +1,4 @@
-"""Applies a calibration to readings, shunts and branches (docs/calibration.md#how-a-calibration-changes-the-rows)."""
+"""Applies a calibration to readings, shunts and branches (README.md#calibrated-rows)."""
 
 import cmath
 import math

@@ -1,4 +1,4 @@
-"""The further variance of held and pseudo values (docs/estimator.md#held-values)."""
+"""The further variance of held and pseudo values (src/estimation/README.md#held-values)."""
 
 from collections import Counter, defaultdict
 from typing import NamedTuple

@@ -1,4 +1,4 @@
-"""What defines the problem of docs/estimator.md, besides the network and its readings."""
+"""What defines the problem of src/estimation/README.md, besides the network and its readings."""
 
 from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
@@ -39,6 +39,7 @@ class ErrorModel:
     `fixed_voltages` are exact, by node ID.
     With `weights`, each row has the listed mean and covariance instead of those that the reference would choose.
     `origins` has the label of each `held` or `pseudo` value, by sensor ID.
+    With `has_late_change`, the readings are those of other switch states.
     Without `fits_priors`, the prior of a specified power S is 0.7 S, with the standard deviation |S|.
     """
 
@@ -51,6 +52,7 @@ class ErrorModel:
     weights: Weights | None = None
     calibration: Calibration = NO_CALIBRATION
     origins: Mapping[int, str] = field(default_factory=dict)
+    has_late_change: bool = False
     has_priors: bool = True
     fits_priors: bool = True
 

@@ -1,4 +1,4 @@
-"""The relative errors that the priors of a feeder share (docs/estimator.md#priors).
+"""The relative errors that the priors of a feeder share (src/estimation/README.md#priors).
 
 The estimator solves for them. Here they are correlated errors of the rows.
 """

@@ -38,11 +38,12 @@ Weights = Mapping[tuple[int, int], Weight]
 
 
 def parse_weights(table: dict[str, list[Any]]) -> Weights:
-    """A branch that two zones list gets the smaller covariance."""
+    """A branch that two zones list gets the smaller covariance, and a bus with two lower limits the larger one."""
     weights: dict[tuple[int, int], Weight] = {}
     columns = ([math.inf if value is None else value for value in table[name]] for name in COLUMNS)
     for element_id, leg, mean_0, variance_0, mean_1, variance_1, *others in zip(*columns, strict=True):
         weight = Weight(ComplexReading(Scalar(mean_0, variance_0), Scalar(mean_1, variance_1)), *others)
-        if weight.total_variance <= weights.get((element_id, leg), weight).total_variance:
-            weights[element_id, leg] = weight
+        select_weight = max if leg == BUS_LEG else min
+        candidates = weight, weights.get((element_id, leg), weight)
+        weights[element_id, leg] = select_weight(candidates, key=lambda item: item.total_variance)
     return weights

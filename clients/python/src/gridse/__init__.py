@@ -3,7 +3,18 @@
 from .client import Client
 from .errors import GridseError, NotFoundError, RequestError, UnavailableError
 from .frames import Frame, SensorTable, encode_frame
-from .results import Alarm, AlarmList, Estimate, Expired, ModelActivation, Outcome, Skip, Study, TopologyChange
+from .results import (
+    Alarm,
+    AlarmList,
+    Estimate,
+    Expired,
+    ModelActivation,
+    Outcome,
+    ProfileUpload,
+    Skip,
+    Study,
+    TopologyChange,
+)
 from .subscription import Subscription
 
 __all__ = [
@@ -17,6 +28,7 @@ __all__ = [
     "ModelActivation",
     "NotFoundError",
     "Outcome",
+    "ProfileUpload",
     "RequestError",
     "SensorTable",
     "Skip",

@@ -25,6 +25,7 @@ from .results import (
     Expired,
     ModelActivation,
     Outcome,
+    ProfileUpload,
     Study,
     TopologyChange,
     decode_outcome,
@@ -39,7 +40,10 @@ GATEWAYS_PER_AREA = 2
 LONG_POLL_S = 5
 MODEL_WAIT_S = 120
 MODEL_HEDGE_DELAY_S = 15
+UPLOAD_WAIT_S = 600
+UPLOAD_HEDGE_DELAY_S = 120
 BULK_HEDGE_DELAY_S = 2
+ALARMS_PER_REQUEST = 20_000
 
 View: TypeAlias = Literal["voltages", "flows", "sensors", "states", "inputs", "frozen"]
 AggregateTable: TypeAlias = Literal["aggregates", "phases", "loadings"]
@@ -281,6 +285,45 @@ class Client:
         self._unconfirmed_rollback_id = None
         return activation
 
+    def upload_load_profiles(
+        self,
+        meter_data: pd.DataFrame | str | os.PathLike[str],
+        *,
+        time_zone: str | None = None,
+        interval_minutes: int | None = None,
+        dry_run: bool = False,
+        request_id: str | None = None,
+    ) -> ProfileUpload:
+        """Merge interval energy into the load profiles (docs/load-profiles.md). Only the first needs `time_zone`.
+
+        `meter_data` is the path of a CSV file, or a table with its columns. Any invalid row refuses all of it.
+        """
+        if isinstance(meter_data, pd.DataFrame):
+            body = meter_data.to_csv(index=any(meter_data.index.names)).encode()
+        else:
+            body = Path(meter_data).read_bytes()
+        parameters = {
+            "request_id": str(uuid.uuid4()) if request_id is None else request_id,
+            "time_zone": time_zone,
+            "interval_minutes": interval_minutes,
+            "dry_run": "true" if dry_run else None,
+        }
+        query = urlencode({name: value for name, value in parameters.items() if value is not None})
+        response = self._transport.send_request(
+            "POST",
+            f"/v1/load-profiles?{query}",
+            body,
+            media_type="text/csv",
+            wait_s=UPLOAD_WAIT_S,
+            hedge_delay_s=UPLOAD_HEDGE_DELAY_S,
+        )
+        return ProfileUpload.from_json(json.loads(response))
+
+    def remove_load_profiles(self, *, request_id: str | None = None) -> TopologyChange:
+        """Return every load to its specified power."""
+        query = urlencode({"request_id": str(uuid.uuid4()) if request_id is None else request_id})
+        return TopologyChange.from_json(self._exchange_json("DELETE", f"/v1/load-profiles?{query}"))
+
     def get_calibration_status(self) -> dict[str, Any]:
         """Return whether the calibration is frozen, its last round and its parts."""
         return self._exchange_json("GET", "/v1/calibration")
@@ -313,6 +356,20 @@ class Client:
     def get_alarms(self) -> AlarmList:
         document = self._exchange_json("GET", "/v1/alarms")
         return AlarmList.from_json(document | {"alarms": [Alarm.from_json(alarm) for alarm in document["alarms"]]})
+
+    def get_alarm_log(
+        self, from_ms: int | None = None, to_ms: int | None = None, *, feeder: int | Collection[int] | None = None
+    ) -> list[Alarm]:
+        """Return every alarm that was active at some time of the inclusive range, newest first."""
+        alarms: list[Alarm] = []
+        parameters = {"from": from_ms, "to": to_ms, "feeder": feeder, "limit": ALARMS_PER_REQUEST}
+        while True:
+            body = self._fetch_resource("/v1/alarms/log", parameters, "application/json", 0, BULK_HEDGE_DELAY_S)
+            page = json.loads(body)
+            alarms += map(Alarm.from_json, page["alarms"])
+            if page["next_before_ms"] is None:
+                return alarms
+            parameters["before"] = page["next_before_ms"]
 
     def acknowledge_alarm(self, alarm_id: int) -> Alarm:
         return Alarm.from_json(self._exchange_json("POST", f"/v1/alarms/{alarm_id}/acknowledgement"))

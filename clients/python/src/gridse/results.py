@@ -122,6 +122,18 @@ class ModelActivation(_Record):
 
 
 @dataclass(frozen=True)
+class ProfileUpload(_Record):
+    """An accepted meter file. `load_count` is the number of all profiles after it. A dry run has no version."""
+
+    row_count: int
+    load_count: int
+    time_zone: str
+    ignored_columns: list[str]
+    topology_version: int | None = None
+    effective_snapshot_id: int | None = None
+
+
+@dataclass(frozen=True)
 class Alarm(_Record):
     """One feeder's violation of one kind of limit (docs/alarms.md)."""
 

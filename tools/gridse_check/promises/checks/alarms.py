@@ -45,12 +45,12 @@ def _is_successor(earlier: Document, later: Document) -> bool:
 
 
 def _check_list_order(record: Record, reads: list[Operation], findings: Findings) -> None:
-    """A list must reflect every list and acknowledgement that was received before its request."""
+    """A list or the log must reflect every list and acknowledgement that was received before its request."""
     responses = [item for item in record.read_operations(Kind.ALARMS, Kind.ACKNOWLEDGEMENT) if item.is_ok]
     known: dict[int, Document] = {}
     response_index = 0
     for read in sorted(reads, key=lambda read: read.start_ms):
-        while responses[response_index].end_ms < read.start_ms:
+        while response_index < len(responses) and responses[response_index].end_ms < read.start_ms:
             body = record.read_document(responses[response_index].response_digest)
             for alarm in body.get("alarms", [body]):
                 if alarm["id"] not in known or _is_successor(known[alarm["id"]], alarm):
@@ -60,6 +60,11 @@ def _check_list_order(record: Record, reads: list[Operation], findings: Findings
         listed = {alarm["id"]: alarm for alarm in body["alarms"]}
         # A list that has too many cleared alarms drops some, acknowledged ones first.
         may_drop = sum(alarm["state"] == "cleared" for alarm in listed.values()) >= MAX_CLEARED_ALARM_COUNT
+        if read.kind == Kind.ALARM_LOG:
+            may_drop = body["next_before_ms"] is not None
+            findings.coverage["reads of the alarm log"] += 1
+        if len(listed) < len(body["alarms"]):
+            findings.add_violation(Check.ALARMS, f"{read} has an alarm twice")
         for key, earlier in known.items():
             is_kept = _is_successor(earlier, listed[key]) if key in listed else may_drop
             findings.add_result(
@@ -84,8 +89,8 @@ def _check_settings(record: Record, findings: Findings) -> tuple[float, float]:
 
 def collect_alarm_claims(record: Record, history: History, findings: Findings) -> dict[int, AlarmClaims]:
     """Checks what needs no estimate's values, and returns the rest by snapshot ID."""
-    attempts = record.read_operations(Kind.ALARMS)
-    for read in {read.gateway_index: read for read in attempts if read.client == FINAL_READER}.values():
+    attempts = record.read_operations(Kind.ALARMS, Kind.ALARM_LOG)
+    for read in {(read.kind, read.gateway_index): read for read in attempts if read.client == FINAL_READER}.values():
         findings.add_result(Check.ALARMS, read.is_ok, f"{read} has status {read.status}")
     reads = [read for read in attempts if read.is_ok]
     _check_list_order(record, reads, findings)

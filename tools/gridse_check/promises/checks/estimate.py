@@ -1,5 +1,6 @@
 """The checks that need only one estimate. They run in worker processes."""
 
+from dataclasses import replace
 from functools import cache, partial
 from pathlib import Path
 from typing import NamedTuple
@@ -18,6 +19,7 @@ from gridse_check.promises.checks.inputs import (
 from gridse_check.promises.checks.phases import compare_phase_flows, compare_phases, recompute_estimate
 from gridse_check.promises.checks.subnetwork import compare_subnetwork
 from gridse_check.promises.checks.summary import BusChecksum
+from gridse_check.promises.checks.telemetry import check_device_values, read_sources
 from gridse_check.promises.checks.values import (
     add_deviations,
     build_dataset,
@@ -28,7 +30,7 @@ from gridse_check.promises.checks.values import (
 from gridse_check.promises.checks.views import HistoryRows, check_formats, check_history_rows
 from gridse_check.promises.checks.zones import check_flags, check_zone_reports, get_bus_values
 from gridse_check.promises.grid import Grid, SwitchState, read_grid
-from gridse_check.promises.record import Kind, open_record
+from gridse_check.promises.record import Kind, Record, open_record
 from gridse_check.promises.workload.requests import build_calibration_paths
 from gridse_check.reference.error_model import Tolerances
 from gridse_check.reference.solver import ConvergenceError
@@ -88,6 +90,20 @@ def _compare_with_offline_estimate(
     findings.coverage["estimates compared under a calibration"] += calibration is not None
 
 
+def _check_readings(
+    record: Record, grid: Grid, publication: Publication, estimate: Document, inputs: Document, findings: Findings
+) -> FramesByStream:
+    """Checks the estimate's inputs against what was sent, and returns its frames."""
+    frames = read_sent_frames(record, publication.snapshot_id)
+    frozen_ids = check_frozen_sensors(record, publication.snapshot_id, frames, findings)
+    if sources := read_sources(record):
+        return check_device_values(record, grid, sources, frames, inputs, findings)
+    check_inputs(grid, frames, inputs, findings)
+    received_ids = {*inputs["readings"]["id"], *frozen_ids}
+    check_missing_streams(grid, publication.switch_state, frames, estimate, received_ids, findings)
+    return frames
+
+
 def check_publication(
     record_path: Path, skips_contradicted: bool, executable: str, publication: Publication
 ) -> EstimateResult:
@@ -100,8 +116,6 @@ def check_publication(
         zone_reports = record.read_responses(Kind.ZONE, snapshot_id)
         neighbors = record.read_responses(Kind.NEIGHBORS, snapshot_id)
         flows = record.read_responses(Kind.FLOWS, snapshot_id)
-        frames = read_sent_frames(record, snapshot_id)
-        frozen_ids = check_frozen_sensors(record, snapshot_id, frames, findings)
     if not all(views):
         findings.add_violation(Check.DURABILITY, f"snapshot {snapshot_id}: its values or details were never readable")
         return EstimateResult(findings, [], BusChecksum(0, 0))
@@ -123,13 +137,13 @@ def check_publication(
         return result
 
     topology, inputs, sensors, *weights = details
-    check_inputs(grid, frames, inputs, findings)
-    received_ids = {*inputs["readings"]["id"], *frozen_ids}
-    check_missing_streams(grid, publication.switch_state, frames, estimate, received_ids, findings)
+    with open_record(record_path) as record:
+        frames = _check_readings(record, grid, publication, estimate, inputs, findings)
+    is_contradicted = publication.has_late_change and bool(suspect_node_ids)
     if grid.is_three_phase and is_well_formed and publication.is_solved:
         bodies = [estimate, topology, inputs, *flows]
         _compare_with_offline_estimate(record_path, executable, grid, publication, frames, bodies, findings)
-    elif skips_contradicted and publication.has_late_change and suspect_node_ids:
+    elif skips_contradicted and is_contradicted:
         findings.coverage["estimates not compared: suspect, and a change was too late for them"] += 1
     elif is_well_formed and publication.is_solved:
         with open_record(record_path) as record:
@@ -142,11 +156,13 @@ def check_publication(
         dataset = build_dataset(grid, publication.switch_state, frames, inputs)
         tolerances = Tolerances(**topology["tolerances"])
         model = build_error_model(dataset, tolerances, calibration, estimate, inputs, sensors, weights[0], values)
+        model = replace(model, has_late_change=publication.has_late_change)
         compare_values = (
             partial(compare_subnetwork, findings=findings) if grid.scope else partial(compare_network, flows=flows)
         )
         try:
-            add_deviations(snapshot_id, compare_values(grid, dataset, model, values, suspect_node_ids), findings)
+            label = f"{snapshot_id}{' (suspect, and a change was too late for it)' * is_contradicted}"
+            add_deviations(label, compare_values(grid, dataset, model, values, suspect_node_ids), findings)
             findings.coverage[
                 f"estimates compared, of {'an inexact' if model.tolerances.impedance else 'an exact'} model"
             ] += 1

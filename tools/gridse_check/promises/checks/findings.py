@@ -35,6 +35,9 @@ class Check(Enum):
     NOT_EARLY = 8, "outcomes"
     AUDIT = 9, "audits"
     ALARMS = None, "statements about alarms"
+    AGGREGATES = None, "intervals of a bus"
+    DEVICE_VALUES = None, "values from telemetry"
+    DEVICE_STATES = None, "switch states from telemetry"
 
     def __init__(self, promise_number: int | None, evidence_unit: str) -> None:
         self.promise_number = promise_number

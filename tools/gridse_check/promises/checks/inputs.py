@@ -10,11 +10,13 @@ from gridse_check.promises.bodies import Document
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.zones import get_bus_values
 from gridse_check.promises.grid import Grid, SwitchState
-from gridse_check.promises.record import Kind, Record
+from gridse_check.promises.record import Kind, Record, Run
 from gridse_check.reference.branches import BASE_POWER, NODE_ATTRIBUTE_BY_TERMINAL, get_base_current
 from gridse_check.reference.dataset import SENSORS, VOLTAGE_SENSORS, Dataset, Element, iterate_elements, parse_origins
 
 UNIT_CONVERSION_TOLERANCE = 1e-12
+# The writer sends each snapshot to two random gateways. After so many, each has had one.
+UNPROVABLE_SNAPSHOT_COUNT = 10
 INPUT_COLUMNS = "id", "quantity", "value"
 
 FramesByStream = dict[str, list[Dataset]]
@@ -60,12 +62,22 @@ def _list_sent_values(frames: FramesByStream, channels: set[Channel]) -> set[tup
     }
 
 
+def _has_earlier_load(record: Record, run: Run) -> bool:
+    changes = (change for page in record.read_responses(Kind.TOPOLOGY_LOG) for change in page["changes"])
+    return any(change["recorded_time_ms"] < run.first_snapshot_id - run.period_ms for change in changes)
+
+
 def check_frozen_sensors(record: Record, snapshot_id: int, frames: FramesByStream, findings: Findings) -> set[int]:
-    """Returns the sensors that the estimate left out as frozen. Each must have sent its value before."""
+    """Returns the sensors that the estimate left out as frozen. Each must have sent its value before.
+
+    If the cluster had another load before the run, a gateway compares the first frames that it gets with that load's.
+    """
     responses = record.read_responses(Kind.FROZEN, snapshot_id)
     channels = {channel for body in responses for channel in list_channels(body["frozen"])}
     frozen_ids = {sensor_id for sensor_id, _ in channels}
-    if not frozen_ids:
+    run = record.read_run()
+    is_early = snapshot_id in run.snapshot_ids[:UNPROVABLE_SNAPSHOT_COUNT]
+    if not frozen_ids or (is_early and _has_earlier_load(record, run)):
         return frozen_ids
     values = _list_sent_values(frames, channels)
     unproven = {channel for channel, _ in values}
@@ -103,11 +115,11 @@ def _convert_input(grid: Grid, sensor_id: int, values: dict[str, float]) -> Elem
     return {"i_measured": magnitude * base_current, "i_angle_measured": angle}
 
 
-def convert_foreign_inputs(grid: Grid, inputs: Document) -> dict[int, Element]:
-    """Returns, by sensor ID, the stored readings of streams outside the scope, as their frames had them."""
-    foreign_ids, values_by_sensor = set(grid.foreign_sensor_ids), defaultdict[int, dict[str, float]](dict)
+def convert_inputs(grid: Grid, inputs: Document, sensor_ids: set[int]) -> dict[int, Element]:
+    """Returns, by sensor ID, the stored readings of `sensor_ids`, as their frames had them."""
+    values_by_sensor = defaultdict[int, dict[str, float]](dict)
     for sensor_id, quantity, value in zip(*(inputs["readings"][name] for name in INPUT_COLUMNS), strict=True):
-        if sensor_id in foreign_ids:
+        if sensor_id in sensor_ids:
             values_by_sensor[sensor_id][quantity] = value
     return {key: {"id": key, **_convert_input(grid, key, values)} for key, values in values_by_sensor.items()}
 

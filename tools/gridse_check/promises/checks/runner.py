@@ -9,11 +9,13 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from gridse_check.promises.checks.aggregates import check_aggregates
 from gridse_check.promises.checks.alarms import collect_alarm_claims, create_alarm_claims
 from gridse_check.promises.checks.estimate import Publication, check_publication
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.history import History, check_history
 from gridse_check.promises.checks.summary import Area, Summary
+from gridse_check.promises.checks.telemetry import DeviceStates, check_device_states, read_sources
 from gridse_check.promises.checks.topology import INITIAL_VERSION, TopologyLog, check_topology
 from gridse_check.promises.checks.views import check_final_views, collect_history_rows
 from gridse_check.promises.checks.zones import check_last_fresh_ids
@@ -33,8 +35,14 @@ SOLVE_CHECKS = {
 }
 
 
-def _list_optional_checks(run: Run, grid: Grid | None) -> set[Check]:
+def _list_optional_checks(run: Run, grid: Grid | None, has_devices: bool) -> set[Check]:
     checks = {Check.AREAS, Check.WEIGHTS} if grid and grid.is_three_phase else {Check.AREAS}
+    if has_devices:
+        checks |= {Check.INPUTS, Check.MISSING_STREAMS, Check.TOPOLOGY_LOG}
+    else:
+        checks |= {Check.DEVICE_VALUES, Check.DEVICE_STATES}
+    if not run.aggregate_interval_ms:
+        checks.add(Check.AGGREGATES)
     if run.is_filtered:
         checks |= {Check.TOPOLOGY_LOG, Check.AUDIT, Check.FLOWS, Check.HISTORIES, Check.ALARMS}
     return checks if run.network_digest else checks | SOLVE_CHECKS
@@ -67,14 +75,22 @@ def _list_publications(
     for pair in itertools.pairwise(states):
         if states[pair[0]] != states[pair[1]]:
             solved_ids.update(pair)
+    models = {
+        key: log.model_digests[history.acknowledgements[key].label.topology_version or INITIAL_VERSION]
+        for key in states
+    }
+    devices = DeviceStates(record, sources := read_sources(record))
+    if sources:
+        # A gateway's frame may have left with the previous model's sigmas (docs/promises.md#telemetry).
+        solved_ids -= {key for previous, key in itertools.pairwise(models) if models[previous] != models[key]}
     history_rows = collect_history_rows(record, history, run, findings)
     alarm_claims = collect_alarm_claims(record, history, findings)
     return [
         Publication(
             key,
             state,
-            log.model_digests[history.acknowledgements[key].label.topology_version or INITIAL_VERSION],
-            log.has_late_change(key),
+            models[key],
+            log.has_late_change(key) or devices.is_contradicted(state, key),
             key in solved_ids,
             history_rows.get(key, {}),
             alarm_claims.get(key, create_alarm_claims()),
@@ -99,14 +115,17 @@ def check_record(
     """
     with open_record(record_path) as record:
         run, history, log = record.read_run(), History(record), TopologyLog(record)
-        grid = read_grid(record)
-        findings = Findings(optional_checks=_list_optional_checks(run, grid))
+        grid, sources = read_grid(record), read_sources(record)
+        findings = Findings(optional_checks=_list_optional_checks(run, grid, bool(sources)))
         labels = [first.label for first in history.acknowledgements.values()]
         summary = Summary(findings, labels, None if run.area_id is None else _read_area(record, run.area_id))
         check_history(history, run, findings)
         check_topology(record, log, history, findings)
         _check_audits(record, findings)
         check_final_views(record, findings)
+        check_aggregates(record, run, findings)
+        if sources:
+            check_device_states(record, log, DeviceStates(record, sources), findings)
         publications = _list_publications(record, grid, history, log, solve_interval, findings)
     zones_by_snapshot = {}
     with ProcessPoolExecutor(

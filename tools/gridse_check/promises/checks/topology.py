@@ -80,18 +80,22 @@ def _check_acknowledgements(record: Record, log: TopologyLog, findings: Findings
         findings.add_result(Check.TOPOLOGY_LOG, reply == logged == reply | request, message)
 
 
-def _check_activations(record: Record, log: TopologyLog, findings: Findings) -> None:
+def _check_requests(record: Record, log: TopologyLog, kind: Kind, findings: Findings) -> int:
+    """Checks the activations or the changes of the calibration, and returns how many were acknowledged."""
     changes = {change["request_id"]: change for change in log.changes}
-    operations = record.read_operations(Kind.ACTIVATION)
+    operations = record.read_operations(kind)
     if operations and not operations[-1].is_ok:
         findings.add_violation(Check.TOPOLOGY_LOG, f"the last attempt of {operations[-1]} was not acknowledged")
     for operation in filter(lambda operation: operation.is_ok, operations):
         reply = record.read_document(operation.response_digest)
         logged = changes.get(operation.path.partition("request_id=")[2])
         is_logged = logged is not None and reply == reply | logged
-        is_logged &= reply["model_sha256"] == hashlib.sha256(record.read_body(operation.request_digest)).hexdigest()
+        if kind == Kind.ACTIVATION:
+            is_logged &= reply["model_sha256"] == hashlib.sha256(record.read_body(operation.request_digest)).hexdigest()
+        else:
+            is_logged &= f"/{reply['calibration_action']}?" in operation.path
         findings.add_result(Check.TOPOLOGY_LOG, is_logged, f"the reply to {operation} contradicts the log's {logged}")
-    findings.coverage["model activations"] += len({operation.path for operation in operations if operation.is_ok})
+    return len({operation.path for operation in operations if operation.is_ok})
 
 
 def _check_effective_ids(log: TopologyLog, history: History, findings: Findings) -> None:
@@ -117,7 +121,9 @@ def _count_change_timings(record: Record, log: TopologyLog, findings: Findings) 
 def check_topology(record: Record, log: TopologyLog, history: History, findings: Findings) -> None:
     _check_log_structure(log, findings)
     _check_acknowledgements(record, log, findings)
-    _check_activations(record, log, findings)
+    findings.coverage["model activations"] += _check_requests(record, log, Kind.ACTIVATION, findings)
+    count = _check_requests(record, log, Kind.CALIBRATION_CHANGE, findings)
+    findings.coverage["rollbacks and resumptions of the calibration"] += count
     _check_effective_ids(log, history, findings)
     _count_change_timings(record, log, findings)
     for operation, label, _ in history.publications:

@@ -11,7 +11,7 @@ from gridse_check.estimate import find_sensor_zones
 from gridse_check.promises.bodies import Document
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.flows import compare_flows_with_reference, compare_flows_with_voltages
-from gridse_check.promises.checks.inputs import FramesByStream, convert_foreign_inputs, get_origins
+from gridse_check.promises.checks.inputs import FramesByStream, convert_inputs, get_origins
 from gridse_check.promises.checks.zones import BusValue, get_feeder_ids
 from gridse_check.promises.grid import Grid, SwitchState
 from gridse_check.reference.calibration import Calibration
@@ -27,7 +27,7 @@ DeviationsByCheck = dict[Check, list[Deviation]]
 def build_dataset(grid: Grid, state: SwitchState, frames: FramesByStream, inputs: Document) -> Dataset:
     """Returns the network in `state`, with the readings of `frames` that the estimate claims to have received."""
     received_ids = set(inputs["readings"]["id"])
-    foreign = convert_foreign_inputs(grid, inputs)
+    foreign = convert_inputs(grid, inputs, set(grid.foreign_sensor_ids))
     update = grid.compute_switch_update({}, state)
     for component in SENSORS:
         readings = (reading for frame, *_ in frames.values() for reading in frame.get(component, []))
@@ -103,9 +103,9 @@ def compare_network(
     }
 
 
-def add_deviations(snapshot_id: int, deviations_by_check: DeviationsByCheck, findings: Findings) -> None:
+def add_deviations(snapshot_label: str, deviations_by_check: DeviationsByCheck, findings: Findings) -> None:
     for check, deviations in deviations_by_check.items():
         for deviation in deviations:
-            message = f"snapshot {snapshot_id}: {deviation.message}"
+            message = f"snapshot {snapshot_label}: {deviation.message}"
             findings.add_result(check, deviation.is_accepted, message, deviation.value_count)
             findings.add_margin(check, deviation.margin)

@@ -18,7 +18,7 @@ HistoryRows = dict[int, set[tuple[Any, ...]]]
 """By bus ID, each distinct row that a history had for one snapshot, with HISTORY_COLUMNS."""
 
 
-class _Range(NamedTuple):
+class HistoryRange(NamedTuple):
     bus_id: int
     first_snapshot_id: int
     last_snapshot_id: int
@@ -65,10 +65,10 @@ def check_history_rows(estimate: Document, rows_by_bus: HistoryRows, findings: F
             findings.add_result(Check.HISTORIES, row == expected, message)
 
 
-def _parse_range(read: Operation) -> _Range:
+def parse_history_range(read: Operation) -> HistoryRange:
     url = urlsplit(read.path)
     query = parse_qs(url.query)
-    return _Range(int(url.path.split("/")[3]), int(query["from"][0]), int(query["to"][0]))
+    return HistoryRange(int(url.path.split("/")[3]), int(query["from"][0]), int(query["to"][0]))
 
 
 def collect_history_rows(record: Record, history: History, run: Run, findings: Findings) -> dict[int, HistoryRows]:
@@ -76,7 +76,10 @@ def collect_history_rows(record: Record, history: History, run: Run, findings: F
     acknowledgements = list(history.acknowledgements.values())
     rows_by_snapshot: dict[int, HistoryRows] = defaultdict(lambda: defaultdict(set))
     for read in filter(lambda read: read.is_ok, record.read_operations(Kind.HISTORY)):
-        table, (bus_id, first_id, last_id) = record.read_document(read.response_digest)["history"], _parse_range(read)
+        table, (bus_id, first_id, last_id) = (
+            record.read_document(read.response_digest)["history"],
+            parse_history_range(read),
+        )
         earlier = acknowledgements[: bisect.bisect_left(acknowledgements, read.start_ms, key=lambda a: a[0].end_ms)]
         required_ids = {label.snapshot_id for _, label, _ in earlier if first_id <= label.snapshot_id <= last_id}
         ids = table["snapshot_id"]

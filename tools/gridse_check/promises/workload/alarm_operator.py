@@ -12,7 +12,10 @@ from gridse_check.promises.workload.schedule import Schedule
 
 NAME = "alarm operator"
 SETTINGS_PATH = "/v1/alarms/settings"
+# The largest page.
+LOG_PATH = "/v1/alarms/log?limit=20000"
 ACKNOWLEDGEMENT_PROBABILITY = 0.2
+LOG_PROBABILITY = 0.1
 
 
 def _choose_low_limit(client: ClusterClient, schedule: Schedule, rng: random.Random) -> float | None:
@@ -33,6 +36,8 @@ def operate_alarms(client: ClusterClient, schedule: Schedule, rng: random.Random
     request = Request(NAME, Kind.ALARM_SETTINGS, SETTINGS_PATH, body=json.dumps(settings).encode(), method="PUT")
     client.retry_request(request, client.shuffle_gateways(rng), timeout_s)
     while schedule.sleep_periods(rng.uniform(0, 1)):
+        if rng.random() < LOG_PROBABILITY:
+            client.send_request(Request(NAME, Kind.ALARM_LOG, LOG_PATH), client.shuffle_gateways(rng)[0])
         status, body = client.send_request(Request(NAME, Kind.ALARMS, "/v1/alarms"), client.shuffle_gateways(rng)[0])
         alarms = json.loads(body)["alarms"] if status == HTTPStatus.OK else []
         if alarms and rng.random() < ACKNOWLEDGEMENT_PROBABILITY:

@@ -1,5 +1,6 @@
 """Reads everything again after the load has ended."""
 
+import contextlib
 import itertools
 import random
 import threading
@@ -10,21 +11,20 @@ from functools import partial
 from gridse_check.promises.bodies import Document, decode_body
 from gridse_check.promises.grid import Grid
 from gridse_check.promises.record import FINAL_READER, Kind
-from gridse_check.promises.workload.alarm_operator import SETTINGS_PATH
+from gridse_check.promises.workload.alarm_operator import LOG_PATH, SETTINGS_PATH
 from gridse_check.promises.workload.client import ClusterClient, Request, UnavailableError
 from gridse_check.promises.workload.requests import (
+    build_aggregates_request,
     build_calibration_paths,
     build_detail_requests,
     build_estimate_request,
     build_history_request,
+    sample_bus_ids,
 )
 
 AUDIT_INTERVAL = 4
-HISTORY_COUNT = 8
 THREAD_COUNT = 4
 MAX_IDS_PER_FILTER = 1000
-# A gateway answers one such request at a time.
-_WEIGHTS_LOCK = threading.Lock()
 
 ReadBody = Callable[[Request], bytes | None]
 """Returns None if the read failed."""
@@ -52,8 +52,7 @@ def read_grid_details(grid: Grid, calibration_paths: set[str], estimate: Documen
     topology = read_body(Request(FINAL_READER, Kind.TOPOLOGY, path, estimate["snapshot_id"]))
     if not grid.is_three_phase:
         path = f"/v1/estimates/{estimate['snapshot_id']}/weights"
-        with _WEIGHTS_LOCK:
-            read_body(Request(FINAL_READER, Kind.WEIGHTS, path, estimate["snapshot_id"]))
+        read_body(Request(FINAL_READER, Kind.WEIGHTS, path, estimate["snapshot_id"]))
     details = [(request.kind, read_body(request)) for request in build_detail_requests(FINAL_READER, estimate)]
     views = [estimate]
     if grid.scope:
@@ -73,10 +72,13 @@ class FinalReader:
         self._client = client
         self._timeout_s = timeout_s
         self._suspect_ids: set[int] = set()
+        # A gateway answers one such request at a time.
+        self._weights_locks = [threading.Lock() for _ in client.gateway_indices]
 
     def _read_body(self, gateway_index: int, request: Request) -> bytes | None:
         try:
-            return self._client.retry_request(request, [gateway_index], self._timeout_s)
+            with self._weights_locks[gateway_index] if request.kind == Kind.WEIGHTS else contextlib.nullcontext():
+                return self._client.retry_request(request, [gateway_index], self._timeout_s)
         except UnavailableError:
             self._timeout_s = 0
             return None
@@ -100,18 +102,27 @@ class FinalReader:
             is_published = pool.map(partial(self._read_outcome, read_details), snapshot_ids)
             return list(itertools.compress(snapshot_ids, is_published))
 
-    def read_histories(self, bus_ids: list[int], snapshot_ids: range) -> None:
-        sampled_ids = random.Random(snapshot_ids[0]).sample(bus_ids, min(len(bus_ids), HISTORY_COUNT))
+    def read_histories(self, bus_ids: list[int], snapshot_ids: range, has_aggregates: bool) -> None:
+        sampled_ids = sample_bus_ids(bus_ids, snapshot_ids[0])
         for bus_id, index in zip(sampled_ids, itertools.cycle(self._client.gateway_indices)):
             self._read_body(index, build_history_request(FINAL_READER, bus_id, snapshot_ids))
+            if has_aggregates:
+                self._read_body(index, build_aggregates_request(FINAL_READER, bus_id, snapshot_ids))
 
     def read_alarms(self) -> None:
         for index in self._client.gateway_indices:
             self._read_body(index, Request(FINAL_READER, Kind.ALARMS, "/v1/alarms"))
+            self._read_body(index, Request(FINAL_READER, Kind.ALARM_LOG, LOG_PATH))
             self._read_body(index, Request(FINAL_READER, Kind.ALARM_SETTINGS, SETTINGS_PATH))
 
     def audit_estimates(self, snapshot_ids: list[int], has_all_suspect: bool) -> None:
         """Audits a sample and, with `has_all_suspect`, each estimate that `read_outcomes` has found suspect."""
         audited_ids = sorted({*snapshot_ids[::AUDIT_INTERVAL], *(self._suspect_ids if has_all_suspect else ())})
-        for snapshot_id, index in zip(audited_ids, itertools.cycle(self._client.gateway_indices)):
-            self._read_body(index, Request(FINAL_READER, Kind.AUDIT, f"/v1/estimates/{snapshot_id}/audit", snapshot_id))
+        gateway_count = len(self._client.gateway_indices)
+
+        def audit_share(index: int) -> None:
+            for key in audited_ids[index::gateway_count]:
+                self._read_body(index, Request(FINAL_READER, Kind.AUDIT, f"/v1/estimates/{key}/audit", key))
+
+        with ThreadPoolExecutor(gateway_count) as pool:
+            list(pool.map(audit_share, self._client.gateway_indices))

@@ -9,10 +9,12 @@ from http import HTTPStatus
 from gridse_check.promises.record import Kind
 from gridse_check.promises.workload.client import ClusterClient, Request
 from gridse_check.promises.workload.requests import (
+    build_aggregates_request,
     build_detail_requests,
     build_estimate_request,
     build_history_request,
     build_latest_request,
+    sample_bus_ids,
 )
 from gridse_check.promises.workload.schedule import Schedule
 
@@ -57,6 +59,15 @@ def follow_events(client: ClusterClient, schedule: Schedule, rng: random.Random,
                 last_id = event_id or last_id
                 if schedule.stop_event.is_set():
                     return
+
+
+def poll_aggregates(client: ClusterClient, schedule: Schedule, rng: random.Random, bus_ids: list[int]) -> None:
+    sampled_ids = sample_bus_ids(bus_ids, schedule.first_snapshot_id)
+    schedule.sleep_until(schedule.first_snapshot_id + schedule.period_ms)
+    while schedule.sleep_periods(rng.uniform(0, 4)):
+        snapshot_ids = range(schedule.first_snapshot_id, schedule.get_current_snapshot_id() + 1, schedule.period_ms)
+        request = build_aggregates_request("aggregate reader", rng.choice(sampled_ids), snapshot_ids)
+        client.send_request(request, rng.choice(client.gateway_indices))
 
 
 def reread_history(

@@ -8,7 +8,9 @@ from gridse_check.promises.record import Kind
 from gridse_check.promises.workload.client import Request
 
 MAX_ZONE_READS_PER_SNAPSHOT = 32
-MAX_HISTORY_ROW_COUNT = 1000
+HISTORY_COUNT = 8
+# The limit of the API.
+MAX_HISTORY_ROW_COUNT = 50_000
 
 
 def build_latest_request(name: str) -> Request:
@@ -29,6 +31,12 @@ def build_history_request(name: str, bus_id: int, snapshot_ids: range) -> Reques
     return Request(name, Kind.HISTORY, f"/v1/buses/{bus_id}/history?from={ids[0]}&to={ids[-1]}")
 
 
+def build_aggregates_request(name: str, bus_id: int, snapshot_ids: range) -> Request:
+    """Selects no interval that begins before the range of `build_history_request`."""
+    ids = snapshot_ids[-MAX_HISTORY_ROW_COUNT:]
+    return Request(name, Kind.AGGREGATES, f"/v1/aggregates?bus={bus_id}&from={ids[0]}&to={ids[-1]}")
+
+
 def build_calibration_paths(grid: Grid, topology: Document, views: list[Document]) -> dict[int | None, str]:
     """Returns one path for the whole network or, in a scope, one for each feeder of `views`, by its ID."""
     version = topology.get("topology_version" if "has_kept_causes" in topology else "calibration_version")
@@ -38,6 +46,11 @@ def build_calibration_paths(grid: Grid, topology: Document, views: list[Document
         return {None: f"/v1/topology/{version}/calibration"}
     feeder_ids = sorted({zone["feeder_id"] for view in views for zone in view["zones"]})
     return {key: f"/v1/topology/{topology['topology_version']}/calibration?feeder={key}" for key in feeder_ids}
+
+
+def sample_bus_ids(bus_ids: list[int], first_snapshot_id: int) -> list[int]:
+    """Returns the buses whose histories and aggregates are read."""
+    return random.Random(first_snapshot_id).sample(bus_ids, min(len(bus_ids), HISTORY_COUNT))
 
 
 def sample_zone_ids(estimate: Document) -> list[int]:

@@ -3,17 +3,19 @@
 import contextlib
 import json
 import random
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+from gridse_check.promises.devices.device import Device
 from gridse_check.promises.grid import Grid, parse_scope
 from gridse_check.promises.record import FINAL_READER, Record, Run, create_record, open_record
 from gridse_check.promises.workload import readers
 from gridse_check.promises.workload.alarm_operator import operate_alarms
 from gridse_check.promises.workload.area_readers import follow_area, read_area_details
+from gridse_check.promises.workload.calibration_operator import roll_back_calibrations
 from gridse_check.promises.workload.client import ClusterClient, UnavailableError
 from gridse_check.promises.workload.final_reader import FinalReader, read_grid_details
 from gridse_check.promises.workload.frame_writer import write_frames
@@ -22,6 +24,7 @@ from gridse_check.promises.workload.observer import record_replayed_frames, sele
 from gridse_check.promises.workload.scenarios import load_scenarios
 from gridse_check.promises.workload.schedule import Schedule
 from gridse_check.promises.workload.switch_operator import read_switch_state, read_topology_log, report_switching
+from gridse_check.promises.workload.telemetry_reader import poll_sources, record_sources
 
 Task = Callable[[ClusterClient, Schedule, random.Random], None]
 
@@ -43,7 +46,10 @@ class WorkloadOptions:
 class GridOptions:
     """With `scope_path`, only the readers run, beside a replay that sends the updates once.
 
-    `poll_interval` and `activation_interval` are in periods. Without the latter, no model is activated.
+    `poll_interval` and `activation_interval` are in periods. Without the latter, no model is activated, and no
+    calibration is rolled back. With the cluster's `aggregate_interval_ms`, aggregates are read too.
+
+    `devices` send the readings and the switching in place of the HTTP clients.
     """
 
     network_path: Path
@@ -51,6 +57,8 @@ class GridOptions:
     scope_path: Path | None = None
     poll_interval: float = 0.05
     activation_interval: int | None = None
+    aggregate_interval_ms: int | None = None
+    devices: Sequence[Device] = ()
 
 
 def _list_reader_tasks(gateway_indices: range, interval: float) -> list[Task]:
@@ -63,6 +71,24 @@ def _list_reader_tasks(gateway_indices: range, interval: float) -> list[Task]:
     for index in gateway_indices:
         tasks.append(partial(readers.poll_latest, name=f"poller {index}", gateways=[index], interval=interval))
         tasks.append(partial(readers.reread_history, gateway_index=index, interval=interval))
+    return tasks
+
+
+def _list_writer_tasks(
+    client: ClusterClient, grid: Grid, network_bytes: bytes, options: GridOptions, timeout_s: float
+) -> list[Task]:
+    tasks: list[Task] = []
+    if options.devices:
+        record_sources(client, [device.source for device in options.devices])
+        tasks += [device.follow_schedule for device in options.devices]
+        tasks += [partial(poll_sources, gateway_index=index) for index in client.gateway_indices]
+    else:
+        state = read_switch_state(client, timeout_s)
+        tasks += [write_frames, partial(report_switching, grid=grid, state=state, timeout_s=timeout_s)]
+    tasks.append(partial(operate_alarms, timeout_s=timeout_s))
+    if interval := options.activation_interval:
+        tasks.append(partial(activate_models, network_bytes=network_bytes, interval=interval, timeout_s=timeout_s))
+        tasks.append(partial(roll_back_calibrations, interval=interval, timeout_s=timeout_s))
     return tasks
 
 
@@ -107,17 +133,11 @@ def run_workload(options: WorkloadOptions, grid_options: GridOptions) -> Iterato
     scenarios = load_scenarios(grid, grid_options.updates_path)
     seeds, timeout_s = random.Random(options.seed), options.recovery_timeout_s
     with _open_client(options, is_binary=False) as (record, client):
-        tasks: list[Task] = []
         if grid.scope:
             select_scope(client, grid.scope, seeds, timeout_s)
-        else:
-            state = read_switch_state(client, timeout_s)
-            tasks += [write_frames, partial(report_switching, grid=grid, state=state, timeout_s=timeout_s)]
-            tasks.append(partial(operate_alarms, timeout_s=timeout_s))
-            if interval := grid_options.activation_interval:
-                tasks.append(
-                    partial(activate_models, network_bytes=network_bytes, interval=interval, timeout_s=timeout_s)
-                )
+        tasks = [] if grid.scope else _list_writer_tasks(client, grid, network_bytes, grid_options, timeout_s)
+        if grid_options.aggregate_interval_ms:
+            tasks.append(partial(readers.poll_aggregates, bus_ids=grid.node_ids))
         tasks += _list_reader_tasks(client.gateway_indices, grid_options.poll_interval)
         digests = record.add_body(network_bytes), record.add_body(scope_bytes) if scope_bytes else None
         schedule = Schedule(client.period_ms, scenarios, options.start_time_ms)
@@ -126,13 +146,14 @@ def run_workload(options: WorkloadOptions, grid_options: GridOptions) -> Iterato
             first_id, last_id = schedule.first_snapshot_id, schedule.get_current_snapshot_id()
             if grid.scope:
                 last_id = min(last_id, first_id + (len(scenarios) - 1) * client.period_ms)
-            record.add_run(run := Run(client.period_ms, first_id, last_id, *digests))
+            run = Run(client.period_ms, first_id, last_id, *digests, None, grid_options.aggregate_interval_ms)
+            record.add_run(run)
         final_reader = FinalReader(client, timeout_s)
         published_ids = final_reader.read_outcomes(run.snapshot_ids, partial(read_grid_details, grid, set()))
         if grid.scope:
             record_replayed_frames(client, schedule, run.snapshot_ids)
         else:
-            final_reader.read_histories(grid.node_ids, run.snapshot_ids)
+            final_reader.read_histories(grid.node_ids, run.snapshot_ids, bool(run.aggregate_interval_ms))
             final_reader.read_alarms()
             # An audit recomputes the whole network on one gateway.
             final_reader.audit_estimates(published_ids, has_all_suspect=True)

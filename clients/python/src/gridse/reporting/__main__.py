@@ -9,11 +9,13 @@ from typing import get_args
 
 from gridse.client import AggregateTable, Client
 from gridse.errors import GridseError
+from gridse.reporting.alarms import read_alarms
 from gridse.reporting.source import AggregateSource
 from gridse.reporting.voltage_limits import load_limits
 
 _WEEK_MS = 7 * 86_400_000
 _TIMEOUT_S = 60
+_TABLES = (*get_args(AggregateTable), "alarms")
 
 
 def _parse_time(text: str) -> int:
@@ -24,13 +26,13 @@ def _parse_time(text: str) -> int:
 
 
 def _parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="gridse-report", description="Report or export a cluster's aggregates.")
+    parser = argparse.ArgumentParser(prog="gridse-report", description="Report or export a cluster's history.")
     parser.add_argument("--cluster", type=Path, required=True, help="path of cluster.json")
     parser.add_argument("--output", type=Path, required=True, help="a .html report, or a .parquet file of all rows")
     parser.add_argument("--from", dest="from_ms", type=_parse_time, help="default: a week before --to")
     parser.add_argument("--to", dest="to_ms", type=_parse_time, help="exclusive (default: the newest aggregate's end)")
     parser.add_argument("--limits", default="en-50160", help="of a report: en-50160, ansi-c84.1 or a TOML file")
-    parser.add_argument("--table", default="aggregates", choices=get_args(AggregateTable), help="of a Parquet file")
+    parser.add_argument("--table", default="aggregates", choices=_TABLES, help="of a Parquet file")
     arguments = parser.parse_args()
     if arguments.output.suffix.lower() not in {".html", ".parquet"}:
         parser.error(f"--output: expected the suffix .html or .parquet, got {arguments.output.suffix!r}")
@@ -43,6 +45,10 @@ def _write_output(arguments: argparse.Namespace, source: AggregateSource, path: 
     from_ms = max(end_ms - _WEEK_MS, 0) if arguments.from_ms is None else arguments.from_ms
     if from_ms >= end_ms:
         raise GridseError(f"--from: expected a time before {end_ms}, got {from_ms}")
+    if path.suffix.lower() == ".parquet" and arguments.table == "alarms":
+        alarms = read_alarms(source, from_ms, end_ms - 1)
+        alarms.to_parquet(path, index=False)
+        return f"{len(alarms)} alarms"
     if path.suffix.lower() == ".parquet":
         from gridse.reporting.parquet import write_parquet
 

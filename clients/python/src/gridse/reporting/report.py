@@ -1,4 +1,4 @@
-"""A self-contained HTML page with the worst buses of a time range."""
+"""A self-contained HTML page with the worst buses and the alarms of a time range."""
 
 import base64
 import io
@@ -12,6 +12,7 @@ from matplotlib.figure import Figure
 
 from gridse.client import AggregateTable
 from gridse.errors import GridseError
+from gridse.reporting.alarms import read_alarms, summarize_alarms
 from gridse.reporting.compliance import compute_compliance, find_level_limits
 from gridse.reporting.source import AggregateSource
 from gridse.reporting.voltage_limits import VoltageLimits
@@ -85,6 +86,7 @@ def write_report(source: AggregateSource, limits: VoltageLimits, from_ms: int, t
         violating_bus_count=compliance.loc[compliance["is_violated"], "bus_id"].nunique(),
         unknown_bus_count=len(source.buses.index.difference(compliance["bus_id"].tolist())),
         distribution=_plot_distribution(compliance),
+        alarms=summarize_alarms(read_alarms(source, from_ms, to_ms), from_ms, min(to_ms + 1, source.alarm_time_ms)),
     )
     path.write_text(page, "utf-8")
     return compliance

@@ -25,6 +25,8 @@ class AggregateSource:
         self.client = client
         self._network = client.get_network()
         self.is_three_phase = bool(self._network.get("gridse", {}).get("three_phase"))
+        # By the text of an element's ID.
+        self.names: dict[str, str] = self._network.get("gridse", {}).get("names", {})
         zones = client.get_topology()["zones"]
         feeder_ids = {bus_id: zone["feeder_id"] for zone in zones for bus_id in zone["bus_ids"]}
         self.buses = self._list_elements("node")[["name", "u_rated"]]
@@ -38,11 +40,12 @@ class AggregateSource:
         summary = client.get_aggregates(from_ms=0, to_ms=0).attrs
         self.interval_ms: int = summary["interval_ms"]
         self.complete_time_ms: int = summary["complete_time_ms"]
+        # An active alarm has lasted until this time.
+        self.alarm_time_ms: int = client.get_alarms().evaluated_snapshot_id or 0
 
     def _list_elements(self, component: str) -> pd.DataFrame:
         frame = pd.DataFrame(self._network["data"][component], columns=self._network["attributes"].get(component))
-        names = self._network.get("gridse", {}).get("names", {})
-        return frame.assign(name=frame["id"].astype(str).map(names).astype("string")).set_index("id")
+        return frame.assign(name=frame["id"].astype(str).map(self.names).astype("string")).set_index("id")
 
     def read_parts(self, table: AggregateTable, from_ms: int, to_ms: int) -> Iterator[pd.DataFrame]:
         """Yield at least one frame. Together they have the intervals that start in the inclusive range."""

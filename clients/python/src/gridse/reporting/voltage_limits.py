@@ -34,6 +34,9 @@ def load_limits(name_or_path: str) -> VoltageLimits:
         document = tomllib.loads(path.read_text("utf-8-sig"))
         limits = VoltageLimits(document["title"], [VoltageRange(**members) for members in document["range"]])
         for item in limits.ranges:
+            for key in ("min_u_rated", "low_pu", "high_pu", "share"):
+                if type(value := getattr(item, key)) not in (int, float):
+                    raise ValueError(f"range {item.name!r}: {key}: expected a number without quotes, got {value!r}")
             if not (0 <= item.low_pu < item.high_pu <= 2 and 0 <= item.share <= 1 and item.min_u_rated >= 0):
                 raise ValueError(
                     f"range {item.name!r}: expected 0 <= low_pu < high_pu <= 2, 0 <= share <= 1 and min_u_rated >= 0"
