@@ -72,7 +72,7 @@ Slice FeederRoutes::extract_slice(Index stream, std::span<const grid::SensorRead
       entry = std::ranges::lower_bound(entry, frame.end(), route.sensor, {}, &grid::SensorReading::sensor);
     }
     if (entry != frame.end() && entry->sensor == route.sensor) {
-      readings[route.rank] = {route.position, &entry++->reading, &route.model};
+      readings[route.rank] = {route.position, &entry->reading, &route.model};
     }
   }
   std::erase_if(readings, [](const IndexedReading& entry) { return entry.reading == nullptr; });

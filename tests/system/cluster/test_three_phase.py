@@ -40,9 +40,13 @@ def list_rows(table):
 
 
 def generate_case(run_gridse, directory, *arguments):
-    """Returns the network with fixed tolerances, and the offline estimate of each snapshot."""
     options = ("--three-phase", "--conditions=field", "--switch-every=2", "--snapshots", SNAPSHOT_COUNT)
     run_gridse("generate", *arguments, *options, "--output", directory)
+    return estimate_with_fixed_tolerances(run_gridse, directory)
+
+
+def estimate_with_fixed_tolerances(run_gridse, directory):
+    """Returns the network with fixed tolerances, and the offline estimate of each snapshot."""
     output = directory / "estimate.json"
     run_gridse("estimate", directory / "input.json", "--output", output)
     tolerances = json.loads(output.read_text())["gridse"]["snapshots"][0]["tolerances"]
@@ -154,12 +158,32 @@ def test_switching_transfers_and_deenergizes_phases(run_gridse, gridse_binary, s
         check_voltages(cluster.exchange_json("GET", f"/v1/estimates/{snapshot_id}"), estimate.output)
 
 
-def test_option_is_stored_and_a_later_model_must_state_the_mode(run_gridse, start_cluster, network_file, tmp_path):
+def read_with_zero_sequence(network_file):
     network = read_document(network_file)
     for line in network["data"]["line"]:
         line |= {"r0": 3 * line["r1"], "x0": 3 * line["x1"], "c0": line["c1"], "tan0": 0}
     for shunt in network["data"].get("shunt", []):
         shunt |= {"g0": shunt["g1"], "b0": shunt["b1"]}
+    return network
+
+
+def test_symmetric_sensors_give_the_offline_estimate(run_gridse, start_cluster, tmp_path):
+    run_gridse("generate", *SMALL_PRESET, "--snapshots", SNAPSHOT_COUNT, "--output", tmp_path)
+    network = read_with_zero_sequence(tmp_path / "input.json")
+    network["gridse"]["three_phase"] = True
+    (tmp_path / "input.json").write_text(json.dumps(network))
+    fixed, offline = estimate_with_fixed_tolerances(run_gridse, tmp_path)
+    cluster = start_cluster(network=fixed)
+    arguments = "--cluster", cluster.cluster_file, fixed, "--updates", tmp_path / "updates.json", "--allow-unobservable"
+    snapshot_ids = re.findall(r"snapshot (\d+) +hit", run_gridse("replay", *arguments).stdout)
+    sensor_ids = {sensor["id"] for name, rows in network["data"].items() if name.endswith("_sensor") for sensor in rows}
+    for snapshot_id, scenario in zip(snapshot_ids, offline["data"], strict=True):
+        check_voltages(cluster.exchange_json("GET", f"/v1/estimates/{snapshot_id}"), scenario)
+        assert set(cluster.exchange_json("GET", f"/v1/estimates/{snapshot_id}/inputs")["readings"]["id"]) == sensor_ids
+
+
+def test_option_is_stored_and_a_later_model_must_state_the_mode(run_gridse, start_cluster, network_file, tmp_path):
+    network = read_with_zero_sequence(network_file)
     (tmp_path / "input.json").write_text(json.dumps(network))
     cluster = start_cluster("--three-phase", network=tmp_path / "input.json")
     cluster.publish_snapshots(1, "--allow-unobservable")
