@@ -123,6 +123,7 @@ class AreaNode final : public Role {
       heartbeats_.add_summary(heartbeat);
     } else {
       gateways_[sender] = get_time();
+      heartbeats_.add_snapshot_ids(heartbeat);
       if (has_started_) {
         context_.request_earlier_frames(sender);
       }

@@ -15,14 +15,14 @@ void HeartbeatCollector::add_worker_heartbeat(const std::string& worker, const H
   if (heartbeat.has_loaded_plans()) {
     index_.add_worker(worker, *summary_.mutable_loaded_workers());
   }
-  add_busy_snapshots(heartbeat);
+  add_snapshot_ids(heartbeat);
   forward_if_new(worker, heartbeat, kCacheIdleTimeout);
 }
 
 void HeartbeatCollector::add_summary(const Heartbeat& summary) {
   index_.add_workers(summary.heard_workers(), *summary_.mutable_heard_workers());
   index_.add_workers(summary.loaded_workers(), *summary_.mutable_loaded_workers());
-  add_busy_snapshots(summary);
+  add_snapshot_ids(summary);
   std::ranges::for_each(summary.changed_stores(), std::bind_front(&HeartbeatCollector::add_changed_store, this));
   for (const auto& [worker, heartbeat] : summary.worker_heartbeats()) {
     forward_if_new(worker, heartbeat, kCacheIdleTimeout / 2);
@@ -35,12 +35,16 @@ void HeartbeatCollector::add_changed_store(const std::string& store) {
   }
 }
 
-void HeartbeatCollector::add_busy_snapshots(const Heartbeat& heartbeat) {
-  for (const SnapshotId snapshot_id : heartbeat.busy_snapshot_ids()) {
-    if (std::ranges::count(summary_.busy_snapshot_ids(), snapshot_id) == 0) {
-      summary_.add_busy_snapshot_ids(snapshot_id);
+void HeartbeatCollector::add_snapshot_ids(const Heartbeat& heartbeat) {
+  const auto add_new_ids = [](const auto& snapshot_ids, auto& summary_ids) {
+    for (const SnapshotId snapshot_id : snapshot_ids) {
+      if (std::ranges::count(summary_ids, snapshot_id) == 0) {
+        summary_ids.Add(snapshot_id);
+      }
     }
-  }
+  };
+  add_new_ids(heartbeat.busy_snapshot_ids(), *summary_.mutable_busy_snapshot_ids());
+  add_new_ids(heartbeat.announced_snapshot_ids(), *summary_.mutable_announced_snapshot_ids());
 }
 
 void HeartbeatCollector::forward_if_new(const std::string& worker, const Heartbeat& heartbeat,

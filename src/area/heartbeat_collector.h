@@ -15,6 +15,8 @@ class HeartbeatCollector {
 
   void add_worker_heartbeat(const std::string& worker, const Heartbeat& heartbeat);
   void add_summary(const Heartbeat& summary);
+  // Adds the busy and the announced snapshots of any child's heartbeat.
+  void add_snapshot_ids(const Heartbeat& heartbeat);
   void add_changed_store(const std::string& store);
   // Of the heartbeats since the previous call.
   Heartbeat take_summary() {
@@ -29,7 +31,6 @@ class HeartbeatCollector {
     Duration time = Duration::min();  // monotonic
   };
 
-  void add_busy_snapshots(const Heartbeat& heartbeat);
   void forward_if_new(const std::string& worker, const Heartbeat& heartbeat, Duration repeat_interval);
 
   Environment& environment_;

@@ -61,7 +61,9 @@ class Coordinator final : public Role {
     } else if (message.has_heartbeat()) {
       context_.record_heartbeat(sender, message.heartbeat());
       worker_pool_.record_heartbeat(sender, message.heartbeat());
-      committer_.record_heartbeat(message.heartbeat());
+      if (has_started_) {
+        committer_.record_heartbeat(message.heartbeat());
+      }
       // Only gateways and area nodes probe the clock. Workers get a reply whenever a snapshot expires.
       if (message.heartbeat().probe_id() != 0) {
         context_.environment.send_message(sender, make_heartbeat_reply(message.heartbeat()));

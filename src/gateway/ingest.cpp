@@ -91,6 +91,8 @@ class GatewayIngest final : public Ingest {
     run_periodically(environment_, kHeartbeatInterval, [this] {
       Envelope message;
       message.mutable_heartbeat()->set_probe_id(clock_.start_probe());
+      message.mutable_heartbeat()->mutable_announced_snapshot_ids()->Assign(announced_snapshot_ids_.begin(),
+                                                                            announced_snapshot_ids_.end());
       broadcast_message(environment_, parents_.get_recipients(), message);
     });
   }
@@ -223,6 +225,8 @@ class GatewayIngest final : public Ingest {
     expired_snapshot_id_ = std::max(expired_snapshot_id_.load(), snapshot_id);
     routers_.visit_routers([snapshot_id](FrameRouter& router) { router.remove_frames_up_to(snapshot_id); });
     accepted_frames_.erase(accepted_frames_.begin(), accepted_frames_.lower_bound({expired_snapshot_id_ + 1, 0, 0}));
+    announced_snapshot_ids_.erase(announced_snapshot_ids_.begin(),
+                                  announced_snapshot_ids_.upper_bound(expired_snapshot_id_));
   }
 
   void update_models() {
@@ -455,6 +459,9 @@ class GatewayIngest final : public Ingest {
       if (!index) {
         continue;
       }
+      if (tree_.has_area_nodes()) {
+        announced_snapshot_ids_.insert(snapshot_id);
+      }
       std::map<std::string, std::vector<Index>> areas_by_host;
       for (const Index area : list_receiving_areas(*index, stream_area)) {
         for (const std::string& host : tree_.get_hosts({area, 1}, index->areas_size())) {
@@ -485,6 +492,7 @@ class GatewayIngest final : public Ingest {
   std::map<NoticeKey, Envelope> unsent_notices_;
   // The digests of the undecided snapshots' frames, by stream.
   std::map<NoticeKey, std::map<Index, Digest>> accepted_frames_;
+  std::set<SnapshotId> announced_snapshot_ids_;
   Trigger notice_trigger_{environment_, [this] { send_frame_notices(); }};
   std::map<std::string, CoordinatorStatus> coordinator_statuses_;
   // Also read by decoding tasks.

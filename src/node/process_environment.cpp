@@ -19,7 +19,7 @@ using protocol::Callback;
 using protocol::Duration;
 
 // Increment it for any change of cluster/schema/messages.proto that an older node would misread.
-constexpr std::uint32_t kProtocolVersion = 4;
+constexpr std::uint32_t kProtocolVersion = 5;
 constexpr std::ptrdiff_t kMinComputeThreadCount = 4;
 // Leaves threads for the downward pass while the upward passes are at their limit.
 constexpr std::ptrdiff_t kMinWorkerThreadCount = 8;

@@ -42,6 +42,9 @@ void Committer::record_message(const std::string& sender, const Envelope& messag
 }
 
 void Committer::record_heartbeat(const Heartbeat& heartbeat) {
+  for (const SnapshotId snapshot_id : heartbeat.announced_snapshot_ids()) {
+    find_or_add_round(snapshot_id);
+  }
   for (auto& [snapshot_id, round] : rounds_) {
     if (std::ranges::count(heartbeat.busy_snapshot_ids(), snapshot_id) > 0) {
       round.record_busy_worker();

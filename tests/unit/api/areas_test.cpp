@@ -5,6 +5,7 @@
 #include <cstring>
 #include <random>
 
+#include "cluster/node_tree.h"
 #include "cluster/record_codec.h"
 #include "grid/network_json.h"
 #include "records/topology_record.h"
@@ -396,6 +397,34 @@ TEST(AreasTest, RangesWhoseHostsHaveAllFailedStayFreshAndFollowSwitching) {
     const SnapshotId snapshot_id = cluster.publish_generated_snapshot();
     EXPECT_EQ(cluster.get_json(fmt::format("/v1/estimates/{}/audit", snapshot_id)).at("confirmed"), true);
     EXPECT_EQ(cluster.send_request({.target = "/readyz"}, 2 * pair).status, 200);
+  }
+}
+
+TEST(AreasTest, CoordinatorsRunEveryRangeOnceAllAreaNodesHaveFailed) {
+  GeneratedCluster cluster(3, 3000);
+  ASSERT_GE(cluster.areas.size(), 2);
+  cluster.publish_generated_snapshot();
+  for (const std::string& name : cluster.cluster.get_node_names(protocol::NodeRole::kArea)) {
+    cluster.simulation.get_node(name).kill();
+  }
+  for (int count = 0; count < 3; ++count) {
+    cluster.publish_generated_snapshot();
+  }
+}
+
+TEST(AreasTest, RoundStartsWithoutAnyReportOfTheRootsChildren) {
+  constexpr Index kAreaCount = 12;
+  GeneratedCluster cluster(kAreaCount, 3000);
+  ASSERT_EQ(cluster.areas.size(), kAreaCount);
+  cluster.publish_generated_snapshot();
+  const protocol::NodeTree tree(cluster.cluster);
+  for (const protocol::AreaRange child : protocol::AreaRange{0, kAreaCount}.list_children()) {
+    for (const std::string& name : tree.get_hosts(child, kAreaCount)) {
+      cluster.simulation.get_node(name).kill();
+    }
+  }
+  for (int count = 0; count < 3; ++count) {
+    cluster.publish_generated_snapshot();
   }
 }
 
