@@ -40,7 +40,8 @@ struct ServerContext {
   HttpHandler handler;
   // Ordered by the time at which each began to wait for a request, or for its client to read.
   std::list<std::shared_ptr<Session>> sessions;
-  std::size_t request_buffer_bytes = 0;
+  // Of the incomplete bodies, by the quota of their requests.
+  std::map<const RequestQuota*, std::size_t> request_buffer_bytes;
   std::size_t response_buffer_bytes = 0;
   // The number of times that each unsent response body is queued.
   std::unordered_map<SharedBytes, int> unsent_body_counts;
@@ -263,6 +264,7 @@ class Session : public Connection {
 
   void admit_request(const HttpAdmission& admission) {
     max_body_bytes_ = admission.max_body_bytes;
+    quota_ = admission.quota;
     has_priority_ |= admission.has_priority;
     auto lease = admission.quota != nullptr ? admission.quota->acquire_lease(Clock::now()) : RequestQuota::Lease();
     if (auto reserved = admission.reserve != nullptr ? admission.reserve->acquire_lease(Clock::now()) : std::string();
@@ -310,7 +312,7 @@ class Session : public Connection {
   // Ends the reading of a request, and returns as much of its body as has arrived.
   std::string finish_request() {
     request_timer_.cancel();
-    server_->request_buffer_bytes -= std::exchange(request_buffer_bytes_, 0);
+    server_->request_buffer_bytes[quota_] -= std::exchange(request_buffer_bytes_, 0);
     return parser_.take_body();
   }
 
@@ -325,13 +327,16 @@ class Session : public Connection {
   }
 
   void limit_request_buffers() {
-    server_->request_buffer_bytes -= std::exchange(request_buffer_bytes_, parser_.get_body_bytes());
-    server_->request_buffer_bytes += request_buffer_bytes_;
-    if (server_->request_buffer_bytes <= options_.max_request_buffer_bytes) {
+    std::size_t& total_bytes = server_->request_buffer_bytes[quota_];
+    total_bytes -= std::exchange(request_buffer_bytes_, parser_.get_body_bytes());
+    total_bytes += request_buffer_bytes_;
+    if (total_bytes <= options_.max_request_buffer_bytes) {
       return;
     }
-    const auto largest = std::ranges::max(server_->sessions, {}, &Session::request_buffer_bytes_);
-    if (server_->request_buffer_bytes > largest->max_body_bytes_) {
+    const auto largest = std::ranges::max(server_->sessions, {}, [this](const auto& session) {
+      return session->quota_ == quota_ ? session->request_buffer_bytes_ : 0;
+    });
+    if (total_bytes > largest->max_body_bytes_) {
       largest->reject_request(make_overload_response(
           fmt::format("the incomplete request bodies exceed {} bytes", options_.max_request_buffer_bytes)));
     }
@@ -390,6 +395,8 @@ class Session : public Connection {
 
   void finish_response() {
     phase_ = Phase::kFlushing;
+    // A busy I/O thread reports a finished write long after the client has received it and sent its next request.
+    reserve_lease_.reset();
     if (!is_closed()) {
       handle_write_progress();
     }
@@ -409,7 +416,6 @@ class Session : public Connection {
       return;
     }
     quota_lease_.reset();
-    reserve_lease_.reset();
     if (is_keep_alive_) {
       wait_for_request();
     } else {
@@ -454,6 +460,7 @@ class Session : public Connection {
   Clock::time_point body_deadline_;
   HttpRequest request_;
   std::string allowed_origin_;  // Empty unless the request has one of `allowed_origins`.
+  const RequestQuota* quota_ = nullptr;
   // It outlives a disconnection for as long as the handler keeps its responder.
   RequestQuota::Lease quota_lease_;
   RequestQuota::Lease reserve_lease_;
@@ -540,12 +547,12 @@ std::shared_ptr<Connection> admit_connection(const std::shared_ptr<ServerContext
     if (evicted == server->sessions.end()) {
       evicted = std::ranges::find_if(server->sessions, &Session::is_evictable);
     }
+    if (const auto flushing = std::ranges::find_if(server->sessions, &Session::yields_to_priority);
+        (evicted == server->sessions.end() || (*evicted)->has_priority()) && flushing != server->sessions.end()) {
+      evicted = flushing;
+    }
     if (evicted == server->sessions.end()) {
       return nullptr;
-    }
-    if (const auto flushing = std::ranges::find_if(server->sessions, &Session::yields_to_priority);
-        (*evicted)->has_priority() && flushing != server->sessions.end()) {
-      evicted = flushing;
     }
     (*evicted)->abort("max_connections reached");
   }

@@ -45,7 +45,7 @@ struct HttpAdmission {
   RequestQuota* quota = nullptr;   // 429 above it. The request is in progress until its response is sent.
   // Its connection is among the last to be closed at `max_connections`, and moves from its I/O thread to the loop's.
   bool has_priority = false;
-  // Counts the same requests while it can, and admits one that `quota` refuses.
+  // Counts the same requests while it can, but only until their handlers end, and admits one that `quota` refuses.
   RequestQuota* reserve = nullptr;
 };
 using HttpAdmissionOrRefusal = std::variant<HttpAdmission, HttpResponse>;
@@ -55,9 +55,10 @@ struct HttpServerOptions {
   std::optional<TlsFiles> tls;
   std::size_t io_thread_count = 0;  // For socket operations and TLS. Handlers always run on the loop's thread.
   std::size_t max_header_bytes = std::size_t{16} << 10;  // 431 above it.
-  // Above it, the longest idle connection or else the new one is closed.
+  // Above it, the longest idle connection is closed, else one with an unsent response, else the new one.
   std::size_t max_connections = 8192;
-  // Of all incomplete request bodies. Above it, the largest is refused with 429, unless its own limit is higher.
+  // Of the incomplete request bodies under each quota. Above it, the largest of them is refused with 429, unless its
+  // own limit is higher.
   std::size_t max_request_buffer_bytes = std::size_t{256} << 20;
   // Of all unsent response bodies, a shared one counted once. Above it, the connections with the oldest are closed.
   std::size_t max_response_buffer_bytes = std::size_t{512} << 20;

@@ -167,6 +167,25 @@ TEST_P(HttpTest, RefusesLargestIncompleteBodyAtBufferLimit) {
   run_until([&] { return small_client->received.starts_with("HTTP/1.1 200"); });
 }
 
+TEST_P(HttpTest, IncompleteBodiesCountOnlyAgainstThoseOfTheirQuota) {
+  RequestQuota first_quota(1000, 10);
+  RequestQuota second_quota(1000, 10);
+  admission_ = HttpAdmission{.max_body_bytes = 100, .quota = &first_quota};
+  start_server({.max_request_buffer_bytes = 100});
+  const auto start_upload = [this](std::size_t byte_count) {
+    auto client = send_raw_bytes(
+        port_, "POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 100\r\n\r\n" + std::string(byte_count, 'x'));
+    run_until([&] { return !client->received.empty(); });
+    return client;
+  };
+  const auto first_client = start_upload(40);
+  admission_ = HttpAdmission{.max_body_bytes = 100, .quota = &second_quota};
+  const auto second_client = start_upload(70);
+  second_client->write({share_bytes(std::string(30, 'x'))});
+  run_until([&] { return second_client->is_closed() || second_client->received.ends_with('x'); });
+  EXPECT_THAT(second_client->received, HasSubstr("HTTP/1.1 200"));
+}
+
 TEST_P(HttpTest, AbandonedRequestCountsAgainstQuotaUntilItsHandlerEnds) {
   RequestQuota quota(1000, 1);
   admission_ = HttpAdmission{.quota = &quota};
@@ -226,6 +245,21 @@ TEST_P(HttpTest, ReserveAdmitsOnlyAClientWithFewRequests) {
   const auto responder = wait_for_responder();
   EXPECT_THAT(read_until_closed("GET / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.1 429"));
   admission_ = HttpAdmission{.quota = &quota, .reserve = &idle_reserve};
+  EXPECT_EQ(post_body("").response.value().status, 200);
+}
+
+TEST_P(HttpTest, UnsentResponseHoldsNeitherTheReserveNorTheLastConnection) {
+  RequestQuota quota(1000, 0);
+  RequestQuota reserve(1000, 1);
+  admission_ = HttpAdmission{.quota = &quota, .reserve = &reserve};
+  start_server({.max_connections = 2});
+  // NOLINTNEXTLINE(bugprone-string-constructor): the body must exceed the socket buffers.
+  const SharedBytes body = share_bytes(std::string(20'000'000, 'x'));
+  std::vector<decltype(send_raw_bytes(port_, ""))> readers;
+  for (int index = 0; index < 2; ++index) {
+    readers.emplace_back(send_raw_bytes(port_, "GET /hold HTTP/1.1\r\n\r\n"))->set_reading_paused(true);
+    wait_for_responder()->send_response({.body = body});
+  }
   EXPECT_EQ(post_body("").response.value().status, 200);
 }
 
