@@ -14,6 +14,10 @@ constexpr int kRunningSummaryReadLimit = 3;
 constexpr int kRunningTopologyReadLimit = 16;
 // The peak memory of estimating a network, in multiples of the size of its file.
 constexpr double kEstimationMemoryFactor = 16;
+// The peak memory of reading an uploaded CSV file, in multiples of its size.
+constexpr double kTableMemoryFactor = 40;
+// A meter file's memory grows with its loads instead of its rows, which this multiple of the network's file bounds.
+constexpr double kMeterMemoryFactor = 40;
 
 // Their responses depend on no parameter.
 constexpr std::array kSummaryPaths = {
@@ -96,6 +100,14 @@ double estimate_activation_bytes(const Request& request, double file_bytes) {
   return kNetworkMemoryFactor * (file_bytes + std::max(file_bytes, static_cast<double>(request.message.body->size())));
 }
 
+double estimate_table_bytes(const Request& request, double file_bytes) {
+  return (kNetworkMemoryFactor * file_bytes) + (kTableMemoryFactor * static_cast<double>(request.message.body->size()));
+}
+
+double estimate_meter_file_bytes(const Request& request, double file_bytes) {
+  return std::min(estimate_table_bytes(request, file_bytes), (kNetworkMemoryFactor + kMeterMemoryFactor) * file_bytes);
+}
+
 double estimate_recomputation_bytes(const protocol::PlanLoader& plans, const Request& request, double file_bytes) {
   const auto selected_count = static_cast<double>(request.get_ids("area").size());
   return kEstimationMemoryFactor * file_bytes *
@@ -134,6 +146,8 @@ void limit_routes(Router& router, protocol::Reader& reader, const MemoryProbe& p
   for (const char* path : kActivationPaths) {
     add_memory_check("POST", path, estimate_activation_bytes);
   }
+  add_memory_check("POST", "/v1/telemetry", estimate_table_bytes);
+  add_memory_check("POST", "/v1/load-profiles", estimate_meter_file_bytes);
 }
 
 }  // namespace gridse::api

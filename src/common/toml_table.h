@@ -10,10 +10,12 @@
 
 #include "common/error_context.h"
 #include "common/file_io.h"
+#include "common/toml_key_depth.h"
 
 namespace gridse {
 
 inline toml::table parse_toml_text(const std::filesystem::path& path, std::string_view text) {
+  call_with_error_context(path.string(), [text] { check_toml_key_depth(text); });
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {

@@ -27,6 +27,7 @@ constexpr std::int64_t kMinuteMs = 60'000;
 constexpr std::int64_t kHourMs = kMinutesPerHour * kMinuteMs;
 constexpr std::int64_t kFirstTimeMs = 946'684'800'000;  // the year 2000
 constexpr double kMaxEnergyKwh = 1e7;
+constexpr std::size_t kCachedStartLimit = 200'000;
 
 struct HourSums {
   std::int32_t day = 0;
@@ -141,6 +142,7 @@ class MeterReader {
     // It would hide the data that follows, until that date.
     if (first_ms > options_.time_ms) throw InputError("{:?} is in the future; check the time zone", text);
     const bool is_repeated = first_ms != zone.find_unix_time_ms(local_ms, local_ms + (kHoursPerDay * kHourMs));
+    if (starts_.size() == kCachedStartLimit) starts_.clear();
     return starts_[std::string(text)] = {local_ms / kMinuteMs, is_repeated};
   }
 
@@ -202,7 +204,7 @@ MeterFile parse_meter_file(std::string_view csv, const grid::Network& network, c
   const auto is_value = [&reader](const CsvTable& /*table*/, const CsvRow& row) {
     return reader.has_name(row.cells.front());
   };
-  const CsvTable table(csv, kMeterColumns, is_value, CsvTable::Storage::kNone);
+  const CsvTable table(csv, kMeterColumns, is_value);
   MeterFile file{.ignored_columns = table.get_unknown_columns()};
   grid::ViolationList errors;
   std::size_t error_count = 0;

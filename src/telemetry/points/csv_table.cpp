@@ -16,6 +16,7 @@ namespace {
 constexpr std::string_view kByteOrderMark = "\uFEFF";
 constexpr std::string_view kDelimiters = ",;\t|";
 constexpr std::size_t kHeaderSearchSize = 65'536;
+constexpr std::size_t kMaxRowBytes = std::size_t{1} << 20;
 constexpr auto kSpreadsheetErrors =
     std::to_array<std::string_view>({"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "#SPILL!"});
 
@@ -55,18 +56,20 @@ bool starts_with_hash(std::string_view cell) { return cell.starts_with('#'); }
 // `is_comment` receives a row's first cell. `on_row` receives the rows with a non-empty cell.
 void parse_rows(std::string_view input, char delimiter, const std::function<bool(std::string_view)>& is_comment,
                 const std::function<void(CsvRow&)>& on_row) {
-  const std::string terminated_input =
-      fmt::format("{}\n", input.substr(input.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0));
-  CsvRow row;
-  for (std::string_view text = terminated_input; !text.empty();) {
+  input.remove_prefix(input.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  std::string terminated_tail;
+  for (CsvRow row; !input.empty();) {
     ++row.number;
+    if (input.size() <= kMaxRowBytes && terminated_tail.empty()) input = terminated_tail = fmt::format("{}\n", input);
+    const std::string_view text = input.substr(0, kMaxRowBytes + 1);
     const std::string_view line = text.substr(0, find_line_end(text, 0));
+    if (line.size() > kMaxRowBytes) throw InputError("row {}: it is longer than {} bytes", row.number, kMaxRowBytes);
     const bool is_comment_line = is_comment(trim_text(line.substr(0, line.find(delimiter))));
     const std::size_t size = parse_row(is_comment_line ? line : text, delimiter, '"', CSV_STRICT, row);
     if (size == 0 && parse_row(line, delimiter, is_comment_line ? '\0' : '"', 0, row) == 0) {
       row.error = "a quoted cell has no closing quote at its end";
     }
-    text.remove_prefix(std::max(size, line.size()));
+    input.remove_prefix(std::max(size, line.size()));
     while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
     if (!row.cells.empty()) on_row(row);
   }
@@ -96,20 +99,15 @@ std::pair<char, CsvRow> find_header(std::string_view text, std::span<const CsvCo
 
 }  // namespace
 
-CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value,
-                   Storage storage) {
+CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value) {
   if (text.find('\0') != std::string_view::npos)
     throw InputError("the file is not UTF-8 text; save it as \"CSV UTF-8\"");
   std::tie(delimiter_, header_) = find_header(text, columns);
   if (!header_.error.empty()) throw InputError("row {}: {}", header_.number, header_.error);
   read_header(header_, columns);
   std::set<char> separators;
-  const auto on_row = [&](CsvRow& row) {
+  visit_rows(text, is_value, [&](const CsvRow& row) {
     if (row.error.empty()) add_decimal_separators(row, columns, separators);
-    if (storage == Storage::kAllRows) rows_.push_back(std::move(row));
-  };
-  visit_rows(text, is_value, on_row, [&](CsvRow& row, bool is_comment) {
-    if (storage == Storage::kAllRows) (is_comment ? comments_ : title_rows_).push_back(std::move(row));
   });
   if (separators.size() == 1) decimal_separator_ = *separators.begin();
 }

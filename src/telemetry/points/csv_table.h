@@ -31,22 +31,14 @@ class CsvTable {
   // Returns whether the first cell of a row is a value although it starts with '#'. It may only call get_text.
   using ValuePredicate = std::function<bool(const CsvTable& table, const CsvRow& row)>;
 
-  // Without storage, the three lists of rows are empty.
-  enum class Storage : std::uint8_t { kAllRows, kNone };
-
   // The header is the first row that has every required column. Throws InputError, except for an error in one row.
-  CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value,
-           Storage storage = Storage::kAllRows);
+  CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value);
 
-  // Reads the rows of get_rows again, one at a time. The first two arguments are those of the constructor.
+  // Reads the rows one at a time. The first two arguments are those of the constructor. `on_other_row` receives the
+  // rows above the header, and the comments, which start with '#'. Neither function receives an empty row or a header.
   void visit_rows(std::string_view text, const ValuePredicate& is_value, const std::function<void(CsvRow&)>& on_row,
                   const std::function<void(CsvRow&, bool is_comment)>& on_other_row = {}) const;
 
-  // Excludes empty rows, repeated headers and comments, which start with '#'.
-  [[nodiscard]] const std::vector<CsvRow>& get_rows() const { return rows_; }
-  // Those above the header, except comments.
-  [[nodiscard]] const std::vector<CsvRow>& get_title_rows() const { return title_rows_; }
-  [[nodiscard]] const std::vector<CsvRow>& get_comments() const { return comments_; }
   [[nodiscard]] const std::vector<std::string>& get_unknown_columns() const { return unknown_columns_; }
 
   // Returns the trimmed cell, which is empty if the file lacks the column.
@@ -65,9 +57,6 @@ class CsvTable {
   std::optional<char> decimal_separator_;
   std::map<std::string, std::size_t, std::less<>> column_indices_;
   std::vector<std::string> unknown_columns_;
-  std::vector<CsvRow> title_rows_;
-  std::vector<CsvRow> comments_;
-  std::vector<CsvRow> rows_;
 };
 
 }  // namespace gridse::telemetry

@@ -44,14 +44,9 @@ bool starts_with_element_name(const IndexedNetwork& network, const CsvTable& tab
   return entry != network.network.names.end() && entry->second == row.cells.front();
 }
 
-// Returns the numbers of the comments that are points if their first cell is a name.
-std::vector<std::size_t> list_commented_points(const CsvTable& table, RowParser& parser) {
-  std::vector<std::size_t> row_numbers;
-  for (const CsvRow& row : table.get_comments()) {
-    if (table.get_text(row, "address").starts_with('#')) continue;
-    if (is_valid_row(parser, row) || parser.has_point_syntax()) row_numbers.push_back(row.number);
-  }
-  return row_numbers;
+// Whether the comment is a point if its first cell is a name.
+bool is_commented_point(const CsvTable& table, RowParser& parser, const CsvRow& row) {
+  return !table.get_text(row, "address").starts_with('#') && (is_valid_row(parser, row) || parser.has_point_syntax());
 }
 
 // An element, a phase, and a part of a measurement or an attribute.
@@ -105,16 +100,12 @@ void check_targets(const std::vector<Point>& points, bool is_three_phase, grid::
 }  // namespace
 
 PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, const PointCheck& check_point) {
-  const CsvTable table(csv, get_point_columns(), std::bind_front(starts_with_element_name, std::cref(network)));
+  const auto is_value = std::bind_front(starts_with_element_name, std::cref(network));
+  const CsvTable table(csv, get_point_columns(), is_value);
   RowParser parser(table, network);
   PointMap map{.ignored_columns = table.get_unknown_columns()};
-  map.points.reserve(table.get_rows().size());
   grid::ViolationList errors;
-  for (const CsvRow& row : table.get_title_rows()) {
-    if (is_valid_row(parser, row)) add_error(errors, row.number, "it is a point, but above the header");
-  }
-  map.commented_row_numbers = list_commented_points(table, parser);
-  for (const CsvRow& row : table.get_rows()) {
+  const auto add_point = [&](const CsvRow& row) {
     try {
       Point point = parser.parse_row(row);
       if (check_point) check_point(point);
@@ -122,7 +113,12 @@ PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, co
     } catch (const InputError& error) {
       add_error(errors, row.number, error.what());
     }
-  }
+  };
+  table.visit_rows(csv, is_value, add_point, [&](const CsvRow& row, bool is_comment) {
+    if (is_comment && is_commented_point(table, parser, row)) map.commented_row_numbers.push_back(row.number);
+    if (!is_comment && is_valid_row(parser, row)) add_error(errors, row.number, "it is a point, but above the header");
+  });
+  map.points.shrink_to_fit();
   errors.throw_if_any();
   check_addresses(map.points, errors);
   check_targets(map.points, network.network.is_three_phase, errors);

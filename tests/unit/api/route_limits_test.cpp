@@ -104,6 +104,13 @@ TEST_F(RouteLimitsTest, WorkOnTheWholeNetworkIsRefusedWithoutTheMemory) {
   }
 }
 
+TEST_F(RouteLimitsTest, UploadedTablesAreRefusedWithoutTheMemory) {
+  available_memory_bytes = 1'000'000;
+  for (const char* target : {"/v1/telemetry?dry_run=true", "/v1/load-profiles?dry_run=true"}) {
+    EXPECT_THAT(send_request({"POST", target, {}, net::share_bytes("{}")}).body, testing::HasSubstr("MB of memory"));
+  }
+}
+
 TEST_F(RouteLimitsTest, ConcurrentRequestsDoNotShareTheAvailableMemory) {
   publish_snapshot();
   available_memory_bytes = 1'000'000;

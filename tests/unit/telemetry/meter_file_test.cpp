@@ -118,5 +118,15 @@ TEST_F(LoadProfileTest, RefusesAnInvalidFileWithItsRow) {
   EXPECT_THAT([&] { upload_file(csv, "UTC"); }, ThrowsMessage<InputError>(HasSubstr("have Europe/Oslo")));
 }
 
+TEST_F(LoadProfileTest, RowsAreLimitedInLengthButNotInNumber) {
+  const std::string row = "13,2027-01-11 09:00,1";
+  const std::string padding(std::size_t{1} << 20, ',');
+  EXPECT_THAT([&] { upload_rows(row + padding); },
+              ThrowsMessage<InputError>(HasSubstr("row 2: it is longer than 1048576 bytes")));
+  const std::string empty_rows = padding.substr(padding.size() / 2) + "\n";
+  upload_rows(empty_rows + empty_rows + empty_rows + row);
+  EXPECT_EQ(get_power_kw(0), 4);
+}
+
 }  // namespace
 }  // namespace gridse::telemetry
