@@ -10,17 +10,16 @@ import pytest
 from .broker import write_broker_config
 from .harness import reserve_ports, wait_until
 from .link_fixture import publish_readings
-from .release_fixture import CHANGE_COUNT, FIXTURE_DIRECTORY, PRESET, compute_response_digest, run_cluster
+from .release_fixture import CHANGE_COUNT, FIXTURE_DIRECTORY, FIXTURE_PATHS, PRESET, check_responses, run_cluster
 from .test_watch_and_export import check_case
 
 
-@pytest.mark.parametrize("path", sorted(FIXTURE_DIRECTORY.glob("*.tar.xz")), ids=lambda path: path.name)
+@pytest.mark.parametrize("path", FIXTURE_PATHS, ids=lambda path: str(path.relative_to(FIXTURE_DIRECTORY)))
 def test_stored_responses_are_unchanged(path, gridse_binary, run_gridse, tmp_path):
     with tarfile.open(path) as archive:
         archive.extractall(tmp_path)
-    expected = json.loads((tmp_path / "responses.json").read_text())
     with run_cluster(gridse_binary, tmp_path) as cluster:
-        assert [[*request, compute_response_digest(cluster, *request)] for *request, _ in expected] == expected
+        check_responses(cluster, tmp_path)
     run_gridse("backup", "verify", tmp_path / "backup")
 
 
@@ -29,7 +28,7 @@ def test_only_new_estimates_withhold_an_undetermined_link_flow(gridse_binary, tm
         archive.extractall(tmp_path)
     expected = json.loads((tmp_path / "responses.json").read_text())
     with run_cluster(gridse_binary, tmp_path) as cluster:
-        assert [[*request, compute_response_digest(cluster, *request)] for *request, _ in expected] == expected
+        check_responses(cluster, tmp_path)
         stored, new = (
             cluster.exchange_json("GET", path)["branches"] for path in (expected[0][1], publish_readings(cluster))
         )
