@@ -47,6 +47,7 @@ paths:
       parameters:
         - {name: snapshot_id, in: path, required: true, schema: &snapshot_id {$ref: "#/components/schemas/SnapshotId"}}
         - {name: stream, in: path, required: true, schema: {type: string}}
+        - &model_version {name: model_version, in: query, description: The model whose sensor IDs the frames have (models.md), schema: {type: integer, minimum: 1}}
       requestBody:
         required: true
         content:
@@ -74,6 +75,7 @@ paths:
         - token: [ingest]
       parameters:
         - {name: snapshot_id, in: path, required: true, schema: *snapshot_id}
+        - *model_version
       requestBody:
         required: true
         content:
@@ -365,6 +367,7 @@ paths:
               additionalProperties: false
               properties:
                 request_id: {type: string, minLength: 1, maxLength: 256}
+                model_version: {type: integer, minimum: 1, description: The model whose IDs the request has (models.md)}
                 effective_time_ms: *time
                 update: {type: object, examples: [{line: [{id: 7, from_status: 1, to_status: 1}]}]}
                 release:
@@ -1356,7 +1359,9 @@ components:
             required: [component, id, change, old, new]
             properties: {change: {enum: [added, removed, changed]}, old: {type: object}, new: {type: object}}
         renumbered_count: {type: integer, description: The elements of both models whose ID has changed}
-        streams: {type: object, required: [added, removed, changed], description: A changed stream has other sensors or another order}
+        unidentified_count: {type: integer, description: The elements that count as removed only because their match is ambiguous}
+        changes_ids: {type: boolean, description: Whether an ID or the order of an element's sides changes its meaning}
+        streams: {type: object, required: [added, removed, changed], description: A changed stream has other sensors or sensor IDs or another order}
         settings: {type: array, description: Those that differ, items: {enum: [frequency_hz, coordinates, zones, feeders, normal_states, tolerances]}}
         retained_states: {type: object, description: The current states that override those of the file}
 

@@ -91,8 +91,14 @@ protocol::TopologyChangeRequest parse_change_request(std::string_view body) {
       set_update(value, request);
     } else if (key == "release") {
       request.released_element_ids = parse_released_ids(value);
+    } else if (key == "model_version") {
+      request.named_model_version = grid::require_type<std::int64_t>(value, key, "an integer");
+      if (request.named_model_version < protocol::kInitialTopologyVersion) {
+        throw InputError("model_version: expected a positive integer, got {}", request.named_model_version);
+      }
     } else if (key != "effective_time_ms") {
-      throw InputError("unknown field \"{}\"; expected request_id, effective_time_ms, update or release", key);
+      throw InputError("unknown field \"{}\"; expected request_id, model_version, effective_time_ms, update or release",
+                       key);
     } else if (!value.is_null()) {
       request.effective_time_ms = grid::require_type<std::int64_t>(value, key, "an integer");
     }

@@ -104,11 +104,24 @@ void compare_elements(const Model& current, const Model& next, const grid::Renum
   difference["elements"] = std::move(elements);
 }
 
-Json compare_streams(const grid::SensorCatalog& current, const grid::SensorCatalog& next) {
+// Counts the current elements that may exist in the new model, but have no successor there.
+std::size_t count_unidentified_elements(const grid::ElementMatching& matching) {
+  const grid::ElementMapping mapping = matching.make_mapping();
+  std::set<Id> ids;
+  for (const auto& [id, next_id] : matching.ambiguous_pairs) {
+    if (!mapping.find_successor(id) || matching.removed_elements.contains(id)) {
+      ids.insert(id);
+    }
+  }
+  return ids.size();
+}
+
+Json compare_streams(const grid::SensorCatalog& current, const grid::SensorCatalog& next,
+                     const grid::ElementMapping& mapping) {
   Json streams = {{"added", Json::array()}, {"removed", Json::array()}, {"changed", Json::array()}};
   std::ranges::copy_if(next.get_stream_names(), std::back_inserter(streams["added"]),
                        [&](const std::string& name) { return !current.find_stream(name); });
-  for (const auto& [name, removed_ids] : grid::find_changed_streams(current, next)) {
+  for (const auto& [name, removed_ids] : grid::find_changed_streams(current, next, mapping)) {
     streams[next.find_stream(name) ? "changed" : "removed"].push_back(name);
   }
   return streams;
@@ -132,8 +145,10 @@ Json compare_settings(const grid::Network& current, const grid::Network& next) {
 
 }  // namespace
 
-Json compare_models(grid::Network current, grid::Network next, const grid::TopologyChange& restored) {
-  const grid::Renumbering renumbering = grid::match_elements(current, next).renumbering;
+Json compare_models(grid::Network current, grid::Network next, const grid::TopologyChange& restored,
+                    grid::RemovedElements removed) {
+  const grid::ElementMatching matching = grid::match_elements(current, next, std::move(removed));
+  const grid::Renumbering& renumbering = matching.renumbering;
   grid::TopologyChange retained = grid::compute_retained_states(current, next, renumbering);
   grid::merge_tap_positions(restored, retained);
   grid::apply_topology_change(retained, grid::ElementIndex(next), next);
@@ -141,7 +156,9 @@ Json compare_models(grid::Network current, grid::Network next, const grid::Topol
   const Model next_model(std::move(next));
   Json difference;
   compare_elements(current_model, next_model, renumbering, difference);
-  difference["streams"] = compare_streams(current_model.catalog, next_model.catalog);
+  difference["unidentified_count"] = count_unidentified_elements(matching);
+  difference["changes_ids"] = !renumbering.empty();
+  difference["streams"] = compare_streams(current_model.catalog, next_model.catalog, matching.make_mapping());
   difference["settings"] = compare_settings(current_model.network, next_model.network);
   difference["retained_states"] = Json::parse(grid::format_topology_change(retained));
   return difference;

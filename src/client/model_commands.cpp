@@ -38,10 +38,16 @@ std::vector<std::string> format_difference(const Json& difference) {
                                 counts.at("removed").dump(), counts.at("changed").dump()));
   }
   if (const int count = difference.value("renumbered_count", 0); count > 0) {
+    lines.push_back(fmt::format("{} elements have another ID. What is known about them follows them.", count));
+  }
+  if (const int count = difference.value("unidentified_count", 0); count > 0) {
     lines.push_back(
-        fmt::format("{} elements have another ID. Their states follow them; frames, point maps and topology changes "
-                    "must use the new IDs.",
+        fmt::format("{} elements count as removed, because nothing identifies them in the new model. They lose their "
+                    "calibration, load profiles, overrides, alarms and point map rows; external_ids prevent that.",
                     count));
+  }
+  if (difference.value("changes_ids", false)) {
+    lines.emplace_back("Some IDs change their meaning. Frames and topology changes with these need a model_version.");
   }
   const auto add_list = [&lines](std::string_view label, const Json& list) {
     if (!list.empty()) {

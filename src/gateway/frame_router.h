@@ -19,8 +19,10 @@ struct Frame {
   Index catalog_stream = 0;
   std::vector<grid::SensorReading> readings;
   Digest digest;
-  // To decode the frame again if another model is activated for its snapshot.
+  // To decode the frame again if another model is activated for its snapshot: its body, and the model whose IDs that
+  // has.
   std::shared_ptr<const std::string> body;
+  TopologyVersion body_model_version = 0;
 };
 
 // The slices of one frame that are still to be cut and sent.

@@ -33,6 +33,8 @@ struct Submission {
   SnapshotId snapshot_id = 0;
   std::string stream;
   std::shared_ptr<const std::string> body;
+  // The model whose IDs `body` has, or 0 if that is unknown.
+  TopologyVersion model_version = 0;
   Ingest::FrameCallback callback;
 };
 
@@ -59,14 +61,19 @@ std::optional<std::span<const Id>> find_removed_sensor_ids(const ModelActivation
 }
 
 FrameOrRefusal decode_body(const Directory& directory, const grid::SensorCatalog& catalog,
-                           const ModelActivation& activation, const Submission& submission) {
-  const auto& [snapshot_id, stream, body, callback] = submission;
+                           const ModelActivation& activation, const ModelMappings& mappings,
+                           const Submission& submission) {
+  const auto& [snapshot_id, stream, body, model_version, callback] = submission;
   try {
+    const grid::FrameNumbering numbering{find_removed_sensor_ids(activation, stream),
+                                         model_version == 0 ? nullptr : &mappings.get_named_mapping(model_version),
+                                         mappings.get_earlier_mappings(), mappings.get_later_mappings()};
     Frame frame{.snapshot_id = snapshot_id,
                 .stream = find_stream(directory, stream).value_or(0),
                 .catalog_stream = catalog.find_stream(stream).value_or(0),
-                .readings = grid::decode_frame(catalog, stream, *body, find_removed_sensor_ids(activation, stream)),
-                .body = body};
+                .readings = grid::decode_frame(catalog, stream, *body, numbering),
+                .body = body,
+                .body_model_version = model_version};
     frame.digest = compute_frame_digest(catalog, frame.readings);
     return std::make_shared<Frame>(std::move(frame));
   } catch (const InputError& error) {
@@ -118,7 +125,7 @@ class GatewayIngest final : public Ingest {
     }
   }
 
-  void submit_frame(SnapshotId snapshot_id, const std::string& stream, std::string body,
+  void submit_frame(SnapshotId snapshot_id, const std::string& stream, std::string body, TopologyVersion model_version,
                     FrameCallback callback) override {
     if (const std::optional<FrameResult> refusal = find_refusal(snapshot_id, body.size())) {
       if (refusal->status == IngestStatus::kLate) {
@@ -127,7 +134,13 @@ class GatewayIngest final : public Ingest {
       callback(*refusal);
       return;
     }
-    start_submission({snapshot_id, stream, std::make_shared<const std::string>(std::move(body)),
+    if (model_version > view_.get_topology_version()) {
+      callback(
+          {IngestStatus::kUnavailable, fmt::format("model_version: the gateway knows no version {}; its newest is {}",
+                                                   model_version, view_.get_topology_version())});
+      return;
+    }
+    start_submission({snapshot_id, stream, std::make_shared<const std::string>(std::move(body)), model_version,
                       add_backpressure(snapshot_id, std::move(callback))});
   }
 
@@ -232,7 +245,7 @@ class GatewayIngest final : public Ingest {
   void update_models() {
     expire_snapshots_up_to(view_.get_decided_snapshot_id());
     routers_.update_routers([this](const std::string& stream, const Frame& frame) {
-      start_submission({frame.snapshot_id, stream, frame.body, [](const FrameResult&) {}});
+      start_submission({frame.snapshot_id, stream, frame.body, frame.body_model_version, [](const FrameResult&) {}});
     });
     if (const std::optional<TopologyEntry>& head = view_.get_heads().topology) {
       topology_client_.observe_head(head->record);
@@ -333,7 +346,9 @@ class GatewayIngest final : public Ingest {
   void decode_submission(const Submission& submission) {
     const SnapshotId snapshot_id = submission.snapshot_id;
     const AreaModel* model = routers_.find_or_load_model(snapshot_id, submission.stream);
-    if (model == nullptr || is_awaiting_frozen_readings()) {
+    const std::shared_ptr<const ModelMappings> mappings =
+        model != nullptr ? routers_.find_mappings(model->version) : nullptr;
+    if (!mappings || is_awaiting_frozen_readings()) {
       wait_for_model(submission);
       return;
     }
@@ -342,14 +357,15 @@ class GatewayIngest final : public Ingest {
                                      fmt::format("overload excludes this stream from snapshot {}", snapshot_id)});
       return;
     }
-    decode_jobs_.add_item({submission, model->version,
-                           [directory = model->directory, catalog = model->catalog, activation = model->activation,
-                            &expired_id = expired_snapshot_id_, snapshot_id, stream = submission.stream,
-                            body = submission.body, has_backlog = decoding_count_ > kDecodeBacklogThreshold] {
-                             return has_backlog && snapshot_id <= expired_id
-                                        ? make_late_result(snapshot_id)
-                                        : decode_body(*directory, *catalog, *activation, {snapshot_id, stream, body});
-                           }});
+    decode_jobs_.add_item(
+        {submission, model->version,
+         [directory = model->directory, catalog = model->catalog, activation = model->activation, mappings,
+          body_version = submission.model_version, &expired_id = expired_snapshot_id_, snapshot_id,
+          stream = submission.stream, body = submission.body, has_backlog = decoding_count_ > kDecodeBacklogThreshold] {
+           return has_backlog && snapshot_id <= expired_id ? make_late_result(snapshot_id)
+                                                           : decode_body(*directory, *catalog, *activation, *mappings,
+                                                                         {snapshot_id, stream, body, body_version});
+         }});
   }
 
   void start_decode_tasks(std::vector<DecodeJob> jobs) {
@@ -412,6 +428,9 @@ class GatewayIngest final : public Ingest {
     model.freezes->mark_frame(frame->catalog_stream, frame->snapshot_id, frame->readings);
     if (frame->snapshot_id <= expired_snapshot_id_) {
       return make_late_result(frame->snapshot_id);
+    }
+    if (frame->body_model_version == 0) {
+      frame->body_model_version = model.version;
     }
     const Index area = model.directory->stream_areas(static_cast<int>(frame->stream));
     append_frame(frame->stream, frame->digest,

@@ -48,7 +48,8 @@ struct TopologyChangeRequest {
   std::string original_update_json;
   std::string restored_update_json;
   TopologyVersion restored_version = 0;
-  grid::Renumbering renumbering;
+  // As TopologyRequest.renumbering and the fields after it. Absent for the active model.
+  std::optional<grid::ElementMatching> matching;
   // A caller that works on a request before submitting it sets this first, from Ingest::get_arrival_position.
   std::optional<ArrivalPosition> arrival;
   // As in TopologyRequest.
@@ -56,6 +57,8 @@ struct TopologyChangeRequest {
   // Also replaces the update. Ascending.
   std::vector<std::int32_t> released_element_ids;
   std::optional<LoadProfileChange> load_profile_change;  // likewise
+  // As in TopologyRequest.
+  TopologyVersion named_model_version = 0;
 };
 
 struct TopologyChangeResult {
@@ -71,9 +74,12 @@ class Ingest : public Role {
   using FrameCallback = std::function<void(const FrameResult&)>;
   using TopologyChangeCallback = std::function<void(const TopologyChangeResult&)>;
 
-  // `body` is a JSON or binary frame.
+  // `body` is a JSON or binary frame with the IDs of `model_version`, which is 0 if the source has named no model.
   virtual void submit_frame(SnapshotId snapshot_id, const std::string& stream, std::string body,
-                            FrameCallback callback) = 0;
+                            TopologyVersion model_version, FrameCallback callback) = 0;
+  void submit_frame(SnapshotId snapshot_id, const std::string& stream, std::string body, FrameCallback callback) {
+    submit_frame(snapshot_id, stream, std::move(body), 0, std::move(callback));
+  }
   // The snapshot then does not wait for the stream. A frame that arrives before the commit is still used.
   virtual FrameResult declare_stream_failed(SnapshotId snapshot_id, const std::string& stream) = 0;
   virtual void submit_topology_change(const TopologyChangeRequest& request, TopologyChangeCallback callback) = 0;

@@ -28,6 +28,16 @@ const AreaModel* RouterPool::find_or_load_model(SnapshotId snapshot_id, std::str
   return find_or_load_area(*record, index ? directory->stream_areas(static_cast<int>(*index)) : 0);
 }
 
+std::shared_ptr<const ModelMappings> RouterPool::find_mappings(TopologyVersion model_version) {
+  const TopologyRecord* newest = find_record(std::numeric_limits<SnapshotId>::max());
+  std::shared_ptr<const ModelMappings>& mappings = mappings_[model_version];
+  if (newest != nullptr && (!mappings || mappings->get_newest_model_version() < newest->model_version())) {
+    const std::shared_ptr<const ModelActivation> activation = view_.find_activation(*newest);
+    mappings = activation ? std::make_shared<const ModelMappings>(*activation, *newest, model_version) : nullptr;
+  }
+  return mappings;
+}
+
 TopologyVersion RouterPool::find_published_model() const {
   const std::optional<CommitEntry>& head = view_.get_heads().commit;
   const auto next = directories_.upper_bound(head ? head->record.last_publication().topology_version() : 0);
@@ -82,6 +92,7 @@ void RouterPool::update_routers(const OutdatedFrameHandler& on_outdated_frame) {
     };
     std::erase_if(directories_, is_outdated);
     std::erase_if(indices_, is_outdated);
+    std::erase_if(mappings_, is_outdated);
     const Duration oldest_use_time = environment_.get_monotonic_time() - (2 * cluster_.get_frame_lead_limit());
     std::erase_if(models_, [&](const auto& entry) {
       const AreaModel& model = entry.second;
@@ -117,13 +128,14 @@ const AreaModel* RouterPool::find_or_load_area(const TopologyRecord& record, Ind
     const std::shared_ptr<const Directory>& directory = directories_.at(version);
     const auto catalog = catalogs_.find_or_load(directory->areas(static_cast<int>(area)).catalog());
     const auto activation = view_.find_activation(record);
-    if (!catalog || !activation) {
+    const auto mappings = find_mappings(version);
+    if (!catalog || !activation || !mappings) {
       return nullptr;
     }
     auto router = std::make_unique<FrameRouter>(environment_, blobs_, view_, version, area, directory, catalog);
     router->schedule_routing();
     models_[{version, area}] = {version,    directory,         catalog,
-                                activation, std::move(router), make_freeze_exchange(version, area, catalog)};
+                                activation, std::move(router), make_freeze_exchange(version, area, catalog, *mappings)};
   }
   AreaModel& model = models_.at({version, area});
   model.last_use_time = environment_.get_monotonic_time();
@@ -131,7 +143,8 @@ const AreaModel* RouterPool::find_or_load_area(const TopologyRecord& record, Ind
 }
 
 std::unique_ptr<FreezeExchange> RouterPool::make_freeze_exchange(
-    TopologyVersion version, Index area, const std::shared_ptr<const grid::SensorCatalog>& catalog) const {
+    TopologyVersion version, Index area, const std::shared_ptr<const grid::SensorCatalog>& catalog,
+    const ModelMappings& mappings) const {
   const std::vector<NodeDescription> gateways = cluster_.get_nodes(NodeRole::kGateway);
   std::vector<std::string> area_gateways;
   for (const std::size_t gateway : select_area_gateways(gateways, area, cluster_.get_quorums().twin_count)) {
@@ -141,11 +154,13 @@ std::unique_ptr<FreezeExchange> RouterPool::make_freeze_exchange(
   restore_verdicts(*catalog, exchange->get_detector());
   for (const auto& [key, model] : std::ranges::subrange(models_.begin(), models_.lower_bound({version, 0}))) {
     const Index stride = catalog->get_readings_per_sensor();
-    for (Index reading = 0;
-         stride == model.catalog->get_readings_per_sensor() && reading < model.catalog->get_reading_count();
+    const grid::ElementMapping* const mapping = mappings.find_mapping(model.version);
+    for (Index reading = 0; mapping != nullptr && stride == model.catalog->get_readings_per_sensor() &&
+                            reading < model.catalog->get_reading_count();
          ++reading) {
       const grid::SensorCatalog::Entry& entry = model.catalog->get_reading_entry(reading);
-      if (const std::optional<Index> sensor = catalog->find_sensor(entry.sensor.id)) {
+      const std::optional<Id> sensor_id = mapping->find_successor_id(entry.sensor.id);
+      if (const std::optional<Index> sensor = sensor_id ? catalog->find_sensor(*sensor_id) : std::nullopt) {
         exchange->get_detector().copy_history(model.freezes->get_detector(), entry.stream, reading,
                                               catalog->get_entries()[*sensor].stream,
                                               (stride * *sensor) + (reading % stride));

@@ -5,6 +5,7 @@
 
 #include "gateway/frame_router.h"
 #include "gateway/freeze_exchange.h"
+#include "records/model/model_history.h"
 
 namespace gridse::protocol {
 
@@ -35,6 +36,8 @@ class RouterPool {
   // Returns nullptr while the model is loading. A decided snapshot gets the model of the first undecided one, and an
   // unknown stream that of any area.
   const AreaModel* find_or_load_model(SnapshotId snapshot_id, std::string_view stream);
+  // Returns the mappings to that model from the others up to the newest, or nullptr while they are loading.
+  std::shared_ptr<const ModelMappings> find_mappings(TopologyVersion model_version);
   // Returns std::nullopt if `stream` is unknown or the directory is loading.
   std::optional<ModelStream> find_model_stream(SnapshotId snapshot_id, std::string_view stream);
   // Returns the snapshot's, or while that is loading an earlier one of the model. Null for an outdated model.
@@ -60,7 +63,8 @@ class RouterPool {
   const AreaModel* find_or_load_area(const TopologyRecord& record, Index area);
   // Returns one that continues the sensors' histories of the models before `version`.
   [[nodiscard]] std::unique_ptr<FreezeExchange> make_freeze_exchange(
-      TopologyVersion version, Index area, const std::shared_ptr<const grid::SensorCatalog>& catalog) const;
+      TopologyVersion version, Index area, const std::shared_ptr<const grid::SensorCatalog>& catalog,
+      const ModelMappings& mappings) const;
   void restore_verdicts(const grid::SensorCatalog& catalog, grid::FreezeDetector& detector) const;
   void load_own_areas(const TopologyRecord& record);
 
@@ -72,6 +76,7 @@ class RouterPool {
   // By model version, and by model version and area.
   std::map<TopologyVersion, std::shared_ptr<const Directory>> directories_;
   std::map<TopologyVersion, std::shared_ptr<const LayoutIndex>> indices_;
+  std::map<TopologyVersion, std::shared_ptr<const ModelMappings>> mappings_;
   std::map<std::pair<TopologyVersion, Index>, AreaModel> models_;
   // The keys of the areas that load_own_areas loaded last.
   std::optional<std::vector<std::pair<TopologyVersion, Index>>> own_keys_;

@@ -6,6 +6,7 @@
 #include "cluster/cluster_clock.h"
 #include "cluster/request_id.h"
 #include "cluster/scheduling.h"
+#include "records/model/model_history.h"
 #include "records/topology_record.h"
 
 namespace gridse::protocol {
@@ -64,15 +65,12 @@ void TopologyClient::submit_change(const TopologyChangeRequest& request, std::in
   for (const std::int32_t id : request.released_element_ids) {
     message.mutable_switching()->add_released_element_ids(id);
   }
-  for (const grid::RenumberedRange& range : request.renumbering) {
-    auto& entry = *message.add_renumbering();
-    entry.set_first_id(range.first_id);
-    entry.set_last_id(range.last_id);
-    if (range.first_previous_id) {
-      entry.set_first_previous_id(*range.first_previous_id);
-    }
-    entry.set_is_reversed(range.is_reversed);
+  if (request.matching) {
+    *message.mutable_renumbering() = encode_renumbering(request.matching->renumbering);
+    *message.mutable_removed_elements() = encode_removed_elements(request.matching->removed_elements);
+    message.set_has_declared_feeders(request.matching->has_declared_feeders);
   }
+  message.set_named_model_version(request.named_model_version);
   message.set_accepts_lost_states(request.accepts_lost_states);
   if (request.arrival) {
     *message.mutable_arrival() = *request.arrival;

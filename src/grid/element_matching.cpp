@@ -1,9 +1,13 @@
 #include "grid/element_matching.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <utility>
 
+#include "common/digest.h"
 #include "grid/network.h"
 
 namespace gridse::grid {
@@ -30,6 +34,15 @@ struct Identity {
   bool is_ambiguous = false;
 
   [[nodiscard]] bool is_two_sided() const { return terminals[1] != kNoTerminal && terminals[2] == kNoTerminal; }
+  // It is stored, so it must not change between releases.
+  [[nodiscard]] std::uint64_t compute_hash() const {
+    const std::string digest = compute_digest(
+        fmt::format("{} {} {} {} {}{}", static_cast<int>(get_component_family(component)), fmt::join(terminals, " "),
+                    static_cast<int>(terminal_type), name.size(), name, external_id));
+    std::uint64_t hash = 0;
+    for (const char byte : digest.substr(0, sizeof(hash))) hash = (hash << 8U) | static_cast<std::uint8_t>(byte);
+    return hash;
+  }
   [[nodiscard]] std::pair<Terminals, TerminalType> get_location() const {
     Terminals sorted = terminals;
     std::ranges::sort(sorted);
@@ -45,6 +58,10 @@ struct Group {
   Members next;
 
   [[nodiscard]] bool is_one_to_one() const { return current.size() == 1 && next.size() == 1; }
+  [[nodiscard]] bool has_one_component() const {
+    const auto has_first = [this](const Identity* member) { return member->component == current.front()->component; };
+    return std::ranges::all_of(current, has_first) && std::ranges::all_of(next, has_first);
+  }
 };
 
 // Whether each model has a value of `member` that the other lacks.
@@ -58,6 +75,10 @@ bool has_lost_and_gained(Group group, Value Identity::* member) {
 
 // The terminals of an element belong to an earlier layer.
 enum class Layer : std::uint8_t { kNodes, kEquipment, kSensors };
+constexpr std::array kLayers{Layer::kNodes, Layer::kEquipment, Layer::kSensors};
+
+// Whether elements of different components may be matched, if those have one family.
+enum class Conversions : std::uint8_t { kExcluded, kIncluded };
 
 std::string_view find_text(const std::map<Id, std::string>& texts, Id id) {
   const auto entry = texts.find(id);
@@ -100,6 +121,32 @@ bool has_common_terminal(const Identity& current, const Identity& next) {
          current.terminals[1] == next.terminals[1];
 }
 
+// Returns the order that keeps the most sides of `next` at their nodes.
+SideOrder find_side_order(const Identity& current, const Identity& next) {
+  const auto count_common_nodes = [&](const SideOrder& sides) {
+    return std::ranges::count_if(
+        kSameSides, [&](std::uint8_t side) { return next.terminals.at(side) == current.terminals.at(sides.at(side)); });
+  };
+  const auto side_count = std::ssize(next.terminals) - std::ranges::count(next.terminals, kNoTerminal);
+  SideOrder best = kSameSides;
+  for (SideOrder sides = kSameSides; std::next_permutation(sides.begin(), sides.begin() + side_count);) {
+    best = count_common_nodes(sides) > count_common_nodes(best) ? sides : best;
+  }
+  return best;
+}
+
+// `sides` are those of the measured object.
+TerminalType translate_terminal_type(TerminalType type, const SideOrder& sides) {
+  for (const auto& [first, last] : {std::pair(TerminalType::kBranchFrom, TerminalType::kBranchTo),
+                                    std::pair(TerminalType::kSide1, TerminalType::kSide3)}) {
+    if (first <= type && type <= last) {
+      return static_cast<TerminalType>(static_cast<int>(first) +
+                                       sides.at(static_cast<int>(type) - static_cast<int>(first)));
+    }
+  }
+  return type;
+}
+
 // Equal external IDs are matched before any other evidence is used.
 bool are_declared_distinct(const Identity& current, const Identity& next) {
   return !current.external_id.empty() && !next.external_id.empty() && current.external_id != next.external_id;
@@ -107,6 +154,11 @@ bool are_declared_distinct(const Identity& current, const Identity& next) {
 
 class Matcher {
  public:
+  explicit Matcher(bool trusts_parallel_ids) : trusts_parallel_ids_(trusts_parallel_ids) {}
+
+  // Whether a match rests on the IDs in a group that has changed its size, although other IDs have moved.
+  [[nodiscard]] bool has_doubtful_parallel_match() const { return has_resized_group_ && has_moved_id_; }
+
   // Uses the strongest evidence first.
   void match_layer(const Network& current, const Network& next, Layer layer) {
     current_ = list_identities(current, layer);
@@ -124,6 +176,13 @@ class Matcher {
     match_by_name();
     pair_unlabelled_remainder(&Group::current);
     pair_unlabelled_remainder(&Group::next);
+    if (layer == Layer::kNodes) {
+      for (const Identity& node : current_) {
+        if (!node.is_matched) removed_node_ids_.insert(node.id);
+      }
+    } else if (layer == Layer::kEquipment) {
+      match_split_branches();
+    }
     for (const Identity& element : next_) {
       Match& match = matches_[element.id];
       if (match.is_named || !element.name.empty() || element.has_named_terminals) continue;
@@ -137,24 +196,38 @@ class Matcher {
     }
   }
 
-  ElementMatching finish_matching(const Network& current) && {
-    std::vector<Id> ids;
-    for (const auto& [id, match] : matches_) ids.push_back(id);
-    std::ranges::sort(ids);
+  ElementMatching finish_matching(const Network& current, const Network& next, RemovedElements removed) && {
     const ElementIndex current_index(current);
-    for (const Id id : ids) {
-      const std::optional<Predecessor>& predecessor = matches_.at(id).predecessor;
-      if (predecessor ? predecessor->id != id || predecessor->is_reversed
-                      : current_index.find_element(id).has_value()) {
-        append_to_renumbering(id, predecessor);
+    std::vector<RenumberedRange> ranges;
+    boost::unordered_flat_set<Id> used_ids(matches_.size());
+    for (const Layer layer : kLayers) {
+      for (const Identity& element : list_identities(next, layer)) {
+        const Id id = element.id;
+        const auto earlier = removed.extract(id);
+        used_ids.insert(id);
+        if (const std::optional<MappedElement>& predecessor = matches_.at(id).predecessor) {
+          used_ids.insert(predecessor->id);
+          if (*predecessor != MappedElement{id}) ranges.push_back({id, id, predecessor->id, predecessor->sides});
+        } else if (current_index.find_element(id) || (earlier && earlier.mapped() != element.compute_hash())) {
+          ranges.push_back({id, id});
+        }
       }
     }
+    for (const Layer layer : kLayers) {
+      for (const Identity& element : list_identities(current, layer)) {
+        if (!used_ids.contains(element.id)) removed[element.id] = element.compute_hash();
+      }
+    }
+    std::ranges::sort(ranges, {}, &RenumberedRange::first_id);
+    for (const RenumberedRange& range : ranges) append_range(range, result_.renumbering);
+    result_.removed_elements = std::move(removed);
+    result_.has_declared_feeders = !current.feeders.empty() || !next.feeders.empty();
     return std::move(result_);
   }
 
  private:
   struct Match {
-    std::optional<Predecessor> predecessor;
+    std::optional<MappedElement> predecessor;
     bool is_named = false;
   };
 
@@ -164,32 +237,46 @@ class Matcher {
         const Match& match = matches_.at(static_cast<Id>(terminal));
         element.has_named_terminals &= match.is_named;
         terminal = match.predecessor ? match.predecessor->id : kAddedTerminal + terminal;
+        if (match.predecessor) {
+          element.terminal_type = translate_terminal_type(element.terminal_type, match.predecessor->sides);
+        }
       }
     }
   }
 
   // Visits the groups that have elements of both models, in an order that depends only on the IDs.
   template <typename KeyFunction, typename Visitor>
-  void visit_groups(KeyFunction get_key, Visitor visit) {
+  void visit_groups(KeyFunction get_key, Visitor visit, Conversions conversions = Conversions::kIncluded) {
+    for (const Group& group : list_groups(get_key, std::identity())) {
+      visit(group);
+    }
+    if (conversions == Conversions::kIncluded) {
+      for (const Group& group : list_groups(get_key, get_component_family)) {
+        if (!group.has_one_component()) visit(group);
+      }
+    }
+  }
+
+  template <typename KeyFunction, typename Classifier>
+  std::vector<Group> list_groups(KeyFunction get_key, Classifier classify) {
     using Key = std::pair<Component, std::invoke_result_t<KeyFunction, const Identity&>>;
     boost::unordered_flat_map<Key, std::size_t> indices;
     std::vector<Group> groups;
     for (Identity& element : current_) {
       if (!element.is_matched) {
         const std::size_t index =
-            indices.try_emplace({element.component, get_key(element)}, groups.size()).first->second;
+            indices.try_emplace({classify(element.component), get_key(element)}, groups.size()).first->second;
         (index == groups.size() ? groups.emplace_back() : groups[index]).current.push_back(&element);
       }
     }
     for (Identity& element : next_) {
       if (element.is_matched) continue;
-      if (const auto entry = indices.find({element.component, get_key(element)}); entry != indices.end()) {
+      if (const auto entry = indices.find({classify(element.component), get_key(element)}); entry != indices.end()) {
         groups[entry->second].next.push_back(&element);
       }
     }
-    for (const Group& group : groups) {
-      if (!group.next.empty()) visit(group);
-    }
+    std::erase_if(groups, [](const Group& group) { return group.next.empty(); });
+    return groups;
   }
 
   void match_by_external_id() {
@@ -211,7 +298,7 @@ class Matcher {
         }
       }
     };
-    visit_groups([](const Identity& element) { return element.get_location(); }, doubt_group);
+    visit_groups([](const Identity& element) { return element.get_location(); }, doubt_group, Conversions::kExcluded);
   }
 
   void match_by_name_and_terminals() {
@@ -239,9 +326,12 @@ class Matcher {
                  std::bind_front(&Matcher::match_parallel_elements, this));
   }
 
-  // Their IDs tell them apart, unless the group has both lost and gained IDs, as a renumbered one has.
+  // Their IDs tell them apart, unless the group has both lost and gained IDs, as a renumbered one has. A member may
+  // also inherit the ID of a removed one, or pass its own to an added one.
   void match_parallel_elements(const Group& group) {
-    if (has_lost_and_gained(group, &Identity::id)) {
+    const bool is_resized = group.current.size() != group.next.size();
+    has_resized_group_ |= is_resized;
+    if (has_lost_and_gained(group, &Identity::id) || (is_resized && !trusts_parallel_ids_)) {
       record_ambiguous_group(group);
       return;
     }
@@ -264,7 +354,7 @@ class Matcher {
                         (have_names ? current.name == next.name : has_common_terminal(current, next)));
       }
     };
-    visit_groups([](const Identity& element) { return element.id; }, match_group);
+    visit_groups([](const Identity& element) { return element.id; }, match_group, Conversions::kExcluded);
   }
 
   void match_by_name() {
@@ -281,6 +371,39 @@ class Matcher {
     visit_groups([](const Identity& element) { return element.name; }, match_group);
   }
 
+  // A branch that keeps its ID and one node, but not its name, is the same if a node was inserted into it or taken out.
+  void match_split_branches() {
+    // Those of the branches between an added or removed node and a node of both models.
+    std::set<std::pair<std::int64_t, std::int64_t>> joined_nodes;
+    const auto is_changed = [this](std::int64_t node) {
+      return node >= kAddedTerminal / 2 || removed_node_ids_.contains(node);
+    };
+    for (const std::vector<Identity>* elements : {&current_, &next_}) {
+      for (const Identity& branch : *elements) {
+        for (std::size_t side = 0; branch.is_two_sided() && side < 2; ++side) {
+          if (is_changed(branch.terminals.at(side))) {
+            joined_nodes.emplace(branch.terminals.at(side), branch.terminals.at(1 - side));
+          }
+        }
+      }
+    }
+    const auto match_group = [&](const Group& group) {
+      Identity& current = *group.current.front();
+      Identity& next = *group.next.front();
+      if (!next.is_two_sided() || has_moved_id_ || are_declared_distinct(current, next) ||
+          !has_common_terminal(current, next)) {
+        return;
+      }
+      const std::size_t side = current.terminals[0] == next.terminals[0] ? 1 : 0;
+      const std::pair nodes(current.terminals.at(side), next.terminals.at(side));
+      if (joined_nodes.contains(nodes) || joined_nodes.contains({nodes.second, nodes.first})) {
+        current.is_ambiguous = next.is_ambiguous = false;
+        record_pair(current, next, /*is_certain=*/true);
+      }
+    };
+    visit_groups([](const Identity& element) { return element.id; }, match_group, Conversions::kExcluded);
+  }
+
   // After a renumbering, an element that seems to exist only in the model of `side` may be any unlabelled one.
   void pair_unlabelled_remainder(Group::Members Group::* side) {
     const auto pair_group = [this, side](Group group) {
@@ -294,7 +417,7 @@ class Matcher {
         record_ambiguous_group(group);
       }
     };
-    visit_groups([](const Identity& element) { return element.name.empty(); }, pair_group);
+    visit_groups([](const Identity& element) { return element.name.empty(); }, pair_group, Conversions::kExcluded);
   }
 
   // Pairs them in order, and the surplus of one model with the last element of the other.
@@ -311,6 +434,7 @@ class Matcher {
   // Weaker evidence does not resolve an ambiguity.
   void record_pair(Identity& current, Identity& next, bool is_certain, bool is_named = false) {
     if (!is_certain || current.is_ambiguous || next.is_ambiguous) {
+      has_moved_id_ |= current.id != next.id && std::ranges::binary_search(next_, current.id, {}, &Identity::id);
       if (current.id == next.id || std::ranges::binary_search(current_, next.id, {}, &Identity::id) ||
           std::ranges::binary_search(next_, current.id, {}, &Identity::id)) {
         renumbered_components_.insert(next.component);
@@ -321,27 +445,14 @@ class Matcher {
       return;
     }
     current.is_matched = next.is_matched = true;
-    const bool is_reversed = next.is_two_sided() && !has_common_terminal(current, next) &&
-                             (current.terminals[0] == next.terminals[1] || current.terminals[1] == next.terminals[0]);
-    matches_[next.id] = {Predecessor{current.id, is_reversed}, is_named};
+    has_moved_id_ |= current.id != next.id;
+    matches_[next.id] = {MappedElement{current.id, find_side_order(current, next)}, is_named};
   }
 
-  void append_to_renumbering(Id id, const std::optional<Predecessor>& predecessor) {
-    Renumbering& ranges = result_.renumbering;
-    const RenumberedRange range{id, id, predecessor ? std::optional(predecessor->id) : std::nullopt,
-                                predecessor && predecessor->is_reversed};
-    const auto get_offset = [](const RenumberedRange& entry) {
-      return entry.first_previous_id ? std::optional(std::int64_t{*entry.first_previous_id} - entry.first_id)
-                                     : std::nullopt;
-    };
-    if (!ranges.empty() && ranges.back().last_id + 1 == id && get_offset(ranges.back()) == get_offset(range) &&
-        ranges.back().is_reversed == range.is_reversed) {
-      ranges.back().last_id = id;
-    } else {
-      ranges.push_back(range);
-    }
-  }
-
+  bool trusts_parallel_ids_;
+  bool has_resized_group_ = false;
+  bool has_moved_id_ = false;
+  std::set<std::int64_t> removed_node_ids_;
   // Of the current layer.
   std::vector<Identity> current_;
   std::vector<Identity> next_;
@@ -358,23 +469,19 @@ class Matcher {
 
 }  // namespace
 
-std::optional<Predecessor> find_predecessor(const Renumbering& renumbering, Id id) {
-  const auto range = std::ranges::lower_bound(renumbering, id, {}, &RenumberedRange::last_id);
-  if (range == renumbering.end() || id < range->first_id) {
-    return Predecessor{id};
+ElementMatching match_elements(const Network& current, const Network& next, RemovedElements removed_elements) {
+  const auto match_layers = [&](bool trusts_parallel_ids) {
+    Matcher matcher(trusts_parallel_ids);
+    for (const Layer layer : kLayers) {
+      matcher.match_layer(current, next, layer);
+    }
+    return matcher;
+  };
+  Matcher matcher = match_layers(/*trusts_parallel_ids=*/true);
+  if (matcher.has_doubtful_parallel_match()) {
+    matcher = match_layers(/*trusts_parallel_ids=*/false);
   }
-  if (!range->first_previous_id) {
-    return std::nullopt;
-  }
-  return Predecessor{*range->first_previous_id + (id - range->first_id), range->is_reversed};
-}
-
-ElementMatching match_elements(const Network& current, const Network& next) {
-  Matcher matcher;
-  for (const Layer layer : {Layer::kNodes, Layer::kEquipment, Layer::kSensors}) {
-    matcher.match_layer(current, next, layer);
-  }
-  return std::move(matcher).finish_matching(current);
+  return std::move(matcher).finish_matching(current, next, std::move(removed_elements));
 }
 
 }  // namespace gridse::grid

@@ -3,36 +3,16 @@
 // Finds the element of the current model that each element of a new one continues. Converters number elements by their
 // position, so an ID alone is no identity (journal/model-identity.md). Both networks are validated.
 
-#include <optional>
-#include <vector>
+#include <map>
 
-#include "grid/types.h"
+#include "grid/element_mapping.h"
 
 namespace gridse::grid {
 
 struct Network;
 
-// An element of the current model. It is the predecessor only if it exists and has the same component.
-struct Predecessor {
-  Id id = 0;
-  // The branch's from side is the predecessor's to side.
-  bool is_reversed = false;
-};
-
-// Consecutive elements of the new model, whose predecessors are consecutive too or absent.
-struct RenumberedRange {
-  Id first_id = 0;
-  Id last_id = 0;
-  std::optional<Id> first_previous_id;
-  bool is_reversed = false;
-
-  bool operator==(const RenumberedRange&) const = default;
-};
-
-// Ascending and disjoint. An element in no range continues the one with its own ID.
-using Renumbering = std::vector<RenumberedRange>;
-
-std::optional<Predecessor> find_predecessor(const Renumbering& renumbering, Id id);
+// By ID: a hash of the labels and terminals of each element that a model has removed, and whose ID is unused since.
+using RemovedElements = std::map<Id, std::uint64_t>;
 
 struct ElementMatching {
   // May be one element or two: the files agree on some of its ID, name and terminals, and disagree on the rest.
@@ -41,11 +21,19 @@ struct ElementMatching {
     Id next_id = 0;
   };
 
+  // An element and its predecessor have the same component family.
   Renumbering renumbering;
-  // Their new elements have no predecessor.
+  // Their new elements have no predecessor, unless they are split or joined branches.
   std::vector<AmbiguousPair> ambiguous_pairs;
+  // Those of the new model.
+  RemovedElements removed_elements;
+  // In either model.
+  bool has_declared_feeders = false;
+
+  [[nodiscard]] ElementMapping make_mapping() const { return ElementMapping(renumbering, has_declared_feeders); }
 };
 
-ElementMatching match_elements(const Network& current, const Network& next);
+// `removed_elements` are those of `current`. One that returns unchanged continues itself.
+ElementMatching match_elements(const Network& current, const Network& next, RemovedElements removed_elements = {});
 
 }  // namespace gridse::grid

@@ -31,10 +31,11 @@ void check_document_size(std::size_t byte_count, std::size_t sensor_count) {
 // Validates and converts the updates of one stream's frame.
 class ReadingCollector {
  public:
-  ReadingCollector(const SensorCatalog& catalog, Index stream, std::span<const Id> removed_sensor_ids)
+  ReadingCollector(const SensorCatalog& catalog, Index stream, const FrameNumbering& numbering)
       : catalog_(&catalog),
         stream_(stream),
-        removed_sensor_ids_(removed_sensor_ids),
+        numbering_(&numbering),
+        removed_sensor_ids_(numbering.removed_sensor_ids.value_or(std::span<const Id>())),
         reading_limit_((catalog.get_readings_per_sensor() * catalog.get_stream_sensors(stream).size()) +
                        kReportedRepetitionLimit) {
     readings_.reserve(catalog.get_stream_sensors(stream).size());
@@ -43,8 +44,13 @@ class ReadingCollector {
   ViolationList& get_violations() { return violations_; }
 
   void add_update(const SensorUpdate& update) {
-    const std::optional<Index> index = find_sensor(update.id);
-    if (std::ranges::binary_search(removed_sensor_ids_, update.id) && !(index && matches_entry(update, *index))) {
+    const ElementMapping* const mapping = numbering_->named_mapping;
+    const std::optional<Id> id = mapping != nullptr ? mapping->find_successor_id(update.id) : update.id;
+    if (mapping == nullptr && !(numbering_->earlier_mappings.empty() && numbering_->later_mappings.empty())) {
+      unnamed_ids_.push_back(update.id);
+    }
+    const std::optional<Index> index = id ? find_sensor(*id) : std::nullopt;
+    if (!(index && matches_entry(update, *index)) && (is_removed(update.id) || (id && is_removed(*id)))) {
       return;
     }
     if (!index) {
@@ -83,6 +89,7 @@ class ReadingCollector {
         violations_.add(sensor.component, sensor.id, "id", std::string(kDuplicateUpdateMessage));
       }
     }
+    check_numbering();
     violations_.throw_if_any();
     if (catalog_->is_three_phase()) std::erase_if(readings_, is_empty);
     return std::move(readings_);
@@ -91,6 +98,42 @@ class ReadingCollector {
  private:
   static bool is_empty(const SensorReading& entry) {
     return std::isnan(entry.reading.value[0]) && std::isnan(entry.reading.value[1]);
+  }
+
+  [[nodiscard]] bool is_removed(Id id) const { return std::ranges::binary_search(removed_sensor_ids_, id); }
+
+  [[nodiscard]] bool is_in_stream(std::optional<Id> id) const {
+    const std::optional<Index> index = id ? catalog_->find_sensor(*id) : std::nullopt;
+    return index && catalog_->get_entries()[*index].stream == stream_;
+  }
+
+  // Throws InputError if the stream may have all IDs of the frame in the model of `mapping`, and one for another
+  // sensor.
+  void check_other_model(const ElementMapping& mapping, bool is_later) const {
+    const auto may_be_in_stream = [&](Id id) {
+      const std::optional<Id> own_id = mapping.find_successor_id(id);
+      return is_in_stream(own_id) || (is_later ? !own_id : is_removed(id));
+    };
+    const auto is_other_sensor = [&](Id id) {
+      const std::optional<Id> own_id = mapping.find_successor_id(id);
+      return own_id != id && (is_in_stream(id) || is_in_stream(own_id));
+    };
+    // After a shift, the first or the last ID already decides.
+    if (!may_be_in_stream(unnamed_ids_.back()) || !std::ranges::all_of(unnamed_ids_, may_be_in_stream)) {
+      return;
+    }
+    if (const auto id = std::ranges::find_if(unnamed_ids_, is_other_sensor); id != unnamed_ids_.end()) {
+      throw InputError(
+          "model_version: the parameter is required, because the frame fits a model in which the ID {} stands for "
+          "another sensor; set it to the version of the model whose IDs the frame has",
+          *id);
+    }
+  }
+
+  void check_numbering() const {
+    if (unnamed_ids_.empty()) return;
+    for (const ElementMapping& mapping : numbering_->earlier_mappings) check_other_model(mapping, /*is_later=*/false);
+    for (const ElementMapping& mapping : numbering_->later_mappings) check_other_model(mapping, /*is_later=*/true);
   }
 
   // The first phase is kept even if it is empty, so that take_readings finds a repeated sensor.
@@ -124,7 +167,9 @@ class ReadingCollector {
 
   const SensorCatalog* catalog_;
   Index stream_;
+  const FrameNumbering* numbering_;
   std::span<const Id> removed_sensor_ids_;
+  std::vector<Id> unnamed_ids_;  // those to be checked against other models
   std::size_t reading_limit_;
   std::span<const Index> expected_sensors_;  // those of the stream after the previous update's
   ViolationList violations_;
@@ -228,12 +273,13 @@ std::string encode_json_frame(std::span<const SensorUpdate> updates) {
 }
 
 std::vector<SensorReading> decode_frame(const SensorCatalog& catalog, std::string_view stream, std::string_view body,
-                                        std::optional<std::span<const Id>> removed_sensor_ids) {
+                                        const FrameNumbering& numbering) {
   const std::optional<Index> stream_index = catalog.find_stream(stream);
   if (!stream_index) {
     throw InputError("unknown stream {}", quote_text(stream));
   }
-  ReadingCollector collector(catalog, *stream_index, removed_sensor_ids.value_or(std::span<const Id>()));
+  const std::optional<std::span<const Id>>& removed_sensor_ids = numbering.removed_sensor_ids;
+  ReadingCollector collector(catalog, *stream_index, numbering);
   if (body.starts_with(kBinaryFrameMagic)) {
     read_binary_frame(body, collector.get_violations(),
                       [&](const SensorUpdate& update) { collector.add_update(update); });

@@ -5,6 +5,7 @@
 
 #include <span>
 
+#include "grid/element_mapping.h"
 #include "grid/reading.h"
 #include "grid/sensor_catalog.h"
 
@@ -28,14 +29,23 @@ struct SensorReading {
   Reading reading;
 };
 
+// How the sensor IDs of a frame relate to those of the catalog. Each mapping leads to the catalog's model.
+struct FrameNumbering {
+  // Ascending. Given if an earlier model had other sensors in this stream, other IDs or another order. The source may
+  // still encode for that model, so these sensors are ignored, and elements without an ID are refused.
+  std::optional<std::span<const Id>> removed_sensor_ids;
+  // From the model that the source has named, or null.
+  const ElementMapping* named_mapping = nullptr;
+  // Without that, a frame is refused if it fits one of these models too, and has other sensors there.
+  std::span<const ElementMapping> earlier_mappings;
+  std::span<const ElementMapping> later_mappings;
+};
+
 // Decodes either form, which it recognizes by the first bytes of `body`. Returns the readings in ascending reading
 // index. Throws InputError for a malformed body, an unknown stream or sensor, another stream's sensor, a duplicate, a
 // non-finite value or an invalid sigma. Thread-safe.
-//
-// `removed_sensor_ids`, ascending, is given if an earlier model had other sensors in this stream, or another order.
-// The source may still encode for that model, so these sensors are ignored, and elements without an ID are refused.
 std::vector<SensorReading> decode_frame(const SensorCatalog& catalog, std::string_view stream, std::string_view body,
-                                        std::optional<std::span<const Id>> removed_sensor_ids = std::nullopt);
+                                        const FrameNumbering& numbering = {});
 
 // Whether a measured value that an update does not give was not delivered, or is the network file's as in PGM.
 enum class UnlistedValues : std::uint8_t { kDrop, kKeep };

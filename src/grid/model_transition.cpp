@@ -24,55 +24,44 @@ std::array<std::optional<bool>, 3> get_statuses(const Element& element, const Ne
   }
 }
 
+struct State {
+  ElementChange values;
+  TapRange tap_range;
+};
+
 template <typename Element>
-std::optional<int> find_retained_tap(const Element& current, const Element& next) {
-  if constexpr (requires { current.tap_pos; }) {
-    const int position = current.tap_pos.value_or(current.tap_nom);
-    if (position != next.tap_pos.value_or(next.tap_nom) && get_tap_range(next).contains(position)) {
-      return position;
-    }
+State get_state(Component component, const Element& element, const Network& network) {
+  State state{{element.id, component, get_statuses(element, network)}};
+  if constexpr (requires { element.tap_pos; }) {
+    state.values.tap_pos = element.tap_pos.value_or(element.tap_nom);
+    state.tap_range = get_tap_range(element);
   }
-  return std::nullopt;
+  return state;
 }
 
-// Returns what `next_element` would retain from `current_element`, unless it has those states already.
-template <typename Element>
-std::optional<ElementChange> find_retained_state(Component component, const Element& current_element,
-                                                 const Network& current, const Element& next_element,
-                                                 const Network& next, bool is_reversed) {
-  ElementChange change{next_element.id, component, get_statuses(current_element, current),
-                       find_retained_tap(current_element, next_element)};
-  if (is_reversed) {
-    std::swap(change.statuses[0], change.statuses[1]);
+State get_state(const Network& network, ElementLocation location) {
+  if (is_sensor(location.component)) {
+    return get_state(location.component, network.sensors[location.index], network);
   }
-  const auto next_statuses = get_statuses(next_element, next);
-  for (std::size_t side = 0; side < next_statuses.size(); ++side) {
-    if (change.statuses[side] == next_statuses[side]) {
+  State state;
+  visit_element(network, location,
+                [&](const auto& element) { state = get_state(location.component, element, network); });
+  return state;
+}
+
+// Returns what `next` would retain from `current`, unless it has those states already.
+std::optional<ElementChange> find_retained_state(const State& current, const MappedElement& predecessor,
+                                                 const State& next) {
+  ElementChange change = transfer_state(current.values, predecessor, next.values);
+  for (std::size_t side = 0; side < change.statuses.size(); ++side) {
+    if (change.statuses[side] == next.values.statuses[side]) {
       change.statuses[side].reset();
     }
   }
-  return change == ElementChange{change.id, component} ? std::nullopt : std::optional(change);
-}
-
-// Both locations have the same component.
-bool have_different_states(const Network& current, ElementLocation current_location, const Network& next,
-                           ElementLocation next_location) {
-  const auto differ = [&](const auto& current_element, const auto& next_element) {
-    return find_retained_state(next_location.component, current_element, current, next_element, next, false)
-        .has_value();
-  };
-  if (is_sensor(next_location.component)) {
-    return differ(current.sensors[current_location.index], next.sensors[next_location.index]);
+  if (change.tap_pos && (change.tap_pos == next.values.tap_pos || !next.tap_range.contains(*change.tap_pos))) {
+    change.tap_pos.reset();
   }
-  bool are_different = false;
-  visit_element(current, current_location, [&]<typename Current>(const Current& current_element) {
-    visit_element(next, next_location, [&]<typename Next>(const Next& next_element) {
-      if constexpr (std::is_same_v<Current, Next>) {
-        are_different = differ(current_element, next_element);
-      }
-    });
-  });
-  return are_different;
+  return change == ElementChange{change.id, change.component} ? std::nullopt : std::optional(change);
 }
 
 std::string describe_element(const Network& network, Component component, Id id) {
@@ -83,19 +72,34 @@ std::string describe_element(const Network& network, Component component, Id id)
 
 }  // namespace
 
+ElementChange transfer_state(const ElementChange& state, const MappedElement& predecessor,
+                             const ElementChange& target) {
+  ElementChange result{
+      .id = target.id, .component = target.component, .tap_pos = target.tap_pos ? state.tap_pos : std::nullopt};
+  for (std::size_t side = 0; side < result.statuses.size(); ++side) {
+    result.statuses[side] = state.statuses.at(predecessor.sides[side]);
+  }
+  return result;
+}
+
 TopologyChange compute_retained_states(const Network& current, const Network& next, const Renumbering& renumbering) {
+  const ElementIndex current_index(current);
   TopologyChange retained;
-  const auto retain_state = [&](Component component, const auto* current_element, const auto* next_element) {
-    if (current_element == nullptr || next_element == nullptr) {
+  const auto retain_state = [&](Component component, const auto& element) {
+    const std::optional<MappedElement> predecessor = find_predecessor(renumbering, element.id);
+    const auto location = predecessor ? current_index.find_element(predecessor->id) : std::nullopt;
+    if (!predecessor || !location || get_component_family(location->component) != get_component_family(component)) {
       return;
     }
-    const bool is_reversed = find_predecessor(renumbering, next_element->id).value().is_reversed;
     if (const auto change =
-            find_retained_state(component, *current_element, current, *next_element, next, is_reversed)) {
+            find_retained_state(get_state(current, *location), *predecessor, get_state(component, element, next))) {
       retained.push_back(*change);
     }
   };
-  visit_element_pairs(current, next, renumbering, retain_state);
+  visit_equipment(next, [&](Component component, const auto& elements) {
+    for (const auto& element : elements) retain_state(component, element);
+  });
+  for (const Sensor& sensor : next.sensors) retain_state(sensor.component, sensor);
   return retained;
 }
 
@@ -110,9 +114,10 @@ void check_ambiguous_states(const Network& current, const Network& next,
   std::vector<std::string> descriptions;
   for (const auto& [current_id, next_id] : pairs) {
     const ElementLocation location = next_index.get_element(next_id);
-    if (have_different_states(current, current_index.get_element(current_id), next, location)) {
+    const ElementLocation current_location = current_index.get_element(current_id);
+    if (find_retained_state(get_state(current, current_location), {current_id}, get_state(next, location))) {
       descriptions.push_back(fmt::format("the active {} and the new {}",
-                                         describe_element(current, location.component, current_id),
+                                         describe_element(current, current_location.component, current_id),
                                          describe_element(next, location.component, next_id)));
     }
   }
@@ -135,25 +140,29 @@ StreamSensors list_stream_sensors(const SensorCatalog& catalog) {
   return sensors;
 }
 
-std::map<std::string, std::vector<Id>> find_changed_streams(const SensorCatalog& current, const SensorCatalog& next) {
-  return find_changed_streams(list_stream_sensors(current), list_stream_sensors(next));
+std::map<std::string, std::vector<Id>> find_changed_streams(const SensorCatalog& current, const SensorCatalog& next,
+                                                            const ElementMapping& mapping) {
+  return find_changed_streams(list_stream_sensors(current), list_stream_sensors(next), mapping);
 }
 
-std::map<std::string, std::vector<Id>> find_changed_streams(StreamSensors current, StreamSensors next) {
+std::map<std::string, std::vector<Id>> find_changed_streams(const StreamSensors& current, StreamSensors next,
+                                                            const ElementMapping& mapping) {
   std::map<std::string, std::vector<Id>> changed_streams;
-  for (auto& [name, current_sensors] : current) {
+  for (const auto& [name, current_sensors] : current) {
     auto& next_sensors = next[name];
-    if (current_sensors == next_sensors) {
+    const auto is_preserved = [&mapping](const auto& sensor) { return mapping.preserves_element(sensor.first); };
+    if (current_sensors == next_sensors && std::ranges::all_of(current_sensors, is_preserved)) {
       continue;
     }
-    std::ranges::sort(current_sensors);
     std::ranges::sort(next_sensors);
     std::vector<Id>& removed_ids = changed_streams[name];
-    for (const auto& sensor : current_sensors) {
-      if (!std::ranges::binary_search(next_sensors, sensor)) {
-        removed_ids.push_back(sensor.first);
+    for (const auto& [id, component] : current_sensors) {
+      if (const std::optional<Id> next_id = mapping.find_successor_id(id);
+          !next_id || !std::ranges::binary_search(next_sensors, std::pair(*next_id, component))) {
+        removed_ids.push_back(id);
       }
     }
+    std::ranges::sort(removed_ids);
   }
   return changed_streams;
 }

@@ -152,6 +152,51 @@ Future<std::pair<TopologyVersion, StateCheckpoint>> NetworkLoader::load_start_st
   return state;
 }
 
+Future<std::shared_ptr<const ModelActivation>> NetworkLoader::load_activation(const TopologyRecord& record) {
+  return record.has_activation() ? activations_.load_blob(record.activation())
+                                 : Future(std::make_shared<const ModelActivation>());
+}
+
+Future<grid::ElementMapping> NetworkLoader::load_mapping(TopologyVersion earlier_version,
+                                                         const TopologyRecord& record) {
+  if (earlier_version >= record.model_version()) {
+    return Future(grid::ElementMapping());
+  }
+  return load_activation(record).then([=, this](const std::shared_ptr<const ModelActivation>& activation) {
+    const TopologyVersion first_version =
+        std::max(earlier_version,
+                 activation->has_history() ? activation->history().first_model_version() : record.model_version() - 1);
+    const auto load_last_part = [=, this] {
+      if (activation->has_history()) {
+        return Future(*ModelMappings(*activation, record, record.model_version()).find_mapping(first_version));
+      }
+      return log_.read_topology(first_version).then([=, this](const TopologyRecord& previous) {
+        return match_model_files(previous, record);
+      });
+    };
+    return load_last_part().then([=, this](const grid::ElementMapping& last_part) {
+      if (first_version == earlier_version) {
+        return Future(last_part);
+      }
+      return log_.read_topology(first_version)
+          .then(std::bind_front(&NetworkLoader::load_mapping, this, earlier_version))
+          .then([last_part](const grid::ElementMapping& first_part) { return first_part.append_mapping(last_part); });
+    });
+  });
+}
+
+Future<grid::ElementMapping> NetworkLoader::match_model_files(const TopologyRecord& previous,
+                                                              const TopologyRecord& next) {
+  if (previous.network_digest() == next.network_digest()) {
+    return Future(grid::ElementMapping());
+  }
+  return join_futures(std::vector{load_model(previous), load_model(next)}).then([this](const auto& files) {
+    return tasks_.run_task([files] {
+      return grid::match_elements(grid::parse_network(*files[0]), grid::parse_network(*files[1])).make_mapping();
+    });
+  });
+}
+
 Future<std::vector<std::string>> NetworkLoader::load_updates(const TopologyRecord& record) {
   return load_start_state(record).then([this, last_version = record.version()](const auto& start_state) {
     const Future<UpdateVersions> changes;

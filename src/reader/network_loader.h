@@ -7,6 +7,7 @@
 #include "reader/blob_loader.h"
 #include "reader/log_follower.h"
 #include "records/model/compiled_model.h"
+#include "records/model/model_history.h"
 #include "records/model/model_parts.h"
 
 namespace gridse::protocol {
@@ -52,12 +53,18 @@ class NetworkLoader {
   // entries, or with the model of `first_snapshot_id`, or where a restored backup lacked a version. An activation that
   // it lacked has no request_id, author or time, and a later base_layout of its model.
   Future<std::vector<TopologyRecord>> read_activations(std::size_t limit, SnapshotId first_snapshot_id = 0);
+  // The initial model has an empty one.
+  Future<std::shared_ptr<const ModelActivation>> load_activation(const TopologyRecord& record);
+  // Returns the mapping from the model of `earlier_version` to that of `record`. Releases up to 0.4.0 stored none, so
+  // each of their activations in between takes the time to parse and match two files.
+  Future<grid::ElementMapping> load_mapping(TopologyVersion earlier_version, const TopologyRecord& record);
   Future<std::vector<std::string>> load_updates(const TopologyRecord& record);
   // Returns a version up to that of `record`, and its states. That is its checkpoint if that is available, or else the
   // activation.
   Future<std::pair<TopologyVersion, StateCheckpoint>> load_start_state(const TopologyRecord& record);
 
  private:
+  Future<grid::ElementMapping> match_model_files(const TopologyRecord& previous, const TopologyRecord& next);
   Future<std::vector<TopologyRecord>> append_activations(std::vector<TopologyRecord> records,
                                                          std::optional<TopologyVersion> version, std::size_t limit,
                                                          SnapshotId first_snapshot_id);

@@ -181,8 +181,10 @@ class TelemetryRole final : public Telemetry {
   Instance make_instance(Binding binding) {
     const std::shared_ptr<TelemetryModel> model = std::move(binding.model);
     if (!model) return {std::move(binding)};
-    const auto submit_frame = [this](std::int64_t snapshot_id, const std::string& stream, std::string& body) {
-      ingest_.submit_frame(snapshot_id, stream, std::move(body), std::bind_front(&TelemetryRole::count_frame, this));
+    const auto submit_frame = [this, model_version = binding.model_version](
+                                  std::int64_t snapshot_id, const std::string& stream, std::string& body) {
+      ingest_.submit_frame(snapshot_id, stream, std::move(body), model_version,
+                           std::bind_front(&TelemetryRole::count_frame, this));
     };
     const auto on_frame = [post = bind_to_main_thread(submit_frame)](const StreamFrame& frame) {
       post(frame.snapshot_id, frame.stream, grid::encode_binary_frame(frame.updates));

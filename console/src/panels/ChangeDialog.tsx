@@ -65,10 +65,12 @@ export function ChangeButton({ model, element, action, attributes, effect }: Cha
 
 async function submitChange(
   requestId: string,
+  model: Model,
   body: { update: Update } | { release: number[] },
 ): Promise<Resource<TopologyChange>> {
   try {
-    const change = await postJson<TopologyChange>("topology/changes", { request_id: requestId, ...body });
+    const request = { request_id: requestId, model_version: model.version, ...body };
+    const change = await postJson<TopologyChange>("topology/changes", request);
     // The change is durable even if this read fails; the next poll repeats the read.
     await settleResource(loadChangesUpTo(change.topology_version));
     return { value: change };
@@ -91,7 +93,7 @@ function ProposalDialog(props: Proposal) {
   const update = { [element.component]: [{ id: element.id, ...selectedAttributes }] };
   const confirmChange = async () => {
     setPending(true);
-    setResult(await submitChange(requestId, isRelease ? { release: [element.id] } : { update }));
+    setResult(await submitChange(requestId, model, isRelease ? { release: [element.id] } : { update }));
     setPending(false);
   };
   const toggleKey = (key: string) =>

@@ -28,13 +28,17 @@ void throw_if_refused(const Result& result) {
   }
 }
 
+protocol::TopologyVersion get_named_model_version(const Request& request) {
+  return request.find_integer("model_version", {.minimum = protocol::kInitialTopologyVersion}).value_or(0);
+}
+
 Future<protocol::FrameResult> submit_frame(Services& services, protocol::SnapshotId snapshot_id,
-                                           const BatchedFrame& frame) {
+                                           protocol::TopologyVersion model_version, const BatchedFrame& frame) {
   if (frame.has_failed) {
     return Future(services.ingest->declare_stream_failed(snapshot_id, std::string(frame.stream)));
   }
   Future<protocol::FrameResult> submitted;
-  services.ingest->submit_frame(snapshot_id, std::string(frame.stream), std::string(frame.body),
+  services.ingest->submit_frame(snapshot_id, std::string(frame.stream), std::string(frame.body), model_version,
                                 [submitted](const protocol::FrameResult& result) { submitted.set_result(result); });
   return submitted;
 }
@@ -46,9 +50,10 @@ const char* get_status_name(const protocol::FrameResult& result) {
 Future<net::HttpResponse> post_frame(Services& services, const Request& request) {
   const protocol::SnapshotId snapshot_id = request.find_integer("snapshot_id").value();
   const std::string stream = request.find_text("stream").value();
+  const protocol::TopologyVersion model_version = get_named_model_version(request);
   return services.frame_limiter.wait_for_slot()
-      .then([&services, snapshot_id, stream, body = request.message.body](std::monostate) {
-        return submit_frame(services, snapshot_id, {stream, *body});
+      .then([&services, snapshot_id, stream, model_version, body = request.message.body](std::monostate) {
+        return submit_frame(services, snapshot_id, model_version, {stream, *body});
       })
       .then([=](const protocol::FrameResult& result) {
         throw_if_refused(result);
@@ -59,9 +64,10 @@ Future<net::HttpResponse> post_frame(Services& services, const Request& request)
 
 Future<net::HttpResponse> post_frame_batch(Services& services, const Request& request) {
   const protocol::SnapshotId snapshot_id = request.find_integer("snapshot_id").value();
+  const protocol::TopologyVersion model_version = get_named_model_version(request);
   std::vector<Future<protocol::FrameResult>> submissions;
   for (const BatchedFrame& frame : split_frame_batch(*request.message.body)) {
-    submissions.push_back(submit_frame(services, snapshot_id, frame));
+    submissions.push_back(submit_frame(services, snapshot_id, model_version, frame));
   }
   return protocol::join_futures(submissions).then([snapshot_id](const std::vector<protocol::FrameResult>& results) {
     // A refusal that a repetition can cure has a higher status than one that it cannot.
@@ -126,13 +132,13 @@ void add_ingest_routes(Router& router, Services& services) {
   router.add_route({"POST",
                     "/v1/snapshots/{snapshot_id}/streams/{stream}",
                     AccessRole::kIngest,
-                    {},
+                    {"model_version"},
                     bind_services(post_frame, services),
                     kFrameSizeLimit});
   router.add_route({"POST",
                     "/v1/snapshots/{snapshot_id}/streams",
                     AccessRole::kIngest,
-                    {},
+                    {"model_version"},
                     bind_services(post_frame_batch, services),
                     kFrameSizeLimit});
   router.add_route({"POST",

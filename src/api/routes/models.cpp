@@ -30,37 +30,53 @@ Future<grid::TopologyChange> load_returning_states(Services& services, const Mod
              : Future(grid::TopologyChange());
 }
 
+Future<grid::RemovedElements> load_removed_elements(protocol::Reader& reader, const TopologyRecord& base) {
+  return reader.networks.load_activation(base).then([](const auto& activation) {
+    return protocol::decode_removed_elements(activation->history().removed_elements());
+  });
+}
+
 Future<Json> load_difference(Services& services, const ModelFile& file, const TopologyRecord& base) {
-  const auto compare_networks = [file, version = base.version()](const protocol::NetworkSources& sources,
-                                                                 const grid::TopologyChange& restored) {
-    grid::Network next = grid::parse_network(*file.json);
-    return Json{{"compared_topology_version", version},
-                {"difference", compare_models(sources.build_network(), std::move(next), restored)}};
-  };
-  return load_returning_states(services, file, base).then([=, &reader = services.reader](const auto& restored) {
+  protocol::Reader& reader = services.reader;
+  const auto compare_networks = [=, &reader](const grid::TopologyChange& restored,
+                                             const grid::RemovedElements& removed) {
     return reader.networks.load_sources(base).then([=, &reader](const protocol::NetworkSources& sources) {
-      return reader.bulk_tasks.run_task([=] { return compare_networks(sources, restored); });
+      return reader.bulk_tasks.run_task([=, version = base.version()] {
+        grid::Network next = grid::parse_network(*file.json);
+        return Json{{"compared_topology_version", version},
+                    {"difference", compare_models(sources.build_network(), std::move(next), restored, removed)}};
+      });
     });
+  };
+  return load_returning_states(services, file, base).then([=, &reader](const auto& restored) {
+    return load_removed_elements(reader, base).then(std::bind_front(compare_networks, restored));
   });
 }
 
 // Throws InputError if a state of `base` could move to another element. Lost states move nowhere.
-Future<grid::Renumbering> load_renumbering(Services& services, const ModelFile& file, const TopologyRecord& base,
-                                           const grid::TopologyChange& restored) {
+Future<grid::ElementMatching> load_matching(Services& services, const ModelFile& file, const TopologyRecord& base,
+                                            const grid::TopologyChange& restored) {
   protocol::Reader& reader = services.reader;
-  const auto match_networks = [&reader, file, restored](const protocol::NetworkSources& sources) {
-    return reader.bulk_tasks.run_task([file, restored, sources] {
+  // The sources have no updates if the states are lost.
+  const auto match_networks = [=, &reader](const grid::RemovedElements& removed,
+                                           const protocol::NetworkSources& sources) {
+    return reader.bulk_tasks.run_task([file, restored, removed, sources] {
       const grid::Network current = sources.build_network();
       grid::Network next = grid::parse_network(*file.json);
-      grid::ElementMatching matching = grid::match_elements(current, next);
+      grid::ElementMatching matching = grid::match_elements(current, next, removed);
       // An ambiguous element has no predecessor, so a rollback gives it its restored state instead of the file's.
       grid::apply_topology_change(restored, grid::ElementIndex(next), next);
-      grid::check_ambiguous_states(current, next, matching.ambiguous_pairs);
-      return std::move(matching.renumbering);
+      if (!sources.updates.empty()) grid::check_ambiguous_states(current, next, matching.ambiguous_pairs);
+      return matching;
     });
   };
-  return catch_lost_versions(reader.networks.load_sources(base).then(match_networks),
-                             [](const protocol::LostVersionsError&) { return grid::Renumbering(); });
+  const auto load_file = [&reader, base](const protocol::LostVersionsError&) {
+    return reader.networks.load_model(base).then([](const auto& json) { return protocol::NetworkSources{json}; });
+  };
+  return load_removed_elements(reader, base).then([=, &reader](const grid::RemovedElements& removed) {
+    return catch_lost_versions(reader.networks.load_sources(base), load_file)
+        .then(std::bind_front(match_networks, removed));
+  });
 }
 
 // Otherwise the file of a cluster that was created with --three-phase would make it balanced.
@@ -95,8 +111,8 @@ Future<Json> validate_and_compare(Services& services, const ModelFile& file, con
       .then([&services, file, base](const std::vector<protocol::Blob>& /*blobs*/) {
         return load_returning_states(services, file, base);
       })
-      .then(std::bind_front(load_renumbering, std::ref(services), file, base))
-      .then([&services, file, base](const grid::Renumbering&) { return load_difference(services, file, base); });
+      .then(std::bind_front(load_matching, std::ref(services), file, base))
+      .then([&services, file, base](const grid::ElementMatching&) { return load_difference(services, file, base); });
 }
 
 // Returns `change` with the model set.
@@ -134,17 +150,16 @@ Future<TopologyRecord> check_states_known(Services& services, bool accepts_lost_
 
 Future<protocol::TopologyChangeRequest> prepare_activation(Services& services, protocol::TopologyChangeRequest change,
                                                            const ModelFile& file, const TopologyRecord& base) {
-  const auto add_renumbering = [&services, file, base](const grid::TopologyChange& restored,
-                                                       protocol::TopologyChangeRequest stored) {
+  const auto add_matching = [&services, file, base](const grid::TopologyChange& restored,
+                                                    protocol::TopologyChangeRequest stored) {
     // The active file may be activated again to replace its lost blobs.
     if (stored.network_digest == base.network_digest()) {
       return Future(std::move(stored));
     }
-    return load_renumbering(services, file, base, restored)
-        .then([stored](const grid::Renumbering& renumbering) mutable {
-          stored.renumbering = renumbering;
-          return std::move(stored);
-        });
+    return load_matching(services, file, base, restored).then([stored](const grid::ElementMatching& matching) mutable {
+      stored.matching = matching;
+      return std::move(stored);
+    });
   };
   return load_returning_states(services, file, base)
       .then([=, &services, change = std::move(change)](const grid::TopologyChange& restored) mutable {
@@ -152,8 +167,7 @@ Future<protocol::TopologyChangeRequest> prepare_activation(Services& services, p
           change.restored_update_json = grid::format_topology_change(restored);
         }
         change.restored_version = base.version();
-        return store_valid_model(services, std::move(change), file, base)
-            .then(std::bind_front(add_renumbering, restored));
+        return store_valid_model(services, std::move(change), file, base).then(std::bind_front(add_matching, restored));
       });
 }
 

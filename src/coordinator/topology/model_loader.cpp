@@ -5,15 +5,17 @@
 
 namespace gridse::protocol {
 
-void ModelLoader::start_loading(const BlobReference& model, std::shared_ptr<const Directory> previous) {
+void ModelLoader::start_loading(const BlobReference& model, std::shared_ptr<const Directory> previous,
+                                grid::ElementMapping mapping) {
   discard_model();
   digest_ = model.digest();
-  read_blobs({model}, [this, previous = std::move(previous)](const ModelContents& model_contents) {
-    const auto record = decode_record<Model>(model_contents.begin()->second);
-    read_blobs({record.directory()}, [=, this](const ModelContents& contents) {
-      read_parts(record, decode_shared_record<Directory>(contents.begin()->second), previous);
-    });
-  });
+  read_blobs({model},
+             [this, previous = std::move(previous), mapping = std::move(mapping)](const ModelContents& model_contents) {
+               const auto record = decode_record<Model>(model_contents.begin()->second);
+               read_blobs({record.directory()}, [=, this](const ModelContents& contents) {
+                 read_parts(record, decode_shared_record<Directory>(contents.begin()->second), previous, mapping);
+               });
+             });
 }
 
 void ModelLoader::discard_model() {
@@ -53,16 +55,16 @@ void ModelLoader::read_blobs(std::vector<BlobReference> references, std::functio
 }
 
 void ModelLoader::read_parts(const Model& model, const std::shared_ptr<const Directory>& directory,
-                             const std::shared_ptr<const Directory>& previous) {
+                             const std::shared_ptr<const Directory>& previous, const grid::ElementMapping& mapping) {
   std::vector<BlobReference> references = previous ? list_planner_blobs(model, *directory) : list_element_blobs(model);
   if (previous) {
-    std::ranges::copy(list_changed_catalogs(*previous, *directory), std::back_inserter(references));
+    std::ranges::copy(list_changed_catalogs(*previous, *directory, mapping), std::back_inserter(references));
   }
   const auto create_planner = [=](ModelContents contents) {
     LoadResult result;
     try {
       ChangedStreams changed_streams =
-          previous ? find_changed_streams(*previous, *directory, contents) : ChangedStreams();
+          previous ? find_changed_streams(*previous, *directory, mapping, contents) : ChangedStreams();
       ModelParts parts(model, directory, std::move(contents));
       result.planner = std::make_shared<TopologyPlanner>(parts);
       if (previous) {

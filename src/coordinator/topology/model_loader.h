@@ -13,8 +13,9 @@ class ModelLoader {
   explicit ModelLoader(CoordinatorContext& context) : context_(context), scope_(context.environment) {}
 
   // Discards any other model. Schedules the coordinator's trigger when the load ends.
-  // With the `previous` model's directory, it also loads the ActivationSources.
-  void start_loading(const BlobReference& model, std::shared_ptr<const Directory> previous = nullptr);
+  // With the `previous` model's directory, and the `mapping` from it, it also loads the ActivationSources.
+  void start_loading(const BlobReference& model, std::shared_ptr<const Directory> previous = nullptr,
+                     grid::ElementMapping mapping = {});
   void discard_model();
 
   // Whether `model` is loading or loaded.
@@ -41,7 +42,7 @@ class ModelLoader {
   // Discards the model if a blob is unavailable.
   void read_blobs(std::vector<BlobReference> references, std::function<void(ModelContents)> callback);
   void read_parts(const Model& model, const std::shared_ptr<const Directory>& directory,
-                  const std::shared_ptr<const Directory>& previous);
+                  const std::shared_ptr<const Directory>& previous, const grid::ElementMapping& mapping);
   void set_result(LoadResult result);
 
   CoordinatorContext& context_;

@@ -28,7 +28,9 @@ class PlannerDriver {
   void advance_driver();
 
   // Throws InputError for an invalid change.
-  void validate_update(std::string_view update_json) const { planner_->validate_update(update_json); }
+  grid::TopologyChange validate_update(std::string_view update_json) const {
+    return planner_->validate_update(update_json);
+  }
   [[nodiscard]] bool has_element(Id id) const { return planner_->has_element(id); }
   [[nodiscard]] const Model& get_model() const { return planner_->get_model(); }
   [[nodiscard]] const std::shared_ptr<const Directory>& get_directory() const { return planner_->get_directory(); }

@@ -9,6 +9,7 @@
 #include "cluster/timeouts.h"
 #include "cluster/tolerance_record.h"
 #include "coordinator/log_writer.h"
+#include "coordinator/topology/id_check.h"
 
 namespace gridse::protocol {
 namespace {
@@ -60,14 +61,29 @@ bool is_overtaken(const TopologyRequest& request, const TopologyRecord& head,
           std::ranges::any_of(selected, &TopologyRequest::has_calibration_change));
 }
 
-grid::Renumbering decode_renumbering(const TopologyRequest& request) {
-  grid::Renumbering renumbering;
-  for (const auto& range : request.renumbering()) {
-    renumbering.push_back({range.first_id(), range.last_id(),
-                           range.has_first_previous_id() ? std::optional(range.first_previous_id()) : std::nullopt,
-                           range.is_reversed()});
+// Whether `request` is an update or a release.
+bool has_element_ids(const TopologyRequest& request) {
+  return !request.has_model() && !request.has_tolerances() && !request.has_calibration_change() &&
+         !request.has_telemetry_files() && !request.has_load_profile_change();
+}
+
+ModelHistory::Step make_step(const TopologyRequest& activation, const TopologyRecord& head) {
+  ModelHistory::Step step;
+  step.set_model_version(head.version() + 1);
+  step.set_previous_network_digest(head.network_digest());
+  *step.mutable_renumbering() = activation.renumbering();
+  step.set_has_declared_feeders(activation.has_declared_feeders());
+  return step;
+}
+
+ModelHistory make_next_history(const ModelActivation& previous, const TopologyRequest& activation,
+                               const TopologyRecord& head) {
+  ModelHistory history = get_model_history(previous, head);
+  append_step(make_step(activation, head), history);
+  if (activation.has_removed_elements()) {
+    *history.mutable_removed_elements() = activation.removed_elements();
   }
-  return renumbering;
+  return history;
 }
 
 }  // namespace
@@ -282,7 +298,8 @@ void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitReco
     proposed_references_.clear();
   } else if (!loader_.has_model(activation->model())) {
     proposed_references_.clear();
-    loader_.start_loading(activation->model(), planners_.at(head.model_version()).get_directory());
+    loader_.start_loading(activation->model(), planners_.at(head.model_version()).get_directory(),
+                          decode_mapping(make_step(*activation, head)));
   }
   std::vector<const TopologyRequest*> requests = select_requests(head);
   // Reports and changes take turns, so that neither starves. An activation must not be overtaken.
@@ -385,7 +402,8 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
   for (auto next = entries.begin(); next != entries.end() && selected.size() < kAppendRecordLimit;) {
     const auto& [gateway, request, expiry_time] = *next++;
     if (request.model_version() != head.model_version() || index_.find_version(request) ||
-        request_ids.contains(request.request_id()) || is_waiting_activation(request)) {
+        request_ids.contains(request.request_id()) || is_waiting_activation(request) ||
+        (has_element_ids(request) && !update_mappings(head))) {
       continue;
     }
     if (is_overtaken(request, head, selected)) {
@@ -402,8 +420,7 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
       break;
     }
     try {
-      if (!gateway.empty() && !request.has_calibration_change() && !request.has_telemetry_files() &&
-          !request.has_load_profile_change()) {
+      if (!gateway.empty() && has_element_ids(request)) {
         validate_request(request);
       }
       request_ids.insert(request.request_id());
@@ -426,16 +443,29 @@ void TopologyWriter::refuse_if_outdated(const TopologyRequest& request, const To
   }
 }
 
+bool TopologyWriter::update_mappings(const TopologyRecord& head) {
+  if (!mappings_ || mappings_->get_newest_model_version() != head.model_version()) {
+    mappings_.reset();
+    if (const std::shared_ptr<const ModelActivation> activation = context_.view.find_activation(head)) {
+      mappings_.emplace(*activation, head, head.model_version());
+    }
+  }
+  return mappings_.has_value();
+}
+
 void TopologyWriter::validate_request(const TopologyRequest& request) const {
   const PlannerDriver& driver = planners_.at(request.model_version());
+  grid::TopologyChange change;
   if (request.switching().released_element_ids().empty()) {
-    driver.validate_update(request.update_json());
+    change = driver.validate_update(request.update_json());
   }
   for (const Id id : request.switching().released_element_ids()) {
     if (!driver.has_element(id)) {
       throw InputError("release: the network has no element {}", id);
     }
+    change.push_back({id});
   }
+  check_element_ids(change, request.named_model_version(), mappings_.value());
 }
 
 std::vector<TopologyRequest> TopologyWriter::make_report_requests(const TopologyRecord& head) {
@@ -490,7 +520,9 @@ void TopologyWriter::plan_activation(const TopologyRequest& request, const Topol
   driver.run_planner_task(
       [planner, sources = loader_.get_activation_sources(), previous_activation, discards_states,
        restored_json = request.restored_update_json(), restored_version = request.restored_version(),
-       renumbering = decode_renumbering(request), layout, switch_states = driver.get_switch_table().encode_states(),
+       renumbering = decode_renumbering(request.renumbering()), layout,
+       history = make_next_history(*previous_activation, request, head),
+       switch_states = driver.get_switch_table().encode_states(),
        options = LayoutOptions{.stores = context_.stores,
                                .unwritable_stores = context_.store_monitor.get_unwritable_stores()}](
           TopologyPlanner& previous) {
@@ -498,7 +530,7 @@ void TopologyWriter::plan_activation(const TopologyRequest& request, const Topol
                                             ? RetainedStates()
                                             : planner->compute_retained_states(previous, switch_states, renumbering,
                                                                                restored_json, restored_version);
-        return planner->plan_activation(*sources, retained, *previous_activation, *layout, options);
+        return planner->plan_activation(*sources, retained, *previous_activation, history, *layout, options);
       },
       [this, proposal](std::vector<Blob> blobs) {
         TopologyRecord record = proposal;

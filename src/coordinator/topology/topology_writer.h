@@ -54,6 +54,8 @@ class TopologyWriter {
   std::vector<const TopologyRequest*> select_requests(const TopologyRecord& head);
   // Returns the valid changes that the queued reports make after `head`.
   std::vector<TopologyRequest> make_report_requests(const TopologyRecord& head);
+  // Sets `mappings_` to those of `head`. Returns false while they are loading.
+  bool update_mappings(const TopologyRecord& head);
   // Throws InputError.
   void validate_request(const TopologyRequest& request) const;
   // Refuses an overtaken `request` of a gateway if the log up to `head` has replaced its source state.
@@ -82,6 +84,7 @@ class TopologyWriter {
                                           [this] { context_.trigger.schedule_run(); }, ReadPurpose::kRecomputable};
   // The record whose checkpoint, if it has one, the next planner starts from.
   TopologyRecord checkpoint_source_;
+  std::optional<ModelMappings> mappings_;
   // Of the newest model, and of earlier ones that an undecided snapshot uses.
   PlannerDrivers planners_;
   LayoutPublisher layouts_{context_, planners_, context_.cluster.period* options_.plan_renewal_snapshot_count};

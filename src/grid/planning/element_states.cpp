@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "grid/model_transition.h"
 #include "grid/planning/area_conditions.h"
 
 namespace gridse::grid {
@@ -66,16 +67,13 @@ TopologyChange ElementStates::compute_retained_states(const ElementStates& previ
                                                       const Renumbering& renumbering) const {
   TopologyChange retained;
   table_->visit_states([&](const ElementChange& file_state) {
-    const std::optional<Predecessor> predecessor = find_predecessor(renumbering, file_state.id);
+    const std::optional<MappedElement> predecessor = find_predecessor(renumbering, file_state.id);
     std::optional<ElementChange> state = predecessor ? previous.find_state(predecessor->id) : std::nullopt;
-    if (!state || state->component != file_state.component) {
+    if (!predecessor || !state ||
+        get_component_family(state->component) != get_component_family(file_state.component)) {
       return;
     }
-    state->id = file_state.id;
-    state = table_->remove_invalid_tap(*state);
-    if (predecessor->is_reversed) {
-      std::swap(state->statuses[0], state->statuses[1]);
-    }
+    state = table_->remove_invalid_tap(transfer_state(*state, *predecessor, file_state));
     if (const ElementChange& own_state = get_current_state(file_state);
         state->statuses != own_state.statuses || (state->tap_pos && state->tap_pos != own_state.tap_pos)) {
       retained.push_back(*state);

@@ -5,7 +5,7 @@
 #include <memory>
 #include <set>
 
-#include "grid/element_matching.h"
+#include "grid/element_mapping.h"
 #include "grid/planning/element_table.h"
 
 namespace gridse::grid {

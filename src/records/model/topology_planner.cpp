@@ -25,15 +25,16 @@ ModelActivation merge_changed_streams(const ModelActivation& previous, ChangedSt
   return activation;
 }
 
-// Returns those of `directory` that `other` lacks.
-std::vector<BlobReference> list_own_catalogs(const Directory& directory, const Directory& other) {
+// Returns those of `directory` that `other` lacks, or in which an ID may have another meaning.
+std::vector<BlobReference> list_own_catalogs(const Directory& directory, const Directory& other,
+                                             const grid::ElementMapping& mapping) {
   std::set<std::string_view> other_digests;
   for (const Area& area : other.areas()) {
     other_digests.insert(area.catalog().digest());
   }
   std::vector<BlobReference> catalogs;
   for (const Area& area : directory.areas()) {
-    if (!other_digests.contains(area.catalog().digest())) {
+    if (!mapping.is_identity() || !other_digests.contains(area.catalog().digest())) {
       catalogs.push_back(area.catalog());
     }
   }
@@ -64,41 +65,34 @@ std::string format_update(const grid::TopologyChange& change) {
 }
 
 // Drops the state of a removed element whose ID now belongs to another.
-SwitchStates renumber_switch_states(SwitchStates states, const grid::Renumbering& renumbering) {
-  std::map<Id, grid::RenumberedRange> ranges_by_last_previous_id;
-  for (const grid::RenumberedRange& range : renumbering) {
-    if (range.first_previous_id) {
-      ranges_by_last_previous_id[*range.first_previous_id + (range.last_id - range.first_id)] = range;
-    }
-  }
+SwitchStates renumber_switch_states(SwitchStates states, const grid::ElementMapping& mapping) {
   for (SwitchState& state : std::exchange(*states.mutable_states(), {})) {
-    const Id previous_id = state.element_id();
-    if (const auto entry = ranges_by_last_previous_id.lower_bound(previous_id);
-        entry != ranges_by_last_previous_id.end() && entry->second.first_previous_id <= previous_id) {
-      state.set_element_id(entry->second.last_id - (entry->first - previous_id));
-      if (entry->second.is_reversed && state.attribute() < 2) {
-        state.set_attribute(1 - state.attribute());
+    if (const std::optional<grid::MappedElement> successor = mapping.find_successor(state.element_id())) {
+      state.set_element_id(successor->id);
+      if (state.attribute() != grid::kTapAttribute) {
+        state.set_attribute(successor->sides.at(state.attribute()));
       }
-    }
-    if (const auto predecessor = grid::find_predecessor(renumbering, state.element_id());
-        predecessor && predecessor->id == previous_id) {
       *states.add_states() = std::move(state);
     }
   }
+  std::ranges::sort(*states.mutable_states(), {},
+                    [](const SwitchState& state) { return std::pair(state.element_id(), state.attribute()); });
   return states;
 }
 
 }  // namespace
 
-std::vector<BlobReference> list_changed_catalogs(const Directory& previous, const Directory& next) {
-  std::vector<BlobReference> catalogs = list_own_catalogs(previous, next);
-  std::ranges::copy(list_own_catalogs(next, previous), std::back_inserter(catalogs));
+std::vector<BlobReference> list_changed_catalogs(const Directory& previous, const Directory& next,
+                                                 const grid::ElementMapping& mapping) {
+  std::vector<BlobReference> catalogs = list_own_catalogs(previous, next, mapping);
+  std::ranges::copy(list_own_catalogs(next, previous, mapping), std::back_inserter(catalogs));
   return catalogs;
 }
 
-ChangedStreams find_changed_streams(const Directory& previous, const Directory& next, const ModelContents& contents) {
-  return grid::find_changed_streams(list_stream_sensors(list_own_catalogs(previous, next), contents),
-                                    list_stream_sensors(list_own_catalogs(next, previous), contents));
+ChangedStreams find_changed_streams(const Directory& previous, const Directory& next,
+                                    const grid::ElementMapping& mapping, const ModelContents& contents) {
+  return grid::find_changed_streams(list_stream_sensors(list_own_catalogs(previous, next, mapping), contents),
+                                    list_stream_sensors(list_own_catalogs(next, previous, mapping), contents), mapping);
 }
 
 grid::TopologyChange TopologyPlanner::parse_update(std::string_view update_json) const {
@@ -158,23 +152,25 @@ RetainedStates TopologyPlanner::compute_retained_states(TopologyPlanner& previou
   };
   grid::TopologyChange restored;
   for (const grid::ElementChange& state : parse_update(restored_update_json)) {
-    const std::optional<grid::Predecessor> predecessor = grid::find_predecessor(renumbering, state.id);
+    const std::optional<grid::MappedElement> predecessor = grid::find_predecessor(renumbering, state.id);
     if (const auto previous_state = predecessor ? previous.states_.find_state(predecessor->id) : std::nullopt;
-        !previous_state || previous_state->component != state.component) {
+        !previous_state ||
+        grid::get_component_family(previous_state->component) != grid::get_component_family(state.component)) {
       restored.push_back(state);
     } else if (state.tap_pos && !has_newer_tap(predecessor->id)) {
       restored.push_back({.id = state.id, .component = state.component, .tap_pos = state.tap_pos});
     }
   }
   grid::merge_tap_positions(restored, retained);
-  return {std::move(retained), renumber_switch_states(std::move(switch_states), renumbering)};
+  return {std::move(retained), renumber_switch_states(std::move(switch_states), grid::ElementMapping(renumbering))};
 }
 
 std::vector<Blob> TopologyPlanner::plan_activation(const ActivationSources& sources, const RetainedStates& retained,
-                                                   const ModelActivation& previous_activation,
+                                                   const ModelActivation& previous_activation, ModelHistory history,
                                                    const NetworkLayout& stored_layout,
                                                    const LayoutOptions& options) const {
   ModelActivation activation = merge_changed_streams(previous_activation, sources.changed_streams);
+  *activation.mutable_history() = std::move(history);
   activation.set_update_json(format_update(retained.change));
   grid::ElementStates states = states_;
   states.apply_change(retained.change);

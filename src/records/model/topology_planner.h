@@ -7,16 +7,19 @@
 #include <deque>
 
 #include "records/model/area_planner.h"
+#include "records/model/model_history.h"
 
 namespace gridse::protocol {
 
 // As by grid::find_changed_streams.
 using ChangedStreams = std::map<std::string, std::vector<Id>>;
 
-// Returns the sensor catalogs that only one of the two models has.
-std::vector<BlobReference> list_changed_catalogs(const Directory& previous, const Directory& next);
+// Returns the sensor catalogs of both models. Unless `mapping` changes an ID, it omits those that both have.
+std::vector<BlobReference> list_changed_catalogs(const Directory& previous, const Directory& next,
+                                                 const grid::ElementMapping& mapping);
 // `contents` has those catalogs.
-ChangedStreams find_changed_streams(const Directory& previous, const Directory& next, const ModelContents& contents);
+ChangedStreams find_changed_streams(const Directory& previous, const Directory& next,
+                                    const grid::ElementMapping& mapping, const ModelContents& contents);
 
 // What the activation of a model needs besides its TopologyPlanner.
 struct ActivationSources {
@@ -41,8 +44,8 @@ class TopologyPlanner {
   [[nodiscard]] const std::shared_ptr<const Directory>& get_directory() const { return directory_; }
 
   // Throws InputError for an invalid change. That does not depend on the states, so it may run during any other method.
-  void validate_update(std::string_view update_json) const {
-    std::ignore = states_.get_table().parse_change(update_json);
+  grid::TopologyChange validate_update(std::string_view update_json) const {
+    return states_.get_table().parse_change(update_json);
   }
   [[nodiscard]] bool has_element(Id id) const { return states_.get_table().find_state(id).has_value(); }
 
@@ -64,7 +67,7 @@ class TopologyPlanner {
                                                        TopologyVersion restored_version) const;
   // Returns the ModelActivation of this model, and then the result of plan_network.
   [[nodiscard]] std::vector<Blob> plan_activation(const ActivationSources& sources, const RetainedStates& retained,
-                                                  const ModelActivation& previous_activation,
+                                                  const ModelActivation& previous_activation, ModelHistory history,
                                                   const NetworkLayout& stored_layout,
                                                   const LayoutOptions& options) const;
 

@@ -155,6 +155,56 @@ TEST(ElementMatchingTest, RenumberedParallelLinesWithoutNamesAreRefused) {
   EXPECT_TRUE(activate_network(current, source.convert(Labels::kBusNames, /*has_states=*/true)));
 }
 
+TEST(ElementMatchingTest, RemovedParallelLineGivesItsStateToNoOther) {
+  Source source{{0, 1, 2}, {{3, 0, 1, true}, {4, 0, 1}, {5, 1, 2}}};
+  const Network current = source.convert(Labels::kBusNames, /*has_states=*/true);
+  source.lines.erase(source.lines.begin());
+  EXPECT_FALSE(activate_network(current, source.convert(Labels::kBusNames, /*has_states=*/false)));
+}
+
+TEST(ElementMatchingTest, OpenPointOutlastsTheConversionOfItsBranch) {
+  for (const Labels labels : {Labels::kExternalIds, Labels::kNames, Labels::kBusNames, Labels::kNone}) {
+    const Network current = Source{{0, 1}, {{2, 0, 1, true}}}.convert(labels, /*has_states=*/true);
+    Network next = current;
+    next.lines.clear();
+    Network link_model = next;
+    next.asym_lines.push_back({2, 0, 1});
+    link_model.links.push_back({2, 1, 0});
+    EXPECT_FALSE(activate_network(current, next).value().asym_lines.at(0).from_status);
+    EXPECT_EQ(activate_network(current, link_model).value().links.at(0), (Link{2, 1, 0, true, false}));
+  }
+}
+
+TEST(ElementMatchingTest, StatusAndSensorStayAtTheirWinding) {
+  Network current = parse_network(kSampleNetwork);
+  current.sensors.push_back({900, Component::kSymPowerSensor, 14, TerminalType::kSide1});
+  current.sensors.push_back({901, Component::kSymPowerSensor, 14, TerminalType::kSide2});
+  current.external_ids[14] = "transformer";
+  auto& sides = current.three_winding_transformers.at(0).sides;
+  for (auto& side : sides) side.status = true;
+  Network next = current;
+  sides[1].status = false;
+  std::ranges::rotate(next.three_winding_transformers[0].sides, next.three_winding_transformers[0].sides.begin() + 1);
+  next.sensors.rbegin()[1].measured_terminal_type = TerminalType::kSide3;
+  next.sensors.back().measured_terminal_type = TerminalType::kSide1;
+  const auto activated = activate_network(current, next).value().three_winding_transformers[0].sides;
+  EXPECT_THAT(std::vector({activated[0].status, activated[1].status, activated[2].status}),
+              testing::ElementsAre(false, true, true));
+  EXPECT_EQ(match_elements(current, next).renumbering, (Renumbering{{14, 14, 14, {1, 2, 0}}}));
+}
+
+TEST(ElementMatchingTest, SplitLineContinuesUnderAnotherNameButAReplacedSpurDoesNot) {
+  const Network current = Source{{0, 1}, {{2, 0, 1}}}.convert(Labels::kNames, /*has_states=*/true);
+  Network next = current;
+  next.nodes.push_back({7, 10e3});
+  next.lines[0].to_node = 7;
+  next.names[2] = "first half";
+  EXPECT_EQ(match_elements(current, next).renumbering, (Renumbering{{.first_id = 2, .last_id = 2}}));
+  next.lines.push_back({8, 7, 1});
+  EXPECT_THAT(match_elements(current, next).renumbering, testing::IsEmpty());
+  EXPECT_THAT(match_elements(next, current).renumbering, testing::IsEmpty());
+}
+
 TEST(ElementMatchingTest, ElementKeepsItsIdentityThroughOneEdit) {
   const Network current = parse_network(kSampleNetwork);
   const auto expect_identity = [&current](const std::function<void(Network&)>& edit) {

@@ -1,0 +1,162 @@
+// What is sent, pending or stored with the IDs of one model, while the next one gives them to other elements.
+
+#include "grid/network_json.h"
+#include "support/renumbered_network.h"
+#include "unit/api/service_fixture.h"
+
+namespace gridse::api {
+namespace {
+
+using testing::HasSubstr;
+
+class RenumberingTest : public testing::Test, public ServiceCluster {
+ public:
+  // Each element then has the ID of its neighbor.
+  static constexpr Id kShift = 10;
+
+  RenumberingTest() { start_services(model); }
+
+  static Id shift_id(Id id) { return id + kShift; }
+
+  Json activate_model(const grid::Network& revision) {
+    const Exchange& exchange =
+        post_body(fmt::format("/v1/models?request_id=model-{}", ++request_count_), grid::format_network(revision));
+    EXPECT_EQ(exchange.status, 200) << exchange.body;
+    return exchange.parse_body();
+  }
+
+  std::string make_change(Id line_id, Json members = Json::object()) {
+    members["request_id"] = fmt::format("change-{}", ++request_count_);
+    members["update"] = {{"line", {{{"id", line_id}, {"from_status", 0}}}}};
+    return members.dump();
+  }
+
+  std::set<Id> list_open_lines() {
+    std::set<Id> ids;
+    for (const Json states = get_json("/v1/topology/latest/states");
+         const Json& line : states.at("update").at("line")) {
+      ids.insert(line.at("id").get<Id>());
+    }
+    return ids;
+  }
+
+  // The frames have the initial model's IDs plus `shift`. Returns the last reply.
+  Exchange& post_frames(SnapshotId snapshot_id, Id shift, const std::string& query = "") {
+    Exchange* exchange = nullptr;
+    for (const auto& [stream, sensor_ids] : model.streams) {
+      std::vector<grid::SensorUpdate> frame = network.make_frame(stream, 0);
+      edit_frame(frame);
+      for (grid::SensorUpdate& update : frame) update.id += shift;
+      exchange = &post_body(fmt::format("/v1/snapshots/{}/streams/{}{}", snapshot_id, stream, query),
+                            grid::encode_binary_frame(frame));
+    }
+    return *exchange;
+  }
+
+  Json read_voltages(SnapshotId snapshot_id) {
+    const Json estimate = get_json(fmt::format("/v1/estimates/{}?wait_ms=10000", snapshot_id));
+    EXPECT_EQ(estimate.at("missing_streams"), Json::array());
+    return estimate.at("buses").at("u_pu");
+  }
+
+  Json publish_voltages(Id shift, const std::string& query = "") {
+    const SnapshotId snapshot_id = begin_snapshot();
+    const Exchange& exchange = post_frames(snapshot_id, shift, query);
+    EXPECT_EQ(exchange.status, 202) << exchange.body;
+    return read_voltages(snapshot_id);
+  }
+
+  grid::Network model = grid::add_external_ids(network.get_network());
+  grid::Network shifted_model = grid::renumber_network(model, shift_id);
+
+ private:
+  int request_count_ = 0;
+};
+
+TEST_F(RenumberingTest, PendingChangeIsRefused) {
+  bool is_change_delayed = true;
+  lose_messages([&](const std::string&, const protocol::Envelope& message) {
+    return is_change_delayed && !message.topology_request().update_json().empty();
+  });
+  const std::string body = make_change(ThreeFeederNetwork::get_line_id(0, 100));
+  const Exchange& change = start_request({"POST", "/v1/topology/changes", {}, net::share_bytes(body)}, 1);
+  activate_model(shifted_model);
+  is_change_delayed = false;
+  ASSERT_TRUE(simulation.run_until([&] { return change.is_finished; }, Duration(10'000)));
+  EXPECT_EQ(change.status, 400);
+  EXPECT_THAT(change.body, HasSubstr("send model_version 2"));
+  EXPECT_THAT(list_open_lines(), testing::ElementsAre(shift_id(ThreeFeederNetwork::kTieId)));
+}
+
+TEST_F(RenumberingTest, ChangeNamesItsModelOnlyIfItsIdHasChangedItsMeaning) {
+  const Id first_id = ThreeFeederNetwork::get_line_id(0, 100);
+  const Id second_id = ThreeFeederNetwork::get_line_id(1, 100);
+  const Id stable_id = ThreeFeederNetwork::get_line_id(2, 100);
+  activate_model(grid::renumber_network(
+      model, [=](Id id) { return id == first_id || id == second_id ? first_id + second_id - id : id; }));
+  const auto post_change = [this](Id id, const Json& members) {
+    return post_body("/v1/topology/changes", make_change(id, members)).status;
+  };
+  for (const Json& members : {Json::object(), {{"model_version", 1}}, {{"model_version", 3}}, {{"model_version", 0}}}) {
+    EXPECT_EQ(post_change(first_id, members), 400) << members;
+  }
+  EXPECT_EQ(post_body("/v1/topology/changes", Json{{"request_id", "a"}, {"release", {first_id}}}.dump()).status, 400);
+  EXPECT_EQ(post_change(first_id, {{"model_version", 2}}), 200);
+  EXPECT_EQ(post_change(stable_id, Json::object()), 200);
+  EXPECT_EQ(post_change(stable_id, {{"model_version", 1}}), 200);
+  EXPECT_THAT(list_open_lines(), testing::ElementsAre(ThreeFeederNetwork::kTieId, first_id, stable_id));
+}
+
+TEST_F(RenumberingTest, ReusedIdNeedsItsModelUnlessItsElementHasReturned) {
+  grid::Network revision = model;
+  revision.lines.pop_back();
+  revision.external_ids.erase(ThreeFeederNetwork::kTieId);
+  activate_model(revision);
+  model.lines.back().r1 *= 2;
+  EXPECT_EQ(activate_model(model).at("difference").at("changes_ids"), false);
+  EXPECT_EQ(post_body("/v1/topology/changes", make_change(ThreeFeederNetwork::kTieId)).status, 200);
+  activate_model(revision);
+  model.lines.back().to_node = ThreeFeederNetwork::get_node_id(2, 0);
+  EXPECT_EQ(activate_model(model).at("difference").at("changes_ids"), true);
+  EXPECT_EQ(post_body("/v1/topology/changes", make_change(ThreeFeederNetwork::kTieId)).status, 400);
+}
+
+TEST_F(RenumberingTest, AcceptedFramesKeepTheirSensors) {
+  const Json expected = publish_voltages(0);
+  const SnapshotId early_id = cluster.round_up_to_snapshot(simulation.get_time_ms() + 1) + (2 * cluster.period.count());
+  simulation.run_for(Duration(early_id - 4900 - simulation.get_time_ms()));
+  ASSERT_EQ(post_frames(early_id, 0).status, 202);
+  ASSERT_LE(activate_model(shifted_model).at("effective_snapshot_id"), early_id);
+  EXPECT_EQ(read_voltages(early_id), expected);
+}
+
+TEST_F(RenumberingTest, FrameIsTranslatedFromItsNamedModelAndElseMustFitOnlyTheActiveOne) {
+  const Json expected = publish_voltages(0);
+  activate_model(shifted_model);
+  EXPECT_EQ(post_frames(begin_snapshot(), 0).status, 400);
+  EXPECT_EQ(publish_voltages(0, "?model_version=1"), expected);
+  EXPECT_EQ(publish_voltages(kShift), expected);
+  EXPECT_EQ(post_frames(begin_snapshot(), kShift, "?model_version=9").status, 503);
+
+  // These IDs are in both models.
+  edit_frame = [](auto& frame) { frame = {frame[5], frame[6]}; };
+  EXPECT_THAT(post_frames(begin_snapshot(), kShift).body, HasSubstr("model_version: the parameter is required"));
+  EXPECT_EQ(post_frames(begin_snapshot(), kShift, "?model_version=2").status, 202);
+}
+
+TEST_F(RenumberingTest, StreamWhoseSensorsExchangeTheirIdsHasChanged) {
+  const std::vector<Id>& ids = model.streams.at("stream-2");
+  std::swap(model.external_ids[ids[2]], model.external_ids[ids[3]]);
+  EXPECT_EQ(activate_model(model).at("difference").at("streams").at("changed"), Json::array({"stream-2"}));
+  const std::string body = R"({"version":"1.0","type":"update","is_batch":false,"attributes":{},)"
+                           R"("data":{"sym_power_sensor":[{"p_measured":1,"q_measured":1}]}})";
+  const SnapshotId snapshot_id = begin_snapshot();
+  EXPECT_THAT(post_body(fmt::format("/v1/snapshots/{}/streams/stream-2", snapshot_id), body).body,
+              HasSubstr("a model activation changed"));
+  EXPECT_THAT(post_frames(snapshot_id, 0).body, HasSubstr("model_version"));
+  EXPECT_EQ(get_json(fmt::format("/v1/estimates/{}?wait_ms=10000", snapshot_id)).at("missing_streams"),
+            Json::array({"stream-2"}));
+}
+
+}  // namespace
+}  // namespace gridse::api
