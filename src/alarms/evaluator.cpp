@@ -127,9 +127,9 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
   }
 
   Future<std::size_t> examine_interruption(Id feeder_id, const Interruption& interruption) {
-    return find_running_sensors(context_.load_feeders, interruption).then([=, this](const SensorKeys& running) {
+    return find_earlier_readings(context_.load_feeders, interruption).then([=, this](const EarlierReadings& earlier) {
       const auto examine_scope = [=, this](const Scope& scope, Reach) -> Conclusion {
-        return [=, this, openings = observe_openings(scope.later, running, interruption.branch_ids)] {
+        return [=, this, openings = observe_openings(scope.later, earlier, interruption.branch_ids)] {
           context_.history->interruptions.erase(feeder_id);
           // Per phase, a branch counts with its interrupted wire.
           for (const Observation& opening : openings) {

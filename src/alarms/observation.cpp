@@ -2,7 +2,9 @@
 
 #include "alarms/phase_voltages.h"
 #include "alarms/settings.h"
+#include "estimation/error_model/significance.h"
 #include "estimation/report/loading_bound.h"
+#include "estimation/report/rounding.h"
 #include "grid/couplings.h"
 #include "grid/sensor_location.h"
 #include "results/bus_values.h"
@@ -54,6 +56,18 @@ void observe_buses(const grid::ZonePlan& plan, const estimation::ZoneResult& res
       }
     }
   }
+}
+
+// Whether the estimate admits that a rejected voltage reading is right, which `smallest_sigma` would cover. The sigma
+// of an inferred bus stops at kSigmaLimit, and an outage makes its zone suspect instead of widening the error bars.
+bool admits_voltage(const estimation::ZoneResult& result, Index bus, double reading, double smallest_sigma) {
+  const estimation::BusEstimate& estimate = result.buses[bus];
+  const bool is_sigma_limited = estimate.status == estimation::BusStatus::kInferred &&
+                                estimate.u_sigma_pu >= estimation::round_sigma(estimation::kSigmaLimit) &&
+                                estimation::is_possible_voltage(reading);
+  const bool may_be_dead = reading < estimation::kDeadVoltage && result.suspicion &&
+                           result.suspicion->reason == estimation::SuspectReason::kSwitchState;
+  return estimate.u_sigma_pu > smallest_sigma || is_sigma_limited || may_be_dead;
 }
 
 }  // namespace
@@ -140,7 +154,7 @@ void observe_unproven_readings(const grid::ZonePlan& plan, const estimation::Zon
     const double sigma =
         std::sqrt(sensor.default_variance > 0 ? std::fmin(sensor.default_variance, square[2]) : square[2]);
     if (sensor.kind == grid::SensorKind::kVoltage
-            ? result.buses[plan.nodes[sensor.object].bus].u_sigma_pu > smallest_sigma
+            ? admits_voltage(result, plan.nodes[sensor.object].bus, reading, smallest_sigma)
             : is_flow(sensor) && !result.branch_errors.empty() &&
                   result.branch_errors[sensor.object].current_sigma > smallest_sigma) {
       observe_reading(plan, sensor, reading, sigma, settings, [&](Observation observation) {

@@ -67,8 +67,8 @@ void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& resu
 void observe_reading(const grid::ZonePlan& plan, const grid::PlanSensor& sensor, double magnitude, double sigma,
                      const Settings& settings, const ObservationSink& add_observation);
 
-// Gives the rejected voltage and flow readings that the published sigma still covers, because nothing proves them
-// wrong.
+// Gives the rejected voltage and flow readings that the published sigma or a suspect outage still covers, because
+// nothing proves them wrong.
 void observe_unproven_readings(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
                                const Settings& settings, const ObservationSink& add_observation);
 

@@ -14,9 +14,9 @@ constexpr double kRunningSigmaCount = 10;
 // In a longer gap of its readings, a section's loads may well have stopped one after another.
 constexpr int kEarlierEstimateLimit = 30;
 
-// Removes the sensors that have delivered from `unseen_sensors`. Returns all running sensors if one of those is.
-SensorKeys list_running_sensors(const PublishedFeeders& feeders, SensorKeys& unseen_sensors) {
-  SensorKeys running_sensors;
+// Removes the sensors that have delivered from `unseen_sensors`. Returns nothing unless one of those is running.
+EarlierReadings collect_readings(const PublishedFeeders& feeders, SensorKeys& unseen_sensors) {
+  EarlierReadings earlier;
   bool has_one_stopped = false;
   calibration::visit_readings(
       collect_inputs(feeders), [&](const auto& zone, const grid::PlanSensor& sensor, const grid::Reading& reading) {
@@ -25,34 +25,43 @@ SensorKeys list_running_sensors(const PublishedFeeders& feeders, SensorKeys& uns
               estimation::compute_square_distance_from_zero(sensor, reading) > kRunningSigmaCount * kRunningSigmaCount;
           has_one_stopped |= unseen_sensors.erase(grid::get_row_key(zone, sensor)) > 0 && is_running;
           if (is_running) {
-            running_sensors.insert(grid::get_row_key(zone, sensor));
+            earlier.running_sensors.insert(grid::get_row_key(zone, sensor));
+          }
+          if (reading.is_measured() &&
+              (sensor.kind == grid::SensorKind::kAppliancePower || sensor.kind == grid::SensorKind::kBranchPower)) {
+            earlier.active_powers.emplace(grid::get_row_key(zone, sensor), reading.value[0]);
           }
         }
       });
-  return has_one_stopped ? running_sensors : SensorKeys();
+  return has_one_stopped ? earlier : EarlierReadings();
 }
 
-Future<SensorKeys> search_estimates(const FeederLoader& load_feeders, Interruption unseen, SensorKeys running_sensors,
-                                    int remaining_count) {
+Future<EarlierReadings> search_estimates(const FeederLoader& load_feeders, Interruption unseen, EarlierReadings earlier,
+                                         int remaining_count) {
   if (unseen.sensors.empty() || remaining_count == 0) {
-    return Future(running_sensors);
+    return Future(earlier);
   }
-  const Future<SensorKeys> result;
+  const Future<EarlierReadings> result;
   load_feeders(unseen.snapshot_id - 1, {unseen.node_id}, 0).on_ready([=](const Future<PublishedFeeders>& read) mutable {
     if (read.get_error() || read.get_value().empty()) {
-      result.set_result(running_sensors);
+      result.set_result(earlier);
       return;
     }
-    running_sensors.merge(list_running_sensors(read.get_value(), unseen.sensors));
+    EarlierReadings older = collect_readings(read.get_value(), unseen.sensors);
+    earlier.running_sensors.merge(older.running_sensors);
+    // The powers of one snapshot balance each other.
+    if (earlier.active_powers.empty()) {
+      earlier.active_powers = std::move(older.active_powers);
+    }
     unseen.snapshot_id = read.get_value().begin()->second.snapshot_id;
-    result.set_result(search_estimates(load_feeders, unseen, running_sensors, remaining_count - 1));
+    result.set_result(search_estimates(load_feeders, unseen, earlier, remaining_count - 1));
   });
   return result;
 }
 
 // Returns for each stopped section the last branch that all of its stopped sensors are at or beyond.
 std::set<Index> find_openings(const estimation::FeederTree& tree,
-                              const std::vector<estimation::SectionReadings>& sections) {
+                              const std::vector<estimation::SectionReadings>& sections, const GeneratorStops& stops) {
   std::map<Index, Index> openings;
   for (Index index = 0; const Index first : find_stopped_sections(tree, sections)) {
     if (first != estimation::kNoIndex && !tree.vertices[index].is_in_loop &&
@@ -61,8 +70,20 @@ std::set<Index> find_openings(const estimation::FeederTree& tree,
     }
     ++index;
   }
-  const auto vertices = std::views::values(openings);
-  return {vertices.begin(), vertices.end()};
+  std::set<Index> vertices;
+  for (const auto& [first, vertex] : openings) {
+    if (sections[vertex].has_stopped_load || stops.has_lost_loads(vertex) || stops.is_stop_local(vertex)) {
+      vertices.insert(vertex);
+    }
+  }
+  return vertices;
+}
+
+// Returns a sensor of the section at `vertex` if one fault, or one stop of its generators, explains all its zeros.
+std::optional<Id> find_lone_zero(const estimation::SectionReadings& section, const GeneratorStops& stops,
+                                 Index vertex) {
+  const bool has_only_generators = !section.has_supply && section.load_zero_count == 0 && !stops.has_lost_loads(vertex);
+  return section.zero_count == 1 || has_only_generators ? std::optional(section.sensor_id) : std::nullopt;
 }
 
 // Returns the branches with a wire beyond which there are sensors, but no readings.
@@ -81,7 +102,7 @@ std::set<Id> list_silent_branches(const estimation::FeederTree& tree, const cali
   return branch_ids;
 }
 
-void observe_feeder(const calibration::PublishedFeeder& feeder, const SensorKeys& running_sensors,
+void observe_feeder(const calibration::PublishedFeeder& feeder, const EarlierReadings& earlier,
                     const std::set<Id>& tracked_ids, std::vector<Observation>& observations) {
   const grid::FeederPlan& plan = *feeder.inputs.plan;
   const auto add_observation = [&](Id branch_id, bool has_supply) -> Observation& {
@@ -101,10 +122,11 @@ void observe_feeder(const calibration::PublishedFeeder& feeder, const SensorKeys
   const estimation::FeederTree tree(plan);
   const auto sections = sum_section_readings(tree, plan, *feeder.inputs.readings, [&](Index zone, Index sensor, Index) {
     const auto refutes = [&](const auto& value) { return value.sensor == sensor && !is_unrefuted(value); };
-    return running_sensors.contains(grid::get_row_key(plan.zones[zone], plan.zones[zone].sensors[sensor])) &&
+    return earlier.running_sensors.contains(grid::get_row_key(plan.zones[zone], plan.zones[zone].sensors[sensor])) &&
            (feeder.zones[zone].is_contradicted() || std::ranges::none_of(feeder.zones[zone].rejected_values, refutes));
   });
-  const std::set<Index> openings = find_openings(tree, sections);
+  const GeneratorStops stops(tree, plan, *feeder.inputs.readings, earlier);
+  const std::set<Index> openings = find_openings(tree, sections, stops);
   // The supply of the other wires of such a branch does not show that of the interrupted one.
   const std::set<Id> silent_ids =
       tracked_ids.empty() ? std::set<Id>() : list_silent_branches(tree, feeder.inputs, sections);
@@ -113,8 +135,7 @@ void observe_feeder(const calibration::PublishedFeeder& feeder, const SensorKeys
     if (branch != nullptr && tree.vertices[index].is_owned &&
         (section.has_supply ? !silent_ids.contains(branch->id) : section.zero_count > 0) &&
         (openings.contains(index) || tracked_ids.contains(branch->id))) {
-      add_observation(branch->id, section.has_supply).lone_sensor_id =
-          section.zero_count == 1 ? std::optional(section.sensor_id) : std::nullopt;
+      add_observation(branch->id, section.has_supply).lone_sensor_id = find_lone_zero(section, stops, index);
     }
     ++index;
   }
@@ -122,15 +143,15 @@ void observe_feeder(const calibration::PublishedFeeder& feeder, const SensorKeys
 
 }  // namespace
 
-Future<SensorKeys> find_running_sensors(const FeederLoader& load_feeders, const Interruption& interruption) {
+Future<EarlierReadings> find_earlier_readings(const FeederLoader& load_feeders, const Interruption& interruption) {
   return search_estimates(load_feeders, interruption, {}, kEarlierEstimateLimit);
 }
 
-std::vector<Observation> observe_openings(const PublishedFeeders& feeders, const SensorKeys& running_sensors,
+std::vector<Observation> observe_openings(const PublishedFeeders& feeders, const EarlierReadings& earlier,
                                           const std::set<Id>& tracked_ids) {
   std::vector<Observation> observations;
   for (const auto& [feeder_id, feeder] : feeders) {
-    observe_feeder(feeder, running_sensors, tracked_ids, observations);
+    observe_feeder(feeder, earlier, tracked_ids, observations);
   }
   return observations;
 }

@@ -3,13 +3,11 @@
 // Finds an opening that no switch has reported by what one snapshot cannot show: loads can be idle, or balanced by
 // generators, but they do not stop together (docs/alarms.md#unreported-openings).
 
+#include "alarms/generator_stops.h"
 #include "alarms/observation.h"
 #include "alarms/scope.h"
 
 namespace gridse::alarms {
-
-// Per phase, each channel counts as a sensor.
-using SensorKeys = std::set<grid::RowKey>;
 
 // A feeder in which a section may be cut off.
 struct Interruption {
@@ -21,13 +19,14 @@ struct Interruption {
   std::set<Id> branch_ids;
 };
 
-// Returns the sensors of the feeder that were far from zero when one of interruption.sensors last was, in its last
+// Returns the feeder's readings from when one of interruption.sensors was last far from zero, in its last
 // reading before the interruption. The search ends at a snapshot that cannot be read.
-protocol::Future<SensorKeys> find_running_sensors(const FeederLoader& load_feeders, const Interruption& interruption);
+protocol::Future<EarlierReadings> find_earlier_readings(const FeederLoader& load_feeders,
+                                                        const Interruption& interruption);
 
-// Returns the branches beyond which the sensors of `running_sensors` have stopped, and what is known of `tracked_ids`.
+// Returns the branches beyond which the running sensors of `earlier` have stopped, and what is known of `tracked_ids`.
 // The value is 1 if a sensor beyond the branch shows a supply, and otherwise 0.
-std::vector<Observation> observe_openings(const calibration::PublishedFeeders& feeders,
-                                          const SensorKeys& running_sensors, const std::set<Id>& tracked_ids);
+std::vector<Observation> observe_openings(const calibration::PublishedFeeders& feeders, const EarlierReadings& earlier,
+                                          const std::set<Id>& tracked_ids);
 
 }  // namespace gridse::alarms

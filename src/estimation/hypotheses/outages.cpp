@@ -19,6 +19,18 @@ bool is_dependent(const FeederModel& model, const FeederBorder& border) {
          });
 }
 
+// The generators of a subtree that read zero are one observation. The others of its tree tell how probable that is with
+// supply: certain if none of those runs, as at night.
+void add_idle_generators(const GeneratorReadings& tree, SupplyReadings& supply) {
+  const GeneratorReadings& own = supply.generators;
+  if (!own.has_generator && own.idle_count == 0) return;
+  const int running_count = tree.running_count - own.running_count;
+  const int idle_count = tree.idle_count - own.idle_count;
+  supply.has_load |= own.has_generator && running_count > idle_count;
+  if (own.idle_log_ratio > 0)
+    supply.log_ratio += std::min(own.idle_log_ratio, compute_logarithm(1 + (running_count / (idle_count + 1.0))));
+}
+
 // Returns by node what its subtree says, with the neighbors at `borders`.
 std::vector<SupplyReadings> sum_supply_readings(const FeederModel& model, const HypothesisTable& table,
                                                 std::span<const BorderEntry> borders) {
@@ -39,7 +51,14 @@ std::vector<SupplyReadings> sum_supply_readings(const FeederModel& model, const 
     supplies[parent].has_inner_zero_flow |= supplies[node].has_zero_flow || supplies[node].has_inner_zero_flow;
     supplies[parent].has_load |= supplies[node].has_load;
     supplies[parent].has_tie |= supplies[node].has_tie;
+    GeneratorReadings& generators = supplies[parent].generators;
+    generators.idle_log_ratio += supplies[node].generators.idle_log_ratio;
+    generators.running_count += supplies[node].generators.running_count;
+    generators.idle_count += supplies[node].generators.idle_count;
+    generators.has_generator |= supplies[node].generators.has_generator;
   }
+  for (std::size_t node = 0; node < supplies.size(); ++node)
+    add_idle_generators(supplies[table.nodes[node].root].generators, supplies[node]);
   return supplies;
 }
 

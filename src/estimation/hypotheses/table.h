@@ -37,6 +37,14 @@ struct TableTie {
   Index end = 0;                // of the branch, on the side of the leaf's parent
 };
 
+// The generators at a node, or in its subtree. They can be idle together, so their meters are not independent.
+struct GeneratorReadings {
+  double idle_log_ratio = 0;  // what the meters that read zero would add to SupplyReadings::log_ratio if they were
+  int running_count = 0;
+  int idle_count = 0;  // of the meters that are not clearly above zero
+  bool has_generator = false;
+};
+
 // What the readings at a node, or in its subtree, say about its supply.
 struct SupplyReadings {
   double log_ratio = 0;        // of their likelihood without supply, over that with supply
@@ -46,6 +54,7 @@ struct SupplyReadings {
   bool has_zero_flow = false;  // in the branch above it
   bool has_inner_zero_flow = false;
   bool has_load = false;  // an appliance that is expected to have some power, or another feeder
+  GeneratorReadings generators;
 };
 
 struct HypothesisTable {

@@ -515,14 +515,20 @@ class TableBuilder {
       add_anomaly(CauseKind::kShuntStatus, source.appliance_id, node, kBalanceMultiplier, get_fault_odds(row), sign)
           .add_error(source.specified_power * nodes_[node].squared_magnitude, 1, square(kShuntPowerSpread / 2));
     } else if (is_reading && row.prior_odds < 1) {
-      supplies_[node].has_load |= source.has_specified_power;
-      add_meter(node, row, is_measured && std::ranges::count(backfed_legs_, source.appliance) == 0, sensor_id);
+      if (source.has_specified_power) add_expected_power(node, source);
+      add_meter(node, source, row, is_measured && std::ranges::count(backfed_legs_, source.appliance) == 0, sensor_id);
     } else {
+      add_expected_power(node, source);
       add_load_prior(node, source, row, is_reading);
     }
   }
 
-  void add_meter(Index node, const Row& row, bool shows_supply, Id sensor_id) {
+  void add_expected_power(Index node, const RowSource& source) {
+    SupplyReadings& supply = supplies_[node];
+    (source.appliance_kind == ApplianceKind::kGenerator ? supply.generators.has_generator : supply.has_load) = true;
+  }
+
+  void add_meter(Index node, const RowSource& source, const Row& row, bool shows_supply, Id sensor_id) {
     const auto is_delivered = row.variance < kInfinity;
     const Vector2 value = is_delivered ? row.value : row.fallback;
     const Vector2 variance =
@@ -540,6 +546,9 @@ class TableBuilder {
     const bool may_be_backfed = model_.is_per_phase() && std::abs(value[0]) < std::abs(row.fallback[0]) / 2;
     // Most readings are far from zero, and then only a fault explains them without supply.
     constexpr double kCertainExponent = 20;
+    const bool is_generator = source.appliance_kind == ApplianceKind::kGenerator;
+    GeneratorReadings& generators = supplies_[node].generators;
+    if (is_generator) ++(exponent > kCertainExponent ? generators.running_count : generators.idle_count);
     if (exponent > kCertainExponent) {
       supplies_[node].log_ratio += may_be_backfed ? 0 : log_lowest_fault_odds_;
       return;
@@ -547,14 +556,14 @@ class TableBuilder {
     const double ratio =
         std::min(std::sqrt(variance[0] / spread) * compute_exponential(exponent), may_be_backfed ? 1 : kInfinity);
     const bool expects_power = to_complex(row.fallback) != Complex();
-    supplies_[node].log_ratio -= compute_logarithm(
+    const double log_ratio = -compute_logarithm(
         std::clamp(std::lerp(ratio, 1.0, kIdleLoadProbability), expects_power ? 0.0 : 1.0, 1 / kLowestFaultOdds));
+    (is_generator && log_ratio > 0 ? generators.idle_log_ratio : supplies_[node].log_ratio) += log_ratio;
   }
 
   void add_load_prior(Index node, const RowSource& source, const Row& row, bool is_rejected) {
     const bool is_pseudo = !is_rejected && row.is_delivered(0) && row.is_delivered(1);
     const Complex mean = to_complex(is_pseudo ? row.value : row.fallback);
-    supplies_[node].has_load = true;
     if (mean == Complex()) return add_injection(node, {}, row.fault_variance);
     const Complex base = is_pseudo ? mean : source.specified_power;
     const double squared_size = compute_squared_magnitude(base);

@@ -97,22 +97,24 @@ class HypothesisScorer {
   }
 
   // A switch opens all wires of its branch at the prior odds of one. Each wire has a tree of its own, so their
-  // likelihood ratios multiply. The outages of the wires share the odds of that hypothesis equally.
+  // likelihood ratios multiply. The outages of the wires share the odds of that hypothesis equally. The legs of a
+  // three-winding transformer count as separate branches, because the subtree of one contains those of the others.
   void add_ganged_openings() {
-    std::map<Id, std::vector<TopologyChange*>> openings;
+    using BranchKey = std::pair<Id, grid::BranchKind>;
+    const auto get_key = [](const TableNode& node) { return BranchKey(node.branch->id, node.branch->kind); };
+    std::map<BranchKey, std::vector<TopologyChange*>> openings;
     for (auto& [score, change] : scores_) {
-      if (change.open_id) openings[*change.open_id].push_back(&change);
+      if (change.open_id) openings[get_key(table_.nodes[change.outage_node])].push_back(&change);
     }
     std::erase_if(openings, [](const auto& entry) { return entry.second.size() < 2; });
-    std::map<Id, std::size_t> wire_counts;
+    std::map<BranchKey, std::size_t> wire_counts;
     for (const TableNode& node : table_.nodes) {
-      if (node.branch != nullptr && node.is_energized && openings.contains(node.branch->id))
-        ++wire_counts[node.branch->id];
+      if (node.branch != nullptr && node.is_energized && openings.contains(get_key(node))) ++wire_counts[get_key(node)];
     }
     const double log_prior = compute_logarithm(kOpeningOdds);
-    for (const auto& [id, wires] : openings) {
+    for (const auto& [key, wires] : openings) {
       // A wire whose outage the readings refute has no score.
-      if (wires.size() < wire_counts[id]) continue;
+      if (wires.size() < wire_counts[key]) continue;
       double log_share = log_prior - compute_logarithm(static_cast<double>(wires.size()));
       for (const TopologyChange* wire : wires) log_share += wire->log_odds - log_prior;
       for (TopologyChange* const wire : wires) {

@@ -1,5 +1,7 @@
 #include "estimation/report/zero_sections.h"
 
+#include <map>
+
 #include "grid/sensor_location.h"
 
 namespace gridse::estimation {
@@ -9,19 +11,21 @@ namespace {
 constexpr double kNonzeroSigmaCount = 5;
 constexpr double kNonzeroVoltage = 0.5;
 
-// Returns the vertex that is without supply if the sensor reads 0, or kNoIndex.
-Index find_sensor_vertex(const FeederTree& tree, Index zone, const grid::ZonePlan& plan,
-                         const grid::PlanSensor& sensor) {
-  const std::optional<Index> bus = find_sensor_bus(plan, sensor);
-  if (!bus || sensor.correction.is_faulty) return kNoIndex;
-  return is_flow(sensor) ? tree.branch_vertices[zone][sensor.object] : tree.bus_vertices[zone][*bus];
-}
-
-SectionReadings describe_zero(const grid::PlanSensor& sensor, bool was_running) {
+// `own_load_count` is that of the sensor's vertex. Whether a flow includes a load follows from its whole subtree.
+SectionReadings describe_zero(const grid::ZonePlan& plan, const grid::PlanSensor& sensor, bool was_running,
+                              int own_load_count) {
+  const bool is_meter = sensor.kind == grid::SensorKind::kAppliancePower;
+  const bool is_load_meter = is_meter && plan.appliances[sensor.object].kind == grid::ApplianceKind::kLoad;
+  const bool shows_load = is_meter ? plan.appliances[sensor.object].kind != grid::ApplianceKind::kGenerator
+                                   : sensor.kind == grid::SensorKind::kVoltage ||
+                                         (sensor.kind == grid::SensorKind::kNodePower && own_load_count > 0);
   return {.has_stopped_flow = was_running && is_flow(sensor),
           .stopped_count = was_running ? 1 : 0,
-          .appliance_count = sensor.kind == grid::SensorKind::kAppliancePower && !was_running ? -1 : 0,
+          .appliance_count = is_meter && !was_running ? -1 : 0,
+          .load_count = is_load_meter && !was_running ? -1 : 0,
           .zero_count = 1,
+          .load_zero_count = shows_load ? 1 : 0,
+          .has_stopped_load = shows_load && was_running,
           .sensor_id = sensor.id};
 }
 
@@ -32,11 +36,23 @@ void count_appliances(const grid::ZonePlan& plan, std::span<const Index> bus_ver
         appliance.is_connected && vertex != kNoIndex) {
       sections[vertex].has_supply |= appliance.kind == grid::ApplianceKind::kSource;
       ++sections[vertex].appliance_count;
+      sections[vertex].load_count += appliance.kind == grid::ApplianceKind::kLoad ? 1 : 0;
     }
   }
 }
 
 }  // namespace
+
+Index find_sensor_vertex(const FeederTree& tree, Index zone, const grid::ZonePlan& plan,
+                         const grid::PlanSensor& sensor) {
+  const std::optional<Index> bus = find_sensor_bus(plan, sensor);
+  if (!bus || sensor.correction.is_faulty) return kNoIndex;
+  return is_flow(sensor) ? tree.branch_vertices[zone][sensor.object] : tree.bus_vertices[zone][*bus];
+}
+
+bool is_zero_reading(const grid::PlanSensor& sensor, const grid::Reading& reading) {
+  return compute_square_distance_from_zero(sensor, reading) <= kNonzeroSigmaCount * kNonzeroSigmaCount;
+}
 
 double compute_square_distance_from_zero(const grid::PlanSensor& sensor, const grid::Reading& reading) {
   if (sensor.kind == grid::SensorKind::kVoltage) return reading.value[0] > kNonzeroVoltage ? kInfinity : 0;
@@ -51,7 +67,10 @@ void SectionReadings::add_section(const SectionReadings& other) {
   has_stopped_flow |= other.has_stopped_flow;
   stopped_count += other.stopped_count;
   appliance_count += other.appliance_count;
+  load_count += other.load_count;
   zero_count += other.zero_count;
+  load_zero_count += other.load_zero_count;
+  has_stopped_load |= other.has_stopped_load;
   sensor_id = other.zero_count > 0 ? other.sensor_id : sensor_id;
 }
 
@@ -59,6 +78,8 @@ std::vector<SectionReadings> sum_section_readings(const FeederTree& tree, const 
                                                   std::span<const grid::Reading> readings,
                                                   const std::function<bool(Index, Index, Index)>& was_running) {
   std::vector<SectionReadings> sections(tree.vertices.size());
+  // The vertex of each flow that reads zero, and whether it was running.
+  std::multimap<Index, bool> zero_flows;
   auto reading = readings.begin();
   for (Index zone = 0; zone < plan.zones.size(); ++zone) {
     count_appliances(plan.zones[zone], tree.bus_vertices[zone], sections);
@@ -66,14 +87,18 @@ std::vector<SectionReadings> sum_section_readings(const FeederTree& tree, const 
       const grid::PlanSensor& sensor = plan.zones[zone].sensors[index];
       const Index vertex = reading->is_measured() ? find_sensor_vertex(tree, zone, plan.zones[zone], sensor) : kNoIndex;
       if (vertex == kNoIndex || sections[vertex].has_supply) continue;
-      if (compute_square_distance_from_zero(sensor, *reading) > kNonzeroSigmaCount * kNonzeroSigmaCount) {
+      if (!is_zero_reading(sensor, *reading)) {
         sections[vertex].has_supply = true;
       } else {
-        sections[vertex].add_section(describe_zero(sensor, was_running(zone, index, vertex)));
+        const bool has_stopped = was_running(zone, index, vertex);
+        sections[vertex].add_section(describe_zero(plan.zones[zone], sensor, has_stopped, sections[vertex].load_count));
+        if (is_flow(sensor)) zero_flows.emplace(vertex, has_stopped);
       }
     }
   }
   for (std::size_t index = sections.size(); index-- > 0;) {
+    for (auto [flow, end] = zero_flows.equal_range(index); flow != end && sections[index].load_count > 0; ++flow)
+      sections[index].add_section({.load_zero_count = 1, .has_stopped_load = flow->second});
     // Another feeder can supply its own bus.
     sections[index].has_supply |= !tree.vertices[index].is_owned;
     if (tree.vertices[index].parent != kNoIndex) sections[tree.vertices[index].parent].add_section(sections[index]);

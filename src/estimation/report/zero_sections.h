@@ -11,6 +11,12 @@
 
 namespace gridse::estimation {
 
+// Returns the vertex that is without supply if the sensor reads 0, or kNoIndex. `plan` is that of the index `zone`.
+Index find_sensor_vertex(const FeederTree& tree, Index zone, const grid::ZonePlan& plan,
+                         const grid::PlanSensor& sensor);
+
+bool is_zero_reading(const grid::PlanSensor& sensor, const grid::Reading& reading);
+
 // In standard deviations, squared. A voltage counts as infinitely far from 0, or as 0.
 double compute_square_distance_from_zero(const grid::PlanSensor& sensor, const grid::Reading& reading);
 
@@ -21,7 +27,11 @@ struct SectionReadings {
   bool has_stopped_flow = false;
   int stopped_count = 0;
   int appliance_count = 0;  // without those that were idle already
+  int load_count = 0;       // likewise
   int zero_count = 0;
+  // Of the zeros, a stop of the generators alone does not explain this many, nor one that was running before.
+  int load_zero_count = 0;
+  bool has_stopped_load = false;
   Id sensor_id = 0;  // one of the zeros
 
   void add_section(const SectionReadings& other);

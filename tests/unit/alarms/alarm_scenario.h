@@ -56,6 +56,16 @@ class AlarmScenario {
     return {id, add_sensor(id, grid::TerminalType::kLoad, 0.02 * power / kBasePower)};
   }
 
+  // Returns its ID, which set_levels accepts.
+  Id add_metered_generator(Id node_id, double power) {
+    const Id id = ++last_id_;
+    network.sym_generators.push_back({.id = id, .node = node_id, .p_specified = power, .q_specified = 0});
+    nominal_powers_[id] = power;
+    levels_[id] = 1;
+    add_sensor(id, grid::TerminalType::kGenerator, 0.02 * power / kBasePower);
+    return id;
+  }
+
   // Adds a transformer of 160 kVA to the own feeder, with one metered load.
   std::pair<Id, Id> add_transformer_load(double specified_power) {
     const Id node_id = add_node(400);
@@ -272,6 +282,9 @@ class AlarmScenario {
     for (const grid::SymLoadOrGenerator& load : actual.sym_loads) {
       point.load_powers.push_back(nominal_powers_.at(load.id) * levels_.at(load.id) * (1 + draw_noise(0.03)));
     }
+    for (const grid::SymLoadOrGenerator& generator : actual.sym_generators) {
+      point.generator_powers.push_back(nominal_powers_.at(generator.id) * levels_.at(generator.id));
+    }
     const grid::ElementIndex index(actual);
     const synthetic::PowerFlow power_flow(actual, index);
     const std::vector<Complex> voltages = power_flow.compute_voltages(point);
@@ -284,6 +297,8 @@ class AlarmScenario {
         update_reading(sensor, std::abs(voltages[object]) + voltage_offsets[sensor.id], *reading++);
       } else if (sensor.measured_terminal_type == grid::TerminalType::kLoad) {
         update_reading(sensor, point.load_powers[object] / kBasePower, *reading++);
+      } else if (sensor.measured_terminal_type == grid::TerminalType::kGenerator) {
+        update_reading(sensor, point.generator_powers[object] / kBasePower, *reading++);
       } else {
         const Index node = power_flow.get_branch(index.get_element(sensor.measured_object)).nodes[0];
         update_reading(sensor, voltages[node] * std::conj(compute_current(sensor.measured_object)), *reading++);

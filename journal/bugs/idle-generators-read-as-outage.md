@@ -1,0 +1,24 @@
+# Idle solar plants made whole substations suspect every night
+
+**Found by** an independent tester, as accuracy-2.
+
+**How it showed.** With metered generators at 0 and unmetered loads, 97% of the buses of 30 SimBench substations were suspect, and closed lines were named as open.
+
+**Cause.** Each zero counted as an independent idle load, with a likelihood ratio of 6.7. A line sensor toward an idle generator had the same effect, because the generator counted as a load that is expected to have some power.
+
+**Fix.** The zeros of a subtree's generators are one observation. Its probability with supply is the idle share of the tree's other metered generators, with one idle generator added. So its ratio is 1 if none of them runs, and never exceeds that of independent readings.
+A zero flow toward generators alone counts only if most other generators run.
+
+**Options that were only reasoned through.**
+
+| Option | Why not |
+|---|---|
+| A generator's zero is never evidence | It loses the outages by day, which the other generators reveal |
+| A common idle probability with a beta prior | With 70% idle, three adjacent zeros pass the ratio of e, and get error bars down to 0 pu. Kinds of plants also cluster |
+| The generators of other feeders as well | A feeder's table does not have their readings |
+
+**What remains.** At night, an outage with only generators' sensors inside reads like no outage. It is now one of the events that no sensor shows (K110).
+
+**Tests.** `tests/system/test_outage_evidence.py`: `test_idle_generators_show_no_outage`, and `test_generators_that_read_zero_while_all_others_run_show_an_outage` for the other direction.
+
+**Cost.** One more pass over the nodes of a table. No format changes.
