@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "net/http_server.h"
 #include "storage/etcd/http_client.h"
 
@@ -91,6 +93,21 @@ TEST_F(EtcdClientTest, DoesNotRepeatATransactionThatIsRefusedAsInvalid) {
   refusal_ = {400, {}, net::share_bytes(R"({"error": "etcdserver: duplicate key given in txn request", "code": 3})")};
   run_puts_until_timeout(1);
   EXPECT_EQ(put_count_, 1);
+}
+
+TEST_F(EtcdClientTest, BacklogOfTheCallersOwnLoopIsNoTimeout) {
+  get_status_ = [] { return format_follower_status(2); };
+  refusal_ = {200, {}, net::share_bytes(R"({"header": {"revision": "7"}, "succeeded": true})")};
+  EtcdClient client(loop_, {.urls = {fmt::format("http://127.0.0.1:{}", server_.get_port())},
+                            .connection_timeout = std::chrono::minutes(1)});
+  bool has_result = false;
+  client.run_transaction({.on_success = {protocol::PutOperation{"key", "value"}}}, [&](const auto& result) {
+    has_result = result.has_value();
+    loop_.stop();
+  });
+  loop_.post([] { std::this_thread::sleep_for(EtcdClientOptions().timeout); });
+  loop_.run();
+  EXPECT_TRUE(has_result);
 }
 
 TEST_F(EtcdClientTest, RepeatsATransactionOncePerTerm) {
