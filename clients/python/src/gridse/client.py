@@ -46,7 +46,7 @@ BULK_HEDGE_DELAY_S = 2
 ALARMS_PER_REQUEST = 20_000
 
 View: TypeAlias = Literal["voltages", "flows", "sensors", "states", "inputs", "frozen"]
-AggregateTable: TypeAlias = Literal["aggregates", "phases", "loadings"]
+AggregateTable: TypeAlias = Literal["aggregates", "phases", "service_voltages", "unbalances", "loadings"]
 # A power-grid-model input dataset, the path of one, or a topology version whose model is activated again.
 Model: TypeAlias = Mapping[str, Any] | str | os.PathLike[str] | int
 
