@@ -339,7 +339,7 @@ paths:
         - {name: zone, in: query, explode: false, schema: *ids}
         - {name: bus, in: query, explode: false, schema: *ids}
         - {name: branch, in: query, explode: false, schema: *ids}
-        - {name: table, in: query, schema: {enum: [aggregates, phases, loadings]}}
+        - {name: table, in: query, schema: {enum: [aggregates, phases, service_voltages, unbalances, loadings]}}
         - {name: part, in: query, schema: {type: integer}}
         - {name: part_count, in: query, schema: {type: integer}}
       responses:
@@ -948,7 +948,7 @@ paths:
   /v1/status/accepted-losses:
     post:
       operationId: acceptLoss
-      summary: Report the unreadable estimates of a range as a warning instead of a problem
+      summary: Report the unreadable estimates and aggregates of a range as a warning instead of a problem
       security: *model_security
       parameters:
         - {name: from, in: query, required: true, schema: {type: integer, format: int64}}
@@ -1394,8 +1394,8 @@ components:
         nodes_healthy:
           type: boolean
           description: >-
-            There is no problem other than lost telemetry, unreadable estimates, or an estimate of the last 15 s in which over
-            half of the energized buses have no voltage. `gridse status --ignore-telemetry` exits by this
+            There is no problem other than lost telemetry, unreadable estimates or aggregates, a failing aggregation,
+            or an estimate of the last 15 s in which over half of the energized buses have no voltage. `gridse status --ignore-telemetry` exits by this
         retention:
           type: object
           description: The value that applies, and that of each coordinator (storage.md). Absent without etcd
@@ -1453,12 +1453,21 @@ components:
         topology_version: {type: integer}
         decided_snapshot_id: *snapshot_id
         published_snapshot_id: *snapshot_id
-        unreadable_estimates:
+        unreadable_estimates: &unreadable_ranges
           type: array
           items:
             type: object
             required: [first_snapshot_id, last_snapshot_id, accepted]
             properties: {first_snapshot_id: *snapshot_id, last_snapshot_id: *snapshot_id, accepted: {type: boolean}}
+        unreadable_aggregates: *unreadable_ranges
+        aggregates:
+          type: object
+          description: The recorded settings, as in cluster.toml (aggregates.md). Absent without etcd
+          required: [interval, retention, confirmation]
+          properties:
+            interval: {type: string}
+            retention: {type: string}
+            confirmation: {type: string, description: The aggregate_confirmation that permits values that keep less}
         redundancy:
           type: object
           properties:

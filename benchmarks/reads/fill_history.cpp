@@ -57,7 +57,8 @@ std::map<Channel, std::vector<Series>> simulate_series(int interval_count) {
           grid::compute_snapshot_readings(catalog, snapshot.scenario.sensors, grid::UnlistedValues::kDrop));
       accumulator.add_estimate(alarms::convert_offline_estimate(estimate, snapshot_index));
     }
-    for (const Row& row : accumulator.list_rows(0)) by_element[{row.channel, row.element_id}].push_back(row.statistics);
+    for (const Row& row : accumulator.list_rows(0, kIntervalMs))
+      by_element[{row.channel, row.element_id}].push_back(row.statistics);
   }
   std::map<Channel, std::vector<Series>> series;
   for (auto& [key, values] : by_element) series[key.first].push_back(std::move(values));
@@ -138,7 +139,8 @@ class FilledSource final : public backup::BackupSource {
       for (const auto& [id, channel] : buckets[bucket]) {
         const Series& values = series.at(channel)[static_cast<std::size_t>(id) % series.at(channel).size()];
         for (int interval = 0; interval < kIntervalsPerBlock; ++interval) {
-          rows.push_back({id, channel, start_ms + (interval * kIntervalMs), values[interval % values.size()]});
+          rows.push_back(
+              {id, channel, start_ms + (interval * kIntervalMs), values[interval % values.size()], kIntervalMs});
         }
       }
       normalize_rows(rows);

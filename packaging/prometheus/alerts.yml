@@ -8,10 +8,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Prometheus cannot scrape any gateway."}
       - alert: GridseNotPublishing
+        # After a long outage, nothing is skipped either until a frame arrives.
         expr: >-
           max by (job) (increase(gridse_snapshots_total{outcome="published"}[2m])) == 0
           and (max by (job) (increase(gridse_snapshots_total{outcome="skipped"}[2m])) > 0
-          or max by (job) (gridse_ready) == 0)
+          or max by (job) (gridse_ready) == 0 or max by (job) (gridse_ready offset 2m))
         labels: {severity: critical}
         annotations: {summary: "No estimate was published for 2 minutes."}
       - alert: GridseSnapshotsSkipped
@@ -87,6 +88,16 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Acknowledged estimates cannot be read; gridse status has their times."}
+      - alert: GridseAggregatesUnreadable
+        expr: max by (job) (gridse_unreadable_aggregate_ranges) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Saved aggregates cannot be read; gridse status has their times."}
+      - alert: GridseAggregationStopped
+        expr: max by (job) (gridse_aggregation_stopped_areas) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The aggregation fails, so no estimate expires and the disks fill."}
       - alert: GridseStoreNotSynchronized
         expr: max by (job, node) (gridse_store_synchronized) == 0
         for: 30m

@@ -42,6 +42,10 @@ tests:
         values: "0+0x60 1x60"
       - series: gridse_unreadable_estimate_ranges{job="gridse", instance="a"}
         values: "0+0x60 1x60"
+      - series: gridse_unreadable_aggregate_ranges{job="gridse", instance="a"}
+        values: "0+0x60 1x60"
+      - series: gridse_aggregation_stopped_areas{job="gridse", instance="a"}
+        values: "0+0x60 1x60"
       - series: gridse_store_synchronized{job="gridse", instance="a", node="store-0"}
         values: "1x50 0+0x70"
       - series: gridse_store_writable{job="gridse", instance="a", node="store-0"}
@@ -89,12 +93,30 @@ tests:
           - {value: 1, labels: '{alertname="GridseEtcdMemberNotReady", job="gridse", node="consensus-1"}'}
           - {value: 1, labels: '{alertname="GridseRedundancyLost", job="gridse", consequence="loses_data"}'}
           - {value: 1, labels: '{alertname="GridseEstimatesUnreadable", job="gridse"}'}
+          - {value: 1, labels: '{alertname="GridseAggregatesUnreadable", job="gridse"}'}
+          - {value: 1, labels: '{alertname="GridseAggregationStopped", job="gridse"}'}
           - {value: 1, labels: '{alertname="GridseStoreNotSynchronized", job="gridse", node="store-0"}'}
           - {value: 1, labels: '{alertname="GridseStoreCannotWrite", job="gridse", node="store-0"}'}
           - {value: 1, labels: '{alertname="GridseStoreCorruption", job="gridse", node="store-0"}'}
           - {value: 1, labels: '{alertname="GridseDiskFilling", job="gridse", node="store-0"}'}
           - {value: 1, labels: '{alertname="GridseDiskFilling", job="gridse", node="consensus-0"}'}
           - {value: 1, labels: '{alertname="GridseCertificateExpiring", job="gridse"}'}
+  - name: The cluster returns from a long outage without its sources, so it is ready and skips nothing
+    interval: 15s
+    input_series:
+      - series: gridse_ready{job="gridse", instance="a"}
+        values: "1x20"
+      - series: gridse_snapshots_total{job="gridse", instance="a", outcome="published"}
+        values: "0x20"
+      - series: gridse_snapshots_total{job="gridse", instance="a", outcome="skipped", reason="no_frames"}
+        values: "0x20"
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="GridseNotPublishing"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="GridseNotPublishing"})
+        eval_time: 3m
+        exp_samples: [{value: 1, labels: "{}"}]
   - name: A store returns after 90 minutes, and has found corruption before its first sample
     interval: 1m
     input_series:

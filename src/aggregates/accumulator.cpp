@@ -2,7 +2,7 @@
 
 #include "results/bus_values.h"
 #include "results/flows.h"
-#include "results/phase_values.h"
+#include "results/service_voltages.h"
 
 namespace gridse::aggregates {
 
@@ -21,9 +21,12 @@ void Accumulator::add_rows(const std::vector<Row>& rows) {
   for (const Row& row : rows) find_or_add_series(row.element_id, row.channel).merge(row.statistics);
 }
 
-std::vector<Row> Accumulator::list_rows(std::int64_t start_time_ms) const {
+std::vector<Row> Accumulator::list_rows(std::int64_t start_time_ms, std::int64_t end_time_ms) const {
   std::vector<Row> rows = rows_;
-  for (Row& row : rows) row.start_time_ms = start_time_ms;
+  for (Row& row : rows) {
+    row.start_time_ms = start_time_ms;
+    row.duration_ms = static_cast<std::uint32_t>(end_time_ms - start_time_ms);
+  }
   return rows;
 }
 
@@ -39,10 +42,21 @@ void Accumulator::add_voltages(const grid::ZonePlan& plan, const estimation::Zon
   }
   results::visit_node_conductors(plan.get_owned_nodes(), [&](std::span<const grid::PlanNode> conductors) {
     const results::NodePhases node = results::collect_phases(plan, conductors, result.buses);
-    add_voltage(conductors.front().id, Channel::kVoltage, results::summarize_phases(node).bus);
-    for (auto channel = static_cast<int>(Channel::kPhaseA); const auto& phase : node.phases) {
-      if (phase) add_voltage(conductors.front().id, static_cast<Channel>(channel), *phase);
-      ++channel;
+    const results::PhaseVoltages service = results::compute_phase_voltages(plan, conductors, result.buses);
+    const bool uses_line_voltages = results::uses_line_voltages(plan, conductors);
+    const Id id = conductors.front().id;
+    add_voltage(id, Channel::kVoltage, results::summarize_phases(node).bus);
+    for (std::size_t phase = 0; phase < node.phases.size(); ++phase) {
+      if (const auto& bus = node.phases[phase]) {
+        const bool has_limits = !uses_line_voltages && !node.is_neutral[phase];
+        add_voltage(id, get_phase_channel(has_limits ? Channel::kPhaseA : Channel::kUnlimitedA, phase), *bus);
+      }
+      if (const auto& line = service.magnitudes[phase]; line && uses_line_voltages) {
+        add_sample(id, get_phase_channel(Channel::kLineA, phase), line->is_energized ? line->value : 0, result);
+      }
+    }
+    if (service.unbalance && service.unbalance->is_energized) {
+      add_sample(id, Channel::kUnbalance, service.unbalance->value, result);
     }
   });
 }

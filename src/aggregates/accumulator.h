@@ -15,7 +15,7 @@ class Accumulator {
   void add_rows(const std::vector<Row>& rows);
 
   [[nodiscard]] bool is_empty() const { return rows_.empty(); }
-  [[nodiscard]] std::vector<Row> list_rows(std::int64_t start_time_ms) const;
+  [[nodiscard]] std::vector<Row> list_rows(std::int64_t start_time_ms, std::int64_t end_time_ms) const;
 
  private:
   void add_voltages(const grid::ZonePlan& plan, const estimation::ZoneResult& result);

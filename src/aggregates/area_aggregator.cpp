@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "aggregates/state.h"
 #include "cluster/record_codec.h"
 #include "cluster/retention.h"
 #include "cluster/transaction.h"
@@ -22,29 +23,8 @@ constexpr std::size_t kReportedFailureCount = 5;
 // An estimate that is newer is probably in the cache of the live reads.
 constexpr int kLivePeriodCount = 2;
 
-Future<std::vector<protocol::KeyValue>> read_area_state(protocol::Environment& environment, Index area) {
-  const protocol::RangeOperation read{protocol::format_aggregate_key(protocol::kAggregateStatePrefix, area)};
-  return run_transaction(environment, {.on_success = {read}}).then([](const auto& result) {
-    return result.ranges.at(0);
-  });
-}
-
-Future<std::vector<protocol::SnapshotRange>> read_accepted_losses(protocol::Environment& environment) {
-  return run_transaction(environment, {.on_success = {protocol::make_prefix_range(protocol::kAcceptedLossKeyPrefix)}})
-      .then([](const protocol::TransactionResult& result) {
-        std::vector<protocol::SnapshotRange> losses(result.ranges.at(0).size());
-        std::ranges::transform(result.ranges.at(0), losses.begin(), protocol::parse_accepted_loss);
-        return losses;
-      });
-}
-
-// `end_ms` is exclusive.
-const protocol::SnapshotRange* find_overlap(const std::vector<protocol::SnapshotRange>& losses, std::int64_t first_ms,
-                                            std::int64_t end_ms) {
-  const auto loss = std::ranges::find_if(losses, [=](const protocol::SnapshotRange& range) {
-    return range.first_snapshot_id() < end_ms && first_ms <= range.last_snapshot_id();
-  });
-  return loss == losses.end() ? nullptr : &*loss;
+protocol::RangeOperation make_state_read(Index area) {
+  return {protocol::format_aggregate_key(protocol::kAggregateStatePrefix, area)};
 }
 
 }  // namespace
@@ -63,7 +43,8 @@ void AreaAggregator::poll(std::size_t rank) {
 }
 
 std::optional<std::string> AreaAggregator::find_lasting_error() const {
-  return failed_poll_count_ < kReportedFailureCount ? std::nullopt : std::optional(last_error_);
+  // Another gateway's error would outlast its cause, because that one tries again only much later.
+  return is_primary_ && failed_poll_count_ >= kReportedFailureCount ? std::optional(last_error_) : std::nullopt;
 }
 
 void AreaAggregator::run_steps() {
@@ -98,10 +79,15 @@ AreaAggregator::Step AreaAggregator::run_step() {
 }
 
 AreaAggregator::Step AreaAggregator::read_state() {
-  return read_area_state(reader_.environment, area_).then([this](const std::vector<protocol::KeyValue>& entries) {
+  const protocol::Transaction read{
+      .on_success = {make_state_read(area_), protocol::RangeOperation{protocol::kAggregateSettingsKey}}};
+  return run_transaction(reader_.environment, read).then([this](const protocol::TransactionResult& result) {
+    const std::vector<protocol::KeyValue>& entries = result.ranges.at(0);
     accumulator_.reset();
+    settings_ = decode_settings(result.ranges.at(1), reader_.cluster);
+    settings_revision_ = result.ranges.at(1).empty() ? 0 : result.ranges.at(1).front().mod_revision;
     if (entries.empty()) return create_state();
-    const auto state = protocol::decode_record<AggregateState>(entries.front().value);
+    const AggregateState state = decode_state(entries.front().value, settings_);
     has_taken_over_ = state.cursor().saved_time_ms() == state_.cursor().saved_time_ms();
     state_ = state;
     revision_ = entries.front().mod_revision;
@@ -115,21 +101,35 @@ AreaAggregator::Step AreaAggregator::create_state() {
     AggregateState state;
     state.mutable_cursor()->set_saved_time_ms(start_ms);
     state.set_complete_time_ms(get_interval_start(start_ms));
+    state.set_legacy_interval_ms(settings_.interval_ms());
     add_areas(reader_.plans.get_area_count(), state);
     revision_ = 0;
     return write_state(state);
   };
   if (area_ == 0) {
-    return reader_.log.read_first_id().then([this, write_first_state](protocol::SnapshotId first_id) {
-      return write_first_state(std::max(first_id, reader_.log.get_first_retained_id()));
-    });
+    // The first archive of the log may be lost.
+    const auto skip_lost_records = [this](const UnavailableError& error) {
+      return read_accepted_losses().then([this, error](const Losses& losses) {
+        const protocol::SnapshotId first_retained_id = reader_.log.get_first_retained_id();
+        if (first_retained_id > 0) return first_retained_id;
+        const protocol::SnapshotRange* loss = find_loss(losses, 0, 0);
+        if (loss == nullptr) throw UnavailableError(error.what());
+        return loss->last_snapshot_id() + 1;
+      });
+    };
+    return protocol::catch_error<UnavailableError>(reader_.log.read_first_id(), skip_lost_records)
+        .then([this, write_first_state](protocol::SnapshotId first_id) {
+          return write_first_state(std::max(first_id, reader_.log.get_first_retained_id()));
+        });
   }
-  return read_area_state(reader_.environment, 0).then([this, write_first_state](const auto& entries) {
-    const auto first_area =
-        entries.empty() ? AggregateState() : protocol::decode_record<AggregateState>(entries[0].value);
-    return area_ < first_area.cursor().area_count() ? write_first_state(first_area.area_start_times_ms(area_))
-                                                    : Step(false);
-  });
+  return run_transaction(reader_.environment, {.on_success = {make_state_read(0)}})
+      .then([this, write_first_state](const auto& result) {
+        const std::vector<protocol::KeyValue>& entries = result.ranges.at(0);
+        const auto first_area =
+            entries.empty() ? AggregateState() : protocol::decode_record<AggregateState>(entries[0].value);
+        return area_ < first_area.cursor().area_count() ? write_first_state(first_area.area_start_times_ms(area_))
+                                                        : Step(false);
+      });
 }
 
 // No estimate before the complete time of `state` has a further area.
@@ -146,8 +146,12 @@ AreaAggregator::Step AreaAggregator::start_interval() {
   }
   position_ms_ = reader_.cluster.round_up_to_snapshot(state_.cursor().saved_time_ms());
   const auto accumulator = std::make_shared<Accumulator>();
-  return omit_lost_blocks(saved_blocks)
-      .then([this](const Blocks& blocks) { return blocks_.read_rows(blocks, {.buckets = list_part_buckets(0, 1)}); })
+  const auto read_saved_rows = [this, saved_blocks](const Losses& losses) {
+    return scrubber_.check_on_failure(
+        saved_blocks, blocks_.read_rows(saved_blocks, {.buckets = list_part_buckets(0, 1), .accepted_losses = losses}));
+  };
+  return (saved_blocks.empty() ? Future(Losses()) : read_accepted_losses())
+      .then(read_saved_rows)
       .then([this, accumulator](const SharedRows& rows) {
         return reader_.bulk_tasks.run_task([accumulator, rows] {
           accumulator->add_rows(*rows);
@@ -155,22 +159,24 @@ AreaAggregator::Step AreaAggregator::start_interval() {
         });
       })
       .then([this, accumulator](std::monostate) {
-        interval_start_ms_ = state_.has_partial_interval() ? state_.partial_interval().first_start_ms()
-                                                           : get_interval_start(position_ms_);
+        // After a change of the length, the first interval may be shorter, so that no complete one changes.
+        interval_start_ms_ = state_.has_partial_interval()
+                                 ? state_.partial_interval().first_start_ms()
+                                 : std::max(get_interval_start(position_ms_), state_.complete_time_ms());
         accumulator_ = accumulator;
         return true;
       });
 }
 
 AreaAggregator::Step AreaAggregator::add_next_record() {
-  // Estimates expire ahead of the cursor before it is first written, and in a backup on a full disk.
+  // Estimates expire ahead of the cursor in a backup on a full disk.
   if (position_ms_ < reader_.log.get_first_retained_id()) {
     position_ms_ = reader_.cluster.round_up_to_snapshot(reader_.log.get_first_retained_id());
     return Step(true);
   }
   const auto omit_lost_record = [this](const UnavailableError& error) {
-    return read_accepted_losses(reader_.environment).then([this, error](const auto& losses) {
-      const protocol::SnapshotRange* loss = find_overlap(losses, position_ms_, position_ms_ + 1);
+    return read_accepted_losses().then([this, error](const Losses& losses) {
+      const protocol::SnapshotRange* loss = find_loss(losses, position_ms_, position_ms_);
       if (loss == nullptr) throw UnavailableError(error.what());
       position_ms_ = reader_.cluster.round_up_to_snapshot(loss->last_snapshot_id() + 1);
       return true;
@@ -218,14 +224,16 @@ AreaAggregator::Step AreaAggregator::save_interval() {
   state.set_complete_time_ms(is_complete ? std::max(end_ms, get_interval_start(position_ms_)) : interval_start_ms_);
   state.clear_partial_interval();
   if (state.intervals().empty()) {
-    state.set_merge_time_ms(interval_start_ms_ + (kIntervalsPerBlock * (end_ms - interval_start_ms_)));
+    state.set_merge_time_ms(end_ms + ((kIntervalsPerBlock - 1) * settings_.interval_ms()));
+    state.clear_merged_expiry_id();
   }
+  state.set_merged_expiry_id(std::max(state.merged_expiry_id(), compute_expiry_id(settings_, state.merge_time_ms())));
   const auto add_block = [state, is_complete](const AggregateBlock& block) mutable {
     *(is_complete ? state.add_intervals() : state.mutable_partial_interval()) = block;
     return state;
   };
-  const auto list_rows = [accumulator = accumulator_, start_ms = interval_start_ms_] {
-    return accumulator->list_rows(start_ms);
+  const auto list_rows = [accumulator = accumulator_, start_ms = interval_start_ms_, end_ms] {
+    return accumulator->list_rows(start_ms, end_ms);
   };
   return (accumulator_->is_empty()
               ? Future(state)
@@ -246,9 +254,9 @@ Future<AggregateState> AreaAggregator::merge_intervals(AggregateState state) {
   Blocks intervals(state.intervals().begin(), state.intervals().end());
   std::erase_if(intervals, [this](const AggregateBlock& block) { return blocks_.has_expired(block.index()); });
   state.clear_intervals();
-  return omit_lost_blocks(intervals).then([this, state](const Blocks& blocks) {
-    if (blocks.empty()) return Future(state);
-    return blocks_.merge_blocks(blocks, state.merge_time_ms())
+  if (intervals.empty()) return Future(std::move(state));
+  return read_accepted_losses().then([this, state, intervals](const Losses& losses) {
+    return scrubber_.check_on_failure(intervals, blocks_.merge_blocks(intervals, losses, state.merged_expiry_id()))
         .then(std::bind_front(&BlockStore::append_block, &blocks_, state.merged()))
         .then([state = state](const protocol::AggregatePage& page) mutable {
           *state.mutable_merged() = page;
@@ -260,7 +268,8 @@ Future<AggregateState> AreaAggregator::merge_intervals(AggregateState state) {
 AreaAggregator::Step AreaAggregator::write_state(const AggregateState& state) {
   const std::string key = protocol::format_aggregate_key(protocol::kAggregateStatePrefix, area_);
   const protocol::Transaction transaction{
-      .comparisons = {{key, std::exchange(revision_, std::nullopt).value()}},
+      .comparisons = {{key, std::exchange(revision_, std::nullopt).value()},
+                      {protocol::kAggregateSettingsKey, settings_revision_}},
       .on_success = {protocol::PutOperation{key, protocol::encode_record(state)},
                      protocol::PutOperation{protocol::format_aggregate_key(protocol::kAggregateCursorPrefix, area_),
                                             protocol::encode_record(state.cursor())}}};
@@ -274,39 +283,19 @@ AreaAggregator::Step AreaAggregator::write_state(const AggregateState& state) {
   });
 }
 
-Future<Blocks> AreaAggregator::omit_lost_blocks(const Blocks& blocks) {
-  if (blocks.empty()) return Future(blocks);
-  const auto check_blocks = [this, blocks](const std::vector<protocol::SnapshotRange>& losses) {
-    std::vector<Future<bool>> results;
-    for (const AggregateBlock& block : blocks) {
-      const std::int64_t end_ms = block.last_start_ms() + reader_.cluster.aggregate_interval.count();
-      if (find_overlap(losses, block.first_start_ms(), end_ms) == nullptr) {
-        results.emplace_back(true);
-        continue;
-      }
-      const BlockQuery query{{[](Id, Channel) { return false; }}, list_part_buckets(0, 1)};
-      results.push_back(protocol::catch_error<UnavailableError>(
-          blocks_.read_rows({block}, query).then([](const SharedRows&) { return true; }),
-          [](const UnavailableError&) { return false; }));
-    }
-    return join_futures(results);
-  };
-  return read_accepted_losses(reader_.environment).then(check_blocks).then([blocks](const std::vector<bool>& is_kept) {
-    Blocks kept_blocks;
-    for (std::size_t index = 0; index < blocks.size(); ++index) {
-      if (is_kept[index]) kept_blocks.push_back(blocks[index]);
-    }
-    return kept_blocks;
-  });
+Future<Losses> AreaAggregator::read_accepted_losses() {
+  return run_transaction(reader_.environment,
+                         {.on_success = {protocol::make_prefix_range(protocol::kAcceptedLossKeyPrefix)}})
+      .then([](const protocol::TransactionResult& result) { return parse_accepted_losses(result.ranges.at(0)); });
 }
 
 std::int64_t AreaAggregator::get_interval_start(std::int64_t time_ms) const {
-  return time_ms - (time_ms % reader_.cluster.aggregate_interval.count());
+  return time_ms - (time_ms % settings_.interval_ms());
 }
 
 std::int64_t AreaAggregator::get_interval_end() const {
   return get_interval_start(reader_.cluster.round_up_to_snapshot(state_.cursor().saved_time_ms())) +
-         reader_.cluster.aggregate_interval.count();
+         settings_.interval_ms();
 }
 
 }  // namespace gridse::aggregates

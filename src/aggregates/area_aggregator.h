@@ -4,13 +4,14 @@
 // has an effect, so any gateway can continue from that state at any time.
 
 #include "aggregates/accumulator.h"
-#include "aggregates/block_store.h"
+#include "aggregates/scrubber.h"
 
 namespace gridse::aggregates {
 
 class AreaAggregator {
  public:
-  AreaAggregator(protocol::Reader& reader, Index area) : reader_(reader), area_(area) {}
+  AreaAggregator(protocol::Reader& reader, Scrubber& scrubber, Index area)
+      : reader_(reader), scrubber_(scrubber), area_(area) {}
 
   // Is called once per period. The gateway of rank 0 follows the commit log. Any other takes over complete intervals,
   // once the state has not changed for a time that grows with its rank.
@@ -36,15 +37,18 @@ class AreaAggregator {
   Step save_interval();
   Future<protocol::AggregateState> merge_intervals(protocol::AggregateState state);
   Step write_state(const protocol::AggregateState& state);
-  // Omits each block that is unreadable, if an operator has accepted a loss in its time.
-  Future<Blocks> omit_lost_blocks(const Blocks& blocks);
+  Future<Losses> read_accepted_losses();
   [[nodiscard]] std::int64_t get_interval_start(std::int64_t time_ms) const;
   [[nodiscard]] std::int64_t get_interval_end() const;
 
   protocol::Reader& reader_;
+  Scrubber& scrubber_;
   Index area_;
   BlockStore blocks_{reader_};
 
+  // They are read with the state, and each write of it compares their revision.
+  AggregateSettings settings_;
+  std::int64_t settings_revision_ = 0;
   protocol::AggregateState state_;
   // Of the state's key. It is empty if `state_` may be out of date.
   std::optional<std::int64_t> revision_;

@@ -1,7 +1,9 @@
 #include "aggregates/block_store.h"
 
+#include "cluster/log_keys.h"
 #include "cluster/placement/placement.h"
 #include "cluster/record_codec.h"
+#include "records/aggregate_keys.h"
 
 namespace gridse::aggregates {
 namespace {
@@ -15,8 +17,6 @@ using protocol::SnapshotId;
 
 // A bucket of 40,000 buses has up to 500 kB, and a read has kForegroundTransferTimeout.
 constexpr std::size_t kBucketsPerRead = 48;
-// Unlike a permanent blob, a block with such an expiry has its own segment, and no hints that would fill etcd.
-constexpr std::chrono::years kUnlimitedRetention{1000};
 
 std::shared_ptr<AggregateIndex> make_empty_index(Index bucket_count) {
   const auto index = std::make_shared<AggregateIndex>();
@@ -49,6 +49,19 @@ std::string_view require_content(const BlobContents& contents, std::size_t index
   return *contents[index];
 }
 
+Losses parse_accepted_losses(const std::vector<protocol::KeyValue>& entries) {
+  Losses losses(entries.size());
+  std::ranges::transform(entries, losses.begin(), protocol::parse_accepted_loss);
+  return losses;
+}
+
+const protocol::SnapshotRange* find_loss(const Losses& losses, std::int64_t first_ms, std::int64_t last_ms) {
+  const auto loss = std::ranges::find_if(losses, [=](const protocol::SnapshotRange& range) {
+    return range.first_snapshot_id() <= first_ms && last_ms <= range.last_snapshot_id();
+  });
+  return loss == losses.end() ? nullptr : &*loss;
+}
+
 std::set<Index> list_part_buckets(Index part, Index part_count) {
   std::set<Index> buckets;
   for (Index bucket = part; bucket < kMergedBucketCount; bucket += part_count) buckets.insert(bucket);
@@ -64,38 +77,46 @@ Future<AggregateBlock> BlockStore::write_interval(std::function<std::vector<Row>
       .then(std::bind_front(make_block, start_time_ms, start_time_ms));
 }
 
-Future<AggregateBlock> BlockStore::merge_blocks(const Blocks& blocks, std::int64_t merge_time_ms) {
-  const SnapshotId expiry_id = compute_expiry_id(merge_time_ms);
+Future<AggregateBlock> BlockStore::merge_blocks(const Blocks& blocks, const Losses& accepted_losses,
+                                                SnapshotId expiry_id) {
   const SharedIndex index = make_empty_index(kMergedBucketCount);
   const auto [first, last] = std::ranges::minmax(blocks, {}, &AggregateBlock::first_start_ms);
-  return merge_parts(blocks, 0, index, expiry_id)
+  return merge_parts(blocks, accepted_losses, 0, index, expiry_id)
       .then(
           [this, index, expiry_id](std::monostate) { return write_record(protocol::encode_record(*index), expiry_id); })
       .then(std::bind_front(make_block, first.first_start_ms(), last.last_start_ms()));
 }
 
 // One part at a time, which bounds the memory.
-Future<std::monostate> BlockStore::merge_parts(const Blocks& blocks, Index part, const SharedIndex& index,
-                                               SnapshotId expiry_id) {
+Future<std::monostate> BlockStore::merge_parts(const Blocks& blocks, const Losses& accepted_losses, Index part,
+                                               const SharedIndex& index, SnapshotId expiry_id) {
   if (part == kIntervalBucketCount) return Future(std::monostate());
-  return read_rows(blocks, {.buckets = list_part_buckets(part, kIntervalBucketCount)})
+  return read_rows(blocks,
+                   {.buckets = list_part_buckets(part, kIntervalBucketCount), .accepted_losses = accepted_losses})
       .then([=, this](const SharedRows& rows) {
         return write_buckets([rows] { return std::move(*rows); }, index, expiry_id);
       })
-      .then([=, this](std::monostate) { return merge_parts(blocks, part + 1, index, expiry_id); });
+      .then([=, this](std::monostate) { return merge_parts(blocks, accepted_losses, part + 1, index, expiry_id); });
 }
 
 Future<AggregateBlock> BlockStore::write_single_bucket(std::string content, std::int64_t first_ms,
                                                        std::int64_t last_ms) {
-  // Each further expiry would be another segment in the stores.
-  const std::int64_t span_ms = kIntervalsPerBlock * reader_.cluster.aggregate_interval.count();
-  const SnapshotId expiry_id = compute_expiry_id(last_ms - (last_ms % span_ms) + span_ms);
-  return write_record(std::move(content), expiry_id)
-      .then([this, expiry_id](const BlobReference& bucket) {
-        AggregateIndex index;
-        *index.add_buckets()->mutable_rows() = bucket;
-        return write_record(protocol::encode_record(index), expiry_id);
-      })
+  const auto write_block = [this, content = std::move(content), last_ms](const protocol::TransactionResult& read) {
+    // This gateway may not have recorded its own values yet.
+    const AggregateSettings settings =
+        apply_own_settings(decode_settings(read.ranges.at(0), reader_.cluster), reader_.cluster);
+    // Each further expiry would be another segment in the stores.
+    const std::int64_t span_ms = kIntervalsPerBlock * settings.interval_ms();
+    const SnapshotId expiry_id = compute_expiry_id(settings, last_ms - (last_ms % span_ms) + span_ms);
+    return write_record(content, expiry_id).then([this, expiry_id](const BlobReference& bucket) {
+      AggregateIndex index;
+      *index.add_buckets()->mutable_rows() = bucket;
+      return write_record(protocol::encode_record(index), expiry_id);
+    });
+  };
+  return run_transaction(reader_.environment,
+                         {.on_success = {protocol::RangeOperation{protocol::kAggregateSettingsKey}}})
+      .then(write_block)
       .then(std::bind_front(make_block, first_ms, last_ms));
 }
 
@@ -109,10 +130,6 @@ Future<AggregatePage> BlockStore::append_block(AggregatePage page, const Aggrega
     *empty_page.mutable_earlier_page() = full_page;
     return empty_page;
   });
-}
-
-SnapshotId BlockStore::compute_expiry_id(std::int64_t time_ms) const {
-  return time_ms + reader_.cluster.aggregate_retention.value_or(kUnlimitedRetention).count();
 }
 
 Future<std::monostate> BlockStore::write_buckets(std::function<std::vector<Row>()> list_rows, const SharedIndex& index,
@@ -139,6 +156,7 @@ Future<BlobReference> BlockStore::write_record(std::string content, SnapshotId e
 
 Future<std::monostate> BlockStore::write_blobs(std::vector<Blob> blobs) {
   if (blobs.empty()) return Future(std::monostate());
+  for (Blob& blob : blobs) blob.set_may_use_reserve(true);
   const Future<bool> written;
   reader_.blobs.put_blobs(std::move(blobs), protocol::kBackgroundTransferTimeout,
                           [written](bool is_durable) { written.set_result(is_durable); });
@@ -153,7 +171,8 @@ std::vector<std::string> BlockStore::select_random_stores() const {
   return protocol::select_stores(reader_.cluster.get_store_pool(), key);
 }
 
-Future<Blocks> BlockStore::list_blocks(const AggregatePage& page, const RowFilter& filter, Blocks blocks) {
+Future<Blocks> BlockStore::list_blocks(const AggregatePage& page, const RowFilter& filter,
+                                       const Losses& accepted_losses, Blocks blocks) {
   std::ranges::copy_if(page.blocks(), std::back_inserter(blocks), [&](const AggregateBlock& block) {
     return block.last_start_ms() >= filter.first_start_ms && block.first_start_ms() <= filter.last_start_ms &&
            !has_expired(block.index());
@@ -162,11 +181,12 @@ Future<Blocks> BlockStore::list_blocks(const AggregatePage& page, const RowFilte
       (!page.blocks().empty() && page.blocks(0).last_start_ms() < filter.first_start_ms)) {
     return Future(std::move(blocks));
   }
-  const auto decode_page = [reference = page.earlier_page()](const BlobContents& contents) {
+  const auto decode_page = [reference = page.earlier_page(), accepted_losses](const BlobContents& contents) {
+    if (!contents[0] && find_loss(accepted_losses, 0, 0) != nullptr) return AggregatePage();
     return protocol::decode_record<AggregatePage>(require_content(contents, 0, reference));
   };
   return read_and_decode_blobs(reader_.blobs, reader_.bulk_tasks, {page.earlier_page()}, decode_page)
-      .then([this, filter, blocks](const AggregatePage& earlier) { return list_blocks(earlier, filter, blocks); });
+      .then([=, this](const AggregatePage& earlier) { return list_blocks(earlier, filter, accepted_losses, blocks); });
 }
 
 Future<BlockStore::References> BlockStore::list_buckets(const Blocks& blocks, const std::set<Index>& buckets) {
@@ -183,11 +203,50 @@ Future<BlockStore::References> BlockStore::list_buckets(const Blocks& blocks, co
   return read_and_decode_blobs(reader_.blobs, reader_.bulk_tasks, indices, decode_indices);
 }
 
+Future<BlockStore::BlockCheck> BlockStore::check_block(const AggregateBlock& block, const std::set<Index>& buckets) {
+  const Future<BlobContents> index_contents;
+  reader_.blobs.get_blobs(
+      {block.index()}, protocol::kBackgroundTransferTimeout,
+      [index_contents](BlobContents contents) { index_contents.set_result(std::move(contents)); },
+      protocol::ReadPurpose::kCopy);
+  return index_contents.then([this, buckets](const BlobContents& index) {
+    if (!index[0]) return Future(BlockCheck());
+    const auto references = select_buckets(protocol::decode_record<AggregateIndex>(*index[0]), buckets);
+    if (references.empty()) return Future(BlockCheck{.is_complete = true});
+    const Future<BlockCheck> result;
+    const auto list_readable = [references, result](const BlobContents& contents) {
+      BlockCheck check;
+      for (std::size_t bucket = 0; bucket < references.size(); ++bucket) {
+        if (contents[bucket]) check.readable_buckets.push_back(references[bucket]);
+      }
+      check.is_complete = check.readable_buckets.size() == references.size();
+      result.set_result(std::move(check));
+    };
+    reader_.blobs.check_blobs(references, protocol::kBackgroundTransferTimeout, list_readable);
+    return Future(result);
+  });
+}
+
 Future<SharedRows> BlockStore::read_rows(const Blocks& blocks, const BlockQuery& query) {
   if (blocks.empty()) return Future(std::make_shared<std::vector<Row>>());
-  return list_buckets(blocks, query.buckets).then([this, query](const References& references) {
-    return read_buckets(references, 0, query, std::make_shared<std::vector<Row>>());
-  });
+  Blocks required_blocks;
+  std::vector<Future<BlockCheck>> checks;
+  for (const AggregateBlock& block : blocks) {
+    if (find_loss(query.accepted_losses, block.first_start_ms(), block.last_start_ms()) == nullptr) {
+      required_blocks.push_back(block);
+    } else {
+      checks.push_back(check_block(block, query.buckets));
+    }
+  }
+  const auto read_all_buckets = [this, query, checks](const References& required) {
+    return join_futures(checks).then([this, query, required](const std::vector<BlockCheck>& results) {
+      const auto references = std::make_shared<std::vector<BlobReference>>(*required);
+      for (const BlockCheck& check : results)
+        std::ranges::copy(check.readable_buckets, std::back_inserter(*references));
+      return read_buckets(references, 0, query, std::make_shared<std::vector<Row>>());
+    });
+  };
+  return list_buckets(required_blocks, query.buckets).then(read_all_buckets);
 }
 
 Future<SharedRows> BlockStore::read_buckets(const References& references, std::size_t offset, const BlockQuery& query,

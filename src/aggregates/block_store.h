@@ -4,13 +4,13 @@
 // merged. It is divided into buckets by element, so that the years of one bus take few reads.
 
 #include "aggregates/rows.h"
+#include "aggregates/settings.h"
 #include "reader/reader.h"
-#include "records/aggregates.pb.h"
 
 namespace gridse::aggregates {
 
 using protocol::AggregateBlock;
-using protocol::Future;
+using Losses = std::vector<protocol::SnapshotRange>;
 using Blocks = std::vector<AggregateBlock>;
 // Shared, because a Future copies its value into each Future that is chained to it.
 using SharedRows = std::shared_ptr<std::vector<Row>>;
@@ -30,7 +30,14 @@ struct BlockQuery {
   std::optional<Id> element_id;
   // A read of more rows fails with InputError.
   std::size_t row_limit = std::numeric_limits<std::size_t>::max();
+  // An operator has accepted them. The read omits the unreadable blobs of each block whose start times one includes.
+  Losses accepted_losses;
 };
+
+// `entries` is the result of a read of kAcceptedLossKeyPrefix.
+Losses parse_accepted_losses(const std::vector<protocol::KeyValue>& entries);
+// Returns the loss that includes both times, or nullptr.
+const protocol::SnapshotRange* find_loss(const Losses& losses, std::int64_t first_ms, std::int64_t last_ms);
 
 // Returns the buckets of one of `part_count` equal parts of the elements, which is a power of two.
 std::set<Index> list_part_buckets(Index part, Index part_count);
@@ -49,17 +56,25 @@ class BlockStore {
   // The blobs expire with the snapshot `expiry_id`.
   Future<AggregateBlock> write_interval(std::function<std::vector<Row>()> list_rows, std::int64_t start_time_ms,
                                         protocol::SnapshotId expiry_id);
-  // The aggregate retention of the result counts from `merge_time_ms`.
-  Future<AggregateBlock> merge_blocks(const Blocks& blocks, std::int64_t merge_time_ms);
+  Future<AggregateBlock> merge_blocks(const Blocks& blocks, const Losses& accepted_losses,
+                                      protocol::SnapshotId expiry_id);
   // Writes a block whose only bucket is `content`. It is retained at least as long as the aggregates of `last_ms`.
   Future<AggregateBlock> write_single_bucket(std::string content, std::int64_t first_ms, std::int64_t last_ms);
   // Returns the newest page with `block`, which must not end before any other. A full page is written as a blob.
   Future<protocol::AggregatePage> append_block(protocol::AggregatePage page, const AggregateBlock& block);
 
-  // Returns the unexpired blocks of `page` and of the earlier ones that have an interval of `filter`.
-  Future<Blocks> list_blocks(const protocol::AggregatePage& page, const RowFilter& filter, Blocks blocks = {});
+  // Returns the unexpired blocks of `page` and of the earlier ones that have an interval of `filter`. The times of an
+  // unreadable page are unknown, so it is omitted if a loss is accepted for the time 0.
+  Future<Blocks> list_blocks(const protocol::AggregatePage& page, const RowFilter& filter,
+                             const Losses& accepted_losses = {}, Blocks blocks = {});
   // `buckets` are as in BlockQuery. The result omits the empty ones.
   Future<References> list_buckets(const Blocks& blocks, const std::set<Index>& buckets);
+  struct BlockCheck {
+    std::vector<protocol::BlobReference> readable_buckets;
+    bool is_complete = false;
+  };
+  // The stores check the blobs of `buckets` in the background. It does not fail if one is unreadable.
+  Future<BlockCheck> check_block(const AggregateBlock& block, const std::set<Index>& buckets);
   // The rows have no order.
   Future<SharedRows> read_rows(const Blocks& blocks, const BlockQuery& query);
 
@@ -72,13 +87,12 @@ class BlockStore {
 
   Future<std::monostate> write_buckets(std::function<std::vector<Row>()> list_rows, const SharedIndex& index,
                                        protocol::SnapshotId expiry_id);
-  Future<std::monostate> merge_parts(const Blocks& blocks, Index part, const SharedIndex& index,
-                                     protocol::SnapshotId expiry_id);
+  Future<std::monostate> merge_parts(const Blocks& blocks, const Losses& accepted_losses, Index part,
+                                     const SharedIndex& index, protocol::SnapshotId expiry_id);
   Future<protocol::BlobReference> write_record(std::string content, protocol::SnapshotId expiry_id);
   Future<std::monostate> write_blobs(std::vector<protocol::Blob> blobs);
   Future<SharedRows> read_buckets(const References& references, std::size_t offset, const BlockQuery& query,
                                   const SharedRows& rows);
-  [[nodiscard]] protocol::SnapshotId compute_expiry_id(std::int64_t time_ms) const;
   [[nodiscard]] std::vector<std::string> select_random_stores() const;
 
   protocol::Reader& reader_;

@@ -1,7 +1,7 @@
 #include "aggregates/query.h"
 
+#include "aggregates/state.h"
 #include "cluster/log_keys.h"
-#include "cluster/record_codec.h"
 #include "cluster/transaction.h"
 #include "records/aggregate_keys.h"
 
@@ -24,27 +24,41 @@ std::int64_t find_complete_time(const std::vector<protocol::KeyValue>& entries,
 
 }  // namespace
 
-Future<QueryResult> query_aggregates(protocol::Reader& reader, BlockStore& blocks, BlockQuery query) {
-  const auto read_blocks = [&blocks, query = std::move(query)](const protocol::TransactionResult& result) mutable {
+Future<QueryResult> query_aggregates(protocol::Reader& reader, BlockStore& blocks, Scrubber& scrubber,
+                                     BlockQuery query) {
+  const auto read_blocks = [&reader, &blocks, &scrubber,
+                            query = std::move(query)](const protocol::TransactionResult& read) mutable {
+    const AggregateSettings settings = decode_settings(read.ranges.at(1), reader.cluster);
+    QueryResult result{.interval_ms = settings.interval_ms()};
     std::vector<AggregateState> states;
-    for (const protocol::KeyValue& entry : result.ranges.at(0)) {
-      states.push_back(protocol::decode_record<AggregateState>(entry.value));
+    for (const protocol::KeyValue& entry : read.ranges.at(0)) {
+      states.push_back(decode_state(entry.value, settings));
+      result.legacy_end_ms = std::max(result.legacy_end_ms, states.back().legacy_end_ms());
     }
-    const std::int64_t complete_time_ms = find_complete_time(result.ranges.at(0), states);
-    query.filter.last_start_ms = std::min(query.filter.last_start_ms, complete_time_ms - 1);
+    result.complete_time_ms = find_complete_time(read.ranges.at(0), states);
+    query.filter.last_start_ms = std::min(query.filter.last_start_ms, result.complete_time_ms - 1);
+    query.filter.legacy_interval_ms = states.empty() ? 0 : states.front().legacy_interval_ms();
+    query.filter.period_ms = reader.cluster.period.count();
+    query.accepted_losses = parse_accepted_losses(read.ranges.at(2));
     std::vector<Future<Blocks>> lists;
-    for (AggregateState& state : states) {
-      state.mutable_merged()->mutable_blocks()->MergeFrom(state.intervals());
-      lists.push_back(blocks.list_blocks(state.merged(), query.filter));
+    lists.reserve(states.size());
+    for (const AggregateState& state : states) {
+      lists.push_back(blocks.list_blocks(make_newest_page(state), query.filter, query.accepted_losses));
     }
     return join_futures(lists)
-        .then([&blocks, query](const std::vector<Blocks>& area_blocks) {
-          const auto all_blocks = area_blocks | std::views::join;
-          return blocks.read_rows({all_blocks.begin(), all_blocks.end()}, query);
+        .then([&blocks, &scrubber, query](const std::vector<Blocks>& area_blocks) {
+          const auto joined = area_blocks | std::views::join;
+          const Blocks all_blocks(joined.begin(), joined.end());
+          return scrubber.check_on_failure(all_blocks, blocks.read_rows(all_blocks, query));
         })
-        .then([complete_time_ms](const SharedRows& rows) { return QueryResult{complete_time_ms, rows}; });
+        .then([result](const SharedRows& rows) mutable {
+          result.rows = rows;
+          return result;
+        });
   };
   const protocol::Transaction transaction{.on_success = {protocol::make_prefix_range(protocol::kAggregateStatePrefix),
+                                                         protocol::RangeOperation{protocol::kAggregateSettingsKey},
+                                                         protocol::make_prefix_range(protocol::kAcceptedLossKeyPrefix),
                                                          protocol::PutOperation{protocol::kBarrierKey}}};
   return run_transaction(reader.environment, transaction).then(read_blocks);
 }

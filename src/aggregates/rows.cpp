@@ -1,6 +1,7 @@
 #include "aggregates/rows.h"
 
 #include <boost/endian/buffers.hpp>
+#include <map>
 
 #include "cluster/record_codec.h"
 #include "cluster/stable_hash.h"
@@ -43,6 +44,19 @@ void encode_series(std::span<const Row> rows, const std::vector<std::int64_t>& t
   }
 }
 
+// The next start and the number of samples bound an interval from before a change of the length under release 0.4.0.
+std::int64_t find_duration(const AggregateBucket& bucket, int time_index, const RowFilter& filter,
+                           std::int64_t sample_count) {
+  if (time_index < bucket.durations_ms_size() && bucket.durations_ms(time_index) > 0) {
+    return bucket.durations_ms(time_index);
+  }
+  std::int64_t duration_ms = filter.legacy_interval_ms;
+  if (time_index + 1 < bucket.start_times_ms_size()) {
+    duration_ms = std::min(duration_ms, bucket.start_times_ms(time_index + 1) - bucket.start_times_ms(time_index));
+  }
+  return (sample_count - 1) * filter.period_ms < duration_ms ? duration_ms : sample_count * filter.period_ms;
+}
+
 void decode_series(const AggregateBucket& bucket, const AggregateBucket::Series& series, const RowFilter& filter,
                    std::vector<Row>& rows) {
   Row row{series.element_id(), static_cast<Channel>(series.channel())};
@@ -58,6 +72,8 @@ void decode_series(const AggregateBucket& bucket, const AggregateBucket::Series&
       check_stored_index("start_times_ms", time_index, bucket.start_times_ms_size());
       check_stored_index("maximum_deltas", index, series.maximum_deltas_size());
       row.start_time_ms = bucket.start_times_ms(static_cast<int>(time_index));
+      row.duration_ms =
+          static_cast<std::uint32_t>(find_duration(bucket, static_cast<int>(time_index), filter, values.sample_count));
       values.maximum += series.maximum_deltas(index);
       if (row.channel != Channel::kLoading) {
         check_stored_index("ranges", index, std::min(series.ranges_size(), series.deficits_size()));
@@ -96,6 +112,7 @@ void normalize_rows(std::vector<Row>& rows) {
   for (const Row& row : rows) {
     if (count > 0 && get_key(rows[count - 1]) == get_key(row)) {
       rows[count - 1].statistics.merge(row.statistics);
+      rows[count - 1].duration_ms = std::max(rows[count - 1].duration_ms, row.duration_ms);
     } else {
       rows[count++] = row;
     }
@@ -104,11 +121,17 @@ void normalize_rows(std::vector<Row>& rows) {
 }
 
 std::string encode_bucket(const std::vector<Row>& rows) {
-  std::set<std::int64_t> distinct_times;
-  for (const Row& row : rows) distinct_times.insert(row.start_time_ms);
-  const std::vector<std::int64_t> times(distinct_times.begin(), distinct_times.end());
+  std::map<std::int64_t, std::uint32_t> durations;
+  for (const Row& row : rows) {
+    std::uint32_t& duration_ms = durations[row.start_time_ms];
+    duration_ms = std::max(duration_ms, row.duration_ms);
+  }
   AggregateBucket bucket;
-  bucket.mutable_start_times_ms()->Assign(times.begin(), times.end());
+  for (const auto& [start_time_ms, duration_ms] : durations) {
+    bucket.add_start_times_ms(start_time_ms);
+    bucket.add_durations_ms(duration_ms);
+  }
+  const std::vector<std::int64_t> times(bucket.start_times_ms().begin(), bucket.start_times_ms().end());
   for (auto first = rows.begin(), end = first; first != rows.end(); first = end) {
     while (end != rows.end() && end->element_id == first->element_id && end->channel == first->channel) ++end;
     encode_series({first, end}, times, *bucket.add_series());

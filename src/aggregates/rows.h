@@ -11,8 +11,29 @@
 
 namespace gridse::aggregates {
 
-// The numeric values are stored. That of a phase is its number.
-enum class Channel : std::uint8_t { kVoltage, kPhaseA, kPhaseB, kPhaseC, kLoading };
+// The numeric values are stored. Each group of three is in the order of the phases.
+enum class Channel : std::uint8_t {
+  kVoltage,
+  // To ground, where the limits apply to that. Release 0.4.0 used them for every phase.
+  kPhaseA,
+  kPhaseB,
+  kPhaseC,
+  kLoading,
+  // To ground, where the limits do not apply to that.
+  kUnlimitedA,
+  kUnlimitedB,
+  kUnlimitedC,
+  // To the next phase, where the limits apply to that.
+  kLineA,
+  kLineB,
+  kLineC,
+  kUnbalance,
+};
+
+// `first` is the first of a group, and `phase_index` 0 to 2.
+constexpr Channel get_phase_channel(Channel first, std::size_t phase_index) {
+  return static_cast<Channel>(static_cast<std::size_t>(first) + phase_index);
+}
 
 // Values are integers in this unit, so that a sum does not depend on how its samples were divided.
 inline constexpr double kResolution = 0x1p-24;
@@ -36,6 +57,7 @@ struct Row {
   Channel channel = Channel::kVoltage;
   std::int64_t start_time_ms = 0;
   Statistics statistics;
+  std::uint32_t duration_ms = 0;
 
   bool operator==(const Row&) const = default;
 };
@@ -53,6 +75,9 @@ struct RowFilter {
   std::function<bool(Id, Channel)> matches_series = [](Id, Channel) { return true; };
   std::int64_t first_start_ms = 0;
   std::int64_t last_start_ms = std::numeric_limits<std::int64_t>::max();
+  // For the durations that release 0.4.0 did not store. Without these two, they are 0.
+  std::int64_t legacy_interval_ms = 0;
+  std::int64_t period_ms = 0;
 };
 
 // Appends to `rows`. Throws InputError if `content` is malformed.

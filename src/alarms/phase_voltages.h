@@ -1,27 +1,13 @@
 #pragma once
 
-// The values that the limits apply to at one node of a per-phase plan (docs/alarms.md#per-phase).
+// Relates the voltage sensors of a per-phase plan to the values that the limits apply to.
 
-#include "results/phase_values.h"
+#include "results/service_voltages.h"
 
 namespace gridse::alarms {
 
-struct NodeValue {
-  double value = 0;
-  double sigma = 0;
-  bool is_energized = true;
-};
-
-struct PhaseVoltages {
-  // By phase: to ground, or to the next phase if the node has no ground.
-  std::array<std::optional<NodeValue>, 3> magnitudes;
-  // The negative sequence over the positive one. Only a three-phase node has it.
-  std::optional<NodeValue> unbalance;
-};
-
-// `conductors` are those of one node of `plan`.
-PhaseVoltages compute_phase_voltages(const grid::ZonePlan& plan, std::span<const grid::PlanNode> conductors,
-                                     std::span<const estimation::BusEstimate> buses);
+using results::compute_phase_voltages;
+using results::NodeValue;
 
 // Returns the phase whose entry of PhaseVoltages::magnitudes the channel of a voltage sensor reads, if there is one.
 std::optional<int> find_measured_phase(const grid::ZonePlan& plan, const grid::PlanSensor& sensor);

@@ -122,6 +122,33 @@ std::vector<std::string> summarize_redundancy(const ClusterDescription& cluster,
   return sentences;
 }
 
+std::vector<UnreadableRange> merge_ranges(std::vector<protocol::SnapshotRange> reported, const ClusterStatus& status) {
+  std::ranges::sort(reported, {}, &protocol::SnapshotRange::first_snapshot_id);
+  std::vector<UnreadableRange> ranges;
+  for (const protocol::SnapshotRange& range : reported) {
+    if (ranges.empty() || ranges.back().last_snapshot_id < range.first_snapshot_id()) {
+      ranges.push_back({range.first_snapshot_id()});
+    }
+    ranges.back().last_snapshot_id = std::max(ranges.back().last_snapshot_id, range.last_snapshot_id());
+  }
+  for (UnreadableRange& range : ranges) {
+    range.is_accepted = std::ranges::any_of(status.accepted_losses, [&range](const protocol::SnapshotRange& accepted) {
+      return accepted.first_snapshot_id() <= range.first_snapshot_id &&
+             range.last_snapshot_id <= accepted.last_snapshot_id();
+    });
+  }
+  return ranges;
+}
+
+std::string describe_unreadable_range(std::string_view subject, const UnreadableRange& range) {
+  const auto format_time = [](protocol::SnapshotId id) {
+    return id == 0 ? "the start of the log" : fmt::format("{:%F %T}", fmt::gmtime(id / 1000));
+  };
+  return fmt::format("{} from {} to {} UTC cannot be read (snapshots {} to {}){}", subject,
+                     format_time(range.first_snapshot_id), format_time(range.last_snapshot_id), range.first_snapshot_id,
+                     range.last_snapshot_id, range.is_accepted ? "; an operator has accepted their loss" : "");
+}
+
 }  // namespace
 
 Redundancy assess_redundancy(const ClusterDescription& cluster, const ClusterStatus& status) {
@@ -182,30 +209,23 @@ std::vector<UnreadableRange> list_unreadable_estimates(const ClusterStatus& stat
   for (const auto& [name, report] : status.reports) {
     reported.insert(reported.end(), report.unreadable_estimates().begin(), report.unreadable_estimates().end());
   }
-  std::ranges::sort(reported, {}, &protocol::SnapshotRange::first_snapshot_id);
-  std::vector<UnreadableRange> ranges;
-  for (const protocol::SnapshotRange& range : reported) {
-    if (ranges.empty() || ranges.back().last_snapshot_id < range.first_snapshot_id()) {
-      ranges.push_back({range.first_snapshot_id()});
-    }
-    ranges.back().last_snapshot_id = std::max(ranges.back().last_snapshot_id, range.last_snapshot_id());
+  return merge_ranges(std::move(reported), status);
+}
+
+std::vector<UnreadableRange> list_unreadable_aggregates(const ClusterStatus& status) {
+  std::vector<protocol::SnapshotRange> reported;
+  for (const auto& [name, report] : status.reports) {
+    std::ranges::copy(report.aggregation().unreadable_ranges(), std::back_inserter(reported));
   }
-  for (UnreadableRange& range : ranges) {
-    range.is_accepted = std::ranges::any_of(status.accepted_losses, [&range](const protocol::SnapshotRange& accepted) {
-      return accepted.first_snapshot_id() <= range.first_snapshot_id &&
-             range.last_snapshot_id <= accepted.last_snapshot_id();
-    });
-  }
-  return ranges;
+  return merge_ranges(std::move(reported), status);
 }
 
 std::string describe_unreadable_estimates(const UnreadableRange& range) {
-  const auto format_time = [](protocol::SnapshotId id) {
-    return id == 0 ? "the start of the log" : fmt::format("{:%F %T}", fmt::gmtime(id / 1000));
-  };
-  return fmt::format("acknowledged estimates from {} to {} UTC cannot be read (snapshots {} to {}){}",
-                     format_time(range.first_snapshot_id), format_time(range.last_snapshot_id), range.first_snapshot_id,
-                     range.last_snapshot_id, range.is_accepted ? "; an operator has accepted their loss" : "");
+  return describe_unreadable_range("acknowledged estimates", range);
+}
+
+std::string describe_unreadable_aggregates(const UnreadableRange& range) {
+  return describe_unreadable_range("aggregates", range);
 }
 
 }  // namespace gridse::api

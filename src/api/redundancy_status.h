@@ -37,5 +37,8 @@ struct UnreadableRange {
 // Merges the coordinators' reports. Ascending and disjoint.
 std::vector<UnreadableRange> list_unreadable_estimates(const protocol::ClusterStatus& status);
 std::string describe_unreadable_estimates(const UnreadableRange& range);
+// The same for the gateways' reports of aggregates, by the start times of their intervals.
+std::vector<UnreadableRange> list_unreadable_aggregates(const protocol::ClusterStatus& status);
+std::string describe_unreadable_aggregates(const UnreadableRange& range);
 
 }  // namespace gridse::api

@@ -49,7 +49,7 @@ class RoutedService final : public Service {
       services_.telemetry->start();
     }
     services_.alarm_monitor.schedule_poll();
-    services_.aggregator.schedule_poll();
+    services_.aggregator.start();
     restore_frozen_readings(services_.reader, *services_.ingest);
   }
 
@@ -78,6 +78,7 @@ class RoutedService final : public Service {
     report.set_unready_reason(find_unready_reason(services_).value_or(""));
     report.mutable_tokens()->set_digest(services_.access.get_token_set_digest());
     coverage_.fill_report(report);
+    services_.aggregator.fill_report(report);
     if (services_.telemetry) {
       services_.telemetry->fill_report(report);
     }

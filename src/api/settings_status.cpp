@@ -34,6 +34,28 @@ void add_retention_warnings(const protocol::ClusterDescription& cluster, const C
   }
 }
 
+// One warning per differing pair of values, because a cluster may have hundreds of gateways.
+void add_aggregate_warnings(const ClusterStatus& status, const protocol::AggregateSettings& settings,
+                            std::vector<std::string>& warnings) {
+  const auto format_values = [](const auto& values) {
+    return fmt::format("aggregate_interval = \"{}\" and aggregate_retention = \"{}\"",
+                       format_retention(protocol::Duration(values.interval_ms())),
+                       format_retention(protocol::decode_retention(values.retention_ms())));
+  };
+  std::map<std::string, std::vector<std::string>> gateways_by_values;
+  for (const auto& [name, report] : status.reports) {
+    if (report.aggregation().interval_ms() > 0) gateways_by_values[format_values(report.aggregation())].push_back(name);
+  }
+  gateways_by_values.erase(format_values(settings));
+  for (const auto& [values, names] : gateways_by_values) {
+    warnings.push_back(fmt::format(
+        "the cluster keeps {}, but the cluster.toml of {} has {}, and may be an outdated copy. Set the cluster's "
+        "values "
+        "there and in the site's file, or add aggregate_confirmation = \"{}\" to apply the file's; then restart",
+        format_values(settings), fmt::join(names, ", "), values, settings.confirmation()));
+  }
+}
+
 bool uses_own_telemetry_files(const protocol::NodeReport& report) {
   return !report.telemetry_files_digest().empty() && report.telemetry().files_version() == 0;
 }
@@ -47,6 +69,12 @@ Json describe_retention(const protocol::ClusterDescription& cluster, const proto
     json["coordinators"][name] = format_retention(get_coordinator_retention(settings, name));
   }
   return json;
+}
+
+Json describe_aggregate_settings(const protocol::AggregateSettings& settings) {
+  return {{"interval", format_retention(protocol::Duration(settings.interval_ms()))},
+          {"retention", format_retention(protocol::decode_retention(settings.retention_ms()))},
+          {"confirmation", settings.confirmation()}};
 }
 
 void add_setting_digests(const protocol::NodeReport& report, Json& node) {
@@ -68,6 +96,9 @@ std::vector<std::string> list_setting_warnings(const protocol::ClusterDescriptio
   std::vector<std::string> warnings;
   if (status.retention) {
     add_retention_warnings(cluster, status, *status.retention, warnings);
+  }
+  if (status.aggregate_settings) {
+    add_aggregate_warnings(status, *status.aggregate_settings, warnings);
   }
   std::map<Digest, std::string> gateways_by_digest;
   for (const auto& [name, report] : status.reports) {

@@ -12,6 +12,8 @@ namespace gridse::api {
 
 // Returns the `retention` object of the status.
 Json describe_retention(const protocol::ClusterDescription& cluster, const protocol::RetentionSettings& settings);
+// Returns its `aggregates` object.
+Json describe_aggregate_settings(const protocol::AggregateSettings& settings);
 
 // Adds the digests with which `gridse rotate` compares the site's files to a node's object of the status.
 void add_setting_digests(const protocol::NodeReport& report, Json& node);

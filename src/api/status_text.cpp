@@ -85,6 +85,10 @@ std::string format_status_text(const Json& status) {
   add_line("Last decided", format_snapshot_id(status, "decided_snapshot_id"));
   add_line("Topology version", format_member(status, "topology_version"));
   add_line("Retention", format_retention(status));
+  if (const auto aggregates = status.find("aggregates"); aggregates != status.end()) {
+    add_line("Aggregates", fmt::format("interval {}, retention {} (confirmation {})", aggregates->value("interval", ""),
+                                       aggregates->value("retention", ""), aggregates->value("confirmation", "")));
+  }
   add_line("Workers per feeder", format_member(redundancy, "workers_per_feeder"));
   add_line("Synchronized stores", format_member(redundancy, "synchronized_store_count"));
   for (const Json& sentence : redundancy.value("summary", Json::array())) {

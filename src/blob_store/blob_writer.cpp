@@ -58,15 +58,27 @@ void BlobWriter::commit_queue() {
   }
   is_writing_ = true;
   write_start_time_ = environment_.get_monotonic_time();
-  queued_bytes_ = 0;
-  const auto group = std::make_shared<const std::vector<Write>>(std::exchange(queue_, {}));
+  // On a full disk, the other writes would make those fail that may use its reserve.
+  const auto may_use_reserve = [](const Write& write) {
+    return !write.blobs.empty() && std::ranges::all_of(write.blobs, &Blob::may_use_reserve);
+  };
+  const bool uses_reserve = !last_disk_error_.empty() && std::ranges::any_of(queue_, may_use_reserve);
+  const auto group = std::make_shared<std::vector<Write>>();
+  for (Write& write : std::exchange(queue_, {})) {
+    (uses_reserve && !may_use_reserve(write) ? queue_ : *group).push_back(std::move(write));
+  }
+  if (queue_.empty()) {
+    queued_bytes_ = 0;
+  }
   access_disk(
       environment_, [this, group] { return write_group(*group); },
-      [this, group](const DiskResult<std::vector<std::string>>& result) {
+      [this, group, uses_reserve](const DiskResult<std::vector<std::string>>& result) {
         if (result.error && last_disk_error_.empty()) {
           spdlog::error("the store cannot write: {}", *result.error);
         }
-        last_disk_error_ = result.error.value_or("");
+        if (!uses_reserve) {
+          last_disk_error_ = result.error.value_or("");
+        }
         last_write_time_ = environment_.get_monotonic_time();
         recent_writes_.emplace_back(last_write_time_, last_write_time_ - write_start_time_);
         while (last_write_time_ - recent_writes_.front().first > kWriteDurationLifetime) {

@@ -90,9 +90,13 @@ struct ClusterDescription {
   std::optional<std::string> retention_confirmation;
   // The `retention` that the site was created with. The outer optional is empty for a site of 0.1.0 or 0.2.0.
   std::optional<std::optional<Duration>> initial_retention;
+  // This node's values of the AggregateSettings (aggregates/settings.h). An empty retention means for ever.
   Duration aggregate_interval = std::chrono::minutes(10);
-  // Empty: for ever.
   std::optional<Duration> aggregate_retention;
+  // Like `retention_confirmation` and `initial_retention`. A site of 0.4.0 or earlier has no initial values.
+  std::optional<std::string> aggregate_confirmation;
+  std::optional<Duration> initial_aggregate_interval;
+  std::optional<std::optional<Duration>> initial_aggregate_retention;
   // Calibration samples one snapshot in this many, and runs a round whenever it has this many samples.
   int periods_per_calibration_sample = 10;
   int samples_per_calibration_round = 6;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "cluster/record_codec.h"
+#include "common/digest.h"
 
 namespace gridse::protocol {
 namespace {
@@ -16,6 +17,7 @@ using Gaps = std::vector<PublicationGap>;
 
 // Bounds the size of a commit record.
 constexpr std::size_t kMaxGapCount = 8;
+constexpr std::size_t kConfirmationBytes = 4;
 
 // A gap that is added to the next one counts for longer than it should, which only delays expiry. This selects the gap
 // for which the product of its duration and that excess is the smallest.
@@ -59,13 +61,23 @@ Retention select_longer_retention(Retention first, Retention second) {
   return first && second ? std::max(first, second) : std::nullopt;
 }
 
+std::int64_t encode_retention(Retention retention) { return retention.value_or(Duration(0)).count(); }
+
+Retention decode_retention(std::int64_t retention_ms) {
+  return retention_ms == 0 ? std::nullopt : Retention(retention_ms);
+}
+
+std::string renew_confirmation(const std::string& previous, std::int64_t time_ms) {
+  return encode_hex(compute_digest(fmt::format("{} {}", previous, time_ms)).substr(0, kConfirmationBytes));
+}
+
 RetentionSettings decode_retention_settings(const std::vector<KeyValue>& pairs) {
   return pairs.empty() ? RetentionSettings() : decode_record<RetentionSettings>(pairs.front().value);
 }
 
 Retention get_coordinator_retention(const RetentionSettings& settings, const std::string& coordinator_name) {
   const auto entry = settings.retention_ms().find(coordinator_name);
-  return entry == settings.retention_ms().end() || entry->second == 0 ? std::nullopt : Retention(entry->second);
+  return entry == settings.retention_ms().end() ? std::nullopt : decode_retention(entry->second);
 }
 
 Retention compute_cluster_retention(const RetentionSettings& settings, const ClusterDescription& cluster) {

@@ -23,6 +23,11 @@ using Retention = std::optional<Duration>;
 // Returns the form of cluster.toml, such as "90d".
 std::string format_retention(Retention retention);
 Retention select_longer_retention(Retention first, Retention second);
+// The stored form is in milliseconds, with 0 for ever.
+std::int64_t encode_retention(Retention retention);
+Retention decode_retention(std::int64_t retention_ms);
+// Returns the text that the next change of a recorded setting must quote.
+std::string renew_confirmation(const std::string& previous, std::int64_t time_ms);
 
 // `pairs` is the result of a read of kRetentionKey.
 RetentionSettings decode_retention_settings(const std::vector<KeyValue>& pairs);

@@ -113,6 +113,13 @@ protocol::ClusterDescription ClusterConfig::describe_cluster() const {
     if (!initial_retention.empty()) {
       cluster.initial_retention.emplace(parse_retention(initial_retention));
     }
+    cluster.aggregate_confirmation = aggregate_confirmation;
+    if (!initial_aggregate_interval.empty()) {
+      cluster.initial_aggregate_interval = parse_aggregate_interval(initial_aggregate_interval);
+    }
+    if (!initial_aggregate_retention.empty()) {
+      cluster.initial_aggregate_retention.emplace(parse_retention(initial_aggregate_retention));
+    }
   }
   for (const NodeConfig& node : nodes) {
     cluster.nodes.push_back({.name = node.name, .role = node.role, .machine = node.machine, .site = node.site});

@@ -95,6 +95,10 @@ struct ClusterConfig {
   std::string initial_retention;
   std::string aggregate_interval = "10m";
   std::string aggregate_retention = kUnlimitedRetention;
+  // Like those of `retention`. The initial values are empty for a site of release 0.4.0 or earlier.
+  std::string aggregate_confirmation;
+  std::string initial_aggregate_interval;
+  std::string initial_aggregate_retention;
   Index area_size = grid::PlannerOptions().target_area_size;
   // The logs come from a backup, so the coordinators do not create them from `network_path`.
   bool should_await_restore = false;

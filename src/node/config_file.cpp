@@ -28,6 +28,21 @@ constexpr std::array<std::pair<std::string_view, Duration Cutoffs::*>, 3> kCutof
 constexpr decltype(kCutoffFields) kFormerCutoffFields = {
     {{"frames", &Cutoffs::inputs}, {"feeders", &Cutoffs::factors}, {"commit", &Cutoffs::commit}}};
 
+// A text that the file omits if it is empty.
+struct OptionalText {
+  std::string_view key;
+  std::string ClusterConfig::* member;
+  void (*check_value)(const std::string&) = nullptr;
+};
+constexpr std::array<OptionalText, 5> kOptionalTexts = {
+    {{"initial_retention", &ClusterConfig::initial_retention, [](const std::string& text) { parse_retention(text); }},
+     {"initial_aggregate_retention", &ClusterConfig::initial_aggregate_retention,
+      [](const std::string& text) { parse_retention(text); }},
+     {"initial_aggregate_interval", &ClusterConfig::initial_aggregate_interval,
+      [](const std::string& text) { parse_aggregate_interval(text); }},
+     {"retention_confirmation", &ClusterConfig::retention_confirmation},
+     {"aggregate_confirmation", &ClusterConfig::aggregate_confirmation}}};
+
 Cutoffs parse_cutoffs(toml::table& table) {
   const bool has_former_keys = table.contains("frames");
   if (has_former_keys) {
@@ -163,12 +178,12 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
   if (root.contains("aggregate_retention")) {
     config.apply_aggregate_options({.retention = take_string(root, "aggregate_retention")});
   }
-  if (root.contains("initial_retention")) {
-    config.initial_retention = take_string(root, "initial_retention");
-    call_with_error_context("initial_retention", [&] { return parse_retention(config.initial_retention); });
-  }
-  if (root.contains("retention_confirmation")) {
-    config.retention_confirmation = take_string(root, "retention_confirmation");
+  for (const OptionalText& text : kOptionalTexts) {
+    if (!root.contains(text.key)) continue;
+    config.*text.member = take_string(root, text.key);
+    if (text.check_value != nullptr) {
+      call_with_error_context(std::string(text.key), [&] { text.check_value(config.*text.member); });
+    }
   }
   if (root.contains("revocation_count")) {
     config.revocation_count = take_integer<std::int32_t>(root, "revocation_count", 0);
@@ -273,11 +288,8 @@ void save_config(const fs::path& path, const ClusterConfig& config) {
     }
     root.emplace<toml::array>("access_token").first->second.as_array()->push_back(std::move(table));
   }
-  if (!config.initial_retention.empty()) {
-    root.insert("initial_retention", config.initial_retention);
-  }
-  if (!config.retention_confirmation.empty()) {
-    root.insert("retention_confirmation", config.retention_confirmation);
+  for (const OptionalText& text : kOptionalTexts) {
+    if (!(config.*text.member).empty()) root.insert(text.key, config.*text.member);
   }
   if (config.round_trip) {
     root.insert("round_trip_ms", config.round_trip->count());

@@ -30,6 +30,8 @@ Deployment create_deployment(const DeploymentOptions& options) {
   parse_retention(options.retention);
   config.retention = config.initial_retention = options.retention;
   config.apply_aggregate_options(options.aggregates);
+  config.initial_aggregate_interval = config.aggregate_interval;
+  config.initial_aggregate_retention = config.aggregate_retention;
   config.area_size = options.area_size.value_or(config.area_size);
   if (options.round_trip_ms) {
     config.round_trip = protocol::Duration(*options.round_trip_ms);

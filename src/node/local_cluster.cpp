@@ -25,8 +25,6 @@
 namespace gridse::node {
 namespace {
 
-// Has the value of the last --retention, and is empty if there was none. Releases up to 0.2.0 did not write it.
-constexpr std::string_view kRetentionOptionFileName = "retention_option";
 // The author of the demo's switching, and the file with which its replayer connects.
 constexpr const char* kSimulatorTokenName = "simulator";
 constexpr const char* kSimulatorFileName = ".simulator.json";
@@ -206,21 +204,42 @@ void name_workers(const ClusterConfig& stored, std::vector<NodeConfig>& nodes) {
   }
 }
 
-// A service passes the same --retention at every start, which must not shorten a later edit of cluster.toml.
-std::string select_retention(const LocalClusterOptions& options, const std::string& stored_retention) {
-  const fs::path path = options.directory / kRetentionOptionFileName;
-  if (options.retention && (!fs::exists(path) || read_file(path) == *options.retention)) {
-    const protocol::Retention repeated = parse_retention(*options.retention);
-    if (protocol::select_longer_retention(repeated, parse_retention(stored_retention)) != repeated) {
-      spdlog::warn(
-          "ignoring --retention {}, because {} may have been changed to {} after that option applied; edit that file "
-          "to shorten "
-          "it",
-          *options.retention, (options.directory / kConfigFileName).string(), stored_retention);
-      return stored_retention;
-    }
+// An option whose value can delete data, or keep less of it. A service passes the same options at every start, which
+// must not undo a later edit of cluster.toml.
+struct HistoryOption {
+  std::string_view flag;
+  // Has the value of the last use, and is empty if there was none. Earlier releases did not write it.
+  std::string_view file_name;
+  std::optional<std::string> value;
+  std::string ClusterConfig::* member;
+  bool (*keeps_less)(const std::string& value, const std::string& other);
+};
+
+std::array<HistoryOption, 3> list_history_options(const LocalClusterOptions& options) {
+  const auto is_shorter_retention = [](const std::string& value, const std::string& other) {
+    return protocol::select_longer_retention(parse_retention(value), parse_retention(other)) != parse_retention(value);
+  };
+  const auto is_longer_interval = [](const std::string& value, const std::string& other) {
+    return parse_aggregate_interval(value) > parse_aggregate_interval(other);
+  };
+  return {{{"--retention", "retention_option", options.retention, &ClusterConfig::retention, is_shorter_retention},
+           {"--aggregate-retention", "aggregate_retention_option", options.aggregates.retention,
+            &ClusterConfig::aggregate_retention, is_shorter_retention},
+           {"--aggregate-interval", "aggregate_interval_option", options.aggregates.interval,
+            &ClusterConfig::aggregate_interval, is_longer_interval}}};
+}
+
+void apply_history_option(const fs::path& directory, const HistoryOption& option, ClusterConfig& config) {
+  if (!option.value) return;
+  const fs::path path = directory / option.file_name;
+  std::string& stored = config.*option.member;
+  if (option.keeps_less(*option.value, stored) && (!fs::exists(path) || read_file(path) == *option.value)) {
+    spdlog::warn(
+        "ignoring {} {}, because {} may have been changed to {} after that option applied; edit that file instead",
+        option.flag, *option.value, (directory / kConfigFileName).string(), stored);
+  } else {
+    stored = *option.value;
   }
-  return options.retention.value_or(stored_retention);
 }
 
 // Returns whether --telemetry has other files than the last time.
@@ -260,8 +279,9 @@ bool resume_cluster(const LocalClusterOptions& options, const std::optional<std:
   if (options.telemetry_path) {
     install_telemetry(options, read_file(network_path), config);
   }
-  config.retention = select_retention(options, config.retention);
-  config.apply_aggregate_options(options.aggregates);
+  for (const HistoryOption& option : list_history_options(options)) {
+    apply_history_option(options.directory, option, config);
+  }
   if (std::exchange(config.nodes, nodes) != nodes || options.retention || options.aggregates.interval ||
       options.aggregates.retention || options.telemetry_path || have_paths_changed) {
     save_config(options.directory / kConfigFileName, config);
@@ -301,8 +321,10 @@ void run_local_cluster(const LocalClusterOptions& options) {
   } else {
     create_cluster(options, network_json.value());
   }
-  if (const fs::path path = directory / kRetentionOptionFileName; options.retention || !is_resumed) {
-    write_file_atomically(path, options.retention.value_or(""), {.is_durable = true});
+  for (const HistoryOption& option : list_history_options(options)) {
+    if (option.value || !is_resumed) {
+      write_file_atomically(directory / option.file_name, option.value.value_or(""), {.is_durable = true});
+    }
   }
 
   const ClusterConfig config = load_config(config_path);

@@ -5,6 +5,7 @@
 #include "cluster/placement/placement.h"
 #include "cluster/retention.h"
 #include "cluster/schema/messages.pb.h"
+#include "records/aggregate_keys.h"
 
 namespace gridse::protocol {
 
@@ -133,14 +134,17 @@ Future<std::monostate> StatusProbe::read_heads(Probe& probe) {
 
 Future<std::monostate> StatusProbe::read_settings(Probe& probe) {
   Future<std::monostate> done;
-  Transaction transaction{
-      .on_success = {RangeOperation{kPlacementKey}, RangeOperation{kRetentionKey},
-                     RangeOperation{kAcceptedLossKeyPrefix, get_prefix_end(kAcceptedLossKeyPrefix)}}};
+  Transaction transaction{.on_success = {RangeOperation{kPlacementKey}, RangeOperation{kRetentionKey},
+                                         RangeOperation{kAcceptedLossKeyPrefix, get_prefix_end(kAcceptedLossKeyPrefix)},
+                                         RangeOperation{kAggregateSettingsKey}}};
   environment_.run_transaction(std::move(transaction), [&probe, done](const auto& result) {
     if (result) {
       probe.status.retention = decode_retention_settings(result->ranges.at(1));
       std::ranges::transform(result->ranges.at(2), std::back_inserter(probe.status.accepted_losses),
                              parse_accepted_loss);
+    }
+    if (result && !result->ranges.at(3).empty()) {
+      probe.status.aggregate_settings = decode_record<AggregateSettings>(result->ranges.at(3).front().value);
     }
     if (result && !result->ranges.at(0).empty()) {
       probe.status.placement = decode_record<Placement>(result->ranges.at(0).front().value);

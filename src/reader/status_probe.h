@@ -7,6 +7,7 @@
 
 #include "cluster/schema/node_report.pb.h"
 #include "reader/log_follower.h"
+#include "records/aggregates.pb.h"
 
 namespace gridse::protocol {
 
@@ -39,7 +40,9 @@ struct ClusterStatus {
   std::optional<Placement> placement;
   // Empty if etcd did not answer.
   std::optional<RetentionSettings> retention;
-  // The estimates whose loss an operator has accepted.
+  // Empty also before a gateway has recorded them.
+  std::optional<AggregateSettings> aggregate_settings;
+  // The estimates and aggregates whose loss an operator has accepted.
   std::vector<SnapshotRange> accepted_losses;
 };
 

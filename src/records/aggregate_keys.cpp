@@ -11,8 +11,8 @@ std::string format_aggregate_key(const char* prefix, Index area) { return fmt::f
 
 RangeOperation make_prefix_range(const char* prefix) { return {prefix, std::string(prefix) + '\xff'}; }
 
-std::optional<std::int64_t> find_saved_time(const std::vector<KeyValue>& cursors) {
-  if (cursors.empty()) return std::nullopt;
+std::int64_t find_saved_time(const std::vector<KeyValue>& cursors) {
+  if (cursors.empty()) return 0;
   const auto first_cursor = decode_record<AggregateCursor>(cursors.front().value);
   std::int64_t time_ms = first_cursor.saved_time_ms();
   for (Index area = 0; area < first_cursor.area_count(); ++area) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "cluster/key_value.h"
 #include "grid/types.h"
 
@@ -10,14 +8,14 @@ namespace gridse::protocol {
 inline constexpr const char* kAggregateKeyPrefix = "gridse/aggregates/";
 inline constexpr const char* kAggregateCursorPrefix = "gridse/aggregates/cursor/";
 inline constexpr const char* kAggregateStatePrefix = "gridse/aggregates/state/";
+inline constexpr const char* kAggregateSettingsKey = "gridse/aggregate-settings";
 // The newest AggregatePage of an area's alarm log.
 inline constexpr const char* kAlarmPagePrefix = "gridse/alarms/page/";
 
 std::string format_aggregate_key(const char* prefix, Index area);
 RangeOperation make_prefix_range(const char* prefix);
 
-// Returns the time before which estimates may expire, given all cursors. It is empty until a gateway has written the
-// first, which it does when the cluster starts.
-std::optional<std::int64_t> find_saved_time(const std::vector<KeyValue>& cursors);
+// Returns the time before which estimates may expire, given all cursors. It is 0 until each area has one.
+std::int64_t find_saved_time(const std::vector<KeyValue>& cursors);
 
 }  // namespace gridse::protocol

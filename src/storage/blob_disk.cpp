@@ -54,7 +54,8 @@ class SegmentedBlobDisk final : public FileBlobDisk {
       byte_count += blob->content().size();
     }
     // An empty write is a probe, and must fail on a full disk too.
-    if (byte_count >= get_available_bytes()) {
+    const bool may_use_reserve = !blobs.empty() && std::ranges::all_of(blobs, &Blob::may_use_reserve);
+    if (byte_count >= get_available_bytes(may_use_reserve)) {
       throw DiskFullError(fmt::format("{} has no space for {} bytes", directory_.string(), byte_count));
     }
     const std::scoped_lock lock(write_mutex_);
@@ -282,10 +283,11 @@ class SegmentedBlobDisk final : public FileBlobDisk {
     return older_id > kPermanentSegmentId ? older_id : std::nullopt;
   }
 
-  [[nodiscard]] std::uint64_t get_available_bytes() const {
+  [[nodiscard]] std::uint64_t get_available_bytes(bool may_use_reserve = false) const {
     create_durable_directory(directory_);
     const std::filesystem::space_info space = std::filesystem::space(directory_);
-    return space.available - std::min({space.available, kMaxReservedBytes, space.capacity * kMaxReservedPercent / 100});
+    const std::uintmax_t reserved_bytes = std::min(kMaxReservedBytes, space.capacity * kMaxReservedPercent / 100);
+    return space.available - std::min(space.available, may_use_reserve ? reserved_bytes / 2 : reserved_bytes);
   }
 
   std::filesystem::path directory_;

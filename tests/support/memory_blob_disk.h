@@ -18,7 +18,7 @@ namespace gridse::protocol {
 class MemoryBlobDisk final : public BlobDisk {
  public:
   void write_blobs(const std::vector<const Blob*>& blobs) override {
-    if (is_full_) {
+    if (is_full_ && (blobs.empty() || !std::ranges::all_of(blobs, &Blob::may_use_reserve))) {
       throw std::runtime_error("the disk is full");
     }
     ++write_count_;
@@ -110,6 +110,8 @@ class MemoryBlobDisk final : public BlobDisk {
   [[nodiscard]] std::size_t get_blob_count() const { return references_.size(); }
   [[nodiscard]] int get_write_count() const { return write_count_; }
   void set_full(bool is_full) { is_full_ = is_full; }
+
+  void corrupt_blob(const BlobReference& reference) { contents_.at(make_address(reference)).push_back('!'); }
 
   void corrupt_all_blobs() {
     for (auto& [address, content] : contents_) {

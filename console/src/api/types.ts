@@ -85,11 +85,11 @@ export interface BusHistory {
 
 type AggregateRows = Record<"start_time_ms" | "u_mean_pu" | "u_min_pu" | "u_max_pu", Float64Array> & {
   suspect_count: Int32Array;
+  duration_ms: Int32Array;
 };
 
 /** Has only the table that was requested. */
 export interface Aggregates {
-  interval_ms: number;
   aggregates: AggregateRows;
   phases?: AggregateRows & { phase: Int32Array };
 }

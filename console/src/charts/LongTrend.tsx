@@ -10,7 +10,7 @@ import { BandChart } from "./BandChart";
 const RELOAD_INTERVAL_MS = 60_000;
 
 /** A missing interval is a gap. */
-function buildSeries({ interval_ms, aggregates, phases }: Aggregates, phase?: number) {
+function buildSeries({ aggregates, phases }: Aggregates, phase?: number) {
   const rows = phases ?? aggregates;
   const series = { x: [] as number[], voltages: [] as number[], bounds: [] as [number, number][] };
   const addPoint = (timeMs: number, voltage: number, bounds: [number, number]) => {
@@ -19,10 +19,11 @@ function buildSeries({ interval_ms, aggregates, phases }: Aggregates, phase?: nu
     series.bounds.push(bounds);
   };
   let suspectCount = 0;
+  let endMs = Number.POSITIVE_INFINITY;
   for (const [row, timeMs] of rows.start_time_ms.entries()) {
     if (phases && phases.phase[row] !== phase) continue;
-    const nextTimeMs = (series.x.at(-1) ?? timeMs) + interval_ms;
-    if (nextTimeMs < timeMs) addPoint(nextTimeMs, Number.NaN, [Number.NaN, Number.NaN]);
+    if (endMs < timeMs) addPoint(endMs, Number.NaN, [Number.NaN, Number.NaN]);
+    endMs = timeMs + rows.duration_ms[row];
     addPoint(timeMs, rows.u_mean_pu[row], [rows.u_min_pu[row], rows.u_max_pu[row]]);
     suspectCount += Number(rows.suspect_count[row] > 0);
   }

@@ -89,6 +89,15 @@ void add_redundancy_series(prometheus::Registry& registry, const protocol::Clust
   writer.add_gauge("gridse_unreadable_estimate_ranges",
                    "Time ranges of acknowledged estimates that cannot be read, unless their loss was accepted.",
                    std::ranges::count(list_unreadable_estimates(status), false, &UnreadableRange::is_accepted));
+  writer.add_gauge("gridse_unreadable_aggregate_ranges",
+                   "Time ranges of aggregates that cannot be read, unless their loss was accepted.",
+                   std::ranges::count(list_unreadable_aggregates(status), false, &UnreadableRange::is_accepted));
+  int stopped_area_count = 0;
+  for (const auto& [name, report] : status.reports) {
+    stopped_area_count += report.aggregation().errors_size();
+  }
+  writer.add_gauge("gridse_aggregation_stopped_areas", "The areas whose aggregation fails, so that nothing expires.",
+                   stopped_area_count);
   for (const auto& [is_site, name, cost] : redundancy.losses) {
     for (const auto& [consequence, would_follow] :
          {std::pair("stops_publication", !cost.stopped_roles.empty()), std::pair("loses_data", cost.loses_data),

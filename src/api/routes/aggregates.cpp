@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <bit>
 
 #include "aggregates/query.h"
@@ -14,17 +16,41 @@ using aggregates::Row;
 constexpr std::size_t kAggregateRowLimit = 2'000'000;
 constexpr int kConcurrentAggregateLimit = 32;
 
+enum class TableKind : std::uint8_t { kAggregates, kPhases, kServiceVoltages, kUnbalances, kLoadings };
+
 struct AggregateTable {
   std::string_view name;
-  Channel first_channel;
-  Channel last_channel;
+  TableKind kind;
   // The parameter that lists its elements.
-  const char* id_parameter;
+  const char* id_parameter = "bus";
 };
 
-constexpr std::array kAggregateTables = {AggregateTable{"aggregates", Channel::kVoltage, Channel::kVoltage, "bus"},
-                                         AggregateTable{"phases", Channel::kPhaseA, Channel::kPhaseC, "bus"},
-                                         AggregateTable{"loadings", Channel::kLoading, Channel::kLoading, "branch"}};
+constexpr std::array kAggregateTables = {
+    AggregateTable{"aggregates", TableKind::kAggregates}, AggregateTable{"phases", TableKind::kPhases},
+    AggregateTable{"service_voltages", TableKind::kServiceVoltages},
+    AggregateTable{"unbalances", TableKind::kUnbalances}, AggregateTable{"loadings", TableKind::kLoadings, "branch"}};
+
+// Returns 1 to 3 if `channel` is in the group that starts with `first`, and otherwise 0.
+Id find_phase(Channel channel, Channel first) {
+  const Id phase = static_cast<Id>(channel) - static_cast<Id>(first) + 1;
+  return phase >= 1 && phase <= 3 ? phase : 0;
+}
+
+bool reads_channel(TableKind kind, Channel channel) {
+  switch (kind) {
+    case TableKind::kAggregates:
+      return channel == Channel::kVoltage;
+    case TableKind::kPhases:
+      return find_phase(channel, Channel::kPhaseA) + find_phase(channel, Channel::kUnlimitedA) > 0;
+    case TableKind::kServiceVoltages:
+      return channel != Channel::kLoading && channel < Channel::kUnbalance;
+    case TableKind::kUnbalances:
+      return channel == Channel::kUnbalance;
+    case TableKind::kLoadings:
+      return channel == Channel::kLoading;
+  }
+  return false;
+}
 
 using ElementIds = std::optional<std::set<Id>>;
 
@@ -32,9 +58,10 @@ const AggregateTable& select_aggregate_table(const Request& request) {
   const std::string name = request.find_text("table").value_or("aggregates");
   const auto* table = std::ranges::find(kAggregateTables, name, &AggregateTable::name);
   if (table == kAggregateTables.end()) {
-    throw InputError("table: expected one of aggregates, phases, loadings, got \"{}\"", name);
+    throw InputError("table: expected one of {}, got \"{}\"",
+                     fmt::join(kAggregateTables | std::views::transform(&AggregateTable::name), ", "), name);
   }
-  const char* other_parameter = table->first_channel == Channel::kLoading ? "bus" : "branch";
+  const char* other_parameter = table->kind == TableKind::kLoadings ? "bus" : "branch";
   if (request.parameters.contains(other_parameter)) {
     throw InputError("{}: the table {} takes {} instead", other_parameter, name, table->id_parameter);
   }
@@ -63,7 +90,7 @@ std::set<Id> list_element_ids(const protocol::PlanList& plans, const protocol::E
   for (const protocol::SelectedPlan& selected : plans) {
     for (const grid::ZonePlan& zone : selected.plan->zones) {
       if (!filter.matches_zone(zone)) continue;
-      table.first_channel == Channel::kLoading ? add_ids(zone.branches) : add_ids(zone.get_owned_nodes());
+      table.kind == TableKind::kLoadings ? add_ids(zone.branches) : add_ids(zone.get_owned_nodes());
     }
   }
   return ids;
@@ -97,35 +124,64 @@ aggregates::BlockQuery restrict_query(aggregates::BlockQuery query, const Aggreg
   }
   query.filter.matches_series = [table, shared_ids = std::make_shared<const ElementIds>(ids), buckets = query.buckets](
                                     Id id, Channel channel) {
-    return channel >= table.first_channel && channel <= table.last_channel &&
-           (!*shared_ids || (*shared_ids)->contains(id)) &&
+    return reads_channel(table.kind, channel) && (!*shared_ids || (*shared_ids)->contains(id)) &&
            buckets.contains(aggregates::get_bucket(id, aggregates::kMergedBucketCount));
   };
   return query;
 }
 
+// Keeps the voltages that the limits apply to. A bus's own row is one of them only in an interval without phases.
+void select_service_voltages(std::vector<Row>& rows) {
+  std::vector<std::pair<Id, std::int64_t>> per_phase_intervals;
+  for (const Row& row : rows) {
+    if (row.channel != Channel::kVoltage) per_phase_intervals.emplace_back(row.element_id, row.start_time_ms);
+  }
+  std::ranges::sort(per_phase_intervals);
+  std::erase_if(rows, [&](const Row& row) {
+    return row.channel == Channel::kVoltage
+               ? std::ranges::binary_search(per_phase_intervals, std::pair(row.element_id, row.start_time_ms))
+               : find_phase(row.channel, Channel::kUnlimitedA) > 0;
+  });
+}
+
 Table make_aggregate_table(const AggregateTable& description, std::vector<Row>& rows) {
+  const TableKind kind = description.kind;
+  if (kind == TableKind::kServiceVoltages) select_service_voltages(rows);
+  for (Row& row : rows) {
+    if (const Id phase = find_phase(row.channel, Channel::kUnlimitedA); phase > 0) {
+      row.channel = aggregates::get_phase_channel(Channel::kPhaseA, phase - 1);
+    }
+  }
   aggregates::normalize_rows(rows);
-  const bool is_loading = description.first_channel == Channel::kLoading;
+  const auto get_mean = [](const Row& row) {
+    return static_cast<double>(row.statistics.sum) / row.statistics.sample_count * kResolution;
+  };
   const auto get_maximum = [](const Row& row) { return static_cast<double>(row.statistics.maximum) * kResolution; };
   TableBuilder table(std::string(description.name), rows);
   table.add_column("start_time_ms", &Row::start_time_ms);
-  table.add_column(is_loading ? "branch_id" : "bus_id", &Row::element_id);
-  if (description.first_channel == Channel::kPhaseA) {
-    table.add_column("phase", [](const Row& row) { return static_cast<Id>(row.channel); });
+  table.add_column(kind == TableKind::kLoadings ? "branch_id" : "bus_id", &Row::element_id);
+  if (kind == TableKind::kPhases || kind == TableKind::kServiceVoltages) {
+    table.add_column("phase", [](const Row& row) {
+      return find_phase(row.channel, Channel::kPhaseA) + find_phase(row.channel, Channel::kLineA);
+    });
+  }
+  if (kind == TableKind::kServiceVoltages) {
+    table.add_column("is_line_voltage", [](const Row& row) { return find_phase(row.channel, Channel::kLineA) > 0; });
   }
   table.add_column("sample_count", [](const Row& row) { return static_cast<Id>(row.statistics.sample_count); });
   table.add_column("suspect_count", [](const Row& row) { return static_cast<Id>(row.statistics.suspect_count); });
-  if (is_loading) {
+  if (kind == TableKind::kLoadings) {
     table.add_column("loading_max", get_maximum);
-    return table.take_table();
+  } else if (kind == TableKind::kUnbalances) {
+    table.add_column("unbalance_mean", get_mean);
+    table.add_column("unbalance_max", get_maximum);
+  } else {
+    table.add_column("u_mean_pu", get_mean);
+    table.add_column("u_min_pu",
+                     [](const Row& row) { return static_cast<double>(row.statistics.minimum) * kResolution; });
+    table.add_column("u_max_pu", get_maximum);
   }
-  table.add_column("u_mean_pu", [](const Row& row) {
-    return static_cast<double>(row.statistics.sum) / row.statistics.sample_count * kResolution;
-  });
-  table.add_column("u_min_pu",
-                   [](const Row& row) { return static_cast<double>(row.statistics.minimum) * kResolution; });
-  table.add_column("u_max_pu", get_maximum);
+  table.add_column("duration_ms", [](const Row& row) { return static_cast<Id>(row.duration_ms); });
   return table.take_table();
 }
 
@@ -136,8 +192,8 @@ Future<net::HttpResponse> get_aggregates(Services& services, const Request& requ
   std::tie(query.filter.first_start_ms, query.filter.last_start_ms) = parse_time_range(request);
   protocol::Reader& reader = services.reader;
   const auto encode_result = [&reader, &table, format](const aggregates::QueryResult& result) {
-    const Json metadata = {{"interval_ms", reader.cluster.aggregate_interval.count()},
-                           {"complete_time_ms", result.complete_time_ms}};
+    Json metadata = {{"interval_ms", result.interval_ms}, {"complete_time_ms", result.complete_time_ms}};
+    if (table.kind == TableKind::kServiceVoltages) metadata["line_voltage_start_ms"] = result.legacy_end_ms;
     return reader.bulk_tasks.run_task([&table, format, metadata, rows = result.rows] {
       return net::share_bytes(format.encode_report({metadata, list_tables(make_aggregate_table(table, *rows))}));
     });
@@ -149,7 +205,8 @@ Future<net::HttpResponse> get_aggregates(Services& services, const Request& requ
   };
   const auto read_body = [=, &services, &reader, &table](const ElementIds& ids) {
     const auto start_read = [=, &services, &reader, &table] {
-      return query_aggregates(reader, services.aggregate_blocks, restrict_query(query, table, ids))
+      return query_aggregates(reader, services.aggregate_blocks, services.aggregator.get_scrubber(),
+                              restrict_query(query, table, ids))
           .then(check_buses)
           .then(encode_result);
     };

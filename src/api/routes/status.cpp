@@ -266,7 +266,6 @@ std::vector<std::string> list_warnings(const Services& services, const ClusterSt
   std::vector<std::string> warnings = list_token_warnings(status);
   std::ranges::move(list_setting_warnings(services.cluster, status), std::back_inserter(warnings));
   std::ranges::move(list_telemetry_warnings(status), std::back_inserter(warnings));
-  std::ranges::move(services.aggregator.list_warnings(), std::back_inserter(warnings));
   if (!has_publication_stopped(status)) {
     std::ranges::move(list_stalled_tasks(status), std::back_inserter(warnings));
   }
@@ -321,18 +320,27 @@ net::HttpResponse make_status_response(Services& services, const ClusterStatus& 
     problems.push_back(*problem);
   }
   std::vector<std::string> warnings = list_warnings(services, status);
-  Json unreadable_estimates = Json::array();
-  for (const UnreadableRange& range : list_unreadable_estimates(status)) {
-    (range.is_accepted ? warnings : problems).push_back(describe_unreadable_estimates(range));
-    unreadable_estimates.push_back({{"first_snapshot_id", range.first_snapshot_id},
-                                    {"last_snapshot_id", range.last_snapshot_id},
-                                    {"accepted", range.is_accepted}});
+  const auto add_ranges = [&](const std::vector<UnreadableRange>& ranges, const auto& describe_range) {
+    Json list = Json::array();
+    for (const UnreadableRange& range : ranges) {
+      (range.is_accepted ? warnings : problems).push_back(describe_range(range));
+      list.push_back({{"first_snapshot_id", range.first_snapshot_id},
+                      {"last_snapshot_id", range.last_snapshot_id},
+                      {"accepted", range.is_accepted}});
+    }
+    return list;
+  };
+  const Json unreadable_estimates = add_ranges(list_unreadable_estimates(status), describe_unreadable_estimates);
+  const Json unreadable_aggregates = add_ranges(list_unreadable_aggregates(status), describe_unreadable_aggregates);
+  for (const auto& [name, report] : status.reports) {
+    std::ranges::copy(report.aggregation().errors(), std::back_inserter(problems));
   }
   Json json = {{"healthy", problems.empty()},
                {"nodes_healthy", are_nodes_healthy},
                {"problems", problems},
                {"warnings", warnings},
                {"unreadable_estimates", unreadable_estimates},
+               {"unreadable_aggregates", unreadable_aggregates},
                {"period_ms", services.cluster.period.count()}};
   const auto [commit, topology] = status.heads.value_or(protocol::LogHeads());
   if (topology) {
@@ -350,6 +358,9 @@ net::HttpResponse make_status_response(Services& services, const ClusterStatus& 
   }
   if (status.retention) {
     json["retention"] = describe_retention(services.cluster, *status.retention);
+  }
+  if (status.aggregate_settings) {
+    json["aggregates"] = describe_aggregate_settings(*status.aggregate_settings);
   }
   json["redundancy"] = describe_redundancy(services.cluster, status);
   json["nodes"] = describe_nodes(services.cluster, status);

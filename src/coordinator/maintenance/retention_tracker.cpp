@@ -1,7 +1,5 @@
 #include "coordinator/maintenance/retention_tracker.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "cluster/timeouts.h"
@@ -11,15 +9,11 @@
 namespace gridse::protocol {
 namespace {
 
-constexpr std::size_t kConfirmationBytes = 4;
-
 // Whether the log retains more than `retention`. Releases before 0.3.0 left no other record of their setting.
 bool retains_more_than(const CommitRecord& head, Retention retention) {
   return retention && head.has_last_publication() &&
          head.last_publication().snapshot_id() - head.first_retained_snapshot_id() > retention->count();
 }
-
-std::int64_t encode_retention(Retention retention) { return retention.value_or(Duration(0)).count(); }
 
 bool is_former_value(const RetentionSettings& settings, Retention retention) {
   return std::ranges::count(settings.former_retention_ms(), encode_retention(retention)) > 0;
@@ -64,9 +58,7 @@ void RetentionTracker::write_setting(const CommitRecord& head) {
     return get_coordinator_retention(settings, coordinator_name) == retention;
   });
   if (is_complete || select_longer_retention(previous, retention) == retention || settings.confirmation().empty()) {
-    const Digest digest =
-        compute_digest(fmt::format("{} {}", settings.confirmation(), environment_.get_wall_time_ms()));
-    settings.set_confirmation(encode_hex(digest.substr(0, kConfirmationBytes)));
+    settings.set_confirmation(renew_confirmation(settings.confirmation(), environment_.get_wall_time_ms()));
   }
   environment_.run_transaction({.comparisons = {{kRetentionKey, std::max<std::int64_t>(revision_, 0)}},
                                 .on_success = {PutOperation{kRetentionKey, encode_record(settings)}}},
@@ -78,7 +70,7 @@ void RetentionTracker::poll_aggregates() {
   const Duration interval = std::clamp(cluster_.retention.value_or(Duration(0)) / 8, kResendDelay, kSlowPollInterval);
   const auto apply_cursors = [this, interval](const std::optional<TransactionResult>& result) {
     if (result) {
-      expiry_limit_ = find_saved_time(result->ranges.at(0)).value_or(std::numeric_limits<SnapshotId>::max());
+      expiry_limit_ = find_saved_time(result->ranges.at(0));
     }
     environment_.set_timer(interval, [this] { poll_aggregates(); });
   };

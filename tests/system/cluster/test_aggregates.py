@@ -85,8 +85,17 @@ def test_aggregates_survive_crashes_and_a_restore(start_cluster, run_gridse, net
         pd.testing.assert_frame_equal(client.get_aggregates(), rows)
 
 
-def make_rows(bus_id, means, minimum=0.5):
-    return pd.DataFrame({"bus_id": bus_id, "u_mean_pu": means, "u_min_pu": minimum, "suspect_count": 0})
+def make_rows(bus_id, means, minimum=0.5, duration_ms=1):
+    columns = {"bus_id": bus_id, "u_mean_pu": means, "u_min_pu": minimum}
+    return pd.DataFrame(columns | {"suspect_count": 0, "duration_ms": duration_ms})
+
+
+def test_compliance_weighs_each_interval_by_its_length():
+    parts = [make_rows(1, [0.89] * 6), make_rows(1, [1.0] * 20, duration_ms=6)]
+
+    result = compute_compliance(parts, pd.DataFrame({"u_rated": [400]}, index=[1]), load_limits("en-50160"))
+
+    assert result[["outside_0", "evaluated_ms", "is_violated"]].to_numpy().tolist() == [[6, 126, False]]
 
 
 def test_compliance_counts_the_intervals_outside_each_range(tmp_path):
@@ -111,7 +120,7 @@ def test_compliance_counts_the_intervals_outside_each_range(tmp_path):
     assert result.is_violated.to_dict() == {1: False, 2: True, 3: True, 4: False, 5: True}
     assert result.outside_0.to_dict() == {1: 5, 2: 6, 3: 1, 4: 0, 5: 2}
     assert result.outside_1.to_dict() == {1: 0, 2: 0, 3: 1, 4: 0, 5: 0}
-    assert result.interrupted_count[4] == 50
+    assert result.interrupted_ms[4] == 50
     assert result.index[0] == 2
 
 

@@ -4,6 +4,8 @@ import json
 
 import pytest
 
+from .harness import wait_until
+
 
 def read_events(cluster, query):
     with cluster.send_request("GET", f"/v1/events?{query}", stream=True) as response:
@@ -48,6 +50,22 @@ def test_repeated_option_does_not_shorten_an_edited_retention(start_cluster):
     for option, expected in (("1h", "365d"), ("2h", "2h")):
         start_cluster("--retention", option).stop_process()
         assert f"retention = '{expected}'" in path.read_text()
+
+
+def test_repeated_options_do_not_undo_edited_aggregate_settings(start_cluster):
+    options = ("--workers", 2, "--aggregate-interval", "1h", "--aggregate-retention", "30d")
+    cluster = start_cluster(*options)
+    cluster.stop_process()
+    path = cluster.directory / "cluster.toml"
+    path.write_text(path.read_text().replace("'1h'", "'5m'").replace("'30d'", "'forever'"))
+    cluster = start_cluster(*options)
+
+    def read_settings():
+        settings = cluster.exchange_json("GET", "/v1/status").get("aggregates", {})
+        return settings.get("interval"), settings.get("retention")
+
+    assert "'5m'" in path.read_text()
+    wait_until(lambda: read_settings() == ("5m", "forever"), "the cluster has the edited values")
 
 
 def test_first_start_after_an_upgrade_does_not_shorten_the_retention(start_cluster):

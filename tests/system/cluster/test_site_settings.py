@@ -115,6 +115,32 @@ def test_first_change_of_the_retention_needs_no_confirmation(deployment):
         wait_until(lambda: client.send_request("GET", path).status_code == 410, "the estimate has expired")
 
 
+def test_site_files_do_not_undo_the_aggregate_settings(deployment):
+    client, machines = deployment
+
+    def edit_file(directory):
+        path = directory / "cluster.toml"
+        path.write_text(re.sub(r"(?m)^aggregate_interval = .*$", 'aggregate_interval = "1m"', path.read_text()))
+
+    def read_interval():
+        return read_status(client).get("aggregates", {}).get("interval")
+
+    restart_machines(client, machines, edit_file)
+    wait_until(lambda: read_interval() == "1m", "the edit applies")
+    restart_machines(client, machines, lambda directory: shutil.copy(client.directory / "cluster.toml", directory))
+    pattern = r'keeps aggregate_interval = "1m" .* of gateway-0, gateway-1 has .* add (aggregate_confirmation = "\w+")'
+    line = wait_until(lambda: re.search(pattern, "\n".join(read_status(client)["warnings"])), "the status warns")[1]
+    assert read_interval() == "1m"
+
+    def confirm_file(directory):
+        path = directory / "cluster.toml"
+        path.write_text(f"{line}\n{path.read_text()}")
+
+    restart_machines(client, machines, confirm_file)
+    wait_until(lambda: read_interval() == "10m", "the confirmed value applies")
+    assert "aggregate" not in str(read_status(client)["warnings"])
+
+
 def test_rotation_refuses_to_revert_tokens_and_telemetry(
     run_gridse, gridse_binary, base_port, start_supervisor, tmp_path
 ):

@@ -1,6 +1,10 @@
 // Aggregates on a simulated cluster, against those computed from its estimates.
 
 #include "aggregates/rows.h"
+#include "aggregates/state.h"
+#include "cluster/record_codec.h"
+#include "cluster/retention.h"
+#include "records/aggregate_keys.h"
 #include "unit/api/substation_cluster.h"
 
 namespace gridse::api {
@@ -18,6 +22,9 @@ class AggregatesTest : public testing::Test, public SubstationCluster {
 
   void start_with_interval(Duration interval, const std::set<int>& substations = {0, 1}) {
     cluster.aggregate_interval = interval;
+    configure_service = [this](Service& service, protocol::SimulatedNode& node) {
+      gateway_services_[node.get_node_name()] = &service;
+    };
     start_substations(make_network(substations));
   }
 
@@ -84,6 +91,38 @@ class AggregatesTest : public testing::Test, public SubstationCluster {
     return get_json("/v1/aggregates?" + query).at("aggregates").at("bus_id").size();
   }
 
+  // Of both gateways.
+  protocol::AggregationReport read_report() {
+    protocol::NodeReport report;
+    for (const auto& [name, service] : gateway_services_) service->fill_report(report);
+    return report.aggregation();
+  }
+
+  void restart_gateways() {
+    for (const int gateway : {0, 1}) start_gateway(gateway);
+    simulation.run_for(3 * cluster.period);
+  }
+
+  // As on a site of several machines.
+  void require_confirmations() {
+    cluster.aggregate_confirmation = "";
+    cluster.initial_aggregate_interval = cluster.aggregate_interval;
+    cluster.initial_aggregate_retention.emplace(cluster.aggregate_retention);
+  }
+
+  Json get_setting(const std::string& name) { return get_json("/v1/status").at("aggregates").at(name); }
+
+  // Returns the duration and the sample count of each interval of one bus, by its start.
+  std::map<std::int64_t, std::pair<std::int64_t, int>> read_intervals() {
+    const Json rows = get_json(fmt::format("/v1/aggregates?bus={}", get_node_id(0, 0, 3))).at("aggregates");
+    std::map<std::int64_t, std::pair<std::int64_t, int>> intervals;
+    for (std::size_t row = 0; row < rows.at("bus_id").size(); ++row) {
+      intervals[rows.at("start_time_ms")[row]] = {rows.at("duration_ms")[row], rows.at("sample_count")[row]};
+    }
+    return intervals;
+  }
+
+  std::map<std::string, Service*> gateway_services_;
   SnapshotId recorded_id_ = 0;
   Expectations voltages_;
   Expectations loadings_;
@@ -147,7 +186,7 @@ TEST_F(AggregatesTest, EstimatesExpireOnlyAfterTheirAggregatesAreSaved) {
   });
   publish_and_record(40);
   EXPECT_GT(get_retained_time(), 60s);
-  EXPECT_THAT(get_json("/v1/status").at("warnings").dump(), testing::HasSubstr("so no later estimate expires"));
+  EXPECT_THAT(read_report().errors(), testing::Contains(testing::HasSubstr("so no later estimate expires")));
   are_aggregates_lost = false;
   start_gateway(1);
   publish_and_record(50);
@@ -193,6 +232,143 @@ TEST_F(AggregatesTest, ExpireAfterTheirOwnRetention) {
   publish_and_record(30);
 
   EXPECT_LE(count_rows(""), 40 * kSubstationBusCount);
+}
+
+TEST_F(AggregatesTest, AnotherIntervalChangesNoRowAndCountsEachEstimateOnce) {
+  // The short retention also saves parts of intervals.
+  cluster.retention = 12s;
+  start_with_interval(4s, {0});
+  int estimate_count = 0;
+  for (const Duration interval : {60s, 2s, 14s, 6s, 120s, 10s}) {
+    const int count = 5 + static_cast<int>(random() % 30);
+    publish_snapshots(count);
+    estimate_count += count;
+    const auto earlier_intervals = read_intervals();
+    cluster.aggregate_interval = interval;
+    restart_gateways();
+    EXPECT_THAT(read_intervals(), testing::IsSupersetOf(earlier_intervals));
+  }
+  wait_for_aggregates();
+
+  std::int64_t end_ms = 0;
+  for (const auto& [start_ms, interval] : read_intervals()) {
+    const auto [duration_ms, sample_count] = interval;
+    EXPECT_GE(start_ms, end_ms);
+    EXPECT_LE(sample_count * cluster.period.count(), duration_ms);
+    end_ms = start_ms + duration_ms;
+    estimate_count -= sample_count;
+  }
+  EXPECT_EQ(estimate_count, 0);
+}
+
+TEST_F(AggregatesTest, OutdatedFileNeitherShortensTheRetentionNorLengthensTheInterval) {
+  cluster.retention = 10s;
+  cluster.aggregate_retention = 4s;
+  cluster.aggregate_interval = 10s;
+  require_confirmations();
+  start_with_interval(10s, {0});
+  cluster.aggregate_retention.reset();
+  cluster.aggregate_interval = 2s;
+  restart_gateways();
+  publish_snapshots(5);
+
+  cluster.aggregate_retention = 4s;
+  cluster.aggregate_interval = 10s;
+  restart_gateways();
+  publish_snapshots(170);
+
+  EXPECT_GE(read_intervals().size(), 174);
+  cluster.aggregate_confirmation = get_setting("confirmation");
+  restart_gateways();
+  EXPECT_EQ(get_setting("retention"), "4s");
+  EXPECT_EQ(get_setting("interval"), "10s");
+
+  // The confirmation is valid once.
+  for (const protocol::Retention retention : {protocol::Retention(1h), protocol::Retention(4s)}) {
+    cluster.aggregate_retention = retention;
+    restart_gateways();
+  }
+  EXPECT_EQ(get_setting("retention"), "1h");
+}
+
+TEST_F(AggregatesTest, FirstShorteningNeedsNoConfirmationAndSparesTheEarlierIntervals) {
+  cluster.retention = 10s;
+  cluster.aggregate_interval = 2s;
+  require_confirmations();
+  start_with_interval(2s, {0});
+  publish_snapshots(5);
+  const auto earlier_intervals = read_intervals();
+  ASSERT_FALSE(earlier_intervals.empty());
+  cluster.aggregate_retention = 4s;
+  restart_gateways();
+  publish_snapshots(170);
+
+  EXPECT_EQ(get_setting("retention"), "4s");
+  EXPECT_THAT(read_intervals(), testing::IsSupersetOf(earlier_intervals));
+}
+
+TEST_F(AggregatesTest, UnreadableIntervalIsReportedUntilItsLossIsAccepted) {
+  cluster.retention = 20s;
+  start_with_interval(2s, {0});
+  publish_snapshots(10);
+  const auto& entries = simulation.get_key_value_store().get_entries();
+  const auto state = protocol::decode_record<protocol::AggregateState>(
+      entries.at(protocol::format_aggregate_key(protocol::kAggregateStatePrefix, 0)).value);
+  const protocol::AggregateBlock& lost_block = state.intervals(3);
+  for (const auto& [name, disk] : disks) disk->corrupt_blob(lost_block.index());
+  publish_snapshots(170);
+
+  const protocol::AggregationReport report = read_report();
+  EXPECT_THAT(report.errors(), testing::Contains(testing::HasSubstr("so no later estimate expires")));
+  const std::int64_t lost_ms = lost_block.first_start_ms();
+  ASSERT_FALSE(report.unreadable_ranges().empty());
+  for (const protocol::SnapshotRange& range : report.unreadable_ranges()) {
+    EXPECT_EQ(std::pair(range.first_snapshot_id(), range.last_snapshot_id()), std::pair(lost_ms, lost_ms));
+  }
+  EXPECT_EQ(post_body(fmt::format("/v1/status/accepted-losses?from={0}&to={0}", lost_ms), "").status, 200);
+  publish_snapshots(20);
+  wait_for_aggregates();
+
+  EXPECT_EQ(read_intervals().size(), 199);
+  EXPECT_FALSE(read_intervals().contains(lost_ms));
+  EXPECT_THAT(read_report().errors(), testing::IsEmpty());
+}
+
+TEST_F(AggregatesTest, FullStoresSaveAggregatesSoThatEstimatesExpire) {
+  cluster.retention = 8s;
+  start_with_interval(10s, {0});
+  const SnapshotId first_id = publish_snapshots(1);
+  lose_messages([](const std::string& /*receiver*/, const protocol::Envelope& message) {
+    const auto& blobs = message.store().put_request().blobs();
+    return !blobs.empty() && blobs[0].may_use_reserve();
+  });
+  const SnapshotId last_id = publish_snapshots(30);
+  ASSERT_LT(get_json("/v1/snapshots").at("first_retained_snapshot_id"), first_id + 10'000);
+
+  for (const auto& [name, disk] : disks) disk->set_full(true);
+  lose_messages([](const auto&...) { return false; });
+  wait_for_aggregates();
+
+  EXPECT_EQ(get_json("/v1/snapshots").at("first_retained_snapshot_id"), last_id - 8000);
+}
+
+TEST(AggregateStateTest, IntervalOfRelease040FollowsFromItsTimesWhateverTheSetting) {
+  constexpr std::int64_t kIntervalMs = 600'000;
+  constexpr std::int64_t kStartMs = 2'999'000 * kIntervalMs;
+  protocol::AggregateSettings settings;
+  settings.set_interval_ms(60'000);
+  protocol::AggregateState state;
+  state.set_complete_time_ms(kStartMs + (144 * kIntervalMs));
+  state.set_merge_time_ms(state.complete_time_ms());
+  protocol::AggregateState merged_state = state;
+  protocol::AggregateBlock& block = *merged_state.mutable_merged()->add_blocks();
+  block.set_first_start_ms(kStartMs);
+  block.set_last_start_ms(kStartMs + (143 * kIntervalMs));
+  state.add_intervals()->set_first_start_ms(kStartMs);
+
+  for (const protocol::AggregateState& stored : {state, merged_state}) {
+    EXPECT_EQ(aggregates::decode_state(protocol::encode_record(stored), settings).legacy_interval_ms(), kIntervalMs);
+  }
 }
 
 TEST_F(AggregatesTest, EarlierPagesAreRead) {

@@ -7,6 +7,8 @@
 #include "estimation/network_estimator.h"
 #include "grid/network_json.h"
 #include "grid/planning/planner.h"
+#include "records/aggregate_keys.h"
+#include "records/aggregates.pb.h"
 #include "results/shard_codec.h"
 
 namespace gridse::protocol {
@@ -46,6 +48,14 @@ void ClusterTest::start_cluster() {
   start_all_nodes();
   const auto is_ready = [](const auto& entry) { return !entry.second->find_unready_reason(); };
   ASSERT_TRUE(simulation.run_until([&] { return std::ranges::all_of(gateways, is_ready); }, kTimeout));
+}
+
+void ClusterTest::mark_aggregates_saved() {
+  AggregateCursor cursor;
+  cursor.set_saved_time_ms(std::numeric_limits<SnapshotId>::max());
+  const PutOperation write{format_aggregate_key(kAggregateCursorPrefix, 0), encode_record(cursor)};
+  wait_for_result<std::optional<TransactionResult>>(
+      [&](auto callback) { client_.run_transaction({.on_success = {write}}, callback); });
 }
 
 void ClusterTest::drop_messages(const MessageFilter& is_dropped) {

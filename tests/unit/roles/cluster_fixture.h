@@ -34,6 +34,8 @@ class ClusterTest : public testing::Test, public SimulatedCluster {
 
   // Starts or restarts every node and waits for readiness.
   void start_cluster();
+  // These gateways do not aggregate, so no estimate expires without this call.
+  void mark_aggregates_saved();
   void drop_messages(const MessageFilter& is_dropped);
   // Runs until the next snapshot's time and returns its ID.
   SnapshotId begin_snapshot();

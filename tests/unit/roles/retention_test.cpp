@@ -68,8 +68,21 @@ TEST_F(ExpiryTest, ManyGapsNeverShortenTheHistoryAndLengthenItLittle) {
   }
 }
 
+TEST_F(ClusterTest, NothingExpiresBeforeTheAggregatesHaveACursor) {
+  cluster.retention = 2 * kDefaultPeriod;
+  start_cluster();
+  for (int index = 0; index < 8; ++index) {
+    ASSERT_EQ(run_snapshot().record.first_retained_snapshot_id(), 0);
+  }
+  mark_aggregates_saved();
+  run_snapshot();
+  EXPECT_GT(run_snapshot().record.first_retained_snapshot_id(), 0);
+}
+
 class RetentionTest : public ClusterTest {
  protected:
+  RetentionTest() { mark_aggregates_saved(); }
+
   void restart_coordinator(int index, Retention retention, std::optional<std::string> confirmation = std::nullopt) {
     cluster.retention = retention;
     cluster.retention_confirmation = std::move(confirmation);

@@ -139,6 +139,7 @@ TEST_F(SwitchingStormTest, ChangeThatOvertakesACommitAtTheCutoffCostsNoSnapshot)
 
 TEST_F(SwitchingStormTest, PlansLastAsLongAsTheEstimatesThatUseThem) {
   cluster.retention = 4 * cluster.period;
+  mark_aggregates_saved();
   coordinator_options.plan_renewal_snapshot_count = 4;
   start_cluster();
   change_topology({"a", std::nullopt, make_tie_update(true)});
@@ -154,6 +155,7 @@ TEST_F(SwitchingStormTest, PlansLastAsLongAsTheEstimatesThatUseThem) {
 
 TEST_F(SwitchingStormTest, AssignmentsHaveTheAddressesOfRenewedPlans) {
   cluster.retention = 4 * cluster.period;
+  mark_aggregates_saved();
   coordinator_options.plan_renewal_snapshot_count = 4;
   const auto assignments = std::make_shared<std::map<std::string, Assignment>>();
   drop_messages([assignments](const std::string& /*sender*/, const std::string& receiver, const Envelope& message) {

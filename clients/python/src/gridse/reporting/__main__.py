@@ -45,6 +45,7 @@ def _write_output(arguments: argparse.Namespace, source: AggregateSource, path: 
     from_ms = max(end_ms - _WEEK_MS, 0) if arguments.from_ms is None else arguments.from_ms
     if from_ms >= end_ms:
         raise GridseError(f"--from: expected a time before {end_ms}, got {from_ms}")
+    source.add_former_elements(from_ms, end_ms)
     if path.suffix.lower() == ".parquet" and arguments.table == "alarms":
         alarms = read_alarms(source, from_ms, end_ms - 1)
         alarms.to_parquet(path, index=False)

@@ -7,7 +7,7 @@ import pandas as pd
 
 from gridse.reporting.voltage_limits import VoltageLimits
 
-_SUMS = ["interval_count", "interrupted_count", "suspect_count"]
+_SUMS = ["evaluated_ms", "interrupted_ms", "suspect_ms"]
 
 
 def find_level_limits(limits: VoltageLimits, u_rated: pd.Series) -> dict[str, pd.DataFrame]:
@@ -24,18 +24,19 @@ def find_level_limits(limits: VoltageLimits, u_rated: pd.Series) -> dict[str, pd
 def _summarize_part(rows: pd.DataFrame, bus_limits: dict[str, pd.DataFrame]) -> pd.DataFrame:
     # The mean of an interval with an interruption says nothing about the supply.
     mean = rows["u_mean_pu"].where(rows["u_min_pu"] > 0)
+    duration_ms = rows["duration_ms"].astype("int64")
     columns = {
         "bus_id": rows["bus_id"],
         "phase": rows.get("phase", 0),
-        "interval_count": mean.notna(),
-        "interrupted_count": mean.isna(),
-        "suspect_count": (rows["suspect_count"] > 0) & mean.notna(),
+        "evaluated_ms": mean.notna() * duration_ms,
+        "interrupted_ms": mean.isna() * duration_ms,
+        "suspect_ms": ((rows["suspect_count"] > 0) & mean.notna()) * duration_ms,
         "lowest_pu": mean,
         "highest_pu": mean,
     }
     for index, limit in enumerate(bus_limits.values()):
         low, high = limit[["low_pu", "high_pu"]].reindex(rows["bus_id"]).to_numpy().T
-        columns[f"outside_{index}"] = (mean < low) | (mean > high)
+        columns[f"outside_{index}"] = ((mean < low) | (mean > high)) * duration_ms
     return _combine_rows(pd.DataFrame(columns).groupby(["bus_id", "phase"]), len(bus_limits))
 
 
@@ -45,14 +46,14 @@ def _combine_rows(groups: "pd.api.typing.DataFrameGroupBy", range_count: int) ->
 
 
 def compute_compliance(parts: Iterable[pd.DataFrame], buses: pd.DataFrame, limits: VoltageLimits) -> pd.DataFrame:
-    """Return one row per bus and phase, the worst first. `outside_N` counts the intervals outside the Nth range."""
+    """Return one row per bus and phase, the worst first. `outside_N` is the time outside the Nth range in ms."""
     bus_limits = find_level_limits(limits, buses["u_rated"])
     summaries = pd.concat(_summarize_part(part, bus_limits) for part in parts)
     result = _combine_rows(summaries.groupby(["bus_id", "phase"]), len(bus_limits)).reset_index()
-    result = result.join(buses, on="bus_id").assign(is_violated=False, outside_count=0)
+    result = result.join(buses, on="bus_id").assign(is_violated=False, outside_ms=0)
     for index, limit in enumerate(bus_limits.values()):
-        inside_share = 1 - result[f"outside_{index}"] / result["interval_count"]
+        inside_share = 1 - result[f"outside_{index}"] / result["evaluated_ms"]
         result["is_violated"] |= inside_share.round(9) < limit["share"].reindex(result["bus_id"]).to_numpy()
-        result["outside_count"] += result[f"outside_{index}"]
+        result["outside_ms"] += result[f"outside_{index}"]
     result["deviation_pu"] = np.maximum(1 - result["lowest_pu"], result["highest_pu"] - 1)
-    return result.sort_values(["is_violated", "outside_count", "deviation_pu"], ascending=False, ignore_index=True)
+    return result.sort_values(["is_violated", "outside_ms", "deviation_pu"], ascending=False, ignore_index=True)

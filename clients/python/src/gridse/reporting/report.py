@@ -10,7 +10,6 @@ from matplotlib.axes import Axes
 from matplotlib.dates import AutoDateLocator, ConciseDateFormatter
 from matplotlib.figure import Figure
 
-from gridse.client import AggregateTable
 from gridse.errors import GridseError
 from gridse.reporting.alarms import read_alarms, summarize_alarms
 from gridse.reporting.compliance import compute_compliance, find_level_limits
@@ -41,10 +40,10 @@ def _plot_distribution(compliance: pd.DataFrame) -> str:
     return _encode_plot(axes)
 
 
-def _plot_trend(rows: pd.DataFrame, interval_ms: int, limits_pu: list[float]) -> str:
-    rows = rows.set_index("start_time_ms")
-    # A missing interval is a gap.
-    rows = rows.reindex(rows.index.union(pd.RangeIndex(rows.index.min(), rows.index.max(), interval_ms)))
+def _plot_trend(rows: pd.DataFrame, limits_pu: list[float]) -> str:
+    rows = rows.drop_duplicates("start_time_ms").set_index("start_time_ms").sort_index()
+    # An end at which no interval starts is a gap.
+    rows = rows.reindex(rows.index.union(pd.Index(rows.index + rows["duration_ms"])[:-1]).unique())
     times = pd.to_datetime(rows.index, unit="ms")
     axes = _create_axes()
     axes.fill_between(times, rows["u_min_pu"], rows["u_max_pu"], alpha=0.3, label="Minimum to maximum")
@@ -59,8 +58,20 @@ def _plot_trend(rows: pd.DataFrame, interval_ms: int, limits_pu: list[float]) ->
 
 def write_report(source: AggregateSource, limits: VoltageLimits, from_ms: int, to_ms: int, path: Path) -> pd.DataFrame:
     """Cover the intervals that start in the inclusive range, and return the result of compute_compliance."""
-    table: AggregateTable = "phases" if source.is_three_phase else "aggregates"
-    compliance = compute_compliance(source.read_parts(table, from_ms, to_ms), source.buses, limits)
+    # Release 0.4.0 stored only their voltages to ground, to which no limit applies.
+    has_legacy_rows = source.is_three_phase and from_ms < source.line_voltage_start_ms
+    line_bus_ids = source.list_line_voltage_buses() if has_legacy_rows else set()
+    durations_ms: set[int] = set()
+
+    def select_rows(rows: pd.DataFrame) -> pd.DataFrame:
+        durations_ms.update(rows["duration_ms"].unique())
+        if not line_bus_ids:
+            return rows
+        is_legacy = (rows["start_time_ms"] < source.line_voltage_start_ms) & (rows["phase"] > 0)
+        return rows[~(is_legacy & ~rows["is_line_voltage"] & rows["bus_id"].isin(line_bus_ids))]
+
+    parts = map(select_rows, source.read_parts("service_voltages", from_ms, to_ms))
+    compliance = compute_compliance(parts, source.buses, limits)
     first_time, last_time = (pd.Timestamp(time_ms, unit="ms", tz="UTC") for time_ms in (from_ms, to_ms))
     if compliance.empty:
         raise GridseError(f"the cluster has no aggregate from {first_time} to {last_time}")
@@ -68,19 +79,19 @@ def write_report(source: AggregateSource, limits: VoltageLimits, from_ms: int, t
     worst = compliance.head(_LISTED_ROW_COUNT)
     listed_rows = worst.astype(object).where(worst.notna(), None).to_dict("records")
     for row in listed_rows[:_PLOTTED_ROW_COUNT]:
-        rows = source.client.get_aggregates(from_ms, to_ms, table, bus=row["bus_id"])
+        rows = select_rows(source.read_rows("service_voltages", from_ms, to_ms, bus=row["bus_id"]))
         ranges = pd.concat(limit.reindex([row["bus_id"]]) for limit in bus_limits.values()).dropna()
         limits_pu = [*ranges["low_pu"], *ranges["high_pu"]]
-        row["plot"] = _plot_trend(
-            rows[rows["phase"] == row["phase"]] if row["phase"] else rows, source.interval_ms, limits_pu
-        )
+        row["plot"] = _plot_trend(rows[rows["phase"] == row["phase"]], limits_pu)
     environment = jinja2.Environment(loader=jinja2.PackageLoader(__package__, "."), autoescape=True)
     page = environment.get_template("report.html").render(
         limits=limits,
         range_names=list(bus_limits),
         first_time=first_time,
         last_time=last_time,
-        interval_hours=source.interval_ms / 3_600_000,
+        interval_minutes=sorted({min(durations_ms) / 60_000, max(durations_ms) / 60_000}),
+        line_bus_count=len(line_bus_ids),
+        line_voltage_start_time=pd.Timestamp(source.line_voltage_start_ms, unit="ms", tz="UTC"),
         rows=listed_rows,
         bus_count=compliance["bus_id"].nunique(),
         violating_bus_count=compliance.loc[compliance["is_violated"], "bus_id"].nunique(),

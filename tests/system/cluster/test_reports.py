@@ -1,0 +1,106 @@
+"""gridse-report judges what the alarms judge, for the whole of its range."""
+
+import json
+import re
+import tarfile
+
+import gridse
+import pandas as pd
+import pytest
+
+from gridse_check.reference.dataset import write_dataset
+from gridse_check.simulation import PowerFlow
+from imported_models import BASES, FEEDER, import_model, write_circuit
+from phase_cases import PhaseCase
+from small_networks import Feeder
+
+from .harness import TIMEOUT_S, wait_until
+from .release_fixture import FIXTURE_DIRECTORY, check_responses, run_cluster
+from .test_aggregates import run_report
+from .test_alarm_lost_readings import PERIOD_MS, publish_readings
+from .test_phase_alarms import PhaseSite, compute_unbalance
+
+# A corner-grounded delta: one phase has 0 pu to ground, and the others 1.7 pu.
+DELTA_SERVICE = """
+new transformer.mill phases=3 windings=2 buses=[fork mill] conns=[delta delta] kvs=[12.47 0.48] kvas=[500 500] xhl=3
+new reactor.corner bus1=mill.2 phases=1 r=0.01 x=0
+new load.mill bus1=mill phases=3 conn=delta kv=0.48 kw=100 kvar=30
+"""
+OPTIONS = ("--aggregate-interval", "1s")
+
+
+def wait_for_aggregates(cluster):
+    last_id = cluster.exchange_json("GET", "/v1/estimates/latest")["snapshot_id"]
+    wait_until(
+        lambda: cluster.exchange_json("GET", "/v1/aggregates?to=0")["complete_time_ms"] > last_id, "all are saved"
+    )
+
+
+def list_violated_bus_ids(cluster, tmp_path):
+    result = run_report(cluster, tmp_path / "report.html")
+    assert result.returncode == 0, result.stderr
+    page = (tmp_path / "report.html").read_text()
+    return set(map(int, re.findall(r'<tr class="violated">\s*<td>[^<]*<td>(\d+)', page)))
+
+
+def test_delta_service_is_aggregated_and_judged_between_its_phases(start_cluster, run_gridse, gridse_binary, tmp_path):
+    model = import_model(gridse_binary, write_circuit(tmp_path, FEEDER + DELTA_SERVICE + BASES), tmp_path)
+    site = PhaseSite(PhaseCase(run_gridse, tmp_path), model)
+    site.start(lambda *arguments, **options: start_cluster(*arguments, *OPTIONS, **options))
+    site.publish_snapshot()
+    wait_for_aggregates(site.cluster)
+    bus_id = model.get_id("mill")
+
+    with gridse.Client.from_cluster_file(site.cluster.cluster_file, timeout_s=TIMEOUT_S) as client:
+        estimate = client.get_latest_estimate()
+        published = estimate.phases.loc[bus_id]
+        rows = {
+            table: client.get_aggregates(estimate.snapshot_id - 999, estimate.snapshot_id, table, bus=bus_id)
+            for table in ("phases", "service_voltages", "unbalances")
+        }
+    assert list(rows["phases"].u_mean_pu) == pytest.approx(list(published.u_pu), abs=1e-4)
+    assert rows["phases"].u_mean_pu.max() > 1.5
+    assert list(rows["service_voltages"].u_mean_pu) == pytest.approx(list(published.u_line_pu), abs=1e-4)
+    assert rows["service_voltages"].is_line_voltage.all()
+    assert list(rows["unbalances"].unbalance_mean) == pytest.approx([compute_unbalance(published)], abs=1e-4)
+    assert bus_id not in list_violated_bus_ids(site.cluster, tmp_path)
+
+
+@pytest.mark.parametrize("change", ["removal", "per_phase"])
+def test_activation_keeps_an_earlier_violation(start_cluster, tmp_path, change):
+    feeder = Feeder(node_count=3)
+    for node in feeder.nodes:
+        feeder.add_voltage_sensor(node)
+    for line in feeder.lines:
+        feeder.elements[line].update(r1=1, x1=0.6, r0=3, x0=2, c0=3e-7, tan0=0)
+    feeder.elements[feeder.lines[-1]]["r1"] = 200
+    network_file = tmp_path / "network.json"
+    write_dataset(network_file, feeder.dataset)
+    cluster = start_cluster("--workers", 2, "--period-ms", PERIOD_MS, *OPTIONS, network=network_file)
+    publish_readings(cluster, PowerFlow(feeder.dataset).simulate_readings())
+    wait_for_aggregates(cluster)
+    bus_id = feeder.nodes[-1]
+    assert list_violated_bus_ids(cluster, tmp_path) == {bus_id}
+
+    document = json.loads(network_file.read_text())
+    if change == "per_phase":
+        document["gridse"] = {"three_phase": True}
+    else:
+        for elements in document["data"].values():
+            keys = ("id", "node", "to_node", "measured_object")
+            elements[:] = [element for element in elements if bus_id not in map(element.get, keys)]
+    cluster.exchange_json("POST", "/v1/models?request_id=new", json=document)
+
+    assert list_violated_bus_ids(cluster, tmp_path) == {bus_id}
+    assert run_report(cluster, tmp_path / "rows.parquet").returncode == 0
+    assert pd.read_parquet(tmp_path / "rows.parquet").u_rated.notna().all()
+
+
+def test_rows_of_release_0_4_0_keep_their_length_under_another_interval(gridse_binary, tmp_path):
+    with tarfile.open(FIXTURE_DIRECTORY / "0.4.0.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    (tmp_path / "settings.toml").write_text('aggregate_interval = "1h"\n')
+    with run_cluster(gridse_binary, tmp_path) as cluster:
+        check_responses(cluster, tmp_path)
+        response = cluster.exchange_json("GET", "/v1/aggregates")
+    assert (response["interval_ms"], set(response["aggregates"]["duration_ms"])) == (3_600_000, {1000})
