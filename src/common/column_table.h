@@ -2,6 +2,7 @@
 
 #include <google/protobuf/repeated_field.h>
 
+#include <algorithm>
 #include <complex>
 #include <functional>
 #include <ranges>
@@ -38,6 +39,12 @@ class ColumnTable {
       map_value(*column, offset, std::invoke(member, row));
     }
     return check_column_end(*column, offset);
+  }
+
+  // The column is empty if `member` is false in all rows, and in data that was stored before the member existed.
+  template <typename Projection>
+  ColumnTable& map_flag_column(Column<bool>* column, Projection member) {
+    return column->empty() && std::ranges::none_of(rows_, member) ? *this : map_column(column, member);
   }
 
   // `presence` has one value per row. `column` has values only for the rows whose optional member is set. Data that

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "common/disjoint_sets.h"
+#include "conductors/backfeed.h"
 #include "conductors/grounding.h"
 #include "power_flow/solver.h"
 
@@ -70,6 +71,7 @@ ConductorNetwork::ConductorNetwork(grid::Network loaded)
   circuit_.admittances = {};
   add_buses();
   add_contacts();
+  add_paths();
   describe_conductors(statuses_);
   if (const std::vector<bool> statuses = supply_all_conductors(statuses_); statuses != statuses_)
     describe_conductors(statuses);
@@ -125,6 +127,27 @@ void ConductorNetwork::add_contacts() {
           for (const power_flow::Port& port : circuit_.get_ports(circuit_.get_range(location))) {
             const auto number = static_cast<grid::Conductor>(port.phase + 1);
             if (port.terminal == terminal && !wiring.is_open(terminal, number)) add_contact(number, port.conductors[0]);
+          }
+        }
+        ++status;
+      });
+}
+
+void ConductorNetwork::add_paths() {
+  Index status = 0;
+  visit_terminals(
+      std::as_const(network_), [&](grid::ElementLocation location, const auto& element, std::uint8_t terminal, bool) {
+        if constexpr (requires { element.node; }) {
+          const Index node = index_.get_element(element.node).index;
+          for (const grid::Leg leg : grid::get_wiring(network_, element.id, 1).terminals[0]) {
+            paths_.push_back({status,
+                              location.component,
+                              {circuit_.find_conductor(node, leg.first), circuit_.find_conductor(node, leg.second)}});
+          }
+        } else {
+          for (const power_flow::Port& port : circuit_.get_ports(circuit_.get_range(location))) {
+            if (port.terminal == terminal && static_cast<grid::Conductor>(port.phase + 1) == grid::kGround)
+              paths_.push_back({status, location.component, {port.conductors[0], power_flow::kGroundIndex}});
           }
         }
         ++status;
@@ -196,21 +219,18 @@ void ConductorNetwork::describe_conductors(const std::vector<bool>& statuses) {
 
 // A neutral has a supply exactly if its node has one: it may continue into a de-energized section, and no source
 // reaches the star point of a load. A node without any phase, such as that of a grounding reactor, keeps its own.
-std::vector<bool> ConductorNetwork::update_conductors() {
-  const Wires wires = list_closed_wires(statuses_);
-  const std::vector<bool> is_energized =
-      circuit_.tracer.find_energized_conductors(circuit_.get_conductor_count(), wires);
-  std::vector<bool> is_connected(circuit_.get_conductor_count());
-  for (const auto& wire : wires) is_connected[wire[0]] = true;
+std::vector<Conductor> ConductorNetwork::classify_conductors(const std::vector<bool>& is_energized,
+                                                             const std::vector<bool>& is_connected) const {
   const auto is_neutral = [&](Index conductor) {
     const grid::PlanConductor& description = descriptions_[conductor];
     return is_energized[circuit_indices_[conductor]]
                ? std::norm(description.no_load_voltage) < kNeutralVoltageLimit * kNeutralVoltageLimit
                : description.number > grid::kPhaseCount;
   };
-  std::vector<bool> has_changed(buses_.size());
-  for (Index bus = 0; bus < buses_.size(); ++bus) {
-    const auto indices = std::views::iota(buses_[bus].first_conductor) | std::views::take(buses_[bus].conductor_count);
+  std::vector<Conductor> conductors;
+  conductors.reserve(descriptions_.size());
+  for (const Bus& bus : buses_) {
+    const auto indices = std::views::iota(bus.first_conductor) | std::views::take(bus.conductor_count);
     bool has_live_phase = false;
     bool has_dead_phase = false;
     for (const Index index : indices) {
@@ -223,11 +243,58 @@ std::vector<bool> ConductorNetwork::update_conductors() {
       Conductor conductor{is_neutral(index) && (has_live_phase || has_dead_phase) ? has_live_phase : is_traced,
                           is_traced ? descriptions_[index] : grid::PlanConductor{descriptions_[index].number}};
       conductor.description.is_neutral = is_neutral(index);
-      const Conductor previous = std::exchange(conductors_[index], conductor);
-      if (previous.is_energized != conductor.is_energized || previous.description != conductor.description)
-        has_changed[bus] = true;
+      conductors.push_back(conductor);
     }
   }
+  return conductors;
+}
+
+void ConductorNetwork::mark_backfed_conductors(const Wires& wires, const std::vector<bool>& is_energized,
+                                               const std::vector<bool>& is_connected,
+                                               std::span<Conductor> conductors) const {
+  const auto is_live = [](const Conductor& entry) { return entry.is_energized && !entry.description.is_neutral; };
+  const auto is_dead = [](const Conductor& entry) { return !entry.is_energized && !entry.description.is_neutral; };
+  if (std::ranges::none_of(conductors, is_dead)) return;
+  Connections connections;
+  std::ranges::copy_if(wires, std::back_inserter(connections.wires),
+                       [&](const auto& wire) { return wire[1] != circuit_.get_conductor_count(); });
+  for (const auto& [status, component, ends] : paths_) {
+    if (!statuses_[status]) continue;
+    (component == grid::Component::kLink ? connections.wires : connections.legs).push_back(ends);
+    if (component == grid::Component::kShunt && std::ranges::max(ends) == power_flow::kGroundIndex)
+      connections.shunted_conductors.push_back(std::ranges::min(ends));
+  }
+  for (const Bus& bus : buses_) {
+    const bool has_live_phase =
+        std::ranges::any_of(conductors.subspan(bus.first_conductor, bus.conductor_count), is_live);
+    for (Index index = bus.first_conductor; index < bus.first_conductor + bus.conductor_count; ++index) {
+      const Index circuit_index = circuit_indices_[index];
+      if (conductors[index].description.is_neutral) connections.neutrals.push_back(circuit_index);
+      if (has_live_phase && is_dead(conductors[index]) && is_connected[circuit_index])
+        connections.exposed_conductors.push_back(circuit_index);
+    }
+  }
+  const std::vector<bool> is_backfed = find_backfed_conductors(circuit_.tracer, is_energized, connections);
+  for (auto index = circuit_indices_.begin(); Conductor & conductor : conductors)
+    conductor.description.is_backfed = is_backfed[*index++] && is_dead(conductor);
+}
+
+std::vector<bool> ConductorNetwork::update_conductors() {
+  const Wires wires = list_closed_wires(statuses_);
+  const std::vector<bool> is_energized =
+      circuit_.tracer.find_energized_conductors(circuit_.get_conductor_count(), wires);
+  std::vector<bool> is_connected(circuit_.get_conductor_count());
+  for (const auto& wire : wires) is_connected[wire[0]] = true;
+  std::vector<Conductor> conductors = classify_conductors(is_energized, is_connected);
+  mark_backfed_conductors(wires, is_energized, is_connected, conductors);
+  std::vector<bool> has_changed;
+  has_changed.reserve(buses_.size());
+  for (const Bus& bus : buses_) {
+    has_changed.push_back(
+        !std::ranges::equal(std::span(conductors).subspan(bus.first_conductor, bus.conductor_count),
+                            std::span(conductors_).subspan(bus.first_conductor, bus.conductor_count)));
+  }
+  conductors_ = std::move(conductors);
   return has_changed;
 }
 

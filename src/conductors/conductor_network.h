@@ -18,6 +18,8 @@ class ConductorNetwork {
   struct Conductor {
     bool is_energized = false;
     grid::PlanConductor description;
+
+    bool operator==(const Conductor&) const = default;
   };
 
   // Throws an InputError that names an element with missing or singular parameters.
@@ -54,14 +56,27 @@ class ConductorNetwork {
     std::array<Index, 2> wire{};
   };
 
+  // What can carry a backfeed if its status is closed: an appliance's leg, or a link's pin at ground.
+  struct Path {
+    Index status = 0;
+    grid::Component component = grid::Component::kLink;
+    std::array<Index, 2> conductors{};  // indices into `circuit_`, or power_flow::kGroundIndex
+  };
+
   void add_buses();
   void add_contacts();
+  void add_paths();
   [[nodiscard]] Wires list_closed_wires(const std::vector<bool>& statuses) const;
   [[nodiscard]] std::vector<bool> trace_supply(const std::vector<bool>& statuses) const;
   // Returns `statuses` with further elements closed, so that as many conductors as possible have a supply.
   [[nodiscard]] std::vector<bool> supply_all_conductors(std::vector<bool> statuses) const;
   // Describes the conductors that are energized under `statuses`, and have no description yet.
   void describe_conductors(const std::vector<bool>& statuses);
+  // `is_energized` and `is_connected` have a flag for each conductor of `circuit_`. Returns the new `conductors_`.
+  [[nodiscard]] std::vector<Conductor> classify_conductors(const std::vector<bool>& is_energized,
+                                                           const std::vector<bool>& is_connected) const;
+  void mark_backfed_conductors(const Wires& wires, const std::vector<bool>& is_energized,
+                               const std::vector<bool>& is_connected, std::span<Conductor> conductors) const;
   // Returns a flag for each bus, which is set if one of its conductors has changed.
   std::vector<bool> update_conductors();
 
@@ -72,6 +87,7 @@ class ConductorNetwork {
   // That of the network with all statuses open.
   power_flow::Circuit circuit_;
   std::vector<Contact> contacts_;
+  std::vector<Path> paths_;
   std::vector<Bus> buses_;
   boost::unordered_flat_map<Id, Index> bus_indices_;
   // These have equal indices. A description is that under a supply, and has the voltage 0 if none is possible.

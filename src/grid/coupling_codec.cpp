@@ -70,6 +70,7 @@ void map_tables(MaybeConstCouplings& couplings, const IndexLimits& limits, store
       .map_column(message.mutable_conductor_number(), &PlanConductor::number)
       .map_column(message.mutable_conductor_is_neutral(), &PlanConductor::is_neutral)
       .map_column(message.mutable_conductor_is_ungrounded(), &PlanConductor::is_ungrounded)
+      .map_flag_column(message.mutable_conductor_is_backfed(), &PlanConductor::is_backfed)
       .map_column(message.mutable_conductor_no_load_voltage(), &PlanConductor::no_load_voltage)
       .map_column(message.mutable_conductor_load_angle(), &PlanConductor::load_angle);
   ColumnTable("wires", wires, static_cast<int>(limits.branch_count))

@@ -36,6 +36,8 @@ struct PlanConductor {
   bool is_neutral = false;
   // No source, winding or reactor ties its galvanic network to ground, so only voltages between phases have limits.
   bool is_ungrounded = false;
+  // No source reaches it, but loads, coils or capacitances to energized conductors give it a voltage.
+  bool is_backfed = false;
   // It does not follow the switching, so it may lack a phase shift that all conductors of its node share.
   Complex no_load_voltage;
   // In rad: how far the specified powers turn it. It only shapes the start point.

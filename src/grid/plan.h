@@ -27,6 +27,8 @@ struct PlanBus {
   bool is_energized = false;
   // Holds the first connected source of its island, so its angle is 0 when no phasor fixes the frame.
   bool is_angle_reference = false;
+  // It belongs to another feeder, and supplies this one in the base layout. Set only if no head branch shows that.
+  bool is_upstream = false;
   float systematic_sigma = 0;  // of its magnitude under a calibration
 
   bool operator==(const PlanBus&) const = default;

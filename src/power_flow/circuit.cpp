@@ -22,6 +22,13 @@ auto list_statuses(const Branch& branch) {
   }
 }
 
+// The phases of a coil are its conductors of the highest rank. So a further conductor is a star point beside one of 1
+// to 3, and a phase otherwise.
+int rank_conductor(Conductor number) {
+  if (number <= grid::kPhaseCount) return 2;
+  return number == grid::kNeutralConductor ? 0 : 1;
+}
+
 class CircuitBuilder {
  public:
   CircuitBuilder(const grid::Network& network, const grid::ElementIndex& index)
@@ -134,14 +141,18 @@ class CircuitBuilder {
     // The rows of a branch without drop equations are those of its admittance matrix.
     const Eigen::MatrixXcd& couplings = model.incidence.rows() > 0 ? model.incidence : model.shunt;
     for (Eigen::Index row = 0; row < couplings.rows(); ++row) {
-      std::vector<SupplyTracer::Coil> coils(grid::kStarTerminal + 1, {.required_count = 0});
+      std::vector<SupplyTracer::Coil> coils(grid::kStarTerminal + 1);
+      std::array<int, grid::kStarTerminal + 1> ranks{};
       for (std::size_t column = 0; column < model.pins.size(); ++column) {
         if (couplings(row, column) == 0.0) continue;
-        SupplyTracer::Coil& coil = coils[model.pins[column].terminal];
+        const auto [terminal, number] = model.pins[column];
+        SupplyTracer::Coil& coil = coils[terminal];
         coil.conductors.push_back(conductors[column]);
-        coil.required_count += model.pins[column].conductor == grid::kNeutralConductor ? 0 : 1;
+        const int rank = rank_conductor(number);
+        if (rank > ranks.at(terminal)) coil.phases.clear();
+        if (rank >= ranks.at(terminal)) coil.phases.push_back(conductors[column]);
+        ranks.at(terminal) = std::max(ranks.at(terminal), rank);
       }
-      for (SupplyTracer::Coil& coil : coils) coil.required_count = std::clamp(coil.required_count, 1U, 2U);
       circuit_.tracer.add_core(std::move(coils));
     }
   }

@@ -73,14 +73,19 @@ class OutputWriter {
 
   void write_element(grid::ElementLocation location, const grid::Node& node) {
     PhaseValues voltages;
+    PhaseValues phasors;  // those in a common frame
     PhaseValues angles;
     PhaseValues powers;
     bool is_energized = false;
     for (Index phase = 0; phase < circuit_.phase_count; ++phase) {
       const Index conductor = (location.index * circuit_.phase_count) + phase;
       if (!circuit_.is_present[conductor]) continue;
-      voltages[phase] = voltages_[conductor] + Complex();
-      if (hides_angle_.empty() || !hides_angle_[conductor]) angles[phase] = voltages[phase];
+      if (const auto backfed = state_.backfed_magnitudes.find(conductor); backfed != state_.backfed_magnitudes.end()) {
+        voltages[phase] = backfed->second;
+      } else {
+        voltages[phase] = phasors[phase] = voltages_[conductor] + Complex();
+      }
+      if (hides_angle_.empty() || !hides_angle_[conductor]) angles[phase] = phasors[phase];
       powers[phase] = voltages_[conductor] * std::conj(injections_[conductor]) * circuit_.get_base_power();
       is_energized = is_energized || circuit_.is_energized[conductor];
     }
@@ -94,8 +99,8 @@ class OutputWriter {
     if (!network_.is_three_phase) return;
     PhaseValues differences;
     for (Index phase = 0; phase < grid::kPhaseCount; ++phase) {
-      const std::optional<Complex>& next = voltages[(phase + 1) % grid::kPhaseCount];
-      if (voltages[phase] && next) differences[phase] = (*voltages[phase] - *next) / std::numbers::sqrt3;
+      const std::optional<Complex>& next = phasors[(phase + 1) % grid::kPhaseCount];
+      if (phasors[phase] && next) differences[phase] = (*phasors[phase] - *next) / std::numbers::sqrt3;
     }
     write_values("u_line_pu", differences, compute_absolute_value);
   }

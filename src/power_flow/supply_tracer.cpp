@@ -25,7 +25,7 @@ std::vector<bool> SupplyTracer::find_energized_conductors(Index conductor_count,
 
   const auto is_energized = [&](Index conductor) { return sets.find_root(conductor) == sets.find_root(supply); };
   const auto is_excited = [&](const Coil& coil) {
-    return std::ranges::count_if(coil.conductors, is_energized) >= coil.required_count;
+    return std::ranges::count_if(coil.phases, is_energized) >= (coil.phases.size() > 1 ? 2 : 1);
   };
   // Each sweep passes at least one more transformer of a cascade.
   for (bool has_grown = true; std::exchange(has_grown, false);) {

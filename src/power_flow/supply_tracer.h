@@ -15,8 +15,9 @@ class SupplyTracer {
   // The conductors of one terminal that share a core or a sequence.
   struct Coil {
     std::vector<Index> conductors;
-    // With so many energized conductors, it energizes all coils of its core.
-    Index required_count = 1;
+    // Those that are no neutral or star point. With two of them energized, or its only one, it energizes all coils of
+    // its core.
+    std::vector<Index> phases;
   };
 
   void add_source(Index conductor) { sources_.push_back(conductor); }
@@ -26,6 +27,10 @@ class SupplyTracer {
   // Returns a flag for each conductor. In `further_wires`, the index `conductor_count` stands for a source.
   [[nodiscard]] std::vector<bool> find_energized_conductors(
       Index conductor_count, std::span<const std::array<Index, 2>> further_wires = {}) const;
+
+  // A core with one conductor in each of two coils is a wire.
+  [[nodiscard]] std::span<const std::array<Index, 2>> get_wires() const { return wires_; }
+  [[nodiscard]] std::span<const std::vector<Coil>> get_cores() const { return cores_; }
 
  private:
   std::vector<Index> sources_;

@@ -14,6 +14,8 @@ struct CircuitState {
   std::vector<Complex> currents;  // by port
   // Empty, or by conductor: its angle is in an arbitrary frame.
   std::vector<bool> hides_angle;
+  // By conductor: the magnitude of each that is backfed in an estimate. Its entry of `voltages` is 0.
+  std::map<Index, double> backfed_magnitudes;
 };
 
 // Empty for a phase that does not exist. A balanced circuit uses only the first.

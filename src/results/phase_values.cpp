@@ -31,6 +31,7 @@ std::optional<double> NodePhases::compute_line_voltage(std::size_t phase) const 
   const std::optional<BusEstimate>& first = phases[phase];
   const std::optional<BusEstimate>& second = phases[(phase + 1) % phases.size()];
   if (!first || !second || !has_magnitude(*first) || !has_magnitude(*second)) return std::nullopt;
+  if (is_backfed[phase] || is_backfed[(phase + 1) % phases.size()]) return std::nullopt;
   // A published angle and an unpublished one are in different frames.
   if (first->u_pu * second->u_pu != 0 && has_angle(*first) != has_angle(*second)) return std::nullopt;
   const double difference = first->u_pu - second->u_pu;
@@ -47,6 +48,7 @@ NodePhases collect_phases(const grid::ZonePlan& plan, std::span<const grid::Plan
     if (phase >= node.phases.size()) continue;
     node.phases[phase] = entry.bus < buses.size() ? buses[entry.bus] : BusEstimate{BusStatus::kStale};
     node.is_neutral[phase] = conductor.is_neutral;
+    node.is_backfed[phase] = conductor.is_backfed;
     node.is_ungrounded |= conductor.is_ungrounded;
   }
   return node;

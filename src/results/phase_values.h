@@ -15,6 +15,8 @@ struct NodePhases {
   std::array<std::optional<estimation::BusEstimate>, 3> phases;
   // That conductor has no voltage without load, like the one of a grounding reactor.
   std::array<bool, 3> is_neutral{};
+  // The magnitude of that conductor, if it has one, is a reading without an angle.
+  std::array<bool, 3> is_backfed{};
   bool is_ungrounded = false;  // see grid::PlanConductor
 
   // Returns the magnitude between `phase` and the next one, on the base u_rated.

@@ -8,6 +8,8 @@ ZonePhasors::ZonePhasors(const grid::ZonePlan& plan, const estimation::ZoneResul
     : plan_(plan), result_(result), voltages_(plan.buses.size(), kUnknownPhasor) {
   for (Index bus = 0; const estimation::BusEstimate& estimate : result.buses) {
     if (has_magnitude(estimate)) voltages_[bus] = std::polar(estimate.u_pu, estimate.u_angle);
+    // The flows are those of the energized conductors.
+    if (plan.couplings && plan.couplings->conductors[bus].is_backfed) voltages_[bus] = 0;
     ++bus;
   }
 }

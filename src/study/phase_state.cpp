@@ -13,7 +13,11 @@ void PhaseStateBuilder::add_voltages(const grid::ZonePlan& plan, const estimatio
                                                             plan.couplings->conductors[bus].number);
     state.voltages[number] = phasors.get_voltage(bus);
     if (!result.buses.empty()) buses[number] = result.buses[bus];
-    state.hides_angle[number] = !results::has_angle(buses[number]);
+    if (plan.couplings->conductors[bus].is_backfed) {
+      state.backfed_magnitudes[number] = results::has_magnitude(buses[number]) ? buses[number].u_pu : NAN;
+    } else {
+      state.hides_angle[number] = !results::has_angle(buses[number]);
+    }
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "estimation/error_model/constants.h"
 #include "power_flow/complex_math.h"
 #include "power_flow/flows.h"
 #include "results/bus_values.h"
@@ -107,6 +108,9 @@ void require_powers(const grid::Network& network, const Circuit& circuit, std::s
 }
 
 BusEstimate describe_bus(BusEstimate bus, bool was_energized, bool is_energized, Complex voltage) {
+  // As in an estimate, a backfed conductor has no value.
+  if (!is_energized && power_flow::compute_magnitude(voltage) >= estimation::kDeadVoltage)
+    return {.status = BusStatus::kUnobservable, .reason = estimation::StatusReason::kUnderdetermined};
   if (!is_energized) return {.status = BusStatus::kDeenergized};
   if (!was_energized) bus = {.status = BusStatus::kInferred, .u_sigma_pu = NAN};
   if (results::has_magnitude(bus)) {

@@ -1,9 +1,12 @@
 """Which zero readings show an outage, and which buses it then covers."""
 
+from itertools import pairwise
+
 import numpy as np
 import pytest
 
 from gridse_check.estimate import get_node_column
+from gridse_check.network_builder import NetworkBuilder
 from gridse_check.reference.dataset import apply_update
 from gridse_check.simulation import PowerFlow
 from imported_models import BASES, FEEDER, import_model, write_circuit
@@ -52,6 +55,31 @@ def test_generators_that_read_zero_while_all_others_run_show_an_outage(case):
 
     for node in set(feeder.nodes[16:]) - estimate.suspect_node_ids:
         assert estimate.elements[node]["u_sigma_pu"] > 0.2
+
+
+@pytest.mark.parametrize("is_reversed", [False, True], ids=["ascending_ids", "descending_ids"])
+def test_outage_is_found_in_each_part_of_a_split_feeder(case, is_reversed):
+    """The planner splits a feeder of over 5,000 nodes. The IDs must not decide where a part is supplied."""
+    network = NetworkBuilder()
+    nodes = [network.add_node() for _ in range(5200)][:: -1 if is_reversed else 1]
+    lines = [network.add_line(*ends, length_km=0.001) for ends in pairwise(nodes)]
+    network.add_source(nodes[0])
+    network.add_power_sensor(lines[0])
+    for node in nodes[50::100]:
+        network.add_load(node, 3e4)
+    for node in nodes[::200]:
+        network.add_voltage_sensor(node)
+    opening = {"line": [{"id": lines[2300], "from_status": 0}]}
+    power_flow = PowerFlow(apply_update(network.dataset, opening))
+
+    estimate = case.estimate_network(
+        apply_update(network.dataset, power_flow.simulate_readings(np.random.default_rng(1)))
+    )
+
+    assert len({zone["feeder_id"] for zone in estimate.report["zones"]}) > 3
+    assert estimate.suspect_node_ids >= set(nodes[2301:])
+    open_ids = {cause["id"] for cause in estimate.report["causes"] if cause["kind"] == "open_branch"}
+    assert lines[2300] in open_ids and open_ids <= set(lines[2200:2400])
 
 
 def test_dead_center_tap_covers_the_lines_above_its_transformer(run_gridse, gridse_binary, tmp_path):

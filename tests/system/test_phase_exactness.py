@@ -75,13 +75,13 @@ def test_every_connection_is_exact(phase_case, gridse_binary, tmp_path, addition
         assert np.nanmax(abs(estimate.phasors - estimate.true_phasors)) < MAX_ERROR_PU
 
 
-def test_open_conductor_is_deenergized_and_its_backfeed_is_suspect(phase_case, gridse_binary, tmp_path):
+def test_backfeed_of_a_reported_open_conductor_is_exact_and_not_suspect(phase_case, gridse_binary, tmp_path):
     model = import_model(gridse_binary, write_circuit(tmp_path, FEEDER + opendss_circuits.SWITCHES + BASES), tmp_path)
     estimate = phase_case.estimate_network(*measure_exactly(phase_case, model.path))
-    assert estimate.elements[model.get_id("s1")]["status"] == ["estimated", "deenergized", "estimated"]
+    assert estimate.elements[model.get_id("s1")]["status"] == ["estimated", "magnitude_only", "estimated"]
     assert estimate.elements[model.get_id("s2")]["status"] == ["deenergized"] * 3
     assert estimate.errors[estimate.has_value].max() < MAX_ERROR_PU
-    assert estimate.is_suspect[estimate.node_ids == model.get_id("s1")].all()
+    assert not estimate.is_suspect.any()
 
 
 @pytest.mark.parametrize("name", ["reg_b", "open_cb"])
@@ -98,7 +98,8 @@ def test_reported_opening_of_one_regulator_misleads_nobody(phase_case, gridse_bi
     regulator["to_status"] = 1
     options = "--updates", phase_case.write_document("updates.json", update), "--keep-unlisted-values"
     estimate = phase_case.estimate_network(network, truth, *options)
-    assert "deenergized" in estimate.get_statuses()
+    assert "magnitude_only" in estimate.elements[regulator["to_node"]]["status"]
+    assert not (estimate.true_magnitudes[estimate.statuses == "deenergized"] > 0.05).any()
     assert estimate.count_misleading_values() == 0
 
 

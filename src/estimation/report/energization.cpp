@@ -3,12 +3,17 @@
 #include <map>
 
 #include "estimation/error_model/constants.h"
+#include "estimation/report/rounding.h"
+#include "grid/couplings.h"
 #include "grid/planning/branch_model.h"
 
 namespace gridse::estimation {
 namespace {
 
 using grid::SensorKind;
+
+// No other reading checks the voltmeter of a backfed conductor.
+constexpr double kUncheckedVoltageSigma = kVoltageFaultSize / 2;
 
 // What the measured readings of a de-energized section say about its supply.
 struct SectionReadings {
@@ -18,6 +23,15 @@ struct SectionReadings {
   // Of the appliance powers, each in its standard deviations and limited so that no single one dominates.
   int power_count = 0;
   double power_sum = 0;
+
+  // A backfeed explains any magnitude that is too low for a closed switch.
+  void add_voltage(double magnitude, bool may_be_backfeed) {
+    if (magnitude < kDeadVoltage) {
+      ++dead_count;
+    } else if (!may_be_backfeed || magnitude >= 1 - kLargestModelError) {
+      ++live_count;
+    }
+  }
 
   [[nodiscard]] bool has_supply() const {
     const bool has_power = has_flow || (power_sum > 0 && square(power_sum / kVisibleSigmaCount) >= power_count);
@@ -30,6 +44,10 @@ using Sections = std::map<Index, SectionReadings>;  // by root
 bool is_informative(const grid::PlanSensor& sensor, const grid::Reading& reading) {
   return reading.is_usable(0) && reading.origin == grid::Origin::kMeasured &&
          (sensor.kind != SensorKind::kVoltage || reading.variance[0] <= square(kNonlinearStep));
+}
+
+bool is_backfed(const grid::ZonePlan& plan, Index bus) {
+  return plan.couplings && plan.couplings->conductors[bus].is_backfed;
 }
 
 bool measures_branch(const grid::PlanSensor& sensor) {
@@ -66,7 +84,7 @@ void add_readings(const FeederTree& tree, const ZoneSolution& zone, Sections& se
     if (plan.buses[bus].is_energized) continue;
     SectionReadings& section = sections[find_root(tree, zone.zone, bus)];
     if (is_voltage) {
-      ++(reading.value[0] < kDeadVoltage ? section.dead_count : section.live_count);
+      section.add_voltage(reading.value[0], is_backfed(plan, bus));
     } else if (measures_branch(sensor)) {
       section.has_flow |= shows_flow(plan.branches[sensor.object], sensor, reading);
     } else {
@@ -153,6 +171,31 @@ std::vector<std::optional<Suspicion>> check_energization(const FeederModel& mode
       suspicions[index] = {SuspectReason::kSwitchState};
   }
   return suspicions;
+}
+
+void report_backfed_conductors(const ZoneSolution& zone, ZoneResult& result) {
+  const grid::ZonePlan& plan = *zone.plan;
+  if (!plan.couplings || std::ranges::none_of(plan.couplings->conductors, &grid::PlanConductor::is_backfed)) return;
+  for (Index bus = 0; bus < plan.buses.size(); ++bus) {
+    if (!is_backfed(plan, bus)) continue;
+    result.buses[bus] = {BusStatus::kUnobservable, StatusReason::kUnderdetermined};
+    if (bus < plan.owned_bus_count && result.status == ZoneStatus::kDeenergized)
+      result.status = ZoneStatus::kUnobservable;
+  }
+  for (Index index = 0; index < plan.sensors.size(); ++index) {
+    const grid::PlanChannel& channel = plan.couplings->channels[index];
+    const grid::Reading& reading = zone.readings[index];
+    if (plan.sensors[index].kind != SensorKind::kVoltage || channel.is_symmetric || channel.voltage.size() != 1 ||
+        !is_informative(plan.sensors[index], reading) || reading.value[0] > kHighestVoltage)
+      continue;
+    // Another zone that holds the bus lacks the reading, and must publish the same.
+    const Index bus = channel.voltage[0].index;
+    if (!is_backfed(plan, bus) || plan.buses[bus].scope != grid::BusScope::kZone) continue;
+    result.buses[bus] =
+        round_bus_estimate({BusStatus::kMagnitudeOnly, StatusReason::kNoAngleReference, reading.value[0], 0,
+                            std::sqrt(reading.variance[0] + square(kUncheckedVoltageSigma))});
+    result.status = ZoneStatus::kFresh;
+  }
 }
 
 }  // namespace gridse::estimation

@@ -15,4 +15,7 @@ void add_border_evidence(const FeederModel& model, std::span<const grid::Reading
 std::vector<std::optional<Suspicion>> check_energization(const FeederModel& model, std::span<const ZoneSolution> zones,
                                                          std::span<const Id> loaded_open_branch_ids);
 
+// A backfed conductor has no rows either. In `result`, it gets the magnitude of its own voltmeter, or none.
+void report_backfed_conductors(const ZoneSolution& zone, ZoneResult& result);
+
 }  // namespace gridse::estimation

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "estimation/error_model/constants.h"
+#include "estimation/report/energization.h"
 #include "estimation/report/rounding.h"
 
 namespace gridse::estimation {
@@ -227,6 +228,7 @@ ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& s
   report_shunts(solution, result);
   if (plan.couplings) report_conductors(solution, result);
   report_readings(solution, result);
+  report_backfed_conductors(solution, result);
   return result;
 }
 

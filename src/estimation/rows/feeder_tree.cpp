@@ -27,6 +27,7 @@ struct Edge {
 struct Bus {
   bool is_reference = false;
   bool is_head = false;
+  bool is_upstream = false;
   double u_rated = 0;
   bool is_foreign = true;
 
@@ -44,6 +45,7 @@ Graph build_graph(const grid::FeederPlan& plan) {
   Graph graph;
   boost::unordered_flat_map<std::pair<Id, std::uint8_t>, Index> indices;
   boost::unordered_flat_set<BranchKey> branches;
+  boost::unordered_flat_set<Id> head_bus_ids;
   std::vector<std::pair<Index, Edge>> edges;
   for (const grid::ZonePlan& zone : plan.zones) {
     std::vector<Index>& buses = graph.zone_buses.emplace_back();
@@ -52,6 +54,7 @@ Graph build_graph(const grid::FeederPlan& plan) {
       const auto [entry, is_new] = indices.try_emplace({bus.id, conductor}, graph.buses.size());
       if (is_new) graph.buses.push_back({bus.is_angle_reference});
       graph.buses[entry->second].is_foreign &= buses.size() >= zone.owned_bus_count;
+      graph.buses[entry->second].is_upstream |= bus.is_upstream;
       buses.push_back(entry->second);
     }
     for (const grid::PlanNode& node : zone.nodes) graph.buses[buses[node.bus]].u_rated = node.u_rated;
@@ -62,10 +65,12 @@ Graph build_graph(const grid::FeederPlan& plan) {
       for (std::size_t end = 0; end < 2; ++end) {
         edges.emplace_back(buses[*branch.ends[end].bus],
                            Edge{buses[*branch.ends[1 - end].bus], &branch, std::get<2>(key), end == 0});
-        graph.buses[edges.back().first].is_head |= branch.id == plan.id;
+        if (branch.id == plan.id) head_bus_ids.insert(zone.buses[*branch.ends[end].bus].id);
       }
     }
   }
+  // The head branch may be one regulator of a bank, and so lack the other phases.
+  for (const auto& [key, bus] : indices) graph.buses[bus].is_head = head_bus_ids.contains(key.first);
   // The tree must not depend on how the zones are drawn.
   std::ranges::stable_sort(
       edges, {}, [](const auto& edge) { return std::pair(edge.second.branch->id, edge.second.branch->kind); });

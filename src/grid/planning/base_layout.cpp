@@ -241,6 +241,34 @@ void apply_file_feeders(const Network& network, const NetworkGraph& graph, std::
   }
 }
 
+// The ID of a part of a split feeder, or of a feeder of the file, names no head branch.
+void mark_pinned_heads(const NetworkGraph& graph, std::span<BaseAssignment> assignments) {
+  const auto may_lack_head = [](const BaseAssignment& vertex) {
+    return vertex.is_pinned && vertex.feeder.kind != FeederKind::kSubstation;
+  };
+  if (std::ranges::none_of(assignments, may_lack_head)) {
+    return;
+  }
+  std::vector<bool> is_reached(graph.get_vertex_count());
+  std::vector<Index> sources;
+  for (Index vertex = 0; vertex < graph.get_vertex_count(); ++vertex) {
+    if (graph.find_connected_source(vertex)) {
+      is_reached[vertex] = true;
+      sources.push_back(vertex);
+    }
+  }
+  graph.search_vertices(std::move(sources), [&](const Edge& edge, Index vertex) {
+    if (!edge.is_closed() || is_reached[vertex]) {
+      return false;
+    }
+    BaseAssignment& own = assignments[vertex];
+    own.is_feeder_head |= may_lack_head(own) && edge.id != own.feeder.id &&
+                          assignments[edge.get_opposite(vertex)].feeder.id != own.feeder.id;
+    is_reached[vertex] = true;
+    return true;
+  });
+}
+
 VertexGroups draw_zones(const NetworkGraph& graph, std::span<const BaseAssignment> assignments, Index target_size) {
   VertexGroups zones;
   for (const auto& [feeder_id, vertices] : group_by_feeder(assignments)) {
@@ -281,6 +309,7 @@ BaseLayout draw_base_layout(const Network& network, const NetworkGraph& graph, I
   if (!is_automatic) {
     apply_file_feeders(network, graph, layout.vertices);
   }
+  mark_pinned_heads(graph, layout.vertices);
   const VertexGroups zones =
       has_fixed_zones ? convert_partition(graph, network.zones) : draw_zones(graph, layout.vertices, target_zone_size);
   for (const auto& [zone_id, vertices] : zones) {

@@ -24,7 +24,8 @@ struct FeederLabel {
 struct BaseAssignment {
   FeederLabel feeder;
   Id zone_id = 0;
-  // The vertex is the far end of its feeder's head branch, which leaves the busbar.
+  // The vertex is the far end of its feeder's head branch, which leaves the busbar. If it is pinned, the supply enters
+  // its feeder there, through a branch whose ID is not the feeder's.
   bool is_feeder_head = false;
   // The vertex stays in its base feeder under all statuses.
   bool is_pinned = false;

@@ -81,6 +81,9 @@ class ZoneBuilder {
         if (!local_indices_.contains(neighbor)) {
           add_bus(neighbor);
         }
+        if (!feeder_buses_.contains(neighbor) && is_pinned_head(bus) && !is_pinned_head(neighbor)) {
+          zone_.buses[local_indices_.at(neighbor).bus].is_upstream = true;
+        }
       });
     }
     std::ranges::sort(edges);
@@ -101,6 +104,12 @@ class ZoneBuilder {
   [[nodiscard]] std::optional<Index> find_local_bus(Index vertex) const {
     const auto entry = local_indices_.find(vertex);
     return entry == local_indices_.end() ? std::nullopt : std::optional(entry->second.bus);
+  }
+
+  [[nodiscard]] bool is_pinned_head(Index bus) const {
+    return std::ranges::any_of(topology_.buses.get_members(bus), [&](Index member) {
+      return topology_.layout.vertices[member].is_pinned && topology_.layout.vertices[member].is_feeder_head;
+    });
   }
 
   void add_bus(Index bus) {

@@ -27,7 +27,8 @@ void map_tables(MaybeConstZone& zone, stored::ZonePlan& message) {
       .map_column(message.mutable_bus_id(), &PlanBus::id)
       .map_column(message.mutable_bus_scope(), &PlanBus::scope)
       .map_column(message.mutable_bus_is_energized(), &PlanBus::is_energized)
-      .map_column(message.mutable_bus_is_angle_reference(), &PlanBus::is_angle_reference);
+      .map_column(message.mutable_bus_is_angle_reference(), &PlanBus::is_angle_reference)
+      .map_flag_column(message.mutable_bus_is_upstream(), &PlanBus::is_upstream);
   ColumnTable("nodes", zone.nodes, message.node_id_size())
       .map_column(message.mutable_node_id(), &PlanNode::id)
       .map_column(message.mutable_node_bus(), &PlanNode::bus)

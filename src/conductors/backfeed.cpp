@@ -1,0 +1,101 @@
+#include "conductors/backfeed.h"
+
+#include "common/disjoint_sets.h"
+
+namespace gridse::conductors {
+namespace {
+
+using Coil = power_flow::SupplyTracer::Coil;
+
+class BackfeedTracer {
+ public:
+  BackfeedTracer(const power_flow::SupplyTracer& tracer, const std::vector<bool>& is_energized,
+                 const Connections& connections)
+      : is_energized_(is_energized), ground_(is_energized.size()), sets_(ground_ + 1) {
+    join_wires(tracer, connections);
+    for (const std::vector<Coil>& coils : tracer.get_cores()) add_core(coils);
+    for (const auto [first, second] : connections.legs) add_leg(std::min(first, ground_), std::min(second, ground_));
+  }
+
+  std::vector<bool> list_flags(std::span<const Index> exposed_conductors) {
+    const std::vector<bool> is_loaded = mark_roots(loaded_conductors_);
+    std::vector<bool> has_voltage(ground_ + 1);  // by root
+    for (const Index conductor : exposed_conductors) {
+      if (const Index root = sets_.find_root(conductor); !is_loaded[root]) has_voltage[root] = true;
+    }
+    for (Index conductor = 0; conductor < ground_; ++conductor) {
+      if (is_energized_[conductor]) has_voltage[sets_.find_root(conductor)] = true;
+    }
+    std::vector<bool> flags(ground_);
+    for (Index conductor = 0; conductor < ground_; ++conductor)
+      flags[conductor] =
+          !is_energized_[conductor] && !is_grounded_[conductor] && has_voltage[sets_.find_root(conductor)];
+    return flags;
+  }
+
+ private:
+  std::vector<bool> mark_roots(std::span<const Index> conductors) {
+    std::vector<bool> flags(ground_ + 1);
+    for (const Index conductor : conductors) flags[sets_.find_root(conductor)] = true;
+    return flags;
+  }
+
+  // Sets is_neutral_ and is_grounded_.
+  void join_wires(const power_flow::SupplyTracer& tracer, const Connections& connections) {
+    for (const auto [first, second] : tracer.get_wires()) sets_.merge_sets(first, second);
+    for (const auto [first, second] : connections.wires)
+      sets_.merge_sets(std::min(first, ground_), std::min(second, ground_));
+    const std::vector<bool> has_neutral = mark_roots(connections.neutrals);
+    for (Index conductor = 0; conductor <= ground_; ++conductor)
+      is_neutral_.push_back(has_neutral[sets_.find_root(conductor)]);
+    for (const Index conductor : connections.shunted_conductors) {
+      if (is_neutral_[conductor]) sets_.merge_sets(conductor, ground_);
+    }
+    // A wire that ends at ground has one pin.
+    for (const std::vector<Coil>& coils : tracer.get_cores()) {
+      if (coils.size() == 1 && coils[0].conductors.size() == 1) sets_.merge_sets(coils[0].conductors[0], ground_);
+    }
+    for (Index conductor = 0; conductor <= ground_; ++conductor)
+      is_grounded_.push_back(sets_.find_root(conductor) == sets_.find_root(ground_));
+  }
+
+  void add_core(std::span<const Coil> coils) {
+    std::optional<Index> first;
+    for (const Coil& coil : coils) {
+      for (const Index conductor : coil.conductors) {
+        if (is_grounded_[conductor]) continue;
+        sets_.merge_sets(conductor, *(first = first.value_or(conductor)));
+        if (coil.phases.size() == 1) loaded_conductors_.push_back(conductor);
+      }
+    }
+  }
+
+  // The winding or the source that energizes a neutral holds it near 0. The star point of a load floats.
+  void add_leg(Index first, Index second) {
+    const auto is_held = [&](Index conductor) {
+      return is_grounded_[conductor] || (is_neutral_[conductor] && is_energized_[conductor]);
+    };
+    if (is_held(first) || is_held(second)) {
+      loaded_conductors_.insert(loaded_conductors_.end(), {first, second});
+    } else {
+      sets_.merge_sets(first, second);
+    }
+  }
+
+  const std::vector<bool>& is_energized_;
+  Index ground_;  // an extra member of the sets
+  DisjointSets sets_;
+  // By member.
+  std::vector<bool> is_neutral_;
+  std::vector<bool> is_grounded_;
+  std::vector<Index> loaded_conductors_;  // those with a leg or a coil to ground
+};
+
+}  // namespace
+
+std::vector<bool> find_backfed_conductors(const power_flow::SupplyTracer& tracer, const std::vector<bool>& is_energized,
+                                          const Connections& connections) {
+  return BackfeedTracer(tracer, is_energized, connections).list_flags(connections.exposed_conductors);
+}
+
+}  // namespace gridse::conductors
