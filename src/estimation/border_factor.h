@@ -51,7 +51,8 @@ struct BorderFactor {
   // The rows that the receiver must add: those of the branches that leave the level, and those that it cannot check.
   std::vector<Row> rows;
   std::vector<Term> terms;
-  // Of the eliminated rows: rejected flows, and for a coordinator also rejected voltages and drops that do not hold.
+  // Of the eliminated rows: rejected flows, and for a feeder also rejected voltages and drops that do not hold. It is 0
+  // with `has_many_feeders`.
   Index contradiction_count = 0;
   bool has_many_feeders = false;  // it is that of a group, or of a node of the reduction tree
   // The branches between feeders that are reported open, although a sensor shows a flow in them. Ascending.

@@ -11,7 +11,9 @@ from gridse_check.estimate import get_node_column
 
 def write_areas(case, areas):
     path = case.directory / "updates.json"
-    path.write_text(json.dumps(json.loads(path.read_text()) | {"gridse": {"areas": areas}}))
+    document = json.loads(path.read_text())
+    document.setdefault("gridse", {})["areas"] = areas
+    path.write_text(json.dumps(document))
 
 
 def test_only_several_areas_change_the_estimate(case):
@@ -39,17 +41,45 @@ def test_invalid_areas_are_an_input_error(case, gridse_binary, template):
     assert "gridse.areas" in process.stderr
 
 
-def test_scattered_sensor_faults_make_few_buses_of_a_dense_mesh_in_areas_suspect(case):
-    """Two or three faults in a substation or an area are usual, and an area cannot check every flow."""
-    case.generate_files("--seed=3101", "--snapshots=1", "--conditions=field", "--meshing=dense")
-    network = case.read_network()
+def divide_into_areas(case, network, area_count):
     rated_voltages = {node["id"]: node["u_rated"] for node in network["node"]}
     busbar_ids = dict.fromkeys(
         item["to_node"]
         for item in network["transformer"]
         if rated_voltages[item["from_node"]] > 6e4 > rated_voltages[item["to_node"]] > 1e3
     )
-    write_areas(case, [part.tolist() for part in np.array_split(list(busbar_ids), 4)])
+    write_areas(case, [part.tolist() for part in np.array_split(list(busbar_ids), area_count)])
+
+
+MORE_FLAGS_IN_AREAS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="dense meshes have more suspect zones in areas"
+)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        ["--seed=2", "--conditions=harsh"],
+        ["--seed=4", "--conditions=field", "--severity=3"],
+        pytest.param(["--seed=3", "--conditions=field", "--meshing=dense"], marks=MORE_FLAGS_IN_AREAS),
+    ],
+)
+def test_areas_make_no_more_buses_suspect(case, options):
+    """Each group passes on its most doubtful flows, so many of those that reach the root are faulty."""
+    case.generate_files("--scale=2", "--snapshots=1", *options)
+    (undivided,) = case.estimate_files()
+    divide_into_areas(case, case.read_network(), 8)
+
+    (divided,) = case.estimate_files()
+
+    assert len(divided.suspect_node_ids) <= 1.2 * len(undivided.suspect_node_ids)
+
+
+def test_scattered_sensor_faults_make_few_buses_of_a_dense_mesh_in_areas_suspect(case):
+    """Two or three faults in a substation or an area are usual, and an area cannot check every flow."""
+    case.generate_files("--seed=3101", "--snapshots=1", "--conditions=field", "--meshing=dense")
+    network = case.read_network()
+    divide_into_areas(case, network, 4)
 
     (estimate,) = case.estimate_files()
 

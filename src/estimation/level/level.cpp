@@ -157,11 +157,16 @@ void judge_rows(const Problem& problem, const Posterior& posterior, std::span<co
   });
 }
 
-// A child can be a whole area, so only flows at one bus count together.
+// The next level judges a deferred row. But above a group that level cannot tell the row's feeder, so the group does.
+bool is_counted_row(const Problem& problem, Index index) {
+  return index != kNoIndex && (problem.is_above_feeders || !problem.rows[index].is_deferred);
+}
+
+// Only flows at one bus count together.
 bool has_open_parallel_branch(const Problem& problem, const Child& child, std::span<const Verdict> verdicts) {
   boost::container::small_flat_map<Index, OpenLoopEvidence, 16> evidence_by_voltage;
   return std::ranges::any_of(child.rows, [&](Index index) {
-    if (index == kNoIndex || problem.rows[index].is_deferred || !problem.rows[index].is_flow()) return false;
+    if (!is_counted_row(problem, index) || !problem.rows[index].is_flow()) return false;
     OpenLoopEvidence& evidence = evidence_by_voltage[problem.get_terms(problem.rows[index])[0].variable];
     evidence.add_flow(problem.rows[index], verdicts[index]);
     return evidence.is_significant();
@@ -177,11 +182,9 @@ std::size_t count_tested_rows(const BorderFactor& factor) {
   return static_cast<std::size_t>(count);
 }
 
-// is_border_cluster assumes a few readings. With three phases, and in a whole substation or area, there are so many
-// that several of them are usually faulty.
-Index discount_usual_faults(const Problem& problem, std::size_t count, std::size_t reading_count,
-                            bool has_many_feeders) {
-  if (problem.variables.empty() || (problem.variables[0].conductor == 0 && !has_many_feeders)) return count;
+// is_border_cluster assumes a few readings. With three phases there are so many that several are usually faulty.
+Index discount_usual_faults(const Problem& problem, std::size_t count, std::size_t reading_count) {
+  if (problem.variables.empty() || problem.variables[0].conductor == 0) return count;
   const double expected_count =
       problem.settings.tolerances[grid::Tolerance::kSensorFault] * static_cast<double>(reading_count);
   std::size_t usual_count = 0;
@@ -192,7 +195,7 @@ Index discount_usual_faults(const Problem& problem, std::size_t count, std::size
 
 void count_contradictions(const Problem& problem, std::span<const Index> border, LevelSolution& solution) {
   const auto is_contradicted = [&](Index index) {
-    if (index == kNoIndex || problem.rows[index].is_deferred || problem.rows[index].is_balance()) return false;
+    if (!is_counted_row(problem, index) || problem.rows[index].is_balance()) return false;
     const Verdict& verdict = solution.verdicts[index];
     // As in the count of a zone's factor.
     if (problem.rows[index].is_stacked && problem.rows[index].kind == RowKind::kVoltage) return false;
@@ -200,15 +203,32 @@ void count_contradictions(const Problem& problem, std::span<const Index> border,
                                                 : verdict.remaining_chi_square > kSuspectChiSquare;
   };
   for (const Child& child : problem.children) {
-    const auto own_count =
-        discount_usual_faults(problem, std::ranges::count_if(child.rows, is_contradicted),
-                              count_tested_rows(*child.factor), child.factor->has_many_feeders) +
-        (has_open_parallel_branch(problem, child, solution.verdicts) ? kSwitchContradictionCount : 0);
+    boost::container::small_vector<Index, 8> rows;
+    std::ranges::copy_if(child.rows, std::back_inserter(rows), is_contradicted);
+    const auto count_rows_at = [&](Index variable, bool is_deferred) {
+      return std::ranges::count_if(rows, [&](Index index) {
+        const Row& row = problem.rows[index];
+        return row.is_deferred == is_deferred &&
+               std::ranges::count(problem.get_terms(row), variable, &Term::variable) > 0;
+      });
+    };
+    // Its rows are the most doubtful of many feeders, and far apart. So each counts only at its own branch.
+    if (child.factor->has_many_feeders) {
+      for (const Index variable : child.variables)
+        solution.variables[variable].contradiction_count += count_rows_at(variable, false);
+      continue;
+    }
+    const std::size_t tested_count = count_tested_rows(*child.factor);
+    const Index switch_count =
+        has_open_parallel_branch(problem, child, solution.verdicts) ? kSwitchContradictionCount : 0;
     for (const Index variable : child.variables) {
       Index& count = solution.variables[variable].contradiction_count;
       count += child.factor->contradiction_count;
-      // On the border, the next level has already counted this level's rows from its factor.
-      if (own_count > 0 && std::ranges::count(border, variable) == 0) count += own_count;
+      // On the border of a feeder, the next level has already counted this level's rows from its factor.
+      if ((rows.empty() && switch_count == 0) ||
+          (!problem.is_above_feeders && std::ranges::count(border, variable) > 0))
+        continue;
+      count += switch_count + discount_usual_faults(problem, rows.size() - count_rows_at(variable, true), tested_count);
     }
   }
 }
@@ -286,10 +306,11 @@ void mark_nonlinear_steps(const Problem& problem, const Partition& partition, co
 }
 
 // The neighbors of a child with a cluster of contradictions at one border may rest on its wrong values at another.
+// A child with many feeders marks the ones concerned on the way down.
 void mark_contradicted_children(const Problem& problem, std::span<VariableSolution> variables) {
   const double fault_probability = problem.settings.tolerances[grid::Tolerance::kSensorFault];
   for (const Child& child : problem.children) {
-    if (std::ranges::none_of(child.variables, [&](Index index) {
+    if (child.factor->has_many_feeders || std::ranges::none_of(child.variables, [&](Index index) {
           return problem.variables[index].kind == VariableKind::kBranchCurrent &&
                  is_border_cluster(variables[index].contradiction_count, fault_probability);
         }))
@@ -366,6 +387,7 @@ Level::Level(Problem problem, std::shared_ptr<const Partition> partition)
   factor_.generic_matrix = observability_.get_border_rows(*partition);
   system_.eliminate(problem_, std::move(partition));
   factor_.matrix = system_.get_border_rows();
+  if (problem_.is_above_feeders) return;
   std::size_t reading_count = 0;
   std::size_t rejected_count = 0;
   for (const Row& row : problem_.rows) {
@@ -374,9 +396,8 @@ Level::Level(Problem problem, std::shared_ptr<const Partition> partition)
     ++reading_count;
     rejected_count += row.is_rejected() ? 1 : 0;
   }
-  factor_.contradiction_count =
-      (kDropContradictionCount * problem_.contradicted_drop_count) +
-      discount_usual_faults(problem_, rejected_count, reading_count, problem_.is_above_feeders);
+  factor_.contradiction_count = (kDropContradictionCount * problem_.contradicted_drop_count) +
+                                discount_usual_faults(problem_, rejected_count, reading_count);
 }
 
 void Level::prefetch_data(Prefetch mode) const {
