@@ -45,10 +45,15 @@ void Collector::record_message(Index source, const Message& message, std::int64_
     }
     return;
   }
+  // A device that puts a time into its messages has not sent the same one again, so it has not retained the later ones.
+  if (message.repeats_payload && message.time_ms && model_.config.sources[source].time_source == TimeSource::kArrival)
+    return;
   statuses_[source].increment_counter("messages");
   monitor_.record_message(source, arrival_time_ms);
-  Delivery delivery{
-      {arrival_time_ms - message.max_delay.count(), arrival_time_ms}, message.is_retained, message.is_unsynchronized};
+  Delivery delivery{{arrival_time_ms - message.max_delay.count(), arrival_time_ms},
+                    message.is_retained,
+                    message.is_unsynchronized,
+                    message.is_audited};
   if (message.max_age) delivery.sent_after_ms = arrival_time_ms - message.max_age->count();
   const std::vector<PointSample> samples = matcher_.match_message(source, message, arrival_time_ms);
   // A message's points are scattered over the map, and each would otherwise stall on its own cache miss.
@@ -62,12 +67,27 @@ void Collector::record_message(Index source, const Message& message, std::int64_
   const SourceConfig& config = model_.config.sources[source];
   // An outstation's message has one value.
   if (config.find_outstation_options() != nullptr && !samples.empty()) {
-    outstation::date_value(model_.map.points[samples.front().point], message.time_ms, config, timing_, delivery);
+    date_outstation_value(source, samples.front().point, message, delivery);
   }
   for (const PointSample& sample : samples) handle_sample(source, sample, delivery);
   if (aligned_snapshot_id_ && config.has_complete_messages) {
     record_omissions(model_.groups[source].at(message.group), *aligned_snapshot_id_);
   }
+}
+
+void Collector::date_outstation_value(Index source, Index point, const Message& message, Delivery& delivery) const {
+  const SourceConfig& config = model_.config.sources[source];
+  if (model_.map.points[point].is_measurement()) {
+    outstation::date_measurement(message, config, timing_, delivery);
+    return;
+  }
+  // A state may have changed at any time since a gateway last confirmed it, even on another connection.
+  const std::int64_t confirmation_time_ms =
+      std::max(tracker_.get_confirmation_time_ms(point), outstations_.get_peer_progress_time_ms(source));
+  if (confirmation_time_ms != 0) {
+    delivery.arrival.earliest_ms = std::min(delivery.arrival.earliest_ms, confirmation_time_ms + 1);
+  }
+  outstation::date_state(message, config, timing_, delivery);
 }
 
 void Collector::record_omissions(const PointGroup& group, std::int64_t snapshot_id) {
@@ -80,7 +100,9 @@ void Collector::handle_sample(Index source, const PointSample& sample, const Del
   const Point& point = model_.map.points[sample.point];
   SourceStatus& status = statuses_[source];
   const bool is_undated = delivery.is_fetched && !sample.time_ms;
-  if (!sample.is_heartbeat) {
+  if (delivery.is_audited && delivery.is_fetched) {
+    if (point.is_measurement() || !tracker_.may_be_lost_report(sample)) return;
+  } else if (!sample.is_heartbeat) {
     if (is_undated && point.is_measurement()) status.increment_counter("retained_values_without_time");
     std::optional<std::uint32_t>& live_count = live_interruption_counts_[sample.point];
     if (!delivery.is_fetched) {

@@ -57,6 +57,7 @@ class Collector {
 
  private:
   void record_message(Index source, const Message& message, std::int64_t arrival_time_ms);
+  void date_outstation_value(Index source, Index point, const Message& message, Delivery& delivery) const;
   void release_frames(std::int64_t time_ms);
   void handle_sample(Index source, const PointSample& sample, const Delivery& delivery);
   void record_omissions(const PointGroup& group, std::int64_t snapshot_id);

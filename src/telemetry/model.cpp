@@ -137,15 +137,18 @@ void bind_point(Index point_index, TelemetryModel& model) {
   if (point.hold) model.max_hold = std::max(model.max_hold, point.hold->age_limit);
 }
 
-void set_topics(const PointGroups& groups, mqtt::ClientOptions& options) {
+void set_topics(const PointGroups& groups, const PointMap& map, mqtt::ClientOptions& options) {
   const std::set filters(options.topic_filters.begin(), options.topic_filters.end());
   for (const auto& [topic, group] : groups) {
     if (filters.empty() || filters.contains(topic) ||
         std::ranges::any_of(filters, std::bind_front(mqtt::matches_topic_filter, topic))) {
       options.expected_topics.push_back(topic);
+      const auto is_state = [&map](const auto& entry) { return !map.points[entry.second].is_measurement(); };
+      if (std::ranges::any_of(group.points_by_key, is_state)) options.state_topics.push_back(topic);
     }
   }
   std::ranges::sort(options.expected_topics);
+  std::ranges::sort(options.state_topics);
   if (filters.empty()) options.topic_filters = options.expected_topics;
 }
 
@@ -166,7 +169,7 @@ TelemetryModel::TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork 
   for (Index point = 0; point < map.points.size(); ++point) bind_point(point, *this);
   for (Index source = 0; source < config.sources.size(); ++source) {
     auto* options = std::get_if<mqtt::ClientOptions>(&config.sources[source].options);
-    if (options != nullptr) set_topics(groups[source], *options);
+    if (options != nullptr) set_topics(groups[source], map, *options);
   }
 }
 

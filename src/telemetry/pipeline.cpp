@@ -89,11 +89,13 @@ class ThreadPipeline final : public Pipeline {
     const std::size_t gateway_index =
         std::ranges::find(options_.gateways, options_.gateway_name) - options_.gateways.begin();
     if (const auto* options = config.find_outstation_options()) {
-      return outstation::make_source(loop_, *options, gateway_index, {options_.timing.period, config.tolerance}, status,
-                                     {{std::bind_front(&Collector::handle_messages, &*collector_, source),
-                                       std::bind_front(&Collector::handle_progress, &*collector_, source)},
-                                      [this] { collector_->update_links(get_time_ms()); },
-                                      [this] { return get_time_ms(); }});
+      return outstation::make_source(
+          loop_, *options, gateway_index,
+          {options_.timing.period, config.tolerance, config.time_source == TimeSource::kArrival}, status,
+          {{std::bind_front(&Collector::handle_messages, &*collector_, source),
+            std::bind_front(&Collector::handle_progress, &*collector_, source)},
+           [this] { collector_->update_links(get_time_ms()); },
+           [this] { return get_time_ms(); }});
     }
     if (const auto* options = std::get_if<c37118::ClientOptions>(&config.options)) {
       return c37118::make_source(loop_, *options, gateway_index, options_.timing.period, status,

@@ -27,10 +27,14 @@ struct Delivery {
   TimeRange arrival;
   bool is_fetched = false;         // see Message::is_retained
   bool is_unsynchronized = false;  // as in Message
+  bool is_audited = false;         // likewise
   // Only for an outstation's value, which has no time_ms: when it came to be, if more is known than `arrival`, and the
   // snapshot for which it is measured.
   std::optional<TimeRange> occurrence;
   std::int64_t measured_snapshot_id = 0;
+  // Only for an outstation's state: the first and the last snapshot to which the switching applies although it may have
+  // followed them by more than the tolerance.
+  std::optional<TimeRange> uncertain_snapshot_ids;
   std::int64_t sent_after_ms = 0;  // 0 if unknown. Unlike the source's progress, it advances within a backlog
 
   [[nodiscard]] TimeRange get_time_range(const PointSample& sample) const {

@@ -103,7 +103,11 @@ void Substitutes::append_record(HoldRecord record, HoldRegister& state) const {
       record.confirmation_time_ms = std::max(record.confirmation_time_ms, last.confirmation_time_ms);
     }
     // Both would first apply to the same snapshot.
-    if ((record.time_ms - 1) / period_ms_ == (last.time_ms - 1) / period_ms_) records.pop_back();
+    if ((record.time_ms - 1) / period_ms_ == (last.time_ms - 1) / period_ms_) {
+      if (record.value == last.value)
+        record.earliest_time_ms = std::min(record.earliest_time_ms, last.earliest_time_ms);
+      records.pop_back();
+    }
   }
   if (records.size() == HoldRegister::kRecordCount) records.erase(records.begin());
   records.push_back(record);
@@ -206,23 +210,32 @@ std::optional<LabelledValue> Substitutes::find_pseudo_value(Index point, std::in
       {pseudo->value * factor}, std::max(pseudo->sigma, model_.map.points[point].sigma), grid::Origin::kPseudo};
 }
 
-const HoldRecord* Substitutes::find_record(const Entry& entry, std::int64_t snapshot_id) {
+const HoldRecord* Substitutes::find_record(Index point, std::int64_t snapshot_id) const {
+  const Entry& entry = entries_[point];
   const auto& records = entry.state.records;
+  // A switching that applies to the snapshot has preceded it, even if its report has arrived later.
+  const SourceConfig& source = model_.config.sources[*model_.point_sources[point]];
+  const auto* options = source.find_outstation_options();
+  const std::int64_t settling_ms = options != nullptr ? options->settling_time.count() : 0;
+  const std::int64_t settled_time_ms = options != nullptr ? snapshot_id + settling_ms : HoldRecord::kNever;
   const auto is_current = [&](const HoldRecord& record) {
     const std::int64_t time_ms = record.confirmation_time_ms;
-    return time_ms >= entry.earlier_switching_time_ms &&
-           (time_ms >= entry.last_switching.latest_ms || entry.last_switching.earliest_ms > snapshot_id) &&
+    return time_ms >= std::min(entry.earlier_switching_time_ms, settled_time_ms) &&
+           (time_ms >= std::min(entry.last_switching.latest_ms, settled_time_ms) ||
+            entry.last_switching.earliest_ms > snapshot_id) &&
            (time_ms >= entry.possible_switching_time_ms || !entry.state.is_fetched);
   };
   const auto later = std::ranges::upper_bound(records, snapshot_id, {}, &HoldRecord::time_ms);
   const HoldRecord* record = later != records.begin() && is_current(*std::prev(later)) ? &*std::prev(later) : nullptr;
-  // An outstation's value that arrived after the snapshot counts for it if it is measured, or if it may be the
-  // snapshot's and there is no other. That does not hold once a switching has followed the snapshot.
-  if (later != records.end() && entry.last_switching.earliest_ms <= snapshot_id && is_current(*later) &&
-      (later->measured_snapshot_id == snapshot_id || (record == nullptr && later->earliest_time_ms <= snapshot_id))) {
-    record = &*later;
-  }
-  return record;
+  if (later == records.end() || entry.last_switching.earliest_ms > snapshot_id || !is_current(*later)) return record;
+  // An outstation's value that arrived after the snapshot counts for it if it is measured, or if most of its interval
+  // precedes the snapshot. Without another, it suffices that the interval begins before the snapshot, or with the
+  // arrival of a switching that applies to it. None of that holds once a switching has followed the snapshot.
+  const bool is_earlier =
+      record != nullptr ? snapshot_id - later->earliest_time_ms > later->time_ms - snapshot_id
+                        : later->earliest_time_ms <= std::max(snapshot_id, entry.last_switching.latest_ms -
+                                                                               settling_ms + source.tolerance.count());
+  return is_earlier || later->measured_snapshot_id == snapshot_id ? &*later : record;
 }
 
 std::optional<LabelledValue> Substitutes::find_held_value(Index point_index, std::int64_t snapshot_id) const {
@@ -231,7 +244,7 @@ std::optional<LabelledValue> Substitutes::find_held_value(Index point_index, std
   const Entry& entry = entries_[point_index];
   if (entry.required_progress_ms > std::max(get_known_until_ms(point_index, entry), entry.state.arrival_time_ms))
     return std::nullopt;
-  const HoldRecord* const found = find_record(entry, snapshot_id);
+  const HoldRecord* const found = find_record(point_index, snapshot_id);
   if (found == nullptr) return std::nullopt;
   const HoldRecord& record = *found;
   const std::int64_t age_ms = snapshot_id - record.confirmation_time_ms;

@@ -103,7 +103,7 @@ class Substitutes {
   void append_record(HoldRecord record, HoldRegister& state) const;
   void take_last_write(const HoldRegister& other, HoldRegister& state) const;
   // Returns null unless a record applies to the snapshot, and no switching has ended it.
-  [[nodiscard]] static const HoldRecord* find_record(const Entry& entry, std::int64_t snapshot_id);
+  [[nodiscard]] const HoldRecord* find_record(Index point, std::int64_t snapshot_id) const;
   [[nodiscard]] std::optional<LabelledValue> find_held_value(Index point_index, std::int64_t snapshot_id) const;
   [[nodiscard]] double compute_profile_factor(const std::string& profile, std::int64_t time_ms) const;
 

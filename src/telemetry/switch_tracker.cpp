@@ -43,6 +43,7 @@ void SwitchTracker::record_sample(const PointSample& sample, const Delivery& del
   const ReportTime time = make_report_time(sample, delivery);
   track.arrival_time_ms = time.arrival_time_ms();
   track.interruption_count = get_status(sample.point).get_interruption_count();
+  track.device_time_ms = time.device_time_ms();
   const auto is_uninterrupted = [&track](const std::optional<Run>& run) {
     return run && run->interruption_count == track.interruption_count;
   };
@@ -69,7 +70,9 @@ ReportTime SwitchTracker::make_report_time(const PointSample& sample, const Deli
           : delivery.arrival.latest_ms;
   ReportTime time;
   time.set_is_fetched(delivery.is_fetched);
-  time.set_sent_after_ms(get_status(sample.point).get_progress_time_ms());
+  // The progress does not cover a message that the broker has dropped.
+  time.set_sent_after_ms(delivery.is_audited && !delivery.is_fetched ? delivery.sent_after_ms
+                                                                     : get_status(sample.point).get_progress_time_ms());
   time.set_arrival_time_ms(arrival_ms);
   TimeRange switching = delivery.occurrence.value_or(delivery.arrival);
   if (sample.time_ms) {
@@ -218,6 +221,20 @@ std::optional<protocol::SwitchReportBatch> SwitchTracker::take_reports(std::int6
     }
   }
   return batch;
+}
+
+std::int64_t SwitchTracker::get_confirmation_time_ms(Index point) const {
+  const Track& track = tracks_.at(point);
+  return track.arrival_time_ms == 0 ? 0 : get_status(point).get_progress_time_ms(track.interruption_count);
+}
+
+bool SwitchTracker::may_be_lost_report(const PointSample& sample) const {
+  const Track& track = tracks_.at(sample.point);
+  if (track.arrival_time_ms == 0 || track.interruption_count != get_status(sample.point).get_interruption_count()) {
+    return true;
+  }
+  if (sample.get_number() == (track.current ? std::optional<double>(track.current->value) : std::nullopt)) return false;
+  return !sample.time_ms || *sample.time_ms >= track.device_time_ms;
 }
 
 bool SwitchTracker::has_reported(Index point) const {

@@ -38,6 +38,10 @@ class SwitchTracker {
   // Returns the reports that are due. Call it after each message, and whenever a source has progressed.
   std::optional<protocol::SwitchReportBatch> take_reports(std::int64_t time_ms);
 
+  // Returns the time up to which the point's last sample is known to have had no successor, or 0.
+  [[nodiscard]] std::int64_t get_confirmation_time_ms(Index point) const;
+  // Whether a retained `sample` contradicts the last one, and no time shows it to be older.
+  [[nodiscard]] bool may_be_lost_report(const PointSample& sample) const;
   [[nodiscard]] bool has_reported(Index point) const;
   [[nodiscard]] std::optional<SwitchDoubt> find_doubt(Index point, std::int64_t time_ms) const;
 
@@ -58,6 +62,7 @@ class SwitchTracker {
     std::optional<Run> previous;              // the newest by time of all earlier ones
     std::int64_t arrival_time_ms = 0;         // of the last sample
     std::uint32_t interruption_count = 0;     // likewise
+    std::int64_t device_time_ms = 0;          // likewise; 0 without one
     std::int64_t due_time_ms = 0;             // in schedule_
   };
   using Report = std::pair<protocol::ReportTime, protocol::SwitchReport>;

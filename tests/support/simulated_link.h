@@ -1,12 +1,12 @@
 #pragma once
 
 // One gateway's connection to one source. It stands for the socket and for mqtt::Connection, and uses the production
-// LinkMonitor.
+// LinkMonitor and RetainedAudit.
 
 #include "cluster/scheduling.h"
 #include "support/simulation.h"
 #include "telemetry/collector.h"
-#include "telemetry/mqtt/link_monitor.h"
+#include "telemetry/mqtt/retained_audit.h"
 
 namespace gridse::simulation::telemetry {
 
@@ -14,6 +14,7 @@ using protocol::Duration;
 
 struct Publication {
   gridse::telemetry::Message message;
+  std::string payload;
   std::optional<std::size_t> meter_index;
   std::size_t sample_index = 0;  // into Meter::samples
   std::uint64_t sequence_number = 0;
@@ -22,7 +23,8 @@ struct Publication {
 // Passes on a source's messages. A phasor unit's retains nothing.
 struct Broker {
   bool is_up = true;
-  bool has_probes = true;  // false for a phasor unit
+  bool has_probes = true;                          // false for a phasor unit
+  gridse::telemetry::mqtt::ClientOptions options;  // only state_topics is used
   std::map<std::string, Publication> retained;
   std::map<std::string, Publication> saved;                                    // on its disk
   std::map<std::string, std::function<void(const Publication&)>> subscribers;  // by gateway
@@ -73,6 +75,7 @@ class Link {
   void run_tick();
   void connect_source();
   void start_fetch();
+  void send_retained_message(const std::string& topic);
   void send_packet(Packet packet);
   void read_packets();
   void handle_acknowledgement(int request_id);
@@ -89,6 +92,8 @@ class Link {
   Observer on_publication_;
   std::deque<Packet> packets_;
   std::optional<gridse::telemetry::mqtt::LinkMonitor> monitor_;  // while it is connected to a broker
+  gridse::telemetry::mqtt::ClientOptions options_ = broker_.options;
+  gridse::telemetry::mqtt::RetainedAudit audit_{options_};
   int request_id_ = 0;
   Time connect_time_;
   bool is_open_ = false;
@@ -146,14 +151,20 @@ inline void Link::connect_source() {
 
 inline void Link::start_fetch() {
   monitor_->begin_fetch();
+  audit_.begin_fetch();
   is_gap_reported_ = false;
   is_fetching_ = true;
   if (!broker_.subscribers.contains(node_.get_node_name())) return;
-  for (auto [topic, publication] : broker_.retained) {
-    publication.message.is_retained = true;
-    send_packet({.publication = publication});
-  }
+  for (const auto& [topic, publication] : broker_.retained) send_retained_message(topic);
   send_packet({.kind = Packet::Kind::kFetchEnd});
+}
+
+inline void Link::send_retained_message(const std::string& topic) {
+  const auto entry = broker_.retained.find(topic);
+  if (entry == broker_.retained.end() || !broker_.subscribers.contains(node_.get_node_name())) return;
+  Publication publication = entry->second;
+  publication.message.is_retained = true;
+  send_packet({.publication = std::move(publication)});
 }
 
 inline void Link::send_packet(Packet packet) {
@@ -197,6 +208,10 @@ inline void Link::read_packets() {
       if (packet.kind == Packet::Kind::kLargeMessage) continue;
       packet.publication.message.max_delay = monitor_->get_max_delay(get_time());
       packet.publication.message.max_age = monitor_->get_max_age(get_time());
+      if (!audit_.check_message(packet.publication.message.group, packet.publication.payload,
+                                monitor_->get_acknowledged_time(), get_time(), packet.publication.message)) {
+        continue;
+      }
       on_publication_(packet.publication);
       collector_.handle_message(source_, packet.publication.message, get_time_ms_());
     }
@@ -215,6 +230,8 @@ inline void Link::handle_acknowledgement(int request_id) {
   get_status().set_stalled(false);
   const std::int64_t time_ms = get_time_ms_();
   collector_.handle_progress(source_, time_ms - (get_time() - *probe_time) / Duration(1), time_ms);
+  if (is_fetching_) return;
+  for (const std::string& topic : audit_.take_due_topics(*probe_time, get_time())) send_retained_message(topic);
 }
 
 inline void Link::report_gap() {

@@ -28,7 +28,6 @@ def test_known_issue(gridse_binary, name):
     assert process.returncode == 0, process.stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K130: the status shows an outdated state as known")
 @pytest.mark.parametrize("seed", [78039957, 81006219])
 def test_status_shows_no_outdated_state_as_known(gridse_binary, seed):
     executable = gridse_binary.with_name("simulate")

@@ -52,6 +52,7 @@ class Session final : public outstation::Session {
   void send_probe() override { queue_request(Request::kReadEvents); }
   void send_poll() override { queue_request(Request::kReadAll); }
   [[nodiscard]] bool can_probe_overtake_events() const override { return false; }
+  [[nodiscard]] bool has_overflow() const override { return (indications_ & kEventBufferOverflow) != 0; }
 
   [[nodiscard]] std::string describe_start() const override {
     return fmt::format("the connection request, or a request from master_address {} to outstation_address {}",
@@ -105,7 +106,7 @@ class Session final : public outstation::Session {
     is_response_open_ = true;
   }
 
-  // An outstation may keep either indication set, so only a change counts. Events can be lost until an overflow ends.
+  // An outstation may keep either indication set, so only a change is a gap.
   void handle_indications(std::uint16_t indications) {
     const std::uint16_t changes = std::exchange(indications_, indications) ^ indications;
     if ((changes & kEventBufferOverflow) != 0) listener_.handle_gap("the outstation's event buffer has overflowed");

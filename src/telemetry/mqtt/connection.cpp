@@ -101,7 +101,8 @@ void Connection::set_callbacks() {
   });
   mosquitto_message_callback_set(client_.get(), [](mosquitto*, void* self, const mosquitto_message* message) {
     const std::string_view payload(static_cast<const char*>(message->payload), message->payloadlen);
-    static_cast<Connection*>(self)->handle_message({message->topic, payload, message->retain, Clock::now()});
+    static_cast<Connection*>(self)->handle_message(
+        {message->topic, payload, {.is_retained = message->retain, .read_time = Clock::now()}});
   });
 }
 
@@ -198,15 +199,19 @@ int Connection::send_probe() {
   return result;
 }
 
-void Connection::handle_message(const Publication& publication) {
+void Connection::handle_message(Publication publication) {
   if (!monitor_) return;
+  Message& message = publication.message;
+  const Clock::time_point time = *message.read_time;
   monitor_->record_message(publication.topic.size() + publication.payload.size());
   report_gap();
-  if (subscriptions_) subscriptions_->record_message(publication.topic, publication.is_retained);
-  Publication timed_publication = publication;
-  timed_publication.max_delay = monitor_->get_max_delay(publication.time);
-  timed_publication.max_age = monitor_->get_max_age(publication.time);
-  if (!callbacks_.on_message(timed_publication)) monitor_->record_gap();
+  if (subscriptions_) subscriptions_->record_message(publication.topic, message.is_retained);
+  message.max_delay = monitor_->get_max_delay(time);
+  message.max_age = monitor_->get_max_age(time);
+  if (!audit_.check_message(publication.topic, publication.payload, monitor_->get_acknowledged_time(), time, message)) {
+    return;
+  }
+  if (!callbacks_.on_message(publication)) monitor_->record_gap();
   report_gap();
 }
 
@@ -222,6 +227,11 @@ void Connection::handle_acknowledgement(int request_id) {
     start_subscriptions();
   }
   callbacks_.on_progress(*probe_time);
+  if (subscriptions_) return;
+  if (std::vector<std::string> topics = audit_.take_due_topics(*probe_time, Clock::now()); !topics.empty()) {
+    subscribe_topics(topics);
+    unsubscribe_temporary_topics(topics);
+  }
 }
 
 void Connection::report_gap() {
@@ -244,6 +254,7 @@ void Connection::handle_connect(int return_code) {
 
 void Connection::start_subscriptions() {
   monitor_->begin_fetch();
+  audit_.begin_fetch();
   is_gap_reported_ = false;
   subscriptions_.emplace(options_, permanent_filters_, is_subscribed_);
   resend_delay_ = kMinResendDelay;
@@ -252,19 +263,13 @@ void Connection::start_subscriptions() {
 
 void Connection::handle_subscription(int request_id, std::span<const int> results) {
   if (!subscriptions_ || request_id != request_id_) return;
-  std::vector<char*> temporary_filters;
   for (std::size_t index = 0; index < std::min(results.size(), batch_.size()); ++index) {
-    if (!permanent_filters_.contains(batch_[index])) {
-      temporary_filters.push_back(batch_[index].data());
-    } else if (results[index] >= kSubscriptionFailure) {
+    if (permanent_filters_.contains(batch_[index]) && results[index] >= kSubscriptionFailure) {
       refusal_ = fmt::format("the broker refused the subscription to {:?}", batch_[index]);
       return;
     }
   }
-  if (!temporary_filters.empty()) {
-    mosquitto_unsubscribe_multiple(client_.get(), nullptr, static_cast<int>(temporary_filters.size()),
-                                   temporary_filters.data(), nullptr);
-  }
+  unsubscribe_temporary_topics(batch_);
   start_next_batch();
 }
 
@@ -281,13 +286,26 @@ void Connection::start_next_batch() {
 }
 
 void Connection::send_batch() {
+  subscribe_topics(batch_);
+  resend_time_ = Clock::now() + resend_delay_;
+}
+
+void Connection::subscribe_topics(std::vector<std::string>& topics) {
   std::vector<char*> filters;
-  filters.reserve(batch_.size());
-  for (std::string& filter : batch_) filters.push_back(filter.data());
+  filters.reserve(topics.size());
+  for (std::string& topic : topics) filters.push_back(topic.data());
   const int result = mosquitto_subscribe_multiple(client_.get(), &request_id_, static_cast<int>(filters.size()),
                                                   filters.data(), kQualityOfService, 0, nullptr);
   if (result != MOSQ_ERR_SUCCESS) refusal_ = mosquitto_strerror(result);
-  resend_time_ = Clock::now() + resend_delay_;
+}
+
+void Connection::unsubscribe_temporary_topics(std::vector<std::string>& topics) {
+  std::vector<char*> filters;
+  for (std::string& topic : topics) {
+    if (!permanent_filters_.contains(topic)) filters.push_back(topic.data());
+  }
+  if (filters.empty()) return;
+  mosquitto_unsubscribe_multiple(client_.get(), nullptr, static_cast<int>(filters.size()), filters.data(), nullptr);
 }
 
 }  // namespace gridse::telemetry::mqtt

@@ -10,6 +10,7 @@
 
 #include "telemetry/mqtt/broker_endpoint.h"
 #include "telemetry/mqtt/link_monitor.h"
+#include "telemetry/mqtt/retained_audit.h"
 #include "telemetry/mqtt/subscription_queue.h"
 
 struct mosquitto;  // NOLINT(readability-identifier-naming)
@@ -25,10 +26,7 @@ class Connection {
   struct Publication {
     std::string_view topic;
     std::string_view payload;
-    bool is_retained = false;
-    LinkMonitor::Time time;  // of its reading
-    Milliseconds max_delay{};
-    Milliseconds max_age{};
+    Message message;  // only how and when it was delivered
   };
 
   // They run on the connection's thread and must not throw. A client that only publishes omits all but the first two.
@@ -69,7 +67,7 @@ class Connection {
   int start_connection();
   int exchange_packets();
   int send_probe();
-  void handle_message(const Publication& publication);
+  void handle_message(Publication publication);
   void handle_acknowledgement(int request_id);
   void report_gap();
   void start_subscriptions();
@@ -77,6 +75,9 @@ class Connection {
   void handle_subscription(int request_id, std::span<const int> results);
   void start_next_batch();
   void send_batch();
+  void subscribe_topics(std::vector<std::string>& topics);
+  // Ends the subscriptions that have only fetched a retained message.
+  void unsubscribe_temporary_topics(std::vector<std::string>& topics);
 
   ClientOptions options_;
   BrokerEndpoint endpoint_{options_.address.host, options_.tls};
@@ -87,6 +88,7 @@ class Connection {
   std::optional<std::string> refusal_;              // of the current attempt's connection or subscription
   std::optional<SubscriptionQueue> subscriptions_;  // until all are acknowledged
   std::optional<LinkMonitor> monitor_;              // from the broker's acceptance of the connection
+  RetainedAudit audit_{options_};
   LinkMonitor::Time connect_time_;
   bool is_subscribed_ = false;
   bool is_gap_reported_ = false;

@@ -27,7 +27,7 @@ std::optional<LinkMonitor::Time> LinkMonitor::record_acknowledgement(int request
   probes_.erase(probes_.begin(), probe + 1);
   min_round_trip_time_ = std::min(min_round_trip_time_.value_or(Time::duration::max()), time - acknowledged_time_);
   if (!first_acknowledgement_time_) first_acknowledgement_time_ = time;
-  const bool is_late = get_lag(time) > kDelayResolution;
+  const bool is_late = get_lag(time) > kDelayResolution || (is_stalled_ && !has_second_round_trip());
   if (acknowledged_time_ >= silence_end_time_) {
     silence_end_time_.reset();
     backlog_byte_count_ = 0;
@@ -40,10 +40,12 @@ std::optional<LinkMonitor::Time> LinkMonitor::record_acknowledgement(int request
 }
 
 void LinkMonitor::record_poll(bool has_input, Time time) {
-  if (min_round_trip_time_) {
-    const bool is_silent = time - input_time_ > kStallDelay;
+  if (min_round_trip_time_ || !probes_.empty()) {
+    // The handshake before the first probe is no silence.
+    const Time start_time = min_round_trip_time_ ? input_time_ : std::max(input_time_, probes_.front().time);
+    const bool is_silent = time - start_time > kStallDelay;
     if (is_silent) silence_end_time_ = time;
-    if (is_silent || (!fetch_end_time_ && get_lag(time) > kStallDelay)) is_stalled_ = true;
+    if (is_silent || (min_round_trip_time_ && !fetch_end_time_ && get_lag(time) > kStallDelay)) is_stalled_ = true;
   }
   if (has_input) input_time_ = time;
 }
@@ -60,11 +62,13 @@ void LinkMonitor::begin_fetch() {
 
 Milliseconds LinkMonitor::get_max_delay(Time time) const {
   // On a link with a long round trip time, every message is as old as one that has waited.
-  // The first round trip may itself have been stalled, so only a second one shows the link's latency.
-  const bool has_second_round_trip = acknowledged_time_ >= first_acknowledgement_time_.value_or(Time::max());
-  const Time::duration lag = has_second_round_trip ? std::max(get_lag(time), time - acknowledged_time_ - kStallDelay)
-                                                   : time - acknowledged_time_;
+  const Time::duration lag = has_second_round_trip() ? std::max(get_lag(time), time - acknowledged_time_ - kStallDelay)
+                                                     : time - acknowledged_time_;
   return lag > kDelayResolution ? std::chrono::ceil<Milliseconds>(lag) : Milliseconds(0);
+}
+
+bool LinkMonitor::has_second_round_trip() const {
+  return acknowledged_time_ >= first_acknowledgement_time_.value_or(Time::max());
 }
 
 bool LinkMonitor::has_failed() const { return stalled_probe_count_ > kStalledProbeLimit; }

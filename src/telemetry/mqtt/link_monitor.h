@@ -55,6 +55,8 @@ class LinkMonitor {
     Time time;
   };
 
+  // The first round trip may itself have been stalled, so only a second one shows the link's latency.
+  [[nodiscard]] bool has_second_round_trip() const;
   [[nodiscard]] Time::duration get_lag(Time time) const;
 
   std::deque<Probe> probes_;  // unacknowledged, oldest first

@@ -23,6 +23,7 @@ struct ClientOptions {
   std::size_t topics_per_request = 400;
   std::map<std::string, ArraySelectors> array_selectors;  // by topic
   std::vector<std::string> expected_topics;               // those whose retained messages must arrive
+  std::vector<std::string> state_topics;                  // those of them with a status or a tap
 };
 
 }  // namespace gridse::telemetry::mqtt

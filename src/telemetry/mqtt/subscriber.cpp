@@ -66,14 +66,17 @@ class Subscriber final : public Source {
     }
     if (is_queue_full) return false;
     queued_byte_count_ += byte_count;
-    loop_.post([this, publication, topic = std::string(publication.topic), payload = std::string(payload), byte_count] {
+    loop_.post([this, delivery = publication.message, topic = std::string(publication.topic),
+                payload = std::string(payload), byte_count] {
       queued_byte_count_ -= byte_count;
       Message message = decode_message(topic, payload);
       message.group = topic;
-      message.is_retained = publication.is_retained;
-      message.read_time = publication.time;
-      message.max_delay = publication.max_delay;
-      message.max_age = publication.max_age;
+      message.is_retained = delivery.is_retained;
+      message.is_audited = delivery.is_audited;
+      message.repeats_payload = delivery.repeats_payload;
+      message.read_time = delivery.read_time;
+      message.max_delay = delivery.max_delay;
+      message.max_age = delivery.max_age;
       on_message_(message);
     });
     return true;

@@ -11,9 +11,8 @@ namespace {
 constexpr Milliseconds kProbeInterval{50};
 // After an answer, so that a backlog has the time to show.
 constexpr Milliseconds kMinProbePause{20};
-// An outstation that is never idle is assumed to queue an event for no longer, beyond the tolerance. So its values are
-// still confirmed, but no event is measured.
-constexpr Milliseconds kMaxBacklogDelay{400};
+// A point that no poll includes may be sent cyclically.
+constexpr Milliseconds kMaxUnpolledAge{60'000};
 // A smaller step back, as in the estimate of the cluster's time under load, only delays the next probe.
 constexpr Milliseconds kMaxClockStep{1000};
 constexpr int kStallsPerTimeout = 4;
@@ -38,6 +37,7 @@ Master::Master(const ClientOptions& options, std::size_t gateway_index, MasterTi
     const std::uint16_t master_address = options.master_addresses[gateway_index % options.master_addresses.size()];
     session_ = dnp3::make_session({.outstation = options.outstation_address, .master = master_address}, *this);
   }
+  queue_.emplace(!session_->can_probe_overtake_events(), timing.tolerance);
 }
 
 std::int64_t Master::handle_bytes(std::string_view bytes, std::int64_t time_ms) {
@@ -54,18 +54,20 @@ std::int64_t Master::handle_tick(std::int64_t time_ms) {
     probe_ = {time_ms_, time_ms_};
     session_->send_probe();
   }
-  if (get_next_poll_time_ms() <= time_ms_) {
-    if (requested_poll_time_ms_ && *requested_poll_time_ms_ <= time_ms_) {
-      requested_poll_time_ms_.reset();
-      earliest_requested_poll_time_ms_ = time_ms_ + timing_.period.count();
-    }
-    poll_ = {time_ms_, time_ms_};
-    last_poll_time_ms_ = time_ms_;
-    changed_addresses_.clear();
-    status_.increment_counter("polls");
-    session_->send_poll();
-  }
+  if (get_next_poll_time_ms() <= time_ms_) send_poll();
   return std::min({supervise_requests(), get_next_probe_time_ms(), get_next_poll_time_ms()});
+}
+
+void Master::send_poll() {
+  if (requested_poll_time_ms_ && *requested_poll_time_ms_ <= time_ms_) {
+    requested_poll_time_ms_.reset();
+    earliest_requested_poll_time_ms_ = time_ms_ + timing_.period.count();
+  }
+  poll_ = {time_ms_, time_ms_, std::exchange(has_missed_events_, false)};
+  last_poll_time_ms_ = time_ms_;
+  ++poll_count_;
+  status_.increment_counter("polls");
+  session_->send_poll();
 }
 
 void Master::request_poll(std::int64_t time_ms) {
@@ -93,35 +95,41 @@ std::int64_t Master::supervise_requests() {
   return check_time_ms;
 }
 
-std::int64_t Master::get_next_lead_time_ms(std::int64_t time_ms, Milliseconds interval) const {
-  return round_down(time_ms + lead_.count(), interval) + (interval - lead_).count();
+std::int64_t Master::get_next_lead_time_ms(std::int64_t time_ms, Milliseconds interval, Milliseconds lead) {
+  return round_down(time_ms + lead.count(), interval) + (interval - lead).count();
 }
 
+// The events that the probes before a snapshot fetch or cover certainly precede it, so their answers must do so too.
 std::int64_t Master::get_next_probe_time_ms() const {
   if (state_ == State::kStarting || probe_) return kNever;
   const std::int64_t earliest_time_ms = last_answer_time_ms_ + kMinProbePause.count();
   if (state_ == State::kDraining || (state_ == State::kFollowing && !status_.is_delivering())) return earliest_time_ms;
-  const std::int64_t snapshot_id = round_down(last_probe_time_ms_ + lead_.count(), timing_.period);
+  const Milliseconds cycle = queue_->get_round_trip() + kMinProbePause;
+  const Milliseconds lead = std::clamp(cycle + kMinProbePause, lead_, timing_.period / 2);
+  const std::int64_t snapshot_id = round_down(last_probe_time_ms_ + lead.count(), timing_.period);
   if (progress_time_ms_ >= std::max(snapshot_id, required_progress_ms_)) {
-    return std::max(earliest_time_ms, get_next_lead_time_ms(last_probe_time_ms_, timing_.period));
+    return std::max(earliest_time_ms, get_next_lead_time_ms(last_probe_time_ms_, timing_.period, lead));
   }
+  const std::int64_t time_ms = std::max(earliest_time_ms, last_probe_time_ms_ + kProbeInterval.count());
   // One probe has the snapshot's time.
-  const std::int64_t next_time_ms = last_probe_time_ms_ + kProbeInterval.count();
-  return std::max(earliest_time_ms,
-                  last_probe_time_ms_ < snapshot_id ? std::min(next_time_ms, snapshot_id) : next_time_ms);
+  const bool is_snapshot_next = last_probe_time_ms_ < snapshot_id && time_ms + cycle.count() > snapshot_id;
+  return is_snapshot_next ? std::max(earliest_time_ms, snapshot_id) : time_ms;
 }
 
 std::int64_t Master::get_next_poll_time_ms() const {
   if (state_ < State::kFirstPoll || poll_) return kNever;
   if (state_ == State::kFirstPoll) return time_ms_;
   const Milliseconds interval = std::max<std::int64_t>(options_.poll_interval / timing_.period, 1) * timing_.period;
-  return std::min(get_next_lead_time_ms(last_poll_time_ms_, interval),
-                  std::max(requested_poll_time_ms_.value_or(kNever), earliest_requested_poll_time_ms_));
+  return std::min({has_missed_events_ ? get_next_lead_time_ms(last_poll_time_ms_, timing_.period, {})
+                                      : get_next_lead_time_ms(last_poll_time_ms_, interval, lead_),
+                   retry_delay_.count() > 0 ? last_poll_end_time_ms_ + retry_delay_.count() : kNever,
+                   std::max(requested_poll_time_ms_.value_or(kNever), earliest_requested_poll_time_ms_)});
 }
 
 void Master::set_state(State state) {
   state_ = state;
   state_time_ms_ = time_ms_;
+  if (state == State::kDraining) queue_->reset_state(time_ms_);
 }
 
 void Master::handle_start() {
@@ -131,27 +139,64 @@ void Master::handle_start() {
 }
 
 void Master::handle_value(Value value) {
-  if (state_ < State::kFirstPoll) {
+  const bool is_state = value.kind != SampleKind::kScalar;
+  // The tag of a polled value is that of its last change.
+  const bool has_tag = value.time_tag_ms && !value.is_polled && !timing_.ignores_time_tags;
+  const std::optional<std::int64_t> tag_ms =
+      has_tag ? options_.time_zone.find_unix_time_ms(*value.time_tag_ms, time_ms_) : std::optional<std::int64_t>();
+  if (value.is_polled) queue_->record_polled_value(time_ms_);
+  const bool is_usable = value.is_polled || (queue_->record_event(is_state, tag_ms, last_poll_time_ms_, time_ms_) &&
+                                             !session_->has_overflow());
+  if (state_ < State::kFirstPoll || !is_usable) {
     status_.increment_counter("discarded_values");
+    if (state_ < State::kFirstPoll) return;
+    has_missed_events_ = true;
+    if (is_state) request_poll(std::max(time_ms_, last_poll_time_ms_ + 1));
     return;
   }
+  PointState& point = points_[value.address];
+  point.kind = value.kind;
+  point.is_withdrawn = false;
   if (value.is_polled) {
+    point.polled_count = poll_count_;
     // The outstation may have read it before that event. If it has changed again, another event follows.
-    if (changed_addresses_.contains(value.address)) return;
+    if (poll_ && point.event_count == poll_count_ && !has_missed_events_) return;
   } else {
-    if (poll_) changed_addresses_.insert(value.address);
+    point.event_count = poll_count_;
+    point.event_time_ms = time_ms_;
     // The topology log takes a state once it is known to have outlasted the previous report.
-    if (value.kind != SampleKind::kScalar) required_progress_ms_ = time_ms_ + protocol::kClockToleranceMs + 1;
+    if (is_state) required_progress_ms_ = time_ms_ + protocol::kClockToleranceMs + 1;
   }
-  Message& message = messages_.emplace_back(Message{.group = std::move(value.address)});
-  if (value.number && !std::isfinite(*value.number)) value.number.reset();
-  message.samples.push_back({.value = value.number, .kind = value.kind});
-  // The tag of a polled value is that of its last change.
-  if (value.time_tag_ms && !value.is_polled) {
-    message.time_ms = options_.time_zone.find_unix_time_ms(*value.time_tag_ms, time_ms_);
-  }
-  const std::int64_t earliest_time_ms = value.is_polled ? last_poll_time_ms_ : progress_time_ms_ + 1;
+  // A value that stands for events has their bounds, and so is not measured.
+  const bool is_event = !value.is_polled || (state_ == State::kFollowing && poll_ && poll_->replaces_events);
+  add_message(std::move(value.address), value.kind, value.number,
+              is_event ? progress_time_ms_ + 1 : last_poll_time_ms_);
+  messages_.back().time_ms = tag_ms;
+}
+
+void Master::add_message(std::string address, SampleKind kind, std::optional<double> number,
+                         std::int64_t earliest_time_ms) {
+  Message& message = messages_.emplace_back(Message{.group = std::move(address)});
+  if (number && !std::isfinite(*number)) number.reset();
+  message.samples.push_back({.value = number, .kind = kind});
   message.max_delay = Milliseconds(std::max<std::int64_t>(time_ms_ - earliest_time_ms, 0));
+  message.round_trip = queue_->get_round_trip();
+}
+
+void Master::withdraw_omitted_points() {
+  bool needs_retry = false;
+  for (auto& [address, point] : points_) {
+    if (std::max(point.polled_count, point.event_count) == poll_count_ ||
+        (point.polled_count == 0 && Milliseconds(time_ms_ - point.event_time_ms) <= kMaxUnpolledAge)) {
+      continue;
+    }
+    needs_retry |= point.polled_count != 0;
+    if (std::exchange(point.is_withdrawn, true)) continue;
+    status_.increment_counter("omitted_values");
+    add_message(address, point.kind, std::nullopt, last_poll_time_ms_);
+  }
+  retry_delay_ = needs_retry ? std::clamp(2 * retry_delay_, timing_.period, options_.poll_interval + timing_.period)
+                             : Milliseconds(0);
 }
 
 void Master::deliver_messages() {
@@ -164,29 +209,47 @@ void Master::handle_response_part() {
   if (poll_) poll_->activity_time_ms = time_ms_;
 }
 
-void Master::handle_probe_answer(bool has_backlog) {
-  if (!probe_) return;
-  const std::int64_t probe_time_ms = std::exchange(probe_, std::nullopt)->send_time_ms;
-  const std::int64_t previous_time_ms = std::exchange(last_probe_time_ms_, probe_time_ms);
-  last_answer_time_ms_ = time_ms_;
-  std::int64_t complete_time_ms = session_->can_probe_overtake_events() ? previous_time_ms : probe_time_ms;
-  if (has_backlog) complete_time_ms = probe_time_ms - (kMaxBacklogDelay + timing_.tolerance).count();
-  progress_time_ms_ = std::max(progress_time_ms_, complete_time_ms);
-  // A poll from before a gap must end first.
-  if (state_ == State::kDraining && !poll_ &&
-      (has_backlog ? Milliseconds(time_ms_ - state_time_ms_) >= options_.timeout
-                   : complete_time_ms >= state_time_ms_)) {
-    set_state(State::kFirstPoll);
-  }
-  if (state_ != State::kFollowing) return;
+void Master::report_progress() {
   deliver_messages();
   status_.set_stalled(false);
   handlers_.on_progress(progress_time_ms_, time_ms_);
 }
 
+void Master::handle_probe_answer(bool has_backlog) {
+  if (!probe_) return;
+  const std::int64_t probe_time_ms = std::exchange(probe_, std::nullopt)->send_time_ms;
+  const bool overlaps_poll = poll_ || last_poll_end_time_ms_ > last_answer_time_ms_;
+  const std::optional<std::int64_t> complete_time_ms = queue_->record_answer(
+      {probe_time_ms, std::exchange(last_probe_time_ms_, probe_time_ms), has_backlog, overlaps_poll}, time_ms_);
+  last_answer_time_ms_ = time_ms_;
+  if (session_->has_overflow()) has_missed_events_ = true;
+  if (complete_time_ms && !has_missed_events_ && !(poll_ && poll_->replaces_events)) {
+    progress_time_ms_ = std::max(progress_time_ms_, *complete_time_ms);
+  }
+  // A poll from before a gap must end first.
+  if (state_ == State::kDraining && !poll_ &&
+      (complete_time_ms >= state_time_ms_ || session_->has_overflow() ||
+       Milliseconds(time_ms_ - state_time_ms_) >= QueueMonitor::kMaxEventDelay)) {
+    set_state(State::kFirstPoll);
+    // The events before it have been discarded.
+    has_missed_events_ = true;
+  }
+  if (state_ == State::kFollowing) report_progress();
+}
+
 void Master::handle_poll_end() {
-  poll_.reset();
-  if (state_ == State::kFirstPoll) set_state(State::kFollowing);
+  const Request poll = *std::exchange(poll_, std::nullopt);
+  last_poll_end_time_ms_ = time_ms_;
+  if (state_ < State::kFirstPoll) return;
+  withdraw_omitted_points();
+  if (state_ == State::kFirstPoll) {
+    set_state(State::kFollowing);
+    // The probes continue until a silence can have proved the queue current.
+    if (session_->can_probe_overtake_events()) required_progress_ms_ = time_ms_ + QueueMonitor::kMaxEventDelay.count();
+  }
+  if (!poll.replaces_events) return;
+  progress_time_ms_ = std::max(progress_time_ms_, poll.send_time_ms);
+  report_progress();
 }
 
 void Master::handle_gap(std::string_view reason) {

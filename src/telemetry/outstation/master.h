@@ -5,13 +5,15 @@
 // It first discards the events that the outstation has buffered, because they could follow newer polled values. Then it
 // polls all values, and from then on follows the events. Probes around each snapshot's time show up to when the events
 // are complete. That is the source's progress, which confirms the unchanged values and bounds the age of the next
-// event.
+// event. While the events cannot be trusted (queue_monitor.h) or are being lost, a poll at each snapshot replaces them,
+// and only its end is progress. A point that a poll omits becomes invalid.
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <span>
 
 #include "telemetry/outstation/options.h"
+#include "telemetry/outstation/queue_monitor.h"
 #include "telemetry/outstation/session.h"
 
 namespace gridse::telemetry::outstation {
@@ -19,6 +21,7 @@ namespace gridse::telemetry::outstation {
 struct MasterTiming {
   Milliseconds period{};
   Milliseconds tolerance{};  // as in SourceConfig
+  bool ignores_time_tags = false;
 };
 
 // All times are the cluster's.
@@ -45,6 +48,15 @@ class Master final : private SessionListener {
   struct Request {
     std::int64_t send_time_ms = 0;
     std::int64_t activity_time_ms = 0;  // of its response's last part, or else send_time_ms
+    bool replaces_events = false;       // of a poll
+  };
+  struct PointState {
+    SampleKind kind = SampleKind::kScalar;
+    // The number of polls that had been sent at its last polled value and at its last event, or 0.
+    std::uint64_t polled_count = 0;
+    std::uint64_t event_count = 0;
+    std::int64_t event_time_ms = 0;
+    bool is_withdrawn = false;
   };
 
   void send_bytes(std::string bytes) override { send_bytes_(std::move(bytes)); }
@@ -56,17 +68,22 @@ class Master final : private SessionListener {
   void handle_gap(std::string_view reason) override;
 
   void set_state(State state);
+  void send_poll();
+  void add_message(std::string address, SampleKind kind, std::optional<double> number, std::int64_t earliest_time_ms);
+  void withdraw_omitted_points();
   void deliver_messages();
+  void report_progress();
   // Returns the time of the next check.
   std::int64_t supervise_requests();
-  // Returns the first time after `time_ms` that precedes a multiple of `interval` by the lead.
-  [[nodiscard]] std::int64_t get_next_lead_time_ms(std::int64_t time_ms, Milliseconds interval) const;
+  // Returns the first time after `time_ms` that precedes a multiple of `interval` by `lead`.
+  [[nodiscard]] static std::int64_t get_next_lead_time_ms(std::int64_t time_ms, Milliseconds interval,
+                                                          Milliseconds lead);
   [[nodiscard]] std::int64_t get_next_probe_time_ms() const;
   [[nodiscard]] std::int64_t get_next_poll_time_ms() const;
 
   const ClientOptions& options_;
   MasterTiming timing_;
-  Milliseconds lead_;  // of a snapshot's first probe, and of a regular poll
+  Milliseconds lead_;  // of a regular poll, and the least of a snapshot's first probe
   SourceStatus& status_;
   MasterHandlers handlers_;
   std::function<void(std::string)> send_bytes_;
@@ -83,7 +100,13 @@ class Master final : private SessionListener {
   std::int64_t earliest_requested_poll_time_ms_ = 0;
   std::int64_t progress_time_ms_ = 0;
   std::int64_t required_progress_ms_ = 0;
-  boost::unordered_flat_set<std::string> changed_addresses_;  // since the poll was sent
+  std::int64_t last_poll_end_time_ms_ = 0;
+  std::uint64_t poll_count_ = 0;
+  bool has_missed_events_ = false;  // since the last poll was sent
+  // Of the poll that requests the omitted points again; 0 without any.
+  Milliseconds retry_delay_{};
+  boost::unordered_flat_map<std::string, PointState> points_;  // by address
+  std::optional<QueueMonitor> queue_;                          // from the start of the session
   std::vector<Message> messages_;
   std::unique_ptr<Session> session_;  // last, because it sends at once
 };

@@ -44,6 +44,8 @@ class Session {
   virtual void send_poll() = 0;
   // If so, an answer without a backlog covers only the events up to the previous probe.
   [[nodiscard]] virtual bool can_probe_overtake_events() const = 0;
+  // Whether the outstation's last response states that it is losing events.
+  [[nodiscard]] virtual bool has_overflow() const { return false; }
   // Names the likely cause of a silence at the start.
   [[nodiscard]] virtual std::string describe_start() const = 0;
 };

@@ -55,6 +55,8 @@ bool Tracker::handle_copy(const protocol::HeldValuesMessage& message, std::int64
   }
   replicator_.replace_points(message.reply());
   entry->second.link_time_ms = time_ms;
+  entry->second.peer_progress_time_ms =
+      std::max(entry->second.peer_progress_time_ms, message.reply().progress_time_ms());
   // Without a link of its own, this gateway's frames could only compete with the better informed ones.
   if (message.reply().next_cursor() != 0 ||
       std::ranges::none_of(states_, [this](const auto& other) { return statuses_[other.first].is_delivering(); })) {

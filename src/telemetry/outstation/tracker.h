@@ -33,6 +33,11 @@ class Tracker {
   // Extends a switching by the settling time of the point's source, and requests a poll after it.
   TimeRange handle_switching(Index point, TimeRange time);
 
+  // Returns the last snapshot for which another gateway has confirmed the outstation's points, or 0.
+  [[nodiscard]] std::int64_t get_peer_progress_time_ms(Index source) const {
+    return states_.at(source).peer_progress_time_ms;
+  }
+
  private:
   struct State {
     const ClientOptions* options = nullptr;
@@ -43,6 +48,7 @@ class Tracker {
     // When this gateway was last connected, or got a copy. 0 at the start, when it has the previous point map's values.
     std::optional<std::int64_t> link_time_ms = 0;  // empty once the values have been dropped
     std::int64_t confirmed_snapshot_id = 0;
+    std::int64_t peer_progress_time_ms = 0;
     bool is_copy_due = false;
     std::int64_t requested_poll_time_ms = 0;
   };

@@ -73,6 +73,7 @@ Devices::Devices(protocol::Simulation& simulation, const Scenario& scenario, Ran
       meters.back().has_whole_seconds = false;
     }
   }
+  for (const Switch& device : switches) brokers.at(device.source).options.state_topics.push_back(device.topic);
   brokers[kPhasorSource].has_probes = false;
   switches.push_back({{kPhasorSource, "1"}, {14, 0}});
   for (Switch& device : switches) device.history = {{0, 1}};
@@ -189,6 +190,7 @@ void Devices::publish_payload(Device& device, std::string_view members, std::int
                   device.source == kTimedSource ? time_ms : time_ms - random_.draw_integer(0, 9000));
   publication.message = gridse::telemetry::mqtt::decode_payload(payload);
   publication.message.group = device.topic;
+  publication.payload = payload;
   if (scenario_.is_lossy && has_faults && random_.draw_index(8) == 0) is_retained = !is_retained;
   if (!publication.meter_index || meters[*publication.meter_index].kind != Meter::Kind::kEverySnapshot) {
     log_.add_line("{}/{} publishes {}{}", kSourceNames.at(device.source), device.topic, payload,

@@ -106,7 +106,7 @@ address = "broker.test:1883"
   }
 
   void publish_text(const std::string& topic, std::string_view payload, bool is_retained = false) {
-    simulation::telemetry::Publication publication{telemetry::mqtt::decode_payload(payload)};
+    simulation::telemetry::Publication publication{telemetry::mqtt::decode_payload(payload), std::string(payload)};
     publication.message.group = topic;
     if (is_retained) broker.retained[topic] = publication;
     for (const auto& [name, subscriber] : broker.subscribers) subscriber(publication);
@@ -229,6 +229,9 @@ address = "broker.test:1883"
   std::unique_ptr<telemetry::Pipeline> make_pipeline(protocol::SimulatedNode& node,
                                                      telemetry::PipelineOptions options) {
     usernames[node.get_node_name()] = options.model->config.sources.front().find_broker_options()->username;
+    if (broker.options.state_topics.empty()) {
+      broker.options.state_topics = options.model->config.sources.front().find_broker_options()->state_topics;
+    }
     return std::make_unique<SimulatedPipeline>(
         node, std::move(options), [this, &node](telemetry::Collector& collector) {
           return std::make_unique<SimulatedPipeline::Link>(

@@ -149,6 +149,14 @@ class TelemetrySwitchTest : public TelemetrySiteTest {
     for (const int gateway : {0, 1}) EXPECT_EQ(get_source(gateway).at(key), expected);
     EXPECT_EQ(get_status().at("telemetry").at(0).at(key), expected);
   }
+
+  // The gateways do not notice that they lose what `publish` sends. It returns once they can have found it.
+  void drop_messages(const std::vector<std::string>& gateways, const std::function<void()>& publish) {
+    for (const std::string& name : gateways) links[name].silent_loss_count = 1;
+    publish();
+    for (const std::string& name : gateways) links[name].silent_loss_count = 0;
+    simulation.run_for(kPeriod);
+  }
 };
 
 TEST_F(TelemetrySwitchTest, EntryOverridesTheDeviceAcrossRestartsUntilItIsReleased) {
@@ -219,6 +227,37 @@ TEST_F(TelemetrySwitchTest, StateWhoseSuccessorIsLostUnnoticedExpires) {
   EXPECT_EQ(count_gateways_without(kAddress), 2);
   publish_text("bay", R"({"s": "open"})");
   EXPECT_THAT(list_logged_statuses(), ElementsAre(0));
+}
+
+TEST_F(TelemetrySwitchTest, RetainedReportThatTheBrokerDropsIsLoggedOnce) {
+  start_with_breaker();
+  publish_text("bay", R"({"s": "closed"})", /*is_retained=*/true);
+  simulation.run_for(2 * kPeriod);
+  drop_messages({"gateway-0", "gateway-1"}, [this] { publish_text("bay", R"({"s": "open"})", /*is_retained=*/true); });
+  EXPECT_THAT(list_logged_statuses(), ElementsAre(0));
+  drop_messages({"gateway-1"}, [this] { publish_text("bay", R"({"s": "closed"})", /*is_retained=*/true); });
+  EXPECT_THAT(list_logged_statuses(), ElementsAre(0, 1));
+  EXPECT_EQ(count_gateways_without(kAddress), 0);
+}
+
+TEST_F(TelemetrySwitchTest, DroppedReclosingIsLoggedIfItHasATimeAndIsUnknownOtherwise) {
+  start_with_breaker();
+  report_state("open");
+  drop_messages({"gateway-0", "gateway-1"}, [this] { report_state("closed", Duration(1)); });
+  EXPECT_THAT(list_logged_statuses(), ElementsAre(0, 1));
+  publish_text("bay", R"({"s": "open"})", /*is_retained=*/true);
+  drop_messages({"gateway-0", "gateway-1"}, [this] { publish_text("bay", R"({"s": "closed"})", true); });
+  expect_doubt("unordered", 1);
+}
+
+TEST_F(TelemetrySwitchTest, OlderRetainedReportDoesNotRefuteAnUnretainedOne) {
+  start_with_breaker();
+  report_state("closed");
+  simulation.run_for(kPeriod);
+  publish_timed("bay", {{"s", "open"}});
+  simulation.run_for(3 * kPeriod);
+  EXPECT_THAT(list_logged_statuses(), ElementsAre(0));
+  EXPECT_EQ(count_gateways_without(kAddress), 0);
 }
 
 TEST_F(TelemetrySwitchTest, NumericStatusIsRefusedUntilItsEncodingIsDeclared) {

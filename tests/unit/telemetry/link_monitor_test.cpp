@@ -45,6 +45,20 @@ TEST_F(LinkMonitorTest, StallAtTheStartOfAConnectionIsNotTakenForItsLatency) {
   EXPECT_EQ(monitor_.get_max_delay(get_time(980)), Milliseconds(0));
 }
 
+TEST_F(LinkMonitorTest, SilenceAtTheStartOfAConnectionIsAStallUntilASecondRoundTrip) {
+  monitor_ = LinkMonitor(get_time(0));
+  EXPECT_FALSE(exchange_probe(0, 3000));
+  EXPECT_TRUE(monitor_.is_stalled());
+  monitor_.record_message(20'000);
+  EXPECT_TRUE(monitor_.has_gap());
+  EXPECT_TRUE(exchange_probe(3000, 3020));
+}
+
+TEST_F(LinkMonitorTest, SlowHandshakeIsNoStall) {
+  monitor_ = LinkMonitor(get_time(0));
+  EXPECT_TRUE(exchange_probe(3000, 3020));
+}
+
 TEST_F(LinkMonitorTest, LargeBacklogIsAGapOnlyAfterASilence) {
   monitor_.record_message(1'000'000);
   EXPECT_FALSE(monitor_.has_gap());

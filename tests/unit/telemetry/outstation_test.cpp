@@ -1,4 +1,4 @@
-// Two gateways and an IEC 104 outstation in simulated time. Times count from kSnapshotId.
+// Two gateways and an outstation in simulated time. Times count from kSnapshotId.
 
 #include <deque>
 
@@ -18,10 +18,15 @@ constexpr int kVoltageAddress = 1;
 constexpr int kBreakerAddress = 2;
 constexpr Timing kOutstationTiming{Milliseconds(2000), Milliseconds(900), Milliseconds(950)};
 
-// Answers a probe ahead of its queued events, as real ones do.
+// With IEC 104, it answers a probe or a poll ahead of its queued events, as real ones do. With DNP3, its events have no
+// time and wait for a read.
 struct SimulatedOutstation {
   std::map<int, int> values{{kVoltageAddress, 100}, {kBreakerAddress, 1}};
-  std::deque<std::string> events;  // one leaves per millisecond
+  std::deque<std::string> events;
+  bool is_dnp3 = false;
+  int event_interval_ms = 1;  // of IEC 104
+  bool refuses_polls = false;
+  bool has_overflow = false;  // of DNP3, which then loses every event
   std::string output;
   int sequence = 0;
   int poll_count = 0;
@@ -38,16 +43,48 @@ struct SimulatedOutstation {
                                        static_cast<char>(time_of_day_ms / 3'600'000), '\x0f', '\x01', '\x1b');
   }
 
+  static std::string encode_object(int address, int value, bool is_event) {
+    if (address == kBreakerAddress) {
+      return decode_hex(fmt::format("{} 17 01 {:02x} {:02x}", is_event ? "0201" : "0102", address, 1 + 0x80 * value));
+    }
+    return decode_hex(fmt::format("{} 17 01 {:02x} 01", is_event ? "2002" : "1e02", address)) +
+           encode_little_endian(static_cast<std::int16_t>(value));
+  }
+
   void set_value(int address, int value, std::optional<std::int64_t> tag_ms = {}) {
-    events.push_back(encode_value(address, values[address] = value, 3, tag_ms));
+    values[address] = value;
+    if (has_overflow) return;
+    events.push_back(is_dnp3 ? encode_object(address, value, true) : encode_value(address, value, 3, tag_ms));
   }
   void send_asdu(const std::string& asdu) { output += make_information_frame(sequence++, asdu); }
 
+  void handle_request(const std::string& frame) {
+    constexpr std::size_t kControlIndex = 11;
+    constexpr char kPollLength = 20;
+    std::string response = frame.substr(kControlIndex, 1) + decode_hex(has_overflow ? "81 0008" : "81 0000");
+    if (frame[kControlIndex + 1] == 1) {
+      for (const std::string& event : std::exchange(events, {})) response += event;
+    }
+    if (frame[2] == kPollLength) {
+      ++poll_count;
+      for (const auto& [address, value] : values) response += encode_object(address, value, false);
+    }
+    output += make_dnp3_frames(response);
+  }
+
   void handle_frame(const std::string& frame) {
+    if (is_dnp3) {
+      handle_request(frame);
+      return;
+    }
     if (frame == decode_hex("6804 07000000")) output += kStartConfirmation;
     if (frame == kTestActivation) output += kTestConfirmation;
     if (frame.size() == kTestActivation.size()) return;
     ++poll_count;
+    if (refuses_polls) {
+      send_asdu(decode_hex("64 01 6e00 2f00 000000 14"));
+      return;
+    }
     for (const auto& [address, value] : values) send_asdu(encode_value(address, value, 20));
     send_asdu(kInterrogationEnd);
   }
@@ -75,11 +112,17 @@ struct OutstationGateway {
 class OutstationTest : public testing::Test {
  protected:
   void start_gateways(std::string_view voltage_cells = "") {
+    if (outstation_.is_dnp3) {
+      options_.protocol = outstation::Protocol::kDnp3;
+      options_.outstation_address = kLinkAddresses.outstation;
+      options_.master_addresses = {kLinkAddresses.master};
+    }
     for (std::size_t index = 0; index < gateways_.size(); ++index) {
       OutstationGateway& gateway = gateways_.at(index);
       gateway.model.emplace(
           TelemetryConfig{.sources = {{"rtu", options_, time_source_}}}, make_sample_network(),
-          fmt::format("address,sensor,unit,on_change\nrtu/47/1,20,V,{}\nrtu/47/2,10,from_status", voltage_cells));
+          fmt::format("address,sensor,unit,on_change\nrtu/{}/1,20,V,{}\nrtu/{}/2,10,from_status",
+                      outstation_.is_dnp3 ? "analog" : "47", voltage_cells, outstation_.is_dnp3 ? "binary" : "47"));
       gateway.collector.emplace(*gateway.model, kOutstationTiming, get_time_ms(),
                                 make_handlers(gateway, gateways_.at(1 - index)), std::vector<std::string>{"peer"});
     }
@@ -92,9 +135,16 @@ class OutstationTest : public testing::Test {
       for (OutstationGateway& gateway : gateways_) {
         if (!gateway.is_paused) run_gateway(gateway);
       }
-      if (connected_gateway_ != nullptr && !outstation_.events.empty()) {
+      for (; !requests_.empty() && requests_.front().first <= time_ms_; requests_.pop_front()) {
+        outstation_.handle_frame(requests_.front().second);
+      }
+      if (connected_gateway_ != nullptr && !outstation_.is_dnp3 && !outstation_.events.empty() &&
+          time_ms_ % outstation_.event_interval_ms == 0) {
         outstation_.send_asdu(outstation_.events.front());
         outstation_.events.pop_front();
+      }
+      if (round_trip_ms_ > 0 && !outstation_.output.empty()) {
+        responses_.emplace_back(time_ms_ + round_trip_ms_ / 2, std::exchange(outstation_.output, {}));
       }
     }
   }
@@ -112,6 +162,11 @@ class OutstationTest : public testing::Test {
     return {frame->second.value, frame->second.origin};
   }
 
+  int count_unknown_switches() {
+    const auto report = gateways_[0].collector->make_report(kSnapshotId + time_ms_, /*is_detailed=*/false);
+    return static_cast<int>(report.sources().at("rtu").unknown_switch_count());
+  }
+
   void disconnect_gateway(OutstationGateway& gateway) {
     gateway.master.reset();
     gateway.get_status().mark_disconnected("test");
@@ -121,6 +176,7 @@ class OutstationTest : public testing::Test {
   outstation::ClientOptions options_{.poll_interval = Milliseconds(604'800'000)};
   TimeSource time_source_ = TimeSource::kPerMessage;
   SimulatedOutstation outstation_;
+  int round_trip_ms_ = 0;
   bool is_reachable_ = true;
   bool is_link_stalled_ = false;
   std::array<OutstationGateway, 2> gateways_;
@@ -156,9 +212,16 @@ class OutstationTest : public testing::Test {
     }
     connected_gateway_ = &gateway;
     outstation_.output.clear();
+    requests_.clear();
+    responses_.clear();
     outstation_.sequence = 0;
     const auto send_bytes = [this, &gateway](const std::string& frame) {
-      if (connected_gateway_ == &gateway) outstation_.handle_frame(frame);
+      if (connected_gateway_ != &gateway) return;
+      if (round_trip_ms_ == 0) {
+        outstation_.handle_frame(frame);
+      } else {
+        requests_.emplace_back(time_ms_ + round_trip_ms_ / 2, frame);
+      }
     };
     Collector* collector = &*gateway.collector;
     const SourceConfig& source = gateway.model->config.sources.front();
@@ -167,6 +230,14 @@ class OutstationTest : public testing::Test {
                            outstation::MasterHandlers{std::bind_front(&Collector::handle_messages, collector, 0),
                                                       std::bind_front(&Collector::handle_progress, collector, 0)},
                            send_bytes, get_time_ms());
+  }
+
+  std::string take_input() {
+    std::string input = std::exchange(outstation_.output, {});
+    for (; !responses_.empty() && responses_.front().first <= time_ms_; responses_.pop_front()) {
+      input += responses_.front().second;
+    }
+    return input;
   }
 
   void run_gateway(OutstationGateway& gateway) {
@@ -180,8 +251,7 @@ class OutstationTest : public testing::Test {
     }
     try {
       const bool has_input = connected_gateway_ == &gateway && !is_link_stalled_;
-      if (gateway.master)
-        gateway.master->handle_bytes(has_input ? std::exchange(outstation_.output, {}) : "", get_time_ms());
+      if (gateway.master) gateway.master->handle_bytes(has_input ? take_input() : "", get_time_ms());
     } catch (const InputError&) {
       disconnect_gateway(gateway);
     }
@@ -195,6 +265,9 @@ class OutstationTest : public testing::Test {
     }
   }
 
+  // Both with their arrival times.
+  std::deque<std::pair<std::int64_t, std::string>> requests_;
+  std::deque<std::pair<std::int64_t, std::string>> responses_;
   protocol::ReportQueue reports_;
   protocol::SwitchTable table_;
   protocol::TopologyRecord record_;
@@ -246,8 +319,130 @@ TEST_F(OutstationTest, BacklogDelaysTheConfirmationAndIsNotMeasured) {
   for (int value = 1; value <= 290; ++value) outstation_.set_value(kVoltageAddress, value);
   EXPECT_THAT(read_frame(2000), Pair(290, Origin::kHeld));
   for (int value = 1; value <= 5000; ++value) outstation_.set_value(kVoltageAddress, value);
-  EXPECT_THAT(read_frame(6000), Pair(3000, Origin::kHeld));
-  EXPECT_THAT(gateways_[0].frames.at(6000).delay_ms, testing::AllOf(testing::Gt(400), testing::Lt(600)));
+  for (const int snapshot_ms : {6000, 8000, 10'000}) EXPECT_THAT(read_frame(snapshot_ms), Pair(5000, Origin::kHeld));
+  EXPECT_LT(gateways_[0].frames.at(6000).delay_ms, 600);
+  const int poll_count = outstation_.poll_count;
+  advance_time(20'000);
+  EXPECT_EQ(outstation_.poll_count, poll_count);
+}
+
+TEST_F(OutstationTest, TimelyTagsConfirmALinkThatIsNeverIdle) {
+  start_gateways();
+  for (int time_ms = 0; time_ms < 7000; time_ms += 2) set_value_at(time_ms, kVoltageAddress, time_ms, time_ms);
+  EXPECT_NEAR(gateways_[0].frames.at(6000).value, 6000, 100);
+  EXPECT_LT(gateways_[0].frames.at(6000).delay_ms, 600);
+  EXPECT_EQ(outstation_.poll_count, 1);
+}
+
+TEST_F(OutstationTest, PacedBufferedEventsNeitherOverwriteThePollNorReplayASwitching) {
+  outstation_.event_interval_ms = 20;
+  for (const int state : {0, 1}) {
+    for (int index = 0; index < 150; ++index) outstation_.set_value(kVoltageAddress, 2000 + index, -5000);
+    outstation_.set_value(kBreakerAddress, state, -5000);
+  }
+  outstation_.set_value(kVoltageAddress, 100, -5000);
+  start_gateways();
+  for (const int snapshot_ms : {0, 2000, 4000, 6000, 8000}) EXPECT_EQ(read_frame(snapshot_ms).first, 100);
+  EXPECT_THAT(switchings_, IsEmpty());
+}
+
+TEST_F(OutstationTest, StateEventOfALinkThatWasNeverSilentIsCheckedByAPoll) {
+  outstation_.event_interval_ms = 20;
+  for (const int state : {0, 1}) {
+    for (int index = 0; index < 100; ++index) outstation_.set_value(kVoltageAddress, 100);
+    outstation_.set_value(kBreakerAddress, state);
+  }
+  start_gateways();
+  for (int time_ms = 0; time_ms < 7000; time_ms += 20) set_value_at(time_ms, kVoltageAddress, 100);
+  EXPECT_THAT(switchings_, IsEmpty());
+  outstation_.set_value(kBreakerAddress, 0);
+  advance_time(13'000);
+  EXPECT_THAT(switchings_, ElementsAre(Pair(0, testing::_)));
+}
+
+TEST_F(OutstationTest, BacklogOfAPauseIsNoProgress) {
+  start_gateways();
+  advance_time(1000);
+  // Without a standby, the link stays.
+  gateways_[0].is_paused = gateways_[1].is_paused = true;
+  advance_time(5800);
+  gateways_[0].is_paused = false;
+  for (int index = 0; index < 400; ++index) outstation_.set_value(kVoltageAddress, index, 1000 + 10 * index);
+  advance_time(6150);
+  EXPECT_LT(gateways_[0].get_status().get_progress_time_ms() - kSnapshotId, 1000);
+  EXPECT_THAT(read_frame(8000), Pair(399, Origin::kHeld));
+}
+
+TEST_F(OutstationTest, LastingOverflowIsBridgedByPolls) {
+  outstation_.is_dnp3 = true;
+  round_trip_ms_ = 150;
+  start_gateways();
+  advance_time(1000);
+  outstation_.has_overflow = true;
+  set_value_at(6500, kVoltageAddress, 90);
+  EXPECT_THAT(read_frame(8000), Pair(90, Origin::kHeld));
+  set_value_at(9000, kBreakerAddress, 0);
+  advance_time(11'000);
+  EXPECT_THAT(switchings_, ElementsAre(Pair(0, testing::Le(10'000))));
+}
+
+TEST_F(OutstationTest, PointThatAPollOmitsIsInvalidUntilItReturns) {
+  options_.poll_interval = Milliseconds(60'000);
+  start_gateways();
+  advance_time(1000);
+  const std::map<int, int> values = std::exchange(outstation_.values, {});
+  EXPECT_THAT(read_frame(60'000), Pair(0, Origin::kPseudo));
+  EXPECT_EQ(count_unknown_switches(), 1);
+  outstation_.values = values;
+  EXPECT_EQ(read_frame(64'000).first, 100);
+  EXPECT_EQ(count_unknown_switches(), 0);
+}
+
+TEST_F(OutstationTest, RefusedPollConfirmsNothingAndIsRepeatedLessAndLessOften) {
+  options_.poll_interval = Milliseconds(60'000);
+  start_gateways();
+  advance_time(1000);
+  outstation_.refuses_polls = true;
+  EXPECT_THAT(read_frame(110'000), Pair(0, Origin::kPseudo));
+  EXPECT_EQ(count_unknown_switches(), 1);
+  EXPECT_LT(outstation_.poll_count, 9);
+}
+
+TEST_F(OutstationTest, FetchedEventsApplyToTheSnapshotThatTheyPreceded) {
+  outstation_.is_dnp3 = true;
+  start_gateways();
+  // The link's latency changes before the master has measured it.
+  for (const int round_trip_ms : {120, 180, 300, 600}) {
+    advance_time(time_ms_ / 2000 * 2000 + 3500);
+    round_trip_ms_ = round_trip_ms;
+    const std::int64_t snapshot_ms = time_ms_ + 500;
+    const int state = 1 - outstation_.values[kBreakerAddress];
+    outstation_.set_value(kBreakerAddress, state);
+    outstation_.set_value(kVoltageAddress, round_trip_ms);
+    EXPECT_EQ(read_frame(snapshot_ms).first, round_trip_ms);
+    EXPECT_THAT(switchings_.back(), Pair(state, testing::Le(snapshot_ms)));
+    set_value_at(snapshot_ms + 2800, kVoltageAddress, round_trip_ms + 1);
+    EXPECT_EQ(read_frame(snapshot_ms + 4000).first, round_trip_ms + 1);
+  }
+}
+
+TEST_F(OutstationTest, SlowClockDoesNotShortenTheSettlingTime) {
+  options_.settling_time = Milliseconds(1000);
+  start_gateways();
+  set_value_at(1700, kBreakerAddress, 0, 200);
+  set_value_at(2500, kVoltageAddress, 90, 1000);
+  EXPECT_THAT(read_frame(2000), Pair(0, Origin::kPseudo));
+  EXPECT_THAT(read_frame(4000), Pair(90, Origin::kHeld));
+}
+
+TEST_F(OutstationTest, SwitchingDuringATakeoverCountsFromTheLastConfirmation) {
+  round_trip_ms_ = 250;
+  start_gateways();
+  advance_time(4700);
+  gateways_[0].is_paused = true;
+  outstation_.values[kBreakerAddress] = 0;
+  advance_time(9000);
+  EXPECT_THAT(switchings_, ElementsAre(Pair(0, 4001)));
 }
 
 TEST_F(OutstationTest, BufferedEventsPrecedeTheFirstPollAndAreDiscarded) {
@@ -325,8 +520,7 @@ TEST_F(OutstationTest, StalledLinkMakesTheStatesUnknownAndThenEndsTheHolds) {
   advance_time(1000);
   is_link_stalled_ = true;
   advance_time(3200);
-  const auto report = gateways_[0].collector->make_report(kSnapshotId + time_ms_, /*is_detailed=*/false);
-  EXPECT_EQ(report.sources().at("rtu").unknown_switch_count(), 1);
+  EXPECT_EQ(count_unknown_switches(), 1);
   advance_time(11'000);
   EXPECT_EQ(gateways_[0].frames.rbegin()->first, 4000);
   EXPECT_EQ(gateways_[1].frames.rbegin()->first, 6000);
