@@ -133,6 +133,7 @@ class AreaNode final : public Role {
     // A node that is cut off would miss a step of the clocks.
     if (context_.clock.has_quorum()) {
       reply.set_cluster_time_ms(context_.get_time_ms());
+      reply.set_is_time_lower_bound(context_.clock.is_lower_bound());
     }
     reply.set_unready_reason(describe_unreadiness());
     reply.set_probe_id(heartbeat.probe_id());
@@ -144,7 +145,7 @@ class AreaNode final : public Role {
       parents_.record_message(parent);
       parent_statuses_[parent] = {get_time(), reply.unready_reason()};
       if (reply.has_cluster_time_ms()) {
-        context_.clock.add_reply(reply.probe_id(), parent, reply.cluster_time_ms());
+        context_.clock.add_reply(reply.probe_id(), parent, reply.cluster_time_ms(), reply.is_time_lower_bound());
       }
       const ClusterView& view = context_.view;
       if (reply.topology_version() > view.get_topology_version() ||

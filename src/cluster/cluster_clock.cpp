@@ -28,7 +28,8 @@ std::uint64_t ClusterClock::start_probe() {
   return probes_.back().id;
 }
 
-void ClusterClock::add_reply(std::uint64_t probe_id, const std::string& source, std::int64_t time_ms) {
+void ClusterClock::add_reply(std::uint64_t probe_id, const std::string& source, std::int64_t time_ms,
+                             bool is_lower_bound) {
   const auto probe = std::ranges::find(probes_, probe_id, &Probe::id);
   if (probe == probes_.end()) {
     return;
@@ -37,7 +38,7 @@ void ClusterClock::add_reply(std::uint64_t probe_id, const std::string& source, 
   Duration& shortest = shortest_round_trips_.try_emplace(source, round_trip).first->second;
   shortest = std::min(shortest, round_trip);
   probe->replies.try_emplace(source, Duration(time_ms) - environment_.get_monotonic_time(),
-                             Duration(time_ms) - probe->start_time);
+                             is_lower_bound ? Duration::max() : Duration(time_ms) - probe->start_time);
   if (probe->replies.size() >= probe->quorum_size) {
     adjust_offset(*probe);
     probes_.erase(probes_.begin(), probe);
@@ -58,6 +59,10 @@ void ClusterClock::adjust_offset(const Probe& probe) {
     offset_ = *offset_ - latest < kMinStep ? std::optional(latest) : std::nullopt;
   }
   offset_ = std::max(offset_.value_or(Duration::min()), lower_bounds[lower_bounds.size() - probe.quorum_size]);
+  const auto is_agreeing = [this](const auto& reply) {
+    return reply.second.upper != Duration::max() && reply.second.lower - *offset_ < kMinStep;
+  };
+  is_lower_bound_ = std::cmp_less(std::ranges::count_if(probe.replies, is_agreeing), probe.quorum_size);
 }
 
 std::optional<std::int64_t> ClusterClock::get_time_ms() const {

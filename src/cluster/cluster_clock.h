@@ -34,11 +34,14 @@ class ClusterClock {
 
   // Returns the ID that the caller sends to every source now. Called once per heartbeat interval.
   std::uint64_t start_probe();
-  // Ignores a reply to an unknown probe, or to one that is older than the newest with a quorum.
-  void add_reply(std::uint64_t probe_id, const std::string& source, std::int64_t time_ms);
+  // Ignores a reply to an unknown probe, or to one that is older than the newest with a quorum. One with
+  // `is_lower_bound` never sets the time back.
+  void add_reply(std::uint64_t probe_id, const std::string& source, std::int64_t time_ms, bool is_lower_bound = false);
 
   // Empty until a quorum has answered once.
   [[nodiscard]] std::optional<std::int64_t> get_time_ms() const;
+  // Whether the time may be too early, because too few of the clocks that answer agree with it.
+  [[nodiscard]] bool is_lower_bound() const { return is_lower_bound_; }
   // Whether a quorum has answered one of the last few probes.
   [[nodiscard]] bool has_quorum() const;
   // To the most distant source. Each source's is the shortest of many probes, so that load does not count.
@@ -65,6 +68,7 @@ class ClusterClock {
   // Oldest first. Only the oldest can have a quorum.
   std::deque<Probe> probes_;
   std::optional<Duration> offset_;
+  bool is_lower_bound_ = false;
   std::size_t probe_count_ = 0;
   // By source, since `round_trip_` was last set.
   std::map<std::string, Duration> shortest_round_trips_;

@@ -77,6 +77,8 @@ class Coordinator final : public Role {
     } else if (message.has_switch_reports()) {
       topology_writer_.add_reports(sender, message.switch_reports());
       context_.trigger.schedule_run();
+    } else if (message.has_switch_doubts()) {
+      context_.switch_doubts.add_notice(sender, message.switch_doubts());
     } else if (message.has_plan_reply()) {
       topology_writer_.add_plan_reply(message.plan_reply());
     } else if (message.has_calibration_report()) {
@@ -120,7 +122,7 @@ class Coordinator final : public Role {
   void advance_parts() {
     has_started_ |= context_.environment.get_membership().get_record() && context_.clock.get_time_ms() &&
                     context_.view.has_contact(kFailureTimeout);
-    if (!has_started_) {
+    if (!has_started_ || is_time_refuted()) {
       return;
     }
     if (context_.view.get_heads().topology) {
@@ -139,6 +141,14 @@ class Coordinator final : public Role {
       announced_expired_id_ = expired_id;
       context_.send_to_role(NodeRole::kWorker, make_heartbeat_reply({}));
     }
+  }
+
+  // While a store is unreachable, another whose clock is behind sets the time. No snapshot is decided before its time,
+  // so the log can show that.
+  [[nodiscard]] bool is_time_refuted() const {
+    const bool is_log_unknown = !has_started_ && !context_.view.has_contact(kFailureTimeout);
+    return context_.clock.is_lower_bound() &&
+           (is_log_unknown || context_.clock.get_time_ms() < context_.view.get_decided_snapshot_id());
   }
 
   [[nodiscard]] std::string describe_unreadiness() const {
@@ -172,8 +182,9 @@ class Coordinator final : public Role {
   [[nodiscard]] Envelope make_heartbeat_reply(const Heartbeat& heartbeat) const {
     Envelope message = context_.make_heartbeat_reply(committer_.get_expired_snapshot_id());
     HeartbeatReply& reply = *message.mutable_heartbeat_reply();
-    if (const std::optional<std::int64_t> time_ms = context_.clock.get_time_ms()) {
+    if (const std::optional<std::int64_t> time_ms = context_.clock.get_time_ms(); time_ms && !is_time_refuted()) {
       reply.set_cluster_time_ms(*time_ms);
+      reply.set_is_time_lower_bound(context_.clock.is_lower_bound());
     }
     reply.set_unready_reason(describe_unreadiness());
     reply.set_probe_id(heartbeat.probe_id());

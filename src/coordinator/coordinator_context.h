@@ -5,6 +5,7 @@
 #include "area/host_context.h"
 #include "coordinator/commit/freshness_writer.h"
 #include "coordinator/commit/omission_tracker.h"
+#include "coordinator/commit/switch_doubts.h"
 #include "coordinator/maintenance/gap_scanner.h"
 #include "coordinator/maintenance/retention_tracker.h"
 #include "coordinator/placement/store_monitor.h"
@@ -43,6 +44,7 @@ struct CoordinatorContext final : HostContext {
   RetentionTracker retention{environment, cluster};
   GapScanner gap_scanner{cluster, view.get_log_reader()};
   OmissionTracker omissions{environment};
+  SwitchDoubts switch_doubts{environment};
 
  private:
   struct AdoptedNode {

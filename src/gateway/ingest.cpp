@@ -222,7 +222,7 @@ class GatewayIngest final : public Ingest {
     parents_.record_message(coordinator);
     coordinator_statuses_[coordinator] = {environment_.get_monotonic_time(), reply.unready_reason()};
     if (reply.has_cluster_time_ms()) {
-      clock_.add_reply(reply.probe_id(), coordinator, reply.cluster_time_ms());
+      clock_.add_reply(reply.probe_id(), coordinator, reply.cluster_time_ms(), reply.is_time_lower_bound());
     }
     // Notices can bring everything else, and none of a commit follows while the cluster time is unconfirmed.
     const bool lacks_commit_head = reply.expired_snapshot_id() > 0 && !view_.get_heads().commit;

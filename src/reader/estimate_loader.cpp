@@ -1,6 +1,7 @@
 #include "reader/estimate_loader.h"
 
 #include "cluster/record_codec.h"
+#include "reader/unknown_switches.h"
 #include "results/shard_codec.h"
 
 namespace gridse::protocol {
@@ -91,7 +92,8 @@ Future<Estimate> EstimateLoader::load_estimate(const Publication& publication, c
       .then([this, manifest](const PlanList& plans) {
         return manifest.then(std::bind_front(&EstimateLoader::load_feeder_manifests, this, plans));
       })
-      .then(attach_shards);
+      .then(attach_shards)
+      .then(mark_dependent_zones);
 }
 
 Future<Estimate> EstimateLoader::load_feeder_manifests(const PlanList& plans,

@@ -1,6 +1,7 @@
 #include "reader/history_loader.h"
 
 #include "cluster/record_codec.h"
+#include "reader/unknown_switches.h"
 #include "results/feeder_result.pb.h"
 #include "results/shard_codec.h"
 
@@ -46,6 +47,7 @@ struct HistoryLoader::BusLocation {
 struct HistoryLoader::Lookup {
   void visit_manifest(std::string_view content) {
     const auto manifest = decode_record<Manifest>(content);
+    unknown_switches = manifest.unknown_switches();
     if (const auto area = static_cast<int>(location->feeder.area()); area < manifest.areas_size()) {
       next_blob = manifest.areas(area).manifest();
     }
@@ -66,7 +68,10 @@ struct HistoryLoader::Lookup {
   void visit_shard(std::string_view content) {
     const auto shard = decode_record<Shard>(content);
     if (has_same_layout() || shard.plan_digest() == location->feeder.plan().digest()) {
-      bus = location->select_values(results::decode_feeder_result(shard.result()).zones.at(0));
+      estimation::ZoneResult result = std::move(results::decode_feeder_result(shard.result()).zones.at(0));
+      if (const auto suspicion = find_switch_suspicion(unknown_switches, *location->zone, result))
+        result.suspicion = suspicion;
+      bus = location->select_values(result);
     }
   }
 
@@ -79,6 +84,7 @@ struct HistoryLoader::Lookup {
   // By digest and filtered element ID. A repeated lookup usually needs the same ones.
   std::map<std::pair<Digest, Id>, std::string> contents;
   std::shared_ptr<const BusLocation> location;
+  google::protobuf::RepeatedPtrField<UnknownSwitches> unknown_switches;  // of its manifest
   std::optional<BlobReference> next_blob;
   std::optional<BusValues> bus;
 };

@@ -26,14 +26,17 @@ Collector::Collector(TelemetryModel& model, Timing timing, std::int64_t time_ms,
       replicator_(model, statuses_, substitutes_, assembler_, peers, handlers_.send_to_peer, page_size),
       has_peers_(!peers.empty()),
       links_(model.config, statuses_, timing.period, peers, handlers_.send_to_peer),
-      outstations_(model, statuses_, links_, substitutes_, assembler_, replicator_, timing, handlers_.outstations) {
+      outstations_(model, statuses_, links_, substitutes_, assembler_, replicator_, timing, handlers_.outstations),
+      doubts_(model, statuses_, tracker_, graph_, timing, peers, handlers_.send_to_peer, handlers_.on_switch_doubts) {
   for (const SourceConfig& source : model.config.sources) statuses_.emplace_back(source.name);
-  if (model.max_hold.count() > 0) graph_.emplace(model.network, model.map);
+  if (model.max_hold.count() > 0 || !std::ranges::all_of(model.map.points, &Point::is_measurement))
+    graph_.emplace(model.network, model.map);
 }
 
 void Collector::handle_messages(Index source, std::span<const Message> messages, std::int64_t arrival_time_ms) {
   links_.record_message(source, arrival_time_ms);
   for (const Message& message : messages) record_message(source, message, arrival_time_ms);
+  doubts_.send_uncertain_switchings();
   forward_reports(arrival_time_ms);
 }
 
@@ -96,22 +99,26 @@ void Collector::record_omissions(const PointGroup& group, std::int64_t snapshot_
   }
 }
 
+bool Collector::record_delivery(Index source, const PointSample& sample, const Delivery& delivery) {
+  const bool is_measurement = model_.map.points[sample.point].is_measurement();
+  if (delivery.is_audited && delivery.is_fetched) return !is_measurement && tracker_.may_be_lost_report(sample);
+  if (sample.is_heartbeat) return true;
+  SourceStatus& status = statuses_[source];
+  std::optional<std::uint32_t>& live_count = live_interruption_counts_[sample.point];
+  if (!delivery.is_fetched) {
+    live_count = status.get_interruption_count();
+    return true;
+  }
+  if (!sample.time_ms && is_measurement) status.increment_counter("retained_values_without_time");
+  // Without an interruption, a newer message would have arrived live.
+  return live_count != status.get_interruption_count();
+}
+
 void Collector::handle_sample(Index source, const PointSample& sample, const Delivery& delivery) {
+  if (!record_delivery(source, sample, delivery)) return;
   const Point& point = model_.map.points[sample.point];
   SourceStatus& status = statuses_[source];
   const bool is_undated = delivery.is_fetched && !sample.time_ms;
-  if (delivery.is_audited && delivery.is_fetched) {
-    if (point.is_measurement() || !tracker_.may_be_lost_report(sample)) return;
-  } else if (!sample.is_heartbeat) {
-    if (is_undated && point.is_measurement()) status.increment_counter("retained_values_without_time");
-    std::optional<std::uint32_t>& live_count = live_interruption_counts_[sample.point];
-    if (!delivery.is_fetched) {
-      live_count = status.get_interruption_count();
-    } else if (live_count == status.get_interruption_count()) {
-      // Without an interruption, a newer message would have arrived live.
-      return;
-    }
-  }
   const std::int64_t arrival_time_ms = delivery.arrival.latest_ms;
   // A switching operation may be announced as early as the topology log accepts it.
   const bool is_early = Milliseconds(sample.time_ms.value_or(0) - arrival_time_ms) >
@@ -141,6 +148,9 @@ void Collector::handle_sample(Index source, const PointSample& sample, const Del
 void Collector::add_switch_state(Index source, const PointSample& sample, const Delivery& delivery) {
   const Point& point = model_.map.points[sample.point];
   tracker_.record_sample(sample, delivery);
+  if (delivery.uncertain_snapshot_ids && tracker_.is_switching_pending(sample.point)) {
+    doubts_.record_uncertain_switching(point.element_id, *delivery.uncertain_snapshot_ids);
+  }
   if (!sample.value) return;
   if (const SwitchAttribute& range = point.attributes.front(); !range.contains(static_cast<int>(sample.value->value))) {
     record_point_error(
@@ -200,6 +210,8 @@ void Collector::handle_peer_message(const std::string& sender, const protocol::E
                                     std::int64_t time_ms) {
   if (message.has_source_links()) {
     links_.handle_message(sender, message.source_links(), time_ms);
+  } else if (message.has_switch_evidence()) {
+    doubts_.handle_message(sender, message.switch_evidence(), time_ms);
   } else if (message.held_values().request_id() != 0) {
     replicator_.handle_message(sender, message.held_values());
   } else if (outstations_.handle_copy(message.held_values(), time_ms)) {
@@ -224,6 +236,7 @@ std::int64_t Collector::release_due_frames(std::int64_t time_ms) {
   end_switched_holds(time_ms);
   const std::int64_t request_time_ms = replicator_.send_due_requests(time_ms);
   const std::int64_t link_time_ms = update_links(time_ms);
+  const std::int64_t doubt_time_ms = doubts_.send_due_messages(time_ms);
   const std::int64_t release_time_ms = assembler_.release_due_frames(time_ms);
   outstations_.send_copies();
   if (pending_model_ &&
@@ -232,7 +245,7 @@ std::int64_t Collector::release_due_frames(std::int64_t time_ms) {
     unbound_row_number_ = find_unbound_row(*pending_model_->network, model_.map);
     pending_model_.reset();
   }
-  return std::min({request_time_ms, link_time_ms, release_time_ms});
+  return std::min({request_time_ms, link_time_ms, doubt_time_ms, release_time_ms});
 }
 
 protocol::TelemetryReport Collector::make_report(std::int64_t time_ms, bool is_detailed) const {
@@ -269,6 +282,7 @@ void Collector::await_log() {
 }
 
 void Collector::handle_log_update(const LogUpdate& update, std::int64_t time_ms) {
+  doubts_.invalidate_nodes();
   if (const auto* model = std::get_if<LoggedModel>(&update)) handle_model(*model);
   if (const auto* changes = std::get_if<std::vector<protocol::LoggedChange>>(&update))
     handle_changes(*changes, time_ms);

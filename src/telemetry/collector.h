@@ -5,6 +5,7 @@
 
 #include <span>
 
+#include "telemetry/doubt_reporter.h"
 #include "telemetry/outstation/tracker.h"
 #include "telemetry/point_matcher.h"
 #include "telemetry/source_monitor.h"
@@ -22,6 +23,7 @@ class Collector {
     PointMatcher::Observers observers;
     FrameAssembler::FailureHandler on_stream_failure;  // optional
     outstation::Tracker::Handlers outstations;
+    DoubtReporter::NoticeHandler on_switch_doubts;  // optional
   };
 
   // `model` must outlive the collector, which binds its points to each activated network. `peers` are the other
@@ -59,6 +61,8 @@ class Collector {
   void record_message(Index source, const Message& message, std::int64_t arrival_time_ms);
   void date_outstation_value(Index source, Index point, const Message& message, Delivery& delivery) const;
   void release_frames(std::int64_t time_ms);
+  // Returns whether the sample can be newer than those that have arrived.
+  bool record_delivery(Index source, const PointSample& sample, const Delivery& delivery);
   void handle_sample(Index source, const PointSample& sample, const Delivery& delivery);
   void record_omissions(const PointGroup& group, std::int64_t snapshot_id);
   void add_switch_state(Index source, const PointSample& sample, const Delivery& delivery);
@@ -78,7 +82,7 @@ class Collector {
   PointMatcher matcher_;
   // By point index: the interruption count of its source at its last sample that was not fetched.
   std::vector<std::optional<std::uint32_t>> live_interruption_counts_;
-  std::optional<SwitchingGraph> graph_;  // if a point has a hold
+  std::optional<SwitchingGraph> graph_;  // if a point has a hold, or is a status or a tap
   // The fetched reports with a time, until the holds have been compared with them.
   SwitchingGraph::ChangeTimes fetched_report_times_ms_;
   std::optional<std::int64_t> aligned_snapshot_id_;  // of a measurement in the current message
@@ -93,6 +97,7 @@ class Collector {
   bool has_peers_;
   LinkTable links_;
   outstation::Tracker outstations_;
+  DoubtReporter doubts_;
 };
 
 }  // namespace gridse::telemetry

@@ -237,6 +237,14 @@ bool SwitchTracker::may_be_lost_report(const PointSample& sample) const {
   return !sample.time_ms || *sample.time_ms >= track.device_time_ms;
 }
 
+bool SwitchTracker::is_switching_pending(Index point) const {
+  const Track& track = tracks_.at(point);
+  return track.current && std::ranges::any_of(track.attributes, [&](const SwitchAttribute& attribute) {
+           const protocol::SwitchState state = get_logged_state(point, attribute);
+           return !state.is_override() && state.value() != track.current->value;
+         });
+}
+
 bool SwitchTracker::has_reported(Index point) const {
   const Track& track = tracks_.at(point);
   const auto is_valid = [&](const std::optional<Run>& run) {
@@ -278,7 +286,7 @@ std::optional<SwitchDoubt> SwitchTracker::find_doubt(Index point, std::int64_t t
     } else if (track.current->first.device_time_ms() > time_ms + period_ms_) {
       doubt = {"time_ahead", reported_value};
     } else {
-      doubt = {find_report(point, attribute, time_ms) ? "not_yet_logged" : "unordered", reported_value};
+      doubt = {find_report(point, attribute, time_ms) ? kNotYetLoggedCause : "unordered", reported_value};
     }
   }
   if (is_overridden && !(doubt && doubt->reported_value)) return SwitchDoubt{kOverriddenCause, reported_value};

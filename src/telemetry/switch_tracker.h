@@ -17,6 +17,7 @@ namespace gridse::telemetry {
 
 // With any other cause, the state is unknown. docs/telemetry-states.md lists them.
 inline constexpr std::string_view kOverriddenCause = "overridden";
+inline constexpr std::string_view kNotYetLoggedCause = "not_yet_logged";
 
 // Why a source does not confirm the logged state.
 struct SwitchDoubt {
@@ -42,6 +43,9 @@ class SwitchTracker {
   [[nodiscard]] std::int64_t get_confirmation_time_ms(Index point) const;
   // Whether a retained `sample` contradicts the last one, and no time shows it to be older.
   [[nodiscard]] bool may_be_lost_report(const PointSample& sample) const;
+  // Whether the log would have to change for the last sample, and has no override that prevents it.
+  [[nodiscard]] bool is_switching_pending(Index point) const;
+  [[nodiscard]] protocol::TopologyVersion get_model_version() const { return model_version_; }
   [[nodiscard]] bool has_reported(Index point) const;
   [[nodiscard]] std::optional<SwitchDoubt> find_doubt(Index point, std::int64_t time_ms) const;
 

@@ -35,7 +35,8 @@ void SwitchingGraph::add_element(const Element& element, Component component) {
 }
 
 SwitchingGraph::SwitchingGraph(const IndexedNetwork& network, const PointMap& map) {
-  for (const grid::Node& node : network.network.nodes) add_vertex(node.id, Component::kNode);
+  for (const grid::Node& node : network.network.nodes) nodes_.push_back(add_vertex(node.id, Component::kNode));
+  std::ranges::sort(nodes_, {}, [this](Index node) { return vertices_[node].id; });
   grid::visit_equipment(network.network, [&](Component component, const auto& elements) {
     if (component == Component::kNode) return;
     for (const auto& element : elements) add_element(element, component);
@@ -161,7 +162,7 @@ SwitchingGraph::AffectedPoints SwitchingGraph::find_affected_points(const Change
     if (key.second != kTapAttribute) is_switched[entry->second] = true;
     time.latest_ms = std::max(time.latest_ms, time_ms);
   }
-  if (std::ranges::count(is_changed, true) == 0) return {.time = time};
+  if (held_points_.empty() || std::ranges::count(is_changed, true) == 0) return {.time = time};
   const Tree tree = search_tree(is_switched, /*is_switched_closed=*/true);
   const Regions regions = find_regions(tree, is_changed);
   const std::vector<bool> is_always_energized = find_energized_vertices(tree, is_switched);
@@ -183,6 +184,34 @@ SwitchingGraph::AffectedPoints SwitchingGraph::find_affected_points(const Change
     if (!is_unaffected) points.push_back(held.point);
   }
   return {std::move(points), time};
+}
+
+std::vector<std::pair<Id, Id>> SwitchingGraph::find_dependent_nodes(const std::set<Id>& element_ids) const {
+  std::vector<Index> elements;
+  std::vector<bool> is_switched(vertices_.size());
+  for (const Id id : element_ids) {
+    if (const auto entry = vertex_indices_.find(id); entry != vertex_indices_.end()) {
+      is_switched[elements.emplace_back(entry->second)] = true;
+    }
+  }
+  const Tree tree = search_tree(is_switched, /*is_switched_closed=*/true);
+  const std::vector<bool> is_always_energized = find_energized_vertices(tree, is_switched);
+  std::vector<bool> is_dependent(vertices_.size());
+  for (const Index vertex : tree.order) is_dependent[vertex] = !is_always_energized[vertex];
+  const auto is_supplied = [&](Index edge) { return !is_always_energized[edges_[edge].node]; };
+  for (const Index element : elements) {
+    if (std::ranges::any_of(vertices_[element].edges, is_supplied)) continue;
+    for (const Index edge : vertices_[element].edges) is_dependent[edges_[edge].node] = true;
+  }
+  std::vector<std::pair<Id, Id>> ranges;
+  bool is_range_open = false;
+  for (const Index node : nodes_) {
+    const Id id = vertices_[node].id;
+    if (is_dependent[node] && !is_range_open) ranges.emplace_back(id, id);
+    if (is_dependent[node]) ranges.back().second = id;
+    is_range_open = is_dependent[node];
+  }
+  return ranges;
 }
 
 SwitchingGraph::Tree SwitchingGraph::search_tree(const std::vector<bool>& is_switched, bool is_switched_closed) const {

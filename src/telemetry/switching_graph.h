@@ -1,6 +1,7 @@
 #pragma once
 
-// Follows the switch states of a network, and finds the held values that its changes may make obsolete.
+// Follows the switch states of a network, and finds the held values that its changes may make obsolete, and the
+// nodes that depend on a set of switches.
 //
 // A change can alter every value of its island, so only those survive that the loads and generators alone determine:
 // the powers of a passive part that stayed energized. A part is passive if one terminal supplies it, and it has no
@@ -38,6 +39,9 @@ class SwitchingGraph {
   AffectedPoints take_affected_points(std::int64_t oldest_time_ms);
   // Evaluates `changes` from time.earliest_ms on, without recording them, and extends `time` to the newest.
   [[nodiscard]] AffectedPoints find_affected_points(const ChangeTimes& changes, TimeRange time) const;
+  // Returns ascending ranges of IDs that include exactly these nodes: those that only the elements can supply, and the
+  // nodes of each element that supplies none.
+  [[nodiscard]] std::vector<std::pair<Id, Id>> find_dependent_nodes(const std::set<Id>& element_ids) const;
   // Becomes `next`, and evaluates the differences in connections, states and sensors as a change at `time_ms`.
   AffectedPoints replace_network(SwitchingGraph next, std::int64_t time_ms);
 
@@ -92,6 +96,7 @@ class SwitchingGraph {
   std::vector<Vertex> vertices_{1};
   std::vector<Edge> edges_;
   boost::unordered_flat_map<Id, Index> vertex_indices_;
+  std::vector<Index> nodes_;  // ascending by ID
   std::vector<HeldPoint> held_points_;
   ChangeTimes changes_;
   std::set<std::int64_t> pending_times_ms_;  // of the changes that are not evaluated

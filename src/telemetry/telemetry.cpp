@@ -42,7 +42,7 @@ class TelemetryRole final : public Telemetry {
   }
 
   void handle_message(const std::string& sender, const protocol::Envelope& message) override {
-    if (!message.has_held_values() && !message.has_source_links()) return;
+    if (!message.has_held_values() && !message.has_source_links() && !message.has_switch_evidence()) return;
     if (!running_.pipeline || report_resume_time_ == Milliseconds::max()) return;
     running_.pipeline->post_task([sender, message](Collector& collector, std::int64_t time_ms) {
       collector.handle_peer_message(sender, message, time_ms);
@@ -204,7 +204,8 @@ class TelemetryRole final : public Telemetry {
         {.on_frame = on_frame,
          .on_switch_reports = bind_to_main_thread(std::bind_front(send_switch_reports, std::ref(reader_))),
          .send_to_peer = bind_to_main_thread(std::bind_front(&protocol::Environment::send_message, &environment_)),
-         .on_stream_failure = bind_to_main_thread(declare_failure)}};
+         .on_stream_failure = bind_to_main_thread(declare_failure),
+         .on_switch_doubts = bind_to_main_thread(std::bind_front(send_switch_doubts, std::ref(reader_)))}};
     const std::shared_ptr<Pipeline> pipeline =
         options_.make_pipeline ? options_.make_pipeline(std::move(options)) : make_pipeline(std::move(options));
     pipeline->post_task([](Collector& collector, std::int64_t) { collector.await_log(); });

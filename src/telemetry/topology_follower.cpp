@@ -143,4 +143,10 @@ void send_switch_reports(protocol::Reader& reader, protocol::SwitchReportBatch b
   broadcast_message(reader.environment, reader.cluster.get_node_names(protocol::NodeRole::kCoordinator), message);
 }
 
+void send_switch_doubts(protocol::Reader& reader, protocol::SwitchDoubtNotice notice) {
+  protocol::Envelope message;
+  *message.mutable_switch_doubts() = std::move(notice);
+  broadcast_message(reader.environment, reader.cluster.get_node_names(protocol::NodeRole::kCoordinator), message);
+}
+
 }  // namespace gridse::telemetry

@@ -71,7 +71,8 @@ class TopologyFollower {
   bool is_log_current_ = false;
 };
 
-// The batch may be lost.
+// Both send to all coordinators. The message may be lost.
 void send_switch_reports(protocol::Reader& reader, protocol::SwitchReportBatch batch);
+void send_switch_doubts(protocol::Reader& reader, protocol::SwitchDoubtNotice notice);
 
 }  // namespace gridse::telemetry

@@ -126,6 +126,7 @@ void SnapshotRound::add_manifest_blob(const LoadedTopology& topology, Draft& dra
   manifest.set_topology_version(topology.version);
   *manifest.mutable_layout() = topology.layout_reference;
   manifest.set_solve_digest(draft.solve_digest);
+  context_.switch_doubts.fill_manifest(topology.model_version, manifest);
   draft.blobs.push_back(
       make_blob(encode_record(manifest), snapshot_id_, context_.store_monitor.select_stores(kManifestKey)));
 }

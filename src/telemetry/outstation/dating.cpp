@@ -34,7 +34,7 @@ void date_state(const Message& message, const SourceConfig& config, const Timing
     return;
   }
   // The link's latency explains the age of such a tag, so the clock agrees with the cluster's.
-  if (tag_ms && Milliseconds(arrival_ms - *tag_ms) <= message.round_trip + config.tolerance) {
+  if (tag_ms && Milliseconds(arrival_ms - *tag_ms) - config.tolerance <= message.expected_tag_age) {
     delivery.occurrence = {*tag_ms, arrival_ms};
     return;
   }

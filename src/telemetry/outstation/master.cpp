@@ -180,7 +180,7 @@ void Master::add_message(std::string address, SampleKind kind, std::optional<dou
   if (number && !std::isfinite(*number)) number.reset();
   message.samples.push_back({.value = number, .kind = kind});
   message.max_delay = Milliseconds(std::max<std::int64_t>(time_ms_ - earliest_time_ms, 0));
-  message.round_trip = queue_->get_round_trip();
+  if (!queue_->has_fast_clock(time_ms_)) message.expected_tag_age = queue_->get_round_trip();
 }
 
 void Master::withdraw_omitted_points() {

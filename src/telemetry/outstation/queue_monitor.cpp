@@ -1,6 +1,12 @@
 #include "telemetry/outstation/queue_monitor.h"
 
 namespace gridse::telemetry::outstation {
+namespace {
+
+// After the last tag that was ahead.
+constexpr Milliseconds kFastClockDuration{3'600'000};
+
+}  // namespace
 
 void QueueMonitor::reset_state(std::int64_t time_ms) {
   is_current_ = false;
@@ -14,7 +20,8 @@ bool QueueMonitor::record_event(bool is_state, std::optional<std::int64_t> time_
   if (has_lasting_backlog()) is_current_ = false;
   if (time_tag_ms) {
     const Milliseconds lag(time_ms - *time_tag_ms);
-    if (!is_current_ && *time_tag_ms >= poll_time_ms && lag >= -tolerance_ &&
+    if (lag < -tolerance_) fast_clock_end_time_ms_ = time_ms + kFastClockDuration.count();
+    if (!is_current_ && *time_tag_ms >= poll_time_ms && !has_fast_clock(time_ms) &&
         lag <= get_round_trip() + get_max_delay()) {
       is_current_ = true;
       backlog_duration_ = {};

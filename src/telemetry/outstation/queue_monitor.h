@@ -35,6 +35,8 @@ class QueueMonitor {
   // Returns the time up to which all events have arrived, if the answer proves one.
   std::optional<std::int64_t> record_answer(const Probe& probe, std::int64_t time_ms);
 
+  // Such a clock makes an event that has waited look timely.
+  [[nodiscard]] bool has_fast_clock(std::int64_t time_ms) const { return time_ms < fast_clock_end_time_ms_; }
   // The shorter of the last two, so that one stall does not count.
   [[nodiscard]] Milliseconds get_round_trip() const { return std::min(round_trips_[0], round_trips_[1]); }
 
@@ -48,6 +50,7 @@ class QueueMonitor {
   std::array<Milliseconds, 2> round_trips_{};
   std::int64_t activity_time_ms_ = 0;  // of the last value
   Milliseconds backlog_duration_{};    // since the last answer that proved a time
+  std::int64_t fast_clock_end_time_ms_ = 0;
   // A lag is an event's arrival minus its tag. That of an event that has not waited includes the error of the clock.
   std::optional<Milliseconds> min_lag_;
   std::optional<Milliseconds> late_lag_;   // of the last event, if that has waited

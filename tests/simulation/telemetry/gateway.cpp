@@ -20,7 +20,11 @@ void Gateway::start_when_time_is_known() {
   const gridse::telemetry::Collector::Handlers handlers{
       [this](const gridse::telemetry::StreamFrame& frame) { context_.on_frame(*this, frame); },
       std::bind_front(gridse::telemetry::send_switch_reports, std::ref(reader_)),
-      std::bind_front(&protocol::SimulatedNode::send_message, &node_)};
+      std::bind_front(&protocol::SimulatedNode::send_message, &node_),
+      {},
+      {},
+      {},
+      std::bind_front(gridse::telemetry::send_switch_doubts, std::ref(reader_))};
   collector_ = std::make_unique<gridse::telemetry::Collector>(context_.model, context_.timing, get_time_ms(), handlers,
                                                               peers, /*page_size=*/2);
   collector_->await_log();
@@ -42,7 +46,7 @@ void Gateway::start_when_time_is_known() {
 
 void Gateway::handle_message(const std::string& sender, const protocol::Envelope& message) {
   reader_.blobs.handle_message(sender, message);
-  if (collector_ && (message.has_held_values() || message.has_source_links())) {
+  if (collector_ && (message.has_held_values() || message.has_source_links() || message.has_switch_evidence())) {
     collector_->handle_peer_message(sender, message, get_time_ms());
   }
 }

@@ -73,6 +73,7 @@ class Link(TcpServer):
     """A TCP proxy. It holds the bytes back while `is_passing` is clear, and drops its connections unless `is_up`.
 
     `bytes_per_s` limits the rate from the server to the client. If `chunks` is a list, it gets (is_from_server, bytes).
+    It removes the first occurrence of `packet_to_drop`.
     """
 
     def __init__(self, server_port):
@@ -80,6 +81,7 @@ class Link(TcpServer):
         self.is_up = True
         self.bytes_per_s = math.inf
         self.chunks = None
+        self.packet_to_drop = None
         self.is_passing = threading.Event()
         self.is_passing.set()
         super().__init__()
@@ -101,6 +103,8 @@ class Link(TcpServer):
                         return
                     if self.chunks is not None:
                         self.chunks.append((sender is server, data))
+                    if self.packet_to_drop and self.packet_to_drop in data:
+                        data, self.packet_to_drop = data.replace(self.packet_to_drop, b"", 1), None
                     receiver.sendall(data)
                     if sender is server and math.isfinite(self.bytes_per_s):
                         time.sleep(len(data) / self.bytes_per_s)

@@ -1,6 +1,9 @@
 """How a gateway follows a real broker's queue. telemetry_values_test.cpp has the effects of stalls and gaps."""
 
+import json
 import time
+
+import pytest
 
 from .harness import wait_until
 from .telemetry_site import get_time_ms
@@ -36,6 +39,26 @@ def test_messages_that_the_broker_drops_or_the_gateway_refuses_are_noticed(telem
     link.bytes_per_s = 2_000_000
     broker.publish_messages([{"topic": "source", "payload": "{}".ljust(100_000)}] * 200)
     wait_until(lambda: site.count_gaps(1) > gap_count, "a burst that overflows the queue is a gap")
+
+
+@pytest.mark.parametrize(("has_time", "topics"), [(True, 'topics = ["#"]'), (False, "")], ids=["timed", "untimed"])
+def test_state_that_is_dropped_between_two_probes_is_fetched_again(telemetry_site, broker, has_time, topics):
+    def make_payload(state):
+        return {"s": state} | ({"time_ms": get_time_ms()} if has_time else {})
+
+    site = telemetry_site
+    broker.publish_json("bay", make_payload("closed"), retain=True)
+    site.start_gateways([f"meters/bay#s,{site.breaker},from_status"], topics)
+    link = site.insert_link(1)
+    site.insert_link(0).is_up = False
+    site.wait_for_state("meters/bay#s", is_known=True, gateway_indices=[1])
+    payload = make_payload("open")
+    # A PUBLISH with QoS 0 and without the retain flag, which only the answer to a SUBSCRIBE has.
+    body = b"\x00\x03bay" + json.dumps(payload).encode()
+    link.packet_to_drop = bytes([0x30, len(body)]) + body
+    broker.publish_json("bay", payload, retain=True)
+    wait_until(lambda: link.packet_to_drop is None, "the message is dropped")
+    site.wait_for_statuses([0])
 
 
 def test_burst_and_fetch_over_a_slow_link_are_no_gap(telemetry_site, broker):

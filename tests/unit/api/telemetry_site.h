@@ -20,7 +20,7 @@ namespace gridse::api {
 class SimulatedPipeline final : public telemetry::Pipeline {
  public:
   using Link = simulation::telemetry::Link;
-  using LinkFactory = std::function<std::unique_ptr<Link>(telemetry::Collector&)>;
+  using LinkFactory = std::function<std::unique_ptr<Link>(telemetry::Collector&, Link::Clock)>;
 
   SimulatedPipeline(protocol::SimulatedNode& node, telemetry::PipelineOptions options, LinkFactory make_link)
       : node_(node),
@@ -28,13 +28,13 @@ class SimulatedPipeline final : public telemetry::Pipeline {
         make_link_(std::move(make_link)),
         collector_(*options_.model, options_.timing, options_.time_ms, options_.handlers, options_.list_peers()) {}
 
-  void set_time(std::int64_t /*time_ms*/) override {}
+  void set_time(std::int64_t time_ms) override { clock_offset_ms_ = time_ms - node_.get_wall_time_ms(); }
   void post_task(Task task) override {
-    scope_.set_timer({}, [this, task] { task(collector_, node_.get_wall_time_ms()); });
+    scope_.set_timer({}, [this, task] { task(collector_, get_time_ms()); });
   }
   void connect_sources() override {
     post_task([this](telemetry::Collector& collector, std::int64_t /*time_ms*/) {
-      link_ = make_link_(collector);
+      link_ = make_link_(collector, [this] { return get_time_ms(); });
       release_due_frames();
     });
   }
@@ -46,14 +46,17 @@ class SimulatedPipeline final : public telemetry::Pipeline {
   }
 
  private:
+  [[nodiscard]] std::int64_t get_time_ms() const { return node_.get_wall_time_ms() + clock_offset_ms_; }
+
   void release_due_frames() {
     if (!link_) return;
-    const std::int64_t time_ms = node_.get_wall_time_ms();
+    const std::int64_t time_ms = get_time_ms();
     scope_.set_timer(Duration(collector_.release_due_frames(time_ms) - time_ms), [this] { release_due_frames(); });
   }
 
   protocol::SimulatedNode& node_;
   telemetry::PipelineOptions options_;
+  std::int64_t clock_offset_ms_ = 0;
   LinkFactory make_link_;
   telemetry::Collector collector_;
   std::unique_ptr<Link> link_;
@@ -233,10 +236,10 @@ address = "broker.test:1883"
       broker.options.state_topics = options.model->config.sources.front().find_broker_options()->state_topics;
     }
     return std::make_unique<SimulatedPipeline>(
-        node, std::move(options), [this, &node](telemetry::Collector& collector) {
-          return std::make_unique<SimulatedPipeline::Link>(
-              simulation, node, 0, broker, links[node.get_node_name()], collector,
-              [&node] { return node.get_wall_time_ms(); }, [](const auto&) {});
+        node, std::move(options),
+        [this, &node](telemetry::Collector& collector, SimulatedPipeline::Link::Clock get_time_ms) {
+          return std::make_unique<SimulatedPipeline::Link>(simulation, node, 0, broker, links[node.get_node_name()],
+                                                           collector, std::move(get_time_ms), [](const auto&) {});
         });
   }
 

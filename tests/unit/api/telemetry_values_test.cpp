@@ -150,6 +150,15 @@ class TelemetrySwitchTest : public TelemetrySiteTest {
     EXPECT_EQ(get_status().at("telemetry").at(0).at(key), expected);
   }
 
+  // Returns the reason of the zone of bus 3, which the breaker supplies, in the next estimate and in its history.
+  Json read_suspect_reason() {
+    const SnapshotId snapshot_id = begin_snapshot();
+    const Json zones = get_json(fmt::format("/v1/estimates/{}?wait_ms=5000&bus=3", snapshot_id)).at("zones");
+    const Json history = get_json(fmt::format("/v1/buses/3/history?from={0}&to={0}&suspect=true", snapshot_id));
+    EXPECT_EQ(history.at("history").at("suspect").at(0), zones.at(0).at("suspect"));
+    return zones.at(0).value("suspect_reason", Json());
+  }
+
   // The gateways do not notice that they lose what `publish` sends. It returns once they can have found it.
   void drop_messages(const std::vector<std::string>& gateways, const std::function<void()>& publish) {
     for (const std::string& name : gateways) links[name].silent_loss_count = 1;
@@ -258,6 +267,63 @@ TEST_F(TelemetrySwitchTest, OlderRetainedReportDoesNotRefuteAnUnretainedOne) {
   simulation.run_for(3 * kPeriod);
   EXPECT_THAT(list_logged_statuses(), ElementsAre(0));
   EXPECT_EQ(count_gateways_without(kAddress), 0);
+}
+
+TEST_F(TelemetrySwitchTest, EstimateIsSuspectWhileNoGatewayConfirmsAState) {
+  start_with_breaker();
+  EXPECT_EQ(read_suspect_reason(), "switch_state");
+  const std::string path = fmt::format("/v1/estimates/{}?wait_ms=5000", begin_snapshot());
+  const Json estimate = get_json(path);
+  EXPECT_EQ(estimate.at("zones").back().at("suspect_element_id"), kBreaker);
+  report_state("closed");
+  links["gateway-0"].cut_count = 1;
+  simulation.run_for(kPeriod);
+  EXPECT_EQ(read_suspect_reason(), nullptr);
+  links["gateway-0"].cut_count = 0;
+  restart_both_gateways();
+  EXPECT_EQ(get_json(path), estimate);
+}
+
+TEST_F(TelemetrySwitchTest, EstimateIsSuspectWhileAReportContradictsTheLogButNotUnderAnOverride) {
+  start_with_breaker();
+  report_state("open");
+  simulation.run_for(kPeriod);
+  EXPECT_EQ(read_suspect_reason(), nullptr);
+  report_state("closed", Duration(-60'000));
+  simulation.run_for(kPeriod);
+  EXPECT_EQ(read_suspect_reason(), "switch_state");
+  enter_status(0);
+  EXPECT_EQ(read_suspect_reason(), nullptr);
+}
+
+TEST_F(TelemetrySwitchTest, HealthyBreakerMakesNoEstimateSuspect) {
+  start_with_breaker();
+  report_state("closed");
+  links["gateway-1"].latency = Duration(40);
+  simulation.run_for(kPeriod);
+  for (int index = 0; index < 40; ++index) {
+    if (index % 10 == 5) start_gateway(1);
+    simulation.schedule_event(Duration(index * 53 % 1000),
+                              [this, index] { report_state(index % 2 == 0 ? "open" : "closed"); });
+    EXPECT_EQ(read_suspect_reason(), nullptr) << index;
+  }
+}
+
+// A restarted coordinator takes the earlier of the two times.
+TEST_F(TelemetrySwitchTest, UndatedReportKeepsItsTimeWhileOneStoreIsBehindAndAnotherIsDown) {
+  start_with_breaker();
+  simulation.get_node("store-0").set_clock_offset(-std::chrono::hours(24));
+  simulation.get_node("store-1").pause();
+  for (const auto& coordinator : cluster.get_nodes(protocol::NodeRole::kCoordinator)) start_node(coordinator);
+  start_gateway(1);
+  simulation.run_for(3 * kPeriod);
+  const std::int64_t time_ms = simulation.get_time_ms();
+  publish_text("bay", R"({"s": "open"})");
+  simulation.run_for(kPeriod);
+  simulation.get_node("store-1").resume();
+  run_until_settled();
+  EXPECT_THAT(list_logged_statuses(), ElementsAre(0));
+  EXPECT_NEAR(get_json("/v1/topology/latest").at("effective_time_ms").get<std::int64_t>() - time_ms, 0, 50);
 }
 
 TEST_F(TelemetrySwitchTest, NumericStatusIsRefusedUntilItsEncodingIsDeclared) {

@@ -1,6 +1,7 @@
 // Two gateways and an outstation in simulated time. Times count from kSnapshotId.
 
 #include <deque>
+#include <random>
 
 #include "telemetry/outstation/master.h"
 #include "unit/telemetry/collector_fixture.h"
@@ -26,7 +27,8 @@ struct SimulatedOutstation {
   bool is_dnp3 = false;
   int event_interval_ms = 1;  // of IEC 104
   bool refuses_polls = false;
-  bool has_overflow = false;  // of DNP3, which then loses every event
+  bool has_overflow = false;     // of DNP3, which then loses every event
+  bool has_lost_events = false;  // since the last response
   std::string output;
   int sequence = 0;
   int poll_count = 0;
@@ -53,6 +55,7 @@ struct SimulatedOutstation {
 
   void set_value(int address, int value, std::optional<std::int64_t> tag_ms = {}) {
     values[address] = value;
+    has_lost_events |= has_overflow;
     if (has_overflow) return;
     events.push_back(is_dnp3 ? encode_object(address, value, true) : encode_value(address, value, 3, tag_ms));
   }
@@ -61,7 +64,8 @@ struct SimulatedOutstation {
   void handle_request(const std::string& frame) {
     constexpr std::size_t kControlIndex = 11;
     constexpr char kPollLength = 20;
-    std::string response = frame.substr(kControlIndex, 1) + decode_hex(has_overflow ? "81 0008" : "81 0000");
+    std::string response = frame.substr(kControlIndex, 1) +
+                           decode_hex(std::exchange(has_lost_events, false) || has_overflow ? "81 0008" : "81 0000");
     if (frame[kControlIndex + 1] == 1) {
       for (const std::string& event : std::exchange(events, {})) response += event;
     }
@@ -182,10 +186,20 @@ class OutstationTest : public testing::Test {
   std::array<OutstationGateway, 2> gateways_;
   OutstationGateway* connected_gateway_ = nullptr;
   std::vector<std::pair<int, std::int64_t>> switchings_;  // the logged states, and their effective times
+  std::set<std::int64_t> suspect_snapshots_;
   std::int64_t time_ms_ = -1000;
 
  private:
   [[nodiscard]] std::int64_t get_time_ms() const { return kSnapshotId + time_ms_; }
+
+  void record_doubts(const protocol::SwitchDoubtNotice& notice) {
+    if (notice.has_unknown_switches() && time_ms_ % 2000 < 1000) suspect_snapshots_.insert(time_ms_ / 2000 * 2000);
+    for (const protocol::SwitchDoubtNotice::Switching& switching : notice.switchings()) {
+      for (std::int64_t id = switching.first_snapshot_id(); id <= switching.last_snapshot_id(); id += 2000) {
+        suspect_snapshots_.insert(id - kSnapshotId);
+      }
+    }
+  }
 
   Collector::Handlers make_handlers(OutstationGateway& gateway, OutstationGateway& peer) {
     const auto on_frame = [this, &gateway](const StreamFrame& frame) {
@@ -200,7 +214,8 @@ class OutstationTest : public testing::Test {
             [&peer](const std::string&, const protocol::Envelope& message) { peer.inbox.push_back(message); },
             {},
             [&gateway](std::int64_t id, const std::string&) { gateway.failures.insert(id - kSnapshotId); },
-            {[&gateway](Index, bool is_permitted) { gateway.is_permitted = is_permitted; }, on_poll_request}};
+            {[&gateway](Index, bool is_permitted) { gateway.is_permitted = is_permitted; }, on_poll_request},
+            std::bind_front(&OutstationTest::record_doubts, this)};
   }
 
   void connect_gateway(OutstationGateway& gateway) {
@@ -443,7 +458,92 @@ TEST_F(OutstationTest, SwitchingDuringATakeoverCountsFromTheLastConfirmation) {
   outstation_.values[kBreakerAddress] = 0;
   advance_time(9000);
   EXPECT_THAT(switchings_, ElementsAre(Pair(0, 4001)));
+  EXPECT_THAT(suspect_snapshots_, testing::Contains(6000));
 }
+
+TEST_F(OutstationTest, SnapshotIsSuspectOnlyIfTheSwitchingMayBeOnEitherSideOfIt) {
+  outstation_.is_dnp3 = true;
+  round_trip_ms_ = 400;
+  start_gateways();
+  advance_time(3000);
+  suspect_snapshots_.clear();
+  set_value_at(5000, kBreakerAddress, 0);
+  set_value_at(8150, kBreakerAddress, 1);
+  advance_time(13'000);
+  EXPECT_THAT(suspect_snapshots_, ElementsAre(8000));
+}
+
+// Half of the seeds have faults. The logged state of a snapshot is that of its estimate, unless too_late_for names it.
+class SeededOutstationTest : public OutstationTest, public testing::WithParamInterface<int> {
+ protected:
+  using History = std::vector<std::pair<int, std::int64_t>>;
+
+  static int find_state(const History& history, std::int64_t time_ms) {
+    int state = 1;
+    for (const auto& [value, start_time_ms] : history) state = start_time_ms <= time_ms ? value : state;
+    return state;
+  }
+
+  [[nodiscard]] std::string describe_run() const {
+    return fmt::format(" with a round trip of {} ms, DNP3 {}\ntrue: {}\nlogged: {}", round_trip_ms_,
+                       outstation_.is_dnp3, testing::PrintToString(history_), testing::PrintToString(switchings_));
+  }
+
+  int draw_integer(int limit) { return static_cast<int>(random_() % limit); }
+
+  void inject_fault() {
+    const int kind = draw_integer(4);
+    OutstationGateway* const gateway = connected_gateway_;
+    if (gateway == nullptr) return;
+    bool& has_fault = kind == 0 ? gateway->is_paused : kind == 1 ? is_link_stalled_ : is_buffering_;
+    if (kind == 2 && outstation_.is_dnp3) outstation_.has_overflow = true;
+    if (kind == 3) disconnect_gateway(*gateway);
+    has_fault = true;
+    for (int count = draw_integer(4); count >= 0; --count) {
+      advance_time(time_ms_ + 1 + draw_integer(1500));
+      for (int index = is_buffering_ ? draw_integer(400) : 0; index > 0; --index) send_event(kVoltageAddress, index);
+      if (draw_integer(2) == 0 && history_.back().second + 2500 < time_ms_) operate_breaker();
+    }
+    has_fault = outstation_.has_overflow = false;
+  }
+
+  void send_event(int address, int value) { outstation_.set_value(address, value, time_ms_ + clock_error_ms_); }
+  void operate_breaker() {
+    send_event(kBreakerAddress, history_.emplace_back(1 - history_.back().first, time_ms_).first);
+  }
+
+  std::mt19937 random_{static_cast<std::uint32_t>(GetParam())};
+  History history_{{1, -1000}};
+  int clock_error_ms_ = 0;
+  bool is_buffering_ = false;
+};
+
+TEST_P(SeededOutstationTest, EachSnapshotHasTheTrueStateOrIsSuspect) {
+  const bool has_faults = GetParam() % 2 == 1;
+  outstation_.is_dnp3 = draw_integer(2) == 0;
+  round_trip_ms_ = draw_integer(601);
+  if (has_faults) clock_error_ms_ = std::array{0, -1500, 1500, -3'600'000}.at(draw_integer(4));
+  start_gateways();
+  advance_time(7000);
+  for (int count = 0; count < 5; ++count) {
+    operate_breaker();
+    advance_time(time_ms_ + 3000 + draw_integer(2000));
+    if (has_faults) inject_fault();
+    advance_time(time_ms_ + (has_faults ? 12'000 : 0));
+  }
+  for (std::int64_t snapshot_ms = 6000; snapshot_ms < time_ms_ - 2000; snapshot_ms += 2000) {
+    if (suspect_snapshots_.contains(snapshot_ms)) {
+      const auto is_near = [&](const auto& entry) { return std::abs(entry.second - snapshot_ms) < 2 * round_trip_ms_; };
+      EXPECT_TRUE(has_faults || std::ranges::any_of(history_, is_near)) << snapshot_ms << describe_run();
+    } else {
+      EXPECT_THAT(find_state(switchings_, snapshot_ms),
+                  testing::AnyOf(find_state(history_, snapshot_ms - 100), find_state(history_, snapshot_ms + 100)))
+          << snapshot_ms << describe_run();
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededOutstationTest, testing::Range(0, 40));
 
 TEST_F(OutstationTest, BufferedEventsPrecedeTheFirstPollAndAreDiscarded) {
   for (int index = 0; index <= 300; ++index) outstation_.set_value(kBreakerAddress, 1 - index % 2, -60'000 + index);

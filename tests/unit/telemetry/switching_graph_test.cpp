@@ -57,6 +57,17 @@ class SwitchingGraphTest : public testing::Test {
   std::optional<SwitchingGraph> graph_;
 };
 
+TEST_F(SwitchingGraphTest, NodesDependOnTheSwitchesThatAloneCanSupplyThem) {
+  using testing::Pair;
+  EXPECT_THAT(graph_->find_dependent_nodes({11}), ElementsAre(Pair(3, 4)));
+  EXPECT_THAT(graph_->find_dependent_nodes({10}), ElementsAre(Pair(2, 5)));
+  EXPECT_THAT(graph_->find_dependent_nodes({14}), ElementsAre(Pair(4, 5)));
+  EXPECT_THAT(graph_->find_dependent_nodes({13, 23, 99}), ElementsAre(Pair(3, 3), Pair(5, 5)));
+  apply_change({11, grid::Component::kLine, {false}});
+  EXPECT_THAT(graph_->find_dependent_nodes({11}), ElementsAre(Pair(3, 4)));
+  EXPECT_THAT(graph_->find_dependent_nodes({12}), IsEmpty());
+}
+
 TEST_F(SwitchingGraphTest, SwitchAffectsThePathToTheSourceAndWhatItDisconnects) {
   EXPECT_THAT(apply_change({.id = 12, .statuses = {false}}), ElementsAre(1, 5, 10, 11, 12, 24));
   EXPECT_THAT(apply_change({.id = 12, .statuses = {false}}), IsEmpty());
