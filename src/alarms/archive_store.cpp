@@ -1,5 +1,6 @@
 #include "alarms/archive_store.h"
 
+#include "alarms/translation.h"
 #include "cluster/areas.h"
 #include "cluster/placement/placement.h"
 #include "cluster/record_codec.h"
@@ -46,6 +47,7 @@ Future<bool> write_index(AlarmStore& store, Id area, Archives& archives) {
       location.set_alarm_id(key.first);
       location.set_snapshot_id(key.second);
       location.set_reading_count(entry.reading_count);
+      location.set_model_version(entry.model_version);
       *location.mutable_blob() = entry.blob;
     }
   }
@@ -60,20 +62,7 @@ Future<bool> write_index(AlarmStore& store, Id area, Archives& archives) {
   return written;
 }
 
-}  // namespace
-
-void Archives::add_archive(const Archive& archive) {
-  int reading_count = archive.origins_size();
-  for (const auto& [key, entry] : entries) {
-    reading_count += entry.reading_count;
-  }
-  if (reading_count <= kReadingLimit && entries.size() < kArchiveLimit) {
-    entries[{archive.alarm_id(), archive.snapshot_id()}] = {
-        std::make_shared<const Archive>(archive), {}, archive.origins_size()};
-  }
-}
-
-Future<std::shared_ptr<const Archive>> load_archive(protocol::Reader& reader, const ArchiveEntry& entry) {
+Future<std::shared_ptr<const Archive>> read_archive(protocol::Reader& reader, const ArchiveEntry& entry) {
   if (entry.unsaved) {
     return Future(entry.unsaved);
   }
@@ -87,12 +76,38 @@ Future<std::shared_ptr<const Archive>> load_archive(protocol::Reader& reader, co
       });
 }
 
+}  // namespace
+
+void Archives::add_archive(const Archive& archive) {
+  int reading_count = archive.origins_size();
+  for (const auto& [key, entry] : entries) {
+    reading_count += entry.reading_count;
+  }
+  if (reading_count <= kReadingLimit && entries.size() < kArchiveLimit) {
+    entries[{archive.alarm_id(), archive.snapshot_id()}] = {
+        std::make_shared<const Archive>(archive), {}, archive.origins_size(), model_version};
+  }
+}
+
+Future<std::shared_ptr<const Archive>> load_archive(protocol::Reader& reader, const protocol::TopologyRecord& record,
+                                                    const ArchiveEntry& entry) {
+  return reader.networks.load_mapping(entry.model_version == 0 ? record.version() : entry.model_version, record)
+      .then([&reader, entry](const grid::ElementMapping& mapping) {
+        return read_archive(reader, entry).then([&reader, mapping](const std::shared_ptr<const Archive>& archive) {
+          const auto translate_ids = [=] {
+            return std::make_shared<const Archive>(translate_archive(*archive, mapping));
+          };
+          return mapping.is_identity() ? Future(archive) : reader.bulk_tasks.run_task(translate_ids);
+        });
+      });
+}
+
 Future<bool> read_archive_index(AlarmStore& store, Id area, Archives& archives) {
   return store.read_state(get_index_key(area), Consistency::kSerializable).then([&archives](const StoredState& index) {
     for (const ArchiveLocation& location : index.state.archives()) {
       ArchiveEntry& entry = archives.entries[{location.alarm_id(), location.snapshot_id()}];
       if (location.blob().snapshot_id() > entry.blob.snapshot_id()) {
-        entry = {nullptr, location.blob(), location.reading_count()};
+        entry = {nullptr, location.blob(), location.reading_count(), location.model_version()};
       }
     }
     return true;
@@ -113,12 +128,12 @@ Future<bool> save_archives(protocol::Reader& reader, AlarmStore& store, Id area,
     // A failed write is repeated by the next call.
     const auto record_blob = [&archives, key = key, end = writes.emplace_back()](const Future<BlobReference>& write) {
       if (const auto saved = archives.entries.find(key); saved != archives.entries.end() && !write.get_error()) {
-        saved->second = {nullptr, write.get_value(), saved->second.reading_count};
+        saved->second = {nullptr, write.get_value(), saved->second.reading_count, saved->second.model_version};
         archives.is_index_outdated = true;
       }
       end.set_result(true);
     };
-    load_archive(reader, entry)
+    read_archive(reader, entry)
         .then([&reader, area](const auto& archive) { return write_archive(reader, area, *archive); })
         .on_ready(record_blob);
   }

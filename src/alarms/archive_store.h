@@ -15,6 +15,8 @@ struct ArchiveEntry {
   std::shared_ptr<const Archive> unsaved;
   protocol::BlobReference blob;
   int reading_count = 0;
+  // The model whose sensor IDs it has, or 0 if that is unknown.
+  protocol::TopologyVersion model_version = 0;
 };
 
 struct Archives {
@@ -24,9 +26,13 @@ struct Archives {
   // By alarm ID and snapshot ID.
   std::map<std::pair<std::int64_t, std::int64_t>, ArchiveEntry> entries;
   bool is_index_outdated = false;
+  // That of the archives that are added from now on.
+  protocol::TopologyVersion model_version = 0;
 };
 
-Future<std::shared_ptr<const Archive>> load_archive(protocol::Reader& reader, const ArchiveEntry& entry);
+// Returns it with the sensor IDs of the model of `record`.
+Future<std::shared_ptr<const Archive>> load_archive(protocol::Reader& reader, const protocol::TopologyRecord& record,
+                                                    const ArchiveEntry& entry);
 
 // In both, `archives` must outlive the result.
 // Adds the entries that an earlier evaluator has saved.

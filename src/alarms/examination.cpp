@@ -367,6 +367,7 @@ LossEffect compare_snapshots(ElementSolver& earlier, ElementSolver& later, const
   Values values = recovery.needs_new_values ? later.read_values(later.get_complete_results()) : later.published_values;
   LossEffect effect = find_loss(earlier, later.feeders, alarm, values, settings);
   if (!effect.causes.empty()) {
+    effect.causes = calibration::transfer_causes(std::move(effect.causes), earlier.inputs, later.inputs);
     values = later.compute_values(calibration::apply_causes(later.inputs, effect.causes));
   } else if (!effect.has_shift && !recovery.needs_new_values) {
     return effect;

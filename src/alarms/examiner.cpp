@@ -63,7 +63,10 @@ Future<std::size_t> Examiner::run_examination(Examination examination) {
       return Future<std::size_t>(0);
     }
     return context_
-        .run_task([=] { return static_cast<bool>(*conclusion = examination.examine_scope(scope, examination.reach)); })
+        .run_task([=] {
+          const Scope paired{calibration::adopt_replacement_ids(scope.earlier, scope.later), scope.later};
+          return static_cast<bool>(*conclusion = examination.examine_scope(paired, examination.reach));
+        })
         .then([node_count = count_nodes(scope.later)](bool) { return node_count; });
   };
   const Future<std::size_t> total;

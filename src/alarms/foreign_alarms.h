@@ -38,10 +38,8 @@ class ForeignAlarms {
     for (const Id element_id : alarm.element_ids()) {
       elements_.at(alarm.kind()).emplace(element_id, entry);
     }
-    is_empty_ = false;
   }
 
-  [[nodiscard]] bool is_empty() const { return is_empty_; }
   // Whether an alarm that is active, or has a lower rank than `own`, has that feeder or element.
   [[nodiscard]] bool has_feeder(Kind kind, Id feeder_id, const Claim& own) const {
     return has_precedence(feeders_.at(kind), feeder_id, own);
@@ -73,7 +71,6 @@ class ForeignAlarms {
   // By kind.
   std::array<Entries, Kind_ARRAYSIZE> feeders_;
   std::array<Entries, Kind_ARRAYSIZE> elements_;
-  bool is_empty_ = true;
 };
 
 }  // namespace gridse::alarms

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "alarms/translation.h"
 #include "cluster/areas.h"
 #include "cluster/record_codec.h"
 #include "cluster/retention.h"
@@ -84,17 +85,34 @@ bool is_claimed(const AlarmState& own, const AreaStates& claims, protocol::Snaps
 
 // An area that is not evaluated beyond `stalled_id` would never raise its pending alarms, so those are omitted. So are
 // the alarms that had cleared at `evaluated_id`.
-std::shared_ptr<const ForeignAlarms> index_foreign_alarms(const AreaStates& states, protocol::SnapshotId stalled_id,
-                                                          protocol::SnapshotId evaluated_id) {
-  const auto foreign = std::make_shared<ForeignAlarms>();
+AreaStates select_foreign_alarms(const AreaStates& states, protocol::SnapshotId stalled_id,
+                                 protocol::SnapshotId evaluated_id) {
+  AreaStates selected;
   for (const auto& [area, state] : states) {
+    AlarmState part;
+    part.set_model_version(state.model_version());
     for (const Alarm& alarm : state.open_alarms()) {
       if (alarm.has_id() || state.evaluated_snapshot_id() > stalled_id) {
-        foreign->add_alarm(alarm, area);
+        *part.add_open_alarms() = alarm;
       }
     }
     for (const Alarm& alarm : state.cleared_alarms()) {
       if (alarm.cleared_snapshot_id() > evaluated_id) {
+        *part.add_cleared_alarms() = alarm;
+      }
+    }
+    if (!part.open_alarms().empty() || !part.cleared_alarms().empty()) {
+      selected[area] = std::move(part);
+    }
+  }
+  return selected;
+}
+
+std::shared_ptr<const ForeignAlarms> index_foreign_alarms(const AreaStates& states) {
+  const auto foreign = std::make_shared<ForeignAlarms>();
+  for (const auto& [area, state] : states) {
+    for (const auto* alarms : {&state.open_alarms(), &state.cleared_alarms()}) {
+      for (const Alarm& alarm : *alarms) {
         foreign->add_alarm(alarm, area);
       }
     }
@@ -189,16 +207,19 @@ void Monitor::write_causes(AreaProgress& progress) {
   if (progress.is_writing_causes || (!progress.stored_state && progress.history->cause_changes.ByteSizeLong() == 0)) {
     return;
   }
+  const protocol::TopologyVersion model_version =
+      progress.history->cause_changes.groups().empty() ? 0 : progress.model_version;
   const auto update =
       std::bind_front(update_kept_causes, std::exchange(progress.history->cause_changes, {}), progress.current_state);
   protocol::KeptCauses causes = *kept_causes_;
   update(causes);
   if (causes.SerializeAsString() != kept_causes_->SerializeAsString()) {
     progress.is_writing_causes = true;
-    protocol::replace_kept_causes(reader_, ingest_, update).on_ready([&progress](const Future<bool>& write) {
-      log_failure(write);
-      progress.is_writing_causes = false;
-    });
+    protocol::replace_kept_causes(reader_, ingest_, model_version, update)
+        .on_ready([&progress](const Future<bool>& write) {
+          log_failure(write);
+          progress.is_writing_causes = false;
+        });
   }
 }
 
@@ -304,7 +325,8 @@ Future<AlarmState> Monitor::remove_replaced_alarms(Id area, const AlarmState& st
   }
   return store_.read_areas(0, Consistency::kLinearizable).then([=](AreaStates states) {
     states.erase(states.lower_bound(area_count), states.end());
-    const std::shared_ptr<const ForeignAlarms> listed = index_foreign_alarms(states, 0, INT64_MAX);
+    const std::shared_ptr<const ForeignAlarms> listed =
+        index_foreign_alarms(select_foreign_alarms(states, 0, INT64_MAX));
     AlarmState remaining = state;
     remaining.clear_open_alarms();
     for (const Alarm& alarm : state.open_alarms()) {
@@ -332,32 +354,46 @@ Future<AlarmState> Monitor::evaluate_with_other_areas(Id area, const AlarmState&
   AreaProgress& progress = areas_[area];
   const protocol::SnapshotId stalled_id = decided_id - (kBacklogSnapshotLimit * period_.count());
   const auto claim_and_evaluate = [=, this, &progress](const AlarmState& state) {
-    if (!has_grown(initial, state) && progress.foreign->is_empty()) {
+    if (!has_grown(initial, state) && progress.foreign_states.empty()) {
       return Future(state);
     }
     AlarmState claim = select_grown_alarms(initial, state);
     claim.set_evaluated_snapshot_id(state.evaluated_snapshot_id());
+    claim.set_model_version(state.model_version());
     // Elements in other areas can meet those of any area.
     if (!state.host_areas().empty()) {
       progress.related.areas.reset();
     }
-    return store_.claim_alarms(area, claim, progress.related).then([=, this, &progress](const ClaimResult& read) {
-      // If another area is about to store the same violation, the next poll evaluates these snapshots with its alarm.
-      if (is_claimed(claim, read.claims, stalled_id)) {
-        return Future(initial);
-      }
-      const bool was_empty = progress.foreign->is_empty();
-      progress.foreign = index_foreign_alarms(read.states, stalled_id, initial.evaluated_snapshot_id());
-      progress.related.areas =
-          list_related_areas(read.states, area, progress.related.exchange_snapshot_id, state.evaluated_snapshot_id());
-      return was_empty && progress.foreign->is_empty() ? Future(state) : evaluate_backlog(area, initial, decided_id);
-    });
+    const auto translate_claims = [this, model_version = state.model_version()](const ClaimResult& read) {
+      return translate_states(reader_, model_version, read.claims)
+          .then([result = read](const AreaStates& claims) mutable {
+            result.claims = claims;
+            return std::move(result);
+          });
+    };
+    return store_.claim_alarms(area, claim, progress.related)
+        .then(translate_claims)
+        .then([=, this, &progress](const ClaimResult& read) {
+          // If another area is about to store the same violation, the next poll evaluates these snapshots with its
+          // alarm.
+          if (is_claimed(claim, read.claims, stalled_id)) {
+            return Future(initial);
+          }
+          const bool was_empty = progress.foreign_states.empty();
+          progress.foreign_states = select_foreign_alarms(read.states, stalled_id, initial.evaluated_snapshot_id());
+          progress.foreign_model_version = 0;
+          progress.related.areas = list_related_areas(read.states, area, progress.related.exchange_snapshot_id,
+                                                      state.evaluated_snapshot_id());
+          return was_empty && progress.foreign_states.empty() ? Future(state)
+                                                              : evaluate_backlog(area, initial, decided_id);
+        });
   };
   return evaluate_backlog(area, initial, decided_id)
       .then(claim_and_evaluate)
       .then([&progress](const AlarmState& state) {
         if (state.foreign_element_count() == 0) {
-          progress.foreign = std::make_shared<const ForeignAlarms>();
+          progress.foreign_states.clear();
+          progress.foreign_model_version = 0;
         }
         return state;
       });
@@ -407,12 +443,55 @@ Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& 
     }
     return Future(std::move(state));
   }
+  return read_topology(record.last_publication().topology_version())
+      .then([=, this](const protocol::TopologyRecord& topology) {
+        const protocol::TopologyVersion state_version =
+            state.model_version() == 0 ? topology.version() : state.model_version();
+        return update_foreign_index(area, topology.model_version())
+            .then([=, this](bool) { return reader_.networks.load_mapping(state_version, topology); })
+            .then(std::bind_front(&Monitor::apply_publication, this, area, record, has_successor, previous_id, state,
+                                  topology));
+      });
+}
+
+Future<bool> Monitor::update_foreign_index(Id area, protocol::TopologyVersion model_version) {
+  AreaProgress& progress = areas_[area];
+  if (progress.foreign_model_version == model_version) {
+    return Future(false);
+  }
+  return translate_states(reader_, model_version, progress.foreign_states)
+      .then([&progress, model_version](const AreaStates& states) {
+        progress.foreign = index_foreign_alarms(states);
+        progress.foreign_model_version = model_version;
+        return true;
+      });
+}
+
+Future<AlarmState> Monitor::apply_publication(Id area, const protocol::CommitRecord& record, bool has_successor,
+                                              protocol::SnapshotId previous_id, AlarmState state,
+                                              const protocol::TopologyRecord& topology,
+                                              const grid::ElementMapping& mapping) {
+  AreaProgress& progress = areas_[area];
+  ExaminationHistory& history = *progress.history;
+  if (std::exchange(progress.model_version, topology.model_version()) != topology.model_version()) {
+    history.archives.model_version = topology.model_version();
+    history.cause_changes.Clear();
+  }
+  state.set_model_version(topology.model_version());
+  if (!mapping.is_identity()) {
+    translate_open_alarms(mapping, state);
+    history.doubt_bounds.clear();
+    history.local_violations.clear();
+    history.interruptions.clear();
+    progress.search_history = {};
+    progress.related = {std::nullopt, record.snapshot_id()};
+  }
   const bool is_late =
       reader_.log.get_followed_id() - record.snapshot_id() > kBacklogSnapshotLimit / 2 * period_.count();
   const Duration time_limit = is_late ? Duration(0) : kExaminationPeriodLimit * std::max(period_, kMinPollInterval);
   areas_[area].renewal_id = protocol::compute_retention_midpoint(record);
   const EvaluationContext context{
-      {.load_feeders = std::bind_front(protocol::load_published_feeders, std::ref(reader_)),
+      {.load_feeders = std::bind_front(protocol::load_published_feeders, std::ref(reader_), topology),
        .run_task = [this](std::function<bool()> task) { return reader_.bulk_tasks.run_task(std::move(task)); },
        .deadline = Deadline(reader_.environment, time_limit),
        .has_successor = has_successor},
@@ -421,8 +500,8 @@ Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& 
       areas_[area].foreign,
       kept_causes_,
       {reader_.log.get_first_retained_id(), areas_[area].renewal_id},
-      std::bind_front(load_archive, std::ref(reader_))};
-  const Future<protocol::Estimate> previous = load_previous_estimate(area, previous_id);
+      std::bind_front(load_archive, std::ref(reader_), topology)};
+  const Future<protocol::Estimate> previous = load_previous_estimate(area, mapping.is_identity() ? previous_id : 0);
   return load_alarm_estimate(reader_, record.last_publication(), area, state, areas_[area].search_history)
       .then([=, this](const protocol::Estimate& estimate) {
         areas_[area].estimate = estimate;
@@ -460,11 +539,19 @@ Future<protocol::Estimate> Monitor::load_previous_estimate(Id area, protocol::Sn
   return previous;
 }
 
+Future<protocol::TopologyRecord> Monitor::read_topology(protocol::TopologyVersion version) {
+  if (version == topology_.version()) {
+    return Future(topology_);
+  }
+  return reader_.log.read_topology(version).then(
+      [this](const protocol::TopologyRecord& record) { return topology_ = record; });
+}
+
 Future<std::shared_ptr<const protocol::KeptCauses>> Monitor::load_kept_causes(protocol::TopologyVersion version) {
   if (version == cause_version_) {
     return Future(kept_causes_);
   }
-  return reader_.log.read_topology(version)
+  return read_topology(version)
       .then([this](const protocol::TopologyRecord& record) {
         return reader_.calibrations.load_causes(record.tolerances());
       })

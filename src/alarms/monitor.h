@@ -33,11 +33,16 @@ class Monitor {
     std::optional<AlarmState> stored_state;
     AlarmState current_state;
     // As last read, and empty while they cover no violation of this area.
-    std::shared_ptr<const ForeignAlarms> foreign = std::make_shared<const ForeignAlarms>();
+    AreaStates foreign_states;
+    // Their index with the IDs of `foreign_model_version`, which is 0 until it is built.
+    std::shared_ptr<const ForeignAlarms> foreign;
+    protocol::TopologyVersion foreign_model_version = 0;
     RelatedAreas related;
     // The last one that was evaluated.
     protocol::Estimate estimate;
     SearchHistory search_history;
+    // The model whose IDs the two histories have.
+    protocol::TopologyVersion model_version = 0;
     std::shared_ptr<ExaminationHistory> history = std::make_shared<ExaminationHistory>();
     bool is_writing_causes = false;
     bool is_saving_archives = false;
@@ -64,10 +69,16 @@ class Monitor {
   Future<AlarmState> evaluate_with_other_areas(Id area, const AlarmState& initial, protocol::SnapshotId decided_id);
   Future<AlarmState> evaluate_backlog(Id area, const AlarmState& initial, protocol::SnapshotId decided_id);
   Future<AlarmState> apply_record(Id area, const protocol::CommitRecord& record, bool has_successor, AlarmState state);
+  Future<bool> update_foreign_index(Id area, protocol::TopologyVersion model_version);
+  // `topology` is the version of the record's estimate. `mapping` leads to its model from that of `state`.
+  Future<AlarmState> apply_publication(Id area, const protocol::CommitRecord& record, bool has_successor,
+                                       protocol::SnapshotId previous_id, AlarmState state,
+                                       const protocol::TopologyRecord& topology, const grid::ElementMapping& mapping);
   Future<AlarmState> apply_estimate(EvaluationContext context, const AlarmState& state,
                                     const protocol::Estimate& previous, const protocol::Estimate& estimate);
   // Returns the last estimate of `area` up to `snapshot_id`, or an empty one if that cannot be read.
   Future<protocol::Estimate> load_previous_estimate(Id area, protocol::SnapshotId snapshot_id);
+  Future<protocol::TopologyRecord> read_topology(protocol::TopologyVersion version);
   Future<std::shared_ptr<const protocol::KeptCauses>> load_kept_causes(protocol::TopologyVersion version);
   void write_causes(AreaProgress& progress);
   void write_archives(Id area);
@@ -84,6 +95,7 @@ class Monitor {
   std::int64_t poll_count_ = 0;
   std::map<Id, AreaProgress> areas_;
   // Of the last estimate that any area has evaluated.
+  protocol::TopologyRecord topology_;
   protocol::TopologyVersion cause_version_ = 0;
   std::shared_ptr<const protocol::KeptCauses> kept_causes_ = std::make_shared<const protocol::KeptCauses>();
 };

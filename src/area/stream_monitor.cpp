@@ -12,6 +12,23 @@ constexpr int kReportedStreamLimit = 100;
 
 }  // namespace
 
+void StreamMonitor::Arrivals::record_timely_snapshot(SnapshotId id) {
+  if (id > timely_snapshot_id) {
+    previous_timely_snapshot_id = std::exchange(timely_snapshot_id, id);
+  }
+}
+
+void StreamMonitor::Arrivals::merge_arrivals(const Arrivals& other) {
+  if (other.snapshot_id > snapshot_id) {
+    snapshot_id = other.snapshot_id;
+    delay = other.delay;
+  }
+  peak_delay = std::max(peak_delay, other.peak_delay);
+  timely_time_ms = std::max(timely_time_ms, other.timely_time_ms);
+  record_timely_snapshot(other.previous_timely_snapshot_id);
+  record_timely_snapshot(other.timely_snapshot_id);
+}
+
 void StreamMonitor::record_arrivals(const FrameNotice& notice, std::int64_t time_ms) {
   ModelArrivals& model = models_[notice.model_version()];
   if (!notice.failed_streams().empty()) {
@@ -23,7 +40,8 @@ void StreamMonitor::record_arrivals(const FrameNotice& notice, std::int64_t time
   const Duration delay = std::max(Duration(time_ms - notice.snapshot_id()), Duration(0));
   for (const auto* streams : {&notice.frames().streams(), &notice.unrouted_streams()}) {
     for (const Index stream : *streams) {
-      Arrivals& arrivals = model.streams[stream];
+      std::shared_ptr<Arrivals>& entry = model.streams[stream];
+      Arrivals& arrivals = *(entry ? entry : entry = std::make_shared<Arrivals>());
       if (notice.snapshot_id() > arrivals.snapshot_id) {
         arrivals.snapshot_id = notice.snapshot_id();
         arrivals.delay = delay;
@@ -32,17 +50,26 @@ void StreamMonitor::record_arrivals(const FrameNotice& notice, std::int64_t time
       }
       if (delay <= cluster_.cutoffs.inputs) {
         arrivals.timely_time_ms = std::max(arrivals.timely_time_ms, notice.snapshot_id() + delay.count());
-        if (notice.snapshot_id() > arrivals.timely_snapshot_id) {
-          const SnapshotId previous_id = std::exchange(arrivals.timely_snapshot_id, notice.snapshot_id());
-          arrivals.due_snapshot_id = (2 * notice.snapshot_id()) - previous_id;
-        }
+        arrivals.record_timely_snapshot(notice.snapshot_id());
       }
     }
   }
 }
 
 void StreamMonitor::record_topology(const PlannedTopology& topology) {
-  models_[topology.model_version].directory = topology.directory;
+  const auto model = models_.try_emplace(topology.model_version).first;
+  const auto previous = std::find_if(std::make_reverse_iterator(model), models_.rend(),
+                                     [](const auto& entry) { return entry.second.directory != nullptr; });
+  if (!std::exchange(model->second.directory, topology.directory) && previous != models_.rend()) {
+    for (const auto& [previous_index, arrivals] : previous->second.streams) {
+      const std::string& name = previous->second.directory->stream_names(static_cast<int>(previous_index));
+      if (const std::optional<Index> index = find_stream(*topology.directory, name)) {
+        if (const std::shared_ptr<Arrivals> early = std::exchange(model->second.streams[*index], arrivals)) {
+          arrivals->merge_arrivals(*early);
+        }
+      }
+    }
+  }
   while (models_.size() > 2) {
     models_.erase(models_.begin());
   }
@@ -56,8 +83,8 @@ StreamMonitor::Arrivals StreamMonitor::get_arrivals(const PlannedTopology& topol
     if (version != topology.model_version) {
       index = model.directory ? find_stream(*model.directory, name) : std::nullopt;
     }
-    if (index && model.streams.contains(*index) && model.streams.at(*index).snapshot_id > newest.snapshot_id) {
-      newest = model.streams.at(*index);
+    if (index && model.streams.contains(*index) && model.streams.at(*index)->snapshot_id > newest.snapshot_id) {
+      newest = *model.streams.at(*index);
     }
   }
   return newest;
@@ -76,7 +103,7 @@ StreamSet StreamMonitor::find_silent_streams(const Manifest& previous, const Pla
       continue;
     }
     if (const Arrivals arrivals = get_arrivals(topology, *stream);
-        arrivals.timely_time_ms < previous.snapshot_id() && arrivals.due_snapshot_id != snapshot_id) {
+        arrivals.timely_time_ms < previous.snapshot_id() && arrivals.get_due_snapshot_id() != snapshot_id) {
       streams.insert(*stream);
     }
   }

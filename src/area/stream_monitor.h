@@ -54,15 +54,24 @@ class StreamMonitor {
     Duration peak_delay{0};
     // The arrival of the last frame that preceded its input cutoff.
     std::int64_t timely_time_ms = 0;
-    // The newest snapshot with such a frame, and the one that follows it at the same interval as it followed the last.
+    // The two newest snapshots with such a frame.
     SnapshotId timely_snapshot_id = 0;
-    SnapshotId due_snapshot_id = 0;
+    SnapshotId previous_timely_snapshot_id = 0;
+
+    // Returns the snapshot that follows those at the same interval.
+    [[nodiscard]] SnapshotId get_due_snapshot_id() const {
+      return (2 * timely_snapshot_id) - previous_timely_snapshot_id;
+    }
+    void record_timely_snapshot(SnapshotId id);
+    // `other` has other frames of the same stream.
+    void merge_arrivals(const Arrivals& other);
   };
 
   // Stream indices depend on the model.
   struct ModelArrivals {
     std::shared_ptr<const Directory> directory;
-    std::unordered_map<Index, Arrivals> streams;
+    // Once `directory` is set, each is shared with the stream of that name in the previous model.
+    std::unordered_map<Index, std::shared_ptr<Arrivals>> streams;
     // Of the newest snapshots.
     std::map<SnapshotId, StreamSet> failed_streams;
   };

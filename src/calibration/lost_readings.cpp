@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "calibration/calibration.h"
+#include "calibration/plan_elements.h"
 #include "estimation/linear/complex_math.h"
 #include "grid/row_keys.h"
 
@@ -91,6 +92,46 @@ Reading reduce_reading(const Reading& earlier, Reading later, const RowWeight* r
 bool has_equal_weight(const Reading& first, const Reading& second) {
   return first.variance == second.variance && first.is_measured() == second.is_measured() &&
          (first.origin == second.origin || !is_delivered(first));
+}
+
+// What a row measures: the kind, the object and the end of its sensor.
+using RowLocation = std::tuple<grid::SensorKind, Id, std::uint8_t>;
+
+// Returns the location by the ID of each row. That of an appliance without a sensor is its own.
+std::map<Id, RowLocation> locate_rows(const Case& feeders) {
+  std::map<Id, RowLocation> locations;
+  for (const auto& [feeder_id, feeder] : feeders) {
+    for (const grid::ZonePlan& zone : feeder.plan->zones) {
+      for (const grid::PlanAppliance& appliance : zone.appliances)
+        locations[appliance.id] = {grid::SensorKind::kAppliancePower, appliance.id, 0};
+      for (const grid::PlanSensor& sensor : zone.sensors) {
+        locations[sensor.id] = {sensor.kind, get_object_id(zone, sensor), sensor.end};
+        if (sensor.kind == grid::SensorKind::kAppliancePower) locations.erase(get_object_id(zone, sensor));
+      }
+    }
+  }
+  return locations;
+}
+
+// By the ID of each row that only `earlier` has: that of a row at its location that only `later` has.
+std::map<Id, Id> pair_replaced_rows(const Case& earlier, const Case& later) {
+  const auto has_same_plan = [&later](const Case::value_type& feeder) {
+    const auto other = later.find(feeder.first);
+    return other != later.end() && other->second.plan == feeder.second.plan;
+  };
+  if (std::ranges::all_of(earlier, has_same_plan)) return {};
+  const std::map<Id, RowLocation> earlier_rows = locate_rows(earlier);
+  const std::map<Id, RowLocation> later_rows = locate_rows(later);
+  std::multimap<RowLocation, Id> added_ids;
+  for (const auto& [id, location] : later_rows) {
+    if (!earlier_rows.contains(id)) added_ids.emplace(location, id);
+  }
+  std::map<Id, Id> pairs;
+  for (const auto& [id, location] : earlier_rows) {
+    if (later_rows.contains(id)) continue;
+    if (const auto added = added_ids.extract(location)) pairs[id] = added.mapped();
+  }
+  return pairs;
 }
 
 }  // namespace
@@ -200,6 +241,32 @@ std::vector<grid::KeptCause> list_idle_appliances(const Case& feeders, const Cas
         size_sum += sizes[row.get_key()] = size;
     }
     for (const auto& [key, size] : sizes) causes.push_back({key, spread_variance(size * size_sum / 2)});
+  }
+  std::ranges::sort(causes, {}, &grid::KeptCause::key);
+  return causes;
+}
+
+PublishedFeeders adopt_replacement_ids(PublishedFeeders earlier, const PublishedFeeders& later) {
+  const std::map<Id, Id> pairs = pair_replaced_rows(collect_inputs(earlier), collect_inputs(later));
+  if (pairs.empty()) return earlier;
+  for (auto& [feeder_id, feeder] : earlier) {
+    const auto plan = std::make_shared<grid::FeederPlan>(*feeder.inputs.plan);
+    for (grid::ZonePlan& zone : plan->zones) {
+      for (grid::PlanSensor& sensor : zone.sensors) {
+        const auto pair = pairs.find(sensor.id);
+        if (pair != pairs.end() && pair->second != get_object_id(zone, sensor)) sensor.id = pair->second;
+      }
+    }
+    feeder.inputs.plan = plan;
+  }
+  return earlier;
+}
+
+std::vector<grid::KeptCause> transfer_causes(std::vector<grid::KeptCause> causes, const Case& earlier,
+                                             const Case& later) {
+  const std::map<Id, Id> pairs = pair_replaced_rows(earlier, later);
+  for (grid::KeptCause& cause : causes) {
+    if (const auto pair = pairs.find(cause.key.id); pair != pairs.end()) cause.key.id = pair->second;
   }
   std::ranges::sort(causes, {}, &grid::KeptCause::key);
   return causes;

@@ -45,6 +45,13 @@ std::vector<grid::KeptCause> list_rejected_states(const Case& feeders, const Cas
 // Returns the causes by which a feeder's appliances without a reading are all idle, with odds of 1.
 std::vector<grid::KeptCause> list_idle_appliances(const Case& feeders, const CaseResults& results);
 
+// A later model may have replaced a sensor by another at the same terminal. Returns `earlier` with the IDs of those.
+PublishedFeeders adopt_replacement_ids(PublishedFeeders earlier, const PublishedFeeders& later);
+// The row of an appliance has the ID of its meter, if it has one. Gives the causes of `earlier` the IDs that their rows
+// have in `later`, whose model may have added or removed that meter. Returns them in ascending order.
+std::vector<grid::KeptCause> transfer_causes(std::vector<grid::KeptCause> causes, const Case& earlier,
+                                             const Case& later);
+
 // `causes` are ascending. They replace those of the plans.
 Case apply_causes(Case feeders, std::span<const grid::KeptCause> causes);
 

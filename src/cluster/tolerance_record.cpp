@@ -14,12 +14,16 @@ ToleranceRecord encode_tolerances(const grid::FixedTolerances& fixed, const grid
   return record;
 }
 
+void move_references(ToleranceRecord& source, ToleranceRecord& target) {
+  target.set_allocated_calibration(source.release_calibration());
+  target.set_allocated_causes(source.release_causes());
+  target.set_allocated_load_profiles(source.release_load_profiles());
+  target.set_allocated_load_priors(source.release_load_priors());
+}
+
 void set_tolerances(ToleranceRecord tolerances, std::int64_t version, TopologyRecord& record) {
   tolerances.set_version(version);
-  tolerances.set_allocated_calibration(record.mutable_tolerances()->release_calibration());
-  tolerances.set_allocated_causes(record.mutable_tolerances()->release_causes());
-  tolerances.set_allocated_load_profiles(record.mutable_tolerances()->release_load_profiles());
-  tolerances.set_allocated_load_priors(record.mutable_tolerances()->release_load_priors());
+  move_references(*record.mutable_tolerances(), tolerances);
   *record.mutable_tolerances() = std::move(tolerances);
 }
 

@@ -16,6 +16,8 @@ inline bool is_tolerance_change(const TopologyRecord& record) {
          !record.has_calibration_change();
 }
 
+// Replaces the calibration, the causes and the load profiles of `target` by those of `source`, which loses them.
+void move_references(ToleranceRecord& source, ToleranceRecord& target);
 // `version` is that of `record`, which keeps its calibration, causes and load profiles.
 void set_tolerances(ToleranceRecord tolerances, std::int64_t version, TopologyRecord& record);
 

@@ -34,8 +34,12 @@ Future<CalibrationChange> store_causes(Reader& reader, const KeptCauses& causes,
 
 }  // namespace
 
-Future<bool> replace_kept_causes(Reader& reader, Ingest& ingest, const std::function<void(KeptCauses&)>& update) {
+Future<bool> replace_kept_causes(Reader& reader, Ingest& ingest, TopologyVersion model_version,
+                                 const std::function<void(KeptCauses&)>& update) {
   return reader.log.read_topology(std::nullopt).then([=, &reader, &ingest](const TopologyRecord& head) {
+    if (model_version != 0 && model_version != head.model_version()) {
+      return Future(false);
+    }
     const auto append_version = [&reader, &ingest, version = head.tolerances().version()](CalibrationChange change) {
       change.set_source_version(version);
       const Future<bool> appended;

@@ -1,5 +1,6 @@
 #include "reader/feeder_loader.h"
 
+#include "calibration/translation.h"
 #include "cluster/readings/slices.h"
 #include "cluster/record_codec.h"
 #include "cluster/tolerance_record.h"
@@ -105,28 +106,56 @@ Future<EstimateFilter> add_border_nodes(Reader& reader, const BlobReference& lay
   });
 }
 
+Future<PublishedFeeders> load_owners(Reader& reader, const Publication& publication, std::set<Id> node_ids,
+                                     int border_count) {
+  const EstimateFilter filter{.bus_ids = std::move(node_ids), .allows_absent_ids = true, .allows_absent_buses = true};
+  return add_border_nodes(reader, publication.layout(), filter, border_count)
+      .then([&reader, publication](const EstimateFilter& extended) {
+        return reader.estimates.load_estimate(publication, extended)
+            .then([&reader](const Estimate& estimate) { return reader.estimates.add_inputs(estimate); })
+            .then(std::bind_front(load_groups, std::ref(reader), extended));
+      });
+}
+
+// `mapping` leads from the model of `publication` to that of `node_ids` and of the result.
+Future<PublishedFeeders> load_translated_owners(Reader& reader, const Publication& publication,
+                                                const std::set<Id>& node_ids, int border_count,
+                                                const grid::ElementMapping& mapping) {
+  if (mapping.is_identity()) {
+    return load_owners(reader, publication, node_ids, border_count);
+  }
+  std::set<Id> earlier_ids;
+  for (const Id id : node_ids) {
+    if (const std::optional<grid::MappedElement> predecessor = mapping.find_predecessor(id)) {
+      earlier_ids.insert(predecessor->id);
+    }
+  }
+  if (earlier_ids.empty()) {
+    return Future(PublishedFeeders());
+  }
+  return load_owners(reader, publication, earlier_ids, border_count).then([&reader, mapping](const auto& feeders) {
+    return reader.bulk_tasks.run_task([=] { return calibration::translate_feeders(feeders, mapping); });
+  });
+}
+
 }  // namespace
 
-Future<PublishedFeeders> load_published_feeders(Reader& reader, std::int64_t time_ms, std::set<Id> node_ids,
-                                                int border_count) {
+Future<PublishedFeeders> load_published_feeders(Reader& reader, const TopologyRecord& record, std::int64_t time_ms,
+                                                std::set<Id> node_ids, int border_count) {
   const SnapshotId snapshot_id = time_ms - (time_ms % reader.cluster.period.count());
   if (snapshot_id < reader.log.get_first_retained_id()) {
     return Future(PublishedFeeders());
   }
-  const EstimateFilter filter{.bus_ids = std::move(node_ids), .allows_absent_ids = true, .allows_absent_buses = true};
-  return reader.log.read_commits(snapshot_id, 1).then([=, &reader](const std::vector<CommitRecord>& records) {
-    const SnapshotId published_id = records.empty() ? 0 : records.front().last_publication().snapshot_id();
-    if (published_id == 0 || published_id > snapshot_id || published_id < reader.log.get_first_retained_id()) {
-      return Future(PublishedFeeders());
-    }
-    const Publication& publication = records.front().last_publication();
-    return add_border_nodes(reader, publication.layout(), filter, border_count)
-        .then([&reader, publication](const EstimateFilter& extended) {
-          return reader.estimates.load_estimate(publication, extended)
-              .then([&reader](const Estimate& estimate) { return reader.estimates.add_inputs(estimate); })
-              .then(std::bind_front(load_groups, std::ref(reader), extended));
-        });
-  });
+  return reader.log.read_commits(snapshot_id, 1)
+      .then([=, &reader, node_ids = std::move(node_ids)](const std::vector<CommitRecord>& records) {
+        const SnapshotId published_id = records.empty() ? 0 : records.front().last_publication().snapshot_id();
+        if (published_id == 0 || published_id > snapshot_id || published_id < reader.log.get_first_retained_id()) {
+          return Future(PublishedFeeders());
+        }
+        const Publication& publication = records.front().last_publication();
+        return reader.networks.load_mapping(publication.topology_version(), record)
+            .then(std::bind_front(load_translated_owners, std::ref(reader), publication, node_ids, border_count));
+      });
 }
 
 }  // namespace gridse::protocol

@@ -8,8 +8,10 @@
 namespace gridse::protocol {
 
 // Returns the feeders that own `node_ids`, and those within `border_count` borders, in the last estimate up to
-// `time_ms`. Returns none if that has expired.
-Future<calibration::PublishedFeeders> load_published_feeders(Reader& reader, std::int64_t time_ms,
-                                                             std::set<Id> node_ids, int border_count);
+// `time_ms`. Returns none if that has expired. `node_ids` and the result have the IDs of the model of `record`, which
+// must not be older than that estimate's.
+Future<calibration::PublishedFeeders> load_published_feeders(Reader& reader, const TopologyRecord& record,
+                                                             std::int64_t time_ms, std::set<Id> node_ids,
+                                                             int border_count);
 
 }  // namespace gridse::protocol

@@ -190,11 +190,18 @@ Future<grid::ElementMapping> NetworkLoader::match_model_files(const TopologyReco
   if (previous.network_digest() == next.network_digest()) {
     return Future(grid::ElementMapping());
   }
-  return join_futures(std::vector{load_model(previous), load_model(next)}).then([this](const auto& files) {
-    return tasks_.run_task([files] {
-      return grid::match_elements(grid::parse_network(*files[0]), grid::parse_network(*files[1])).make_mapping();
-    });
-  });
+  if (const auto entry = matched_mappings_.find(next.model_version()); entry != matched_mappings_.end()) {
+    return Future(entry->second);
+  }
+  return join_futures(std::vector{load_model(previous), load_model(next)})
+      .then([this](const auto& files) {
+        return tasks_.run_task([files] {
+          return grid::match_elements(grid::parse_network(*files[0]), grid::parse_network(*files[1])).make_mapping();
+        });
+      })
+      .then([this, version = next.model_version()](const grid::ElementMapping& mapping) {
+        return matched_mappings_[version] = mapping;
+      });
 }
 
 Future<std::vector<std::string>> NetworkLoader::load_updates(const TopologyRecord& record) {

@@ -75,6 +75,8 @@ class NetworkLoader {
   BlobLoader<std::string> chunks_;
   BlobLoader<ModelActivation> activations_;
   BlobLoader<StateCheckpoint> checkpoints_;
+  // The results of match_model_files, by the next model's version.
+  std::map<TopologyVersion, grid::ElementMapping> matched_mappings_;
 };
 
 }  // namespace gridse::protocol

@@ -171,11 +171,7 @@ TopologyRecord make_next_record(const TopologyRecord& previous, const TopologyRe
     apply_calibration_change(request.calibration_change(), record);
   }
   record.set_load_profile_digest(request.load_profile_change().body_digest());
-  const bool is_renumbered = std::ranges::any_of(request.renumbering(), [](const auto& range) {
-    return !range.has_first_previous_id() || range.first_previous_id() != range.first_id();
-  });
-  // The profiles are by ID, so they must not outlast a model that gives the IDs to other elements.
-  if (request.has_load_profile_change() || (is_renumbered && record.tolerances().has_load_profiles())) {
+  if (request.has_load_profile_change()) {
     apply_profile_change(request.load_profile_change(), record);
   }
   if (request.has_telemetry_files()) {

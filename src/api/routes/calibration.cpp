@@ -94,7 +94,19 @@ Future<net::HttpResponse> post_change(Services& services, CalibrationChange::Act
     if (source.tolerances().has_calibration()) {
       *rollback.mutable_calibration() = source.tolerances().calibration();
     }
-    return submit_change(services, change);
+    protocol::Reader& reader = services.reader;
+    return reader.log.read_topology(std::nullopt).then([=, &services, &reader](const TopologyRecord& head) {
+      const auto submit_rollback = [&services, change = change, head](const grid::ElementMapping& mapping) mutable {
+        change.matching = {.renumbering = mapping.get_renumbering(),
+                           .has_declared_feeders = mapping.has_declared_feeders()};
+        change.named_model_version = head.model_version();
+        return submit_change(services, change);
+      };
+      // Without a calibration, no ID needs a mapping.
+      return reader.networks
+          .load_mapping(source.tolerances().has_calibration() ? source.version() : head.version(), head)
+          .then(submit_rollback);
+    });
   });
 }
 

@@ -102,17 +102,23 @@ Future<Json> activate_files(Services& services, const protocol::TopologyChangeRe
 Future<net::HttpResponse> post_files(Services& services, const Request& request) {
   const auto validate = std::bind_front(validate_files, get_telemetry(services).get_config_path(), services.cluster,
                                         request.message.body);
-  const std::optional<protocol::TopologyChangeRequest> change = parse_activation_request(services, request);
   protocol::Reader& reader = services.reader;
-  return reader.log.read_topology(std::nullopt)
-      .then(std::bind_front(&protocol::NetworkLoader::load_model, &reader.networks))
-      .then([&reader, validate](const net::SharedBytes& json) {
-        return reader.bulk_tasks.run_task([validate, json] { return validate(json); });
-      })
-      .then([&services, change](const ValidFiles& files) {
-        return change ? activate_files(services, *change, files) : Future(files.summary);
-      })
-      .then([](const Json& json) { return make_json_response(json); });
+  const auto handle_files = [&services, &reader, validate,
+                             change = parse_activation_request(services, request)](const TopologyRecord& head) mutable {
+    if (change) {
+      change->named_model_version = head.model_version();
+    }
+    return reader.networks.load_model(head)
+        .then([&reader, validate](const net::SharedBytes& json) {
+          return reader.bulk_tasks.run_task([validate, json] { return validate(json); });
+        })
+        .then([&services, change](const ValidFiles& files) {
+          return change ? activate_files(services, *change, files) : Future(files.summary);
+        });
+  };
+  return reader.log.read_topology(std::nullopt).then(handle_files).then([](const Json& json) {
+    return make_json_response(json);
+  });
 }
 
 Future<net::HttpResponse> get_files(Services& services, const Request& request) {

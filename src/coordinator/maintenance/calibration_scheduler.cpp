@@ -45,8 +45,14 @@ void CalibrationScheduler::add_sample(const Publication& publication) {
 }
 
 void CalibrationScheduler::start_round(const CommitRecord& commit, const TopologyRecord& topology) {
+  const std::shared_ptr<const ModelActivation> activation = context_.view.find_activation(topology);
+  if (!activation) {
+    return;
+  }
+  const auto& steps = activation->history().steps();
   scope_.cancel_pending_work();
-  round_ = {samples_.back().publication.snapshot_id(), samples_, topology};
+  round_ = {samples_.back().publication.snapshot_id(), samples_, topology,
+            steps.empty() ? 0 : steps.rbegin()->model_version()};
   CalibrationProgress progress = progress_;
   progress.set_started_snapshot_id(round_.snapshot_id);
   if (progress.states().snapshot_id() < commit.first_retained_snapshot_id()) {
@@ -85,7 +91,9 @@ void CalibrationScheduler::read_area_manifests(const Contents& roots) {
   if (const std::optional<std::string>& bytes = roots.back(); progress_.has_states() && bytes) {
     const auto states = decode_record<CalibrationStates>(*bytes);
     for (const CalibrationState& state : states.states()) {
-      round_.states[state.feeder_id()] = state;
+      if (states.model_version() >= round_.numbering_version) {
+        round_.states[state.feeder_id()] = state;
+      }
     }
   }
   std::vector<BlobReference> references;
@@ -215,6 +223,7 @@ void CalibrationScheduler::finish_round() {
   progress.set_unfinished_job_count(std::exchange(round_.pending_jobs, {}).size());
   progress.set_finding_count(count_findings(round_.index));
   CalibrationStates states;
+  states.set_model_version(round_.topology.model_version());
   std::ranges::copy(std::views::values(round_.states), RepeatedPtrFieldBackInserter(states.mutable_states()));
   const std::vector<std::string> stores = context_.store_monitor.select_stores(kManifestKey);
   std::vector<Blob> blobs{make_blob(encode_record(std::move(states)),

@@ -35,6 +35,8 @@ class CalibrationScheduler {
     std::vector<Sample> samples;
     // The newest version at the start. It has the model and the calibration of all samples.
     TopologyRecord topology;
+    // The last activation that has changed the meaning of an ID, or 0. The states of earlier models do not apply.
+    TopologyVersion numbering_version = 0;
     CalibrationIndex index;
     // These two are by feeder ID.
     std::map<Id, CalibrationState> states;

@@ -32,7 +32,8 @@ class PlannerDriver {
     return planner_->validate_update(update_json);
   }
   [[nodiscard]] bool has_element(Id id) const { return planner_->has_element(id); }
-  [[nodiscard]] const Model& get_model() const { return planner_->get_model(); }
+  // Only its methods that do not depend on the states may be called.
+  [[nodiscard]] std::shared_ptr<const TopologyPlanner> get_planner() const { return planner_; }
   [[nodiscard]] const std::shared_ptr<const Directory>& get_directory() const { return planner_->get_directory(); }
   // It is that of get_read_version().
   [[nodiscard]] const SwitchTable& get_switch_table() const { return switch_table_; }

@@ -61,10 +61,13 @@ bool is_overtaken(const TopologyRequest& request, const TopologyRecord& head,
           std::ranges::any_of(selected, &TopologyRequest::has_calibration_change));
 }
 
-// Whether `request` is an update or a release.
-bool has_element_ids(const TopologyRequest& request) {
+bool is_update_or_release(const TopologyRequest& request) {
   return !request.has_model() && !request.has_tolerances() && !request.has_calibration_change() &&
          !request.has_telemetry_files() && !request.has_load_profile_change();
+}
+
+bool has_element_ids(const TopologyRequest& request) {
+  return is_update_or_release(request) || request.named_model_version() != 0;
 }
 
 ModelHistory::Step make_step(const TopologyRequest& activation, const TopologyRecord& head) {
@@ -325,7 +328,7 @@ void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitReco
     const PlannerDriver& driver = planners_.at(head.model_version());
     driver.attach_checkpoint(record);
     if (request->calibration_change().action() == CalibrationChange::ROLLBACK &&
-        !locate_calibration(driver.get_model(), driver.get_directory(), record)) {
+        !restore_calibration(*request, driver.get_planner(), record)) {
       return;
     }
   }
@@ -337,7 +340,9 @@ void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitReco
     }
     set_activated_model(*proposal_, records.front());
     if (const std::shared_ptr<const TopologyPlanner> planner = loader_.find_planner(first.model());
-        !locate_calibration(planner->get_model(), planner->get_directory(), records.front())) {
+        !translate_references(first, decode_mapping(make_step(first, head)), planner,
+                              *records.front().mutable_tolerances()) ||
+        !locate_calibration(*planner, records.front())) {
       return;
     }
   }
@@ -346,13 +351,50 @@ void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitReco
   }
 }
 
-bool TopologyWriter::locate_calibration(const Model& model, const std::shared_ptr<const Directory>& directory,
-                                        TopologyRecord& record) {
+bool TopologyWriter::restore_calibration(const TopologyRequest& request,
+                                         const std::shared_ptr<const TopologyPlanner>& planner,
+                                         TopologyRecord& record) {
+  if (!record.tolerances().has_calibration()) {
+    return true;
+  }
+  ToleranceRecord restored;
+  *restored.mutable_calibration() = record.tolerances().calibration();
+  const grid::ElementMapping mapping = decode_mapping(make_step(request, record));
+  if (!translate_references(request, mapping, planner, restored)) {
+    return false;
+  }
+  *record.mutable_tolerances()->mutable_calibration() = restored.calibration();
+  return locate_calibration(*planner, record);
+}
+
+// After a failure the request leaves the queue, so that other changes pass it until its gateway repeats it.
+bool TopologyWriter::translate_references(const TopologyRequest& request, const grid::ElementMapping& mapping,
+                                          const std::shared_ptr<const TopologyPlanner>& planner,
+                                          ToleranceRecord& tolerances) {
+  if (translator_.apply_result(mapping, tolerances)) {
+    return true;
+  }
+  const auto on_finished = [this, call_id = request.call_id()](bool is_stored) {
+    const auto is_own = [call_id](const TopologyRequest& queued) { return queued.call_id() == call_id; };
+    if (!is_stored && requests_.find_request(is_own) != nullptr) {
+      spdlog::warn("request {:?} waits, because the calibration or the load profiles cannot be read or stored",
+                   requests_.take_request(call_id).request.request_id());
+    }
+    finish_step(Duration(0));
+  };
+  is_step_in_flight_ = true;
+  translator_.store_translation(tolerances, {mapping, std::bind_front(&TopologyPlanner::has_three_legs, planner)},
+                                on_finished);
+  return false;
+}
+
+bool TopologyWriter::locate_calibration(const TopologyPlanner& planner, TopologyRecord& record) {
+  const std::shared_ptr<const Directory>& directory = planner.get_directory();
   if (!record.tolerances().has_calibration() || directory->areas_size() == 1) {
     return true;
   }
-  const CalibrationLocator::Request request{record.tolerances().calibration(), record.model_version(), model,
-                                            directory};
+  const CalibrationLocator::Request request{record.tolerances().calibration(), record.model_version(),
+                                            planner.get_model(), directory};
   if (const std::optional<BlobReference> index = locator_.find_index(request)) {
     *record.mutable_tolerances()->mutable_calibration() = *index;
     return true;
@@ -455,6 +497,12 @@ bool TopologyWriter::update_mappings(const TopologyRecord& head) {
 
 void TopologyWriter::validate_request(const TopologyRequest& request) const {
   const PlannerDriver& driver = planners_.at(request.model_version());
+  if (!is_update_or_release(request)) {
+    if (!mappings_.value().get_named_mapping(request.named_model_version()).is_identity()) {
+      throw InputError("model {} has changed element IDs meanwhile; repeat the request", request.model_version());
+    }
+    return;
+  }
   grid::TopologyChange change;
   if (request.switching().released_element_ids().empty()) {
     change = driver.validate_update(request.update_json());

@@ -16,6 +16,7 @@
 #include "coordinator/topology/model_loader.h"
 #include "coordinator/topology/request_index.h"
 #include "coordinator/topology/request_queue.h"
+#include "coordinator/topology/tolerance_translator.h"
 
 namespace gridse::protocol {
 
@@ -61,9 +62,14 @@ class TopologyWriter {
   // Refuses an overtaken `request` of a gateway if the log up to `head` has replaced its source state.
   void refuse_if_outdated(const TopologyRequest& request, const TopologyRecord& head);
   [[nodiscard]] std::int64_t get_max_report_time_ms() const;
-  // Gives the calibration of `record` the areas of its model. Returns false, and starts that, unless it is finished.
-  bool locate_calibration(const Model& model, const std::shared_ptr<const Directory>& directory,
-                          TopologyRecord& record);
+  // These return false, and start their work, unless it is finished. `planner` has the model of `record`. The first
+  // gives the calibration of a rollback, and the second all that `tolerances` refers to, the IDs of that model.
+  bool restore_calibration(const TopologyRequest& request, const std::shared_ptr<const TopologyPlanner>& planner,
+                           TopologyRecord& record);
+  bool translate_references(const TopologyRequest& request, const grid::ElementMapping& mapping,
+                            const std::shared_ptr<const TopologyPlanner>& planner, ToleranceRecord& tolerances);
+  // Gives the calibration of `record` the areas of its model.
+  bool locate_calibration(const TopologyPlanner& planner, TopologyRecord& record);
   // Replaces each large update by its blob. Returns false, and starts to store them, unless all are durable.
   bool move_updates_to_blobs(std::vector<TopologyRecord>& records);
   void plan_activation(const TopologyRequest& request, const TopologyRecord& head);
@@ -79,6 +85,7 @@ class TopologyWriter {
   ReportQueue reports_;
   RequestIndex index_;
   ModelLoader loader_{context_};
+  ToleranceTranslator translator_{context_};
   CalibrationLocator locator_{context_};
   BlobCache<StateCheckpoint> checkpoints_{context_.environment, context_.blobs, decode_shared_record<StateCheckpoint>,
                                           [this] { context_.trigger.schedule_run(); }, ReadPurpose::kRecomputable};

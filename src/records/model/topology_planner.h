@@ -48,6 +48,10 @@ class TopologyPlanner {
     return states_.get_table().parse_change(update_json);
   }
   [[nodiscard]] bool has_element(Id id) const { return states_.get_table().find_state(id).has_value(); }
+  [[nodiscard]] bool has_three_legs(Id id) const {
+    const std::optional<grid::ElementChange> state = states_.get_table().find_state(id);
+    return state && state->component == grid::Component::kThreeWindingTransformer;
+  }
 
   // `update_json` leads from the model's file to `version`. Here and below, an update may be empty.
   void set_first_version(TopologyVersion version, std::string_view update_json);

@@ -3,6 +3,7 @@
 #include "coordinator/maintenance/calibration_scheduler.h"
 #include "grid/network_json.h"
 #include "records/calibration/proposals.h"
+#include "support/renumbered_network.h"
 #include "synthetic/frame_encoder.h"
 #include "synthetic/generator/snapshot_generator.h"
 #include "unit/api/service_fixture.h"
@@ -28,7 +29,10 @@ class CalibrationTest : public testing::TestWithParam<Index>, public ServiceClus
       const auto sensors = generator.generate_snapshot(10 * snapshot_count_++).scenario.sensors;
       snapshot_id = begin_snapshot();
       for (const auto& frame : synthetic::encode_frames(catalog_, sensors, synthetic::WireFormat::kBinary)) {
-        start_request({"POST", fmt::format("/v1/snapshots/{}/streams/{}", snapshot_id, frame.stream), {}, frame.body},
+        start_request({"POST",
+                       fmt::format("/v1/snapshots/{}/streams/{}?model_version=1", snapshot_id, frame.stream),
+                       {},
+                       frame.body},
                       0);
       }
       const Json estimate = get_json(fmt::format("/v1/estimates/{}?wait_ms=2000&table=zones", snapshot_id));
@@ -181,6 +185,33 @@ TEST_P(CalibrationTest, SwitchingAndActivationKeepTheCalibration) {
   EXPECT_TRUE(get_entries(activation.parse_body().at("topology_version")) == entries);
   EXPECT_EQ(get_json("/v1/calibration").at("frozen"), true);
   expect_confirmed_audit(snapshot_id);
+}
+
+TEST_P(CalibrationTest, EntriesFollowTheirElementsThroughARenumberingAndARollback) {
+  constexpr Id kShift = 2;
+  const grid::Network labelled = grid::add_external_ids(generator.get_network());
+  ASSERT_EQ(post_body("/v1/models?request_id=labelled", grid::format_network(labelled)).status, 200);
+  publish_until_update();
+  const Json source = post_change("freeze?request_id=a").at("topology_version");
+  Json expected = Json::parse(get_entries(source));
+  ASSERT_FALSE(expected.at("branches").empty());
+  for (Json& entries : expected) {
+    for (std::size_t index = 0; entries.is_array() && index < entries.size(); ++index) {
+      for (const char* key : {"id", "measured_object", "feeder_id"}) {
+        if (entries[index].contains(key)) entries[index][key] = entries[index][key].get<Id>() + kShift;
+      }
+    }
+  }
+  const grid::Network shifted = grid::renumber_network(labelled, [](Id id) { return id + kShift; });
+  const Exchange& activation = post_body("/v1/models?request_id=shifted", grid::format_network(shifted));
+  ASSERT_EQ(activation.status, 200) << activation.body;
+  EXPECT_TRUE(get_entries(activation.parse_body().at("topology_version")) == expected.dump());
+  expect_confirmed_audit(publish_snapshots(2));
+  post_change("rollback?request_id=b&to=1");
+  EXPECT_TRUE(get_entries(post_change("rollback?request_id=c&to=" + source.dump()).at("topology_version")) ==
+              expected.dump());
+  post_change("resume?request_id=d");
+  publish_until_update();
 }
 
 TEST_P(CalibrationTest, CorrectedNetworkIncludesTheResistanceTolerance) {

@@ -68,7 +68,7 @@ TEST_F(LoadProfileApiTest, OfTwoConcurrentUploadsOneIsRefused) {
   EXPECT_THAT(uploads[0]->body + uploads[1]->body, testing::HasSubstr("repeat the request"));
 }
 
-TEST_F(LoadProfileApiTest, ProfilesOutlastAModelUnlessItRenumbersAnElement) {
+TEST_F(LoadProfileApiTest, ProfileFollowsItsLoadButNotItsFreedId) {
   upload_rows("school,2027-01-14 13:00,1");
   model_.lines.front().r1 *= 2;
   activate_model();
@@ -76,7 +76,30 @@ TEST_F(LoadProfileApiTest, ProfilesOutlastAModelUnlessItRenumbersAnElement) {
   model_.sym_loads.back().id = 8;
   model_.names = {{8, "school"}};
   activate_model();
+  upload_rows("school,2027-01-14 15:00,2");
+  EXPECT_EQ(read_prior(publish_snapshot()), 1000);
+  EXPECT_EQ(get_json("/v1/topology/latest/calibration").at("loads").at(0).at("id"), 8);
+
+  const grid::Network complete_model = model_;
+  model_ = network.get_network();
+  activate_model();
+  model_ = complete_model;
+  activate_model();
+  EXPECT_EQ(read_prior(publish_snapshot()), 1000);
+  model_ = network.get_network();
+  activate_model();
+  model_.sym_loads.push_back({.id = 8, .node = ThreeFeederNetwork::get_node_id(1, 5)});
+  activate_model();
   EXPECT_EQ(read_prior(publish_snapshot()), 0);
+  EXPECT_EQ(get_json("/v1/load-profiles").at("load_count"), 0);
+}
+
+TEST_F(LoadProfileApiTest, ProfilesOutlastAnotherElementThatLosesItsIdentity) {
+  upload_rows("school,2027-01-14 13:00,1");
+  model_.lines.pop_back();
+  model_.shunts.push_back({.id = ThreeFeederNetwork::kTieId, .node = ThreeFeederNetwork::get_node_id(1, 5)});
+  activate_model();
+  EXPECT_EQ(read_prior(publish_snapshot()), 1000);
 }
 
 }  // namespace

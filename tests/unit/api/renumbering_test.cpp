@@ -2,7 +2,7 @@
 
 #include "grid/network_json.h"
 #include "support/renumbered_network.h"
-#include "unit/api/service_fixture.h"
+#include "unit/api/substation_cluster.h"
 
 namespace gridse::api {
 namespace {
@@ -156,6 +156,31 @@ TEST_F(RenumberingTest, StreamWhoseSensorsExchangeTheirIdsHasChanged) {
   EXPECT_THAT(post_frames(snapshot_id, 0).body, HasSubstr("model_version"));
   EXPECT_EQ(get_json(fmt::format("/v1/estimates/{}?wait_ms=10000", snapshot_id)).at("missing_streams"),
             Json::array({"stream-2"}));
+}
+
+TEST(ReplacedMeterTest, AlarmStaysWhileTheNewMetersHaveOnlyPseudoValues) {
+  SubstationCluster site;
+  const grid::Network model = SubstationCluster::make_network({0});
+  site.get_sent_id = std::identity();
+  site.start_substations(model);
+  site.put_settings({{"delay_ms", 0}, {"loading_limit", 20}});
+  site.publish_snapshots(2);
+  site.pseudo_stream_names = {"0"};
+  const auto count_active_alarms = [&site] {
+    return std::ranges::count_if(site.settle_alarms(),
+                                 [](const auto& entry) { return entry.second.at("state") == "active"; });
+  };
+  ASSERT_EQ(count_active_alarms(), 2);
+  const auto replace_meter = [](Id id) { return id % 10 == 3 ? id + 2 : id; };
+  site.model_version = site.activate_model(grid::renumber_network(model, replace_meter));
+  site.get_sent_id = replace_meter;
+  EXPECT_EQ(count_active_alarms(), 2);
+  for (const Json file = site.get_json("/v1/topology/latest/calibration"); const Json& cause : file.at("causes")) {
+    EXPECT_EQ(cause.at("id").get<Id>() % 10, 5);
+  }
+  site.pseudo_stream_names.clear();
+  site.idle_stream_names = {"0"};
+  EXPECT_EQ(count_active_alarms(), 0);
 }
 
 }  // namespace

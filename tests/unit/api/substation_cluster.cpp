@@ -88,7 +88,10 @@ Json SubstationCluster::roll_back_model(const Json& version) {
 }
 
 void SubstationCluster::change_topology(const Json& update) {
-  const Json request = {{"request_id", std::to_string(request_count_++)}, {"update", update}};
+  Json request = {{"request_id", std::to_string(request_count_++)}, {"update", update}};
+  if (get_sent_id) {
+    request["model_version"] = model_version;
+  }
   const Exchange& exchange = post_body("/v1/topology/changes", request.dump());
   EXPECT_EQ(exchange.status, 200) << exchange.body;
 }
@@ -130,9 +133,13 @@ SnapshotId SubstationCluster::publish_snapshots(int count) {
           }
         }
       }
+      for (grid::SensorUpdate& update : frame) {
+        update.id = get_sent_id ? get_sent_id(update.id) : update.id;
+      }
+      const std::string query = get_sent_id ? fmt::format("?model_version={}", model_version) : "";
       // The stream of a substation that the model lacks is refused.
       start_request({"POST",
-                     fmt::format("/v1/snapshots/{}/streams/{}", snapshot_id, stream),
+                     fmt::format("/v1/snapshots/{}/streams/{}{}", snapshot_id, stream, query),
                      {},
                      net::share_bytes(grid::encode_binary_frame(frame))},
                     0);

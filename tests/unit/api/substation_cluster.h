@@ -56,6 +56,9 @@ class SubstationCluster : public ServiceCluster {
   // Their loads take a tenth of the power.
   std::set<std::string> idle_stream_names;
   std::mt19937 random;
+  // If `get_sent_id` is set, frames and changes name `model_version`. It returns a sensor's ID in that model.
+  protocol::TopologyVersion model_version = protocol::kInitialTopologyVersion;
+  std::function<Id(Id)> get_sent_id;
 
  private:
   Json post_activation(const std::string& path, std::string body);

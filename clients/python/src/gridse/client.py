@@ -126,15 +126,18 @@ class Client:
         *,
         held: Iterable[int] = (),
         pseudo: Iterable[int] = (),
+        model_version: int | None = None,
     ) -> Literal["received", "late"]:
         """Send all that `stream` has for the snapshot to its area's gateways, and return the first answer.
 
         `held` has the IDs of the sensors whose readings were measured earlier, and `pseudo` of those not measured.
+        `model_version` names the model whose IDs they are (docs/models.md).
         """
         area_urls = self._areas.find_gateways(stream)
+        query = "" if model_version is None else f"?model_version={model_version}"
         body = self._transport.send_request(
             "POST",
-            f"/v1/snapshots/{snapshot_id}/streams/{quote(stream, safe='')}",
+            f"/v1/snapshots/{snapshot_id}/streams/{quote(stream, safe='')}{query}",
             encode_frame(frame, held, pseudo),
             media_type="application/octet-stream",
             copy_count=max(GATEWAYS_PER_AREA, len(area_urls)),
@@ -210,14 +213,23 @@ class Client:
         return rows
 
     def change_topology(
-        self, update: Mapping[str, Any], *, effective_time_ms: int | None = None, request_id: str | None = None
+        self,
+        update: Mapping[str, Any],
+        *,
+        effective_time_ms: int | None = None,
+        request_id: str | None = None,
+        model_version: int | None = None,
     ) -> TopologyChange:
-        """Set statuses and taps. Pass a `request_id` to be able to repeat the call after an UnavailableError."""
-        request = {
-            "request_id": str(uuid.uuid4()) if request_id is None else request_id,
-            "effective_time_ms": effective_time_ms,
-            "update": update,
-        }
+        """Set statuses and taps. Pass a `request_id` to be able to repeat the call after an UnavailableError.
+
+        `model_version` names the model whose IDs `update` has (docs/models.md).
+        """
+        return self._post_change({"effective_time_ms": effective_time_ms, "update": update}, request_id, model_version)
+
+    def _post_change(self, body: dict[str, Any], request_id: str | None, model_version: int | None) -> TopologyChange:
+        request = {"request_id": str(uuid.uuid4()) if request_id is None else request_id, **body}
+        if model_version is not None:
+            request["model_version"] = model_version
         return TopologyChange.from_json(self._exchange_json("POST", "/v1/topology/changes", request))
 
     def run_study(self, update: Mapping[str, Any], snapshot_id: int | Literal["latest"] = "latest") -> Study:
@@ -232,10 +244,11 @@ class Client:
         metadata, tables = decode_report(body)
         return Study.from_json(metadata | {"tables": tables})
 
-    def release_switches(self, element_ids: Sequence[int], *, request_id: str | None = None) -> TopologyChange:
+    def release_switches(
+        self, element_ids: Sequence[int], *, request_id: str | None = None, model_version: int | None = None
+    ) -> TopologyChange:
         """End the overrides of these elements, so that their statuses and taps follow the telemetry again."""
-        request = {"request_id": str(uuid.uuid4()) if request_id is None else request_id, "release": list(element_ids)}
-        return TopologyChange.from_json(self._exchange_json("POST", "/v1/topology/changes", request))
+        return self._post_change({"release": list(element_ids)}, request_id, model_version)
 
     def get_areas(self) -> list[dict[str, Any]]:
         """Return each area's ID, bus count, substations, gateways and streams."""
