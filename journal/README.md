@@ -39,6 +39,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Importing OpenDSS, CIM100 and pandapower](import.md)
 - [Reading and writing datasets](input-formats.md)
 - [Which element of a new model keeps a switch state](model-identity.md)
+- [One mapping of element IDs per activation](element-mapping.md)
 - [Replacing the network model live](model-activation.md)
 - [The estimator per phase](per-phase-estimator.md)
 - [Hypotheses across phases, and error bars for idle loads and hidden sags](hypotheses-across-phases.md)
