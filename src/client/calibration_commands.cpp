@@ -35,10 +35,20 @@ void post_change(const CalibrationOptions& options, std::string_view action, std
              result.at("effective_snapshot_id").dump());
 }
 
+// An update may only reorganize the stored calibration, as the first one after an upgrade does.
+bool has_new_corrections(ClusterClient& client, std::int64_t version) {
+  const auto fetch_calibration = [&client](std::int64_t selected_version) {
+    return client.fetch_body(fmt::format("/v1/topology/{}/calibration", selected_version));
+  };
+  return fetch_calibration(version) != fetch_calibration(version - 1);
+}
+
 Json fetch_last_replacement(const CalibrationOptions& options) {
-  const Json changes = ClusterClient(options.cluster_file).fetch_json("/v1/calibration/changes").at("changes");
+  ClusterClient client(options.cluster_file);
+  const Json changes = client.fetch_json("/v1/calibration/changes").at("changes");
   for (const Json& change : changes) {
-    if (const Json& action = change.at("calibration_action"); action == "update" || action == "rollback") {
+    if (const Json& action = change.at("calibration_action");
+        action == "rollback" || (action == "update" && has_new_corrections(client, change.at("topology_version")))) {
       return change;
     }
   }

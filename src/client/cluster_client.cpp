@@ -10,7 +10,8 @@
 namespace gridse::client {
 namespace {
 
-constexpr std::size_t kGatewayLimit = 3;
+// A slow request goes to no further gateway while so many have it.
+constexpr std::size_t kPendingRequestLimit = 3;
 
 bool is_final(const net::HttpResult& result) {
   return result.response && result.response->status < 500 && result.response->status != 408 &&
@@ -26,9 +27,7 @@ std::string describe_problem(const net::HttpResponse& response) {
 }  // namespace
 
 ClusterClient::ClusterClient(const std::filesystem::path& cluster_file, net::Duration timeout)
-    : access_(load_cluster_access(cluster_file)), timeout_(timeout) {
-  create_gateway_clients();
-}
+    : access_(load_cluster_access(cluster_file)), timeout_(timeout) {}
 
 void ClusterClient::prefer_area_gateways(const std::vector<Id>& area_ids) {
   if (area_ids.empty()) {
@@ -40,16 +39,13 @@ void ClusterClient::prefer_area_gateways(const std::vector<Id>& area_ids) {
   }
   const std::set<std::string> urls = areas[area_ids.front()].at("gateways");
   std::ranges::stable_partition(access_.gateway_urls, [&urls](const std::string& url) { return urls.contains(url); });
-  create_gateway_clients();
-}
-
-void ClusterClient::create_gateway_clients() {
   gateways_.clear();
   preferred_gateway_ = 0;
+}
+
+net::HttpClient& ClusterClient::find_or_add_gateway(std::size_t index) {
   const net::HttpClientOptions options{.tls = {.authority = access_.certificate_authority}};
-  for (const std::string& url : access_.gateway_urls | std::views::take(kGatewayLimit)) {
-    gateways_.push_back(std::make_unique<net::HttpClient>(loop_, url, options));
-  }
+  return gateways_.try_emplace(index, loop_, access_.gateway_urls[index], options).first->second;
 }
 
 std::string ClusterClient::fetch_body(const std::string& target, std::string_view media_type) {
@@ -63,29 +59,31 @@ std::string ClusterClient::send_request(net::HttpRequest request, net::Duration 
   std::vector<std::string> errors;
   net::Timer hedge_timer(loop_);
   const std::function<void()> send_next_request = [&] {
-    if (request_ids.size() == gateways_.size()) {
+    if (request_ids.size() == access_.gateway_urls.size() ||
+        request_ids.size() - errors.size() == kPendingRequestLimit) {
       return;
     }
-    const std::size_t gateway = (preferred_gateway_ + request_ids.size()) % gateways_.size();
+    const std::size_t gateway = (preferred_gateway_ + request_ids.size()) % access_.gateway_urls.size();
     hedge_timer.start(hedge_delay, send_next_request);
-    request_ids[gateway] = gateways_[gateway]->send_request(request, timeout_, [&, gateway](net::HttpResult result) {
-      if (is_final(result)) {
-        response = std::move(result.response);
-        preferred_gateway_ = gateway;
-      } else {
-        errors.push_back(fmt::format("{}: {}", access_.gateway_urls[gateway],
-                                     result.response ? describe_problem(*result.response) : result.error));
-        send_next_request();
-      }
-      loop_.stop();
-    });
+    request_ids[gateway] =
+        find_or_add_gateway(gateway).send_request(request, timeout_, [&, gateway](net::HttpResult result) {
+          if (is_final(result)) {
+            response = std::move(result.response);
+            preferred_gateway_ = gateway;
+          } else {
+            errors.push_back(fmt::format("{}: {}", access_.gateway_urls[gateway],
+                                         result.response ? describe_problem(*result.response) : result.error));
+            send_next_request();
+          }
+          loop_.stop();
+        });
   };
   send_next_request();
-  while (!response && errors.size() < gateways_.size()) {
+  while (!response && errors.size() < access_.gateway_urls.size()) {
     loop_.run();
   }
   for (const auto& [gateway, request_id] : request_ids) {
-    gateways_[gateway]->cancel_request(request_id);
+    find_or_add_gateway(gateway).cancel_request(request_id);
   }
   if (!response) {
     throw protocol::UnavailableError(

@@ -39,12 +39,12 @@ class ClusterClient {
   api::Report fetch_report(const std::string& target);
 
  private:
-  void create_gateway_clients();
+  net::HttpClient& find_or_add_gateway(std::size_t index);
 
   ClusterAccess access_;
   net::Duration timeout_;
   net::EventLoop loop_;
-  std::vector<std::unique_ptr<net::HttpClient>> gateways_;
+  std::map<std::size_t, net::HttpClient> gateways_;  // by index in `access_`
   std::size_t preferred_gateway_ = 0;
 };
 

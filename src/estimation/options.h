@@ -7,7 +7,7 @@
 namespace gridse::estimation {
 
 // Must increase in each release whose estimates can differ in any bit from the previous release's.
-inline constexpr std::uint32_t kEstimatorVersion = 4;
+inline constexpr std::uint32_t kEstimatorVersion = 5;
 
 struct EstimatorOptions {
   // When false, the estimate is plain weighted least squares: no tolerances, no faults and no priors.

@@ -104,8 +104,8 @@ AuditReport compare_results(const StoredEstimate& stored) {
 }
 
 std::string describe_release(const FeederInputs& inputs) {
-  if (inputs.estimator_version() == 3) {
-    return "release 0.3.0";
+  if (inputs.estimator_version() == 3 || inputs.estimator_version() == 4) {
+    return fmt::format("release 0.{}.0", inputs.estimator_version());
   }
   if (inputs.estimator_version() != 0) {
     return fmt::format("another release (estimator version {})", inputs.estimator_version());

@@ -122,14 +122,15 @@ def test_only_the_estimates_beyond_the_retention_expire_after_the_upgrade(gridse
         assert read_first_retained_id(cluster) == published_ids[-1 - 1000 // period_ms]
 
 
-def test_audit_of_an_estimate_of_the_second_release_names_that_release(gridse_binary, tmp_path):
-    with tarfile.open(FIXTURE_DIRECTORY / "0.2.0.tar.xz") as archive:
+@pytest.mark.parametrize("release", ["0.2.0", "0.4.0"])
+def test_audit_of_an_estimate_of_an_earlier_release_names_that_release(gridse_binary, tmp_path, release):
+    with tarfile.open(FIXTURE_DIRECTORY / f"{release}.tar.xz") as archive:
         archive.extractall(tmp_path)
     with run_cluster(gridse_binary, tmp_path) as cluster:
         stored_id = cluster.read_estimate("latest").json()["snapshot_id"]
         for view in ("audit", "weights"):
             response = cluster.send_request("GET", f"/v1/estimates/{stored_id}/{view}")
-            assert (response.status_code, "release 0.2.0" in response.text) == (409, True)
+            assert (response.status_code, f"release {release}" in response.text) == (409, True)
 
 
 def test_model_of_the_first_release_is_compiled_again(gridse_binary, run_gridse, tmp_path):
