@@ -71,6 +71,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [A gateway's telemetry is a role](telemetry-role.md)
 - [The telemetry thread's time, and the wait for omitted values](telemetry-speed.md)
 - [Reading IEC 104 and DNP3 outstations](outstations.md)
+- [What confirms an outstation's point, and how an estimate shows doubt](outstation-evidence.md)
 - [Load profiles from meter data](load-profiles.md)
 
 ## The protocol

@@ -14,6 +14,7 @@ from small_networks import Feeder
 
 from .broker import connect_to_port, write_broker_config
 from .harness import TIMEOUT_S, wait_until
+from .telemetry_site import PERIOD_MS, run_periodically
 
 LINK_BYTES_PER_S = 12.5e6
 
@@ -105,3 +106,21 @@ def test_every_retained_topic_arrives_over_a_slow_link(run_gridse, broker, tmp_p
         process = run_gridse("points", "check", tmp_path / "network.json", *arguments, check=False)
     assert "5000 points, 0 silent" in process.stdout.splitlines()[-1]
     assert process.returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K220: a sensor has the least trusted label of its rows")
+def test_pseudo_reactive_power_does_not_relabel_the_measured_active_power(telemetry_site, broker):
+    site = telemetry_site
+    meter = site.meters[0]
+    site.start_gateways([f"meters/load#p,{meter},kW", f",{meter},kvar,,,20"])
+
+    def publish_power(time_ms):
+        broker.publish_json("load", {"time_ms": time_ms, "p": 100 + time_ms // PERIOD_MS % 7})
+
+    def find_active_power():
+        reading = site.read_next_readings().get(meter)
+        return reading and reading["quantity"] == "p_pu" and reading
+
+    with run_periodically(PERIOD_MS, publish_power):
+        reading = wait_until(find_active_power, "an estimate has the active power")
+    assert reading["origin"] == "measured"
