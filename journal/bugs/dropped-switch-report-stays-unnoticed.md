@@ -7,6 +7,8 @@ and counts as a late live message. Otherwise it is logged if its time is later, 
 
 The first version failed about a fifth of the simulator's seeds: their devices retain only some states, and an old retained message made a known state unknown. A payload with a time that equals a recent one is the same message,
 even if the source ignores times, and is now skipped. Without any time in the payload, that case equals a dropped reclosing.
+Five of the next 5,000 seeds found two more faults with such devices. A retained message of a fast clock, which had been received before, counted as later. And a gateway that had lost a retained report
+and its unretained successor logged the former over the latter. A dropped report now counts only from the previous answer on.
 
 Tests: `RetainedReportThatTheBrokerDropsIsLoggedOnce`, `DroppedReclosingIsLoggedIfItHasATimeAndIsUnknownOtherwise`, `OlderRetainedReportDoesNotRefuteAnUnretainedOne`, and with a real broker
 `test_state_that_is_dropped_between_two_probes_is_fetched_again`.

@@ -56,7 +56,8 @@ void Collector::record_message(Index source, const Message& message, std::int64_
   Delivery delivery{{arrival_time_ms - message.max_delay.count(), arrival_time_ms},
                     message.is_retained,
                     message.is_unsynchronized,
-                    message.is_audited};
+                    message.is_audited,
+                    message.repeats_payload};
   if (message.max_age) delivery.sent_after_ms = arrival_time_ms - message.max_age->count();
   const std::vector<PointSample> samples = matcher_.match_message(source, message, arrival_time_ms);
   // A message's points are scattered over the map, and each would otherwise stall on its own cache miss.
@@ -101,7 +102,8 @@ void Collector::record_omissions(const PointGroup& group, std::int64_t snapshot_
 
 bool Collector::record_delivery(Index source, const PointSample& sample, const Delivery& delivery) {
   const bool is_measurement = model_.map.points[sample.point].is_measurement();
-  if (delivery.is_audited && delivery.is_fetched) return !is_measurement && tracker_.may_be_lost_report(sample);
+  if (delivery.is_audited && delivery.is_fetched)
+    return !is_measurement && tracker_.may_be_lost_report(sample, delivery);
   if (sample.is_heartbeat) return true;
   SourceStatus& status = statuses_[source];
   std::optional<std::uint32_t>& live_count = live_interruption_counts_[sample.point];

@@ -28,6 +28,7 @@ struct Delivery {
   bool is_fetched = false;         // see Message::is_retained
   bool is_unsynchronized = false;  // as in Message
   bool is_audited = false;         // likewise
+  bool repeats_payload = false;    // likewise
   // Only for an outstation's value, which has no time_ms: when it came to be, if more is known than `arrival`, and the
   // snapshot for which it is measured.
   std::optional<TimeRange> occurrence;

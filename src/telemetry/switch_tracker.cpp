@@ -50,6 +50,7 @@ void SwitchTracker::record_sample(const PointSample& sample, const Delivery& del
   if (is_uninterrupted(track.current) && sample.get_number() == track.current->value &&
       is_in_order(time, track.current->last)) {
     track.current->last = time;
+    if (!delivery.is_audited) track.current->known_until_ms.reset();
     return;
   }
   end_current_run(sample.point, time.arrival_time_ms());
@@ -58,6 +59,8 @@ void SwitchTracker::record_sample(const PointSample& sample, const Delivery& del
   const bool is_transition =
       is_uninterrupted(track.previous) && track.previous->value != value && !track.previous->last.is_fetched();
   track.current = {value, time, time, is_transition, track.interruption_count};
+  // The link that has dropped this report may have dropped an unretained successor too.
+  if (delivery.is_audited && !delivery.is_fetched) track.current->known_until_ms = delivery.sent_after_ms;
   schedule_point(sample.point, 0);
 }
 
@@ -228,13 +231,15 @@ std::int64_t SwitchTracker::get_confirmation_time_ms(Index point) const {
   return track.arrival_time_ms == 0 ? 0 : get_status(point).get_progress_time_ms(track.interruption_count);
 }
 
-bool SwitchTracker::may_be_lost_report(const PointSample& sample) const {
+bool SwitchTracker::may_be_lost_report(const PointSample& sample, const Delivery& delivery) const {
   const Track& track = tracks_.at(sample.point);
   if (track.arrival_time_ms == 0 || track.interruption_count != get_status(sample.point).get_interruption_count()) {
     return true;
   }
   if (sample.get_number() == (track.current ? std::optional<double>(track.current->value) : std::nullopt)) return false;
-  return !sample.time_ms || *sample.time_ms >= track.device_time_ms;
+  // A recloser can send the same payload twice only within one tick of its clock.
+  return !sample.time_ms || sample.time_ms == track.device_time_ms ||
+         (sample.time_ms > track.device_time_ms && !delivery.repeats_payload);
 }
 
 bool SwitchTracker::is_switching_pending(Index point) const {

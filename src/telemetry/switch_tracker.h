@@ -42,7 +42,7 @@ class SwitchTracker {
   // Returns the time up to which the point's last sample is known to have had no successor, or 0.
   [[nodiscard]] std::int64_t get_confirmation_time_ms(Index point) const;
   // Whether a retained `sample` contradicts the last one, and no time shows it to be older.
-  [[nodiscard]] bool may_be_lost_report(const PointSample& sample) const;
+  [[nodiscard]] bool may_be_lost_report(const PointSample& sample, const Delivery& delivery) const;
   // Whether the log would have to change for the last sample, and has no override that prevents it.
   [[nodiscard]] bool is_switching_pending(Index point) const;
   [[nodiscard]] protocol::TopologyVersion get_model_version() const { return model_version_; }
@@ -57,7 +57,7 @@ class SwitchTracker {
     protocol::ReportTime last;
     bool is_transition = false;  // as in protocol::SwitchReport
     std::uint32_t interruption_count = 0;
-    std::optional<std::int64_t> known_until_ms;  // once another sample has followed
+    std::optional<std::int64_t> known_until_ms;  // once another sample has followed, or if the last one was dropped
   };
   struct Track {
     std::vector<SwitchAttribute> attributes;  // in the active model, which may lack the element
