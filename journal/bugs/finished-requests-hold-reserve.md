@@ -12,3 +12,4 @@ connections: here thousands of large responses to the noisy token. Meanwhile the
 so at `max_connections` the oldest of them makes room for a new connection if no idle one exists.
 
 **Tests.** `HttpTest.UnsentResponseHoldsNeitherTheReserveNorTheLastConnection`, and the unchanged quota test.
+With this fix and that of [the gateway's backlog](own-backlog-times-out-etcd.md), it passed 30 times in a row on two cores of a machine with a load of 50 to 80.

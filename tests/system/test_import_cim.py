@@ -3,6 +3,7 @@
 import re
 import subprocess
 import sys
+from xml.etree import ElementTree
 
 import pytest
 
@@ -41,16 +42,122 @@ batchedit load..* vminpu=0.7 vmaxpu=1.3
 """
 
 
-@pytest.fixture(scope="module")
-def exported_feeder(tmp_path_factory):
-    """The paths of a circuit and of its export by OpenDSS."""
-    directory = tmp_path_factory.mktemp("cim")
+RDF, CIM = "{http://www.w3.org/1999/02/22-rdf-syntax-ns#}", "{http://iec.ch/TC57/CIM100#}"
+INVERSE_ASSOCIATIONS = {
+    "Terminal.ConductingEquipment": "ConductingEquipment.Terminals",
+    "Terminal.ConnectivityNode": "ConnectivityNode.Terminals",
+    "RatioTapChanger.TransformerEnd": "TransformerEnd.RatioTapChanger",
+    "TransformerCoreAdmittance.TransformerEnd": "TransformerEnd.CoreAdmittance",
+    "TransformerMeshImpedance.FromTransformerEnd": "TransformerEnd.FromMeshImpedance",
+    "TransformerMeshImpedance.ToTransformerEnd": "TransformerEnd.ToMeshImpedance",
+    "ShortCircuitTest.EnergisedEnd": "TransformerEndInfo.EnergisedEndShortCircuitTests",
+    "ShortCircuitTest.GroundedEnds": "TransformerEndInfo.GroundedEndShortCircuitTests",
+    "EnergyConsumer.LoadResponse": "LoadResponseCharacteristic.EnergyConsumer",
+    "EnergyConsumerPhase.EnergyConsumer": "EnergyConsumer.EnergyConsumerPhase",
+    "ACLineSegment.PerLengthImpedance": "PerLengthImpedance.ACLineSegments",
+    "ConductingEquipment.BaseVoltage": "BaseVoltage.ConductingEquipment",
+}
+
+
+def export_circuit(directory, text):
+    """Returns the paths of the circuit and of its export by OpenDSS."""
     (directory / "xy.csv").write_text("head,1.5,2\nfar,3,-4\n")
-    master = write_circuit(directory, FEEDER + ADDITION + BASES + "buscoords xy.csv\nsolve\n")
+    master = write_circuit(directory, text + BASES + "buscoords xy.csv\nsolve\n")
     commands = [f'compile "{master}"', f'export cim100 file="{directory / "feeder.xml"}"']
     script = f"import opendssdirect as dss\nfor command in {commands!r}: dss.Text.Command(command)"
     subprocess.run([sys.executable, "-c", script], check=True)
     return master, directory / "feeder.xml"
+
+
+@pytest.fixture(scope="module")
+def exported_feeder(tmp_path_factory):
+    return export_circuit(tmp_path_factory.mktemp("cim"), FEEDER + ADDITION)
+
+
+def find_objects(root, kind, name_prefix=""):
+    return [own for own in root.iter(CIM + kind) if own.findtext(f"{CIM}IdentifiedObject.name").startswith(name_prefix)]
+
+
+def set_attribute(owner, name, text):
+    for child in owner.findall(CIM + name):
+        owner.remove(child)
+    ElementTree.SubElement(owner, CIM + name).text = text
+
+
+def write_edited_model(path, directory, edit_model):
+    tree = ElementTree.parse(path)
+    edit_model(tree.getroot())
+    tree.write(directory / "edited.xml")
+    return directory / "edited.xml"
+
+
+def invert_associations(root):
+    objects = {own.get(f"{RDF}about"): own for own in root}
+    for name, inverse_name in INVERSE_ASSOCIATIONS.items():
+        members = [(key, own, child) for key, own in objects.items() for child in own.findall(CIM + name)]
+        assert members, name
+        for key, own, child in members:
+            own.remove(child)
+            ElementTree.SubElement(objects[child.get(f"{RDF}resource")], CIM + inverse_name, {f"{RDF}resource": key})
+
+
+def make_breaker_normally_open(root):
+    (breaker,) = find_objects(root, "LoadBreakSwitch", "breaker")
+    set_attribute(breaker, "Switch.normalOpen", "true")
+    for phase in "ABC":
+        pole = ElementTree.SubElement(root, f"{CIM}SwitchPhase", {f"{RDF}about": f"urn:uuid:pole{phase}"})
+        ElementTree.SubElement(pole, f"{CIM}SwitchPhase.Switch", {f"{RDF}resource": breaker.get(f"{RDF}about")})
+        for name, text in ("phaseSide1", phase), ("phaseSide2", phase), ("normalOpen", "true"):
+            set_attribute(pole, f"SwitchPhase.{name}", text)
+
+
+def switch_capacitor_phase_off(root):
+    set_attribute(*find_objects(root, "LinearShuntCompensatorPhase"), "ShuntCompensatorPhase.sections", "0")
+
+
+def disconnect_tertiary(root):
+    set_attribute(*find_objects(root, "Terminal", "service_T3"), "ACDCTerminal.connected", "false")
+
+
+@pytest.mark.parametrize(
+    ("edit_model", "commands"),
+    [
+        (invert_associations, []),
+        (make_breaker_normally_open, []),
+        (switch_capacitor_phase_off, ["solve", "set controlmode=off", "capacitor.single.states=[0]"]),
+        (disconnect_tertiary, ["solve", "set controlmode=off", "open transformer.service 3"]),
+    ],
+)
+def test_edited_export_has_the_power_flow_of_its_circuit(
+    gridse_binary, exported_feeder, tmp_path, edit_model, commands
+):
+    master, xml = exported_feeder
+    voltages = import_model(gridse_binary, write_edited_model(xml, tmp_path, edit_model), tmp_path).get_voltages()
+    for key, (voltage, base) in solve_circuit(master, *commands).items():
+        assert abs(voltages[key] - voltage) < 1e-4 * base, key
+
+
+def test_appliances_between_phases_keep_their_power(gridse_binary, tmp_path):
+    addition = """
+new load.heater phases=1 bus1=fork.1.3 kv=12.47 kw=800 kvar=100
+new load.dryer phases=1 bus1=house.1.2 kv=0.24 kw=6 kvar=1
+new transformer.stepup buses=[fork mill] conns=[wye delta] kvs=[12.47 0.48] kvas=[500 500] xhl=5
+new generator.turbine bus1=mill conn=delta kv=0.48 kw=300 kvar=50
+"""
+    model = import_model(gridse_binary, export_circuit(tmp_path, FEEDER + addition)[1], tmp_path)
+    extension = model.network["gridse"]
+    elements = {name: model.get_element(extension["external_ids"][key]) for key, name in extension["names"].items()}
+    assert elements["heater"]["p_specified"] == [None, None, pytest.approx(8e5, rel=1e-3)]
+    assert elements["dryer"]["p_specified"] == [pytest.approx(6e3, rel=1e-3), None, None]
+    assert elements["turbine"]["p_specified"] == pytest.approx([1e5] * 3, rel=1e-3)
+
+
+def test_unused_attribute_is_listed(gridse_binary, exported_feeder, tmp_path):
+    def add_conductance(root):
+        set_attribute(*find_objects(root, "ACLineSegment", "sequence"), "ACLineSegment.gch", "1e-5")
+
+    model = import_model(gridse_binary, write_edited_model(exported_feeder[1], tmp_path, add_conductance), tmp_path)
+    assert "Ignored gch of ACLineSegment: 1 (sequence)" in model.stdout
 
 
 def test_export_of_a_circuit_has_its_power_flow_and_keeps_its_mrids(gridse_binary, exported_feeder, tmp_path):
@@ -78,6 +185,8 @@ def test_line_without_length_joins_its_nodes(gridse_binary, exported_feeder, tmp
     [
         ("cim:SynchronousMachine([ >])", r"cim:StaticVarCompensator\1", "StaticVarCompensator engine ("),
         (r"length>1200<", "length>long<", "length: expected a number, got 'long'"),
+        (r"TapChanger.step>[^<]+<", "TapChanger.step>1.05<", "not a ratio, got 1.05"),
+        ("(<cim:IdentifiedObject.name>end_T1<.*)", r"\1<cim:Terminal.phases>BN</cim:Terminal.phases>", "phases is BN"),
         ("</rdf:RDF>", "", "invalid XML"),
         ("cim:EnergySource([ >])", r"cim:Junction\1", "with an EnergySource"),
     ],

@@ -90,3 +90,42 @@ def test_error_names_the_element(gridse_binary, tmp_path):
     (tmp_path / "other.json").write_text('{"data": {}}')
     process = run_importer(gridse_binary, tmp_path / "other.json", tmp_path / "network.json")
     assert process.returncode == 2 and "pandapower.to_json" in process.stderr
+
+
+def test_derated_transformer_keeps_its_impedance(import_network):
+    net = make_network()
+    net.trafo["df"] = 0.6
+    model = import_network(net)
+    pandapower.runpp(net, numba=False, trafo_loading="power")
+    loading = model.get_element("trafo/Main", model.output)["loading"]
+    assert loading == pytest.approx(net.res_trafo.loading_percent[0] / 100, rel=1e-3)
+    assert model.get_element("bus/Farm", model.output)["u_pu"] == pytest.approx(net.res_bus.vm_pu[3], abs=1e-5)
+
+
+@pytest.mark.parametrize(
+    "columns", [{"tap_step_degree": 60}, {"tap_changer_type": "Ideal"}, {"tap2_pos": 2, "tap2_neutral": 0}]
+)
+def test_tap_changer_that_a_network_cannot_have_is_refused(gridse_binary, tmp_path, columns):
+    net = make_network()
+    net.trafo = net.trafo.assign(**columns)
+    pandapower.to_json(net, tmp_path / "pandapower.json")
+    process = run_importer(gridse_binary, tmp_path / "pandapower.json", tmp_path / "network.json")
+    assert process.returncode == 2 and "trafo 0 (Main)" in process.stderr and "_neutral" in process.stderr
+
+
+def test_delta_generator_behind_a_transformer_with_the_default_shift(import_network):
+    net = pandapower.create_empty_network()
+    high, low, end = (pandapower.create_bus(net, kv, name=name) for kv, name in ((11, "a"), (0.4, "b"), (0.4, "end")))
+    pandapower.create_ext_grid(net, high, s_sc_max_mva=1e5, rx_max=0.1, x0x_max=1, r0x0_max=0.1)
+    zero_sequence = {"vk0_percent": 4, "vkr0_percent": 1, "mag0_percent": 100, "mag0_rx": 0, "si0_hv_partial": 0.9}
+    pandapower.create_transformer_from_parameters(
+        net, high, low, 0.4, 11, 0.4, 1, 4, 0, 0, vector_group="Dyn", **zero_sequence
+    )
+    pandapower.create_line_from_parameters(
+        net, low, end, 0.3, 0.3, 0.08, 0, 0.2, r0_ohm_per_km=1.2, x0_ohm_per_km=0.3, c0_nf_per_km=0
+    )
+    pandapower.create_asymmetric_sgen(net, end, p_a_mw=0.03, type="delta")
+    model = import_network(net)
+    pandapower.runpp_3ph(net, numba=False)
+    expected = [net.res_bus_3ph[f"vm_{phase}_pu"][end] for phase in "abc"]
+    assert model.get_element("bus/end", model.output)["u_pu"] == pytest.approx(expected, abs=1e-3)

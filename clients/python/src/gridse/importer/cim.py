@@ -1,6 +1,7 @@
 """Imports a CIM100 distribution model by translating it into an OpenDSS script."""
 
 import math
+from collections import defaultdict
 from pathlib import Path
 
 from gridse.importer.cim_appliances import (
@@ -12,11 +13,12 @@ from gridse.importer.cim_appliances import (
 )
 from gridse.importer.cim_lines import add_line, add_switch
 from gridse.importer.cim_model import CimObject, read_objects
-from gridse.importer.cim_script import Script, format_properties
+from gridse.importer.cim_script import ALL_PHASES, Script, format_properties, split_phase_code
 from gridse.importer.cim_transformers import add_transformer
 from gridse.importer.network import Identity, ModelError, Network
 from gridse.importer.opendss import convert_circuit
-from gridse.importer.opendss_circuit import read_circuit, run_commands
+from gridse.importer.opendss_appliances import find_referenced_pins
+from gridse.importer.opendss_circuit import Circuit, read_circuit, run_commands
 
 _DEFAULT_FREQUENCY_HZ = 60
 _SWITCH_KINDS = {"Switch", "Breaker", "Recloser", "LoadBreakSwitch", "Fuse", "Sectionaliser", "Disconnector", "Jumper"}
@@ -25,6 +27,7 @@ _GENERATOR_KINDS = {"PowerElectronicsConnection", "SynchronousMachine"}
 # These have a terminal, but no electrical effect.
 _IDEAL_KINDS = {"BusbarSection", "Junction", "SurgeArrester", "FaultIndicator"}
 _CONTROL_KINDS = {"TapChangerControl", "RegulatingControl", "Analog", "Discrete"}
+_DESCRIPTIVE_NAMES = {"mRID", "name", "aliasName", "description", "sequenceNumber", "xPosition", "yPosition"}
 
 
 def import_cim(path: Path) -> Network:
@@ -50,18 +53,51 @@ def import_cim(path: Path) -> Network:
         script.commands += [f"set voltagebases={sorted(bases)}", "calcvoltagebases"]
 
     network = convert_circuit(
-        read_circuit(lambda: run_commands(script.commands)),
+        _solve_script(script),
         lambda name: script.identities.get(name.lower(), Identity(name, name)),
     )
     _add_coordinates(terminals, network)
     network.notes.pop("Dropped RegControl", None)
-    for own in objects:
-        if own.kind in _CONTROL_KINDS | _IDEAL_KINDS:
-            network.notes[f"Dropped {own.kind}"].append(own.identity.name)
+    _add_unread_data(objects, network)
     if generators:
         direction = "produced" if sign > 0 else "consumed"
         network.notes[f"Positive p and q are read as {direction}"] += [own.identity.name for own in generators]
     return network
+
+
+def _add_unread_data(objects: list[CimObject], network: Network) -> None:
+    """Lists by class each attribute that no reader has used, unless it is empty or 0."""
+    owners, attributes = defaultdict[str, list[str]](list), defaultdict[str, set[str]](set)
+    for own in objects:
+        names = own.values.keys() - own.read_names - _DESCRIPTIVE_NAMES
+        if own.kind in _CONTROL_KINDS | _IDEAL_KINDS:
+            network.notes[f"Dropped {own.kind}"].append(own.identity.name)
+        elif names := {name for name in names if own.values[name].strip("0.")}:
+            owners[own.kind].append(own.identity.name)
+            attributes[own.kind] |= names
+    for kind, owner_names in owners.items():
+        network.notes[f"Ignored {', '.join(sorted(attributes[kind]))} of {kind}"] = owner_names
+
+
+def _solve_script(script: Script) -> Circuit:
+    """CIM gives a generator no connection. It is a grounded wye, unless its bus has no path to ground."""
+    circuit = read_circuit(lambda: run_commands(script.commands))
+    pins = find_referenced_pins(circuit)
+    edits = [
+        f"edit {element.name} conn=delta"
+        for element in circuit.elements
+        if element.kind == "generator" and element.phase_count == len(ALL_PHASES) and (element.buses[0], 0) not in pins
+    ]
+    return read_circuit(lambda: run_commands([*script.commands, *edits])) if edits else circuit
+
+
+def _check_terminal_phases(equipment: CimObject) -> None:
+    """The readers take the phases from the objects for single phases or tanks, and assume all three without any."""
+    if any(kind.endswith("Phase") or kind == "TransformerTank" for kind in equipment.referrers):
+        return
+    for terminal in equipment.list_referrers("Terminal"):
+        if not set(split_phase_code(code := terminal.get_text("phases", "ABC"))) >= set(ALL_PHASES):
+            raise equipment.make_error(f"its Terminal.phases is {code}, which needs an object for each of its phases")
 
 
 def _find_generation_sign(generators: list[CimObject]) -> float:
@@ -71,6 +107,8 @@ def _find_generation_sign(generators: list[CimObject]) -> float:
 
 
 def _add_equipment(script: Script, equipment: CimObject, angular_frequency: float, generation_sign: float) -> None:
+    if equipment.kind not in _IDEAL_KINDS:
+        _check_terminal_phases(equipment)
     if equipment.kind == "SeriesCompensator" and len(equipment.list_referrers("Terminal")) == 1:
         add_grounded_impedance(script, equipment)
     elif equipment.kind in ("ACLineSegment", "SeriesCompensator"):

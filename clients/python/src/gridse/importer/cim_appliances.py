@@ -37,11 +37,9 @@ def _get_base_voltage(equipment: CimObject) -> float:
     return equipment.get_positive("ratedU")
 
 
-def _describe_leg(
-    script: Script, equipment: CimObject, phase: CimObject | None, base_voltage: float
-) -> dict[str, Value]:
+def _describe_leg(script: Script, equipment: CimObject, phase: CimObject | None, is_delta: bool) -> dict[str, Value]:
     """Returns the connection of one phase of the equipment, or of all three."""
-    terminal, is_delta = list_terminals(equipment, 1)[0], equipment.values.get("phaseConnection") == "D"
+    terminal, base_voltage = list_terminals(equipment, 1)[0], _get_base_voltage(equipment)
     if phase is None:
         return {
             "phases": 3,
@@ -50,7 +48,7 @@ def _describe_leg(
             "kv": base_voltage / 1e3,
         }
     first = get_conductor(phase)
-    if phase.values["phase"].startswith("s"):
+    if phase.get_text("phase").startswith("s"):
         # The base of a split-phase secondary is given as 120, 208 or 240 V.
         to_ground = base_voltage / (1 if base_voltage < 150 else math.sqrt(3) if base_voltage < 220 else 2)
         second, voltage = (3 - first, 2 * to_ground) if is_delta else (0, to_ground)
@@ -64,14 +62,28 @@ def _describe_leg(
     }
 
 
+def _has_repeated_total(equipment: CimObject, phases: list[CimObject]) -> bool:
+    """OpenDSS exports a single leg between two phases as both phases, each with the whole power."""
+    totals = [equipment.get_number(name, 0) for name in "pq"]
+    return (
+        len(phases) == 2
+        and any(totals)
+        and all([phase.get_number(name, 0) for name in "pq"] == totals for phase in phases)
+    )
+
+
 def _add_powers(script: Script, kind: str, equipment: CimObject, sign: float, model: dict[str, Value]) -> None:
-    phases = equipment.list_referrers(f"{equipment.kind}Phase")
-    phases = [phase for phase in phases if get_conductor(phase) != 0]
+    phases = equipment.list_referrers("EnergyConsumerPhase" if kind == "load" else f"{equipment.kind}Phase")
+    phases = sorted((phase for phase in phases if get_conductor(phase) != 0), key=get_conductor)
+    is_delta = equipment.get_text("phaseConnection") == "D" or any(phase.get_text("phase") == "s12" for phase in phases)
+    if _has_repeated_total(equipment, phases):
+        # The leg between A and C starts at C.
+        is_delta, phases = True, [phases[get_conductor(phases[1]) - get_conductor(phases[0]) - 1]]
     for phase in phases or [None]:  # type: ignore[list-item]
         p, q = (equipment.get_number(name, 0) / max(len(phases), 1) for name in "pq")
         if phase:
             p, q = phase.get_number("p", p), phase.get_number("q", q)
-        connection = _describe_leg(script, equipment, phase, _get_base_voltage(equipment))
+        connection = _describe_leg(script, equipment, phase, is_delta)
         powers: dict[str, Value] = {"kw": sign * p / 1e3, "kvar": sign * q / 1e3}
         script.add_object(
             kind, equipment.identity, connection | powers | model | _VOLTAGE_RANGE | describe_service(equipment)
@@ -108,16 +120,33 @@ def add_grounded_impedance(script: Script, compensator: CimObject) -> None:
     script.add_object("reactor", compensator.identity, properties | describe_service(compensator))
 
 
+def _count_closed_sections(compensator: CimObject, phases: list[CimObject], section_count: int) -> float:
+    states = compensator.list_referrers("SvShuntCompensatorSections")
+    sources = (
+        (states, "sections"),
+        (phases, "sections"),
+        ([compensator], "sections"),
+        (phases, "normalSections"),
+        ([compensator], "normalSections"),
+    )
+    for owners, name in sources:
+        if counts := {owner.get_number(name) for owner in owners if name in owner.values}:
+            if len(counts) > 1:
+                raise compensator.make_error(f"its phases must have equal {name}, got {sorted(counts)}")
+            return counts.pop()
+    return section_count
+
+
 def add_compensator(script: Script, compensator: CimObject) -> None:
     phases = compensator.list_referrers("LinearShuntCompensatorPhase")
-    terminal, is_delta = list_terminals(compensator, 1)[0], compensator.values.get("phaseConnection") == "D"
+    terminal, is_delta = list_terminals(compensator, 1)[0], compensator.get_text("phaseConnection") == "D"
     conductors = [get_conductor(phase) for phase in phases] or list(ALL_PHASES)
     if is_delta and len(conductors) < len(ALL_PHASES):
         if len(conductors) > 1:
             raise compensator.make_error("a delta needs one phase or three")
         conductors.append(conductors[0] % 3 + 1)
     section_count = int(compensator.get_number("maximumSections", 1)) or 1
-    closed_count = compensator.get_number("sections", compensator.get_number("normalSections", section_count))
+    closed_count = _count_closed_sections(compensator, phases, section_count)
     kv, susceptance = compensator.get_positive("nomU") / 1e3, compensator.get_number("bPerSection")
     properties: dict[str, Value] = {
         "phases": len(phases) or 3,

@@ -1,7 +1,15 @@
 """Translates CIM's lines and switches."""
 
 from gridse.importer.cim_model import CimObject
-from gridse.importer.cim_script import ALL_PHASES, Script, Value, describe_service, get_conductor, list_terminals
+from gridse.importer.cim_script import (
+    ALL_PHASES,
+    Script,
+    Value,
+    describe_service,
+    get_conductor,
+    list_terminals,
+    open_disconnected_terminals,
+)
 
 # CIM's switches are ideal, and a sensor needs a branch with an impedance.
 _IDEAL_CONNECTION: dict[str, Value] = {"length": 1, "r1": 1e-6, "r0": 1e-6, "x1": 0, "x0": 0, "c1": 0, "c0": 0}
@@ -11,10 +19,7 @@ _MICROSIEMENS = 1e6
 def _find_rated_current(equipment: CimObject) -> float:
     """Returns the lowest current limit, which is the continuous one, or 0."""
     owners = [equipment, *equipment.list_referrers("Terminal")]
-    limit_sets = [
-        owner.references["OperationalLimitSet"] for owner in owners if "OperationalLimitSet" in owner.references
-    ]
-    limit_sets += [limit_set for owner in owners for limit_set in owner.list_referrers("OperationalLimitSet")]
+    limit_sets = [limit_set for owner in owners for limit_set in owner.list_referrers("OperationalLimitSet")]
     limits = [
         limit.get_number("value", 0) for limit_set in limit_sets for limit in limit_set.list_referrers("CurrentLimit")
     ]
@@ -22,20 +27,25 @@ def _find_rated_current(equipment: CimObject) -> float:
 
 
 def _add_line(script: Script, equipment: CimObject, ends: list[list[int]], properties: dict[str, Value]) -> str:
-    buses = [script.format_terminal(*end) for end in zip(list_terminals(equipment, 2), ends, strict=True)]
+    terminals = list_terminals(equipment, 2)
+    buses = [script.format_terminal(*end) for end in zip(terminals, ends, strict=True)]
     header: dict[str, Value] = {"phases": len(ends[0]), "bus1": buses[0], "bus2": buses[1]}
     trailer = {"normamps": _find_rated_current(equipment)} | describe_service(equipment)
-    return script.add_object("line", equipment.identity, header | properties | trailer)
+    name = script.add_object("line", equipment.identity, header | properties | trailer)
+    open_disconnected_terminals(script, f"line.{name}", terminals)
+    return name
 
 
 def add_switch(script: Script, switch: CimObject) -> None:
     poles = switch.list_referrers("SwitchPhase")
     ends = [[get_conductor(pole, side) for pole in poles] or list(ALL_PHASES) for side in ("phaseSide1", "phaseSide2")]
     name = _add_line(script, switch, ends, _IDEAL_CONNECTION)
-    if switch.get_flag("open", switch.get_flag("normalOpen")):
+    # A normal state applies only if neither the switch nor that pole has a present one.
+    has_pole_states = bool(poles) and all("closed" in pole.values for pole in poles)
+    if switch.get_flag("open", switch.get_flag("normalOpen") and not has_pole_states):
         script.commands.append(f"open line.{name} 2")
     for number, pole in enumerate(poles, 1):
-        if not pole.get_flag("closed", not pole.get_flag("normalOpen")):
+        if not pole.get_flag("closed", not pole.get_flag("normalOpen") or "open" in switch.values):
             script.commands.append(f"open line.{name} 2 {number}")
 
 

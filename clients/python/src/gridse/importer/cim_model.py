@@ -9,6 +9,14 @@ from xml.etree import ElementTree
 from gridse.importer.network import Identity, ModelError
 
 _RDF = "{http://www.w3.org/1999/02/22-rdf-syntax-ns#}"
+# The role at the other end of an association has the name of the class that declares this one, except for these.
+_INVERSE_ROLES = {
+    "LoadResponseCharacteristic.EnergyConsumer": "LoadResponse",
+    "TransformerEnd.FromMeshImpedance": "FromTransformerEnd",
+    "TransformerEnd.ToMeshImpedance": "ToTransformerEnd",
+    "TransformerEndInfo.EnergisedEndShortCircuitTests": "EnergisedEnd",
+    "TransformerEndInfo.GroundedEndShortCircuitTests": "GroundedEnds",
+}
 
 
 @dataclass(eq=False)
@@ -20,8 +28,10 @@ class CimObject:
     # Text, or the last part of an enumeration's value.
     values: dict[str, str] = field(default_factory=dict)
     references: dict[str, "CimObject"] = field(default_factory=dict)
-    # The objects that refer to this one, by their kind.
-    referrers: dict[str, list["CimObject"]] = field(default_factory=lambda: defaultdict(list))
+    # The associated objects by their kind, as ordered sets. A file may write an association at either end.
+    referrers: dict[str, dict["CimObject", None]] = field(default_factory=lambda: defaultdict(dict))
+    # Of the `values` that the import has used.
+    read_names: set[str] = field(default_factory=set)
 
     @property
     def identity(self) -> Identity:
@@ -30,7 +40,12 @@ class CimObject:
     def make_error(self, message: str) -> ModelError:
         return ModelError(f"{self.kind} {self.identity.name} ({self.identity.external_id}): {message}")
 
+    def get_text(self, name: str, default: str = "") -> str:
+        self.read_names.add(name)
+        return self.values.get(name, default)
+
     def get_number(self, name: str, default: float | None = None) -> float:
+        self.read_names.add(name)
         if name not in self.values and default is not None:
             return default
         try:
@@ -49,7 +64,7 @@ class CimObject:
         return number
 
     def get_flag(self, name: str, default: bool = False) -> bool:
-        return self.values[name].lower() in ("true", "1") if name in self.values else default
+        return self.get_text(name).lower() in ("true", "1") if name in self.values else default
 
     def get_reference(self, name: str) -> "CimObject":
         if name not in self.references:
@@ -57,7 +72,7 @@ class CimObject:
         return self.references[name]
 
     def list_referrers(self, kind: str, order: str | None = None) -> list["CimObject"]:
-        referrers = self.referrers.get(kind, [])
+        referrers = list(self.referrers.get(kind, ()))
         return sorted(referrers, key=lambda referrer: referrer.get_number(order, 0)) if order else referrers
 
 
@@ -76,15 +91,17 @@ def read_objects(path: Path) -> list[CimObject]:
         key = _normalize_key(element.get(f"{_RDF}about") or element.get(f"{_RDF}ID") or "")
         owner = objects.setdefault(key.lower(), CimObject(element.tag.rpartition("}")[2], key))
         for child in element:
-            name = child.tag.rpartition(".")[2]
+            member = child.tag.rpartition("}")[2]
             if (resource := child.get(f"{_RDF}resource")) is None:
-                owner.values.setdefault(name, (child.text or "").strip())
+                owner.values.setdefault(member.rpartition(".")[2], (child.text or "").strip())
             else:
-                resources.append((owner, name, _normalize_key(resource)))
-    for owner, name, key in resources:
+                resources.append((owner, member, _normalize_key(resource)))
+    for owner, member, key in resources:
+        declaring_class, _, name = member.rpartition(".")
         if target := objects.get(key.lower()):
             owner.references[name] = target
-            target.referrers[owner.kind].append(owner)
+            target.references.setdefault(_INVERSE_ROLES.get(member, declaring_class), owner)
+            target.referrers[owner.kind][owner] = owner.referrers[target.kind][target] = None
         else:
             owner.values[name] = key.rpartition(".")[2]
     return list(objects.values())

@@ -5,7 +5,7 @@ from collections.abc import Hashable, Iterable, Sequence
 from gridse.importer.cim_model import CimObject
 from gridse.importer.network import Identity
 
-_CONDUCTORS = {"A": 1, "B": 2, "C": 3, "s1": 1, "s2": 2, "N": 0}
+_CONDUCTORS = {"A": 1, "B": 2, "C": 3, "s1": 1, "s2": 2, "s12": 1, "N": 0}
 ALL_PHASES = (1, 2, 3)
 
 Value = str | float | Sequence[float] | Sequence[str]
@@ -46,8 +46,8 @@ def format_properties(properties: Iterable[tuple[str, Value]]) -> str:
 
 
 def get_conductor(owner: CimObject, attribute: str = "phase") -> int:
-    if (phase := owner.values.get(attribute)) not in _CONDUCTORS:
-        raise owner.make_error(f"{attribute}: expected A, B, C, s1, s2 or N, got {phase}")
+    if (phase := owner.get_text(attribute)) not in _CONDUCTORS:
+        raise owner.make_error(f"{attribute}: expected A, B, C, s1, s2, s12 or N, got {phase!r}")
     return _CONDUCTORS[phase]
 
 
@@ -66,5 +66,13 @@ def list_terminals(equipment: CimObject, count: int) -> list[CimObject]:
 
 
 def describe_service(equipment: CimObject) -> dict[str, Value]:
-    is_connected = all(terminal.get_flag("connected", True) for terminal in equipment.list_referrers("Terminal"))
-    return {} if is_connected and equipment.get_flag("inService", True) else {"enabled": "no"}
+    """Equipment with several terminals needs open_disconnected_terminals too."""
+    is_connected = any(terminal.get_flag("connected", True) for terminal in equipment.list_referrers("Terminal"))
+    is_in_service = equipment.get_flag("inService", equipment.get_flag("normallyInService", True))
+    return {} if is_connected and is_in_service else {"enabled": "no"}
+
+
+def open_disconnected_terminals(script: Script, element_name: str, terminals: Iterable[CimObject]) -> None:
+    for number, terminal in enumerate(terminals, 1):
+        if not terminal.get_flag("connected", True):
+            script.commands.append(f"open {element_name} {number}")

@@ -4,7 +4,15 @@ import math
 from itertools import combinations
 
 from gridse.importer.cim_model import CimObject
-from gridse.importer.cim_script import ALL_PHASES, Script, Value, describe_service, format_properties, split_phase_code
+from gridse.importer.cim_script import (
+    ALL_PHASES,
+    Script,
+    Value,
+    describe_service,
+    format_properties,
+    open_disconnected_terminals,
+    split_phase_code,
+)
 
 _UNGROUNDED_NEUTRAL = 4
 
@@ -33,7 +41,7 @@ def _add_unit(script: Script, unit: CimObject, ends: list[CimObject], nameplates
             f"expected two or three ends, each with a nameplate, got {len(ends)} and {len(nameplates)}"
         )
     is_tank = unit.kind == "TransformerTank"
-    codes = [split_phase_code(end.values.get("orderedPhases", end.values.get("phases", "ABC"))) for end in ends]
+    codes = [split_phase_code(end.get_text("orderedPhases", end.get_text("phases", "ABC"))) for end in ends]
     phase_count = 3 if all(set(code) >= set(ALL_PHASES) for code in codes) else 1
     base_power = nameplates[0].get_positive("ratedS")
     bases = [nameplate.get_positive("ratedU") ** 2 / base_power for nameplate in nameplates]
@@ -41,7 +49,7 @@ def _add_unit(script: Script, unit: CimObject, ends: list[CimObject], nameplates
     magnetizing = _read_test_admittance(nameplates, base_power) if is_tank else _read_core_admittance(ends, bases)
     properties: list[tuple[str, Value]] = [("phases", phase_count), ("windings", len(ends))]
     for index, (end, nameplate) in enumerate(zip(ends, nameplates, strict=True)):
-        kind = nameplate.values.get("connectionKind", "Y")
+        kind = nameplate.get_text("connectionKind", "Y")
         if kind not in ("Y", "Yn", "D", "I"):
             raise unit.make_error(f"the connectionKind {kind} is not supported")
         conductors = _list_conductors(unit, nameplates, index, end, codes[index], phase_count)
@@ -58,6 +66,7 @@ def _add_unit(script: Script, unit: CimObject, ends: list[CimObject], nameplates
     properties += describe_service(unit.references.get("PowerTransformer", unit)).items()
     name = script.add_object("transformer", unit.identity, {})
     script.commands[-1] += format_properties(properties)
+    open_disconnected_terminals(script, f"transformer.{name}", (end.get_reference("Terminal") for end in ends))
     for number, end in enumerate(ends, 1):
         if end.list_referrers("RatioTapChanger"):
             script.add_object("regcontrol", None, {"transformer": name, "winding": number})
@@ -71,13 +80,13 @@ def _get_clock(nameplates: list[CimObject], index: int) -> int:
 def _list_conductors(
     unit: CimObject, nameplates: list[CimObject], index: int, end: CimObject, code: list[int], phase_count: int
 ) -> list[int]:
-    kind = nameplates[index].values.get("connectionKind", "Y")
+    kind = nameplates[index].get_text("connectionKind", "Y")
     if phase_count == 1:
         # OpenDSS appends N to a coil between two phases, unless it is declared as a delta.
         if not code or any(code[2:]):
             raise unit.make_error("expected ends with one coil each, or all with three phases")
         # Before `orderedPhases`, the second half of a center tap had no way to say that it is reversed.
-        is_reversed = end.values.get("phases") in ("s2", "s2N")
+        is_reversed = end.get_text("phases") in ("s2", "s2N")
         return [*code, 0][:2][:: -1 if is_reversed else 1]
     clock = _get_clock(nameplates, index) if index else 0
     if clock % 4 == 2:
@@ -95,11 +104,18 @@ def _list_conductors(
 
 
 def _describe_tap(end: CimObject) -> list[tuple[str, Value]]:
+    if shifter := end.references.get("PhaseTapChanger"):
+        raise shifter.make_error("a phase shifter is not supported")
     for changer in end.list_referrers("RatioTapChanger"):
+        if "RatioTapChangerTable" in changer.references:
+            raise changer.make_error("a RatioTapChangerTable is not supported; give stepVoltageIncrement instead")
         increment, neutral = changer.get_number("stepVoltageIncrement") / 100, changer.get_number("neutralStep", 0)
         step = changer.get_number("step", changer.get_number("normalStep", neutral))
         for state in changer.list_referrers("SvTapStep"):
             step = state.get_number("position")
+        controls = changer.list_referrers("TapChangerControl")
+        if step != round(step) and any(control.get_flag("discrete") for control in controls):
+            raise changer.make_error(f"step: expected the position of a discrete tap changer, not a ratio, got {step}")
         steps = changer.get_number("lowStep"), changer.get_number("highStep")
         lowest, highest = sorted(1 + (limit - neutral) * increment for limit in steps)
         tap = 1 + (step - neutral) * increment

@@ -61,6 +61,8 @@ class _Importer:
     def convert_network(self) -> Network:
         net = self._net
         self._check_tables()
+        self._check_tap_changers()
+        self._complete_phase_shifts()
         solved = self._solve_source()
         self._prepare_transformers()
         self._add_converted_elements()
@@ -117,6 +119,29 @@ class _Importer:
             for column in {"shift_degree", "shift_mv_degree", "shift_lv_degree"} & set(frame.columns):
                 self._refuse_elements(table, frame[column].fillna(0) % 30 != 0, f"{column} must be a multiple of 30")
 
+    def _check_tap_changers(self) -> None:
+        """A network has one tap changer per transformer, which changes only the ratio."""
+        for table in ("trafo", "trafo3w"):
+            names = ["tap_pos", "tap_neutral", "tap_step_degree", "tap2_pos", "tap2_neutral", "tap_changer_type"]
+            frame = self._net[table].reindex(columns=names)
+            has_angle = frame.tap_changer_type.isin(["Ratio", "Symmetrical"]) & (frame.tap_step_degree.fillna(0) != 0)
+            for is_present, prefix, description in (
+                (has_angle | (frame.tap_changer_type == "Ideal"), "tap", "a tap changer that shifts the phase"),
+                (frame.tap2_pos.notna(), "tap2", "a second tap changer"),
+            ):
+                is_moved = (frame[f"{prefix}_pos"] - frame[f"{prefix}_neutral"]).fillna(0) != 0
+                self._refuse_elements(table, is_present & is_moved, f"{description} must be at {prefix}_neutral")
+                self._add_notes(table, frame.index[is_present], f"It has {description}, which is right only at neutral")
+
+    def _complete_phase_shifts(self) -> None:
+        """pandapower's default shift of 0 is impossible between a wye and a delta or zigzag winding."""
+        frame = self._net.trafo
+        if self._network.is_three_phase and "vector_group" in frame:
+            has_one_wye = frame.vector_group.fillna("").astype(str).str.lower().str.count("y") == 1
+            lacks_shift = has_one_wye & (frame.shift_degree.fillna(0) == 0)
+            self._add_notes("trafo", frame.index[lacks_shift], "Its shift_degree became 30, to fit its vector_group")
+            frame.loc[lacks_shift, "shift_degree"] = 30
+
     def _solve_source(self) -> Any:
         """Returns a copy of the network with results, or None if it has no solution."""
         solved = copy.deepcopy(self._net)
@@ -138,6 +163,12 @@ class _Importer:
         return solved
 
     def _prepare_transformers(self) -> None:
+        # A network rates a transformer by its power alone, on which these percentages are based.
+        frame, factors = self._net.trafo, self._net.trafo.df.fillna(1)
+        frame[["sn_mva", "vk_percent", "vkr_percent"]] = frame[["sn_mva", "vk_percent", "vkr_percent"]].mul(
+            factors, axis=0
+        )
+        frame["i0_percent"] /= factors
         for table in ("trafo", "trafo3w"):
             frame = self._net[table]
             # Without the column, the converter derives the windings from the phase shift.
@@ -187,7 +218,10 @@ class _Importer:
             if row.get(capacitance) == 0:
                 row[loss_factor] = 0  # The converter leaves it uninitialized.
         wiring = None
-        if reference["table"] in ("load", "asymmetric_load") and self._network.is_three_phase:
+        if (
+            reference["table"] in ("load", "asymmetric_load", "sgen", "asymmetric_sgen")
+            and self._network.is_three_phase
+        ):
             is_delta = self._net[reference["table"]].at[reference["index"], "type"] == "delta"
             wiring = {"terminals": [[(1, 2), (2, 3), (3, 1)]]} if is_delta else None
         self._network.add_element(component, identity, row, wiring)

@@ -1,0 +1,19 @@
+# Imports dropped or misread what they did not know (reported-2, 4, 6, 7, 8, 10, 11, 14, 16)
+
+**Found by** an independent tester, from other projects' public bug reports. The comparison showed none of the CIM errors, because it solves the same translation.
+
+| Input | Cause | Fix |
+|---|---|---|
+| A CIM association written at its other end | Each reader looked in one direction | The model stores every association in both. The inverse role is the declaring class's name, with five exceptions |
+| Any attribute without a reader | Nothing tracked them | Objects record what was read, and the rest is listed by class. One line per attribute gave 60 lines for IEEE 13 |
+| The state of a pole, a capacitor's phase or one terminal | A normal state could override a present one, and one terminal disabled all | A present state wins, and a terminal opens only itself |
+| A tap table, a ratio as `step`, a phase shifter, `Terminal.phases` alone | Ignored | Refused, with the element's name |
+| A load between two phases | OpenDSS writes the total into both, or the phase `s12` | Both become one leg |
+| A generator behind a delta winding | Always a grounded wye | On an ungrounded bus it is a delta, which costs a second solve |
+| pandapower's `df` | Dropped by the converter | It scales the rated power, and the percentages that refer to it |
+| Phase-shifting and second tap changers | Ignored | Refused away from neutral, and listed at neutral |
+| A delta generator; `Dyn` with a shift of 0 | Only loads were wired; the shift was passed on | Wired; the shift becomes 30°, with a note |
+
+**Not done.** The comparison still uses the translation, even if a file has `SvVoltage`. `neutralU` is only listed, since OpenDSS writes the regulator's base voltage there.
+
+**Tests.** `test_import_cim.py` and `test_import_pandapower.py`.
