@@ -149,6 +149,35 @@ def test_rated_voltages_do_not_depend_on_the_switch_states(import_circuit, befor
     assert import_circuit(FEEDER + before_bases + BASES + after_bases).network["data"]["node"] == expected
 
 
+FOUR_WIRE_SERVICE = """
+new linecode.cable nphases=4 units=km normamps=100 rmatrix=[0.26|0.05 0.26|0.05 0.05 0.26|0.05 0.05 0.05 0.26]
+~ xmatrix=[0.78|0.70 0.78|0.68 0.70 0.78|0.70 0.68 0.70 0.78] cmatrix=[0|0 0|0 0 0|0 0 0 0]
+new reactor.rod phases=1 bus1=barn.4 r=20 x=0
+new transformer.farm buses=[fork panel] conns=[delta wye] kvs=[12.47 0.48] kvas=[300 300] xhl=4
+new line.street phases=4 bus1=panel.1.2.3.0 bus2=barn.1.2.3.4 linecode=cable length=0.15 units=km
+new load.barn phases=1 bus1=barn.1.4 kv=0.277 kw=15 kvar=3
+"""
+
+
+def test_neutral_decides_neither_a_voltage_base_nor_a_line_type(import_circuit, tmp_path):
+    model = import_circuit(FEEDER + FOUR_WIRE_SERVICE + BASES)
+    assert model.get_element("barn")["u_rated"] == pytest.approx(480)
+    assert model.get_element("Line.street")["i_n"] == 100
+    assert compute_largest_error(model, solve_circuit(tmp_path / "master.dss")) < 1e-6
+
+
+def test_bus_that_no_voltage_base_fits_is_refused(gridse_binary, tmp_path):
+    master = write_circuit(tmp_path, FEEDER + "set voltagebases=[69 12.47]\ncalcvoltagebases\n")
+    process = run_importer(gridse_binary, master, tmp_path / "network.json")
+    assert process.returncode == 2 and "bus drop: no voltage base fits" in process.stderr
+
+
+def test_deenergized_appliances_have_their_multipliers(import_circuit):
+    model = import_circuit(FEEDER + "pvsystem.roof.irradiance=0.2\nset loadmult=0.5\n" + BASES + "open line.spur 1\n")
+    assert model.get_element("Load.lights")["p_specified"][0] == 2000
+    assert model.get_element("PVSystem.roof")["p_specified"][1] == 10000
+
+
 def test_explicit_voltage_base_is_kept(import_circuit):
     addition = "new transformer.unlisted buses=[plant low] kvs=[12.47 2.4] kvas=[900 900]"
     model = import_circuit(FEEDER + addition + BASES + "setkvbase bus=low kvll=2.4")

@@ -12,6 +12,9 @@ from gridse.importer.opendss_circuit import Bus, Circuit, is_plausible_base, rea
 from gridse.importer.opendss_context import Context
 from gridse.importer.opendss_transformers import convert_transformer
 
+# In V. A lower one is induced, or that of a neutral with a phase's number.
+_MIN_SUPPLIED_VOLTAGE = 50
+
 
 def import_opendss(path: Path) -> Network:
     return convert_circuit(read_circuit(lambda: run_file(path.resolve())), lambda name: Identity(name, name))
@@ -23,9 +26,11 @@ def convert_circuit(circuit: Circuit, get_identity: Callable[[str], Identity]) -
     referenced_pins = find_referenced_pins(circuit)
     for name, bus in circuit.buses.items():
         identity = get_identity(name)
-        if (name, 0) not in referenced_pins and (base := _find_better_base(circuit, bus)):
+        is_grounded = (name, 0) in referenced_pins
+        if base := _find_better_base(circuit, bus, is_grounded):
             bus.base_voltage = base
-            network.notes["Its voltage base is replaced by that of its line-to-line voltage"].append(identity.name)
+            quantity = "phases" if is_grounded else "line-to-line voltage"
+            network.notes[f"Its voltage base is replaced by that of its {quantity}"].append(identity.name)
         if not bus.base_voltage > 0:
             raise ModelError(f"bus {identity.name}: it has no voltage base; add `set voltagebases` and `calcv`")
         network.add_element("node", identity, {"u_rated": round_value(bus.base_voltage * math.sqrt(3))})
@@ -44,16 +49,37 @@ def convert_circuit(circuit: Circuit, get_identity: Callable[[str], Identity]) -
             convert_linear_element(context, element)
         else:
             convert_transformer(context, element)
+    # After the elements, because an invalid one also distorts the voltages.
+    for name in (name for name in circuit.buses if (name, 0) in referenced_pins):
+        _check_voltage_base(circuit.buses[name], get_identity(name).name)
     _add_notes(circuit, get_identity, network)
     return network
 
 
-def _find_better_base(circuit: Circuit, bus: Bus) -> float | None:
-    """OpenDSS chooses a base by the voltage to ground without load, which is arbitrary on an ungrounded island."""
+def _find_better_base(circuit: Circuit, bus: Bus, is_grounded: bool) -> float | None:
+    """OpenDSS chooses a base by the first conductor's voltage to ground, which may be a neutral's or float."""
     phases = [voltage for number, voltage in bus.voltages.items() if number <= 3]
     voltage = max((abs(first - second) for first, second in combinations(phases, 2)), default=0) / math.sqrt(3)
+    if is_grounded:
+        voltage = _find_contradicting_voltage(bus) or 0
     nearest = min(circuit.base_voltages, key=lambda base: abs(voltage / base - 1), default=0)
     return nearest if is_plausible_base(nearest, voltage) and not is_plausible_base(bus.base_voltage, voltage) else None
+
+
+def _find_contradicting_voltage(bus: Bus) -> float | None:
+    """Returns a grounded bus's voltage without load, unless its base fits that."""
+    voltage = max(map(abs, bus.no_load_voltages), default=0)
+    line_voltages = [abs(first - second) / math.sqrt(3) for first, second in combinations(bus.no_load_voltages, 2)]
+    is_plausible = any(is_plausible_base(bus.base_voltage, own) for own in (voltage, *line_voltages))
+    return None if voltage < _MIN_SUPPLIED_VOLTAGE or is_plausible else voltage
+
+
+def _check_voltage_base(bus: Bus, name: str) -> None:
+    if voltage := _find_contradicting_voltage(bus):
+        kv = voltage * math.sqrt(3) / 1e3
+        raise ModelError(
+            f"bus {name}: no voltage base fits its {voltage:.0f} V to ground; add about {kv:.3g} to `set voltagebases`"
+        )
 
 
 def _add_notes(circuit: Circuit, get_identity: Callable[[str], Identity], network: Network) -> None:

@@ -114,8 +114,7 @@ def convert_appliance(context: Context, element: CircuitElement) -> None:
     own_type = (_LOAD_TYPES if element.kind == "load" else _GENERATOR_TYPES).get(properties.get("model", ""))
     is_floating = _has_floating_star(context, element.buses[0], legs)
     load_type = _CONSTANT_IMPEDANCE if is_floating else own_type or _CONSTANT_POWER
-    nameplate = complex(float(properties.get("kw", properties.get("pmpp", 0))), float(properties.get("kvar", 0)))
-    powers = np.full(len(legs), 1e3 * nameplate / len(legs))
+    powers = np.full(len(legs), element.nominal_power / len(legs), complex)
 
     voltages = np.array([bus.voltages.get(first, 0j) - bus.voltages.get(second, 0j) for first, second in legs])
     ratios = abs(voltages) / u_rated

@@ -24,6 +24,12 @@ _MATCH_TOLERANCE = 1e-9
 
 
 def convert_linear_element(context: Context, element: CircuitElement) -> None:
+    # The conductors of the from end name a line's wires, and ground has no name. A line's matrix is the same both ways.
+    if element.kind == "line" and any(end and not start for start, end in zip(*element.conductors, strict=True)):
+        count = len(element.conductors[0])
+        element.pins = element.pins[count:] + element.pins[:count]
+        for by_terminal in (element.buses, element.conductors, element.open_indices):
+            by_terminal.reverse()
     identity = context.get_identity(element.name)
     buses = list(dict.fromkeys(bus for bus in element.buses if element.list_conductors(bus)))
     if len(buses) > 2:

@@ -29,9 +29,10 @@ _APPLIANCE_PROPERTIES = ("conn", "kv", "kw", "kvar", "model", "vminpu", "vmaxpu"
 _PROPERTIES = {
     "vsource": ("basekv", "pu", "angle", "sequence", "frequency"),
     "transformer": ("xscarray", "%imag", "%noloadloss", "ppm_antifloat", "leadlag", "basefreq", "xrconst"),
-    "pvsystem": ("conn", "kv", "pmpp", "model", "vminpu", "vmaxpu"),
+    "pvsystem": ("conn", "kv", "pmpp", "irradiance", "kva", "model", "vminpu", "vmaxpu"),
     "indmach012": ("conn", "kv", "kw"),
-    **dict.fromkeys(("load", "generator", "storage"), _APPLIANCE_PROPERTIES),
+    "storage": _APPLIANCE_PROPERTIES,
+    **dict.fromkeys(("load", "generator"), (*_APPLIANCE_PROPERTIES, "status")),
 }
 
 
@@ -40,6 +41,8 @@ class Bus:
     base_voltage: float  # line to neutral
     voltages: dict[int, complex]  # in V, by conductor
     position: tuple[float, float] | None
+    # Of its phases, with every switch closed and no load.
+    no_load_voltages: list[complex] = field(default_factory=list)
 
 
 @dataclass
@@ -68,6 +71,8 @@ class CircuitElement:
     # The bus and conductor of each row of its matrix. Some of an autotransformer's are at another terminal's bus.
     pins: list[tuple[str, int]] = field(default_factory=list)
     properties: dict[str, str] = field(default_factory=dict)
+    # Of an appliance: the VA that it has at its rated voltage, which a de-energized one does not show.
+    nominal_power: complex = 0
     # Of an appliance: into its first terminal, in the solution.
     currents: ComplexArray | None = None
     # The primitive matrix when it is enabled and closed. A capacitor has one for each step.
@@ -184,6 +189,7 @@ def _read_active_circuit() -> Circuit:
     dss.Text.Command("calcvoltagebases")
     for name, closed_bus in _read_buses(has_solution=True).items():
         buses[name].base_voltage = _select_base(buses[name], closed_bus)
+        buses[name].no_load_voltages = [voltage for number, voltage in closed_bus.voltages.items() if number <= 3]
     for step in range(max(len(element.step_states) for element in elements)):
         _read_matrices([element for element in elements if step < len(element.step_states)], step)
     bases = [1e3 * kv / math.sqrt(3) for kv in dss.Settings.VoltageBases() if kv > 0]
@@ -290,6 +296,7 @@ def _read_state(element_index: int, name: str, regulated_windings: set[tuple[str
         element_index, name, dss.CktElement.Enabled(), dss.CktElement.NumPhases(), buses, open_indices
     )
     element.properties = {key: dss.Properties.Value(key).lower() for key in _PROPERTIES.get(element.kind, ())}
+    element.nominal_power = _compute_nominal_power(element.kind, element.properties)
     if element.is_appliance and element.is_enabled:
         element.currents = _read_complex(dss.CktElement.Currents())[:count]
     elif element.kind == "transformer":
@@ -301,6 +308,15 @@ def _read_state(element_index: int, name: str, regulated_windings: set[tuple[str
     elif element.kind == "line":
         element.rated_current = dss.CktElement.NormalAmps()
     return element
+
+
+def _compute_nominal_power(kind: str, properties: dict[str, str]) -> complex:
+    if kind == "pvsystem":
+        return 1e3 * min(float(properties["pmpp"]) * float(properties["irradiance"]), float(properties["kva"]))
+    power = 1e3 * complex(float(properties.get("kw", 0)), float(properties.get("kvar", 0)))
+    if properties.get("status") == "variable":
+        power *= dss.Solution.LoadMult() if kind == "load" else dss.Solution.GenMult()
+    return power
 
 
 def _read_windings(regulated_windings: set[tuple[str, int]]) -> list[Winding]:
