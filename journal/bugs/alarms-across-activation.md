@@ -10,4 +10,4 @@
 
 **Test.** `RenumberingEquivalenceTest`, `ReplacedMeterTest`.
 
-**Cost.** `AlarmState` and `ArchiveLocation` have a `model_version`. Cleared alarms keep the IDs of their time.
+**Cost.** `AlarmState` and `ArchiveLocation` have a `model_version`, and an archive has its sensors' terminals. Cleared alarms keep the IDs of their time.

@@ -48,11 +48,6 @@ Future<bool> translate_states_of(protocol::Reader& reader, protocol::TopologyVer
     }
     return true;
   };
-  if (target_version < source.version()) {
-    return reader.networks.load_mapping(target_version, source)
-        .then(std::mem_fn(&grid::ElementMapping::invert_mapping))
-        .then(apply_mapping);
-  }
   return reader.log.read_topology(target_version)
       .then(std::bind_front(&protocol::NetworkLoader::load_mapping, &reader.networks, source.version()))
       .then(apply_mapping);
@@ -87,6 +82,10 @@ Archive translate_archive(const Archive& archive, const grid::ElementMapping& ma
   Archive translated = archive;
   for (int target = 0; const auto& [id, index] : sort_translated_ids(archive.sensor_ids(), mapping)) {
     translated.set_sensor_ids(target, id);
+    if (!archive.object_ids().empty()) {
+      translated.set_object_ids(target, calibration::translate_or_retire_id(archive.object_ids().at(index), mapping));
+      translated.set_terminals(target, archive.terminals().at(index));
+    }
     translated.set_origins(target, archive.origins().at(index));
     for (const int component : {0, 1}) {
       translated.set_values((2 * target) + component, archive.values().at((2 * index) + component));

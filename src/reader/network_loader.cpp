@@ -157,14 +157,18 @@ Future<std::shared_ptr<const ModelActivation>> NetworkLoader::load_activation(co
                                  : Future(std::make_shared<const ModelActivation>());
 }
 
-Future<grid::ElementMapping> NetworkLoader::load_mapping(TopologyVersion earlier_version,
-                                                         const TopologyRecord& record) {
-  if (earlier_version >= record.model_version()) {
+Future<grid::ElementMapping> NetworkLoader::load_mapping(TopologyVersion source_version, const TopologyRecord& record) {
+  if (source_version > record.version()) {
+    return log_.read_topology(source_version)
+        .then(std::bind_front(&NetworkLoader::load_mapping, this, record.version()))
+        .then(std::mem_fn(&grid::ElementMapping::invert_mapping));
+  }
+  if (source_version >= record.model_version()) {
     return Future(grid::ElementMapping());
   }
   return load_activation(record).then([=, this](const std::shared_ptr<const ModelActivation>& activation) {
     const TopologyVersion first_version =
-        std::max(earlier_version,
+        std::max(source_version,
                  activation->has_history() ? activation->history().first_model_version() : record.model_version() - 1);
     const auto load_last_part = [=, this] {
       if (activation->has_history()) {
@@ -175,11 +179,11 @@ Future<grid::ElementMapping> NetworkLoader::load_mapping(TopologyVersion earlier
       });
     };
     return load_last_part().then([=, this](const grid::ElementMapping& last_part) {
-      if (first_version == earlier_version) {
+      if (first_version == source_version) {
         return Future(last_part);
       }
       return log_.read_topology(first_version)
-          .then(std::bind_front(&NetworkLoader::load_mapping, this, earlier_version))
+          .then(std::bind_front(&NetworkLoader::load_mapping, this, source_version))
           .then([last_part](const grid::ElementMapping& first_part) { return first_part.append_mapping(last_part); });
     });
   });

@@ -55,9 +55,9 @@ class NetworkLoader {
   Future<std::vector<TopologyRecord>> read_activations(std::size_t limit, SnapshotId first_snapshot_id = 0);
   // The initial model has an empty one.
   Future<std::shared_ptr<const ModelActivation>> load_activation(const TopologyRecord& record);
-  // Returns the mapping from the model of `earlier_version` to that of `record`. Releases up to 0.4.0 stored none, so
+  // Returns the mapping from the model of `source_version` to that of `record`. Releases up to 0.4.0 stored none, so
   // each of their activations in between takes the time to parse and match two files.
-  Future<grid::ElementMapping> load_mapping(TopologyVersion earlier_version, const TopologyRecord& record);
+  Future<grid::ElementMapping> load_mapping(TopologyVersion source_version, const TopologyRecord& record);
   Future<std::vector<std::string>> load_updates(const TopologyRecord& record);
   // Returns a version up to that of `record`, and its states. That is its checkpoint if that is available, or else the
   // activation.

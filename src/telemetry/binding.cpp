@@ -93,26 +93,34 @@ Future<Binding> bind_to_newest_model(protocol::Reader& reader, const Binding& fi
 }
 
 Binding follow_active_model(Binding binding, const protocol::ClusterDescription& cluster, std::int64_t active_version,
-                            grid::Network active_network) {
-  const IndexedNetwork network(std::move(active_network));
+                            const std::optional<grid::ElementMapping>& stored_mapping, grid::Network active_network) {
+  const grid::ElementMapping mapping =
+      stored_mapping ? *stored_mapping
+                     : grid::match_elements(binding.model->network.network, active_network).make_mapping();
+  const IndexedNetwork network(std::move(active_network), mapping);
+  const RowElements elements = translate_rows(binding.model->map, mapping);
+  for (const auto& [row_number, element] : elements) {
+    if (element && network.index.find_element(element->id)) continue;
+    binding.skipped_row_errors.push_back(fmt::format("row {}: the active model lacks its element", row_number));
+  }
   try {
-    for (const Point& point : binding.model->map.points) {
-      if (point.is_mapped_by_name || !is_element_renumbered(network, point)) continue;
-      throw InputError("row {}: sensor: the ID {} now stands for another element", point.row_number, point.element_id);
-    }
-    binding.model = std::make_shared<TelemetryModel>(build_valid_model(*binding.input, network.network, cluster));
+    binding.model =
+        std::make_shared<TelemetryModel>(build_valid_model(*binding.input, network.network, cluster, elements));
     binding.model_version = active_version;
-    return binding;
   } catch (const InputError& error) {
     binding.active_model_error = error.what();
-  }
-  rebind_points(network, binding.model->map);
-  for (const Point& point : binding.model->map.points) {
-    if (network.index.find_element(point.element_id)) continue;
-    binding.skipped_row_errors.push_back(
-        fmt::format("row {}: the active model has no element {}", point.row_number, point.element_id));
+    rebind_points(network, binding.model->map);
   }
   return binding;
+}
+
+// Returns std::nullopt if a restore has lost a version in between.
+Future<std::optional<grid::ElementMapping>> load_stored_mapping(protocol::Reader& reader, std::int64_t model_version,
+                                                                const TopologyRecord& head) {
+  return catch_lost_versions(reader.networks.load_mapping(model_version, head).then([](const auto& mapping) {
+    return std::optional(mapping);
+  }),
+                             [](const protocol::LostVersionsError&) { return std::optional<grid::ElementMapping>(); });
 }
 
 // The rows' IDs refer to a model up to that of `last_version`.
@@ -122,8 +130,11 @@ Future<Binding> bind_files(protocol::Reader& reader, const Binding& files, const
       .then(std::bind_front(bind_to_newest_model, std::ref(reader), files))
       .then([&reader, head](const Binding& binding) {
         if (binding.model_version == head.model_version()) return Future(binding);
-        return run_with_network(reader, head,
-                                std::bind_front(follow_active_model, binding, reader.cluster, head.model_version()));
+        return load_stored_mapping(reader, binding.model_version, head).then([=, &reader](const auto& mapping) {
+          return run_with_network(
+              reader, head,
+              std::bind_front(follow_active_model, binding, reader.cluster, head.model_version(), mapping));
+        });
       });
 }
 
@@ -157,7 +168,7 @@ Timing select_timing(const TelemetryConfig& config, const protocol::ClusterDescr
 }
 
 TelemetryModel build_valid_model(const TelemetryInput& input, grid::Network network,
-                                 const protocol::ClusterDescription& cluster) {
+                                 const protocol::ClusterDescription& cluster, RowElements row_elements) {
   select_timing(input.config, cluster);
   const std::size_t gateway_count = select_gateways(input.config, cluster).size();
   for (const SourceConfig& source : input.config.sources) {
@@ -167,7 +178,9 @@ TelemetryModel build_valid_model(const TelemetryInput& input, grid::Network netw
       net::TlsLoader(*outstation->tls, net::TlsSide::kClient).load_files();
     }
   }
-  TelemetryModel model(input.config, IndexedNetwork(std::move(network)), input.point_map_csv);
+  IndexedNetwork indexed_network(std::move(network));
+  indexed_network.row_elements = std::move(row_elements);
+  TelemetryModel model(input.config, std::move(indexed_network), input.point_map_csv);
   std::vector<std::string> edits;
   for (const Index source : list_undeclared_sources(model)) {
     edits.push_back(describe_configuration_edit(model.config.sources[source]));

@@ -24,20 +24,19 @@ using TelemetryInputPointer = std::shared_ptr<const TelemetryInput>;
 struct Binding {
   std::int64_t files_version = 0;  // 0 for its own files
   TelemetryInputPointer input;
-  std::vector<std::string> gateways;      // those that connect to the sources
-  std::shared_ptr<TelemetryModel> model;  // null unless it is one of them
-  std::int64_t model_version = 0;         // of the network in `model`
-  std::int64_t base_version = 0;          // of the model that the rows' IDs refer to
-  // Unless `model` has the active network: why not, and the rows whose element that lacks.
-  std::string active_model_error;
-  std::vector<std::string> skipped_row_errors;
+  std::vector<std::string> gateways;            // those that connect to the sources
+  std::shared_ptr<TelemetryModel> model;        // null unless it is one of them
+  std::int64_t model_version = 0;               // of the network in `model`
+  std::int64_t base_version = 0;                // of the model that the rows' IDs refer to
+  std::string active_model_error;               // unless `model` has the active network: why not
+  std::vector<std::string> skipped_row_errors;  // of the rows whose element the active network lacks
 };
 
 // Throws InputError unless the configuration fits the cluster.
 Timing select_timing(const TelemetryConfig& config, const protocol::ClusterDescription& cluster);
 // Also if the point map does not fit the network, or the files are ambiguous.
 TelemetryModel build_valid_model(const TelemetryInput& input, grid::Network network,
-                                 const protocol::ClusterDescription& cluster);
+                                 const protocol::ClusterDescription& cluster, RowElements row_elements = {});
 
 // Both throw InputError. `local_path` is a gateway's own telemetry.toml, which has the credentials.
 TelemetryInput read_local_files(const std::filesystem::path& local_path);
@@ -52,8 +51,8 @@ protocol::Future<protocol::TelemetryFiles> load_activated_files(protocol::Reader
 
 // Binds the files of `head`, which may be those of `running`. The rows' IDs refer to the newest model up to the files'
 // activation or modification that accepts them whole. If none does, it fails with the newest one's InputError. The
-// files are bound to the model of `head` if that accepts them too and has renumbered no such ID. Otherwise they keep
-// the earlier one, so that the removal of a sensor, or a rollback, does not stop them.
+// rows then follow their elements to the model of `head`, and those of removed elements are omitted. If that model
+// refuses another row, the files keep the earlier one, so that a changed sensor does not stop them.
 protocol::Future<Binding> load_binding(protocol::Reader& reader, const std::filesystem::path& local_path,
                                        const protocol::TopologyRecord& head, const Binding& running);
 

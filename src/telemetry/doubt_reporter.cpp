@@ -96,14 +96,16 @@ std::set<Id> DoubtReporter::assess_switches(std::int64_t time_ms, protocol::Swit
       // An estimate that a report is not logged in time for is named by too_late_for.
       if (!doubt || doubt->cause == kOverriddenCause || doubt->cause == kNotYetLoggedCause) continue;
       const Id element_id = model_.map.points[point].element_id;
+      const std::optional<Id> active_id = model_.map.points[point].active_element_id;
+      if (!active_id) continue;
       if (doubt->reported_value) {
         // The log can be ahead of this gateway's messages, or wait for the source's progress.
         contradicted_points_.insert(point);
-        if (contradicted_points.contains(point)) element_ids.insert(element_id);
+        if (contradicted_points.contains(point)) element_ids.insert(*active_id);
         continue;
       }
       source_evidence.add_unconfirmed_element_ids(element_id);
-      if (!is_confirmed_by_peer(name, element_id, time_ms)) element_ids.insert(element_id);
+      if (!is_confirmed_by_peer(name, element_id, time_ms)) element_ids.insert(*active_id);
     }
     if (statuses_[source].is_delivering()) (*evidence.mutable_sources())[name] = std::move(source_evidence);
   }

@@ -181,8 +181,15 @@ void PointMatcher::check_status_encoding(Index point_index, const Sample& sample
 }
 
 std::string PointMatcher::describe_configuration_error() const {
-  if (undeclared_status_points_.empty()) return "";
-  return format_point_error(model_.map.points[*undeclared_status_points_.begin()], kUndeclaredStatusError);
+  if (!undeclared_status_points_.empty()) {
+    return format_point_error(model_.map.points[*undeclared_status_points_.begin()], kUndeclaredStatusError);
+  }
+  const std::vector<std::size_t>& rows = model_.map.unmapped_row_numbers;
+  if (rows.empty()) return "";
+  return fmt::format(
+      "row {} is not followed, because the active model has removed its element or does not identify it; "
+      "activate a point map that fits it. The number of such rows is {}",
+      rows.front(), rows.size());
 }
 
 void PointMatcher::record_error(Index point, std::string_view error) {

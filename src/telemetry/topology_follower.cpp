@@ -87,16 +87,19 @@ void TopologyFollower::load_model(const Record& record, protocol::TopologyVersio
     version_ = version;
     read_next_page();
   };
-  if (std::exchange(options_.model_version, 0) == record.model_version()) {
+  if (std::exchange(is_first_model_, false) && options_.model_version == record.model_version()) {
     pass_model(nullptr);
     return;
   }
-  const auto build_network = [&reader = reader_, update_json = states.update_json()](const auto& model_json) {
-    return reader.bulk_tasks.run_task([sources = protocol::NetworkSources{model_json, {update_json}}] {
-      return std::make_shared<const IndexedNetwork>(sources.build_network());
+  const auto load_network = [&reader = reader_, record,
+                             update_json = states.update_json()](const grid::ElementMapping& mapping) {
+    return reader.networks.load_model(record).then([=, &reader](const auto& model_json) {
+      return reader.bulk_tasks.run_task([mapping, sources = protocol::NetworkSources{model_json, {update_json}}] {
+        return std::make_shared<const IndexedNetwork>(sources.build_network(), mapping);
+      });
     });
   };
-  continue_with(reader_.networks.load_model(record).then(build_network), pass_model);
+  continue_with(reader_.networks.load_mapping(options_.model_version, record).then(load_network), pass_model);
 }
 
 void TopologyFollower::read_next_page() {

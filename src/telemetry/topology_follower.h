@@ -66,6 +66,7 @@ class TopologyFollower {
   protocol::CancellationScope scope_;
   Record head_;
   protocol::TopologyVersion version_ = 0;  // the last that was passed on; 0 before the start
+  bool is_first_model_ = true;
   bool has_lost_versions_ = false;
   Milliseconds head_time_{};  // when the head was last reached
   bool is_log_current_ = false;

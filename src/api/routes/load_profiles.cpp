@@ -69,8 +69,10 @@ Future<UpdatePointer> compute_update(protocol::Reader& reader, const TopologyRec
 }
 
 Future<Json> activate_update(Services& services, protocol::TopologyChangeRequest request, const TopologyRecord& head,
-                             const telemetry::ProfileUpdate& update) {
-  protocol::LoadProfileChange& change = add_profile_change(head, update.file_digest, request);
+                             const telemetry::ProfileUpload& upload, const telemetry::ProfileUpdate& update) {
+  const std::string digest = compute_digest(
+      fmt::format("{} {} {}", update.file_digest, upload.interval_minutes.value_or(0), update.profiles.time_zone()));
+  protocol::LoadProfileChange& change = add_profile_change(head, digest, request);
   *change.mutable_profiles() = update.blobs.back().reference();
   *change.mutable_priors() = select_load_priors(update.profiles, services.ingest->get_cluster_time_ms().value());
   return store_blobs(services, update.blobs)
@@ -86,8 +88,8 @@ Future<net::HttpResponse> post_meter_file(Services& services, const Request& req
   }
   const telemetry::ProfileUpload upload{request.find_text("time_zone"),
                                         request.find_integer("interval_minutes", kIntervalRange), *time_ms};
-  const auto finish_upload = [&services, change](const TopologyRecord& head, const UpdatePointer& update) {
-    return (change ? activate_update(services, *change, head, *update) : Future(Json::object()))
+  const auto finish_upload = [&services, change, upload](const TopologyRecord& head, const UpdatePointer& update) {
+    return (change ? activate_update(services, *change, head, upload, *update) : Future(Json::object()))
         .then([update](Json json) {
           json.update(describe_profiles(update->profiles));
           json.update({{"row_count", update->row_count}, {"ignored_columns", update->ignored_columns}});

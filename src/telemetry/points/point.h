@@ -87,11 +87,8 @@ struct Point {
   double relative_sigma = 0;       // if the row gives the accuracy as a share of the rated voltage
   bool is_between_phases = false;  // a voltage of an asymmetric sensor
   bool has_network_sigma = false;
-  bool is_mapped_by_name = false;
-  bool is_only_polled = false;  // the row has on_change = no
-  // Those of its element when the row was read, or null.
-  std::shared_ptr<const std::string> element_name;
-  std::shared_ptr<const std::string> external_id;
+  bool is_only_polled = false;          // the row has on_change = no
+  std::optional<Id> active_element_id;  // in the model of the last rebind_points; empty without a successor
   std::optional<PseudoRule> pseudo;
   std::vector<SwitchAttribute> attributes;  // those that a status or a tap sets
   // Both are those of its sensor, when the row was read.

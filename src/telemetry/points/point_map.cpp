@@ -37,6 +37,7 @@ bool is_valid_row(RowParser& parser, const CsvRow& row) {
 
 // Whether the row's first cell is the name of the element that the row maps.
 bool starts_with_element_name(const IndexedNetwork& network, const CsvTable& table, const CsvRow& row) {
+  if (!network.row_elements.empty()) return network.row_elements.contains(row.number);
   const std::string_view sensor = table.get_text(row, "sensor");
   if (sensor == row.cells.front()) return network.used_names.contains(sensor);
   const std::optional<Id> id = parse_number<Id>(sensor.substr(sensor.starts_with("id:") ? 3 : 0));
@@ -99,6 +100,19 @@ void check_targets(const std::vector<Point>& points, bool is_three_phase, grid::
 
 }  // namespace
 
+IndexedNetwork::IndexedNetwork(grid::Network model, grid::ElementMapping mapping_to_model)
+    : network(std::move(model)), index(network), catalog(network), mapping(std::move(mapping_to_model)) {
+  for (const auto& [id, name] : network.names) used_names.insert(name);
+  if (!network.is_three_phase) return;
+  const SensorPhases phases(network);
+  for (const grid::Sensor& sensor : network.sensors) {
+    MeasuredPhases& measured = sensor_phases.emplace_back(MeasuredPhases{phases.list_phases(sensor)});
+    for (std::size_t phase = 0; grid::is_asymmetric_sensor(sensor.component) && phase < grid::kPhaseCount; ++phase) {
+      measured.between_phases.set(phase, phases.is_between_phases(sensor, phase));
+    }
+  }
+}
+
 PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, const PointCheck& check_point) {
   const auto is_value = std::bind_front(starts_with_element_name, std::cref(network));
   const CsvTable table(csv, get_point_columns(), is_value);
@@ -106,6 +120,17 @@ PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, co
   PointMap map{.ignored_columns = table.get_unknown_columns()};
   grid::ViolationList errors;
   const auto add_point = [&](const CsvRow& row) {
+    if (const auto entry = network.row_elements.find(row.number); entry != network.row_elements.end()) {
+      const std::optional<grid::MappedElement>& element = entry->second;
+      if (!element) {
+        map.unmapped_row_numbers.push_back(row.number);
+        return;
+      }
+      if (!network.index.find_element(element->id)) {
+        map.removed_element_ids[row.number] = element->id;
+        return;
+      }
+    }
     try {
       Point point = parser.parse_row(row);
       if (check_point) check_point(point);
@@ -129,37 +154,39 @@ PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, co
   return map;
 }
 
-bool is_element_renumbered(const IndexedNetwork& network, const Point& point) {
-  const auto& external_ids = network.network.external_ids;
-  if (const auto entry = external_ids.find(point.element_id); point.external_id && entry != external_ids.end()) {
-    return entry->second != *point.external_id;
-  }
-  if (!point.element_name) return false;
-  const auto entry = network.network.names.find(point.element_id);
-  const bool has_name = entry != network.network.names.end() && entry->second == *point.element_name;
-  // If no element has the name any more, the element was only renamed or removed.
-  return !has_name && network.used_names.contains(*point.element_name) &&
-         (point.is_mapped_by_name || network.index.find_element(point.element_id));
+RowElements translate_rows(const PointMap& map, const grid::ElementMapping& mapping) {
+  RowElements elements;
+  for (const Point& point : map.points) elements[point.row_number] = mapping.find_successor(point.element_id);
+  return elements;
 }
 
 bool is_element_replaced(const IndexedNetwork& network, const Point& point) {
-  const std::optional<grid::ElementLocation> location = network.index.find_element(point.element_id);
-  if (location && location->component != point.component) return true;
-  if (location && point.is_measurement()) {
-    const grid::SensorCatalog::Entry& entry = network.get_sensor(point.element_id);
-    if (network.catalog.get_stream_names()[entry.stream] != point.stream ||
-        entry.sensor.angle_measurement_type != point.angle_type) {
-      return true;
-    }
+  const std::optional<Id> id = network.mapping.find_successor_id(point.element_id);
+  if (!id || ((!point.is_measurement() || point.hold) && !network.mapping.preserves_element(point.element_id))) {
+    return true;
   }
-  return is_element_renumbered(network, point);
+  const std::optional<grid::ElementLocation> location = network.index.find_element(*id);
+  if (location && location->component != point.component) return true;
+  if (!location || !point.is_measurement()) return false;
+  if (!network.sensor_phases.empty()) {
+    const auto& [phases, between_phases] = network.sensor_phases[location->index];
+    if (!phases.test(point.phase) || between_phases.test(point.phase) != point.is_between_phases) return true;
+  }
+  const grid::SensorCatalog::Entry& entry = network.get_sensor(*id);
+  return network.catalog.get_stream_names()[entry.stream] != point.stream ||
+         entry.sensor.angle_measurement_type != point.angle_type;
 }
 
 std::optional<std::size_t> find_unbound_row(const IndexedNetwork& network, const PointMap& map) {
   for (const Point& point : map.points) {
-    if (is_element_replaced(network, point)) return point.row_number;
+    if (is_element_replaced(network, point) || !network.mapping.preserves_element(point.element_id)) {
+      return point.row_number;
+    }
   }
-  return std::nullopt;
+  for (const auto& [row_number, id] : map.removed_element_ids) {
+    if (network.index.find_element(id)) return row_number;
+  }
+  return map.unmapped_row_numbers.empty() ? std::nullopt : std::optional(map.unmapped_row_numbers.front());
 }
 
 std::vector<std::string> list_map_warnings(const PointMap& map) {

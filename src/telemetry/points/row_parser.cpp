@@ -86,11 +86,6 @@ double get_rated_voltage(const grid::SensorCatalog::Entry& entry, const Point& p
          (grid::is_asymmetric_sensor(point.component) && !point.is_between_phases ? std::numbers::sqrt3 : 1);
 }
 
-std::shared_ptr<const std::string> find_shared_text(const std::map<Id, std::string>& texts, Id id) {
-  const auto entry = texts.find(id);
-  return entry == texts.end() ? nullptr : std::make_shared<const std::string>(entry->second);
-}
-
 std::vector<SwitchAttribute> select_attributes(const Unit& unit, std::vector<SwitchAttribute> attributes) {
   std::erase_if(attributes, [&unit](const SwitchAttribute& attribute) {
     return unit.attribute ? attribute.index != *unit.attribute : attribute.index == kTapAttribute;
@@ -115,6 +110,8 @@ std::vector<SwitchAttribute> list_switch_attributes(const IndexedNetwork& networ
 void rebind_points(const IndexedNetwork& network, PointMap& map) {
   for (Point& point : map.points) {
     point.is_replaced = is_element_replaced(network, point);
+    point.active_element_id = network.mapping.find_successor_id(point.element_id);
+    if (!network.mapping.preserves_element(point.element_id)) continue;
     if (point.kind == PointKind::kTap) {
       const auto attributes = list_switch_attributes(network, point.element_id, point.component);
       if (attributes.empty()) continue;
@@ -143,10 +140,10 @@ Point RowParser::parse_row(const CsvRow& row) {
   if (!get_text("address").empty() || get_text("pseudo").empty()) {
     point.address = call_with_error_context("address", [this] { return parse_point_address(get_text("address")); });
   }
-  point.element_id = call_with_error_context("sensor", [this] { return read_element_id(); });
-  point.is_mapped_by_name = read_id() != point.element_id;
-  point.element_name = find_shared_text(network_.network.names, point.element_id);
-  point.external_id = find_shared_text(network_.network.external_ids, point.element_id);
+  const auto entry = network_.row_elements.find(row.number);
+  const std::optional<grid::MappedElement> mapped = entry == network_.row_elements.end() ? std::nullopt : entry->second;
+  point.element_id = mapped ? mapped->id : call_with_error_context("sensor", [this] { return read_element_id(); });
+  point.active_element_id = point.element_id;
   point.component = network_.index.get_element(point.element_id).component;
   const Unit unit = call_with_error_context("unit", [this] { return parse_unit(get_text("unit")); });
   point.kind = unit.kind;
@@ -158,7 +155,7 @@ Point RowParser::parse_row(const CsvRow& row) {
     read_measurement(unit, point);
     return point;
   }
-  if (!point.is_measurement()) read_switch(unit, point);
+  if (!point.is_measurement()) read_switch(unit, mapped ? mapped->sides : grid::kSameSides, point);
   if (point.attributes.empty()) {
     throw InputError("unit: {} does not apply to {} {}", unit.name, grid::get_component_name(point.component),
                      point.element_id);
@@ -324,11 +321,12 @@ std::shared_ptr<const PointEncoding> RowParser::read_encoding(const Point& point
   return std::make_shared<const PointEncoding>(std::move(encoding));
 }
 
-void RowParser::read_switch(const Unit& unit, Point& point) const {
+void RowParser::read_switch(Unit unit, const grid::SideOrder& sides, Point& point) const {
   require_empty({"accuracy", "phase", "angle_offset_deg", "hold_s", "drift", "pseudo", "pseudo_accuracy", "profile"},
                 "for a status or a tap");
   if (point.kind == PointKind::kStatus && point.scale != 1)
     throw InputError("ratio: expected 1 for a status, got {}", point.scale);
+  if (unit.attribute && *unit.attribute != kTapAttribute) unit.attribute = sides.at(*unit.attribute);
   point.attributes = select_attributes(unit, list_switch_attributes(network_, point.element_id, point.component));
 }
 

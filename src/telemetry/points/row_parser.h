@@ -45,7 +45,8 @@ class RowParser {
   [[nodiscard]] std::uint8_t read_phase(const grid::Sensor& sensor) const;
   [[nodiscard]] ValueSet read_value_set(std::string_view column, bool permits_fractions = false) const;
   [[nodiscard]] std::shared_ptr<const PointEncoding> read_encoding(const Point& point) const;
-  void read_switch(const Unit& unit, Point& point) const;
+  // `sides` are those of the element for the sides that the row means.
+  void read_switch(Unit unit, const grid::SideOrder& sides, Point& point) const;
   void read_measurement(const Unit& unit, Point& point) const;
   void read_sigma(const grid::SensorCatalog::Entry& entry, double unit_factor, Point& point) const;
   [[nodiscard]] std::optional<HoldRule> read_hold_rule(const Point& point, double unit_factor) const;

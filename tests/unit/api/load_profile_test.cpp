@@ -68,6 +68,17 @@ TEST_F(LoadProfileApiTest, OfTwoConcurrentUploadsOneIsRefused) {
   EXPECT_THAT(uploads[0]->body + uploads[1]->body, testing::HasSubstr("repeat the request"));
 }
 
+TEST_F(LoadProfileApiTest, RepeatedRequestIdWithAnotherIntervalIsAConflict) {
+  const auto post_file = [this](int interval_minutes) {
+    return post_body(fmt::format("/v1/load-profiles?time_zone=UTC&interval_minutes={}&request_id=a", interval_minutes),
+                     "load,start,kwh\nschool,2027-01-14 13:00,1")
+        .status;
+  };
+  EXPECT_EQ(post_file(60), 200);
+  EXPECT_EQ(post_file(60), 200);
+  EXPECT_EQ(post_file(15), 409);
+}
+
 TEST_F(LoadProfileApiTest, ProfileFollowsItsLoadButNotItsFreedId) {
   upload_rows("school,2027-01-14 13:00,1");
   model_.lines.front().r1 *= 2;

@@ -158,8 +158,14 @@ TEST_F(RenumberingTest, StreamWhoseSensorsExchangeTheirIdsHasChanged) {
             Json::array({"stream-2"}));
 }
 
-TEST(ReplacedMeterTest, AlarmStaysWhileTheNewMetersHaveOnlyPseudoValues) {
+// The parameter is the retention in seconds. With the shorter one, the alarms need their archived readings.
+class ReplacedMeterTest : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Retention, ReplacedMeterTest, testing::Values(16, 3600), testing::PrintToStringParamName());
+
+TEST_P(ReplacedMeterTest, AlarmStaysWhileTheNewMetersHaveOnlyPseudoValues) {
   SubstationCluster site;
+  site.cluster.retention = std::chrono::seconds(GetParam());
   const grid::Network model = SubstationCluster::make_network({0});
   site.get_sent_id = std::identity();
   site.start_substations(model);
@@ -170,6 +176,7 @@ TEST(ReplacedMeterTest, AlarmStaysWhileTheNewMetersHaveOnlyPseudoValues) {
     return std::ranges::count_if(site.settle_alarms(),
                                  [](const auto& entry) { return entry.second.at("state") == "active"; });
   };
+  site.publish_snapshots(20);
   ASSERT_EQ(count_active_alarms(), 2);
   const auto replace_meter = [](Id id) { return id % 10 == 3 ? id + 2 : id; };
   site.model_version = site.activate_model(grid::renumber_network(model, replace_meter));

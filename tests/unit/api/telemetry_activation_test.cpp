@@ -45,11 +45,15 @@ class TelemetryActivationTest : public TelemetrySiteTest {
     std::swap(model["data"]["sym_power_sensor"][1]["id"], model["data"]["sym_power_sensor"][2]["id"]);
     model["gridse"]["names"] = {{"23", "north"}, {"22", "south"}};
     activate_model(model);
-    EXPECT_THAT(list_problems(), Contains(HasSubstr("stands for another element")));
-    restart_both_gateways();
-    publish_timed("a", {{"head", 500}, {"load", 100}});
-    expect_power(kHeadMeter, 500);
-    for (const Id sensor_id : {kLoadMeter, kSecondLoadMeter}) expect_power(sensor_id, std::nullopt);
+    for (const int power : {100, 200}) {
+      run_until_settled();
+      EXPECT_THAT(list_problems(), testing::IsEmpty());
+      publish_timed("a", {{"head", 500}, {"load", power}});
+      expect_power(kHeadMeter, 500);
+      expect_power(kSecondLoadMeter, power);
+      expect_power(kLoadMeter, std::nullopt);
+      restart_both_gateways();
+    }
   }
 };
 
@@ -183,11 +187,11 @@ TEST_F(TelemetryActivationTest, GatewayWithInvalidFilesDoesNotStartAndTheOtherRu
   EXPECT_TRUE(get_source(1).at("connected"));
 }
 
-TEST_F(TelemetryActivationTest, RenumberedSensorIsNotFollowedByItsOldIdInActivatedFiles) {
+TEST_F(TelemetryActivationTest, RowFollowsItsRenumberedSensorInActivatedFiles) {
   check_renumbered_sensors([this] { activate_files(); });
 }
 
-TEST_F(TelemetryActivationTest, RenumberedSensorIsNotFollowedByItsOldIdInAGatewaysOwnFiles) {
+TEST_F(TelemetryActivationTest, RowFollowsItsRenumberedSensorInAGatewaysOwnFiles) {
   check_renumbered_sensors([this] {
     write_own_file("points.csv", point_map);
     restart_each_gateway();
@@ -254,6 +258,30 @@ TEST_F(TelemetryActivationTest, RowOfARemovedSensorStopsNoNeighbor) {
   for (const Id sensor_id : {kHeadMeter, kSecondLoadMeter}) {
     publish_text(std::to_string(sensor_id), "300");
     expect_power(sensor_id, 300);
+  }
+}
+
+TEST_F(TelemetryActivationTest, BreakerFollowsItsEndOfALineAndNeverOperatesTheLineThatInheritsItsId) {
+  model["gridse"]["external_ids"] = {{"6", "bay"}};
+  start_site("meters/bay#s,6,from_status");
+  const auto get_open_points = [this] { return get_json("/v1/topology/latest/states").at("update").dump(); };
+  Json& lines = model["data"]["line"];
+  std::swap(lines[1]["from_node"], lines[1]["to_node"]);
+  lines[1]["id"] = 60;
+  model["gridse"]["external_ids"] = {{"60", "bay"}};
+  activate_model(model);
+  run_until_settled();
+  publish_timed("bay", {{"s", "open"}}, /*is_retained=*/true);
+  run_until_settled();
+  EXPECT_THAT(get_open_points(), HasSubstr(R"("id":60,"from_status":1,"to_status":0)"));
+
+  model["gridse"]["external_ids"] = {{"60", "other"}};
+  activate_model(model);
+  for (int count = 0; count < 2; ++count) {
+    run_until_settled();
+    EXPECT_THAT(get_open_points(), testing::Not(HasSubstr(R"("id":60)")));
+    EXPECT_THAT(list_problems(), Contains(HasSubstr("is not followed")));
+    restart_both_gateways();
   }
 }
 

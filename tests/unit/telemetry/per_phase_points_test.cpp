@@ -42,6 +42,18 @@ TEST(PerPhasePointsTest, PhaseMustExistAndMayBeOmittedIfItIsTheOnlyOne) {
   }
 }
 
+TEST(PerPhasePointsTest, RowIsUnboundIfItsSensorMovesToAnotherPhase) {
+  const TelemetryModel model = make_per_phase_model("mq/l,25,V,a\nmq/p,22,W");
+  grid::Network network = model.network.network;
+  EXPECT_EQ(find_unbound_row(IndexedNetwork(network), model.map), std::nullopt);
+  grid::WiringTable::Entries wirings = network.wirings.get_entries();
+  wirings.at(13).terminals[0][0].first = 3;
+  network.wirings = grid::WiringTable(wirings);
+  EXPECT_EQ(find_unbound_row(IndexedNetwork(network), model.map), 3);
+  network.wirings = {};
+  EXPECT_EQ(find_unbound_row(IndexedNetwork(network), model.map), 2);
+}
+
 TEST(PerPhasePointsTest, FrameHasEachDeliveredPhase) {
   TelemetryModel model = make_per_phase_model("pdc/1#I,23,A\npdc/1#Pa,24,W,a\npdc/1#Pc,24,W,c");
   std::vector<grid::SensorReading> readings;

@@ -184,21 +184,28 @@ TEST(PointMapTest, MistypedNameThatStartsWithAHashIsReported) {
   EXPECT_THAT(list_rows("address,sensor,unit\n#mq/a,10,status"), testing::IsEmpty());
 }
 
-TEST(PointMapTest, RowIsUnboundIfItsNameMoves) {
+TEST(PointMapTest, RowIsUnboundIfTheMappingChangesItsIdOrItsSides) {
   const PointMap map = parse_point_map("address,sensor,unit\nmq/a,Bay,status", make_named_network(10, "Bay"));
-  EXPECT_EQ(find_unbound_row(make_named_network(10, "Renamed"), map), std::nullopt);
-  EXPECT_EQ(find_unbound_row(make_named_network(13, "Bay"), map), 2);
+  const auto find_row = [&map](const grid::Renumbering& renumbering) {
+    const IndexedNetwork network(make_named_network(10, "Renamed").network, grid::ElementMapping(renumbering));
+    EXPECT_EQ(is_element_replaced(network, map.points.at(0)), find_unbound_row(network, map).has_value());
+    return find_unbound_row(network, map);
+  };
+  EXPECT_EQ(find_row({}), std::nullopt);
+  EXPECT_EQ(find_row({{.first_id = 13, .last_id = 13}}), std::nullopt);
+  EXPECT_EQ(find_row({{13, 13, 10}}), 2);
+  EXPECT_EQ(find_row({{.first_id = 10, .last_id = 10}}), 2);
+  EXPECT_EQ(find_row({{10, 10, 10, {1, 0, 2}}}), 2);
 }
 
-TEST(PointMapTest, RowIsUnboundIfItsIdStandsForAnotherElement) {
-  grid::Network network = make_named_network(10, "Bay").network;
-  network.external_ids[10] = "a";
-  const PointMap map = parse_point_map("address,sensor,unit\nmq/a,10,status", IndexedNetwork(network));
-  EXPECT_EQ(find_unbound_row(make_named_network(13, "Bay"), map), 2);
-  network.names = {{13, "Bay"}};
-  EXPECT_EQ(find_unbound_row(IndexedNetwork(network), map), std::nullopt);
-  network.external_ids[10] = "b";
-  EXPECT_EQ(find_unbound_row(IndexedNetwork(network), map), 2);
+TEST(PointMapTest, RowsFollowTheirElementsAndSides) {
+  IndexedNetwork network = make_sample_network();
+  network.row_elements = {{2, {{10, {1, 0, 2}}}}, {3, std::nullopt}, {4, {{99}}}};
+  const PointMap map = parse_point_map("address,sensor,unit\nmq/a,Bay,from_status\nmq/b,10,status\nmq/c,20,V", network);
+  ASSERT_EQ(map.points.size(), 1);
+  EXPECT_THAT(describe_point(map.points[0]), testing::HasSubstr("10 status side=2"));
+  EXPECT_THAT(map.unmapped_row_numbers, testing::ElementsAre(3));
+  EXPECT_THAT(map.removed_element_ids, testing::ElementsAre(testing::Pair(4, 99)));
 }
 
 PointMap parse_rows(const std::string& rows) {
