@@ -6,8 +6,19 @@
 
 **Cause.** Each zero counted as an independent idle load, with a likelihood ratio of 6.7. A line sensor toward an idle generator had the same effect, because the generator counted as a load that is expected to have some power.
 
-**Fix.** The zeros of a subtree's generators are one observation. Its probability with supply is the idle share of the tree's other metered generators, with one idle generator added. So its ratio is 1 if none of them runs, and never exceeds that of independent readings.
+**Fix.** The zeros of a subtree's generators are one observation. Its ratio is `1 + r / (i + 1)²`, for the `r` running and `i` idle others of its tree. So it is 1 if none runs, and it never exceeds that of independent readings.
 A zero flow toward generators alone counts only if most other generators run.
+
+In 40 SimBench substations with head sensors and metered generators, the suspect buses and the further ones with error bars down to 0 pu:
+
+| State | Before | Without the square | Now |
+|---|---|---|---|
+| All generators idle | 96.0%, 1.0% | 0, 0 | 0, 0 |
+| 30% run | 43.1%, 7.8% | 0, 0.5% | 0, 0.1% |
+| 60% run | 8.1%, 6.1% | 0, 2.2% | 0, 0.3% |
+| All at 2% of their power | 17.8%, 13.5% | 0, 0 | 0, 0 |
+
+Of 40 random openings by day, 1 now misleads, and none did before. At night 29 do; none did while 96% of all buses were suspect anyway.
 
 **Options that were only reasoned through.**
 

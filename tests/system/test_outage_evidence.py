@@ -57,9 +57,8 @@ def test_generators_that_read_zero_while_all_others_run_show_an_outage(case):
         assert estimate.elements[node]["u_sigma_pu"] > 0.2
 
 
-@pytest.mark.parametrize("is_reversed", [False, True], ids=["ascending_ids", "descending_ids"])
-def test_outage_is_found_in_each_part_of_a_split_feeder(case, is_reversed):
-    """The planner splits a feeder of over 5,000 nodes. The IDs must not decide where a part is supplied."""
+def estimate_split_feeder(case, is_reversed, voltmeter_indices):
+    """Opens the line 2,300 of a chain that is so long that the planner splits it. Returns its nodes and lines too."""
     network = NetworkBuilder()
     nodes = [network.add_node() for _ in range(5200)][:: -1 if is_reversed else 1]
     lines = [network.add_line(*ends, length_km=0.001) for ends in pairwise(nodes)]
@@ -67,19 +66,86 @@ def test_outage_is_found_in_each_part_of_a_split_feeder(case, is_reversed):
     network.add_power_sensor(lines[0])
     for node in nodes[50::100]:
         network.add_load(node, 3e4)
-    for node in nodes[::200]:
-        network.add_voltage_sensor(node)
-    opening = {"line": [{"id": lines[2300], "from_status": 0}]}
-    power_flow = PowerFlow(apply_update(network.dataset, opening))
+    for index in voltmeter_indices:
+        network.add_voltage_sensor(nodes[index])
+    power_flow = PowerFlow(apply_update(network.dataset, {"line": [{"id": lines[2300], "from_status": 0}]}))
+    readings = power_flow.simulate_readings(np.random.default_rng(1))
+    return case.estimate_network(apply_update(network.dataset, readings)), nodes, lines
 
-    estimate = case.estimate_network(
-        apply_update(network.dataset, power_flow.simulate_readings(np.random.default_rng(1)))
-    )
+
+@pytest.mark.parametrize("is_reversed", [False, True], ids=["ascending_ids", "descending_ids"])
+def test_outage_is_found_in_each_part_of_a_split_feeder(case, is_reversed):
+    estimate, nodes, lines = estimate_split_feeder(case, is_reversed, range(0, 5200, 200))
 
     assert len({zone["feeder_id"] for zone in estimate.report["zones"]}) > 3
     assert estimate.suspect_node_ids >= set(nodes[2301:])
     open_ids = {cause["id"] for cause in estimate.report["causes"] if cause["kind"] == "open_branch"}
     assert lines[2300] in open_ids and open_ids <= set(lines[2200:2400])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K231: an outage's evidence crosses only one border")
+def test_outage_is_covered_two_borders_from_its_sensors(case):
+    estimate, nodes, _ = estimate_split_feeder(case, False, [0, 2200, 2400, 2500])
+
+    for node in set(nodes[2301:]) - estimate.suspect_node_ids:
+        assert estimate.elements[node]["u_sigma_pu"] > 0.2
+
+
+BACKFED_FEEDER = """
+clear
+new circuit.feeder bus1=head basekv=12.47 pu=1.02 mvasc3=300 mvasc1=250
+new linecode.three nphases=3 units=km normamps=400 rmatrix=[0.25|0.06 0.25|0.06 0.06 0.25]
+~ xmatrix=[0.6|0.27 0.6|0.23 0.25 0.6] cmatrix=[9|-2 9|-1 -2 9]
+new line.first bus1=head bus2=n1 linecode=three length=1 units=km
+new line.broken bus1=n1 bus2=n2 linecode=three length=1 units=km
+new line.last bus1=n2 bus2=n3 linecode=three length=1 units=km
+new load.n1 bus1=n1 kv=12.47 kw=600 kvar=200
+new load.n2 bus1=n2 kv=12.47 kw=900 kvar=300 model=2
+new load.n3 bus1=n3 kv=12.47 kw=900 kvar=300 model=2
+new load.between bus1=n3.1.2 phases=1 conn=delta kv=12.47 kw={power_kw} pf=0.95 model=2
+set voltagebases=[12.47]
+calcvoltagebases
+"""
+
+
+@pytest.mark.parametrize(
+    ("sensed_names", "power_kw"),
+    [
+        (["Line.first", "Line.broken", "Line.last"], 600),
+        pytest.param(
+            ["Line.first", "Load.between"],
+            300,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K230: a backfeed reads like a low load"
+            ),
+        ),
+    ],
+    ids=["line_sensors", "meter_of_one_leg"],
+)
+def test_backfeed_refutes_no_open_conductor(run_gridse, gridse_binary, tmp_path, sensed_names, power_kw):
+    phase_case = PhaseCase(run_gridse, tmp_path)
+    model = import_model(gridse_binary, write_circuit(tmp_path, BACKFED_FEEDER.format(power_kw=power_kw)), tmp_path)
+    network = phase_case.add_sensors(model.path)
+    network["data"]["asym_voltage_sensor"] = [{"id": 1, "measured_object": model.get_id("head"), "u_sigma": 10}]
+    network["data"]["asym_power_sensor"] = [
+        {
+            "id": index + 2,
+            "measured_object": model.get_id(name),
+            "measured_terminal_type": 0 if name.startswith("Line") else 4,
+            "power_sigma": 2e3,
+        }
+        for index, name in enumerate(sensed_names)
+    ]
+    wiring = network["gridse"]["wiring"][str(model.get_id("Line.broken"))]
+    wiring["open"] = [[2], []]
+    truth = phase_case.solve_power_flow(network)
+    del wiring["open"]
+    set_exact_readings(network, truth)
+
+    estimate = phase_case.estimate_network(network, truth)
+
+    assert estimate.count_misleading_values() == 0
+    assert model.get_id("Line.broken") in {cause["id"] for cause in estimate.report["causes"]}
 
 
 def test_dead_center_tap_covers_the_lines_above_its_transformer(run_gridse, gridse_binary, tmp_path):

@@ -20,7 +20,8 @@ bool is_dependent(const FeederModel& model, const FeederBorder& border) {
 }
 
 // The generators of a subtree that read zero are one observation. The others of its tree tell how probable that is with
-// supply: certain if none of those runs, as at night.
+// supply: certain if none of those runs, as at night. Plants of one kind cluster, so idle ones weigh more than their
+// share.
 void add_idle_generators(const GeneratorReadings& tree, SupplyReadings& supply) {
   const GeneratorReadings& own = supply.generators;
   if (!own.has_generator && own.idle_count == 0) return;
@@ -28,7 +29,7 @@ void add_idle_generators(const GeneratorReadings& tree, SupplyReadings& supply) 
   const int idle_count = tree.idle_count - own.idle_count;
   supply.has_load |= own.has_generator && running_count > idle_count;
   if (own.idle_log_ratio > 0)
-    supply.log_ratio += std::min(own.idle_log_ratio, compute_logarithm(1 + (running_count / (idle_count + 1.0))));
+    supply.log_ratio += std::min(own.idle_log_ratio, compute_logarithm(1 + (running_count / square(idle_count + 1.0))));
 }
 
 // Returns by node what its subtree says, with the neighbors at `borders`.
@@ -73,9 +74,17 @@ double compute_outage_odds(const FeederTree::Vertex& vertex, const SupplyReading
   return supply.log_ratio < -kSupportingLogRatio ? 0 : odds;
 }
 
+// A free injection at the node `index` leaves it an export of 0 with the standard deviation `sigma`.
+void add_cut(Index index, const TableNode& node, double sigma, Hypothesis& cut) {
+  for (Index component = 0; component < 2; ++component) {
+    cut.add_free_term({{get_unknown(index, kBalanceMultiplier, component), 1}}, kHighestLoading * node.capacity);
+    cut.add_observation({{get_unknown(index, kExport, component), 1}}, 0, square(sigma));
+  }
+}
+
 }  // namespace
 
-// A free injection cancels the flow into a subtree without supply, and each flow inside that reads zero.
+// A free injection cancels the flow into a subtree without supply, and each flow inside that reads zero or a backfeed.
 Outages list_outages(const FeederModel& model, const HypothesisTable& table, std::span<const BorderEntry> borders) {
   // A cut inside another needs its columns.
   constexpr std::size_t kInnerEquationLimit = 8;
@@ -84,6 +93,19 @@ Outages list_outages(const FeederModel& model, const HypothesisTable& table, std
   int solved_count = 0;
   Outages outages{.has_zero_reading = std::vector<bool>(table.nodes.size())};
   std::map<Index, Hypothesis> inner_cuts;
+  // Gives the parent of `index` the cuts of its subtree, `cut`, with one more if its own flow reads zero or little.
+  const auto pass_inner_cut = [&](Index index, const Hypothesis& cut) {
+    const TableNode& node = table.nodes[index];
+    const SupplyReadings& supply = supplies[index];
+    if (inner_cuts.contains(node.parent)) return;
+    if (!supply.has_zero_flow && supply.backfeed_sigma == 0) {
+      if (!cut.equations.empty()) inner_cuts.emplace(node.parent, cut);
+    } else if (cut.equations.size() < kInnerEquationLimit && ++solved_count <= kSolvedCutLimit) {
+      Hypothesis extended = cut;
+      add_cut(index, node, supply.has_zero_flow ? kPowerFloor * node.capacity : supply.backfeed_sigma, extended);
+      inner_cuts.emplace(node.parent, *solve_columns(table.model, std::move(extended)));
+    }
+  };
   for (auto index = static_cast<Index>(model.tree.vertices.size()); index-- > 0;) {
     const TableNode& node = table.nodes[index];
     const SupplyReadings& supply = supplies[index];
@@ -92,14 +114,8 @@ Outages list_outages(const FeederModel& model, const HypothesisTable& table, std
     const auto inner = inner_cuts.find(index);
     Hypothesis cut = inner == inner_cuts.end() ? Hypothesis() : std::move(inner->second);
     if (node.parent != kNoIndex) {
-      if (!supply.has_zero_flow && !cut.equations.empty()) inner_cuts.try_emplace(node.parent, cut);
-      for (Index component = 0; component < 2; ++component) {
-        cut.add_free_term({{get_unknown(index, kBalanceMultiplier, component), 1}}, kHighestLoading * node.capacity);
-        cut.add_observation({{get_unknown(index, kExport, component), 1}}, 0, square(kPowerFloor * node.capacity));
-      }
-      if (supply.has_zero_flow && !inner_cuts.contains(node.parent) && cut.equations.size() <= kInnerEquationLimit &&
-          ++solved_count <= kSolvedCutLimit)
-        inner_cuts.emplace(node.parent, *solve_columns(table.model, cut));
+      pass_inner_cut(index, cut);
+      add_cut(index, node, kPowerFloor * node.capacity, cut);
       // The feeder beyond a border names its branch.
       if (model.tree.vertices[index].is_owned) cut.cause = {CauseKind::kOpenBranch, node.branch->id};
     }

@@ -53,7 +53,8 @@ struct SupplyReadings {
   bool has_tie = false;        // to another feeder that may supply it
   bool has_zero_flow = false;  // in the branch above it
   bool has_inner_zero_flow = false;
-  bool has_load = false;  // an appliance that is expected to have some power, or another feeder
+  double backfeed_sigma = 0;  // of the flow in the branch above it, if that is small enough for a backfeed
+  bool has_load = false;      // an appliance that is expected to have some power, or another feeder
   GeneratorReadings generators;
 };
 

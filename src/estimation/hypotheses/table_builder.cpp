@@ -4,6 +4,7 @@
 #include <numbers>
 
 #include "estimation/error_model/constants.h"
+#include "estimation/hypotheses/backfed_flows.h"
 #include "estimation/hypotheses/priors.h"
 #include "estimation/rows/scalar_equivalent.h"
 #include "grid/components.h"
@@ -355,6 +356,7 @@ class TableBuilder {
   void add_rows(Index zone, std::span<const grid::Reading> readings) {
     add_backfed_loads(zone, readings);
     const Problem& problem = *problems_[zone];
+    backfeed_sigmas_ = compute_backfeed_sigmas(model_.plan->zones[zone], model_.circuits[zone], problem);
     const ScalarEquivalent equivalent = get_equivalent(zone);
     for (Index bus = 0; const Complex offset : equivalent.compute_balance_offsets())
       add_injection(model_.tree.bus_vertices[zone][bus++], offset,
@@ -493,7 +495,8 @@ class TableBuilder {
     if (is_zero)
       supplies_[node].flow_log_ratio += (row.kind < RowKind::kGlobalCurrent ? std::max(excess, 0.0) : excess) / 2;
     if (is_zero || sum_entries(variances) == kInfinity) return;
-    supplies_[node].log_ratio += compute_logarithm(get_fault_odds(row));
+    supplies_[node].backfeed_sigma = backfeed_sigmas_.empty() ? 0 : backfeed_sigmas_[source.sensor];
+    if (supplies_[node].backfeed_sigma == 0) supplies_[node].log_ratio += compute_logarithm(get_fault_odds(row));
     // A wrong ratio or polarity leaves the power factor right.
     const Vector2 along = to_vector(normalize(power)) / variances;
     const double variance = 1 / sum_entries(along * to_vector(normalize(power)));
@@ -652,7 +655,8 @@ class TableBuilder {
   std::map<std::tuple<Id, grid::BranchKind, std::uint8_t>, std::size_t> tie_indices_;
   std::vector<TableTie> ties_;
   std::vector<Index> unknown_flow_nodes_;
-  std::vector<Index> backfed_legs_;  // appliance indices in the zone that add_rows visits
+  std::vector<Index> backfed_legs_;      // appliance indices in the zone that add_rows visits
+  std::vector<double> backfeed_sigmas_;  // by sensor of that zone
   ScratchVector<Anomaly> anomalies_;
   std::array<Direction, kFactorCount> factors_;
   // By node.
