@@ -1518,6 +1518,7 @@ components:
                   current: {type: array, items: {type: string}}
                   previous: {type: array, items: {type: string}}
                   revocation_count: {type: integer, description: That of its cluster.toml}
+              disks_never_restored: {type: boolean, description: Of a consensus node's cluster.toml}
               telemetry_version: {type: integer, description: Of a gateway's telemetry files; 0 for its own}
               telemetry_sha256: {type: string, description: Of a gateway's own telemetry files while it uses them}
               feeder_ids: {type: array, items: {type: integer}, description: "Of a worker, one per group"}

@@ -21,7 +21,7 @@ Cost: up to five small messages and unsynced writes per second and store. While 
   which now restores the store's directory too.
 - A position beside `cluster.toml` would show a restore of the data directory alone, but not one of the machine. It was not built: a deliberate restore of all data
   directories would then look like a loss too, and stop a cluster that starts today.
-- A store that starts later than those 2 s is not awaited.
+- A store that starts later than those 2 s is not awaited, but [reports the loss](unreported-dropped-commits.md).
 
 [Running members and added stores](store-evidence-ignored.md) and [unattended resumes](resume-on-old-disk.md) were covered later.
 

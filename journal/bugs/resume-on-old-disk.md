@@ -40,6 +40,6 @@ index, so etcd does not notice either. The database comparison replaced it as co
 The term is the time in milliseconds, as a fork's is. Members that start together take the largest that any of them announces, and one that finds a
 running quorum keeps its own, so that no start deposes a new leader. etcd stores its commit index only with the next entry, so the database's applied index counts too.
 
-Still unreported: entries that the returning member had not applied, which look like writes in flight, and a loss after which the others resume 16 more times before that member returns.
+Entries that the returning member had not applied, and a loss before 16 further resumes, were [covered later](unreported-dropped-commits.md).
 
 Test: `test_old_disk_under_disks_never_restored_is_reported_when_the_newer_disk_returns`, for a member that reboots and one that was only paused. The consensus simulator checks that no report is false.

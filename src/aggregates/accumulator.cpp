@@ -31,34 +31,41 @@ std::vector<Row> Accumulator::list_rows(std::int64_t start_time_ms, std::int64_t
 }
 
 void Accumulator::add_voltages(const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
-  const auto add_voltage = [&](Id id, Channel channel, const estimation::BusEstimate& bus) {
-    if (results::has_magnitude(bus)) add_sample(id, channel, bus.u_pu, result);
-  };
-  if (!plan.couplings) {
-    for (const grid::PlanNode& node : plan.get_owned_nodes()) {
-      add_voltage(node.id, Channel::kVoltage, result.buses.at(node.bus));
-    }
+  if (plan.couplings) {
+    results::visit_node_conductors(plan.get_owned_nodes(), [&](std::span<const grid::PlanNode> conductors) {
+      add_phases(plan, conductors, result);
+    });
     return;
   }
-  results::visit_node_conductors(plan.get_owned_nodes(), [&](std::span<const grid::PlanNode> conductors) {
-    const results::NodePhases node = results::collect_phases(plan, conductors, result.buses);
-    const results::PhaseVoltages service = results::compute_phase_voltages(plan, conductors, result.buses);
-    const bool uses_line_voltages = results::uses_line_voltages(plan, conductors);
-    const Id id = conductors.front().id;
-    add_voltage(id, Channel::kVoltage, results::summarize_phases(node).bus);
-    for (std::size_t phase = 0; phase < node.phases.size(); ++phase) {
-      if (const auto& bus = node.phases[phase]) {
-        const bool has_limits = !uses_line_voltages && !node.is_neutral[phase];
-        add_voltage(id, get_phase_channel(has_limits ? Channel::kPhaseA : Channel::kUnlimitedA, phase), *bus);
-      }
-      if (const auto& line = service.magnitudes[phase]; line && uses_line_voltages) {
-        add_sample(id, get_phase_channel(Channel::kLineA, phase), line->is_energized ? line->value : 0, result);
-      }
+  for (const grid::PlanNode& node : plan.get_owned_nodes()) {
+    add_voltage(node.id, Channel::kVoltage, result.buses.at(node.bus), result);
+  }
+}
+
+void Accumulator::add_phases(const grid::ZonePlan& plan, std::span<const grid::PlanNode> conductors,
+                             const estimation::ZoneResult& result) {
+  const results::NodePhases node = results::collect_phases(plan, conductors, result.buses);
+  const results::PhaseVoltages service = results::compute_phase_voltages(plan, conductors, result.buses);
+  const bool uses_line_voltages = results::uses_line_voltages(plan, conductors);
+  const Id id = conductors.front().id;
+  add_voltage(id, Channel::kVoltage, results::summarize_phases(node).bus, result);
+  for (std::size_t phase = 0; phase < node.phases.size(); ++phase) {
+    if (const auto& bus = node.phases[phase]) {
+      const bool has_limits = !uses_line_voltages && !node.is_neutral[phase];
+      add_voltage(id, get_phase_channel(has_limits ? Channel::kPhaseA : Channel::kUnlimitedA, phase), *bus, result);
     }
-    if (service.unbalance && service.unbalance->is_energized) {
-      add_sample(id, Channel::kUnbalance, service.unbalance->value, result);
+    if (const auto& line = service.magnitudes[phase]; line && uses_line_voltages) {
+      add_sample(id, get_phase_channel(Channel::kLineA, phase), line->is_energized ? line->value : 0, result);
     }
-  });
+  }
+  if (service.unbalance && service.unbalance->is_energized) {
+    add_sample(id, Channel::kUnbalance, service.unbalance->value, result);
+  }
+}
+
+void Accumulator::add_voltage(Id bus_id, Channel channel, const estimation::BusEstimate& bus,
+                              const estimation::ZoneResult& result) {
+  if (results::has_magnitude(bus)) add_sample(bus_id, channel, bus.u_pu, result);
 }
 
 void Accumulator::add_loadings(const grid::ZonePlan& plan, const estimation::ZoneResult& result) {

@@ -19,6 +19,10 @@ class Accumulator {
 
  private:
   void add_voltages(const grid::ZonePlan& plan, const estimation::ZoneResult& result);
+  void add_phases(const grid::ZonePlan& plan, std::span<const grid::PlanNode> conductors,
+                  const estimation::ZoneResult& result);
+  void add_voltage(Id bus_id, Channel channel, const estimation::BusEstimate& bus,
+                   const estimation::ZoneResult& result);
   void add_loadings(const grid::ZonePlan& plan, const estimation::ZoneResult& result);
   void add_sample(Id element_id, Channel channel, double value, const estimation::ZoneResult& result);
   Statistics& find_or_add_series(Id element_id, Channel channel);

@@ -75,6 +75,19 @@ bool may_hold_last_copies(const protocol::StorePool& pool, const ClusterStatus& 
   return std::ranges::find_first_of(copies, survivors) == copies.end();
 }
 
+// Another gateway could take frames, but reads no source.
+bool has_all_telemetry_gateways(const ClusterDescription& cluster, const ClusterStatus& status,
+                                const DomainLoss& loss) {
+  std::set<std::string> domains;
+  for (const NodeDescription& gateway : cluster.get_nodes(NodeRole::kGateway)) {
+    if (const auto report = status.reports.find(gateway.name);
+        report != status.reports.end() && report->second.telemetry().is_active()) {
+      domains.insert(loss.is_site ? gateway.site : gateway.machine);
+    }
+  }
+  return domains == std::set{loss.name};
+}
+
 // Returns a sentence that names each domain for which `has_consequence` holds, if there is one.
 std::optional<std::string> describe_risk(const std::vector<DomainLoss>& losses, std::string_view consequence,
                                          const std::function<bool(const protocol::LossCost&)>& has_consequence) {
@@ -163,6 +176,9 @@ Redundancy assess_redundancy(const ClusterDescription& cluster, const ClusterSta
   }
   for (DomainLoss& loss : redundancy.losses) {
     loss.cost.loses_data = loss.cost.loses_data || may_hold_last_copies(pool, status, loss);
+    if (loss.cost.stopped_roles.empty() && has_all_telemetry_gateways(cluster, status, loss)) {
+      loss.cost.stopped_roles.push_back(NodeRole::kGateway);
+    }
   }
   return redundancy;
 }

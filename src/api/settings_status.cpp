@@ -83,6 +83,9 @@ void add_setting_digests(const protocol::NodeReport& report, Json& node) {
                                   {"previous", report.tokens().previous_fingerprints()},
                                   {"revocation_count", report.tokens().revocation_count()}};
   }
+  if (report.has_consensus()) {
+    node["disks_never_restored"] = report.consensus().are_disks_never_restored();
+  }
   if (report.has_telemetry()) {
     node["telemetry_version"] = report.telemetry().files_version();
   }
@@ -100,8 +103,12 @@ std::vector<std::string> list_setting_warnings(const protocol::ClusterDescriptio
   if (status.aggregate_settings) {
     add_aggregate_warnings(status, *status.aggregate_settings, warnings);
   }
+  std::map<bool, std::string> members_by_declaration;
   std::map<Digest, std::string> gateways_by_digest;
   for (const auto& [name, report] : status.reports) {
+    if (report.has_consensus()) {
+      members_by_declaration.emplace(report.consensus().are_disks_never_restored(), name);
+    }
     if (protocol::Duration(report.round_trip_ms()) > cluster.round_trip + protocol::kHedgeDelay) {
       warnings.push_back(
           fmt::format("{} has a round trip of {} ms to a store, but the timeouts allow for {} ms; set round_trip_ms in "
@@ -111,6 +118,11 @@ std::vector<std::string> list_setting_warnings(const protocol::ClusterDescriptio
     if (uses_own_telemetry_files(report)) {
       gateways_by_digest.emplace(report.telemetry_files_digest(), name);
     }
+  }
+  if (members_by_declaration.size() > 1) {
+    warnings.push_back(
+        fmt::format("{} runs with disks_never_restored, but {} without; set one value in every cluster.toml",
+                    members_by_declaration.at(true), members_by_declaration.at(false)));
   }
   if (gateways_by_digest.size() > 1) {
     warnings.push_back(

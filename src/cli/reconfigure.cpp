@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/members.h"
+#include "cli/site_check.h"
 #include "cli/subcommand.h"
 #include "node/config_file.h"
 #include "node/layout_summary.h"
@@ -14,6 +15,7 @@ struct ReconfigureArguments {
   std::filesystem::path site;
   node::ToleranceChange change;
   std::vector<std::string> replacements;
+  bool is_offline = false;
 };
 
 void change_tolerance(const std::filesystem::path& site, const node::ToleranceChange& change) {
@@ -55,7 +57,9 @@ void configure_reconfigure(CLI::App& command) {
   changes->add_option("--replace", arguments->replacements, "OLD=NEW for each destroyed host, separated by commas")
       ->delimiter(',')
       ->excludes(hosts, failures);
+  command.add_flag("--offline", arguments->is_offline, "Do not compare the site's files with the cluster's settings");
   command.callback([arguments] {
+    if (!arguments->is_offline) check_site_is_current(arguments->site);
     if (arguments->replacements.empty()) {
       change_tolerance(arguments->site, arguments->change);
     } else {

@@ -1,13 +1,13 @@
 #include <thread>
 
 #include "cli/members.h"
+#include "cli/site_check.h"
 #include "cli/subcommand.h"
 #include "client/cluster_client.h"
 #include "common/file_io.h"
 #include "node/config_file.h"
 #include "node/rotation.h"
 #include "node/site.h"
-#include "node/site_comparison.h"
 
 namespace gridse::cli {
 namespace {
@@ -37,51 +37,6 @@ node::ClusterConfig load_tls_config(const fs::path& site) {
     throw InputError("{} is not the output directory of `gridse init` for a cluster with TLS", site.string());
   }
   return config;
-}
-
-// Returns nothing if the cluster accepts no admin token of the site. After a rotation that has not been copied yet, it
-// accepts only an older one.
-std::optional<api::Json> fetch_status(const fs::path& site) {
-  client::ClusterClient client(site / node::kClientFileName, kMembershipTimeout);
-  for (const api::AccessToken& token : node::load_site_config(site).list_tokens()) {
-    if (token.role != api::AccessRole::kAdmin) {
-      continue;
-    }
-    client.set_token(token.secret);
-    try {
-      return client.fetch_json("/v1/status");
-    } catch (const api::HttpError& error) {
-      if (error.status != 401) {
-        throw;
-      }
-    }
-  }
-  return std::nullopt;
-}
-
-// The copy that follows a rotation replaces all of a machine's settings.
-void check_site_is_current(const RotateArguments& arguments) {
-  if (arguments.is_offline || !node::is_site(arguments.site)) {
-    return;
-  }
-  std::optional<api::Json> status;
-  try {
-    status = fetch_status(arguments.site);
-  } catch (const std::runtime_error& error) {
-    fmt::print(stderr, "warning: cannot compare the cluster's tokens and telemetry files with the site's: {}\n",
-               error.what());
-    return;
-  }
-  const std::vector<std::string> differences =
-      status ? node::list_site_differences(arguments.site, *status)
-             : std::vector<std::string>{
-                   "the cluster has other access tokens than the site, and accepts no admin token of it"};
-  if (!differences.empty()) {
-    throw InputError(
-        "{}. The copy after a rotation would replace those. Make the same changes in {} first, or pass --offline if "
-        "its files are the newer ones",
-        fmt::join(differences, "; "), arguments.site.string());
-  }
 }
 
 // Only a host without other roles than worker and store can be retired.
@@ -159,7 +114,7 @@ void print_copy_instruction(const fs::path& site) {
 }
 
 void rotate_token(const RotateArguments& arguments) {
-  check_site_is_current(arguments);
+  if (!arguments.is_offline) check_site_is_current(arguments.site);
   delete_retired_machines(arguments.site);
   if (arguments.revokes_old_secrets) {
     fmt::print(stderr, "Secrets removed: {}.\n", node::revoke_old_secrets(arguments.site, arguments.token_name));
@@ -172,7 +127,7 @@ void rotate_token(const RotateArguments& arguments) {
 
 void rotate_certificates(const RotateArguments& arguments) {
   const node::ClusterConfig config = load_tls_config(arguments.site);
-  check_site_is_current(arguments);
+  if (!arguments.is_offline) check_site_is_current(arguments.site);
   delete_retired_machines(arguments.site);
   node::save_site_config(arguments.site, config);  // An editor may have replaced the file that the machines link to.
   node::write_machine_certificates(arguments.site, node::list_site_hosts(arguments.site, config),
@@ -185,7 +140,7 @@ void rotate_authority(const RotateArguments& arguments) {
   if (!arguments.is_offline) {
     wait_for_certificates(arguments, config);
   }
-  check_site_is_current(arguments);
+  if (!arguments.is_offline) check_site_is_current(arguments.site);
   delete_retired_machines(arguments.site);
   node::save_site_config(arguments.site, config);
   const auto step = static_cast<std::size_t>(node::advance_authority_rotation(arguments.site, arguments.validity_days));

@@ -176,6 +176,9 @@ class Node {
       report.mutable_tls()->set_certificate_digest(files.certificate_digest);
       report.mutable_tls()->set_expiry_time_s(files.expiry_time.time_since_epoch().count());
     }
+    if (position_recorder_) {
+      position_recorder_->fill_report(report);
+    }
     role_->fill_report(report);
     return report;
   }

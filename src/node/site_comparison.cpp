@@ -74,6 +74,10 @@ std::vector<std::string> list_site_differences(const std::filesystem::path& site
         !is_behind_by_rotations_only(site, config, member.at("token_fingerprints"))) {
       differences.push_back(fmt::format("{} has other access tokens than {}", name, (site / kConfigFileName).string()));
     }
+    if (config.are_disks_never_restored && !member.value("disks_never_restored", true)) {
+      differences.push_back(
+          fmt::format("{} runs without the disks_never_restored of {}", name, (site / kConfigFileName).string()));
+    }
     if (member.contains("telemetry_sha256")) {
       const std::filesystem::path directory = get_machine_directory(site, config.get_node(name).host);
       if (!config.telemetry_path || member.at("telemetry_sha256") != encode_hex(compute_telemetry_digest(

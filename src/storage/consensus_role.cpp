@@ -77,6 +77,7 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     std::error_code error;
     const std::uintmax_t available_bytes = std::filesystem::space(options_.data_directory, error).available;
     report.mutable_consensus()->set_available_bytes(error ? 0 : available_bytes);
+    report.mutable_consensus()->set_are_disks_never_restored(options_.are_disks_never_restored);
     report.mutable_consensus()->set_is_voting(is_voting());
     if (!is_voting()) {
       report.set_unready_reason(describe_wait());
@@ -130,11 +131,16 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
 
   void upgrade_log() {
     undo_interrupted_history_change(disk_.get_etcd_directory());
-    if (!options_.tls || !has_http_peer_urls(disk_.get_etcd_directory())) {
+    std::map<std::string, std::string> urls_by_name;
+    for (const ConsensusMember& member : options_.members) {
+      urls_by_name[member.name] = options_.format_url(member.peer_address);
+    }
+    const UrlReplacements replacements = find_outdated_peer_urls(disk_.get_etcd_directory(), urls_by_name);
+    if (replacements.empty()) {
       return;
     }
     if (const protocol::LogSummary log = read_log(); log.condition() == protocol::LogSummary::READABLE) {
-      upgrade_peer_urls(disk_.get_etcd_directory());
+      replace_peer_urls(disk_.get_etcd_directory(), replacements);
       if (log.is_current()) {  // The record of that identifies the replaced files.
         continuity_.invalidate_log();
         continuity_.record_progress(log.term(), log.last_index());
@@ -150,6 +156,7 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     }
     supervisor_->handle_tick(/*needs_restart=*/tls_files_.authority_digest != run_authority_digest_);
     publish_exclusion_effect();
+    announce_lost_log();
     if (is_voting()) {
       wait_tick_count_ = 0;
       store_positions_.clear();
@@ -240,6 +247,18 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
         std::exchange(announced_index_, run_->get_applied_position().index()) != run_->get_applied_position().index()) {
       protocol::Envelope message;
       *message.mutable_applied_position() = run_->get_applied_position();
+      const protocol::ConsensusMessage& state = supervisor_->get_view().get_state();
+      *message.mutable_applied_position()->mutable_history() = state.log().history();
+      *message.mutable_applied_position()->mutable_resume_positions() = state.resume_positions();
+      broadcast_message(environment_, list_stores(), message);
+    }
+  }
+
+  // The stores need not report the same loss again.
+  void announce_lost_log() {
+    if (const std::optional<protocol::AppliedPosition> end = disk_.find_lost_log_end()) {
+      protocol::Envelope message;
+      *message.mutable_applied_position() = *end;
       broadcast_message(environment_, list_stores(), message);
     }
   }

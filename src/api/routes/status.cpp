@@ -310,6 +310,20 @@ Json describe_source(const std::string& name, const SourceHealth& health) {
   return json;
 }
 
+// As after a restore into a cluster that was created without --telemetry.
+bool are_telemetry_files_unused(const Services& services, const ClusterStatus& status) {
+  return !services.telemetry && status.heads && status.heads->topology &&
+         status.heads->topology->record.has_telemetry_files() &&
+         std::ranges::none_of(status.reports, [](const auto& entry) { return entry.second.has_telemetry(); });
+}
+
+// A cluster whose time no frame has confirmed does not even skip snapshots.
+bool lacks_recent_estimate(const Services& services, const ClusterStatus& status) {
+  const protocol::Duration age(services.reader.environment.get_wall_time_ms() -
+                               get_commit_head(status).last_publication().snapshot_id());
+  return age > services.cluster.period + kStallDuration;
+}
+
 net::HttpResponse make_status_response(Services& services, const ClusterStatus& status, const CommitRecords& skips) {
   std::vector<std::string> problems = list_problems(services, status);
   std::ranges::move(list_publication_problems(status, skips), std::back_inserter(problems));
@@ -320,6 +334,12 @@ net::HttpResponse make_status_response(Services& services, const ClusterStatus& 
     problems.push_back(*problem);
   }
   std::vector<std::string> warnings = list_warnings(services, status);
+  if (are_telemetry_files_unused(services, status)) {
+    (lacks_recent_estimate(services, status) ? problems : warnings)
+        .emplace_back(
+            "the cluster has activated telemetry files, but no gateway reads their sources; set `telemetry` in "
+            "cluster.toml on the gateways' machines, and restart them");
+  }
   const auto add_ranges = [&](const std::vector<UnreadableRange>& ranges, const auto& describe_range) {
     Json list = Json::array();
     for (const UnreadableRange& range : ranges) {

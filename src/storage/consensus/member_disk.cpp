@@ -175,6 +175,23 @@ std::optional<fs::path> MemberDisk::find_lost_log() const {
   return std::nullopt;
 }
 
+std::optional<protocol::AppliedPosition> MemberDisk::find_lost_log_end() const {
+  const std::optional<fs::path> path = find_lost_log();
+  if (!path) {
+    return std::nullopt;
+  }
+  std::istringstream name(path->filename().string().substr(std::string_view(kLostDirectoryPrefix).size()));
+  std::uint64_t cluster_id = 0;
+  std::uint64_t index = 0;
+  char separator = 0;
+  name >> std::hex >> cluster_id >> separator >> std::dec >> index;
+  protocol::AppliedPosition end;
+  end.set_is_lost_log(true);
+  end.set_cluster_id(cluster_id);
+  end.set_index(index);
+  return end;
+}
+
 void MemberDisk::record_member_count(std::size_t member_count) {
   const fs::path path = directory_ / fmt::format("{}{}", kMemberCountPrefix, member_count);
   if (!fs::exists(path)) {

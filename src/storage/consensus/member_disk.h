@@ -54,6 +54,8 @@ class MemberDisk {
   void mark_redundant();
   void set_unused(bool is_unused);
   [[nodiscard]] std::optional<std::filesystem::path> find_lost_log() const;
+  // Returns the end of that log, with `is_lost_log`.
+  [[nodiscard]] std::optional<protocol::AppliedPosition> find_lost_log_end() const;
 
   void record_member_count(std::size_t member_count);
   // Throws InputError if a count other than `member_count` is recorded.

@@ -60,6 +60,7 @@ void MemberSupervisor::handle_tick(bool needs_restart) {
     spdlog::info("restarting etcd, because the certificate authority changed");
     stop_etcd();
   }
+  mark_checked_positions();
   sent_state_.clear();
   advance_state();
 }
@@ -73,6 +74,23 @@ void MemberSupervisor::handle_message(const std::string& sender, const Consensus
 void MemberSupervisor::add_resume_positions(const protocol::ResumePositions& positions) {
   if (merge_resume_positions(*state_.mutable_resume_positions(), positions)) {
     host_.write_resume_positions(state_.resume_positions());
+  }
+}
+
+// A member stops serving as soon as it has a position that shows a loss, and before it passes that position on.
+void MemberSupervisor::mark_checked_positions() {
+  const auto get_newest_term = [](const ConsensusMessage& message) {
+    const auto& positions = message.resume_positions().positions();
+    return positions.empty() ? 0 : positions.rbegin()->term();
+  };
+  const std::uint64_t term = get_newest_term(state_);
+  const auto has_checked = [&](const auto& report) {
+    return is_serving(report.second) && get_newest_term(report.second) >= term;
+  };
+  if (std::cmp_equal(std::ranges::count_if(view_.get_reports(), has_checked), view_.get_member_count())) {
+    protocol::ResumePositions checked;
+    checked.set_checked_term(term);
+    add_resume_positions(checked);
   }
 }
 
@@ -288,6 +306,12 @@ void MemberSupervisor::propose_plan(const MemberReports& participants) {
     RecoveryPlan plan = plan_recovery(participants, member_count, has_adopted_plan_, host_.get_wall_time_ms(),
                                       [this] { return host_.generate_random_number(); });
     plan.set_id(state_.nonce());
+    if (!can_recover_safely(participants, member_count)) {
+      protocol::LogHistory::Fork& fork = *plan.mutable_history()->mutable_forks()->rbegin();
+      for (const auto& [name, position] : host_.get_store_positions().value_or(AppliedPositions())) {
+        fork.set_accepted_index(std::max(fork.accepted_index(), position.index()));
+      }
+    }
     adopt_plan(plan);
   }
 }

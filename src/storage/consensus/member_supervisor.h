@@ -139,6 +139,7 @@ class MemberSupervisor {
   [[nodiscard]] bool is_stalled() const;
   [[nodiscard]] bool should_stop_etcd() const;
 
+  void mark_checked_positions();
   void advance_state();
   void advance_waiting();
   void advance_barrier(const std::vector<std::string>& serving_names);

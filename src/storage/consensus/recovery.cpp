@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -19,7 +20,8 @@ using LogPosition = std::pair<std::uint64_t, std::uint64_t>;
 
 // etcd creates a log with entries of this term, which only list the members. The first leader has a later term.
 constexpr std::uint64_t kCreationTerm = 1;
-constexpr int kMaxResumePositionCount = 16;
+constexpr std::size_t kNewestPositionCount = 8;
+constexpr std::size_t kMaxResumePositionCount = 16;
 
 LogPosition get_last_position(const auto& log) { return {log.last_term(), log.last_index()}; }
 
@@ -200,17 +202,23 @@ bool have_same_forks(const LogHistory& first, const LogHistory& second) {
 
 bool merge_resume_positions(protocol::ResumePositions& positions, const protocol::ResumePositions& added) {
   const auto get_key = [](const auto& entry) { return std::tuple(entry.term(), entry.index(), entry.cluster_id()); };
-  auto& entries = *positions.mutable_positions();
-  bool has_changed = false;
-  for (const auto& entry : added.positions()) {
-    const bool is_full = entries.size() == kMaxResumePositionCount;
-    if (std::ranges::count(entries, get_key(entry), get_key) == 0 &&
-        (!is_full || get_key(entry) > get_key(entries[0]))) {
-      *(is_full ? entries.Mutable(0) : entries.Add()) = entry;
-      std::ranges::sort(entries, {}, get_key);
-      has_changed = true;
-    }
+  const std::uint64_t checked_term = std::max(positions.checked_term(), added.checked_term());
+  std::vector<protocol::ResumePositions::Position> entries(positions.positions().begin(), positions.positions().end());
+  std::ranges::copy_if(added.positions(), std::back_inserter(entries), [&](const auto& entry) {
+    return std::ranges::count(positions.positions(), get_key(entry), get_key) == 0;
+  });
+  if (entries.size() > kMaxResumePositionCount) {
+    std::ranges::sort(entries, std::greater(), get_key);
+    std::ranges::stable_sort(std::span(entries).subspan(kNewestPositionCount), {}, [=](const auto& entry) {
+      return entry.term() > checked_term ? entry.index() : std::numeric_limits<std::uint64_t>::max();
+    });
+    entries.resize(kMaxResumePositionCount);
   }
+  std::ranges::sort(entries, {}, get_key);
+  const bool has_changed = checked_term != positions.checked_term() ||
+                           !std::ranges::equal(entries, positions.positions(), {}, get_key, get_key);
+  positions.set_checked_term(checked_term);
+  positions.mutable_positions()->Assign(entries.begin(), entries.end());
   return has_changed;
 }
 
@@ -220,6 +228,25 @@ bool has_dropped_commits(const LogSummary& log, const protocol::ResumePositions&
     return position.cluster_id() == log.history().cluster_id() && position.term() > log.committed_term() &&
            position.index() <= log.committed_index();
   });
+}
+
+bool is_position_dropped(const protocol::AppliedPosition& position, const protocol::AppliedPosition& announcement) {
+  // A leader that was paused or cut off knows nothing of later recoveries.
+  if (position.index() == 0 || announcement.term() <= position.term()) {
+    return false;
+  }
+  LogSummary log;
+  log.mutable_history()->set_cluster_id(position.cluster_id());
+  log.set_committed_term(position.term());
+  log.set_committed_index(position.index());
+  if (has_dropped_commits(log, announcement.resume_positions())) {
+    return true;
+  }
+  const auto& forks = announcement.history().forks();
+  const auto own_fork = std::ranges::find(forks, position.cluster_id(), &LogHistory::Fork::cluster_id);
+  const auto next_fork = own_fork == forks.end() ? forks.begin() : std::next(own_fork);
+  return position.cluster_id() != announcement.cluster_id() && next_fork != forks.end() &&
+         position.index() > std::max(next_fork->last_index(), next_fork->accepted_index());
 }
 
 LogAction choose_log_action(const LogSummary& log, const LogTarget& target) {

@@ -62,10 +62,13 @@ ExclusionEffect describe_exclusion_effect(const MemberReports& reports, const Ap
 
 bool have_same_forks(const protocol::LogHistory& first, const protocol::LogHistory& second);
 
-// Returns whether `positions` has changed. It keeps a bounded number of the newest.
+// Returns whether `positions` has changed. It keeps a bounded number: the newest, and of the others those that show
+// the most to a member that has been absent since before them.
 bool merge_resume_positions(protocol::ResumePositions& positions, const protocol::ResumePositions& added);
 // Whether other members have resumed without an entry that `log` has committed, which takes an old copy among them.
 bool has_dropped_commits(const protocol::LogSummary& log, const protocol::ResumePositions& positions);
+// Whether a resume or a forced recovery that the leader's `announcement` lists has dropped `position` unasked.
+bool is_position_dropped(const protocol::AppliedPosition& position, const protocol::AppliedPosition& announcement);
 
 // What a member's log must have before its etcd starts.
 struct LogTarget {

@@ -247,6 +247,62 @@ def test_old_disk_under_disks_never_restored_is_reported_when_the_newer_disk_ret
     wait_until_healthy(client)
 
 
+@pytest.mark.parametrize("recovery", ["resume", "continue_without"])
+def test_store_that_returns_reports_the_records_that_no_log_has(deployment, run_gridse, tmp_path, recovery):
+    client, (lagging, restored, absent) = deployment
+
+    def read_status():
+        return run_gridse("status", "--cluster", client.cluster_file, check=False).stdout
+
+    wait_until_healthy(client)
+    lagging.stop_process()
+    restore_disk = copy_disk(restored, tmp_path)
+    restored.start_process()
+    publish_estimate(client)
+    position_path = absent.directory / "data/store-2/consensus_position"
+    position = position_path.read_bytes()
+    wait_until(lambda: position_path.read_bytes() != position, "the store has a position after the estimate")
+    stop_machines(restored, absent)
+    restore_disk()
+    shutil.rmtree(absent.directory / "data/consensus-2")
+    for machine in (lagging, restored, absent) if recovery == "resume" else ():
+        path = machine.directory / "cluster.toml"
+        path.write_text("disks_never_restored = true\n" + path.read_text())
+    boot_machines(lagging, restored)
+    if recovery == "continue_without":
+        pattern = r"gridse (consensus continue-without consensus-2 --data-dir \S+)"
+        run_gridse(*wait_until(lambda: re.search(pattern, read_status()), "the status has the command")[1].split())
+    assert not is_loss_reported(run_gridse, client, "has seen the cluster commit")
+    boot_machines(absent)
+
+    pattern = r"store-2: .* has dropped records .* delete (\S+)"
+    os.remove(wait_until(lambda: re.search(pattern, read_status()), "the status reports the loss")[1])
+    wait_until_healthy(client)
+
+
+def test_only_survivor_continues_with_replacements_on_other_hosts(deployment, start_supervisor, run_gridse, tmp_path):
+    client, (survivor, *destroyed) = deployment
+    wait_until_healthy(client)
+    expected = publish_estimate(client)
+    stop_machines(survivor, *destroyed)
+    new_hosts = {machine.directory.name: f"127.0.0.{5 + index}" for index, machine in enumerate(destroyed)}
+    replacements = ",".join(map("=".join, new_hosts.items()))
+    run_gridse("reconfigure", client.directory, "--offline", "--replace", replacements)
+    shutil.copy(client.directory / "cluster.toml", survivor.directory)
+    survivor.start_process()
+    for host in new_hosts.values():
+        directory = shutil.copytree(client.directory / "machines" / host, tmp_path / host)
+        start_supervisor(directory, "start", directory)
+
+    def find_command():
+        output = run_gridse("status", "--cluster", client.cluster_file, check=False).stdout
+        return re.search(r"gridse (consensus continue-without .*? --accept-loss --data-dir \S+)", output)
+
+    run_gridse(*wait_until(find_command, "the status has the command")[1].split())
+    client.wait_until_ready()
+    assert client.exchange_json("GET", "/v1/snapshots")["last_snapshot_id"] >= expected.json()["snapshot_id"]
+
+
 def test_old_disk_from_between_two_exclusions_needs_an_operator(deployment, run_gridse, tmp_path):
     client, (restored, lagging, absent) = deployment
 

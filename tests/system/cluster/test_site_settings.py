@@ -141,6 +141,36 @@ def test_site_files_do_not_undo_the_aggregate_settings(deployment):
     assert "aggregate" not in str(read_status(client)["warnings"])
 
 
+def test_disks_never_restored_is_not_turned_on_again_unnoticed(deployment, run_gridse):
+    client, machines = deployment
+    site_file = client.directory / "cluster.toml"
+    site_file.write_text("disks_never_restored = true\n" + site_file.read_text())
+    wait_until(lambda: read_status(client)["healthy"], "the cluster is healthy")
+    assert "without the disks_never_restored" in run_gridse("rotate", "token", client.directory, check=False).stderr
+
+    restart_machines(client, machines[2:], lambda directory: shutil.copy(site_file, directory))
+    wait_until(lambda: "consensus-2 runs with disks_never" in str(read_status(client)["warnings"]), "the status warns")
+
+
+@pytest.mark.xfail(strict=True, reason="K200: a gateway accepts every token of its own file")
+def test_disk_replacement_revives_no_token_that_was_deleted_on_the_machines(deployment):
+    client, machines = deployment
+    site_file, secret = client.directory / "cluster.toml", "s" * 16
+    original = site_file.read_text()
+    append_text(site_file, f'\n[[access_token]]\nname = "desk"\nrole = "viewer"\nsecret = "{secret}"\n')
+
+    def is_accepted():
+        return client.send_request("GET", "/v1/status", headers={"Authorization": f"Bearer {secret}"}).ok
+
+    for text, expected in ((site_file.read_text(), True), (original, False)):
+        for machine in machines:
+            (machine.directory / "cluster.toml").write_text(text)
+        wait_until(lambda expected=expected: is_accepted() == expected, "the gateway has reloaded its tokens")
+    host = client.read_cluster_file()["gateways"][0].split("//")[1].split(":")[0]
+    restart_machines(client, [machines[HOSTS.index(host)]], lambda directory: shutil.copy(site_file, directory))
+    assert not is_accepted()
+
+
 def test_rotation_refuses_to_revert_tokens_and_telemetry(
     run_gridse, gridse_binary, base_port, start_supervisor, tmp_path
 ):
@@ -165,6 +195,8 @@ def test_rotation_refuses_to_revert_tokens_and_telemetry(
     error = run_gridse("rotate", "token", site, check=False).stderr
     assert "other access tokens" in error
     assert "other telemetry files" in error
+    for change in (("--replace", f"{HOSTS[2]}=127.0.0.9"), ("--tolerated-failures", 1)):
+        assert "other access tokens" in run_gridse("reconfigure", site, *change, check=False).stderr
     append_text(site / "cluster.toml", token_table)
     shutil.copy(edited_file, site / "machines" / edited_file.relative_to(tmp_path))
     run_gridse("rotate", "token", site)

@@ -16,6 +16,13 @@ namespace {
 // etcd's --snapshot-count.
 constexpr int kEntriesPerSnapshot = 2000;
 
+// Finds the URLs by the members' names, in the log or in a snapshot.
+bool has_http_peer_urls(const std::filesystem::path& etcd_directory, const std::string& name) {
+  const UrlReplacements replacements = find_outdated_peer_urls(etcd_directory, {{name, "https://other:1"}});
+  EXPECT_EQ(replacements.size(), 1);
+  return !replacements.empty() && replacements.begin()->first.starts_with("http://");
+}
+
 class PeerUrlsTest : public testing::TestWithParam<int> {
  protected:
   bool start_members(const std::vector<int>& members) {
@@ -71,7 +78,7 @@ TEST_P(PeerUrlsTest, QuorumResumesWithTlsAndAnEmptyMemberJoins) {
     cluster_.kill_process(index);
   }
   std::filesystem::remove_all(cluster_.get_data_directory(2));
-  ASSERT_TRUE(has_http_peer_urls(etcd_directory));
+  ASSERT_TRUE(has_http_peer_urls(etcd_directory, "1"));
 
   enable_tls();
   ASSERT_TRUE(start_members({0, 1}));
@@ -79,7 +86,7 @@ TEST_P(PeerUrlsTest, QuorumResumesWithTlsAndAnEmptyMemberJoins) {
   cluster_.kill_member(0);
   EtcdClient client(cluster_.get_loop(), cluster_.get_client_options());
   EXPECT_EQ(write_key(client, "second"), "first");
-  EXPECT_FALSE(has_http_peer_urls(etcd_directory));
+  EXPECT_FALSE(has_http_peer_urls(etcd_directory, "1"));
 }
 
 INSTANTIATE_TEST_SUITE_P(WithoutAndWithSnapshot, PeerUrlsTest, testing::Values(1, kEntriesPerSnapshot + 1));

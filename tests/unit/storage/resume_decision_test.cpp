@@ -88,11 +88,58 @@ TEST(ResumeDecisionTest, OnlyACommitOfTheSameIndexInAnEarlierTermIsDropped) {
 TEST(ResumeDecisionTest, MergeKeepsTheNewestPositionsAndSettles) {
   protocol::ResumePositions positions;
   for (std::uint64_t term = 1; term <= 100; ++term) {
-    EXPECT_TRUE(merge_resume_positions(positions, make_resume_position(term, term)));
+    protocol::ResumePositions added = make_resume_position(term, term);
+    added.set_checked_term(term - 1);
+    EXPECT_TRUE(merge_resume_positions(positions, added));
   }
   EXPECT_EQ(positions.positions(0).term(), 85);
   EXPECT_FALSE(merge_resume_positions(positions, make_resume_position(84, 84)));
   EXPECT_FALSE(merge_resume_positions(positions, make_resume_position(100, 100)));
+}
+
+TEST(ResumeDecisionTest, AnyNumberOfResumesKeepsTheEvidenceForAnAbsentMember) {
+  constexpr std::uint64_t kAbsenceTerm = 40;
+  LogSummary log = make_current_log(10 * kAbsenceTerm);
+  log.set_committed_term(kAbsenceTerm);
+  log.set_committed_index((10 * kAbsenceTerm) + 5);
+  for (const std::uint64_t loss_term : {41, 70}) {
+    protocol::ResumePositions positions;
+    for (std::uint64_t term = 1; term <= 200; ++term) {
+      protocol::ResumePositions added = make_resume_position(term, term == loss_term ? 10 * kAbsenceTerm : 10 * term);
+      added.set_checked_term(std::min(term, kAbsenceTerm));
+      merge_resume_positions(positions, added);
+      ASSERT_EQ(has_dropped_commits(log, positions), term >= loss_term) << term;
+    }
+    EXPECT_EQ(positions.positions_size(), 16);
+  }
+}
+
+TEST(ResumeDecisionTest, StorePositionIsDroppedOnlyBeyondAResumeOrAnUnacceptedFork) {
+  protocol::AppliedPosition position;
+  position.set_term(5);
+  position.set_index(100);
+  protocol::AppliedPosition announcement;
+  announcement.set_term(9);
+  *announcement.mutable_resume_positions() = make_resume_position(6, 100);
+  EXPECT_TRUE(is_position_dropped(position, announcement));
+  *announcement.mutable_resume_positions() = make_resume_position(6, 101);
+  EXPECT_FALSE(is_position_dropped(position, announcement));
+
+  protocol::LogHistory::Fork& fork = *announcement.mutable_history()->add_forks();
+  fork.set_cluster_id(7);
+  announcement.set_cluster_id(7);
+  fork.set_last_index(100);
+  EXPECT_FALSE(is_position_dropped(position, announcement));
+  fork.set_last_index(99);
+  EXPECT_TRUE(is_position_dropped(position, announcement));
+  fork.set_accepted_index(100);
+  EXPECT_FALSE(is_position_dropped(position, announcement));
+
+  // The position is of a later fork than the leader knows.
+  position.set_cluster_id(8);
+  position.set_term(10);
+  position.set_index(200);
+  EXPECT_FALSE(is_position_dropped(position, announcement));
 }
 
 }  // namespace
