@@ -342,6 +342,7 @@ paths:
         - {name: table, in: query, schema: {enum: [aggregates, phases, service_voltages, unbalances, loadings]}}
         - {name: part, in: query, schema: {type: integer}}
         - {name: part_count, in: query, schema: {type: integer}}
+        - {name: newest_ids, in: query, schema: {type: boolean, default: false}}
       responses:
         "200":
           description: One table of aggregates.md

@@ -7,6 +7,8 @@ block per minute, which is 1.4 MB/s at 40,000 buses. A failed read or merge has 
 
 After an accepted loss that includes a block's start times, reads and merges omit only its unreadable buckets. Before, a merge dropped the whole interval for any overlapping loss, and reads omitted nothing.
 
+The blocks of the alarm log had the same fault (operator-4), and get the same check and omission.
+
 Not done: aggregates still get no substitute while a store is down, and a backup omits accepted losses.
 
-Test: `UnreadableIntervalIsReportedUntilItsLossIsAccepted`.
+Tests: `UnreadableIntervalIsReportedUntilItsLossIsAccepted` and `LostBlockIsReportedAndOmittedOnceItsLossIsAccepted`.

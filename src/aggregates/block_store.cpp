@@ -189,7 +189,7 @@ Future<Blocks> BlockStore::list_blocks(const AggregatePage& page, const RowFilte
       .then([=, this](const AggregatePage& earlier) { return list_blocks(earlier, filter, accepted_losses, blocks); });
 }
 
-Future<BlockStore::References> BlockStore::list_buckets(const Blocks& blocks, const std::set<Index>& buckets) {
+Future<BlockStore::References> BlockStore::list_all_buckets(const Blocks& blocks, const std::set<Index>& buckets) {
   std::vector<BlobReference> indices(blocks.size());
   std::ranges::transform(blocks, indices.begin(), &AggregateBlock::index);
   const auto decode_indices = [indices, buckets](const BlobContents& contents) {
@@ -227,26 +227,34 @@ Future<BlockStore::BlockCheck> BlockStore::check_block(const AggregateBlock& blo
   });
 }
 
-Future<SharedRows> BlockStore::read_rows(const Blocks& blocks, const BlockQuery& query) {
-  if (blocks.empty()) return Future(std::make_shared<std::vector<Row>>());
+Future<BlockStore::References> BlockStore::list_buckets(const Blocks& blocks, const std::set<Index>& buckets,
+                                                        const Losses& accepted_losses) {
   Blocks required_blocks;
   std::vector<Future<BlockCheck>> checks;
   for (const AggregateBlock& block : blocks) {
-    if (find_loss(query.accepted_losses, block.first_start_ms(), block.last_start_ms()) == nullptr) {
+    if (find_loss(accepted_losses, block.first_start_ms(), block.last_start_ms()) == nullptr) {
       required_blocks.push_back(block);
     } else {
-      checks.push_back(check_block(block, query.buckets));
+      checks.push_back(check_block(block, buckets));
     }
   }
-  const auto read_all_buckets = [this, query, checks](const References& required) {
-    return join_futures(checks).then([this, query, required](const std::vector<BlockCheck>& results) {
+  return list_all_buckets(required_blocks, buckets).then([checks](const References& required) {
+    return join_futures(checks).then([required](const std::vector<BlockCheck>& results) {
+      if (results.empty()) return required;
       const auto references = std::make_shared<std::vector<BlobReference>>(*required);
-      for (const BlockCheck& check : results)
+      for (const BlockCheck& check : results) {
         std::ranges::copy(check.readable_buckets, std::back_inserter(*references));
-      return read_buckets(references, 0, query, std::make_shared<std::vector<Row>>());
+      }
+      return References(references);
     });
-  };
-  return list_buckets(required_blocks, query.buckets).then(read_all_buckets);
+  });
+}
+
+Future<SharedRows> BlockStore::read_rows(const Blocks& blocks, const BlockQuery& query) {
+  if (blocks.empty()) return Future(std::make_shared<std::vector<Row>>());
+  return list_buckets(blocks, query.buckets, query.accepted_losses).then([this, query](const References& references) {
+    return read_buckets(references, 0, query, std::make_shared<std::vector<Row>>());
+  });
 }
 
 Future<SharedRows> BlockStore::read_buckets(const References& references, std::size_t offset, const BlockQuery& query,

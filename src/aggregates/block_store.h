@@ -67,8 +67,8 @@ class BlockStore {
   // unreadable page are unknown, so it is omitted if a loss is accepted for the time 0.
   Future<Blocks> list_blocks(const protocol::AggregatePage& page, const RowFilter& filter,
                              const Losses& accepted_losses = {}, Blocks blocks = {});
-  // `buckets` are as in BlockQuery. The result omits the empty ones.
-  Future<References> list_buckets(const Blocks& blocks, const std::set<Index>& buckets);
+  // `buckets` and `accepted_losses` are as in BlockQuery. The result omits the empty ones.
+  Future<References> list_buckets(const Blocks& blocks, const std::set<Index>& buckets, const Losses& accepted_losses);
   struct BlockCheck {
     std::vector<protocol::BlobReference> readable_buckets;
     bool is_complete = false;
@@ -91,6 +91,7 @@ class BlockStore {
                                      const SharedIndex& index, protocol::SnapshotId expiry_id);
   Future<protocol::BlobReference> write_record(std::string content, protocol::SnapshotId expiry_id);
   Future<std::monostate> write_blobs(std::vector<protocol::Blob> blobs);
+  Future<References> list_all_buckets(const Blocks& blocks, const std::set<Index>& buckets);
   Future<SharedRows> read_buckets(const References& references, std::size_t offset, const BlockQuery& query,
                                   const SharedRows& rows);
   [[nodiscard]] std::vector<std::string> select_random_stores() const;

@@ -1,6 +1,7 @@
 #include "aggregates/scrubber.h"
 
 #include "aggregates/state.h"
+#include "cluster/record_codec.h"
 #include "records/aggregate_keys.h"
 
 namespace gridse::aggregates {
@@ -36,9 +37,7 @@ void Scrubber::poll(const std::vector<Index>& areas) {
 
 Future<std::monostate> Scrubber::start_pass(const std::vector<Index>& areas) {
   std::vector<Future<std::optional<Blocks>>> lists;
-  const auto list_area_blocks = [this](const protocol::TransactionResult& read) {
-    if (read.ranges.at(0).empty()) return Future(std::optional(Blocks()));
-    const protocol::AggregatePage page = make_newest_page(decode_state(read.ranges.at(0).front().value, {}));
+  const auto list_page_blocks = [this](const protocol::AggregatePage& page) {
     return protocol::catch_error<protocol::UnavailableError>(
         blocks_.list_blocks(page, {}).then([](const Blocks& blocks) { return std::optional(blocks); }),
         [this, page](const auto&) {
@@ -47,8 +46,17 @@ Future<std::monostate> Scrubber::start_pass(const std::vector<Index>& areas) {
         });
   };
   for (const Index area : areas) {
-    const protocol::RangeOperation read{protocol::format_aggregate_key(protocol::kAggregateStatePrefix, area)};
-    lists.push_back(run_transaction(reader_.environment, {.on_success = {read}}).then(list_area_blocks));
+    const auto read_key = [&](const char* prefix, protocol::AggregatePage (*decode_page)(std::string_view)) {
+      const protocol::RangeOperation read{protocol::format_aggregate_key(prefix, area)};
+      const auto decode_result = [decode_page](const protocol::TransactionResult& result) {
+        return result.ranges.at(0).empty() ? protocol::AggregatePage() : decode_page(result.ranges.at(0).front().value);
+      };
+      lists.push_back(
+          run_transaction(reader_.environment, {.on_success = {read}}).then(decode_result).then(list_page_blocks));
+    };
+    read_key(protocol::kAggregateStatePrefix,
+             [](std::string_view bytes) { return make_newest_page(decode_state(bytes, {})); });
+    read_key(protocol::kAlarmPagePrefix, protocol::decode_record<protocol::AggregatePage>);
   }
   return join_futures(lists).then([this](const std::vector<std::optional<Blocks>>& area_blocks) {
     has_unreadable_page_ = std::ranges::count(area_blocks, false, &std::optional<Blocks>::has_value) > 0;
@@ -73,7 +81,7 @@ Future<std::monostate> Scrubber::check_next_block(Blocks& queue) {
     } else {
       unreadable_blocks_[block.index().digest()] = block;
     }
-    if (block.first_start_ms() == block.last_start_ms()) return check_next_block(queue);
+    if (check.readable_buckets.size() <= kIntervalBucketCount) return check_next_block(queue);
     next_block_time_ = reader_.environment.get_monotonic_time() + kMergedBlockDelay;
     return Future(std::monostate());
   });

@@ -1,7 +1,7 @@
 #pragma once
 
-// Finds the blocks of aggregates that cannot be read. A store knows only the blobs that some store still has, so the
-// loss of all copies shows only from the areas' states.
+// Finds the blocks of aggregates and of the alarm log that cannot be read. A store knows only the blobs that some store
+// still has, so the loss of all copies shows only from the lists in etcd.
 
 #include <map>
 
@@ -30,7 +30,7 @@ class Scrubber {
 
  private:
   Future<std::monostate> start_pass(const std::vector<Index>& areas);
-  // Also checks the next ones, unless the block is a merged one, which is large.
+  // Also checks the next ones, unless the block is a large, merged one.
   Future<std::monostate> check_next_block(Blocks& queue);
 
   protocol::Reader& reader_;

@@ -71,13 +71,14 @@ Future<bool> AlarmLog::archive_evicted_alarms(std::int64_t area) {
       .then(write_block);
 }
 
-Future<SharedPage> AlarmLog::read_alarms(const LogQuery& query) {
-  const auto read_records = [this, query](const protocol::TransactionResult& read) {
+Future<SharedPage> AlarmLog::read_alarms(const LogQuery& query, aggregates::Scrubber& scrubber) {
+  const auto read_records = [this, query, &scrubber](const protocol::TransactionResult& read) {
     const aggregates::RowFilter filter{.first_start_ms = query.from_ms,
                                        .last_start_ms = std::min(query.to_ms, query.before_ms)};
+    const aggregates::Losses losses = aggregates::parse_accepted_losses(read.ranges.at(3));
     std::vector<Future<Blocks>> lists;
     for (const KeyValue& entry : read.ranges.at(2)) {
-      lists.push_back(blocks_.list_blocks(protocol::decode_record<AggregatePage>(entry.value), filter));
+      lists.push_back(blocks_.list_blocks(protocol::decode_record<AggregatePage>(entry.value), filter, losses));
     }
     const Future<SharedPage> etcd_page = reader_.bulk_tasks.run_task([query, read] {
       const auto page = std::make_shared<LogPage>();
@@ -87,23 +88,28 @@ Future<SharedPage> AlarmLog::read_alarms(const LogQuery& query) {
       sort_and_truncate(query.limit, *page);
       return page;
     });
-    return join_futures(lists).then([this, query, etcd_page](const std::vector<Blocks>& area_blocks) {
-      const auto all_blocks = area_blocks | std::views::join;
-      const auto blocks = std::make_shared<Blocks>(all_blocks.begin(), all_blocks.end());
-      std::ranges::sort(*blocks, {}, &AggregateBlock::last_start_ms);
-      return etcd_page.then(std::bind_front(&AlarmLog::read_blocks, this, blocks, query));
-    });
+    return join_futures(lists).then(
+        [this, query, losses, etcd_page, &scrubber](const std::vector<Blocks>& area_blocks) {
+          const auto all_blocks = area_blocks | std::views::join;
+          const auto blocks = std::make_shared<Blocks>(all_blocks.begin(), all_blocks.end());
+          std::ranges::sort(*blocks, {}, &AggregateBlock::last_start_ms);
+          const Blocks listed_blocks = *blocks;
+          return scrubber.check_on_failure(
+              listed_blocks, etcd_page.then(std::bind_front(&AlarmLog::read_blocks, this, blocks, query, losses)));
+        });
   };
   // One transaction sees each alarm exactly once, wherever it is.
-  return run_transaction(reader_.environment, {.on_success = {protocol::make_prefix_range(kAreaKeyPrefix),
-                                                              protocol::make_prefix_range(kEvictionKeyPrefix),
-                                                              protocol::make_prefix_range(protocol::kAlarmPagePrefix),
-                                                              protocol::PutOperation{protocol::kBarrierKey}}})
+  return run_transaction(reader_.environment,
+                         {.on_success = {protocol::make_prefix_range(kAreaKeyPrefix),
+                                         protocol::make_prefix_range(kEvictionKeyPrefix),
+                                         protocol::make_prefix_range(protocol::kAlarmPagePrefix),
+                                         protocol::make_prefix_range(protocol::kAcceptedLossKeyPrefix),
+                                         protocol::PutOperation{protocol::kBarrierKey}}})
       .then(read_records);
 }
 
 Future<SharedPage> AlarmLog::read_blocks(const std::shared_ptr<Blocks>& blocks, const LogQuery& query,
-                                         const SharedPage& page) {
+                                         const aggregates::Losses& accepted_losses, const SharedPage& page) {
   if (blocks->empty() || blocks->back().last_start_ms() < page->next_before_ms.value_or(0)) return Future(page);
   const auto first = blocks->end() - static_cast<std::ptrdiff_t>(std::min(kBlocksPerRead, blocks->size()));
   const Blocks batch(first, blocks->end());
@@ -118,9 +124,9 @@ Future<SharedPage> AlarmLog::read_blocks(const std::shared_ptr<Blocks>& blocks, 
     };
     return read_and_decode_blobs(reader_.blobs, reader_.bulk_tasks, *references, add_alarms);
   };
-  return blocks_.list_buckets(batch, {0})
+  return blocks_.list_buckets(batch, {0}, accepted_losses)
       .then(decode_blocks)
-      .then(std::bind_front(&AlarmLog::read_blocks, this, blocks, query));
+      .then(std::bind_front(&AlarmLog::read_blocks, this, blocks, query, accepted_losses));
 }
 
 }  // namespace gridse::alarms

@@ -5,7 +5,7 @@
 // The transaction that evicts alarms puts them under a key of their own. Once an area has enough, they move into a
 // block, which is stored, listed, expired and backed up like a block of aggregates.
 
-#include "aggregates/block_store.h"
+#include "aggregates/scrubber.h"
 #include "alarms/alarm_store.h"
 
 namespace gridse::alarms {
@@ -39,12 +39,14 @@ class AlarmLog {
   // Moves the evicted alarms of `area` from etcd into a block, if there are kAlarmsPerBlock. Returns whether it has.
   // Only its compare-and-swap has an effect, so any number of calls may overlap or be interrupted.
   Future<bool> archive_evicted_alarms(std::int64_t area);
-  // The result reflects every evaluation and acknowledgement that was stored before the call.
-  Future<std::shared_ptr<LogPage>> read_alarms(const LogQuery& query);
+  // The result reflects every evaluation and acknowledgement that was stored before the call. It omits the
+  // unreadable blocks whose loss is accepted, and `scrubber` looks for others if it fails.
+  Future<std::shared_ptr<LogPage>> read_alarms(const LogQuery& query, aggregates::Scrubber& scrubber);
 
  private:
   // `blocks` are the unread ones, by ascending end time.
   Future<std::shared_ptr<LogPage>> read_blocks(const std::shared_ptr<aggregates::Blocks>& blocks, const LogQuery& query,
+                                               const aggregates::Losses& accepted_losses,
                                                const std::shared_ptr<LogPage>& page);
 
   protocol::Reader& reader_;

@@ -241,7 +241,7 @@ std::string describe_unreadable_estimates(const UnreadableRange& range) {
 }
 
 std::string describe_unreadable_aggregates(const UnreadableRange& range) {
-  return describe_unreadable_range("aggregates", range);
+  return describe_unreadable_range("aggregates or logged alarms", range);
 }
 
 }  // namespace gridse::api

@@ -4,10 +4,16 @@
 // reaches are consistent however long they take to copy.
 
 #include "cluster/future.h"
+#include "cluster/record_codec.h"
 #include "records/checkpoint.pb.h"
 #include "records/log_reader.h"
 
 namespace gridse::protocol {
+
+// Raise it for each new key whose value refers to blobs, which an older `gridse backup` would silently not copy.
+// Format 2 has the pages of the alarm log.
+template <>
+inline constexpr std::uint32_t kFormatVersionOf<Checkpoint> = 2;
 
 // Includes every record that was acknowledged before the call.
 Future<Checkpoint> read_checkpoint(Environment& environment);

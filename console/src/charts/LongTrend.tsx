@@ -40,7 +40,8 @@ export function LongTrend({
   const toMs = snapshot.snapshot_id;
   const query = `bus=${model.buses[bus].id}${phase ? "&table=phases" : ""}`;
   const { value, error } = useResource(
-    () => getColumns<Aggregates>(`aggregates?${query}&from=${Math.max(toMs - durationMs, 0)}&to=${toMs}`),
+    () =>
+      getColumns<Aggregates>(`aggregates?${query}&newest_ids=true&from=${Math.max(toMs - durationMs, 0)}&to=${toMs}`),
     `${query}/${durationMs}/${pausedId.value}`,
     Math.floor(toMs / RELOAD_INTERVAL_MS),
   );

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "aggregates/query.h"
+#include "aggregates/renumbering.h"
 #include "api/report/selected_zone.h"
 #include "api/routes/routes.h"
 
@@ -10,6 +10,7 @@ namespace gridse::api {
 namespace {
 
 using aggregates::Channel;
+using aggregates::ElementIds;
 using aggregates::kResolution;
 using aggregates::Row;
 
@@ -51,8 +52,6 @@ bool reads_channel(TableKind kind, Channel channel) {
   }
   return false;
 }
-
-using ElementIds = std::optional<std::set<Id>>;
 
 const AggregateTable& select_aggregate_table(const Request& request) {
   const std::string name = request.find_text("table").value_or("aggregates");
@@ -188,8 +187,8 @@ Table make_aggregate_table(const AggregateTable& description, std::vector<Row>& 
 Future<net::HttpResponse> get_aggregates(Services& services, const Request& request) {
   const ReportFormat format = negotiate_format(request.message.headers);
   const AggregateTable& table = select_aggregate_table(request);
-  aggregates::BlockQuery query{.buckets = select_part_buckets(request), .row_limit = kAggregateRowLimit};
-  std::tie(query.filter.first_start_ms, query.filter.last_start_ms) = parse_time_range(request);
+  const aggregates::BlockQuery query{.buckets = select_part_buckets(request), .row_limit = kAggregateRowLimit};
+  const std::pair range = parse_time_range(request);
   protocol::Reader& reader = services.reader;
   const auto encode_result = [&reader, &table, format](const aggregates::QueryResult& result) {
     Json metadata = {{"interval_ms", result.interval_ms}, {"complete_time_ms", result.complete_time_ms}};
@@ -203,14 +202,23 @@ Future<net::HttpResponse> get_aggregates(Services& services, const Request& requ
     if (ids.empty() || !result.rows->empty() || result.complete_time_ms == 0) return Future(result);
     return load_newest_plans(reader, {.bus_ids = ids}).then([result](const protocol::PlanList&) { return result; });
   };
-  const auto read_body = [=, &services, &reader, &table](const ElementIds& ids) {
-    const auto start_read = [=, &services, &reader, &table] {
-      return query_aggregates(reader, services.aggregate_blocks, services.aggregator.get_scrubber(),
-                              restrict_query(query, table, ids))
+  const auto read_range = [query, &services, &table](std::int64_t first_ms, std::int64_t last_ms,
+                                                     const ElementIds& ids) {
+    aggregates::BlockQuery range_query = restrict_query(query, table, ids);
+    range_query.filter.first_start_ms = first_ms;
+    range_query.filter.last_start_ms = last_ms;
+    return query_aggregates(services.reader, services.aggregate_blocks, services.aggregator.get_scrubber(),
+                            range_query);
+  };
+  const bool has_newest_ids = request.get_flag("newest_ids");
+  const auto read_body = [=, &reader, client_name = request.client_name](const ElementIds& ids) {
+    const auto start_read = [=, &reader] {
+      return (has_newest_ids ? aggregates::read_renumbered_rows(reader, range.first, range.second, ids, read_range)
+                             : read_range(range.first, range.second, ids))
           .then(check_buses)
           .then(encode_result);
     };
-    return reader.bulk_reads.run_read(start_read, request.client_name);
+    return reader.bulk_reads.run_read(start_read, client_name);
   };
   return respond_with_body(select_elements(reader, request, table).then(read_body), format.media_type);
 }
@@ -222,7 +230,7 @@ void add_aggregate_routes(Router& router, Services& services) {
       {"GET",
        "/v1/aggregates",
        AccessRole::kViewer,
-       {"from", "to", "area", "feeder", "zone", "bus", "branch", "table", "part", "part_count"},
+       {"from", "to", "area", "feeder", "zone", "bus", "branch", "table", "part", "part_count", "newest_ids"},
        limit_concurrency(kConcurrentAggregateLimit, bind_services(get_aggregates, services), /*has_reserve=*/true)});
 }
 

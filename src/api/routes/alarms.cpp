@@ -185,9 +185,10 @@ Future<net::HttpResponse> get_alarm_log(Services& services, const Request& reque
       from_ms, to_ms, request.find_integer("before").value_or(INT64_MAX), request.get_ids("feeder"),
       static_cast<std::size_t>(request.find_integer("limit", {1, kMaxLogLimit}).value_or(kDefaultLogLimit))};
   const auto start_read = [&services, query] {
-    return services.alarm_log.read_alarms(query).then([&services](const std::shared_ptr<alarms::LogPage>& page) {
-      return services.reader.bulk_tasks.run_task([page] { return make_log_response(*page); });
-    });
+    return services.alarm_log.read_alarms(query, services.aggregator.get_scrubber())
+        .then([&services](const std::shared_ptr<alarms::LogPage>& page) {
+          return services.reader.bulk_tasks.run_task([page] { return make_log_response(*page); });
+        });
   };
   return services.reader.bulk_reads.run_read(start_read, request.client_name);
 }

@@ -8,6 +8,7 @@ import socket
 import subprocess
 import time
 import tomllib
+from pathlib import Path
 
 import pytest
 
@@ -276,7 +277,7 @@ def test_store_that_returns_reports_the_records_that_no_log_has(deployment, run_
     boot_machines(absent)
 
     pattern = r"store-2: .* has dropped records .* delete (\S+)"
-    os.remove(wait_until(lambda: re.search(pattern, read_status()), "the status reports the loss")[1])
+    Path(wait_until(lambda: re.search(pattern, read_status()), "the status reports the loss")[1]).unlink()
     wait_until_healthy(client)
 
 

@@ -6,6 +6,8 @@
 
 #include "alarms/evaluation.h"
 #include "cluster/record_codec.h"
+#include "records/aggregate_keys.h"
+#include "records/checkpoint.h"
 #include "unit/api/service_fixture.h"
 
 namespace gridse::api {
@@ -218,6 +220,50 @@ TEST_F(AlarmLogTest, BlocksOutlastTheEstimatesAndExpireWithTheAggregates) {
   EXPECT_EQ(read_log_ids().size(), kAlarmsPerBlock);
   publish_until(110s);
   EXPECT_THAT(read_log_ids(), testing::IsEmpty());
+}
+
+TEST_F(AlarmLogTest, LostBlockIsReportedAndOmittedOnceItsLossIsAccepted) {
+  Service* gateway = nullptr;
+  configure_service = [&gateway](Service& service, protocol::SimulatedNode& node) {
+    if (node.get_node_name() == "gateway-0") gateway = &service;
+  };
+  start_services(network.get_network());
+  start_archiver();
+  for (int block = 0; block < 2; ++block) {
+    AlarmState batch;
+    batch.set_evaluated_snapshot_id(publish_snapshot());
+    for (int id = 1; id <= kAlarmsPerBlock; ++id) {
+      *batch.add_evicted_alarms() = make_alarm((block * kAlarmsPerBlock) + id, batch.evaluated_snapshot_id() - 1000,
+                                               batch.evaluated_snapshot_id());
+    }
+    store_evictions(0, batch);
+    ASSERT_TRUE(wait_for_result(log_->archive_evicted_alarms(0)));
+  }
+  const auto page = protocol::decode_record<protocol::AggregatePage>(
+      simulation.get_key_value_store()
+          .get_entries()
+          .at(protocol::format_aggregate_key(protocol::kAlarmPagePrefix, 0))
+          .value);
+  for (const auto& [name, disk] : disks) disk->corrupt_blob(page.blocks(0).index());
+  EXPECT_EQ(send_request({.target = "/v1/alarms/log"}).status, 503);
+  simulation.run_for(30s);
+
+  protocol::NodeReport report;
+  gateway->fill_report(report);
+  ASSERT_EQ(report.aggregation().unreadable_ranges_size(), 1);
+  const protocol::SnapshotRange& range = report.aggregation().unreadable_ranges(0);
+  post_body(
+      fmt::format("/v1/status/accepted-losses?from={}&to={}", range.first_snapshot_id(), range.last_snapshot_id()), "");
+  EXPECT_EQ(read_log_ids().size(), kAlarmsPerBlock);
+}
+
+// Its backup command reads format 1, and would not copy the log's blocks.
+TEST_F(AlarmLogTest, CheckpointIsRefusedByRelease040) {
+  start_services(network.get_network());
+  publish_snapshot();
+  const Exchange& response = send_request({.target = "/v1/backup/checkpoint"});
+  ASSERT_EQ(response.status, 200);
+  EXPECT_THROW(parse_versioned_message<protocol::Checkpoint>(response.body, 1), InputError);
 }
 
 TEST_F(AlarmLogTest, RefusesInvalidParameters) {

@@ -352,7 +352,7 @@ TEST_F(BackupTest, SurvivesOneCorruptCheckpointAndReplacesBoth) {
 TEST_F(BackupTest, RefusesACorruptOrNewerCheckpoint) {
   update_backup();
   Checkpoint checkpoint = source_.read_checkpoint({});
-  checkpoint.set_format_version(protocol::kRecordFormatVersion + 1);
+  checkpoint.set_format_version(protocol::kFormatVersionOf<protocol::Checkpoint> + 1);
   const std::string record = checkpoint.SerializeAsString();
   for (const auto& [suffix, expected] : {std::pair{"", "format_version"}, {"x", "digest"}}) {
     write_file_atomically(directory_.get_path() / "checkpoint", compute_digest(record) + record + suffix);

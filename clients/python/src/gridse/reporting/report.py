@@ -95,7 +95,7 @@ def write_report(source: AggregateSource, limits: VoltageLimits, from_ms: int, t
         rows=listed_rows,
         bus_count=compliance["bus_id"].nunique(),
         violating_bus_count=compliance.loc[compliance["is_violated"], "bus_id"].nunique(),
-        unknown_bus_count=len(source.buses.index.difference(compliance["bus_id"].tolist())),
+        unknown_bus_count=len(source.newest_bus_ids.difference(compliance["bus_id"].tolist())),
         distribution=_plot_distribution(compliance),
         alarms=summarize_alarms(read_alarms(source, from_ms, to_ms), from_ms, min(to_ms + 1, source.alarm_time_ms)),
     )

@@ -56,6 +56,7 @@ class AggregateSource:
     def __init__(self, client: Client) -> None:
         self.client = client
         self.buses, self.branches, extension = _describe_elements(client, "latest")
+        self.newest_bus_ids = self.buses.index
         self.is_three_phase = bool(extension.get("three_phase"))
         # By the text of an element's ID.
         self.names: dict[str, str] = extension.get("names", {})
@@ -84,9 +85,9 @@ class AggregateSource:
         return {bus_id for rows in parts for bus_id in rows.loc[rows["is_line_voltage"], "bus_id"]}
 
     def read_rows(self, table: AggregateTable, from_ms: int, to_ms: int, **options: Any) -> pd.DataFrame:
-        """Divide the range while it has too many rows, as it may if earlier intervals were shorter."""
+        """Use the newest model's IDs. Divide the range while it has too many rows, as after shorter intervals."""
         try:
-            return self.client.get_aggregates(from_ms, to_ms, table, **options)
+            return self.client.get_aggregates(from_ms, to_ms, table, newest_ids="true", **options)  # type: ignore[arg-type]
         except RequestError as error:
             if _ROW_LIMIT_TEXT not in str(error) or from_ms == to_ms:
                 raise
