@@ -1,11 +1,10 @@
 #include "telemetry/meters/metered_week.h"
 
 #include <bit>
-#include <ranges>
-#include <set>
 
 #include "cluster/record_codec.h"
 #include "common/compression.h"
+#include "telemetry/meters/idle_loads.h"
 
 namespace gridse::telemetry {
 namespace {
@@ -46,7 +45,7 @@ double get_day_weight(int kind, int weekday) {
 
 // `hours` has one hour of each day of the week.
 std::optional<calibration::LoadEntry> compute_prior(Id id, int kind, const std::array<MeteredHour, kDaysPerWeek>& hours,
-                                                    double mean_power) {
+                                                    double mean_power, double idle_sigma) {
   std::array<double, kDaysPerWeek> weights{};
   for (int day = 0; day < kDaysPerWeek; ++day) weights.at(day) = hours.at(day).day == 0 ? 0 : get_day_weight(kind, day);
   const auto add_up = [&](const auto& get_value) {
@@ -68,6 +67,9 @@ std::optional<calibration::LoadEntry> compute_prior(Id id, int kind, const std::
   if (std::ranges::max(weights) == kOtherKindWeight) {
     variance += square(kOtherKindShare * std::max(std::abs(p), mean_power));
   }
+  variance += square(idle_sigma);
+  // Nothing gives a scale for this load, so it keeps the prior of one without a profile.
+  if (variance == 0) return std::nullopt;
   const double q_total = add_up([](const MeteredHour& hour, double) { return std::isnan(hour.q) ? 0.0 : 1.0; });
   const double q_sum = add_up([](const MeteredHour& hour, double) { return std::isnan(hour.q) ? 0 : hour.q; });
   return calibration::LoadEntry{id, round_mantissa(p), q_total > 0 ? round_mantissa(q_sum / q_total) : 0, q_total > 0,
@@ -115,11 +117,10 @@ MeteredDay decode_metered_day(std::string_view content) {
   return day;
 }
 
-std::vector<std::vector<calibration::LoadEntry>> compute_load_priors(const MeteredWeek& week) {
-  std::set<Id> ids;
-  for (const MeteredDay& day : week) std::ranges::copy(std::views::keys(day), std::inserter(ids, ids.end()));
+std::vector<std::vector<calibration::LoadEntry>> compute_load_priors(const MeteredWeek& week,
+                                                                     const grid::Network& network) {
   std::vector<std::vector<calibration::LoadEntry>> priors(std::size_t{kDayKindCount} * kHoursPerDay);
-  for (const Id id : ids) {
+  for (const auto& [id, idle_sigma] : compute_idle_sigmas(week, network)) {
     std::array<std::array<MeteredHour, kDaysPerWeek>, kHoursPerDay> hours{};
     double power_sum = 0;
     int hour_count = 0;
@@ -132,8 +133,8 @@ std::vector<std::vector<calibration::LoadEntry>> compute_load_priors(const Meter
       }
     }
     for (int slot = 0; slot < std::ssize(priors); ++slot) {
-      if (const auto prior =
-              compute_prior(id, slot / kHoursPerDay, hours.at(slot % kHoursPerDay), power_sum / hour_count)) {
+      if (const auto prior = compute_prior(id, slot / kHoursPerDay, hours.at(slot % kHoursPerDay),
+                                           power_sum / hour_count, idle_sigma)) {
         priors[slot].push_back(*prior);
       }
     }

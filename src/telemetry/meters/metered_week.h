@@ -5,6 +5,7 @@
 #include <array>
 #include <map>
 
+#include "grid/network.h"
 #include "records/calibration/load_priors.h"
 
 namespace gridse::telemetry {
@@ -27,6 +28,7 @@ std::string encode_metered_day(const MeteredDay& day);
 MeteredDay decode_metered_day(std::string_view content);
 
 // Returns them in the order of LoadProfiles.priors. A load has none for an hour of the day without data.
-std::vector<std::vector<calibration::LoadEntry>> compute_load_priors(const MeteredWeek& week);
+std::vector<std::vector<calibration::LoadEntry>> compute_load_priors(const MeteredWeek& week,
+                                                                     const grid::Network& network);
 
 }  // namespace gridse::telemetry

@@ -70,7 +70,7 @@ ProfileUpdate update_load_profiles(std::string_view csv, const grid::Network& ne
   update.profiles.set_load_count(metered_ids.size());
   add_offsets(zone, upload.time_ms, update.profiles);
   for (const MeteredDay& day : week) *update.profiles.add_days() = add_blob(encode_metered_day(day));
-  for (const std::vector<calibration::LoadEntry>& priors : compute_load_priors(week)) {
+  for (const std::vector<calibration::LoadEntry>& priors : compute_load_priors(week, network)) {
     *update.profiles.add_priors() = add_blob(protocol::encode_load_priors(priors));
   }
   add_blob(protocol::encode_record(update.profiles));

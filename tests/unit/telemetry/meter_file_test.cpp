@@ -62,6 +62,25 @@ TEST_F(LoadProfileTest, PriorIsTheMeanPowerOfItsLocalHourAndKindOfDay) {
   EXPECT_EQ(get_power_kw((26 * 7 * 24) - 1), 8);
 }
 
+TEST_F(LoadProfileTest, PriorOfAnIdleWeekCoversTheSpecifiedPower) {
+  constexpr double kSpecifiedPowerW = 600e3;
+  network_.sym_loads[0].p_specified = kSpecifiedPowerW;
+  for (const double energy_kwh : {0.0, 30.0}) {
+    upload_rows(fmt::format("13,2027-01-11 09:00,{},,60", energy_kwh));
+    const calibration::LoadEntry prior = find_prior(0).value();
+    EXPECT_NEAR(prior.p, 1e3 * energy_kwh, 100);
+    EXPECT_GT(prior.p + (4 * prior.sigma), kSpecifiedPowerW);
+  }
+  // A load that has run in another hour is known to be idle in this one.
+  upload_rows("13,2027-01-11 09:00,0,,60\n13,2027-01-11 12:00,500,,60");
+  EXPECT_LT(find_prior(0).value().sigma, 0.1 * kSpecifiedPowerW);
+}
+
+TEST_F(LoadProfileTest, IdleLoadWithoutAnyScaleGetsNoPrior) {
+  upload_rows("13,2027-01-11 09:00,0");
+  EXPECT_EQ(find_prior(0), std::nullopt);
+}
+
 TEST_F(LoadProfileTest, UploadsMergeInAnyOrderAndARepetitionStoresNothing) {
   upload_rows("13,2027-01-11 09:00,1");
   upload_rows("13,2027-01-12 09:00,2");
