@@ -3,6 +3,7 @@
 #include "api/report/selected_zone.h"
 #include "calibration/corrected_network.h"
 #include "cluster/tolerance_record.h"
+#include "grid/couplings.h"
 #include "grid/network_json.h"
 
 namespace gridse::api {
@@ -26,8 +27,7 @@ CachedStudyModel parse_study_model(std::string_view json) {
   return {std::make_shared<const StudyModel>(std::move(model))};
 }
 
-// Tap positions and shunt statuses stay as reported, because an update is relative to those. The estimate has their
-// errors.
+// Tap positions and shunt statuses stay as reported. The base case corrects those of its topology version.
 CachedStudyModel calibrate_study_model(const StudyModel& model, calibration::Calibration calibration,
                                        double resistance) {
   calibration.shunts.clear();
@@ -35,7 +35,7 @@ CachedStudyModel calibrate_study_model(const StudyModel& model, calibration::Cal
   for (std::size_t index = 0; index < network.transformers.size(); ++index) {
     network.transformers[index].tap_pos = model.network.transformers[index].tap_pos;
   }
-  return {std::make_shared<const StudyModel>(StudyModel{std::move(network), model.index})};
+  return {std::make_shared<const StudyModel>(StudyModel{std::move(network), model.index, std::move(calibration)})};
 }
 
 }  // namespace
@@ -44,11 +44,22 @@ study::BaseCase StudySources::build_base_case() const {
   grid::Network network = model->network;
   protocol::apply_updates(updates, *model->index, network);
   network.excluded_sensors.clear();
-  const std::vector<SelectedZone> selected_zones = select_zones(estimate, {});
+  calibration::Calibration calibration = model->calibration;
+  calibration::merge_proposals(*load_priors, calibration);
+  protocol::Estimate calibrated = estimate;
+  for (protocol::FeederEstimate& feeder : calibrated.feeders) {
+    protocol::MemberPlans members = feeder.plan->members;
+    for (auto& member : members) member = calibration::apply_calibration(calibration, member);
+    feeder.plan = std::make_shared<const protocol::GroupPlan>(std::move(members));
+  }
+  std::vector<SelectedZone> selected_zones = select_zones(calibrated, {});
   std::vector<study::EstimatedZone> zones;
   zones.reserve(selected_zones.size());
-  for (const SelectedZone& zone : selected_zones) zones.push_back({*zone.plan, *zone.result, zone.readings});
-  return study::build_base_case(std::move(network), *model->index, zones);
+  for (SelectedZone& zone : selected_zones) {
+    if (!zone.readings.empty()) grid::convert_channel_readings(*zone.plan, zone.readings);
+    zones.push_back({*zone.plan, *zone.result, zone.readings});
+  }
+  return study::build_base_case(std::move(network), *model->index, zones, tolerances);
 }
 
 protocol::Future<StudySources> StudyLoader::load_sources(const protocol::Publication& publication) {
@@ -57,8 +68,14 @@ protocol::Future<StudySources> StudyLoader::load_sources(const protocol::Publica
       protocol::EstimateLoader& loader = reader_.bulk_estimates;
       const auto estimate =
           loader.load_estimate(publication, {}).then(std::bind_front(&protocol::EstimateLoader::add_inputs, &loader));
+      const auto load_priors = reader_.calibrations.load_priors(record.tolerances());
+      const grid::Tolerances tolerances = decode_tolerances(record.tolerances());
       return reader_.networks.load_updates(record).then([=](const std::vector<std::string>& updates) {
-        return estimate.then([=](const protocol::Estimate& loaded) { return StudySources{model, updates, loaded}; });
+        return load_priors.then([=](const std::shared_ptr<const protocol::Proposals>& priors) {
+          return estimate.then([=](const protocol::Estimate& loaded) {
+            return StudySources{model, updates, loaded, tolerances, priors};
+          });
+        });
       });
     });
   });

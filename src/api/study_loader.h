@@ -2,6 +2,7 @@
 
 // Loads what a study of one estimate starts from.
 
+#include "calibration/calibration.h"
 #include "reader/reader.h"
 #include "study/base_case.h"
 
@@ -11,6 +12,7 @@ namespace gridse::api {
 struct StudyModel {
   grid::Network network;
   std::shared_ptr<const grid::ElementIndex> index;
+  calibration::Calibration calibration;
 };
 
 struct StudySources {
@@ -20,6 +22,8 @@ struct StudySources {
   std::shared_ptr<const StudyModel> model;
   std::vector<std::string> updates;  // as in protocol::NetworkSources
   protocol::Estimate estimate;
+  grid::Tolerances tolerances;
+  std::shared_ptr<const protocol::Proposals> load_priors;
 };
 
 class StudyLoader {

@@ -197,6 +197,16 @@ std::optional<std::vector<Complex>> Solver::find_voltages(const Inputs& inputs, 
   return std::nullopt;
 }
 
+std::vector<Complex> Solver::refine_voltages(const Inputs& inputs, std::span<const Complex> injected_currents,
+                                             std::vector<Complex> voltages, int iteration_count) const {
+  RightSide right_side = make_right_side(inputs);
+  for (Index conductor = 0; conductor < injected_currents.size(); ++conductor) {
+    inject_current({variables_[conductor], kGroundIndex}, injected_currents[conductor], right_side.at_no_load);
+  }
+  for (int iteration = 0; iteration < iteration_count; ++iteration) voltages = iterate_voltages(right_side, voltages);
+  return expand_variables(std::move(voltages));
+}
+
 std::array<std::vector<Complex>, 2> Solver::compute_first_step(const Inputs& inputs) const {
   const RightSide right_side = make_right_side(inputs);
   const std::vector<Complex> start = admittance_matrix_.solve_system(right_side.at_no_load);

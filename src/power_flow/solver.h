@@ -46,6 +46,9 @@ class Solver {
 
   // Returns std::nullopt if the iteration does not converge.
   [[nodiscard]] std::optional<std::vector<Complex>> find_voltages(const Inputs& inputs, int max_iteration_count) const;
+  // Returns `voltages` after `iteration_count` iterations, with the further `injected_currents` into the conductors.
+  [[nodiscard]] std::vector<Complex> refine_voltages(const Inputs& inputs, std::span<const Complex> injected_currents,
+                                                     std::vector<Complex> voltages, int iteration_count) const;
   // Returns the voltages before and after the first iteration.
   [[nodiscard]] std::array<std::vector<Complex>, 2> compute_first_step(const Inputs& inputs) const;
 

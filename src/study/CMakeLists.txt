@@ -1,1 +1,1 @@
-gridse_add_module(study gridse_conductors gridse_results)
+gridse_add_module(study gridse_conductors gridse_estimation gridse_results)

@@ -6,6 +6,7 @@
 #include "power_flow/complex_math.h"
 #include "power_flow/flows.h"
 #include "study/estimated_state.h"
+#include "study/shared_injections.h"
 
 namespace gridse::study {
 namespace {
@@ -34,6 +35,7 @@ void set_load_powers(BaseCase& base) {
   for (const power_flow::Load& load : base.circuit.loads) {
     const Complex estimated_power = load.is_supplied ? compute_rated_power(base, load) : Complex(NAN);
     const Complex power = is_known(estimated_power) ? estimated_power : load.specified_power;
+    base.priors.powers[base.inputs.powers.size()].has_estimate = is_known(estimated_power);
     base.inputs.powers.push_back(is_known(power) || !load.is_supplied ? power : 0);
   }
 }
@@ -160,11 +162,16 @@ void estimate_source_voltages(BaseCase& base) {
 
 }  // namespace
 
-BaseCase build_base_case(grid::Network network, const grid::ElementIndex& index, std::span<const EstimatedZone> zones) {
-  BaseCase base{.network = std::move(network)};
+BaseCase build_base_case(grid::Network network, const grid::ElementIndex& index, std::span<const EstimatedZone> zones,
+                         const grid::Tolerances& tolerances) {
+  BaseCase base;
+  base.network = std::move(network);
   apply_shunt_statuses(zones, index, base.network);
+  apply_tap_offsets(zones, index, base);
   base.circuit = power_flow::build_circuit(base.network, index);
   set_estimated_state(zones, index, base);
+  base.priors = collect_priors(zones, index, base.circuit, tolerances);
+  divide_shared_injections(zones, index, base);
   set_load_powers(base);
   const std::vector<Complex> solved_voltages = solve_remaining_voltages(base);
   merge_voltages(solved_voltages, base);

@@ -2,11 +2,9 @@
 
 // An estimate as a complete state of the network's circuit, from which a study starts.
 
-#include "estimation/result.h"
-#include "grid/plan.h"
-#include "grid/reading.h"
 #include "power_flow/solver.h"
 #include "power_flow/terminal_flows.h"
+#include "study/priors.h"
 
 namespace gridse::study {
 
@@ -17,14 +15,8 @@ struct StudyError : std::runtime_error {
 
 inline constexpr int kMaxIterationCount = 200;
 
-struct EstimatedZone {
-  const grid::ZonePlan& plan;
-  const estimation::ZoneResult& result;
-  std::span<const grid::Reading> readings;
-};
-
 struct BaseCase {
-  // With the statuses of the shunts as they were estimated.
+  // With the statuses of the shunts and the tap positions as they were estimated.
   grid::Network network;
   power_flow::Circuit circuit;
   // It has no NaN. What the estimate leaves open comes from a power flow with the specified powers.
@@ -32,6 +24,9 @@ struct BaseCase {
   // Its sources and loads give the voltages and currents of `state`. A load that is not supplied has its specified
   // power, which may be NaN.
   power_flow::Inputs inputs;
+  Priors priors;
+  // By transformer ID: the estimated tap position minus the reported one, unless that is 0.
+  std::map<Id, int> tap_offsets;
 
   // By conductor of `circuit`, up to the last phase of a node.
   std::vector<estimation::BusEstimate> buses;
@@ -42,7 +37,8 @@ struct BaseCase {
 };
 
 // `zones` are all those of an estimate of `network`. Throws StudyError.
-BaseCase build_base_case(grid::Network network, const grid::ElementIndex& index, std::span<const EstimatedZone> zones);
+BaseCase build_base_case(grid::Network network, const grid::ElementIndex& index, std::span<const EstimatedZone> zones,
+                         const grid::Tolerances& tolerances);
 
 // Returns, by conductor, one conductor of its galvanic or magnetic island.
 std::vector<Index> find_islands(const power_flow::Circuit& circuit);

@@ -1,7 +1,9 @@
 #include "study/estimated_state.h"
 
+#include "common/disjoint_sets.h"
 #include "grid/conductor_model.h"
 #include "grid/couplings.h"
+#include "grid/topology_change.h"
 #include "power_flow/complex_math.h"
 #include "results/bus_values.h"
 #include "results/zone_phasors.h"
@@ -22,6 +24,70 @@ void add_voltages(const EstimatedZone& zone, const grid::ElementIndex& index, Ba
     base.state.voltages[conductor] = std::polar(bus.u_pu, bus.u_angle);
     base.state.hides_angle[conductor] = !results::has_angle(bus);
   }
+}
+
+// Returns `result` as if the readings determined all of its flows. The priors relate all voltages that closed branches
+// connect, except in the results of releases that stored no branch errors.
+estimation::ZoneResult disclose_flows(estimation::ZoneResult result) {
+  if (result.branch_errors.empty()) return result;
+  result.undetermined_branches.clear();
+  for (estimation::BusEstimate& bus : result.buses) {
+    if (results::has_magnitude(bus) && !results::has_angle(bus)) bus.status = estimation::BusStatus::kEstimated;
+  }
+  return result;
+}
+
+// An angle is in the published frame if branches with estimated currents lead to a bus with a published one.
+void disclose_angles(BaseCase& base) {
+  const power_flow::Circuit& circuit = base.circuit;
+  const auto has_voltage = [&](Index conductor) { return std::norm(base.state.voltages[conductor]) > 0; };
+  DisjointSets sets(circuit.get_conductor_count());
+  power_flow::visit_linear_elements(circuit, [&](grid::ElementLocation element) {
+    const power_flow::ElementRange& range = circuit.get_range(element);
+    std::optional<Index> first_conductor;
+    for (Index port = range.first_port; port < range.first_port + range.port_count; ++port) {
+      const Index conductor = circuit.ports[port].conductors[0];
+      if (!circuit.ports[port].is_closed || conductor == power_flow::kGroundIndex || !has_voltage(conductor) ||
+          std::isnan(base.state.currents[port].real())) {
+        continue;
+      }
+      first_conductor = first_conductor.value_or(conductor);
+      sets.merge_sets(*first_conductor, conductor);
+    }
+  });
+  for (const auto [from, to] : circuit.ties) {
+    const Index first = circuit.ports[from].conductors[0];
+    const Index second = circuit.ports[to].conductors[0];
+    if (std::max(first, second) != power_flow::kGroundIndex && has_voltage(first) && has_voltage(second)) {
+      sets.merge_sets(first, second);
+    }
+  }
+  std::vector<bool> has_frame(circuit.get_conductor_count());
+  for (Index conductor = 0; conductor < has_frame.size(); ++conductor) {
+    if (has_voltage(conductor) && !base.state.hides_angle[conductor]) has_frame[sets.find_root(conductor)] = true;
+  }
+  for (Index conductor = 0; conductor < has_frame.size(); ++conductor) {
+    if (has_frame[sets.find_root(conductor)]) base.state.hides_angle[conductor] = false;
+  }
+}
+
+// Returns the estimated tap positions minus the reported ones, by ID.
+std::map<Id, int> list_tap_offsets(std::span<const EstimatedZone> zones) {
+  std::map<Id, int> offsets;
+  for (const EstimatedZone& zone : zones) {
+    for (const grid::PlanBranch& branch : zone.plan.branches) {
+      if (branch.correction && branch.correction->tap_offset != 0)
+        offsets[branch.id] = int{branch.correction->tap_offset};
+    }
+  }
+  // These include the offset of a calibration.
+  for (const EstimatedZone& zone : zones) {
+    for (const estimation::RejectedState& state : zone.result.rejected_states) {
+      if (state.attribute != estimation::StateAttribute::kTapPosition) continue;
+      offsets[state.element_id] = static_cast<int>(std::lround(state.estimated_offset));
+    }
+  }
+  return offsets;
 }
 
 void add_currents(const EstimatedZone& zone, const grid::ElementIndex& index, BaseCase& base) {
@@ -78,6 +144,24 @@ void apply_shunt_statuses(std::span<const EstimatedZone> zones, const grid::Elem
   }
 }
 
+void apply_tap_offsets(std::span<const EstimatedZone> zones, const grid::ElementIndex& index, BaseCase& base) {
+  grid::TopologyChange change;
+  for (const auto& entry : list_tap_offsets(zones)) {
+    const grid::ElementLocation location = index.get_element(entry.first);
+    grid::visit_element(base.network, location, [&](const auto& element) {
+      if constexpr (requires { element.tap_pos; }) {
+        const auto [lowest, highest] = grid::get_tap_range(element);
+        const int reported = std::clamp(element.tap_pos.value_or(element.tap_nom), lowest, highest);
+        const int estimated = std::clamp(reported + entry.second, lowest, highest);
+        if (estimated == reported) return;
+        change.push_back({.id = element.id, .component = location.component, .tap_pos = estimated});
+        base.tap_offsets[element.id] = estimated - reported;
+      }
+    });
+  }
+  grid::apply_topology_change(change, index, base.network);
+}
+
 void set_estimated_state(std::span<const EstimatedZone> zones, const grid::ElementIndex& index, BaseCase& base) {
   const power_flow::Circuit& circuit = base.circuit;
   const std::size_t phase_conductor_count = base.network.nodes.size() * circuit.phase_count;
@@ -94,9 +178,12 @@ void set_estimated_state(std::span<const EstimatedZone> zones, const grid::Eleme
     zone.plan.couplings ? phases.add_voltages(zone.plan, zone.result) : add_voltages(zone, index, base);
   }
   for (const EstimatedZone& zone : zones) {
-    zone.plan.couplings ? phases.add_currents(zone.plan, zone.result) : add_currents(zone, index, base);
+    const estimation::ZoneResult result = disclose_flows(zone.result);
+    zone.plan.couplings ? phases.add_currents(zone.plan, result)
+                        : add_currents({zone.plan, result, zone.readings}, index, base);
     add_descriptions(zone, index, base);
   }
+  disclose_angles(base);
   // A plan has one pin per winding at a star point, but the circuit only one port, for their sum.
   for (Index port = 0; port < circuit.ports.size(); ++port) {
     if (circuit.ports[port].terminal == grid::kStarTerminal) base.state.currents[port] = 0;

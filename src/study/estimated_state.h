@@ -10,7 +10,11 @@ namespace gridse::study {
 void apply_shunt_statuses(std::span<const EstimatedZone> zones, const grid::ElementIndex& index,
                           grid::Network& network);
 
-// Sets `state`, with NaN for all that the estimate leaves open, and the members that follow `inputs`.
+// Moves each tap that the readings or the calibration contradict, and sets `tap_offsets`.
+void apply_tap_offsets(std::span<const EstimatedZone> zones, const grid::ElementIndex& index, BaseCase& base);
+
+// Sets `state`, with NaN for all that the estimate leaves open, and the members from `buses` on. It includes the flows
+// and angles that are not published because they rest on priors.
 void set_estimated_state(std::span<const EstimatedZone> zones, const grid::ElementIndex& index, BaseCase& base);
 
 }  // namespace gridse::study

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "estimation/error_model/constants.h"
 #include "power_flow/complex_math.h"
 #include "power_flow/flows.h"
@@ -31,7 +33,7 @@ void check_element(const BaseCase& base, const grid::ElementIndex& index, grid::
         if (!results::has_magnitude(base.buses[conductor])) {
           throw StudyError(fmt::format("{}: the estimate has no voltage for its bus {}", name, node));
         }
-        lacks_angle = lacks_angle || !results::has_angle(base.buses[conductor]);
+        lacks_angle = lacks_angle || base.state.hides_angle[conductor];
       }
       if (lacks_angle) {
         assumptions.push_back(
@@ -41,29 +43,6 @@ void check_element(const BaseCase& base, const grid::ElementIndex& index, grid::
       }
     }
   });
-}
-
-// A symmetric appliance divides its total among its legs. The one leg of an asymmetric appliance in a balanced circuit
-// takes the sum, in which a phase without a value keeps its third.
-double compute_leg_power(const PowerChange& change, std::size_t part, const Circuit& circuit, Index phase,
-                         double current_power) {
-  const auto& powers = change.powers[part];
-  if (change.element.component == Component::kSymLoad || change.element.component == Component::kSymGenerator) {
-    return powers[0] ? *powers[0] / circuit.get_range(change.element).port_count : current_power;
-  }
-  if (circuit.phase_count > 1) return powers.at(phase).value_or(current_power);
-  double sum = 0;
-  for (const std::optional<double>& power : powers) sum += power.value_or(current_power / grid::kPhaseCount);
-  return sum;
-}
-
-void apply_power_change(const PowerChange& change, const Circuit& circuit, std::vector<Complex>& powers) {
-  const power_flow::ElementRange& range = circuit.get_range(change.element);
-  for (Index leg = 0; const power_flow::Port& port : circuit.get_ports(range)) {
-    Complex& power = powers[range.first_value + leg++];
-    power = {compute_leg_power(change, 0, circuit, port.phase, power.real()),
-             compute_leg_power(change, 1, circuit, port.phase, power.imag())};
-  }
 }
 
 // Adds the powers that `from` supplies and `to` does not.
@@ -107,15 +86,58 @@ void require_powers(const grid::Network& network, const Circuit& circuit, std::s
   });
 }
 
-BusEstimate describe_bus(BusEstimate bus, bool was_energized, bool is_energized, Complex voltage) {
+// Adds one sentence for each kind of power that the change depends on and the readings do not determine.
+void add_power_assumptions(const BaseCase& base, const Update& update, const Circuit& circuit,
+                           std::vector<std::string>& assumptions) {
+  std::vector<bool> has_new_power(circuit.loads.size());
+  for (const PowerChange& change : update.powers) has_new_power[circuit.get_range(change.element).first_value] = true;
+  const auto add_assumption = [&](std::initializer_list<Component> components, std::string_view text,
+                                  const auto& is_affected) {
+    std::size_t count = 0;
+    for (const Component component : components) {
+      for (const power_flow::ElementRange& range : circuit.elements[static_cast<std::size_t>(component)]) {
+        const auto legs = std::views::iota(range.first_value, range.first_value + range.port_count);
+        count += std::ranges::any_of(legs, [&](Index leg) { return is_affected(range, leg); }) ? 1 : 0;
+      }
+    }
+    if (count > 0) assumptions.push_back(fmt::format("{} {}", count, text));
+  };
+  const auto is_restored = [&](const power_flow::ElementRange& /*range*/, Index leg) {
+    return circuit.loads[leg].is_supplied && !base.circuit.loads[leg].is_supplied;
+  };
+  const auto is_lost = [&](Index leg) {
+    return base.circuit.loads[leg].is_supplied && !circuit.loads[leg].is_supplied;
+  };
+  add_assumption({Component::kSymLoad, Component::kAsymLoad},
+                 "restored loads have no estimate, and take their specified powers.", is_restored);
+  add_assumption({Component::kSymGenerator, Component::kAsymGenerator},
+                 "restored generators have no estimate, and take their specified powers.", is_restored);
+  add_assumption({Component::kSymLoad, Component::kAsymLoad},
+                 "disconnected loads have no estimate, and count with their specified powers.",
+                 [&](const power_flow::ElementRange& /*range*/, Index leg) {
+                   return is_lost(leg) && !base.priors.powers[leg].has_estimate;
+                 });
+  add_assumption({Component::kSymLoad, Component::kAsymLoad, Component::kSymGenerator, Component::kAsymGenerator},
+                 "affected loads or generators share a bus with others that have no reading, so their priors divide "
+                 "its power.",
+                 [&](const power_flow::ElementRange& range, Index leg) {
+                   const BusSharing sharing = base.priors.powers[leg].sharing;
+                   const bool is_changed =
+                       has_new_power[range.first_value] || is_switched(base.circuit, circuit, range);
+                   return is_changed ? sharing != BusSharing::kNone : is_lost(leg) && sharing == BusSharing::kOtherKind;
+                 });
+}
+
+BusEstimate describe_bus(BusEstimate bus, bool was_energized, bool is_energized, Complex voltage, double sigma) {
   // As in an estimate, a backfed conductor has no value.
   if (!is_energized && power_flow::compute_magnitude(voltage) >= estimation::kDeadVoltage)
     return {.status = BusStatus::kUnobservable, .reason = estimation::StatusReason::kUnderdetermined};
   if (!is_energized) return {.status = BusStatus::kDeenergized};
-  if (!was_energized) bus = {.status = BusStatus::kInferred, .u_sigma_pu = NAN};
+  if (!was_energized) bus = {.status = BusStatus::kInferred};
   if (results::has_magnitude(bus)) {
     bus.u_pu = power_flow::compute_magnitude(voltage);
     bus.u_angle = std::arg(voltage);
+    bus.u_sigma_pu = sigma;
   }
   return bus;
 }
@@ -126,6 +148,12 @@ StudyResult run_study(const BaseCase& base, const grid::ElementIndex& index, con
   StudyResult result{.network = base.network};
   for (const grid::ElementChange& element : update.change) {
     check_element(base, index, index.get_element(element.id), result.assumptions);
+    if (const auto offset = base.tap_offsets.find(element.id); element.tap_pos && offset != base.tap_offsets.end()) {
+      result.assumptions.push_back(
+          fmt::format("The estimated tap position of transformer {} differs from the reported one by {:+}. The study "
+                      "takes tap_pos {} as its actual position.",
+                      element.id, offset->second, *element.tap_pos));
+    }
   }
   grid::apply_topology_change(update.change, index, result.network);
   Circuit circuit = power_flow::build_circuit(result.network, index);
@@ -137,6 +165,10 @@ StudyResult run_study(const BaseCase& base, const grid::ElementIndex& index, con
   require_powers(result.network, circuit, inputs.powers);
   std::ranges::move(set_source_voltages(base, circuit), std::back_inserter(result.assumptions));
   add_model_errors(base, circuit);
+  // A backfed load is an impedance, which the solver derives from its specified power.
+  for (Index leg = 0; leg < circuit.loads.size(); ++leg) {
+    if (!circuit.loads[leg].is_supplied) circuit.loads[leg].specified_power = inputs.powers[leg];
+  }
 
   const power_flow::Solver solver(std::move(circuit));
   std::optional<std::vector<Complex>> voltages = solver.find_voltages(inputs, kMaxIterationCount);
@@ -149,16 +181,15 @@ StudyResult run_study(const BaseCase& base, const grid::ElementIndex& index, con
   result.circuit = solver.get_circuit();
   result.state.currents = power_flow::compute_port_currents(solver, inputs, *voltages);
   result.state.voltages = *std::move(voltages);
+  result.error_bars = compute_error_bars(base, update, solver, result.state);
   for (Index conductor = 0; conductor < base.buses.size(); ++conductor) {
     result.buses.push_back(describe_bus(base.buses[conductor], base.circuit.is_energized[conductor],
-                                        result.circuit.is_energized[conductor], result.state.voltages[conductor]));
+                                        result.circuit.is_energized[conductor], result.state.voltages[conductor],
+                                        result.error_bars.voltage_sigmas[conductor]));
   }
   result.lost_load = sum_unsupplied_loads(base.network, base.circuit, result.circuit, base.state);
   result.restored_load = sum_unsupplied_loads(base.network, result.circuit, base.circuit, result.state);
-  if (result.restored_load.load_count > 0) {
-    result.assumptions.push_back(fmt::format("{} restored loads have no estimate, and take their specified powers.",
-                                             result.restored_load.load_count));
-  }
+  add_power_assumptions(base, update, result.circuit, result.assumptions);
   return result;
 }
 

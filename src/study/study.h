@@ -2,8 +2,7 @@
 
 // A power flow of a changed network that starts from an estimate (docs/studies.md).
 
-#include "study/base_case.h"
-#include "study/update.h"
+#include "study/error_bars.h"
 
 namespace gridse::study {
 
@@ -19,6 +18,7 @@ struct StudyResult {
   power_flow::Circuit circuit;
   power_flow::CircuitState state;
   std::vector<estimation::BusEstimate> buses;  // as in BaseCase
+  ErrorBars error_bars;
   LoadTotal lost_load;
   LoadTotal restored_load;
   // One sentence for each thing that the result assumes instead of taking it from the estimate.

@@ -83,6 +83,20 @@ std::vector<std::string> extract_all_powers(JsonValue components, const grid::El
   return members;
 }
 
+// A symmetric appliance divides its total among its legs. The one leg of an asymmetric appliance in a balanced circuit
+// takes the sum, in which a phase without a value keeps its third.
+double compute_leg_power(const PowerChange& change, std::size_t part, const power_flow::Circuit& circuit, Index phase,
+                         double current_power) {
+  const auto& powers = change.powers[part];
+  if (change.element.component == Component::kSymLoad || change.element.component == Component::kSymGenerator) {
+    return powers[0] ? *powers[0] / circuit.get_range(change.element).port_count : current_power;
+  }
+  if (circuit.phase_count > 1) return powers.at(phase).value_or(current_power);
+  double sum = 0;
+  for (const std::optional<double>& power : powers) sum += power.value_or(current_power / grid::kPhaseCount);
+  return sum;
+}
+
 }  // namespace
 
 std::string extract_update_json(std::string_view body) {
@@ -119,6 +133,15 @@ Update parse_update(std::string_view update_json, const grid::Network& network, 
     }
   }
   return update;
+}
+
+void apply_power_change(const PowerChange& change, const power_flow::Circuit& circuit, std::vector<Complex>& powers) {
+  const power_flow::ElementRange& range = circuit.get_range(change.element);
+  for (Index leg = 0; const power_flow::Port& port : circuit.get_ports(range)) {
+    Complex& power = powers[range.first_value + leg++];
+    power = {compute_leg_power(change, 0, circuit, port.phase, power.real()),
+             compute_leg_power(change, 1, circuit, port.phase, power.imag())};
+  }
 }
 
 }  // namespace gridse::study

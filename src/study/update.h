@@ -3,6 +3,7 @@
 // The changes of a study: a topology change, whose loads and generators may also have p_specified and q_specified.
 
 #include "grid/topology_change.h"
+#include "power_flow/circuit.h"
 
 namespace gridse::study {
 
@@ -22,5 +23,8 @@ struct Update {
 std::string extract_update_json(std::string_view body);
 // Throws InputError.
 Update parse_update(std::string_view update_json, const grid::Network& network, const grid::ElementIndex& index);
+
+// `powers` is by index into Circuit::loads.
+void apply_power_change(const PowerChange& change, const power_flow::Circuit& circuit, std::vector<Complex>& powers);
 
 }  // namespace gridse::study

@@ -129,7 +129,8 @@ export interface Study {
   assumptions: string[];
   unknown_bus_count: number;
   /** The worst of each kind is first. */
-  violations: { kind: Alarm["kind"]; element_id: number; value: number; limit: number }[];
+  violations: { kind: Alarm["kind"]; element_id: number; value: number; base_value: number | null; limit: number }[];
+  possible_violation_count: number;
 }
 
 export interface Finding {

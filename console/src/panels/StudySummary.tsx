@@ -25,6 +25,7 @@ function describeViolations(model: Model, { violations }: Study): string[] {
   return groups(violations, ({ kind }) => kind).map(
     ([kind, [worst, ...others]]) =>
       `${formatLabel(kind)}: ${formatAlarmValue(kind, worst.value)} at ${getElementName(model, worst.element_id)}` +
+      `${worst.base_value ? ` (now ${formatAlarmValue(kind, worst.base_value)})` : ""}` +
       `${others.length > 0 ? `, and ${others.length} more` : ""}.`,
   );
 }
@@ -32,6 +33,9 @@ function describeViolations(model: Model, { violations }: Study): string[] {
 function StudyResult({ model, study }: { model: Model; study: Study }) {
   const problems = [...describeTotal("Disconnects", study.lost_load), ...describeViolations(model, study)];
   const notes = [...describeTotal("Restores", study.restored_load), ...study.assumptions];
+  if (study.possible_violation_count > 0) {
+    notes.push(`Uncertain: the error bars of ${formatCount(study.possible_violation_count, "value")} reach a limit.`);
+  }
   if (study.unknown_bus_count > 0) {
     notes.push(`Not checked: ${formatCount(study.unknown_bus_count, "bus", "buses")} without an estimate.`);
   }
@@ -43,7 +47,7 @@ function StudyResult({ model, study }: { model: Model; study: Study }) {
     <>
       <p>
         From the estimate of {formatTime(study.snapshot_id)}:
-        {problems.length === 0 && " no lost load and no new violation."}
+        {problems.length === 0 && " no lost load and no new or worse violation."}
       </p>
       {[...problems, ...notes].map((sentence) => (
         <p key={sentence} class={problems.includes(sentence) ? "error" : "muted"}>

@@ -1,8 +1,8 @@
 #include "api/report/study_tables.h"
 
-#include "alarms/settings.h"
 #include "api/report/phase_tables.h"
 #include "api/report/sort_by_id.h"
+#include "api/report/study_violations.h"
 
 namespace gridse::api {
 namespace {
@@ -12,31 +12,10 @@ using estimation::BusEstimate;
 struct StudyBus {
   Id id = 0;
   Id zone_id = 0;
-  double u_rated = 0;
   // A balanced bus has only the first phase.
   results::NodePhases node;
   results::PhaseSummary summary;
-  std::span<const BusEstimate> base_phases;
   BusEstimate base_bus;
-};
-
-// A value is NaN if it is not known.
-struct StudyBranch {
-  Id id = 0;
-  std::string_view kind;
-  double loading = NAN;
-  double base_loading = NAN;
-  Complex power{NAN, NAN};
-  double current = NAN;
-};
-
-struct StudyViolation {
-  Id id = 0;
-  std::string_view kind;
-  double value = 0;
-  double base_value = 0;
-  double limit = 0;
-  std::optional<int> phase;
 };
 
 double get_magnitude(const BusEstimate& bus) { return results::has_magnitude(bus) ? bus.u_pu : NAN; }
@@ -65,11 +44,19 @@ std::vector<StudyBus> list_study_buses(const study::BaseCase& base, const study:
   rows.reserve(nodes.size());
   for (const auto& [id, index] : nodes) {
     const results::NodePhases node = collect_study_phases(base, result.buses, index);
-    rows.push_back({id, base.zone_ids[index], base.network.nodes[index].u_rated, node, summarize_phases(node),
-                    std::span(base.buses).subspan(index * base.circuit.phase_count, base.circuit.phase_count),
+    rows.push_back({id, base.zone_ids[index], node, summarize_phases(node),
                     summarize_phases(collect_study_phases(base, base.buses, index)).bus});
   }
   return rows;
+}
+
+// Returns `state` with the magnitude of each current raised by its sigma.
+power_flow::CircuitState add_current_sigmas(power_flow::CircuitState state, std::span<const double> sigmas) {
+  for (Index port = 0; port < sigmas.size(); ++port) {
+    Complex& current = state.currents[port];
+    if (sigmas[port] > 0) current *= 1 + (sigmas[port] / std::sqrt(std::norm(current)));
+  }
+  return state;
 }
 
 std::vector<StudyBranch> list_study_branches(const study::BaseCase& base, const grid::ElementIndex& index,
@@ -80,6 +67,9 @@ std::vector<StudyBranch> list_study_branches(const study::BaseCase& base, const 
     has_magnitude.push_back(results::has_magnitude(summarize_phases(collect_study_phases(base, base.buses, node)).bus));
   }
   const auto has_voltage = [&](Id node) -> bool { return has_magnitude[index.get_element(node).index]; };
+  const power_flow::CircuitState high_state = add_current_sigmas(result.state, result.error_bars.current_sigmas);
+  const power_flow::CircuitState high_base_state =
+      add_current_sigmas(base.state, result.error_bars.base_current_sigmas);
   std::vector<StudyBranch> rows;
   grid::visit_equipment(base.network, [&](grid::Component component, const auto& elements) {
     for (Index number = 0; number < elements.size(); ++number) {
@@ -90,44 +80,17 @@ std::vector<StudyBranch> list_study_branches(const study::BaseCase& base, const 
       const power_flow::TerminalFlows flows =
           compute_terminal_flows(result.network, index, result.circuit, result.state, {component, number});
       row.loading = find_largest_loading(flows);
-      row.base_loading = find_largest_loading(
-          compute_terminal_flows(base.network, index, base.circuit, base.state, {component, number}));
+      const auto compute_loading = [&](const power_flow::Circuit& circuit, const power_flow::CircuitState& state) {
+        return find_largest_loading(compute_terminal_flows(base.network, index, circuit, state, {component, number}));
+      };
+      row.loading_sigma = compute_loading(result.circuit, high_state) - row.loading;
+      row.base_loading = compute_loading(base.circuit, base.state);
+      row.base_loading_sigma = compute_loading(base.circuit, high_base_state) - row.base_loading;
       row.power = flows[0].total_power;
       row.current = flows[0].largest_current;
     }
   });
   sort_by_id(rows);
-  return rows;
-}
-
-// Returns the values that pass a limit that they did not pass in the estimate, the worst of each kind first.
-std::vector<StudyViolation> list_new_violations(const std::vector<StudyBus>& buses,
-                                                const std::vector<StudyBranch>& branches,
-                                                const alarms::Settings& settings) {
-  std::vector<StudyViolation> rows;
-  for (const StudyBus& row : buses) {
-    const alarms::VoltageLevel& level = alarms::get_voltage_level(settings, row.u_rated);
-    const auto is_low = [&](double magnitude) { return magnitude > 0 && magnitude < level.low_pu(); };
-    for (std::size_t phase = 0; phase < row.base_phases.size(); ++phase) {
-      if (!row.node.phases[phase] || row.node.is_neutral[phase]) continue;
-      const double value = get_magnitude(*row.node.phases[phase]);
-      const double base_value = get_magnitude(row.base_phases[phase]);
-      const auto number = row.base_phases.size() > 1 ? std::optional<int>(phase + 1) : std::nullopt;
-      if (is_low(value) && !is_low(base_value)) {
-        rows.push_back({row.id, "undervoltage", value, base_value, level.low_pu(), number});
-      }
-      if (value > level.high_pu() && base_value <= level.high_pu()) {
-        rows.push_back({row.id, "overvoltage", value, base_value, level.high_pu(), number});
-      }
-    }
-  }
-  for (const StudyBranch& row : branches) {
-    if (row.loading > settings.loading_limit() && row.base_loading <= settings.loading_limit()) {
-      rows.push_back({row.id, "overload", row.loading, row.base_loading, settings.loading_limit()});
-    }
-  }
-  std::ranges::stable_sort(
-      rows, {}, [](const StudyViolation& row) { return std::pair(row.kind, -std::abs(row.value - row.limit)); });
   return rows;
 }
 
@@ -154,14 +117,15 @@ Table make_study_branch_table(const std::vector<StudyBranch>& rows) {
   return table.take_table();
 }
 
-Table make_study_violation_table(const std::vector<StudyViolation>& rows) {
-  TableBuilder table("violations", rows, JsonLayout::kRows);
+Table make_study_violation_table(std::string name, const std::vector<StudyViolation>& rows) {
+  TableBuilder table(std::move(name), rows, JsonLayout::kRows);
   table.add_column("kind", &StudyViolation::kind);
   table.add_column("element_id", &StudyViolation::id);
   table.add_column("value", &StudyViolation::value);
   table.add_column("base_value", &StudyViolation::base_value);
   table.add_column("limit", &StudyViolation::limit);
   table.add_column("phase", &StudyViolation::phase);
+  table.add_column("sigma", &StudyViolation::sigma);
   return table.take_table();
 }
 
@@ -174,19 +138,22 @@ Json describe_load_total(const study::LoadTotal& total) {
 
 }  // namespace
 
-void add_study(const study::BaseCase& base, const grid::ElementIndex& index, const study::StudyResult& result,
-               const alarms::Settings& settings, Report& report) {
+void add_study(const protocol::Estimate& estimate, const study::BaseCase& base, const grid::ElementIndex& index,
+               const study::StudyResult& result, const alarms::Settings& settings, Report& report) {
   const std::vector<StudyBus> buses = list_study_buses(base, result);
   const std::vector<StudyBranch> branches = list_study_branches(base, index, result);
+  const StudyViolations violations = list_study_violations(estimate, base, index, result, branches, settings);
   report.metadata["lost_load"] = describe_load_total(result.lost_load);
   report.metadata["restored_load"] = describe_load_total(result.restored_load);
   report.metadata["assumptions"] = result.assumptions;
   report.metadata["unknown_bus_count"] =
       std::ranges::count_if(buses, [](const StudyBus& row) { return !results::has_magnitude(row.summary.bus); });
+  report.metadata["possible_violation_count"] = violations.possible.size();
   report.tables =
       list_tables(make_study_bus_table(buses, base.network.is_three_phase), make_study_branch_table(branches),
-                  make_study_violation_table(list_new_violations(buses, branches, settings)));
+                  make_study_violation_table("violations", violations.predicted));
   if (base.network.is_three_phase) report.tables.push_back(make_conductor_table(buses, "bus_id", &StudyBus::id));
+  report.tables.push_back(make_study_violation_table("possible_violations", violations.possible));
 }
 
 }  // namespace gridse::api

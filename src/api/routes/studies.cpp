@@ -39,15 +39,14 @@ Future<net::SharedBytes> run_study_task(Services& services, const std::shared_pt
 Future<net::HttpResponse> post_study(Services& services, const std::shared_ptr<StudyRunner>& runner,
                                      const Request& request) {
   const ReportFormat format = negotiate_format(request.message.headers);
-  const auto encode_study = [format, update_json = study::extract_update_json(*request.message.body),
-                             table_name = request.find_text("table")](const alarms::Settings& settings,
-                                                                      const protocol::Publication& publication,
-                                                                      const StudySources& sources) {
+  const auto encode_study = [format, body = request.message.body, table_name = request.find_text("table")](
+                                const alarms::Settings& settings, const protocol::Publication& publication,
+                                const StudySources& sources) {
     const grid::ElementIndex& index = *sources.model->index;
-    const study::Update update = study::parse_update(update_json, sources.model->network, index);
+    const study::Update update = study::parse_update(study::extract_update_json(*body), sources.model->network, index);
     const study::BaseCase base = sources.build_base_case();
     Report report{{{"snapshot_id", publication.snapshot_id()}, {"topology_version", publication.topology_version()}}};
-    add_study(base, index, study::run_study(base, index, update), settings, report);
+    add_study(sources.estimate, base, index, study::run_study(base, index, update), settings, report);
     if (table_name) report.tables = {report.get_table(*table_name)};
     return format.encode_report(report);
   };

@@ -9,6 +9,7 @@ import pytest
 from power_grid_model import PowerGridModel
 from power_grid_model.utils import json_deserialize
 
+from gridse_check.network_builder import NetworkBuilder
 from gridse_check.reference.dataset import apply_update, write_dataset
 from gridse_check.simulation import PowerFlow
 from imported_models import BASES, FEEDER, import_model, write_circuit
@@ -16,6 +17,7 @@ from pgm_networks import make_network
 from test_feeder_pairs import FeederPair
 
 from .harness import wait_until
+from .study_trials import StudyTrials
 from .test_aggregates import run_report
 
 PERIOD_MS = 1000
@@ -251,3 +253,128 @@ def test_per_phase_study_follows_the_power_flow(run_gridse, gridse_binary, start
         np.testing.assert_allclose(rows.u_mean_pu, estimated, rtol=0, atol=1e-7)
     assert run_report(cluster, tmp_path / "report.html").returncode == 0
     assert ", phase 3" in (tmp_path / "report.html").read_text()
+
+
+class UnmeteredFeeder(NetworkBuilder):
+    """Has three voltage sensors at its busbar, and a power sensor at its head."""
+
+    def __init__(self, node_count=12):
+        super().__init__()
+        high_node, busbar = self.add_node(110e3), self.add_node()
+        self.add_source(high_node, u_ref=1.03)
+        self.transformer = self.add_transformer(high_node, busbar, 2.5e7, uk=0.1, pk=1e5)
+        for _ in range(3):
+            self.add_voltage_sensor(busbar)
+        self.high_node, self.nodes, self.lines, self.loads = high_node, [busbar], [], []
+        for _ in range(node_count):
+            self.nodes.append(self.add_node())
+            self.lines.append(self.add_line(*self.nodes[-2:], 3, c1=0, i_n=400))
+            self.loads.append(self.add_load(self.nodes[-1]))
+        self.add_power_sensor(self.lines[0], 1e4)
+
+    def build_load_update(self, power):
+        return {"sym_load": [{"id": key, "p_specified": power.real, "q_specified": power.imag} for key in self.loads]}
+
+    def publish_truth(self, client, update):
+        """Returns the estimate of the network after `update`, which is not reported."""
+        return publish_frame(
+            client, convert_to_frame(PowerFlow(apply_update(self.dataset, update)).simulate_readings())
+        )
+
+
+def test_unmetered_loads_have_their_estimated_powers(start_client):
+    grid = UnmeteredFeeder()
+    cluster, client = start_client(grid.dataset)
+    estimate = grid.publish_truth(client, grid.build_load_update(1.5e5 + 5e4j))
+
+    outage = client.run_study({"line": [{"id": grid.lines[0], "from_status": 0}]}, estimate.snapshot_id)
+    assert outage.lost_load["p"] == pytest.approx(12 * 1.5e5, rel=0.02)
+
+    peak = grid.build_load_update(6e5 + 2e5j)
+    study = client.run_study(peak, estimate.snapshot_id)
+    assert_prediction(study, grid.dataset, peak, 0.001)
+    assert study.violations.query("kind == 'undervoltage'").element_id.iloc[0] == grid.nodes[-1]
+
+    fitted = cluster.exchange_json("GET", f"/v1/estimates/{estimate.snapshot_id}/network")
+    powers = json_deserialize(json.dumps(fitted))["sym_load"]["p_specified"]
+    assert powers.sum() == pytest.approx(12 * 1.5e5, rel=0.02)
+
+
+def test_worse_and_possible_violations_are_listed(start_client):
+    grid = UnmeteredFeeder()
+    _, client = start_client(grid.dataset)
+    estimate = grid.publish_truth(client, grid.build_load_update(6e5 + 2e5j))
+    assert estimate.buses.u_pu[grid.nodes[-1]] < 0.95
+
+    def study_tap(position):
+        return client.run_study({"transformer": [{"id": grid.transformer, "tap_pos": position}]}, estimate.snapshot_id)
+
+    study = study_tap(1)
+    worst = study.violations.iloc[0]
+    assert (worst.kind, worst.element_id, worst.value) == ("undervoltage", grid.nodes[-1], study.buses.u_pu.min())
+    assert worst.value < worst.base_value < 0.95
+    assert study_tap(-1).violations.query("kind == 'undervoltage'").empty
+
+    # The last load may be any part of the measured total, so the voltage after its growth is uncertain.
+    estimate = grid.publish_truth(client, {})
+    study = client.run_study({"sym_load": [{"id": grid.loads[-1], "p_specified": 1.5e6}]}, estimate.snapshot_id)
+    reaches_limit = study.buses.eval("u_pu >= 0.95 and u_pu - 2 * u_sigma_pu < 0.95")
+    assert reaches_limit.any()
+    assert set(study.possible_violations.query("kind == 'undervoltage'").element_id) == set(
+        study.buses.index[reaches_limit]
+    )
+
+
+def test_priors_separate_a_load_from_a_generator(start_client):
+    grid = UnmeteredFeeder()
+    generators = [grid.add_load(node, 1e5 * (1 + index % 5), "sym_gen") for index, node in enumerate(grid.nodes[1:])]
+    _, client = start_client(grid.dataset)
+    estimate = grid.publish_truth(client, {})
+
+    update = {"sym_gen": [{"id": generator, "status": 0} for generator in generators]}
+    study = client.run_study(update, estimate.snapshot_id)
+
+    end = study.buses.loc[grid.nodes[-1]]
+    true_magnitude = abs(PowerFlow(apply_update(grid.dataset, update)).node_voltages[-1])
+    assert end.u_pu < end.base_u_pu - 0.02
+    assert abs(end.u_pu - true_magnitude) < 2 * end.u_sigma_pu
+    assert ["their priors divide" in text for text in study.assumptions] == [True]
+
+
+def test_tap_position_of_a_study_is_absolute(start_client):
+    grid = UnmeteredFeeder()
+    for _ in range(3):
+        grid.add_voltage_sensor(grid.high_node)
+    _, client = start_client(grid.dataset)
+    actual = {"transformer": [{"id": grid.transformer, "tap_pos": 2}]}
+    estimate = grid.publish_truth(client, actual)
+
+    for position in (2, 1):
+        update = {"transformer": [{"id": grid.transformer, "tap_pos": position}]}
+        study = client.run_study(update, estimate.snapshot_id)
+        assert_prediction(study, grid.dataset, update, 0.001)
+        assert "differs from the reported one by +2" in study.assumptions[0]
+
+
+def test_per_phase_study_without_load_meters(run_gridse, gridse_binary, start_cluster, tmp_path):
+    model = import_model(gridse_binary, write_circuit(tmp_path, FEEDER + BASES), tmp_path)
+    trials = StudyTrials(run_gridse, tmp_path, model.path, "substation")
+    (tmp_path / "input.json").write_text(json.dumps(trials.document))
+    cluster = start_cluster("--period-ms", PERIOD_MS, network=tmp_path / "input.json")
+    with gridse.Client.from_cluster_file(cluster.cluster_file, timeout_s=60) as client:
+        estimate = publish_frame(client, trials.frame)
+        regulator = model.get_element("Transformer.reg_a")
+        unchanged, opening, tap_change = (
+            client.run_study(update, estimate.snapshot_id)
+            for update in (
+                {},
+                {"asym_line": [{"id": model.get_id("Line.breaker"), "from_status": 0, "to_status": 0}]},
+                {"transformer": [{"id": regulator["id"], "tap_pos": regulator["tap_min"]}]},
+            )
+        )
+
+    head = model.get_id("Line.trunk")
+    decrease = unchanged.branches.p_from[head] - opening.branches.p_from[head]
+    assert opening.lost_load["p"] > 1e5
+    assert decrease == pytest.approx(opening.lost_load["p"], rel=0.1)
+    assert model.get_id("fork") in set(tap_change.violations.query("kind == 'unbalance'").element_id)

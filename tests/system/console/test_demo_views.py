@@ -197,6 +197,26 @@ def test_study_names_the_lost_load_and_records_nothing(console, cluster):
     assert list_updates(cluster) == updates
 
 
+def test_study_shows_a_violation_that_gets_worse(console, cluster):
+    network = cluster.exchange_json("GET", "/v1/topology/latest/network")
+    transformer = dict(zip(network["attributes"]["transformer"], network["data"]["transformer"][0], strict=True))
+    # Every bus is already below this limit.
+    levels = [{"min_u_rated": 0, "low_pu": 1.2, "high_pu": 1.3}]
+    cluster.exchange_json("PUT", "/v1/alarms/settings", json={"voltage_levels": levels, "delay_ms": 86_400_000})
+    console.search_element(str(transformer["id"]))
+    row = console.get_rows("Switches at the selected bus", network["gridse"]["names"][str(transformer["id"])])
+    lowering_step = 1 if (transformer["tap_side"] == 0) == (transformer["tap_max"] > transformer["tap_min"]) else -1
+    row.get_by_role("button", name=f"Set tap {transformer['tap_pos'] + lowering_step}").click()
+    with console.page.expect_response(lambda response: "/studies" in response.url and response.ok) as reply:
+        console.click_button("What would happen?")
+
+    worst = next(row for row in reply.value.json()["violations"] if row["kind"] == "undervoltage")
+    expect(console.dialog).to_contain_text(f"Undervoltage: {worst['value']:.3f} pu at")
+    expect(console.dialog).to_contain_text(f"(now {worst['base_value']:.3f} pu)")
+    console.click_button("Cancel")
+    cluster.exchange_json("PUT", "/v1/alarms/settings", json={})
+
+
 def test_tap_position_is_entered(console, cluster):
     network = cluster.exchange_json("GET", "/v1/topology/latest/network")
     transformer = dict(zip(network["attributes"]["transformer"], network["data"]["transformer"][0], strict=True))

@@ -52,6 +52,20 @@ TEST_F(RouteLimitsTest, NetworkReadsRunOneAtATimeAndTheExcessGets429) {
   }
 }
 
+TEST_F(RouteLimitsTest, MalformedStudiesCountTowardTheLimit) {
+  publish_snapshot();
+  set_task_duration(Duration(100));
+  std::vector<Exchange*> exchanges(40);
+  std::ranges::generate(exchanges, [this] {
+    return &start_request(
+        {"POST", "/v1/estimates/latest/studies", {{"Authorization", "Bearer viewer"}}, net::share_bytes("{")}, 0);
+  });
+  simulation.run_for(Duration(10'000));
+  std::set<int> statuses;
+  std::ranges::transform(exchanges, std::inserter(statuses, statuses.end()), &Exchange::status);
+  EXPECT_THAT(statuses, testing::ElementsAre(400, 429));
+}
+
 TEST_F(RouteLimitsTest, ReadsDelayNeitherAlarmsNorOtherClients) {
   const SnapshotId old_id = publish_snapshot();
   add_versions(2);

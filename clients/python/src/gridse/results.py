@@ -97,6 +97,10 @@ class Study(_Record):
     def violations(self) -> pd.DataFrame:
         return self.tables["violations"].reset_index()
 
+    @property
+    def possible_violations(self) -> pd.DataFrame:
+        return self.tables["possible_violations"].reset_index()
+
 
 @dataclass(frozen=True)
 class TopologyChange(_Record):
