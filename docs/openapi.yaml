@@ -249,7 +249,7 @@ paths:
       summary: A power flow of a changed network that starts from this estimate. It records nothing
       parameters:
         - *snapshot
-        - {name: table, in: query, schema: {enum: [buses, branches, violations, phases]}}
+        - {name: table, in: query, schema: {enum: [buses, branches, violations, phases, possible_violations]}}
       requestBody:
         required: true
         content:
