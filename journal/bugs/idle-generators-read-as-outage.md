@@ -33,3 +33,14 @@ Of 40 random openings by day, 1 now misleads, and none did before. At night 29 d
 **Tests.** `tests/system/test_outage_evidence.py`: `test_idle_generators_show_no_outage`, and `test_generators_that_read_zero_while_all_others_run_show_an_outage` for the other direction.
 
 **Cost.** One more pass over the nodes of a table. No format changes.
+
+Together with the other fixes of outages and backfeeds, against the commit before them:
+
+| Measurement | Before | After |
+|---|---|---|
+| 1,800 single events from seed 230000, dense / sparse / SCADA: misleading | 0.2 / 0.5 / 11.0% | The same |
+| The same: false flags | 1.7 / 1.5 / 3.2% | The same |
+| CPU time of `gridse estimate`, 10,000 buses, 6 snapshots, three runs on a loaded machine | 0.73 to 0.78 s | 0.59 to 0.71 s |
+| The same per phase, 4,000 buses, 4 snapshots | 1.04 to 1.11 s | 1.00 to 1.24 s |
+
+The nodes' values and sigmas of those two presets are identical. The later build has other changes too, so the times only show that the cost is within their noise.
