@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from gridse_check.estimate import get_node_column
+from gridse_check.reference.dataset import read_scenarios
 
 
 def write_areas(case, areas):
@@ -73,6 +74,38 @@ def test_areas_make_no_more_buses_suspect(case, options):
     (divided,) = case.estimate_files()
 
     assert len(divided.suspect_node_ids) <= 1.2 * len(undivided.suspect_node_ids)
+
+
+MISSED_IN_AREAS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one area flags this wrong tie")
+
+
+@pytest.mark.parametrize(
+    ("options", "tie_id", "status"),
+    [
+        (["--seed=25"], 379940423, 0),
+        pytest.param(
+            ["--seed=37", "--first-snapshot=1", "--meshing=dense", "--conditions=field"],
+            178222671,
+            1,
+            marks=MISSED_IN_AREAS,
+        ),
+    ],
+)
+def test_wrong_state_at_a_tie_between_areas_leaves_no_unflagged_error(case, options, tie_id, status):
+    """The feeder on each side of the tie has a rejected flow, and only both together are a cluster."""
+    case.generate_files("--scale=0.25", "--snapshots=3", "--metering=sparse", *options)
+    path = case.directory / "updates.json"
+    document = json.loads(path.read_text())
+    document["data"][-1].setdefault("line", []).append({"id": tie_id, "from_status": status, "to_status": status})
+    path.write_text(json.dumps(document))
+    divide_into_areas(case, case.read_network(), 4)
+
+    estimate = case.estimate_files()[-1]
+
+    true_magnitudes = get_node_column(read_scenarios(case.directory / "truth.json")[-1], "u_pu")
+    errors = abs(get_node_column(estimate.output, "u_pu") - true_magnitudes)
+    is_wrong = errors > np.fmax(0.005, 6 * get_node_column(estimate.output, "u_sigma_pu"))
+    assert not set(get_node_column(estimate.output, "id")[is_wrong]) - estimate.suspect_node_ids
 
 
 def test_scattered_sensor_faults_make_few_buses_of_a_dense_mesh_in_areas_suspect(case):

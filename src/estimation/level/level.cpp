@@ -13,6 +13,8 @@ namespace {
 constexpr int kSwitchContradictionCount = 4;
 // No sensor's fault explains a contradicted drop. Its cause is about as rare as two of those.
 constexpr Index kDropContradictionCount = 2;
+// Far above a cluster, and the sum of two fits into BorderEvidence::contradiction_count.
+constexpr Index kMaxSideContradictionCount = 100;
 // In pu. A smaller linearization error of a magnitude makes no zone suspect.
 constexpr double kNonlinearMagnitudeError = 0.0025;
 
@@ -193,6 +195,47 @@ Index discount_usual_faults(const Problem& problem, std::size_t count, std::size
   return count - usual_count;
 }
 
+bool has_variable(const Problem& problem, const Row& row, Index variable) {
+  return std::ranges::count(problem.get_terms(row), variable, &Term::variable) > 0;
+}
+
+// A cluster may have rows on both sides of a tie between two groups. So each passes on what it has found in the feeder
+// at its end, except for the tie's own rows.
+void add_tie_contradictions(const Problem& problem, std::span<const Index> border, BorderFactor& factor) {
+  for (const Child& child : problem.children) {
+    if (child.factor->has_many_feeders) continue;
+    boost::container::small_vector<Index, 8> rows;
+    std::ranges::copy_if(child.rows, std::back_inserter(rows), [&](Index index) {
+      if (index == kNoIndex) return false;
+      const Row& row = problem.rows[index];
+      return row.is_observation() && !row.is_balance() && row.is_rejected() &&
+             !(row.is_stacked && row.kind == RowKind::kVoltage);
+    });
+    if (rows.empty() && child.factor->contradiction_count == 0) continue;
+    for (const Index variable : child.variables) {
+      const auto position = std::ranges::find(border, variable) - border.begin();
+      if (position == std::ssize(border) || problem.variables[variable].kind != VariableKind::kBranchCurrent) continue;
+      const std::size_t row_count = std::ranges::count_if(rows, [&](Index index) {
+        return !problem.rows[index].is_deferred || !has_variable(problem, problem.rows[index], variable);
+      });
+      factor.variables[position].evidence.contradiction_count +=
+          std::min(child.factor->contradiction_count +
+                       discount_usual_faults(problem, row_count, count_tested_rows(*child.factor)),
+                   kMaxSideContradictionCount);
+    }
+  }
+}
+
+// The level that eliminates a tie adds the counts of add_tie_contradictions. Each group then takes out its own, which
+// count_contradictions replaces with that of the final verdicts.
+void apply_tie_contradictions(const Problem& problem, std::span<const Index> border, const BorderFactor& factor,
+                              std::span<VariableSolution> variables) {
+  for (std::size_t index = 0; index < variables.size(); ++index)
+    variables[index].contradiction_count += problem.variables[index].evidence.contradiction_count;
+  for (std::size_t position = 0; const Index variable : border)
+    variables[variable].contradiction_count -= factor.variables[position++].evidence.contradiction_count;
+}
+
 void count_contradictions(const Problem& problem, std::span<const Index> border, LevelSolution& solution) {
   const auto is_contradicted = [&](Index index) {
     if (!is_counted_row(problem, index) || problem.rows[index].is_balance()) return false;
@@ -208,8 +251,7 @@ void count_contradictions(const Problem& problem, std::span<const Index> border,
     const auto count_rows_at = [&](Index variable, bool is_deferred) {
       return std::ranges::count_if(rows, [&](Index index) {
         const Row& row = problem.rows[index];
-        return row.is_deferred == is_deferred &&
-               std::ranges::count(problem.get_terms(row), variable, &Term::variable) > 0;
+        return row.is_deferred == is_deferred && has_variable(problem, row, variable);
       });
     };
     // Its rows are the most doubtful of many feeders, and far apart. So each counts only at its own branch.
@@ -383,6 +425,7 @@ Level::Level(Problem problem, std::shared_ptr<const Partition> partition)
       observability_(problem_, *partition),
       factor_(extract_border(problem_, partition->border)) {
   factor_.has_many_feeders = problem_.is_above_feeders;
+  if (problem_.is_above_feeders) add_tie_contradictions(problem_, partition->border, factor_);
   factor_.column_count = partition->get_columns().size();
   factor_.generic_matrix = observability_.get_border_rows(*partition);
   system_.eliminate(problem_, std::move(partition));
@@ -465,6 +508,7 @@ LevelSolution Level::solve(const Correction& correction) const {
   observability_.extend_null_vector(problem_, partition, solution.variables);
 
   judge_rows(problem_, posterior, correction.verdicts, solution);
+  if (problem_.is_above_feeders) apply_tie_contradictions(problem_, partition.border, factor_, solution.variables);
   count_contradictions(problem_, partition.border, solution);
   count_lost_disputes(problem_, solution);
   mark_nonlinear_steps(problem_, partition, posterior, {scales.data(), scales.size()}, solution.variables);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdint>
 #include <limits>
 
 namespace gridse::estimation {
@@ -28,11 +29,13 @@ struct MeteredPower {
 };
 
 struct BorderEvidence {
-  // These three are for a branch's current. The first is by the end of the branch.
+  // These four are for a branch's current. The first is by the end of the branch.
   std::array<SideEvidence, 2> sides{};
   MeteredPower metered_power;
   // On the way down: a feeder or group at one of its ends has a cluster of contradictions at any of its borders.
   bool has_contradicted_side = false;
+  // On the way up from a group: the contradictions of the feeders at its ends.
+  std::uint8_t contradiction_count = 0;
   // These two are for a voltage: whether a precise reading of it is used, and the largest plausible one that is not.
   bool has_confirmed_voltage = false;
   float rejected_voltage = 0;
@@ -45,6 +48,7 @@ struct BorderEvidence {
       sides[end].has_voltage_reading |= other.sides[end].has_voltage_reading;
     }
     metered_power = std::min(metered_power, other.metered_power);
+    contradiction_count += other.contradiction_count;
     has_confirmed_voltage |= other.has_confirmed_voltage;
     rejected_voltage = std::max(rejected_voltage, other.rejected_voltage);
   }
